@@ -123,6 +123,15 @@ func serveSimstore(t *testing.T, faults simstore.Faults) (url string) {
 	return "s3://bucket/prefix?endpoint=" + server.URL
 }
 
+func TestShards(t *testing.T) {
+	var addresses []string
+	for range 3 {
+		_, address, _ := strings.Cut(serveSimstore(t, simstore.Faults{}), "http://")
+		addresses = append(addresses, address)
+	}
+	conform(t, "simstore://"+strings.Join(addresses, ","))
+}
+
 // The Client's own tests inject faults in process. Here they cross a socket and the SDK.
 func TestFaultsOverHTTP(t *testing.T) {
 	const often = 0.05
