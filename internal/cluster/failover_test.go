@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,28 @@ func TestAnOwnerThatNobodyCanReach(t *testing.T) {
 	open.expect("(1 30)", "select * from t")
 	if now := r.owner("a", "d"); now != heir || now == "b" {
 		t.Errorf("it went to %s, and then to %s", heir, now)
+	}
+}
+
+func TestOnlyTheOwnerIsReadyForADatabase(t *testing.T) {
+	r := newRig(t, nil)
+	ready := func(database string) (nodes string) {
+		for _, name := range []string{"a", "b", "c"} {
+			reply, err := http.Get("http://" + r.nodes[name].HTTPAddr.String() + "/readyz/" + database)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if reply.Body.Close(); reply.StatusCode == http.StatusOK {
+				nodes += name
+			}
+		}
+		return nodes
+	}
+	eventually(t, "b alone is ready", func() bool { return ready("d") == "b" })
+	r.dial("a", "root@/d").must("call varve.move('d', 'c')", "select * from t")
+	eventually(t, "c alone is ready", func() bool { return ready("D") == "c" })
+	if nodes := ready("nothing"); nodes != "" {
+		t.Errorf("%s are ready for a database that does not exist", nodes)
 	}
 }
 

@@ -53,6 +53,13 @@ func (p *Process) placedHere(id base.DatabaseID) bool {
 	return p.cluster == nil || p.cluster.Locate(id) == p.cluster.Peers.Self()
 }
 
+// isHomeOf reports whether this node would run a database's statements itself. It
+// is advice to a load balancer, so it goes by whatever names were last heard.
+func (p *Process) isHomeOf(name string) bool {
+	entry, ok := p.system.Last().Lookup(name)
+	return ok && p.placedHere(entry.ID)
+}
+
 // sqlCluster returns what sessions need of the cluster, if there is one.
 func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 	if p.cluster == nil {

@@ -39,6 +39,9 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 	}
 	mux.Handle("GET /healthz", probe(p.started.Load))
 	mux.Handle("GET /readyz", probe(p.ready.Load))
+	mux.HandleFunc("GET /readyz/{database}", func(w http.ResponseWriter, r *http.Request) {
+		probe(func() bool { return p.ready.Load() && p.isHomeOf(r.PathValue("database")) })(w, r)
+	})
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: headerLimit, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
