@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/codec"
@@ -34,6 +35,30 @@ func (w Write) Check() error {
 		return fmt.Errorf("value of %d bytes is %w: the limit is %d", len(w.Value), base.ErrTooLarge, MaxValueBytes)
 	}
 	return w.Value.Check()
+}
+
+// ByKey orders writes, for sorting.
+func ByKey(a, b Write) int { return bytes.Compare(a.Key, b.Key) }
+
+// Search returns the number of sorted writes whose keys are below key, and whether the next one is of key.
+func Search(writes []Write, key []byte) (i int, found bool) {
+	return slices.BinarySearchFunc(writes, Write{Key: key}, ByKey)
+}
+
+// AppendMerged appends two sorted runs of writes as one. Of two writes to a key it keeps the newer.
+func AppendMerged(dst, older, newer []Write) []Write {
+	for len(older) > 0 && len(newer) > 0 {
+		order := bytes.Compare(older[0].Key, newer[0].Key)
+		if order < 0 {
+			dst = append(dst, older[0])
+		} else {
+			dst, newer = append(dst, newer[0]), newer[1:]
+		}
+		if order <= 0 {
+			older = older[1:]
+		}
+	}
+	return append(append(dst, older...), newer...)
 }
 
 // Batch is a set of changes that happen at once: first every key in Clears is

@@ -27,6 +27,14 @@ func PrefixEnd(prefix []byte) []byte {
 // Successor returns the first key after key.
 func Successor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
+// SharedBytes returns the length of the prefix that two keys share.
+func SharedBytes(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
 // EndsAfter reports whether key is below the span's upper bound.
 func (s Span) EndsAfter(key []byte) bool { return len(s.End) == 0 || bytes.Compare(key, s.End) < 0 }
 

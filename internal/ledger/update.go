@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -69,7 +68,7 @@ func (u *update) batch() (b kv.Batch) {
 	for key, value := range u.rows {
 		b.Writes = append(b.Writes, kv.Write{Key: []byte(key), Value: value})
 	}
-	slices.SortFunc(b.Writes, func(a, b kv.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(b.Writes, kv.ByKey)
 	return b
 }
 

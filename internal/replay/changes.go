@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
@@ -66,7 +65,7 @@ func (g *gatherer) finish() Changes {
 		}
 		g.Writes = append(g.Writes, w)
 	}
-	slices.SortFunc(g.Writes, func(a, b kv.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(g.Writes, kv.ByKey)
 	g.bytes = int64(size + writeOverheadBytes*(len(g.Writes)+len(g.Clears)+len(g.Blobs)))
 	return g.Changes
 }
@@ -98,25 +97,13 @@ const (
 func mergeWrites(room, older, newer []kv.Write, ways int) []kv.Write {
 	if ways > 1 && len(older) >= splitWrites {
 		i := len(older) / 2
-		j, _ := slices.BinarySearchFunc(newer, older[i].Key, func(w kv.Write, key []byte) int { return bytes.Compare(w.Key, key) })
+		j, _ := kv.Search(newer, older[i].Key)
 		upper := make(chan []kv.Write)
 		go func() { upper <- mergeWrites(room[i+j:], older[i:], newer[j:], ways/2) }()
 		lower := mergeWrites(room[:i+j], older[:i], newer[:j], ways/2)
 		return append(lower, <-upper...)
 	}
-	merged := room[:0]
-	for len(older) > 0 && len(newer) > 0 {
-		order := bytes.Compare(older[0].Key, newer[0].Key)
-		if order < 0 {
-			merged = append(merged, older[0])
-		} else {
-			merged, newer = append(merged, newer[0]), newer[1:]
-		}
-		if order <= 0 {
-			older = older[1:]
-		}
-	}
-	return append(append(merged, older...), newer...)
+	return kv.AppendMerged(room[:0], older, newer)
 }
 
 // stack holds runs of changes, oldest first, each over twice as long as the

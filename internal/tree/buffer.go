@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -154,17 +153,5 @@ func mergeRuns(runs [][]kv.Write) []kv.Write {
 		return runs[0]
 	}
 	newer, older := mergeRuns(runs[:len(runs)/2]), mergeRuns(runs[len(runs)/2:])
-	merged := make([]kv.Write, 0, len(newer)+len(older))
-	for len(newer) > 0 && len(older) > 0 {
-		order := bytes.Compare(newer[0].Key, older[0].Key)
-		if order <= 0 {
-			merged, newer = append(merged, newer[0]), newer[1:]
-		} else {
-			merged = append(merged, older[0])
-		}
-		if order >= 0 {
-			older = older[1:]
-		}
-	}
-	return append(append(merged, newer...), older...)
+	return kv.AppendMerged(make([]kv.Write, 0, len(older)+len(newer)), older, newer)
 }

@@ -206,7 +206,7 @@ func separator(level int, old []byte, parts [][]kv.Write, i int) []byte {
 	case level > 0:
 		return first
 	case i > 0:
-		return first[:sharedBytes(parts[i-1][len(parts[i-1])-1].Key, first)+1]
+		return first[:kv.SharedBytes(parts[i-1][len(parts[i-1])-1].Key, first)+1]
 	case len(old) > 0 && bytes.Compare(old, first) <= 0:
 		return old
 	}

@@ -23,9 +23,9 @@ func newChange(b kv.Batch) change {
 	for _, span := range clears {
 		last := len(c.clears) - 1
 		switch {
-		case last < 0 || !c.clears[last].EndsAfter(span.Start) && !bytes.Equal(c.clears[last].End, span.Start):
+		case last < 0 || !c.clears[last].Touches(span):
 			c.clears = append(c.clears, span)
-		case !covers(c.clears[last], span):
+		case !c.clears[last].Covers(span):
 			c.clears[last].End = span.End
 		}
 	}
@@ -35,7 +35,7 @@ func newChange(b kv.Batch) change {
 func (c change) empty() bool { return len(c.clears) == 0 && len(c.writes) == 0 }
 
 // clearsAll reports whether nothing that the subtree held survives.
-func (c change) clearsAll() bool { return len(c.clears) == 1 && covers(c.clears[0], c.bounds) }
+func (c change) clearsAll() bool { return len(c.clears) == 1 && c.clears[0].Covers(c.bounds) }
 
 func (c change) cleared(key []byte) bool {
 	i := sort.Search(len(c.clears), func(i int) bool { return c.clears[i].EndsAfter(key) })

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/varvedb/varve/internal/kv"
@@ -21,7 +20,7 @@ func (t Tree) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, er
 }
 
 func (t Tree) estimate(ctx context.Context, root Root, bounds, span kv.Span, sum *Root) error {
-	if covers(span, bounds) {
+	if span.Covers(bounds) {
 		sum.Keys += root.Keys
 		sum.Bytes += root.Bytes
 		return nil
@@ -50,10 +49,4 @@ func (t Tree) estimate(ctx context.Context, root Root, bounds, span kv.Span, sum
 		}
 	}
 	return nil
-}
-
-// covers reports whether every key of inner is in outer.
-func covers(outer, inner kv.Span) bool {
-	return bytes.Compare(outer.Start, inner.Start) <= 0 &&
-		(len(outer.End) == 0 || len(inner.End) > 0 && bytes.Compare(inner.End, outer.End) <= 0)
 }

@@ -38,7 +38,7 @@ func PlanEvacuation(ctx context.Context, pages *pack.Store, packs []base.ObjectI
 		})
 	}
 	err := group.Wait()
-	slices.SortFunc(e.probes, func(a, b kv.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(e.probes, kv.ByKey)
 	return e, err
 }
 

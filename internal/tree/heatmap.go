@@ -41,7 +41,7 @@ func (m *HeatMap) set(start []byte, heat byte) {
 	if heat == m.heat {
 		return
 	}
-	shared := sharedBytes(m.key, start)
+	shared := kv.SharedBytes(m.key, start)
 	m.steps = codec.AppendBytes(binary.AppendUvarint(append(m.steps, heat), uint64(shared)), start[shared:])
 	m.key, m.heat = start, heat
 }

@@ -80,7 +80,7 @@ func (n node) ruler(entry int) ruler {
 }
 
 func newRuler(start, other []byte) ruler {
-	r := ruler{start: start, shared: sharedBytes(start, other)}
+	r := ruler{start: start, shared: kv.SharedBytes(start, other)}
 	a, b := r.number(start), r.number(other)
 	r.origin, r.step = a, (max(a, b)-min(a, b))/256+1
 	return r
@@ -110,10 +110,3 @@ func (r ruler) bands(span kv.Span) (first, last byte) {
 }
 
 func (r ruler) tag(key []byte) uint32 { return uint32(uint16(codec.Sum(key)))<<8 | uint32(r.band(key)) }
-
-func sharedBytes(a, b []byte) (n int) {
-	for n < len(a) && n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
-}

@@ -27,10 +27,7 @@ func newView(leaf page.Page, span kv.Span) view {
 // far. A leaf has only a few, so each is simply inserted in its place.
 func (v *view) underlay(delta page.Page, span kv.Span) {
 	for i, _ := delta.Search(span.Start); i < delta.Len() && span.EndsAfter(delta.Key(i)); i++ {
-		at, found := slices.BinarySearchFunc(v.writes, delta.Key(i), func(w kv.Write, key []byte) int {
-			return bytes.Compare(w.Key, key)
-		})
-		if !found {
+		if at, found := kv.Search(v.writes, delta.Key(i)); !found {
 			v.writes = slices.Insert(v.writes, at, delta.Entry(i))
 		}
 	}

@@ -168,12 +168,7 @@ func coarsen(spans []kv.Span, n int) []kv.Span {
 	type gap struct{ before, sharedBytes int }
 	gaps := make([]gap, len(spans)-1)
 	for i := range gaps {
-		end, start := spans[i].End, spans[i+1].Start
-		shared := 0
-		for shared < min(len(end), len(start)) && end[shared] == start[shared] {
-			shared++
-		}
-		gaps[i] = gap{i + 1, shared}
+		gaps[i] = gap{i + 1, kv.SharedBytes(spans[i].End, spans[i+1].Start)}
 	}
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(a.sharedBytes, b.sharedBytes) })
 	kept := make([]bool, len(spans))
