@@ -64,7 +64,7 @@ type bench struct {
 	*catalog
 	memory *simstore.Memory
 	pages  *pack.Store
-	state  checkpoint.State
+	state  ledger.Checkpoint
 }
 
 func cpuTime() time.Duration {

@@ -15,10 +15,6 @@ import (
 	"github.com/varvedb/varve/internal/tree"
 )
 
-// State is all that a manifest records of a checkpoint. It is a few hundred
-// bytes of JSON at any size of database. The zero State is an empty database.
-type State = ledger.Checkpoint
-
 // Input is what has happened since the previous checkpoint.
 type Input struct {
 	// Commit is the last one included. It may be the previous checkpoint's.
@@ -53,7 +49,7 @@ type Sizes struct {
 // put in a manifest, prev is still whole and the new packs are orphans.
 //
 // Once readers have moved to the result, call pages.EvictRetired.
-func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, prev State, in Input) (State, error) {
+func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, prev ledger.Checkpoint, in Input) (ledger.Checkpoint, error) {
 	if in.Commit.Seq < prev.Commit.Seq {
 		panic(fmt.Sprintf("checkpoint: commit %d follows commit %d", in.Commit.Seq, prev.Commit.Seq))
 	}
@@ -62,14 +58,14 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	packBytes := cmp.Or(in.Sizes.PackBytes, pack.DefaultBytes)
 	moved, movedLedger, err := evacuate(ctx, pages, pages.NewWriter(ctx, newID, packBytes), prev, in.Evacuate)
 	if err != nil {
-		return State{}, fmt.Errorf("checkpoint: emptying packs: %w", err)
+		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: emptying packs: %w", err)
 	}
 
 	w := pages.NewWriter(ctx, newID, packBytes)
 	defer w.Close()
 	data, effects, err := tree.Open(pages, moved.Root).Apply(ctx, w, in.Sizes.Shape, in.Changes)
 	if err != nil {
-		return State{}, fmt.Errorf("checkpoint: writing data: %w", err)
+		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
 	effects.Freed = append(effects.Freed, moved.Freed...)
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
@@ -77,10 +73,10 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 		Blobs: in.Blobs, Archives: in.Archives, Prune: in.Prune, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
 	if err != nil {
-		return State{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)
+		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)
 	}
 	if err := w.Wait(); err != nil {
-		return State{}, fmt.Errorf("checkpoint: uploading: %w", err)
+		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: uploading: %w", err)
 	}
 	pages.Retire(freed)
 	return next, nil
@@ -89,10 +85,10 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 // Check reads every page of a checkpoint, and verifies checksums, order, counts,
 // and that the ledger's accounts equal a recount. It does not read blobs. What
 // is wrong comes back as a *base.DamageError.
-func Check(ctx context.Context, pages *pack.Store, s State) (ledger.Totals, error) {
+func Check(ctx context.Context, pages *pack.Store, c ledger.Checkpoint) (ledger.Totals, error) {
 	census := tree.NewCensus()
-	if err := tree.Open(pages, s.Data).Check(ctx, census); err != nil {
+	if err := tree.Open(pages, c.Data).Check(ctx, census); err != nil {
 		return ledger.Totals{}, err
 	}
-	return ledger.Open(pages, s).Check(ctx, census)
+	return ledger.Open(pages, c).Check(ctx, census)
 }

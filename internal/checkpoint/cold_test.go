@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/blob"
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/pack/packtest"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/tree"
@@ -33,7 +34,7 @@ func TestAccountsAreReadInParallelThroughASmallCache(t *testing.T) {
 			add.Blobs = append(add.Blobs, ref)
 			add.Changes.Writes = append(add.Changes.Writes, kv.Write{Key: fmt.Appendf(nil, "%04d", i), Value: kv.NewValue(nil, ref)})
 		}
-		state, err := checkpoint.Write(t.Context(), env.Pages(), env.NewID, checkpoint.State{}, add)
+		state, err := checkpoint.Write(t.Context(), env.Pages(), env.NewID, ledger.Checkpoint{}, add)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,7 +14,7 @@ const MaxEvacuations = 32
 
 // evacuate moves the live pages out of packs, in both of prev's trees. It waits
 // for its uploads, since the rest of the checkpoint may have to read them.
-func evacuate(ctx context.Context, pages *pack.Store, w *pack.Writer, prev State, packs []base.ObjectID) (data, accounts tree.Move, err error) {
+func evacuate(ctx context.Context, pages *pack.Store, w *pack.Writer, prev ledger.Checkpoint, packs []base.ObjectID) (data, accounts tree.Move, err error) {
 	defer w.Close()
 	// A pack that has died since it was chosen may already have been deleted.
 	if packs, err = ledger.Open(pages, prev).Live(ctx, packs[:min(len(packs), MaxEvacuations)]); err != nil {

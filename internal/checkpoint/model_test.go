@@ -39,19 +39,19 @@ type history struct {
 	*packtest.Env
 	bucket *simstore.Memory
 	pages  *pack.Store
-	states []checkpoint.State // by Number
+	states []ledger.Checkpoint // by Number
 	models []treetest.Model
 	blobs  []base.BlobRef
 }
 
 func newHistory() *history {
-	h := &history{bucket: simstore.NewMemory(), states: []checkpoint.State{{}}, models: []treetest.Model{{}}}
+	h := &history{bucket: simstore.NewMemory(), states: []ledger.Checkpoint{{}}, models: []treetest.Model{{}}}
 	h.Env = packtest.New(h.bucket)
 	h.pages = h.Pages()
 	return h
 }
 
-func (h *history) newest() checkpoint.State { return h.states[len(h.states)-1] }
+func (h *history) newest() ledger.Checkpoint { return h.states[len(h.states)-1] }
 
 func (h *history) newBlob() base.BlobRef {
 	h.blobs = append(h.blobs, base.BlobRef{ID: h.NewID(), Bytes: 1000, Sums: []uint64{7}})
@@ -59,7 +59,7 @@ func (h *history) newBlob() base.BlobRef {
 }
 
 // write makes the next checkpoint, by way of JSON as a manifest would.
-func (h *history) write(t fataler, in checkpoint.Input) checkpoint.State {
+func (h *history) write(t fataler, in checkpoint.Input) ledger.Checkpoint {
 	t.Helper()
 	if in.Commit = h.newest().Commit; len(in.Changes.Writes)+len(in.Changes.Clears) > 0 {
 		in.Commit = base.Commit{Seq: in.Commit.Seq + 10, Time: in.Commit.Time + 1000}
@@ -68,7 +68,7 @@ func (h *history) write(t fataler, in checkpoint.Input) checkpoint.State {
 	check(t, err)
 	text, err := json.Marshal(written)
 	check(t, err)
-	var state checkpoint.State
+	var state ledger.Checkpoint
 	check(t, json.Unmarshal(text, &state))
 	if state != written || len(text) > 1000 {
 		t.Fatalf("state %+v came back from %s as %+v", written, text, state)
@@ -186,8 +186,8 @@ func TestAgainstModel(t *testing.T) {
 		for h.newest().Number < steps {
 			h.step(t, sizes)
 		}
-		var listed []checkpoint.State
-		check(t, ledger.Open(h.pages, h.newest()).History(ctx, func(s checkpoint.State) error {
+		var listed []ledger.Checkpoint
+		check(t, ledger.Open(h.pages, h.newest()).History(ctx, func(s ledger.Checkpoint) error {
 			listed = append(listed, s)
 			return nil
 		}))

@@ -16,7 +16,7 @@ func TestPrunedRowsLeaveTheLedger(t *testing.T) {
 	env := packtest.New(simstore.NewMemory())
 	pages, sizes := env.Pages(), checkpoint.Sizes{Shape: tree.Shape{LeafBytes: 1024, InteriorBytes: 256}}
 	const otherRows = 12
-	var state checkpoint.State
+	var state ledger.Checkpoint
 	write := func(in checkpoint.Input) {
 		var err error
 		in.Sizes = sizes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/checkpoint"
+	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/tree"
 )
@@ -87,7 +88,7 @@ func (d *DB) checkpoint() bool {
 	}
 	in.Prune, in.Evacuate = chores.Prune, chores.Evacuate
 
-	var state checkpoint.State
+	var state ledger.Checkpoint
 	ok := d.persist("checkpoint", func() (err error) {
 		done, err := d.env.admitCheckpoint(d.ctx, frozen.Bytes())
 		if err != nil {
@@ -136,7 +137,7 @@ func (d *DB) freeze(hasChores bool) (*layer, checkpoint.Input) {
 }
 
 // thaw replaces the frozen memtable by the tree that now holds it.
-func (d *DB) thaw(state checkpoint.State) {
+func (d *DB) thaw(state ledger.Checkpoint) {
 	d.mu.Lock()
 	v := d.current.Load()
 	l := v.layers.Load()

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/history"
 	"github.com/varvedb/varve/internal/layout"
+	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/replay"
@@ -79,7 +80,7 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 }
 
 // replayInto follows a route with checkpoints that belong to a copy, and returns the last.
-func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route history.Route, progress Progress) (checkpoint.State, error) {
+func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route history.Route, progress Progress) (ledger.Checkpoint, error) {
 	state, total := route.From, route.Log.Commits()
 	progress(0, total)
 	runBytes, release, err := d.env.roomToRestore(ctx, route.Log)

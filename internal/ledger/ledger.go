@@ -33,7 +33,8 @@ type Root struct {
 	Detached int64 `json:"detached,omitzero"`
 }
 
-// Checkpoint is a whole database as of a commit. The zero Checkpoint is an empty one.
+// Checkpoint is a whole database as of a commit, in a few hundred bytes whatever
+// its size. The zero Checkpoint is an empty one.
 type Checkpoint struct {
 	Number Number      `json:"number"`
 	Commit base.Commit `json:"commit"`

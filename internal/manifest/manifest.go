@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/layout"
+	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -44,7 +44,7 @@ type Manifest struct {
 	// have waited out.
 	LeaseDebt time.Duration `json:"leaseDebt,omitempty"`
 
-	Checkpoint checkpoint.State `json:"checkpoint"`
+	Checkpoint ledger.Checkpoint `json:"checkpoint"`
 	// Archives are those not yet entered in the checkpoint's ledger, in order.
 	Archives []base.ArchiveRef `json:"archives,omitempty"`
 	// Archived is the last commit in any archive. It is not before Checkpoint.

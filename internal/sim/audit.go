@@ -65,8 +65,8 @@ func (a *auditor) run(t *tenant) error {
 		}
 	}
 
-	var earlier []checkpoint.State
-	err = ledger.Open(a.pages, a.last.Checkpoint).History(a.ctx, func(c checkpoint.State) error {
+	var earlier []ledger.Checkpoint
+	err = ledger.Open(a.pages, a.last.Checkpoint).History(a.ctx, func(c ledger.Checkpoint) error {
 		earlier = append(earlier, c)
 		return nil
 	})
@@ -74,7 +74,7 @@ func (a *auditor) run(t *tenant) error {
 		return err
 	}
 	a.count("checkpoints", len(earlier)+1)
-	sample := []checkpoint.State{a.last.Checkpoint}
+	sample := []ledger.Checkpoint{a.last.Checkpoint}
 	if len(earlier) > 0 {
 		sample = append(sample, oneOf(a.dice("audit"), earlier...))
 	}
@@ -127,7 +127,7 @@ func (a *auditor) readLog() (log []logged, _ error) {
 	return log, err
 }
 
-func (a *auditor) checkCheckpoint(c checkpoint.State, want state, log []logged) error {
+func (a *auditor) checkCheckpoint(c ledger.Checkpoint, want state, log []logged) error {
 	if _, err := checkpoint.Check(a.ctx, a.pages, c); err != nil {
 		return err
 	}
