@@ -17,7 +17,7 @@ import (
 
 // Now returns a time of day that has surely come, whatever our clock has done.
 func (c *Collector) Now(ctx context.Context, p Policy) (base.Timestamp, error) {
-	m, err := manifest.Listed(objstore.WithPriority(ctx, objstore.PriorityBackground), c.env.Store.For(c.id.String()), c.id)
+	m, err := manifest.Listed(objstore.WithPriority(ctx, objstore.PriorityBackground), c.env.StoreFor(c.id), c.id)
 	if err != nil {
 		return 0, err
 	}
@@ -66,7 +66,7 @@ func (c *Collector) Erase(ctx context.Context, p Policy) (r Report, _ error) {
 	if err := clock.Sleep(ctx, p.Grace); err != nil {
 		return r, err
 	}
-	store := c.env.Store.For(c.id.String())
+	store := c.env.StoreFor(c.id)
 	m, err := manifest.Newest(ctx, store, c.id)
 	if err != nil {
 		return r, err

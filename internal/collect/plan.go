@@ -45,7 +45,7 @@ func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 
 // peek returns the timeline of a recent manifest.
 func (c *Collector) peek(ctx context.Context) (history.Timeline, error) {
-	store := c.env.Store.For(c.id.String())
+	store := c.env.StoreFor(c.id)
 	m, err := manifest.Listed(ctx, store, c.id)
 	if err != nil {
 		return history.Timeline{}, err

@@ -70,7 +70,7 @@ func (d *DB) checkpoint() bool {
 		return true
 	}
 	// History has no holes: the log is archived before a checkpoint passes it.
-	if d.WaitDurable(d.ctx, in.Commit.Seq) != nil || !d.persist("merging the log", func() error { return d.merge(nil) }) {
+	if d.WaitDurable(d.ctx, in.Commit.Seq) != nil || !d.mergeUntilDone() {
 		return false
 	}
 	changes, blobs := frozen.Changes()

@@ -53,7 +53,7 @@ func (d *DB) Branch(ctx context.Context, id base.DatabaseID) (base.Commit, error
 	}
 	first := d.firstOfCopy(id)
 	first.Checkpoint, first.Archives, first.Archived, first.Horizon = m.Checkpoint, m.Archives, m.Archived, m.Archived.Time
-	return first.Archived, manifest.Start(ctx, d.env.storeFor(id), d.env.Clock, first)
+	return first.Archived, manifest.Start(ctx, d.env.StoreFor(id), d.env.Clock, first)
 }
 
 // Progress is told how many commits a restore has replayed, of about how many.
@@ -76,7 +76,7 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 		return base.Commit{}, err
 	}
 	first.Archived, first.Horizon = first.Checkpoint.Commit, first.Checkpoint.Commit.Time
-	return first.Archived, manifest.Start(ctx, d.env.storeFor(id), d.env.Clock, first)
+	return first.Archived, manifest.Start(ctx, d.env.StoreFor(id), d.env.Clock, first)
 }
 
 // replayInto follows a route with checkpoints that belong to a copy, and returns the last.
@@ -89,7 +89,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	}
 	defer release()
 
-	pages := pack.NewStore(d.env.storeFor(first.DB), d.env.Cache, first.Lineage)
+	pages := pack.NewStore(d.env.StoreFor(first.DB), d.env.Cache, first.Lineage)
 	last := base.ObjectID{Epoch: first.Epoch}
 	newID := func() base.ObjectID { last.Number++; return last }
 	sizes := d.opts.Sizes

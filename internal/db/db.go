@@ -50,7 +50,8 @@ type Options struct {
 	HeatEvery time.Duration
 }
 
-func (o Options) withDefaults(env *Env) (Options, error) {
+// complete fills in the defaults, and checks the rest.
+func (o *Options) complete(env *Env) error {
 	o.Lease = cmp.Or(o.Lease, 2*time.Second)
 	o.Window = cmp.Or(o.Window, 32)
 	o.Pace = cmp.Or(o.Pace, wal.DefaultPace)
@@ -60,13 +61,13 @@ func (o Options) withDefaults(env *Env) (Options, error) {
 	o.HeatEvery = cmp.Or(o.HeatEvery, time.Minute)
 	switch {
 	case o.Lease < 0 || o.Lease > manifest.MaxLease:
-		return o, fmt.Errorf("lease %v is not between 0 and %v", o.Lease, manifest.MaxLease)
+		return fmt.Errorf("lease %v is not between 0 and %v", o.Lease, manifest.MaxLease)
 	case o.Window > manifest.MaxWindow:
-		return o, fmt.Errorf("window %d is over %d", o.Window, manifest.MaxWindow)
+		return fmt.Errorf("window %d is over %d", o.Window, manifest.MaxWindow)
 	case o.Pace.Base <= 0 || o.Pace.Max <= 0 || o.Pace.CommitsPerSegment <= 0:
-		return o, fmt.Errorf("log pace %+v is not positive", o.Pace)
+		return fmt.Errorf("log pace %+v is not positive", o.Pace)
 	}
-	return o, nil
+	return nil
 }
 
 // DB is an open database, of which this process is the one writer until it is
@@ -205,6 +206,14 @@ func (d *DB) persist(what string, work func() error) bool {
 		if clock.Sleep(d.ctx, pause) != nil {
 			return false
 		}
+	}
+}
+
+// warn logs the failure, if any, of work that can be left undone. Work that was
+// cut short by the database's end has not failed.
+func (d *DB) warn(what string, err error) {
+	if err != nil && d.Err() == nil {
+		d.logger.Warn(what, "err", err)
 	}
 }
 

@@ -42,15 +42,10 @@ func warm(ctx context.Context, store *objstore.Client, t tree.Tree, m *manifest.
 // heatLoop warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
 func (d *DB) heatLoop() {
-	report := func(what string, err error) {
-		if err != nil && d.Err() == nil {
-			d.logger.Warn(what, "err", err)
-		}
-	}
 	start := time.Now()
 	if m := d.chain.Current(); m.Heat != (manifest.HeatRef{}) {
 		err := warm(d.ctx, d.log.Store, tree.Open(d.pages, m.Checkpoint.Data), m, &d.warmedBytes)
-		if report("could not warm the cache", err); err == nil {
+		if d.warn("could not warm the cache", err); err == nil {
 			d.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", d.warmedBytes.Load())
 		}
 	}
@@ -66,7 +61,7 @@ func (d *DB) heatLoop() {
 			return
 		}
 		start = time.Now()
-		report("could not save the heat map", d.saveHeat())
+		d.warn("could not save the heat map", d.saveHeat())
 		pause = max(d.opts.HeatEvery, min(heatDuty*time.Since(start), 10*d.opts.HeatEvery))
 	}
 }

@@ -72,10 +72,15 @@ func (d *DB) mergeLoop() {
 			return
 		}
 		due = nil
-		if !d.persist("merging the log", func() error { return d.merge(nil) }) {
+		if !d.mergeUntilDone() {
 			return
 		}
 	}
+}
+
+// mergeUntilDone returns false if the database stopped first.
+func (d *DB) mergeUntilDone() bool {
+	return d.persist("merging the log", func() error { return d.merge(nil) })
 }
 
 // merge archives what is durable, and creates a manifest that raises the floor
@@ -129,11 +134,7 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 // next owner.
 func (d *DB) trimLoop() {
 	ctx := objstore.WithPriority(d.ctx, objstore.PriorityBackground)
-	report := func(err error) {
-		if err != nil && d.Err() == nil {
-			d.logger.Warn("could not delete archived log", "err", err)
-		}
-	}
+	report := func(err error) { d.warn("could not delete archived log", err) }
 	// Deletion stays one floor behind, so that readers who follow the manifests
 	// seldom find that a slot has gone.
 	var trimmed, floor base.Slot

@@ -27,11 +27,12 @@ const driftMarginDivisor = 10
 // rivalInterval is how often a takeover looks for a later claim. Most are over before the first look.
 const rivalInterval = 4 * time.Second
 
-func (e *Env) storeFor(id base.DatabaseID) *objstore.Client { return e.Store.For(id.String()) }
+// StoreFor returns the client whose requests are counted and scheduled as a database's own.
+func (e *Env) StoreFor(id base.DatabaseID) *objstore.Client { return e.Store.For(id.String()) }
 
 // Create makes an empty database. It does nothing if the database exists.
 func Create(ctx context.Context, env *Env, id base.DatabaseID) error {
-	return manifest.Start(ctx, env.storeFor(id), env.Clock, manifest.Manifest{Lineage: layout.Lineage{DB: id}})
+	return manifest.Start(ctx, env.StoreFor(id), env.Clock, manifest.Manifest{Lineage: layout.Lineage{DB: id}})
 }
 
 // Claim is what the newest manifest says of a database's writer.
@@ -43,7 +44,7 @@ type Claim struct {
 
 // LastOwner suggests whom to ask before taking a database over. It may be stale.
 func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error) {
-	m, err := manifest.Newest(ctx, env.storeFor(id), id)
+	m, err := manifest.Newest(ctx, env.StoreFor(id), id)
 	if err != nil {
 		return Claim{}, err
 	}
@@ -61,13 +62,9 @@ func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error)
 // The log is replayed meanwhile. Open may die at any point: its claim leaves the
 // next successor all that it needs.
 func Open(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*DB, error) {
-	opts, err := opts.withDefaults(env)
+	m, err := find(ctx, env, id, &opts)
 	if err != nil {
 		return nil, err
-	}
-	m, err := manifest.Listed(ctx, env.storeFor(id), id)
-	if err != nil {
-		return nil, fmt.Errorf("finding database %v: %w", id, err)
 	}
 	r := newReplica(env, m)
 	replayed, err := r.admit(ctx, m)
@@ -78,11 +75,23 @@ func Open(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*DB,
 	return open(ctx, r, m, opts)
 }
 
+// find completes opts, and returns a recent manifest to start from.
+func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*manifest.Manifest, error) {
+	if err := opts.complete(env); err != nil {
+		return nil, err
+	}
+	m, err := manifest.Listed(ctx, env.StoreFor(id), id)
+	if err != nil {
+		return nil, fmt.Errorf("finding database %v: %w", id, err)
+	}
+	return m, nil
+}
+
 // open takes a database over, given any of its manifests and a replica that may
 // already hold much of its log.
 func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (*DB, error) {
 	env, id := r.env, m.DB
-	chain, err := claim(ctx, r, m, opts)
+	chain, err := claimEpoch(ctx, r, m, opts)
 	if err != nil {
 		r.room.close()
 		return nil, fmt.Errorf("claiming database %v: %w", id, err)
@@ -108,9 +117,9 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (
 	return d, nil
 }
 
-// claim starts the next epoch. After a handover every round trip keeps clients
+// claimEpoch starts the next epoch. After a handover every round trip keeps clients
 // waiting, so the last of the log is read meanwhile, in case m is the newest.
-func claim(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (*manifest.Chain, error) {
+func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (*manifest.Chain, error) {
 	var reading sync.WaitGroup
 	readCtx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -143,7 +152,7 @@ func (d *DB) takeOverUnlessOvertaken(ctx context.Context, r *replica, claim *man
 // explain tells damage from being overtaken: a faster successor may have archived
 // and deleted what we found missing. Only creating a manifest can rule that out.
 func (d *DB) explain(ctx context.Context, err error) error {
-	if damage := (*base.DamageError)(nil); errors.As(err, &damage) {
+	if _, damaged := errors.AsType[*base.DamageError](err); damaged {
 		if err := d.chain.Update(ctx, func(*manifest.Manifest) {}); errors.Is(err, base.ErrFenced) {
 			return err
 		}
@@ -221,7 +230,7 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 	d.env.add(d)
 	d.workers.Go(func() {
 		// The first merge, if there was a takeover, records that it has completed.
-		if d.persist("merging the log", func() error { return d.merge(nil) }) {
+		if d.mergeUntilDone() {
 			d.mergeLoop()
 		}
 	})

@@ -35,7 +35,7 @@ type replica struct {
 }
 
 func newReplica(env *Env, m *manifest.Manifest) *replica {
-	store := env.storeFor(m.DB)
+	store := env.StoreFor(m.DB)
 	return &replica{
 		env:   env,
 		log:   wal.Log{Store: store, Blobs: blob.NewStore(store, env.Cache, m.Lineage), Lineage: m.Lineage},

@@ -2,7 +2,6 @@ package db
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,13 +43,9 @@ type warmUp struct {
 
 // Follow starts a standby. End it with Promote or Close.
 func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*Standby, error) {
-	opts, err := opts.withDefaults(env)
+	m, err := find(ctx, env, id, &opts)
 	if err != nil {
 		return nil, err
-	}
-	m, err := manifest.Listed(ctx, env.storeFor(id), id)
-	if err != nil {
-		return nil, fmt.Errorf("finding database %v: %w", id, err)
 	}
 	s := &Standby{opts: opts, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
 	s.warming <- warmUp{manifest: m}

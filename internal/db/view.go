@@ -40,7 +40,7 @@ func (d *DB) ViewAt(ctx context.Context, at base.Timestamp, retention time.Durat
 		if v.seq = c.Last.Seq; last {
 			l.active.Apply(v.seq, c.Batch)
 		} else {
-			l.tree, err = v.spill(ctx, l.tree, c)
+			l.tree, err = v.writeScratch(ctx, l.tree, c)
 		}
 		return err
 	})
@@ -53,7 +53,7 @@ func (d *DB) ViewAt(ctx context.Context, at base.Timestamp, retention time.Durat
 	return v, nil
 }
 
-func (v *View) spill(ctx context.Context, onto tree.Tree, c replay.Changes) (tree.Tree, error) {
+func (v *View) writeScratch(ctx context.Context, onto tree.Tree, c replay.Changes) (tree.Tree, error) {
 	d := v.version.db
 	ctx = objstore.WithPriority(ctx, objstore.PriorityCheckpoint)
 	w := d.pages.NewWriter(ctx, func() base.ObjectID {

@@ -33,7 +33,7 @@ func (m *Monitor) Collect(s Series) {
 		id := manager.DB().ID()
 		s := s.with("database", strings.ToValidUTF8(cmp.Or(names[id], id.String()), "?"))
 		s.database(manager)
-		s.store(env.Store.For(id.String()).Stats())
+		s.store(env.StoreFor(id).Stats())
 		s.cache(pages.Databases[id], traffic[id])
 	}
 }

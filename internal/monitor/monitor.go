@@ -97,7 +97,7 @@ func (m *Monitor) sample() {
 		}
 	}
 	for id, manager := range open {
-		spent := m.cfg.Env.Store.For(id.String()).Stats().Dollars()
+		spent := m.cfg.Env.StoreFor(id).Stats().Dollars()
 		if m.databases[id] == nil {
 			m.databases[id] = &watched{manager: manager, dollars: spent, used: now}
 		}

@@ -61,7 +61,7 @@ func (s *Steward) Windows(ctx context.Context, name string) ([]Window, error) {
 
 // earliest is not before the database was made, although a restore to then would give an empty one.
 func (s *Steward) earliest(ctx context.Context, id base.DatabaseID, retention time.Duration) (base.Timestamp, error) {
-	store := s.Env.Store.For(id.String())
+	store := s.Env.StoreFor(id)
 	newest, err := manifest.Listed(ctx, store, id)
 	if err != nil {
 		return 0, err
