@@ -108,9 +108,7 @@ func (c *Chain) Update(ctx context.Context, edit func(*Manifest)) error {
 			c.current.Store(next)
 			return nil
 		}
-		select {
-		case <-time.After(rejectedPause):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, rejectedPause) != nil {
 			c.err = fmt.Errorf("creating manifest %d: %w", next.Number, err)
 			return c.err
 		}
@@ -121,16 +119,12 @@ func (c *Chain) Update(ctx context.Context, edit func(*Manifest)) error {
 // has read one, or nil when ctx ends. It may miss one: only Update can rule that out.
 func (c *Chain) Watch(ctx context.Context, interval time.Duration) error {
 	own := c.Current()
-	for {
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return nil
-		}
+	for clock.Sleep(ctx, interval) == nil {
 		if m, err := Listed(ctx, c.store, own.DB); err == nil && m.Epoch > own.Epoch {
 			return fencedBy(m)
 		}
 	}
+	return nil
 }
 
 func fencedBy(m *Manifest) error {
@@ -151,7 +145,7 @@ func put(ctx context.Context, store *objstore.Client, m *Manifest, data []byte) 
 	// Takeovers and the log's floor wait for manifests, and they are tiny.
 	ctx = objstore.WithPriority(ctx, objstore.PriorityLog)
 	err = store.Create(ctx, layout.Manifest(m.DB, m.Number), data, decodeInto(m.DB, m.Number, &winner))
-	if taken := (*objstore.TakenError)(nil); errors.As(err, &taken) {
+	if taken, ok := errors.AsType[*objstore.TakenError](err); ok {
 		return Decode(taken.Data)
 	}
 	return nil, err

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/varvedb/varve/internal/clock"
 )
 
 // scheduler is what all views of a Client share: the lanes, and what has been
@@ -148,11 +150,6 @@ func (s *scheduler) pause(ctx context.Context, failures int) time.Duration {
 	s.mu.Lock()
 	d := pauseAfter(failures, s.random.Float64())
 	s.mu.Unlock()
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
+	_ = clock.Sleep(ctx, d) // callers look at ctx themselves
 	return d
 }

@@ -82,7 +82,7 @@ func (l Log) sealSlots(ctx context.Context, epoch base.Epoch, slots []base.Slot)
 		group.Go(func() error {
 			var found *Segment
 			err := l.Store.Create(ctx, l.slotName(epoch, slot), seal, l.slotCheck(epoch, slot, &found))
-			if taken := (*objstore.TakenError)(nil); errors.As(err, &taken) {
+			if _, taken := errors.AsType[*objstore.TakenError](err); taken {
 				segments[i] = slot
 				return nil
 			}

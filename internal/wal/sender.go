@@ -142,9 +142,7 @@ func (s *sender) add(entries []*Entry) {
 // not give up while the writer lives.
 func (s *sender) spill(g Group, body []byte) {
 	for s.log.Blobs.Write(s.ctx, g.Spill, body) != nil {
-		select {
-		case <-time.After(maxBackoff):
-		case <-s.ctx.Done():
+		if clock.Sleep(s.ctx, maxBackoff) != nil {
 			return
 		}
 	}
@@ -168,7 +166,7 @@ func (s *sender) send(now clock.Instant) {
 		epoch := s.cfg.Epoch.Number
 		r := result{flight: f}
 		r.err = s.log.Store.TryCreate(ctx, s.log.slotName(epoch, f.slot), f.data, s.log.slotCheck(epoch, f.slot, &other))
-		if taken := (*objstore.TakenError)(nil); errors.As(r.err, &taken) {
+		if _, taken := errors.AsType[*objstore.TakenError](r.err); taken {
 			// Only a seal can be there. Anything else would mean a second writer
 			// in our epoch, which is just as good a reason to stop.
 			r.outcome = outcomeSealed
