@@ -1,5 +1,5 @@
 // Package base holds the vocabulary that every layer shares: identifiers,
-// references to stored objects, and the error for damaged data.
+// references to stored objects, the classes of error, and word of stalls.
 package base
 
 import (
@@ -68,8 +68,8 @@ type Commit struct {
 	Time Timestamp `json:"time"`
 }
 
-// ObjectID identifies a pack, blob or archive within a database and its
-// branches. An epoch's writer numbers all three kinds from one counter.
+// ObjectID identifies a pack, blob, archive or heat map within a database and its
+// branches. An epoch's writer numbers all four kinds from one counter.
 type ObjectID struct {
 	Epoch  Epoch  `json:"epoch"`
 	Number uint64 `json:"number"`

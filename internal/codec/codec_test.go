@@ -24,7 +24,7 @@ func TestSumIsStable(t *testing.T) {
 
 func TestEnvelopeCatchesEveryFlipAndCut(t *testing.T) {
 	object := seal(format, "body")
-	if body, err := format.Open(object); err != nil || string(body) != "body" || !format.Matches(object) {
+	if body, err := format.Open(object); err != nil || string(body) != "body" {
 		t.Fatalf("got %q, %v", body, err)
 	}
 	for bit := range 8 * len(object) {

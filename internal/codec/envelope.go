@@ -55,11 +55,6 @@ func RecordedSum(object []byte) uint64 {
 	return binary.LittleEndian.Uint64(object[len(object)-sumBytes:])
 }
 
-// Matches reports whether object claims to be of this kind. It checks nothing.
-func (f Format) Matches(object []byte) bool {
-	return len(object) >= magicBytes && string(object[:magicBytes]) == f.Magic
-}
-
 // Open checks an envelope and returns its body, which aliases object.
 func (f Format) Open(object []byte) ([]byte, error) {
 	end := len(object) - sumBytes
@@ -68,7 +63,7 @@ func (f Format) Open(object []byte) ([]byte, error) {
 		return nil, errTruncated
 	case Sum(object[:end]) != binary.LittleEndian.Uint64(object[end:]):
 		return nil, ErrChecksum
-	case !f.Matches(object):
+	case string(object[:magicBytes]) != f.Magic:
 		return nil, fmt.Errorf("is of kind %q, not %q", object[:magicBytes], f.Magic)
 	case object[magicBytes] != f.Version:
 		return nil, fmt.Errorf("has format %s version %d, and this build reads version %d",

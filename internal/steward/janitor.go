@@ -19,9 +19,9 @@ import (
 // unfinishedLimit is how long a copy may take before it is taken to have crashed.
 const unfinishedLimit = 24 * time.Hour
 
-// pace is both the time between a database's rounds and the grace of its dead
-// objects: ten minutes, unless its whole retention is under a few hours.
-func pace(retention time.Duration) time.Duration {
+// roundEvery is both the time between a database's rounds and the grace of its
+// dead objects: ten minutes, unless its whole retention is under a few hours.
+func roundEvery(retention time.Duration) time.Duration {
 	return min(max(retention/20, 5*time.Second), 10*time.Minute)
 }
 
@@ -82,7 +82,7 @@ func (j *janitor) wake() {
 }
 
 func (s *Steward) patrol(ctx context.Context) {
-	for every := pace(s.Retention); ; {
+	for every := roundEvery(s.Retention); ; {
 		select {
 		case <-time.After(every):
 		case <-s.janitor.woken:
@@ -93,9 +93,9 @@ func (s *Steward) patrol(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		every = pace(s.Retention)
+		every = roundEvery(s.Retention)
 		for id := range state.Settings {
-			every = min(every, pace(state.Retention(id, s.Retention)))
+			every = min(every, roundEvery(state.Retention(id, s.Retention)))
 		}
 		s.visitAll(ctx, state)
 	}
@@ -120,7 +120,7 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 		s.janitor.workers.Go(func() {
 			defer w.busy.Store(false)
 			open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
-			r, err := work(ctx, w, collect.Policy{Retention: retention, Grace: pace(retention), Open: open, Gone: s.gone})
+			r, err := work(ctx, w, collect.Policy{Retention: retention, Grace: roundEvery(retention), Open: open, Gone: s.gone})
 			if errors.Is(err, base.ErrClosed) {
 				w.lookedAt = 0 // it was closed for being idle, with the round half done
 			}

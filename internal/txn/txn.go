@@ -7,11 +7,11 @@
 // of that. Commit checks once more and appends, under one mutex. So a transaction
 // that writes behaves as if it ran alone at its commit, and one that does not,
 // as if it ran at its snapshot. The whole of that argument is in history.go,
-// lastwrite.go, readset.go, read.go, quiet.go, scan.go and commit.go.
+// lastwrite.go, readset.go, spanset.go, read.go, quiet.go, scan.go and commit.go.
 //
-// The rest (schedule.go, heat.go, load.go, escalate.go, package lock) only puts
-// transactions in an order in which validation will pass. A mistake there costs
-// time, never a right answer, and so it is free to guess, and to take locks away.
+// The rest (schedule.go, heat.go, optimism.go, load.go, escalate.go, package lock)
+// only puts transactions in an order in which validation will pass. A mistake there
+// costs time, never a right answer, and so it is free to guess, and to take locks away.
 package txn
 
 import (
