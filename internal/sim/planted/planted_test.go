@@ -54,6 +54,15 @@ func failingTest(pkg, test, evidence string, flags ...string) catcher {
 	return catcher{pkg, "test", args, regexp.MustCompile(evidence)}
 }
 
+// TestPatchesApply is quick, so a change that strands a patch is told at once.
+func TestPatchesApply(t *testing.T) {
+	files, err := filepath.Glob("testdata/*")
+	must(t, err)
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) { plant(t, "../..", parse(t, file).edits) })
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*enabled {
 		t.Skip("run make planted")
