@@ -26,7 +26,7 @@ func Find(ctx context.Context, env *db.Env, name string) (id base.DatabaseID, _ 
 	if err != nil {
 		return id, fmt.Errorf("reading the system database, %v: %w", base.SystemDatabase, err)
 	}
-	d, ok := state.Find(name, system.Now)
+	d, ok := state.Find(name)
 	if !ok {
 		return id, fmt.Errorf("there is no database called %q", name)
 	}

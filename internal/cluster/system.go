@@ -20,7 +20,8 @@ import (
 const (
 	readSystem peer.Method[system.Version, *system.State] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
-	applySystem peer.Method[system.Change, bool] = "system.apply/1"
+	applySystem peer.Method[system.Change, bool]       = "system.apply/1"
+	markLog     peer.Method[base.DatabaseID, txn.Mark] = "system.mark/1"
 	// systemChanged is answered once a node will no longer act on an earlier state.
 	systemChanged peer.Method[struct{}, struct{}] = "system.changed/1"
 
@@ -40,10 +41,7 @@ func (s sharedSystem) Read(ctx context.Context, since system.Version) (state *sy
 		} else {
 			state, err = readSystem.Call(ctx, c.Peers, at, since)
 		}
-		if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrUnknownOutcome) || ownerHasLeft(err) {
-			return fmt.Errorf("%w: %v", peer.ErrNotSent, err)
-		}
-		return err
+		return repeatable(err)
 	})
 	return state, err
 }
@@ -51,7 +49,7 @@ func (s sharedSystem) Read(ctx context.Context, since system.Version) (state *sy
 func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 	c := s.c
 	// A tombstone is dated by this node, and its retention runs from then. The owner checks only its own clock.
-	if _, err := c.env.CheckClock(); err != nil && len(change.Bury) > 0 {
+	if _, err := c.env.CheckClock(); err != nil && len(change.Bury)+len(change.Record) > 0 {
 		return fmt.Errorf("%w: %w", base.ErrNotCommitted, err)
 	}
 	return c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
@@ -73,6 +71,27 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 	})
 }
 
+func (s sharedSystem) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Mark, err error) {
+	c := s.c
+	err = c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
+		if at == c.self {
+			mark, err = c.markLog(ctx, c.self, id)
+		} else {
+			mark, err = markLog.Call(ctx, c.Peers, at, id)
+		}
+		return repeatable(err)
+	})
+	return mark, err
+}
+
+// repeatable has a call that does no harm twice sent again, if its node has gone.
+func repeatable(err error) error {
+	if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrUnknownOutcome) || ownerHasLeft(err) {
+		return fmt.Errorf("%w: %v", peer.ErrNotSent, err)
+	}
+	return err
+}
+
 func ownerHasLeft(err error) bool {
 	return errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced)
 }
@@ -80,10 +99,15 @@ func ownerHasLeft(err error) bool {
 func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
 	applySystem.Serve(c.Peers, c.applySystem)
+	markLog.Serve(c.Peers, c.markLog)
 	systemChanged.Serve(c.Peers, func(ctx context.Context, _ peer.ID, none struct{}) (struct{}, error) {
 		c.System.CatchUp(context.WithoutCancel(ctx))
 		return none, nil
 	})
+}
+
+func (c *Cluster) markLog(ctx context.Context, _ peer.ID, id base.DatabaseID) (txn.Mark, error) {
+	return system.Local{Opener: c}.Mark(ctx, id)
 }
 
 func (c *Cluster) readSystem(ctx context.Context, reader peer.ID, since system.Version) (*system.State, error) {

@@ -71,6 +71,13 @@ func (v *visitors) held() (holds []manifest.Hold) {
 	return holds
 }
 
+// Last returns the last commit that has been appended.
+func (d *DB) Last() base.Commit {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.last
+}
+
 // Window returns the times that can be restored under the given retention.
 func (d *DB) Window(retention time.Duration) (earliest, latest base.Timestamp) {
 	now := d.env.Clock.Wall()
@@ -120,9 +127,7 @@ func (d *DB) settle(ctx context.Context, at base.Timestamp) (err error) {
 	if d.chain.Current().Archived.Time >= at {
 		return nil
 	}
-	d.mu.Lock()
-	last := d.last
-	d.mu.Unlock()
+	last := d.Last()
 	if last.Time >= at {
 		err = d.WaitDurable(ctx, last.Seq)
 	} else {

@@ -51,7 +51,7 @@ func (s *Steward) Progress(ctx context.Context, source string, at base.Timestamp
 
 // Branch makes a new database of all that another has committed.
 func (s *Steward) Branch(ctx context.Context, source, as string) (Copy, error) {
-	return s.copy(ctx, source, system.Now, as, func(d *db.DB, id base.DatabaseID, _ time.Duration) (base.Commit, error) {
+	return s.copy(ctx, source, present, as, func(d *db.DB, id base.DatabaseID, _ time.Duration) (base.Commit, error) {
 		last, err := d.Branch(ctx, id)
 		if err != nil {
 			return last, err
@@ -59,7 +59,7 @@ func (s *Steward) Branch(ctx context.Context, source, as string) (Copy, error) {
 		// A dropped source is emptied when it expires, which it may have done before it was pinned.
 		state, err := s.System.Refresh(ctx)
 		if err == nil {
-			_, err = find(state, d.ID().String(), system.Now)
+			_, err = find(state, d.ID().String(), present)
 		}
 		return last, err
 	})
@@ -81,7 +81,7 @@ func (s *Steward) copy(ctx context.Context, source string, at base.Timestamp, as
 		return Copy{}, err
 	}
 	retention := state.Retention(from.ID, s.Retention)
-	if at != system.Now {
+	if at != present {
 		if err := d.CheckWindow(at, retention); err != nil {
 			return Copy{}, err
 		}
@@ -124,7 +124,7 @@ func (s *Steward) abandon(ctx context.Context, t system.Tombstone) {
 	defer cancel()
 	t.Dropped, t.Stage = s.now(), system.Expired
 	err := s.System.Update(ctx, func(state *system.State) (change system.Change, _ error) {
-		if _, finished := state.Find(t.ID.String(), system.Now); !finished {
+		if _, finished := state.Find(t.ID.String()); !finished {
 			change.Exhume = slices.DeleteFunc(slices.Clone(state.Tombstones), func(o system.Tombstone) bool { return o.ID != t.ID })
 			change.Bury = []system.Tombstone{t}
 		}

@@ -74,7 +74,7 @@ func (r *rig) create(name string) *db.DB {
 	r.t.Helper()
 	d := system.Database{Name: name, ID: base.NewDatabaseID()}
 	r.must(r.node.Create(r.ctx, d.ID))
-	r.must(r.System.Apply(r.ctx, system.Change{Link: []system.Database{d}}))
+	r.must(r.System.Update(r.ctx, func(*system.State) (system.Change, error) { return system.Change{Link: []system.Database{d}}, nil }))
 	return r.open(name)
 }
 

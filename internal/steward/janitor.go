@@ -127,7 +127,7 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 			s.report(ctx, id, r, err)
 		})
 	}
-	visit(base.SystemDatabase, s.tend)
+	visit(base.SystemDatabase, s.tendSystem)
 	for _, d := range state.Databases {
 		visit(d.ID, s.tend)
 	}

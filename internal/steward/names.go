@@ -4,23 +4,37 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/collect"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/system"
 )
 
+// present stands for now where a time may be given.
+const present = base.Timestamp(math.MaxInt64)
+
+// find returns the database that a name, or an ID, stood for at a time.
 func find(state *system.State, name string, at base.Timestamp) (system.Database, error) {
-	d, ok := state.Find(name, at)
-	if !ok {
-		return d, fmt.Errorf("%w: %q", ErrNotFound, name)
-	}
-	for _, t := range state.DroppingAt(name, at) {
-		if t.ID != d.ID {
-			return d, fmt.Errorf("%w: at %v, %q was being dropped or replaced: give the ID of the old database, %v, or of the new, %v",
-				ErrInvalid, at, name, t.ID, d.ID)
+	var holder system.Database
+	if at != present {
+		var err error
+		if holder, err = state.Holder(name, at); err != nil {
+			return holder, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
-	return d, nil
+	if holder == (system.Database{}) {
+		if d, ok := state.Find(name); ok {
+			return d, nil
+		}
+		return holder, fmt.Errorf("%w: %q", ErrNotFound, name)
+	}
+	if d, ok := state.Find(holder.ID.String()); ok {
+		return d, nil
+	}
+	return holder, fmt.Errorf("%w: the retention has ended of the one that was called %q at %v", ErrNotFound, name, at)
 }
 
 func checkFree(state *system.State, name string) error {
@@ -62,4 +76,26 @@ func (s *Steward) Rename(ctx context.Context, from, to string, replace bool) err
 		}
 		return change, nil
 	})
+}
+
+// tendSystem collects the system database, and forgets who had a name once no
+// database can be restored to that time.
+func (s *Steward) tendSystem(ctx context.Context, w *ward, p collect.Policy) (collect.Report, error) {
+	r, err := s.tend(ctx, w, p)
+	state, longest := s.System.Last(), s.Retention
+	for _, settings := range state.Settings {
+		longest = max(longest, settings.Retention)
+	}
+	outlived := func(now base.Timestamp) []system.Former {
+		horizon := base.TimestampOf(now.Time().Add(-longest - 2*db.MaxClockSkew))
+		return slices.DeleteFunc(slices.Clone(state.Formers), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
+	}
+	if err != nil || len(outlived(s.now())) == 0 {
+		return r, err
+	}
+	now, err := w.collector.Now(ctx, p) // the clock's word is not taken
+	if forget := outlived(now); err == nil && len(forget) > 0 {
+		err = s.System.Apply(ctx, system.Change{Forget: forget})
+	}
+	return r, err
 }

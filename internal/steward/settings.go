@@ -51,7 +51,7 @@ func (s *Steward) SetPace(ctx context.Context, name string, pace int) error {
 
 func (s *Steward) configure(ctx context.Context, name string, edit func(*system.Settings)) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
-		d, err := find(state, name, system.Now)
+		d, err := find(state, name, present)
 		settings := state.Settings[d.ID]
 		edit(&settings)
 		change := system.Change{

@@ -25,7 +25,9 @@ func run(t *testing.T, test func(*rig)) {
 		store := simstore.New(simstore.NewMemory(), 1)
 		t.Cleanup(func() { store.Close() })
 		store.SetFaults(simstore.Typical())
-		test(newRig(t, dbtest.NewEnv(t, store.Bucket("node")), db.Options{}, retention))
+		env := dbtest.NewEnv(t, store.Bucket("node"))
+		env.Clock = &skewed{Clock: env.Clock}
+		test(newRig(t, env, db.Options{}, retention))
 	})
 }
 
@@ -48,8 +50,8 @@ func (r *rig) says(name, want string) {
 
 func (r *rig) drop(name string) {
 	d, _ := r.state().Lookup(name)
-	r.must(r.System.Apply(r.ctx, system.Change{
-		Unlink: []system.Database{d}, Bury: []system.Tombstone{{Database: d, Dropped: base.TimestampOf(time.Now())}},
+	r.must(r.System.Update(r.ctx, func(*system.State) (system.Change, error) {
+		return system.Change{Unlink: []system.Database{d}, Bury: []system.Tombstone{system.Dropping(d, time.Now())}}, nil
 	}))
 }
 
@@ -66,7 +68,7 @@ func TestANameMeansWhatItMeantAtTheTime(t *testing.T) {
 	run(t, func(r *rig) {
 		r.create("shop")
 		good := r.say("shop", "good")
-		r.say("shop", "bad")
+		bad := r.say("shop", "bad")
 		r.must(second(r.Restore(r.ctx, "shop", good, "fixed")))
 		r.refused(r.Rename(r.ctx, "fixed", "SHOP", false), steward.ErrExists)
 		r.must(r.Rename(r.ctx, "fixed", "shop", true))
@@ -75,7 +77,7 @@ func TestANameMeansWhatItMeantAtTheTime(t *testing.T) {
 
 		r.must(second(r.Restore(r.ctx, "shop", later, "of the copy")))
 		r.says("of the copy", "better")
-		r.must(second(r.Restore(r.ctx, "shop", good+1e6/2, "of the original")))
+		r.must(second(r.Restore(r.ctx, "shop", bad, "of the original")))
 		r.says("of the original", "bad")
 
 		r.refused(second(r.Undrop(r.ctx, "shop", "")), steward.ErrExists)
@@ -201,29 +203,6 @@ func TestRetentionAndPaceSetTogetherBothStand(t *testing.T) {
 			if both.Wait(); r.state().Settings[id] != want {
 				r.t.Errorf("got %+v, want %+v", r.state().Settings[id], want)
 			}
-		}
-	})
-}
-
-func TestANameIsRefusedForATimeAtWhichItWasChangingHands(t *testing.T) {
-	run(t, func(r *rig) {
-		old := r.create("shop").ID()
-		r.create("next")
-		before := r.say("shop", "before")
-		var during base.Timestamp
-		r.interloper.Store(&interloper{system.Dropped, func() {
-			time.Sleep(time.Second)
-			during = r.say("shop", "during")
-		}})
-		r.must(r.Rename(r.ctx, "next", "shop", true))
-		after := r.say("shop", "after")
-
-		r.refused(second(r.Restore(r.ctx, "shop", during, "by name")), steward.ErrInvalid)
-		r.must(second(r.Restore(r.ctx, old.String(), during, "by id")))
-		r.says("by id", "during")
-		for word, at := range map[string]base.Timestamp{"before": before, "after": after} {
-			r.must(second(r.Restore(r.ctx, "shop", at, word)))
-			r.says(word, word)
 		}
 	})
 }

@@ -115,15 +115,29 @@ func (c *Cache) Update(ctx context.Context, decide func(*State) (Change, error))
 		if err != nil {
 			return err
 		}
+		overlapping, err := c.recordFormers(ctx, state, &change)
+		if err != nil {
+			return err
+		}
 		// Each ErrStale is another change that succeeded, so this loop starves
 		// only while the system as a whole makes progress.
 		if err := c.store.Apply(ctx, change); !errors.Is(err, ErrStale) {
 			c.CatchUp(ctx)
-			if err == nil && len(change.Unlink) > 0 && len(change.Bury) > 0 {
-				c.endDrops(ctx, change.Bury)
+			if err == nil {
+				c.followUp(ctx, change, overlapping)
 			}
 			return err
 		}
+	}
+}
+
+// followUp records what is known only once everybody has heard of a change.
+func (c *Cache) followUp(ctx context.Context, change Change, overlapping []Former) {
+	if len(change.Unlink) > 0 && len(change.Bury) > 0 {
+		c.endDrops(ctx, change.Bury)
+	}
+	for _, f := range overlapping {
+		c.narrow(ctx, f)
 	}
 }
 

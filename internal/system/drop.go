@@ -17,11 +17,6 @@ func Dropping(d Database, now time.Time) Tombstone {
 	return Tombstone{Database: d, Dropped: base.TimestampOf(now), Until: base.TimestampOf(now.Add(dropLimit))}
 }
 
-// DroppingAt returns the tombstones of a name whose drops may have been under way at a time.
-func (s *State) DroppingAt(name string, at base.Timestamp) []Tombstone {
-	return slices.DeleteFunc(s.DroppedAs(name), func(t Tombstone) bool { return at <= t.Dropped || at > t.Until })
-}
-
 // AwaitDrops returns when every node has heard of each drop of a name that has
 // been made. Whoever made one may still be waiting, or have been cut short.
 func (c *Cache) AwaitDrops(ctx context.Context, name string) error {

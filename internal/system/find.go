@@ -2,23 +2,12 @@ package system
 
 import (
 	"cmp"
-	"math"
 	"slices"
-
-	"github.com/varvedb/varve/internal/base"
 )
 
-// Now is a time after every drop.
-const Now = base.Timestamp(math.MaxInt64)
-
-// Find returns the database that a name stood for at a time: the first to be
-// dropped since, or else the one that has the name now, or else the last that
-// had it. A database's ID serves as a name that is never ambiguous.
-func (s *State) Find(name string, at base.Timestamp) (Database, bool) {
-	dropped := s.DroppedAs(name)
-	if i := slices.IndexFunc(dropped, func(t Tombstone) bool { return t.Dropped >= at }); i >= 0 {
-		return dropped[i].Database, true
-	}
+// Find returns the database that has a name, or else the last that was dropped
+// under it. A database's ID serves as a name that is never ambiguous.
+func (s *State) Find(name string) (Database, bool) {
 	if d, ok := s.Lookup(name); ok {
 		return d, true
 	}
@@ -27,6 +16,7 @@ func (s *State) Find(name string, at base.Timestamp) (Database, bool) {
 			return d, true
 		}
 	}
+	dropped := s.DroppedAs(name)
 	if len(dropped) == 0 {
 		return Database{}, false
 	}

@@ -17,6 +17,7 @@ import (
 // The first byte of a key says what it holds:
 //
 //	'a' | piece uint32   a piece of Accounts.Data
+//	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'h'                  header, as JSON
 //	'n' | folded name    Database, as JSON
 //	'r' | node           one of the Readers; empty
@@ -24,6 +25,7 @@ import (
 //	't' | id             Tombstone, as JSON
 const (
 	accountsTag  = 'a'
+	formerTag    = 'f'
 	headerTag    = 'h'
 	nameTag      = 'n'
 	readerTag    = 'r'
@@ -88,6 +90,17 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 	})
 }
 
+// Mark implements Store, for the databases that this node can open.
+func (l Local) Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	m, err := l.Opener.Open(ctx, id)
+	if err != nil {
+		return txn.Mark{}, err
+	}
+	return m.Mark(ctx)
+}
+
 func (l Local) run(ctx context.Context, opts txn.Options, work func(*txn.Txn) error) error {
 	m, err := l.Opener.Open(ctx, base.SystemDatabase)
 	if err == nil {
@@ -121,6 +134,10 @@ func Decode(it kv.Iterator) (*State, error) {
 		switch data := it.Value().Data(); it.Key()[0] {
 		case accountsTag:
 			state.Accounts.Data = append(state.Accounts.Data, data...)
+		case formerTag:
+			var f Former
+			err = json.Unmarshal(data, &f)
+			state.Formers = append(state.Formers, f)
 		case headerTag:
 			var h header
 			err = json.Unmarshal(data, &h)
@@ -168,6 +185,16 @@ func applyNames(ctx context.Context, t *txn.Txn, change Change) error {
 			return err
 		}
 	}
+	for _, f := range change.Forget {
+		if err := swap(ctx, t, formerKey(f), encode(f), nil); err != nil {
+			return err
+		}
+	}
+	for _, f := range change.Record {
+		if err := swap(ctx, t, formerKey(f), nil, encode(f)); err != nil {
+			return err
+		}
+	}
 	for id, settings := range change.Expect {
 		if err := swap(ctx, t, idKey(settingsTag, id), encodeSettings(settings), encodeSettings(settings)); err != nil {
 			return err
@@ -192,6 +219,10 @@ func applySettings(ctx context.Context, t *txn.Txn, changed map[base.DatabaseID]
 
 func nameKey(name string) []byte                { return append([]byte{nameTag}, Fold(name)...) }
 func idKey(tag byte, id base.DatabaseID) []byte { return append([]byte{tag}, id[:]...) }
+
+func formerKey(f Former) []byte {
+	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "%c%s\x00", formerTag, Fold(f.Name)), f.Turn)
+}
 
 // swap replaces an entry if it is old. Nil stands for no entry.
 func swap(ctx context.Context, t *txn.Txn, key []byte, old, new kv.Value) error {

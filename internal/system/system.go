@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Version counts the changes made to the system database. Zero is a new store.
@@ -65,6 +66,7 @@ type State struct {
 	Version    Version                      `json:"version"`
 	Databases  map[string]Database          `json:"databases"` // by Fold(name)
 	Tombstones []Tombstone                  `json:"tombstones"`
+	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
 	Settings   map[base.DatabaseID]Settings `json:"settings"`
 	Accounts   Accounts                     `json:"accounts"`
 }
@@ -103,6 +105,8 @@ type Change struct {
 	Link      []Database                   `json:"link"`   // each name must be free
 	Exhume    []Tombstone                  `json:"exhume"` // each must be there, just so
 	Bury      []Tombstone                  `json:"bury"`
+	Forget    []Former                     `json:"forget"` // each must be there, just so
+	Record    []Former                     `json:"record"` // each turn must be free
 	Expect    map[base.DatabaseID]Settings `json:"expect"` // each must have just those settings
 	Configure map[base.DatabaseID]Settings `json:"configure"`
 	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
@@ -121,4 +125,6 @@ type Store interface {
 	Read(ctx context.Context, since Version) (*State, error)
 	// Apply makes a change durable.
 	Apply(ctx context.Context, change Change) error
+	// Mark marks the log of any database, wherever that is open.
+	Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error)
 }

@@ -75,7 +75,7 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint) (base.
 	m := t.m
 	m.commitMu.Lock()
 	defer m.commitMu.Unlock()
-	if !t.valid() {
+	if !t.valid() || t.marks != m.marks.Load() {
 		return base.Commit{}, ErrConflict
 	}
 	defer m.renewSpellLocked(m.breakSpellLocked(&changes))

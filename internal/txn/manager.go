@@ -19,6 +19,7 @@ type Manager struct {
 	// commitMu makes the last validation, the append and the history's record of it one step.
 	commitMu spin.Mutex
 	history  history
+	marks    atomic.Uint64 // how often Mark has been called
 	quiet    atomic.Pointer[quietSpell]
 
 	locks   lock.Table
@@ -75,7 +76,7 @@ func (m *Manager) Stats() Stats {
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	m.begun.Add(1)
-	t := &Txn{m: m, opts: opts}
+	t := &Txn{m: m, opts: opts, marks: m.marks.Load()}
 	if !opts.ReadOnly {
 		t.locks = m.locks.NewOwner()
 	}

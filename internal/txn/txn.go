@@ -117,6 +117,7 @@ type Txn struct {
 	m     *Manager
 	opts  Options
 	ended bool
+	marks uint64 // the manager's, when this attempt began
 
 	snap    *db.Snapshot // nil before an attempt's first read
 	seen    base.Seq     // of the newest snapshot that any attempt has had
@@ -142,6 +143,7 @@ func (t *Txn) Restart() {
 	}
 	t.escalate()
 	t.forget()
+	t.marks = t.m.marks.Load()
 }
 
 // Confirm waits until all that has been read is durable, and checks that this

@@ -1,0 +1,141 @@
+package system
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/varvedb/varve/internal/base"
+)
+
+// Former records that a database once had a name, so that the name and a commit
+// time still lead to the database that made the commit.
+//
+// The clock of whoever moved the name cannot say that: each database's owner stamps
+// its commits, and goes on until it has heard. So both times are read from the logs.
+type Former struct {
+	Database
+	Turn uint64 `json:"turn"` // rises with each holder of the name
+	// Until is at or after every commit that it made under the name. It is only a
+	// generous bound until the name has another holder, and everyone has heard.
+	Until base.Timestamp `json:"until"`
+	// Succeeded is before every commit that the next holder made under the name.
+	Succeeded base.Timestamp `json:"succeeded,omitempty"`
+}
+
+// formersOf returns the earlier holders of a name, oldest first.
+func (s *State) formersOf(name string) (formers []Former) {
+	recorded := make(map[base.DatabaseID]bool)
+	for _, f := range s.Formers {
+		if Fold(f.Name) == Fold(name) {
+			formers, recorded[f.ID] = append(formers, f), true
+		}
+	}
+	// Earlier versions of Varve left only a tombstone.
+	var unrecorded []Former
+	for _, t := range s.DroppedAs(name) {
+		if !recorded[t.ID] && Fold(t.Name) == Fold(name) {
+			unrecorded = append(unrecorded, Former{Database: t.Database, Until: max(t.Until, t.Dropped), Succeeded: t.Dropped})
+		}
+	}
+	return append(unrecorded, formers...)
+}
+
+// AmbiguousError is a time at which two databases may both have committed under one name.
+type AmbiguousError struct {
+	At       base.Timestamp
+	Old, New Database
+}
+
+func (e *AmbiguousError) Error() string {
+	return fmt.Sprintf("at %v, %q was changing hands: give the ID of the old database, %v, or of the new, %v", e.At, e.New.Name, e.Old.ID, e.New.ID)
+}
+
+// Holder returns the last database to have got a name by some time, or failing
+// that the first to get it. That one may since have expired. If no database is
+// known to have had the name, it returns the zero Database.
+func (s *State) Holder(name string, at base.Timestamp) (Database, error) {
+	holders := s.formersOf(name)
+	if d, ok := s.Lookup(name); ok {
+		holders = append(holders, Former{Database: d})
+	}
+	if len(holders) == 0 {
+		return Database{}, nil
+	}
+	i := len(holders) - 1
+	for i > 0 && at <= holders[i-1].Succeeded {
+		i--
+	}
+	for _, earlier := range holders[:i] {
+		if at <= earlier.Until && earlier.ID != holders[i].ID && s.restorable(earlier.ID) {
+			return Database{}, &AmbiguousError{At: at, Old: earlier.Database, New: holders[i].Database}
+		}
+	}
+	return holders[i].Database, nil
+}
+
+func (s *State) restorable(id base.DatabaseID) bool {
+	_, ok := s.Find(id.String())
+	return ok
+}
+
+// recordFormers adds to a change the records of the names that it moves. It
+// returns those whose Until should be narrowed once the change has been heard.
+func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change) (overlapping []Former, _ error) {
+	until := base.TimestampOf(c.clock.Wall().Add(dropLimit))
+	for _, d := range change.Unlink {
+		change.Record = append(change.Record, Former{Database: d, Turn: lastTurn(state.formersOf(d.Name)) + 1, Until: until})
+	}
+	for _, d := range change.Link {
+		last, ok := change.takeLastFormer(state, d.Name)
+		if !ok || last.ID == d.ID {
+			continue // it has only got its own name back
+		}
+		mark, err := c.store.Mark(ctx, d.ID)
+		if err != nil {
+			return nil, fmt.Errorf("%w: dating the new holder of the name %q: %v", base.ErrNotCommitted, d.Name, err)
+		}
+		last.Succeeded = mark.Next
+		if change.Record = append(change.Record, last); last.Until > last.Succeeded && state.restorable(last.ID) {
+			overlapping, change.Await = append(overlapping, last), true
+		}
+	}
+	return overlapping, nil
+}
+
+func lastTurn(formers []Former) uint64 {
+	if len(formers) == 0 {
+		return 0
+	}
+	return formers[len(formers)-1].Turn
+}
+
+// takeLastFormer returns the last record of a name, which the change then leaves out.
+func (c *Change) takeLastFormer(state *State, name string) (last Former, ok bool) {
+	if i := slices.IndexFunc(c.Record, func(f Former) bool { return Fold(f.Name) == Fold(name) }); i >= 0 {
+		last = c.Record[i]
+		c.Record = slices.Delete(c.Record, i, i+1)
+		return last, true
+	}
+	formers := state.formersOf(name)
+	if len(formers) == 0 {
+		return last, false
+	}
+	if last = formers[len(formers)-1]; last.Turn == 0 {
+		last.Turn = 1
+	} else {
+		c.Forget = append(c.Forget, last)
+	}
+	return last, true
+}
+
+// narrow replaces a bound by the time of the last commit. If it fails, the bound stands.
+func (c *Cache) narrow(ctx context.Context, f Former) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if mark, err := c.store.Mark(ctx, f.ID); err == nil {
+		exact := f
+		exact.Until = mark.Last
+		c.Apply(ctx, Change{Forget: []Former{f}, Record: []Former{exact}})
+	}
+}
