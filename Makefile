@@ -2,7 +2,7 @@
 TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 
-.PHONY: build dev bench test faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify
+.PHONY: build dev bench test faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -37,6 +37,10 @@ faults:
 verify: build
 	bin/varve verify --duration $(DURATION) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
+# The same check, in situations that are staged step by step.
+drills: build
+	bin/varve verify --drills all
+
 race:
 	$(GO_TEST) -race -short -timeout 30m ./...
 
@@ -65,6 +69,6 @@ seasons:
 planted:
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/sim/planted -planted
 
-# The bugs that varve verify must catch. It wants a quiet machine.
+# Those that varve verify catches in a drill, again under its random load. It wants a quiet machine.
 planted-outside:
 	$(GO_TEST) -count=1 -timeout 1h -parallel 4 -v ./internal/sim/planted -planted -outside

@@ -78,3 +78,15 @@ be, it took about 3,000. The full rate has not been reached on this machine.
   and the judge took them for one transaction. The record does not say whether that client did so, though two in
   three such reads did. They are now always in one transaction, and it has not come back.
 - Combined faults were healed after a second or two, before any takeover. They now last until a commit, or 8 s.
+
+## Drills
+On an overloaded machine the random load missed a planted bug now and then, or found it under another rule, so those
+runs left CI. Longer runs would only have improved the odds. Instead each bug now has a drill, which stages its
+situation one step at a time, and then checks that it came about: the commit that was not heard of is in its list; the
+burst had more commits than its writes of the log could have had first and last ones. A take that misses is played
+again, and still judged. At a load average of 100, all seven were caught, each within 12 s of the cluster's start. Most
+of the cost is compiling six programs.
+
+The first `zombie-commits` missed seven takes in eight. It wanted to see the zombie write to the log after the cut
+had healed, and the cut was a black hole, whose requests were probably counted as they began to hang. With
+the store refusing instead, each retry is a new request.

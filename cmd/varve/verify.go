@@ -32,9 +32,12 @@ With --server it uses a running cluster instead, whose nodes you injure yourself
 with $` + rootPasswordVariable + `, and leaves one database behind. Judging takes about 1 KB of
 memory for each transaction.
 
-Faults: ` + strings.Join(nemesis.Names(), ", ") + `.`,
+Faults: ` + strings.Join(nemesis.Names(), ", ") + `.
+
+A drill stages one delicate situation step by step, with no other load: ` + strings.Join(nemesis.Drills(), ", ") + `.`,
 		Example: `  varve verify
   varve verify --rate 5000 --duration 30m --seed 7 --faults kill,pause,isolate
+  varve verify --drills all
   varve verify --server a:3306,b:3306,c:3306 --store s3://scratch/varve --patience 2m
   varve verify --review /tmp/run/record.json.gz`,
 		Args: cobra.NoArgs,
@@ -61,6 +64,7 @@ Faults: ` + strings.Join(nemesis.Names(), ", ") + `.`,
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")
 	flags.StringSliceVar(&cfg.Faults, "faults", nil, "`names` of the faults to draw from, or none (default all but long-outage)")
+	flags.StringSliceVar(&cfg.Drills, "drills", nil, "`names` of drills, or all, to run instead of the load and its faults")
 	flags.StringVar(&cfg.Dir, "dir", "", "new `directory` for the record, the logs and the data (default a temporary one)")
 	flags.DurationVar(&cfg.Patience, "patience", time.Minute, "how long service may take to come back")
 	flags.DurationVar(&cfg.Lease, "lease", 2*time.Second, "the nodes' --lease")
@@ -82,6 +86,17 @@ func runVerify(cmd *cobra.Command, cfg verify.Config) (verdict judge.Verdict, er
 	for _, name := range cfg.Faults {
 		if !slices.Contains(nemesis.Names(), name) && (name != verify.NoFaults || len(cfg.Faults) > 1) {
 			return verdict, usageError("--faults: %q is not one of %s", name, strings.Join(nemesis.Names(), ", "))
+		}
+	}
+	if slices.Equal(cfg.Drills, []string{"all"}) {
+		cfg.Drills = nemesis.Drills()
+	}
+	for _, name := range cfg.Drills {
+		if !slices.Contains(nemesis.Drills(), name) {
+			return verdict, usageError("--drills: %q is not one of %s", name, strings.Join(nemesis.Drills(), ", "))
+		}
+		if cfg.Solo || len(cfg.Servers) > 0 || cfg.Nodes < 3 {
+			return verdict, usageError("--drills needs a cluster of its own, with etcd and at least three nodes")
 		}
 	}
 	if !cmd.Flags().Changed("seed") {

@@ -37,6 +37,7 @@ type Config struct {
 	Rate     float64
 	Crowded  bool
 	Faults   []string
+	Drills   []string // if any, they take the place of the load and the faults
 	Lease    time.Duration
 	Patience time.Duration
 	Out      io.Writer
@@ -123,7 +124,7 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 	if err := load.Prepare(ctx); err != nil {
 		return fmt.Errorf("making the database (any logs are under %s): %w", r.Dir, err)
 	}
-	enemy := nemesis.Nemesis{Cluster: r.cluster, Store: service.Control{Endpoint: r.Simstore}, Load: load, Faults: r.Faults, Healthy: 1, Out: r.Out}
+	enemy := nemesis.Nemesis{Cluster: r.cluster, Store: service.Control{Endpoint: r.Simstore}, Load: load, Faults: r.Faults, Healthy: 1, Lease: r.Lease, Out: r.Out}
 	if header.EveryNode {
 		enemy.Healthy = len(nodes)
 	}
@@ -160,6 +161,9 @@ func (r *run) nodes(ctx context.Context) (nodes []workload.Node, err error) {
 
 // drive keeps up the load until the last round of faults is over.
 func (r *run) drive(ctx context.Context, load *workload.Workload, enemy nemesis.Nemesis) error {
+	if len(r.Drills) > 0 {
+		return enemy.Drill(ctx, r.Drills)
+	}
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	finish := make(chan struct{})

@@ -5,7 +5,8 @@
 //	sim REGEXP           the simulation must report a failure that matches
 //	seasons REGEXP       so must the simulation of history
 //	test PACKAGE NAME    this test must fail
-//	verify RULE: FLAGS   varve verify must find this rule broken
+//	drill RULE: NAME     varve verify must find this rule broken, in this drill
+//	verify RULE: FLAGS   and under random load, with these flags
 //	file PATH            in this file, replace the - lines with the + lines
 //	-old
 //	+new
@@ -27,7 +28,7 @@ import (
 
 var (
 	enabled = flag.Bool("planted", false, "plant each bug in testdata, which takes minutes")
-	// Whether real processes trip over a bug within one short run depends on how they are scheduled.
+	// Whether real processes under random load trip over a bug within one short run depends on how they are scheduled.
 	outside = flag.Bool("outside", false, "run the verify lines, and only those")
 )
 
@@ -47,11 +48,17 @@ type catcher struct {
 	dir, verb string
 	args      []string
 	evidence  *regexp.Regexp // in the output; a build that fails is no catch
+	byChance  bool           // it is a verify line
 }
 
 func failingTest(pkg, test, evidence string, flags ...string) catcher {
 	args := append([]string{"-vet=off", "-count=1", "-run=^" + test + "$", "."}, flags...)
-	return catcher{pkg, "test", args, regexp.MustCompile(evidence)}
+	return catcher{dir: pkg, verb: "test", args: args, evidence: regexp.MustCompile(evidence)}
+}
+
+func brokenRule(t *testing.T, rule string, flags ...string) catcher {
+	args := append([]string{"./cmd/varve", "verify", "--dir", t.TempDir()}, flags...)
+	return catcher{dir: "..", verb: "run", args: args, evidence: regexp.MustCompile(`BROKEN: ` + rule + `.*\n.*`)}
 }
 
 // TestPatchesApply is quick, so a change that strands a patch is told at once.
@@ -77,7 +84,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			b := parse(t, filepath.Join("testdata", file.Name()))
 			overlay := plant(t, internal, b.edits)
 			for _, c := range b.catchers {
-				if verifies := c.verb == "run"; verifies == *outside {
+				if c.byChance == *outside {
 					t.Run(c.verb, func(t *testing.T) { c.catch(t, internal, overlay) })
 				}
 			}
@@ -114,8 +121,12 @@ func parse(t *testing.T, path string) (b bug) {
 			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+test+` `))
 		case verb == "verify":
 			rule, flags, _ := strings.Cut(rest, ": ")
-			args := append([]string{"./cmd/varve", "verify", "--dir", t.TempDir()}, strings.Fields(flags)...)
-			b.catchers = append(b.catchers, catcher{"..", "run", args, regexp.MustCompile(`BROKEN: ` + rule + `.*\n.*`)})
+			c := brokenRule(t, rule, strings.Fields(flags)...)
+			c.byChance = true
+			b.catchers = append(b.catchers, c)
+		case verb == "drill":
+			rule, name, _ := strings.Cut(rest, ": ")
+			b.catchers = append(b.catchers, brokenRule(t, rule, "--drills", name))
 		case verb == "file":
 			b.edits = append(b.edits, edit{file: rest})
 		case line[0] == '-' && len(b.edits) > 0:

@@ -34,17 +34,17 @@ var faults = []fault{
 	{name: "power-loss", needs: nodes, strike: (*blow).cutPower},
 	{name: "stop", needs: nodes, strike: (*blow).stop},
 	{name: "pause", needs: nodes, strike: (*blow).pause},
-	{name: "cut-store", needs: nodes, strike: (*blow).cutStore},
-	{name: "cut-clients", needs: aCluster, strike: func(b *blow) { b.cut(&b.hit().Clients) }},
+	{name: "cut-store", needs: nodes, strike: (*blow).cutStoreSomehow},
+	{name: "cut-clients", needs: aCluster, strike: func(b *blow) { b.cutSomehow(&b.hit().Clients) }},
 	{name: "cut-peers", needs: aCluster, strike: (*blow).cutPeers},
-	{name: "cut-etcd", needs: aCluster, strike: func(b *blow) { b.cut(&b.hit().etcd) }},
+	{name: "cut-etcd", needs: aCluster, strike: func(b *blow) { b.cutSomehow(&b.hit().etcd) }},
 	{name: "isolate", needs: aCluster, strike: (*blow).isolate},
 	{name: "bad-disk", needs: nodes, strike: (*blow).spoilDisk},
 	{name: "move", needs: aCluster, strike: (*blow).move},
 	{name: "lose-etcd", needs: aCluster, strike: (*blow).loseEtcd},
 	{name: "destroy-all", needs: nodes, strike: (*blow).destroyAll, total: true},
 	{name: "outage", strike: (*blow).shortOutage, total: true},
-	{name: "long-outage", strike: func(b *blow) { b.outage(10 * time.Minute) }, total: true, onRequest: true},
+	{name: "long-outage", strike: func(b *blow) { b.outageFor(10 * time.Minute) }, total: true, onRequest: true},
 }
 
 // Names lists the faults.
@@ -119,8 +119,11 @@ func (b *blow) pause() {
 	b.undo(func() { b.victim.signal((*rig.Process).Resume) })
 }
 
-func (b *blow) cut(links ...*netcut.Link) {
-	way := pick(b.random, []netcut.Way{netcut.HoldAll, netcut.HoldRequests, netcut.HoldReplies, netcut.Refuse})
+func (b *blow) cutSomehow(links ...*netcut.Link) {
+	b.cut(pick(b.random, []netcut.Way{netcut.HoldAll, netcut.HoldRequests, netcut.HoldReplies, netcut.Refuse}), links...)
+}
+
+func (b *blow) cut(way netcut.Way, links ...*netcut.Link) {
 	b.say("%s", way)
 	for _, link := range links {
 		link.Set(way)
@@ -131,7 +134,7 @@ func (b *blow) cut(links ...*netcut.Link) {
 // cutPeers keeps the others from calling one node, or every node from every other.
 func (b *blow) cutPeers() {
 	if b.random.IntN(3) > 0 {
-		b.cut(&b.hit().peers)
+		b.cutSomehow(&b.hit().peers)
 		return
 	}
 	var links []*netcut.Link
@@ -139,13 +142,13 @@ func (b *blow) cutPeers() {
 		links = append(links, &n.peers)
 	}
 	b.say("all nodes")
-	b.cut(links...)
+	b.cutSomehow(links...)
 }
 
 // isolate makes a zombie: its clients still reach it, but nothing else does.
 func (b *blow) isolate() {
-	b.cutStore()
-	b.cut(&b.victim.peers, &b.victim.etcd)
+	b.cutStoreSomehow()
+	b.cutSomehow(&b.victim.peers, &b.victim.etcd)
 }
 
 func (b *blow) spoilDisk() {

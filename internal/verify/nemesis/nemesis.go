@@ -26,6 +26,7 @@ type Nemesis struct {
 	Load    *workload.Workload
 	Faults  []string // from Names; empty for the usual ones
 	Healthy int      // how many nodes serve when all is well
+	Lease   time.Duration
 	Out     io.Writer
 }
 

@@ -18,8 +18,10 @@ func (r *round) patch(changes map[string]any) {
 	r.err = cmp.Or(r.err, r.Store.Patch(context.WithoutCancel(r.ctx), changes))
 }
 
-func (b *blow) cutStore() {
-	name, way := b.hit().name, pick(b.random, outages)
+func (b *blow) cutStoreSomehow() { b.cutStore(pick(b.random, outages)) }
+
+func (b *blow) cutStore(way simstore.Outage) {
+	name := b.hit().name
 	b.say("%s", way)
 	b.patch(map[string]any{"client-outages": map[string]any{name: way}})
 	b.undo(func() { b.patch(map[string]any{"client-outages": map[string]any{name: nil}}) })
@@ -27,13 +29,17 @@ func (b *blow) cutStore() {
 
 // shortOutage outlasts the lease, and sometimes the cached names and accounts too.
 func (b *blow) shortOutage() {
-	b.outage(pick(b.random, []time.Duration{4, 4, 8, 35}) * time.Second)
+	b.outageFor(pick(b.random, []time.Duration{4, 4, 8, 35}) * time.Second)
 }
 
-func (b *blow) outage(lasts time.Duration) {
-	way := pick(b.random, outages)
+func (b *blow) outageFor(lasts time.Duration) {
+	b.lasts = lasts
+	b.outage(pick(b.random, outages))
+}
+
+func (b *blow) outage(way simstore.Outage) {
 	b.say("%s", way)
-	b.Outage, b.lasts = true, lasts
+	b.Outage = true
 	b.patch(map[string]any{"outage": way})
 	b.undo(func() { b.patch(map[string]any{"outage": simstore.NoOutage}) })
 }

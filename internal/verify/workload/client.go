@@ -34,11 +34,12 @@ func openPool(node Node, password string, text bool) (*sql.DB, error) {
 
 // client is one connection at a time.
 type client struct {
-	w      *Workload
-	ctx    context.Context
-	random *rand.Rand
-	node   int
-	pinned bool
+	w        *Workload
+	ctx      context.Context
+	random   *rand.Rand
+	node     int
+	pinned   bool
+	scripted bool // keeps its session, and has only the settings that it is given
 
 	conn     *sql.Conn
 	prepared map[string]*sql.Stmt // nil if this session sends text
@@ -75,7 +76,7 @@ func (c *client) connect() (err error) {
 		c.moveOn()
 		return err
 	}
-	c.database, c.prepared, c.durable = "", nil, c.random.IntN(20) == 0
+	c.database, c.prepared, c.durable = "", nil, c.random.IntN(20) == 0 && !c.scripted
 	if protocol == 1 {
 		c.prepared = map[string]*sql.Stmt{}
 	}
@@ -215,7 +216,7 @@ func (c *client) attempt(kind record.Kind, do func() error) *record.Op {
 	if err != nil && !isConflict(err) {
 		c.moveOn()
 		clock.Sleep(c.ctx, 100*time.Millisecond)
-	} else if c.random.IntN(300) == 0 { // or a node that came back would get no clients
+	} else if c.random.IntN(300) == 0 && !c.scripted { // or a node that came back would get no clients
 		c.moveOn()
 	}
 	return op

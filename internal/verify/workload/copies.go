@@ -116,12 +116,14 @@ func (c *client) restore(r *replica, whole bool) error {
 func (c *client) readAsOf() {
 	r := replica{name: c.w.Database}
 	c.attempt(record.Restore, func() error {
-		return c.inThePast(&r, func() error {
-			c.asOf = fmt.Sprintf(" AS OF '%v'", r.until)
-			defer func() { c.asOf = "" }()
-			return c.readCopy(r)
-		})
+		return c.inThePast(&r, func() error { return c.readPast(r) })
 	})
+}
+
+func (c *client) readPast(r replica) error {
+	c.asOf = fmt.Sprintf(" AS OF '%v'", r.until)
+	defer func() { c.asOf = "" }()
+	return c.readCopy(r)
 }
 
 // inThePast aims r at a random instant within retention, and calls visit. The instant

@@ -48,6 +48,8 @@ type Workload struct {
 	accounts *load.Zipf
 	lastID   atomic.Int64
 
+	actors, spareKeys atomic.Int64 // how many have been handed out
+
 	mu      sync.Mutex
 	served  []time.Duration // by node: the latest start of a commit that it acknowledged
 	newest  record.Key      // written by the commit that was last acknowledged
