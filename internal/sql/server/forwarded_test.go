@@ -21,6 +21,7 @@ func TestForwarded(t *testing.T) {
 		"ErrorInTheMiddleOfAResult":       TestErrorInTheMiddleOfAResult,
 		"PreparedStatements":              TestPreparedStatements,
 		"LoadDataLocal":                   TestLoadDataLocal,
+		"HalfAFileIsNotLoaded":            TestHalfAFileIsNotLoaded,
 		"RunawayStatementsStop":           TestRunawayStatementsStop,
 		"Timeouts":                        TestTimeouts,
 		"Images":                          TestImages,

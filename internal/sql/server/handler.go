@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math"
 	"strconv"
@@ -27,7 +28,8 @@ type client struct {
 	server        *Server
 	socket        *socket
 	conn          *mysql.Conn
-	unsynced      error // why the accounts that its login is checked against may be stale
+	holder        string // the user whose place it has, which COM_CHANGE_USER does not change
+	unsynced      error  // why the accounts that its login is checked against may be stale
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*statement.Statement
@@ -56,6 +58,7 @@ func (h handler) NewConnection(conn *mysql.Conn) {
 
 func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	c, cfg := clientOf(conn), h.server.cfg
+	c.holder = conn.UserData.(sql.MysqlConnectionUser).User
 	switch _, encrypted := conn.Conn.(*tls.Conn); {
 	case c.unsynced != nil:
 		return sqlerr.Translate(c.unsynced)
@@ -63,7 +66,7 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 		return sqlerr.NeedsTLS.New("Connections using insecure transport are prohibited; connect with TLS")
 	case fair.CheckFiles(c.socket.Conn) != nil:
 		return sqlerr.TooManyConnections.New("Too many connections: %v", fair.ErrNoFiles)
-	case !h.server.places.take(conn.UserData.(sql.MysqlConnectionUser).User):
+	case !h.server.places.take(c.holder):
 		return sqlerr.TooManyConnections.New("Too many connections")
 	}
 	c.socket.trust()
@@ -89,8 +92,25 @@ func (c *client) startSession() {
 
 func (c *client) readFile(name string) (_ io.ReadCloser, err error) {
 	c.packets.inFile = true
-	c.file, err = c.conn.LoadInfile(name)
-	return c.file, err
+	if c.file, err = c.conn.LoadInfile(name); err != nil {
+		return nil, err
+	}
+	return wholeFile{c.file, c.packets}, nil
+}
+
+// wholeFile ends only where the client says that it does. The protocol library
+// reports a lost connection as io.EOF, so half a file would be loaded and committed.
+type wholeFile struct {
+	io.ReadCloser
+	packets *packets
+}
+
+func (f wholeFile) Read(p []byte) (int, error) {
+	n, err := f.ReadCloser.Read(p)
+	if err == io.EOF && f.packets.inFile {
+		err = errors.New("the connection ended before the file did")
+	}
+	return n, err
 }
 
 func (h handler) ConnectionAborted(*mysql.Conn, string) error { return nil }
@@ -101,7 +121,7 @@ func (h handler) ConnectionClosed(conn *mysql.Conn) {
 	defer h.server.connected.Add(-1)
 	defer h.server.clients.Delete(c)
 	if s := c.session.Load(); s != nil {
-		h.server.places.give(s.Client().User)
+		h.server.places.give(c.holder)
 		s.Close()
 		c.packets.finish()
 	}

@@ -118,6 +118,16 @@ func TestLoadDataLocal(t *testing.T) {
 	c.expect("(302)", "select count(*) from t")
 }
 
+func TestHalfAFileIsNotLoaded(t *testing.T) {
+	r, c := withTable(t, server.Config{})
+	before, raw := r.server.Connections(), r.dialRaw()
+	raw.command("\x03load data local infile 'x' into table t")
+	raw.write(2, []byte("3\t30\n4\t4"))
+	raw.Close()
+	eventually(t, "the client is gone", func() bool { return r.server.Connections() == before })
+	c.expect("(1 10) (2 20)", "select * from t for update")
+}
+
 func TestLoadDataNeedsThePrivilegesOfAnInsert(t *testing.T) {
 	r, root := withTable(t, server.Config{})
 	root.must("create table other (id int, v int)", "create user u identified by 'p'", "grant insert on d.t to u", "grant file on *.* to u")
@@ -160,6 +170,29 @@ func TestChangeUser(t *testing.T) {
 		} else if reply = c.command("\x03select 1"); reply != nil {
 			t.Errorf("%q was refused, and then answered: %q", login, reply)
 		}
+	}
+}
+
+func TestChangeUserGivesBackThePlaceThatItTook(t *testing.T) {
+	r := newRig(t, server.Config{MaxConnections: 10}) // of which the last is for a user that has none
+	r.dial("root@/").must("create user u")
+	for range 3 {
+		c := r.dialRaw()
+		c.command("\x11u\x00\x00\x00")
+		if c.write(2, nil); c.read()[0] != vitess.OKPacket {
+			t.Fatal("the change of user was refused")
+		}
+		c.Close()
+	}
+	eventually(t, "those clients are gone", func() bool { return r.server.Connections() == 2 })
+	for range 4 {
+		r.dial("root@/")
+	}
+	for range 3 {
+		r.dial("u@/")
+	}
+	if _, err := r.tryDial("u@/"); outcome(err) != "error 1040" {
+		t.Errorf("a user that has three places asked for the last, and got %v", err)
 	}
 }
 
