@@ -65,6 +65,9 @@ func buildDistinct(ctx *sql.Context, builder sql.NodeExecBuilder, source sql.Nod
 	return iters.NewDistinctIter(ctx, rows, &rowHasher{schema: source.Schema(ctx)}), nil
 }
 
+// NewHasher returns what gives equal rows, and no others, the same hash.
+func NewHasher(schema sql.Schema) iters.DistinctHasher { return &rowHasher{schema: schema} }
+
 type rowHasher struct {
 	schema sql.Schema
 	key    []byte

@@ -31,6 +31,8 @@ var Install = sync.OnceFunc(func() {
 	// A mended expression may have another type than the planner took it for. A UNION's own allows for both sides'.
 	analyzer.DefaultValidationRules = slices.DeleteFunc(analyzer.DefaultValidationRules, func(r analyzer.Rule) bool { return r.Id.String() == "validateUnionSchemasMatch" })
 	analyzer.OnceBeforeDefault = slices.Insert(analyzer.OnceBeforeDefault, 0, analyzer.Rule{Id: firstID + 2, Apply: exposeChecks})
+	// This would apply @@sql_select_limit to INSERT ... SELECT too. The session applies it instead.
+	analyzer.OnceBeforeDefault = slices.DeleteFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "applyDefaultSelectLimit" })
 	groupBy := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "validateGroupBy" })
 	analyzer.OnceBeforeDefault[groupBy].Apply = allowConstantsInGroups(analyzer.OnceBeforeDefault[groupBy].Apply)
 })

@@ -216,15 +216,25 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 	if err != nil {
 		return err
 	}
-	if query, ok := req.statement.AST.(*sqlparser.Select); ok && query.Limit == nil && s.run.procedures.depth == 0 &&
-		s.settings.selectLimit < math.MaxInt32 {
-		rows = &iters.LimitIter{Limit: s.settings.selectLimit, ChildIter: rows} // the planner forgets to, for a simple SELECT
+	if limit := s.settings.selectLimit; limit < math.MaxInt32 && s.run.procedures.depth == 0 && takesSelectLimit(req.statement.AST) {
+		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
 	}
 	out.begin(ctx, schema)
 	if err := out.drain(ctx, rows); err != nil || s.WarningCount() == 0 {
 		return err
 	}
 	return mend.StrictError(ctx, req.statement.AST)
+}
+
+// takesSelectLimit reports whether @@sql_select_limit applies to a client's statement.
+func takesSelectLimit(ast sqlparser.Statement) bool {
+	switch query := ast.(type) {
+	case *sqlparser.Select:
+		return query.Limit == nil && query.Into == nil
+	case *sqlparser.SetOp:
+		return query.Limit == nil && query.Into == nil
+	}
+	return false
 }
 
 func (s *Session) savepointStatement(ast sqlparser.Statement) (handled bool, err error) {

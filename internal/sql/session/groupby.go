@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
-	"github.com/dolthub/go-mysql-server/sql/hash"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/varvedb/varve/internal/sql/mend"
@@ -54,7 +53,7 @@ func (g *groupIter) fill(ctx *sql.Context) error {
 	for _, e := range g.node.GroupByExprs {
 		keySchema = append(keySchema, &sql.Column{Type: e.Type(ctx)})
 	}
-	byKey := map[uint64][]sql.AggregationBuffer{}
+	hasher, byKey := mend.NewHasher(keySchema), map[uint64][]sql.AggregationBuffer{}
 	for ctx.Err() == nil {
 		row, err := g.child.Next(ctx)
 		for i := 0; err == nil && i < len(key); i++ {
@@ -63,7 +62,7 @@ func (g *groupIter) fill(ctx *sql.Context) error {
 		if err != nil {
 			return err
 		}
-		sum, err := hash.HashOf(ctx, keySchema, key)
+		sum, err := hasher.HashOf(ctx, key)
 		group, seen := byKey[sum]
 		if err == nil && !seen {
 			group, err = g.addGroup(ctx, row)
