@@ -132,7 +132,7 @@ func (t *table) DropColumn(ctx *sql.Context, name string) error {
 			return err
 		} else if len(c.to.Columns) == 1 {
 			return errLastColumn()
-		} else if err := c.from.keepChecked(name); err != nil {
+		} else if err := c.from.keepChecked(name); err != nil && c.from.hidesChecks() { // go-mysql-server drops those that it sees
 			return err
 		}
 		id := c.to.Columns[i].ID
@@ -226,11 +226,7 @@ func convertValue(ctx *sql.Context, column string, v any, from, to sql.Type) (_ 
 			return nil, err
 		}
 	}
-	convert := func() (any, sql.ConvertInRange, error) { return to.Convert(ctx, v) }
-	if rounding, ok := to.(sql.RoundingNumberType); ok {
-		convert = func() (any, sql.ConvertInRange, error) { return rounding.ConvertRound(ctx, v) }
-	}
-	switch converted, inRange, err := convert(); {
+	switch converted, inRange, err := convertRounding(ctx, v, to); {
 	case types.ErrConvertingToEnum.Is(err):
 		return nil, types.ErrDataTruncatedForColumn.New(column)
 	case sql.ErrNotMatchingSRID.Is(err):

@@ -90,39 +90,50 @@ func (d *destination) Replacer(ctx *sql.Context) sql.RowReplacer {
 
 func (d *destination) Underlying() sql.Table { return d.InsertableTable }
 
-// correctAssignments makes those to integer columns round and refuse as INSERT
-// does. Left alone they store a number that does not fit as some other number:
-// an unsigned 0 minus 1 becomes the largest there is. It also keeps documents exact.
+// correctAssignments has them round and refuse as INSERT does. Left alone they store a
+// number that does not fit as some other number: an unsigned 0 minus 1 becomes the
+// largest there is. It also keeps documents exact.
 func correctAssignments(ctx *sql.Context, assignments *plan.UpdateExprs, ignore bool) *plan.UpdateExprs {
 	all := slices.Clone(assignments.AllExpressions())
 	for i, e := range all {
 		if set, ok := e.(*expression.SetField); ok {
-			if number, ok := set.LeftChild.Type(ctx).(sql.RoundingNumberType); ok && !ignore {
-				all[i] = expression.NewSetField(set.LeftChild, inRange{set.RightChild, number})
-			} else if types.IsJSON(set.LeftChild.Type(ctx)) {
-				all[i] = expression.NewSetField(set.LeftChild, exactDocument{set.RightChild})
+			if value := fit(set.RightChild, set.LeftChild.Type(ctx), ignore); value != nil {
+				all[i] = expression.NewSetField(set.LeftChild, value)
 			}
 		}
 	}
 	return plan.NewUpdateExprs(all, len(assignments.ExplicitUpdateExprs()))
 }
 
-type inRange struct {
-	sql.Expression
-	of sql.RoundingNumberType
+// correctValues returns the source of an INSERT with its values fitted to their columns,
+// or nil if it needs no change. go-mysql-server converts them only after checks,
+// triggers and generated columns have read them, so 0.001 would pass for over 0.00.
+func correctValues(ctx *sql.Context, n *plan.InsertInto, source sql.Node) sql.Node {
+	schema := n.Destination.Schema(ctx)
+	project, ok := source.(*plan.Project)
+	if !ok || len(project.Projections) != len(schema) {
+		return nil
+	}
+	early := n.Ignore || len(n.Checks()) > 0 || source != n.Source || slices.ContainsFunc(schema, isComputed)
+	var corrected *plan.Project
+	for i, e := range project.Projections {
+		if _, given := e.(*expression.GetField); !given || !early && !types.IsJSON(schema[i].Type) {
+			continue
+		}
+		if value := fit(e, schema[i].Type, n.Ignore); value != nil {
+			if corrected == nil {
+				corrected = new(*project)
+				corrected.Projections = slices.Clone(project.Projections)
+			}
+			corrected.Projections[i] = value
+		}
+	}
+	if corrected == nil {
+		return nil
+	}
+	return corrected
 }
 
-func (e inRange) Eval(ctx *sql.Context, r sql.Row) (any, error) {
-	v, err := e.Expression.Eval(ctx, r)
-	if err != nil || v == nil {
-		return nil, err
-	}
-	switch converted, fit, err := e.of.ConvertRound(ctx, v); {
-	case err != nil:
-		return v, nil // for the assignment to report
-	case fit != sql.InRange:
-		return nil, sql.ErrValueOutOfRange.New(v, e.of)
-	default:
-		return converted, nil
-	}
+func isComputed(c *sql.Column) bool {
+	return c.Generated != nil || c.Default != nil && !c.Default.IsLiteral()
 }

@@ -15,9 +15,16 @@ import (
 
 // enforceChecks fails if r violates a check that go-mysql-server has not seen.
 func (l *layout) enforceChecks(ctx *sql.Context, r sql.Row) error {
-	if len(l.def.Checks) == 0 || !l.schema.HasVirtualColumns() {
+	if !l.hidesChecks() {
 		return nil
 	}
+	return l.evalChecks(ctx, r)
+}
+
+func (l *layout) hidesChecks() bool { return len(l.def.Checks) > 0 && l.schema.HasVirtualColumns() }
+
+// evalChecks fails if r violates a check.
+func (l *layout) evalChecks(ctx *sql.Context, r sql.Row) error {
 	checks, err := l.takeChecks(ctx)
 	if err != nil {
 		return err
@@ -63,11 +70,11 @@ func (l *layout) takeChecks(ctx *sql.Context) (*sql.Schema, error) {
 	return &checks, nil
 }
 
-// keepChecked refuses to drop or rename a column that one of those checks reads.
+// keepChecked refuses to drop or rename a column that a check reads.
 func (l *layout) keepChecked(column string) error {
 	quoted := strings.ToLower(sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(column))
 	for _, check := range l.def.Checks {
-		if l.schema.HasVirtualColumns() && strings.Contains(strings.ToLower(check.Expression), quoted) {
+		if strings.Contains(strings.ToLower(check.Expression), quoted) {
 			return errUnsupported("dropping or renaming column %s before check %s is dropped", column, check.Name)
 		}
 	}

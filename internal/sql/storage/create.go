@@ -97,6 +97,9 @@ func (d *Database) RenameTable(ctx *sql.Context, oldName, newName string) error 
 			t.Checks[i].Name = newName + checkInfix + number
 		}
 	}
+	if err := d.moveTriggers(ctx, oldName, newName); err != nil {
+		return err
+	}
 	return d.editEntry(ctx, newName, func(e *catalog.Entry) error {
 		if e.Table != nil || e.View != nil {
 			return sql.ErrTableAlreadyExists.New(newName)

@@ -100,7 +100,7 @@ func (x executor) buildInsert(ctx *sql.Context, n *plan.InsertInto, r sql.Row) (
 		return nil, err
 	}
 	source := rowSource(n.Source)
-	if exact := insertDocuments(source, n.Destination.Schema(ctx)); exact != nil {
+	if exact := correctValues(ctx, n, source); exact != nil {
 		corrected := *n
 		corrected.Source = replaceRowSource(n.Source, exact)
 		return x.base.Build(ctx, &corrected, r)

@@ -35,7 +35,7 @@ type layout struct {
 	indexVirtual bool         // some index needs a virtual column
 
 	compiled       sync.Pool // of *sql.Schema; an expression is not safe for concurrent use
-	compiledChecks sync.Pool // the same, for enforceChecks
+	compiledChecks sync.Pool // the same, for evalChecks
 	size           atomic.Pointer[estimate]
 }
 

@@ -53,6 +53,9 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 	if s.generates {
 		err = s.to.generate(ctx, r, func(*sql.Column) bool { return true })
 	}
+	if err == nil && len(s.converters) > 0 && len(s.to.def.Checks) > 0 {
+		err = s.to.evalChecks(ctx, r)
+	}
 	return r, err
 }
 
