@@ -30,6 +30,8 @@ func (f mendedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sq
 	}
 	if shielded := shieldOf(e); shielded != nil {
 		return shielded, nil
+	} else if c, ok := e.(*function.Coalesce); ok && len(args) == 1 { // as Syntax leaves the time of an AS OF
+		return mendEarlyNow(ctx, c)
 	}
 	if mended, err := mendFunction(ctx, e); mended != nil || err != nil {
 		return mended, err
@@ -99,7 +101,7 @@ func recompute(ctx *sql.Context, name string, e sql.Expression) sql.Expression {
 	if !strings.Contains(reflect.Indirect(reflect.ValueOf(e)).Type().PkgPath(), "go-mysql-server") {
 		return nil
 	}
-	return cmp.Or(mendStringFunction(ctx, name, e), mendNumberFunction(ctx, name, e), mendDateFunction(ctx, name, e), mendJSONFunction(ctx, name, e))
+	return cmp.Or(mendStringFunction(ctx, name, e), mendNumberFunction(ctx, name, e), mendDateFunction(ctx, name, e), mendClockFunction(ctx, name, e), mendJSONFunction(ctx, name, e))
 }
 
 // mapChildren converts e's children, from the given one on. It returns nil if none changes.

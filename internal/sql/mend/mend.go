@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -59,6 +60,8 @@ func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) 
 	switch e := e.(type) {
 	case shielded:
 		return e.Expression, nil
+	case *function.Now:
+		return mendNow(ctx, e)
 	case *expression.Arithmetic:
 		return mendInterval(ctx, e)
 	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual,

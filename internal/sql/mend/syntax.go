@@ -55,6 +55,12 @@ func mendNode(node sqlparser.SQLNode) {
 		node.Left, node.Right = shield(node.Left), shield(node.Right)
 	case *sqlparser.ConvertExpr:
 		mendCastSyntax(node)
+	case *sqlparser.AliasedTableExpr:
+		if node.AsOf != nil {
+			if f, ok := node.AsOf.Time.(*sqlparser.FuncExpr); ok && !f.Name.EqualString("coalesce") {
+				node.AsOf.Time = callSyntax("coalesce", f)
+			}
+		}
 	case *sqlparser.DDL:
 		mendColumns(node)
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -14,6 +15,9 @@ import (
 
 // Encode returns a value as MySQL would send it: a million is not 1e+06, nor noon 12:00:00.000000.
 func Encode(ctx *sql.Context, t sql.Type, v any) (sqltypes.Value, error) {
+	if clock, ok := v.(time.Time); ok && types.IsTimestampType(t) && (clock.Year() <= 1970 || clock.Year() >= 2038) {
+		t = types.MustCreateDatetimeType(sqltypes.Datetime, precisionOf(t)) // a time zone may take it out of range
+	}
 	value, err := t.SQL(ctx, nil, v)
 	switch text := value.Raw(); {
 	case value.Type() == sqltypes.Time:

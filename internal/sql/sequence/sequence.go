@@ -79,15 +79,32 @@ func (c *Counter) Last() uint64 {
 	return c.last
 }
 
-// Next returns a new number, or false if there is none left up to limit.
-func (c *Counter) Next(limit uint64) (uint64, bool) {
+// Series is the numbers Offset, Offset+Step and so on. The zero Series is every number.
+type Series struct{ Step, Offset uint64 }
+
+// After returns the first number above n, or false if there is none up to limit.
+// As in MySQL, an offset that is larger than the step is ignored.
+func (s Series) After(n, limit uint64) (uint64, bool) {
+	gap := uint64(1)
+	if s.Offset > s.Step {
+		s.Offset = 1
+	}
+	if s.Step > 1 {
+		gap = s.Step - (n%s.Step+s.Step-s.Offset)%s.Step
+	}
+	return n + gap, n < limit && gap <= limit-n
+}
+
+// Next returns a new number of a series, or false if there is none left up to limit.
+func (c *Counter) Next(of Series, limit uint64) (uint64, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.last >= limit {
+	n, ok := of.After(c.last, limit)
+	if !ok {
 		return 0, false
 	}
-	c.last++
-	return c.last, true
+	c.last = n
+	return n, true
 }
 
 // Pass makes Next return only numbers above n, until a restart.

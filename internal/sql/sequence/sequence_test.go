@@ -47,13 +47,13 @@ func (f fixture) load() *Counter {
 
 // use commits a new number, and reports whether that took a write.
 func (f fixture) use(c *Counter, limit uint64) (wrote bool) {
-	n, _ := c.Next(limit)
+	n, _ := c.Next(Series{}, limit)
 	f.commit(func(tx *txn.Txn) error {
 		err := c.Use(f.t.Context(), tx, n, limit)
 		wrote = tx.Wrote()
 		return err
 	})
-	if next, _ := f.load().Next(math.MaxUint64); next <= n {
+	if next, _ := f.load().Next(Series{}, math.MaxUint64); next <= n {
 		f.t.Errorf("after a crash, %d would follow %d", next, n)
 	}
 	return wrote

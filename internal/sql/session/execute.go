@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -27,6 +28,7 @@ type execution struct {
 	draws     int
 	lastGuest *leg
 	random    *rand.ChaCha8
+	zone      *zone.Zone // made on first use
 
 	executing    bool // planning is over
 	readsCatalog bool // it names information_schema

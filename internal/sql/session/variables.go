@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // MaxPacketBytes is @@max_allowed_packet. It leaves room for a value of 256 MiB
@@ -24,6 +26,7 @@ const (
 	lockTimeoutVariable  = "innodb_lock_wait_timeout"
 	storeTimeoutVariable = "varve_store_timeout"
 	durableReadsVariable = "varve_durable_reads"
+	timeZoneVariable     = "time_zone"
 )
 
 // defineVariables adjusts go-mysql-server's variables, which belong to the process.
@@ -45,6 +48,7 @@ var defineVariables = sync.OnceFunc(func() {
 		"collation_connection":  catalog.DefaultCollation.Name(),
 		"collation_server":      catalog.DefaultCollation.Name(),
 		"local_infile":          1,
+		"system_time_zone":      "UTC",
 		"transaction_isolation": "SERIALIZABLE",
 		"tx_isolation":          "SERIALIZABLE",
 		"version":               Version,
@@ -74,7 +78,9 @@ type settings struct {
 	selectLimit                        int64
 	sqlMode                            any
 	parser                             sqlparser.ParserOptions
-	textType                           sql.Type // of a string constant
+	textType                           sql.Type       // of a string constant
+	location                           *time.Location // nil for UTC
+	autoIncrement                      sequence.Series
 }
 
 func (s *Session) loadSettings() {
@@ -100,15 +106,31 @@ func (s *Session) loadSettings() {
 		selectLimit:  get("sql_select_limit").(int64),
 		sqlMode:      get(sql.SqlModeSessionVar),
 	}
+	s.settings.autoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
+	s.settings.location, _ = zone.Parse(get(timeZoneVariable).(string))
+	s.run.zone = nil
 	s.settings.textType = types.CreateLongText(s.GetCollation())
 	s.settings.parser = sql.LoadSqlMode(s.template).ParserOptions()
 }
+
+// Zone returns the time zone of the running statement.
+func (s *Session) Zone() *zone.Zone {
+	if s.run.zone == nil && s.settings.location != nil && s.run.request != nil {
+		s.run.zone = zone.New(s.settings.location, s.run.request.time)
+	}
+	return s.run.zone
+}
+
+// AutoIncrement implements storage.Session.
+func (s *Session) AutoIncrement() sequence.Series { return s.settings.autoIncrement }
 
 // GetSessionVariable implements sql.Session. The planner asks for sql_mode many
 // times a statement, and the base session spells it out from its bits each time.
 func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
 	if strings.EqualFold(name, sql.SqlModeSessionVar) {
 		return s.settings.sqlMode, nil
+	} else if name == sql.DisableMergeJoin && ctx != s.template && zone.Changes(s.settings.location) {
+		return int8(1), nil // an index on a TIMESTAMP is not in the order of such clocks
 	}
 	return s.BaseSession.GetSessionVariable(ctx, name)
 }
@@ -117,6 +139,10 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 func (s *Session) SetSessionVariable(ctx *sql.Context, name string, v any) error {
 	if text, ok := v.(string); ok && len(text) > maxSettingBytes {
 		return sql.ErrInvalidSystemVariableValue.New(name, text)
+	} else if ok && strings.EqualFold(name, timeZoneVariable) {
+		if _, err := zone.Parse(text); err != nil {
+			return err
+		}
 	}
 	return s.assign(variable{name: strings.ToLower(name), system: true}, value{v: v})
 }

@@ -56,6 +56,8 @@ var (
 	NoFileAccess       = Code{1290, "HY000"}
 	ResultTooLarge     = Code{1301, "HY000"}
 	Interrupted        = Code{1317, "70100"}
+	WrongValue         = Code{1292, "22007"}
+	UnknownTimeZone    = Code{1298, "HY000"}
 	DivisionByZero     = Code{1365, "22012"}
 	TooManyParams      = Code{1390, "HY000"}
 	TooDeep            = Code{1436, "HY000"}

@@ -5,10 +5,10 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 var _ sql.AlterableTable = (*table)(nil)
@@ -19,9 +19,13 @@ func describeColumn(ctx *sql.Context, t *catalog.Table, c *sql.Column) (catalog.
 		return catalog.Column{}, err
 	}
 	typ, err := catalog.TypeOf(c.Type, collation)
+	byDefault := expressionText(ctx, c.Default)
+	if z := zone.Of(ctx); z != nil {
+		byDefault = shiftDefault(ctx, c.Type, byDefault, z.Instant)
+	}
 	return catalog.Column{
 		Name: c.Name, Type: typ, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
-		Default: expressionText(ctx, c.Default), OnUpdate: expressionText(ctx, c.OnUpdate), Generated: expressionText(ctx, c.Generated),
+		Default: byDefault, OnUpdate: expressionText(ctx, c.OnUpdate), Generated: expressionText(ctx, c.Generated),
 		Virtual: c.Virtual, Hidden: c.Hidden, ForIndex: c.HiddenSystem, Comment: c.Comment, Extra: c.Extra,
 	}, err
 }
@@ -103,7 +107,7 @@ func (c *change) fill(ctx *sql.Context, at int) error {
 			return err
 		}
 	}
-	if r, err = l.format.Conform(ctx, r); err == nil {
+	if r, err = l.conform(ctx, r); err == nil {
 		c.to.Columns[at].Fill, err = l.format.AppendField(ctx, nil, at, r[at])
 	}
 	return err
@@ -111,7 +115,7 @@ func (c *change) fill(ctx *sql.Context, at int) error {
 
 // isConstant reports whether e is certain to have one value throughout a statement.
 func isConstant(ctx *sql.Context, e sql.Expression) bool {
-	if _, ok := e.(*function.Now); ok {
+	if f, ok := e.(sql.FunctionExpression); ok && f.FunctionName() == "now" {
 		return true
 	}
 	if varying, ok := e.(sql.NonDeterministicExpression); ok && varying.IsNonDeterministic() {

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 var _ sql.VersionedDatabase = (*Database)(nil)
@@ -63,9 +63,5 @@ func momentOf(ctx *sql.Context, asOf any) (time.Time, error) {
 	if _, ok := local.(time.Time); err != nil || !ok {
 		return time.Time{}, sqlerr.WrongArguments.New("AS OF takes a time such as '2027-01-04 09:30:00.123456', not '%.100v'", asOf)
 	}
-	zone, err := function.SessionTimeZone(ctx)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return sql.ConvertTimeToLocation(local.(time.Time), zone)
+	return zone.Of(ctx).Instant(local.(time.Time)), nil
 }

@@ -35,7 +35,7 @@ func (d *Database) newID(ctx context.Context, tx *txn.Txn) (catalog.ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	id, _ := ids.Next(math.MaxUint64)
+	id, _ := ids.Next(sequence.Series{}, math.MaxUint64)
 	if id == 1 {
 		err = sequence.Create(ctx, tx, catalog.ID(0).MarkPrefix())
 	}
@@ -112,7 +112,7 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	}
 	return session(ctx).Draw(uint64(t.Table.Counter.ID), func() (uint64, error) {
 		// As in MySQL, a counter that has run out repeats its last value, for the key to refuse.
-		if n, ok := c.Next(counterLimit(typ)); ok {
+		if n, ok := c.Next(session(ctx).AutoIncrement(), counterLimit(typ)); ok {
 			return n, nil
 		}
 		return counterLimit(typ), nil

@@ -61,6 +61,9 @@ func (d *Database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.
 // checkTable refuses a description that could not be used once it was stored.
 func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) error {
 	l, err := newLayout(d.name, t)
+	if err == nil {
+		err = l.suitsZone(ctx)
+	}
 	if err == nil && slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return c.Default != "" || c.Generated != "" }) {
 		_, err = l.compile(ctx)
 	}

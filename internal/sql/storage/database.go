@@ -17,6 +17,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -33,6 +34,9 @@ type Session interface {
 
 	// Access says how the running statement reads a table.
 	Access(table string) txn.Access
+
+	// AutoIncrement returns the numbers that the session wants its new rows to have.
+	AutoIncrement() sequence.Series
 
 	// Draw returns next(), or, while the session replays statements after a
 	// conflict, what the same call returned the first time. Values are never

@@ -5,6 +5,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -90,6 +91,7 @@ func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 	if err != nil {
 		return err
 	}
+	mend.WarnOfZeroDates(ctx, w.schema, nil, r)
 	return w.put(ctx, storedRow{}, r, nil)
 }
 
@@ -101,6 +103,7 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err := w.enforceChecks(ctx, after); err != nil {
 		return err
 	}
+	mend.WarnOfZeroDates(ctx, w.schema, before, after)
 	return w.put(ctx, old, after, old.value.Blobs())
 }
 

@@ -72,7 +72,7 @@ func (l *layout) compile(ctx *sql.Context, more ...*sql.Column) (schema sql.Sche
 			err = errors.Join(sql.ErrInvalidColumnDefaultValue.New(l.def.Name), fmt.Errorf("%+v", refusal))
 		}
 	}()
-	schema = planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{}).ResolveSchemaDefaults(l.database, l.def.Name, append(l.copySchema(), more...))
+	schema = planbuilder.NewBuilderForColumnDefaultResolution(ctx, sql.EngineOverrides{}).ResolveSchemaDefaults(l.database, l.def.Name, append(l.copySchema(ctx), more...))
 	bind := func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		if field, ok := e.(*expression.GetField); ok {
 			return field.WithIndex(l.def.ColumnNamed(field.Name())), transform.NewTree, nil

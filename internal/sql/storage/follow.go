@@ -95,7 +95,10 @@ func (b *build) entries(ctx *sql.Context, tx *txn.Txn, stored storedRow) (r sql.
 	if !stored.value.Exists() {
 		return nil, nil, nil
 	}
-	if r, err = b.to.decodeWhole(ctx, stored.value, tx); err != nil {
+	if err := b.to.suitsZone(ctx); err != nil {
+		return nil, nil, err
+	}
+	if r, err = b.to.decodeWhole(ctx, nil, stored.value, tx); err != nil {
 		return nil, nil, err
 	}
 	for _, ix := range b.to.secondaries {

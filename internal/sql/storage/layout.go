@@ -10,10 +10,12 @@ import (
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // layout is one version of a table's description, made ready for use on every row.
@@ -24,11 +26,12 @@ type layout struct {
 	collation sql.CollationID
 	format    *row.Format
 
-	primary     *index
-	secondaries []*index
-	listed      []sql.Index // as go-mysql-server sees them
-	guardKey    []byte
-	auto        int // the ordinal of the AUTO_INCREMENT column, or -1
+	primary      *index
+	secondaries  []*index
+	listed       []sql.Index // as go-mysql-server sees them
+	guardKey     []byte
+	hasTimestamp bool
+	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
 
 	whole        *row.Decoder // every column
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
@@ -79,6 +82,7 @@ func (l *layout) addColumns() (err error) {
 		if err != nil {
 			return fmt.Errorf("column %s: %w", c.Name, err)
 		}
+		l.hasTimestamp = l.hasTimestamp || types.IsTimestampType(typ)
 		columns[i] = row.Column{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
 		l.schema = append(l.schema, &sql.Column{
 			Name: c.Name, Source: l.def.Name, DatabaseSource: l.database, Type: typ,
@@ -117,10 +121,14 @@ func (l *layout) indexNamed(name string) *index {
 	return nil
 }
 
-func (l *layout) copySchema() sql.Schema {
+func (l *layout) copySchema(ctx *sql.Context) sql.Schema {
+	z := l.zone(ctx)
 	columns, schema := make([]sql.Column, len(l.schema)), make(sql.Schema, len(l.schema))
 	for i, c := range l.schema {
 		columns[i], schema[i] = *c, &columns[i]
+		if z != nil {
+			columns[i].Default = unresolved(shiftDefault(ctx, c.Type, l.def.Columns[i].Default, z.Clock))
+		}
 		for _, e := range [...]**sql.ColumnDefaultValue{&columns[i].Default, &columns[i].OnUpdate, &columns[i].Generated} {
 			if *e != nil {
 				*e = new(**e)
@@ -144,9 +152,12 @@ func (l *layout) decodeIndexed(ctx *sql.Context, stored kv.Value, blobs row.Blob
 	return r, err
 }
 
-// decodeWhole returns a row with its virtual columns computed.
-func (l *layout) decodeWhole(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
+// decodeWhole returns a row with its virtual columns computed, as it is shown in a time zone.
+func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
 	r, err := decode(ctx, l.whole, stored, blobs)
+	if err == nil && z != nil {
+		show(z, l.schema, r)
+	}
 	if err == nil && l.schema.HasVirtualColumns() {
 		err = l.generate(ctx, r, onlyVirtual)
 	}

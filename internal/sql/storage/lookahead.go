@@ -104,7 +104,7 @@ func (l *layout) literalsOf(tuple []sql.Expression, ordinals []int) sql.Row {
 
 // appendUniqueKeys leaves out those with a NULL, and those that the insert itself will refuse.
 func (l *layout) appendUniqueKeys(ctx *sql.Context, keys [][]byte, r sql.Row) [][]byte {
-	r, err := l.format.Conform(ctx, r)
+	r, err := l.conform(ctx, r)
 	if err != nil {
 		return keys
 	}

@@ -52,6 +52,9 @@ func (t *table) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (_ sq
 	} else {
 		p.index = lookup.Index.(*index)
 	}
+	if z := p.index.table.zone(ctx); z != nil {
+		ranges = p.index.instantRanges(ctx, z, ranges, t.forConstraint)
+	}
 	if err == nil {
 		p.probes, err = p.index.probes(ctx, ranges)
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -30,7 +31,7 @@ func newReshaper(from, to *layout, converters map[row.ColumnID]converter) *resha
 }
 
 func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
-	old, err := s.from.decodeWhole(ctx, stored, blobs)
+	old, err := s.from.decodeWhole(ctx, s.from.zone(ctx), stored, blobs)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +64,7 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 func (s *reshaper) number(ctx *sql.Context, v *any) {
 	typ := s.to.schema[s.to.auto].Type
 	if *v == nil || *v == typ.Zero() && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
-		*v = s.lastAuto + 1
+		*v, _ = session(ctx).AutoIncrement().After(s.lastAuto, math.MaxUint64) // the column refuses one too large
 	}
 	s.lastAuto = max(s.lastAuto, counterValue(*v))
 }

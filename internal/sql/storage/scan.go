@@ -104,6 +104,9 @@ func (t *table) PartitionRows(ctx *sql.Context, part sql.Partition) (sql.RowIter
 	it.covering = !it.index.isPrimary() && t.projection != nil && it.access.Mode == txn.Plain &&
 		it.index.prefixes == nil && it.index.CoversColumns(t.projection)
 	it.ahead.useful = len(it.probes) > 1 || it.needsRows() && len(it.probes) == 1 && !it.probes[0].point
+	if z := t.layout.zone(ctx); z != nil {
+		return &zonedIter{it, z, t.Schema(ctx)}, nil
+	}
 	return it, nil
 }
 

@@ -54,9 +54,9 @@ func (t *table) Collation() sql.CollationID { return t.layout.collation }
 func (t *table) IsTemporary() bool          { return false }
 func (t *table) Projections() []string      { return t.projection }
 
-func (t *table) Schema(*sql.Context) sql.Schema {
+func (t *table) Schema(ctx *sql.Context) sql.Schema {
 	if t.schema == nil {
-		all := t.layout.copySchema()
+		all := t.layout.copySchema(ctx)
 		if t.schema = all; t.projection != nil {
 			t.schema = make(sql.Schema, len(t.projection))
 			for i, name := range t.projection {
@@ -70,7 +70,7 @@ func (t *table) Schema(*sql.Context) sql.Schema {
 func (t *table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
 	schema := sql.PrimaryKeySchema{Schema: t.Schema(ctx), PkOrdinals: make([]int, len(t.layout.primary.parts))}
 	if t.projection != nil {
-		schema.Schema = t.layout.copySchema()
+		schema.Schema = t.layout.copySchema(ctx)
 	}
 	for i, p := range t.layout.primary.parts {
 		schema.PkOrdinals[i] = p.ordinal
@@ -107,6 +107,9 @@ func (t *table) open(ctx *sql.Context) (*txn.Txn, *table, error) {
 		return nil, nil, err
 	}
 	e, err := t.db.recheck(ctx, tx, t.entry)
+	if err == nil {
+		err = e.layout.suitsZone(ctx)
+	}
 	if err != nil || e == t.entry {
 		return tx, t, err
 	}

@@ -30,14 +30,13 @@ type storedRow struct {
 	value kv.Value
 }
 
+// prepare completes a row that conforms.
 func (w *writer) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
-	r, err := w.format.Conform(ctx, r)
-	if err == nil && w.indexVirtual {
+	if w.indexVirtual {
 		r = r.Copy()
-		err = w.generate(ctx, r, onlyVirtual)
-	}
-	if err != nil {
-		return nil, err
+		if err := w.generate(ctx, r, onlyVirtual); err != nil {
+			return nil, err
+		}
 	}
 	return r, w.checkNulls(r, false) // go-mysql-server does not, for an upsert
 }
@@ -45,7 +44,7 @@ func (w *writer) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 // find returns the row that r was read from. It reads that again, because the
 // statement's triggers or cascades may have changed or deleted it since.
 func (w *writer) find(ctx *sql.Context, r sql.Row, trail *trail) (found storedRow, err error) {
-	if r, err = w.format.Conform(ctx, r); err != nil {
+	if r, err = w.conform(ctx, r); err != nil {
 		return storedRow{}, err
 	}
 	if w.keyless() {
@@ -59,7 +58,10 @@ func (w *writer) find(ctx *sql.Context, r sql.Row, trail *trail) (found storedRo
 
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
 func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef) error {
-	r, err := w.prepare(ctx, r)
+	r, err := w.conform(ctx, r)
+	if err == nil {
+		r, err = w.prepare(ctx, r)
+	}
 	if err != nil {
 		return err
 	}
@@ -191,9 +193,14 @@ func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row) error {
 
 // duplicate's error holds the existing row, for REPLACE and upserts to work on.
 func (w *writer) duplicate(ctx *sql.Context, ix *index, r sql.Row, stored kv.Value) error {
-	existing, err := w.decodeWhole(ctx, stored, w.tx)
+	z := w.zone(ctx)
+	existing, err := w.decodeWhole(ctx, z, stored, w.tx)
 	if err != nil {
 		return err
+	}
+	if z != nil {
+		r = r.Copy()
+		show(z, w.schema, r)
 	}
 	return ix.duplicate(ctx, r, existing)
 }

@@ -1,0 +1,160 @@
+// Package zone converts between instants, which a TIMESTAMP column stores, and
+// what the clocks of a session's time zone read, which is all that SQL sees.
+// Both are held in a time.Time whose offset is 0.
+package zone
+
+import (
+	"strings"
+	"sync"
+	"time"
+	_ "time/tzdata" // a node's host may have none
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// The zone SYSTEM is UTC, so that an answer does not depend on which node gives
+// it. go-mysql-server takes that zone from the process.
+func init() { time.Local = time.UTC }
+
+var locations sync.Map // by name. Only those that exist are kept, so there are few.
+
+// Parse returns the location that a value of time_zone names, or nil if that is UTC.
+func Parse(name string) (*time.Location, error) {
+	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {
+		return nil, nil
+	}
+	if known, ok := locations.Load(name); ok {
+		return known.(*time.Location), nil
+	}
+	offset, err := sql.MySQLOffsetToDuration(name)
+	if err == nil && name[len(name)-2] < '6' && -14*time.Hour < offset && offset <= 14*time.Hour {
+		return time.FixedZone(name, int(offset/time.Second)), nil
+	}
+	location, err := time.LoadLocation(name)
+	if err != nil || name == "" || name == "Local" || strings.Contains(name, ".") || strings.Contains(name, "//") {
+		return nil, sqlerr.UnknownTimeZone.New("Unknown or incorrect time zone: '%.100s'", name)
+	}
+	locations.Store(name, location)
+	return location, nil
+}
+
+// Changes reports whether a location's clocks have ever been set forward or back.
+func Changes(location *time.Location) bool {
+	if location == nil {
+		return false
+	}
+	_, end := time.Unix(0, 0).In(location).ZoneBounds()
+	return !end.IsZero()
+}
+
+// Zone is a time zone as one statement uses it. A nil Zone is UTC.
+type Zone struct {
+	location *time.Location
+	now      time.Time
+
+	showedRepeat bool // the statement has read a time that the clocks showed twice
+}
+
+// New returns the Zone of a statement that began at now.
+func New(location *time.Location, now time.Time) *Zone {
+	if location == nil {
+		return nil
+	}
+	return &Zone{location: location, now: now}
+}
+
+// Of returns the zone of the running statement.
+func Of(ctx *sql.Context) *Zone {
+	if ctx != nil {
+		if s, ok := ctx.Session.(interface{ Zone() *Zone }); ok {
+			return s.Zone()
+		}
+	}
+	return nil
+}
+
+// When clocks are set back they show some times twice. Such a reading has one of
+// these locations, so that a row which is read and written again keeps its instant.
+var firstPass, secondPass = time.FixedZone("UTC", 0), time.FixedZone("UTC", 0)
+
+// Pass reports whether Show gave t as a time that is shown twice, and if so whether for the second time.
+func Pass(t time.Time) (second, known bool) {
+	return t.Location() == secondPass, t.Location() == firstPass || t.Location() == secondPass
+}
+
+func (z *Zone) offset(instant time.Time) time.Duration {
+	_, seconds := instant.In(z.location).Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+// Clock returns what the clocks read at an instant.
+func (z *Zone) Clock(instant time.Time) time.Time {
+	if z == nil {
+		return instant.UTC()
+	}
+	return instant.UTC().Add(z.offset(instant))
+}
+
+// Show is Clock for a stored value, which Store can then recover.
+func (z *Zone) Show(instant time.Time) time.Time {
+	if instant.Year() <= 0 {
+		return instant // the zero date
+	}
+	clock := z.Clock(instant)
+	first, last, _ := z.Instants(clock)
+	if first.Equal(last) {
+		return clock
+	}
+	if z.showedRepeat = true; instant.Equal(first) {
+		return clock.In(firstPass)
+	}
+	return clock.In(secondPass)
+}
+
+// Instants returns when the clocks first and last read clock. If they skipped it, both are when they did so.
+func (z *Zone) Instants(clock time.Time) (first, last time.Time, shown bool) {
+	if clock = clock.UTC(); z == nil {
+		return clock, clock, true
+	}
+	const day = 24 * time.Hour
+	first, last = clock.Add(-z.offset(clock.Add(-day))), clock.Add(-z.offset(clock.Add(day)))
+	switch firstFits, lastFits := z.Clock(first).Equal(clock), z.Clock(last).Equal(clock); {
+	case firstFits && lastFits:
+		return first, last, true
+	case firstFits:
+		return first, first, true
+	case lastFits:
+		return last, last, true
+	}
+	skip, _ := first.In(z.location).ZoneBounds()
+	return skip.UTC(), skip.UTC(), false
+}
+
+// Instant returns the one instant that a reading stands for. Of two, that is the
+// first, unless Show gave the reading for the second or the second is now.
+func (z *Zone) Instant(clock time.Time) time.Time {
+	first, last, _ := z.Instants(clock)
+	if second, known := Pass(clock); second || !known && z != nil && last.Sub(z.now).Abs() <= time.Second {
+		return last
+	}
+	return first
+}
+
+// Store returns the instant that a TIMESTAMP column is to hold for a reading.
+func (z *Zone) Store(column string, clock time.Time) (time.Time, error) {
+	if clock.Year() <= 0 {
+		return clock, nil
+	}
+	first, last, shown := z.Instants(clock)
+	if !shown || first.Unix() < 1 || last.Unix() >= 1<<31 {
+		return clock, sqlerr.WrongValue.New("Incorrect datetime value: '%s' for column '%s'", clock.Format(time.DateTime), column)
+	}
+	// A conversion drops the pass, and a copy must not move by an hour.
+	if _, known := Pass(clock); !known && z.showedRepeat && !first.Equal(last) {
+		return clock, sqlerr.WrongValue.New("'%s' for column '%s' came twice in %s: set time_zone to an offset for this statement",
+			clock.Format(time.DateTime), column, z.location)
+	}
+	return z.Instant(clock), nil
+}
