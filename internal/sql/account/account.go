@@ -88,3 +88,24 @@ func RootIsOpen(accounts system.Accounts) (open bool, err error) {
 	}
 	return open, err
 }
+
+// SameLogin reports whether an account exists, and asks the same of a client, at two versions.
+func SameLogin(before, after system.Accounts, user, host string) (bool, error) {
+	if before.Version == after.Version {
+		return true, nil
+	}
+	var demands [2]string
+	for i, accounts := range []system.Accounts{before, after} {
+		tables, err := copyOf(accounts)
+		if err != nil {
+			return false, err
+		}
+		reader := tables.Reader()
+		u := tables.GetUser(reader, user, host, false)
+		if reader.Close(); u == nil {
+			return false, nil
+		}
+		demands[i] = fmt.Sprintf("%q", []string{u.Host, u.Plugin, u.AuthString, u.SslType, u.SslCipher, u.X509Issuer, u.X509Subject})
+	}
+	return demands[0] == demands[1], nil
+}

@@ -34,10 +34,14 @@ func (c *client) changeUser(command []byte) error {
 	if !ok {
 		return sqlerr.AccessDenied.New("Malformed COM_CHANGE_USER")
 	}
-	if err := c.server.cfg.Engine.Sync(c.socket.closed); err != nil {
+	began, err := c.accounts()
+	if err != nil {
 		return err
 	}
 	account, err := c.authenticate(user)
+	if err == nil {
+		err = c.confirmLogin(began, account)
+	}
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/system"
 )
 
 const statusInReadOnlyTransaction = 0x2000
@@ -28,8 +29,9 @@ type client struct {
 	server        *Server
 	socket        *socket
 	conn          *mysql.Conn
-	holder        string // the user whose place it has, which COM_CHANGE_USER does not change
-	unsynced      error  // why the accounts that its login is checked against may be stale
+	holder        string          // the user whose place it has, which COM_CHANGE_USER does not change
+	loginBegan    system.Accounts // until it has logged in
+	unsynced      error           // why the accounts that its login is checked against may be stale
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*statement.Statement
@@ -53,12 +55,16 @@ func (h handler) NewConnection(conn *mysql.Conn) {
 	c := conn.Conn.(*socket).client
 	c.conn, conn.ClientData = conn, c
 	conn.ConnectionID, conn.StatusFlags = h.server.cfg.Engine.NewConnectionID(), mysql.ServerStatusAutocommit
-	c.unsynced = h.server.cfg.Engine.Sync(c.socket.closed)
+	c.loginBegan, c.unsynced = c.accounts()
 }
 
 func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	c, cfg := clientOf(conn), h.server.cfg
 	c.holder = conn.UserData.(sql.MysqlConnectionUser).User
+	if c.unsynced == nil {
+		c.unsynced = c.confirmLogin(c.loginBegan, conn.UserData)
+	}
+	c.loginBegan = system.Accounts{}
 	switch _, encrypted := conn.Conn.(*tls.Conn); {
 	case c.unsynced != nil:
 		return sqlerr.Translate(c.unsynced)

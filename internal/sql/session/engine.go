@@ -124,6 +124,9 @@ func (e *Engine) Analyzer() *analyzer.Analyzer { return e.analyzer }
 // Grants returns the accounts as of the last Sync.
 func (e *Engine) Grants() *mysql_db.MySQLDb { return e.analyzer.Catalog.MySQLDb }
 
+// Accounts returns what Grants was loaded from, or something earlier.
+func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
+
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
 	return Stats{Commits: e.commits.Load(), Restarts: e.restarts.Load(), Conflicts: e.conflicts.Load(), Plans: e.plans.Load(), WorkBytes: e.workMemory.Used()}

@@ -90,6 +90,9 @@ func (c *Catalog) Sync(ctx context.Context) error {
 // Version changes whenever a name or an account does.
 func (c *Catalog) Version() system.Version { return c.state.Load().Version }
 
+// Accounts returns those of the last Sync.
+func (c *Catalog) Accounts() system.Accounts { return c.state.Load().Accounts }
+
 // Open returns the database with this name, if the session may see it.
 func (c *Catalog) Open(ctx *sql.Context, name string) (*storage.Database, error) {
 	entry, err := c.Find(ctx, name)
