@@ -58,6 +58,17 @@ One run without etcd broke the rule of documented errors, once: a client got 131
 killed a statement that had outlasted its drain, and the statement answered before its connection closed. Nothing was
 committed, but 1317 says that the transaction is still open. A killed session now hangs up first.
 
+## A node that was not there
+Twice, on separate machines, one node's clients went without a commit for over two minutes (157 s and 129 s) while the
+other nodes served. The guesses were a half-open connection, since TCP's retransmissions reach two minutes, or a stale
+watch on etcd. The nodes' logs, which nobody had read, showed that nothing was stuck: the process had exited.
+Each had been restarted just before a 35 s outage of the store, had given its test of the store 30 s, and had quit. The first
+stayed down until the run ended, and the second until the script's next fault restarted it. The logs have six such exits.
+
+`varve verify` had not found it alone because it starts a node again until it is ready, as systemd would. A
+node now waits for the store as it does for etcd. The price is that a mistyped endpoint is a warning in the log after 10 s,
+not an exit; a store that answers and refuses still ends it at once. Test: `serve` TestANodeThatStartsInAnOutageOutlastsIt.
+
 ## The load is dear
 
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on

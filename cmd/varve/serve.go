@@ -117,7 +117,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	process, err := serve.Start(ctx, cfg)
 	if errors.Is(err, context.Canceled) {
 		return nil
-	} else if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, objstore.ErrNotAtomic) {
+	} else if errors.Is(err, objstore.ErrNotAtomic) {
 		return advise(err, askDoctor)
 	} else if err != nil {
 		return err

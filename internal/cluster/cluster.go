@@ -34,7 +34,8 @@ import (
 
 // Config is what a Cluster needs.
 type Config struct {
-	// Node describes this node's databases. Its Env.Owner must end in "/" and Self.ID.
+	// Node describes this node's databases. Its Env.Owner must end in "/" and Self.ID,
+	// which should begin with a system.NewReader.
 	Node     node.Config
 	Self     placement.Node
 	Listener net.Listener // for peers
@@ -60,7 +61,7 @@ type Cluster struct {
 	env    *db.Env
 	log    *slog.Logger
 	solo   *node.Solo
-	herald herald
+	herald *system.Herald
 
 	running context.Context
 	stop    context.CancelFunc // under mu
@@ -108,6 +109,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.Node.Open = c.take
 	c.Node = node.New(cfg.Node)
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
+	c.herald = &system.Herald{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
 	c.serveTakeovers()
 	c.serveMoves()
 	evict.Serve(c.Peers, c.evict)
@@ -141,6 +143,7 @@ func (c *Cluster) checkSecret(ctx context.Context) (err error) {
 
 // Close leaves the cluster. Databases that are still here are closed cleanly.
 func (c *Cluster) Close() {
+	c.closeSystem()
 	c.mu.Lock()
 	c.stop()
 	c.mu.Unlock()
@@ -149,7 +152,6 @@ func (c *Cluster) Close() {
 	c.withdraw()
 	c.Directory.Close()
 	c.Peers.Close()
-	c.System.Close()
 	for id := range c.standbys {
 		c.dropStandby(id)
 	}

@@ -180,6 +180,25 @@ func TestRevokeWaitsForANodeThatOnlySeemsToHaveEnded(t *testing.T) {
 	}
 }
 
+func TestRevokeWaitsForANodeThatEtcdHasLostToo(t *testing.T) {
+	r := newRig(t, nil)
+	admin := r.dial("a", "root@/").must("create user u", "grant select on d.* to u")
+	c := r.dial("c", "u@/").must("use d")
+	r.nodes["c"].toEtcd.Reject()
+	r.nodes["c"].inbound.Reject()
+	eventually(t, "etcd has lost c", func() bool { return !strings.Contains(admin.run("call varve.nodes()"), "(c ") })
+	revoked := admin.start("revoke select on d.* from u")
+	select {
+	case <-revoked:
+		c.expect("error 1044", "use d")
+	case <-time.After(2 * patience):
+		r.nodes["c"].Close()
+		if got := <-revoked; got != "ok" {
+			t.Errorf("once the node has ended: %s", got)
+		}
+	}
+}
+
 func TestDropIfExistsWaitsForADropThatNotEveryNodeHasHeardOf(t *testing.T) {
 	r := newRig(t, nil)
 	second := r.dial("b", "root@/")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cache"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/fair"
@@ -33,8 +34,8 @@ import (
 	"github.com/varvedb/varve/internal/wal"
 )
 
-// probeLimit is how long the store has to answer for the first time.
-const probeLimit = 30 * time.Second
+// probeLimit is how long the store has to answer before the log says that it does not.
+const probeLimit = 10 * time.Second
 
 // Config is a node's settings.
 type Config struct {
@@ -77,7 +78,7 @@ type Process struct {
 	gatherer   *status.Gatherer
 
 	named   atomic.Bool // system has been set, so the log may use it
-	started atomic.Bool // it has served, or stands by
+	started atomic.Bool // it has served, or is waiting for the store or its turn
 	ready   atomic.Bool
 	closers []func()
 }
@@ -88,7 +89,7 @@ type host interface {
 }
 
 // Start returns when the node serves clients. If another node serves the store,
-// that is not until the other has stopped.
+// that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
 	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{})}
@@ -137,7 +138,10 @@ func (p *Process) start(ctx context.Context) error {
 		return err
 	}
 
-	if err := p.openSystem(ctx); err != nil {
+	if err := p.persist(ctx, p.probeStore); err != nil {
+		return err
+	}
+	if err := p.persist(ctx, p.openSystem); err != nil {
 		return err
 	}
 	if err := p.startSQL(mysqlListener, shares); err != nil {
@@ -198,9 +202,21 @@ func (p *Process) standAlone(cfg node.Config) {
 	p.node = node.New(cfg)
 	solo.Alone = p.node
 	p.onClose(p.node.Close)
-	p.host, p.system = p.node, system.NewCache(system.Local{Opener: p.node}, cfg.Env.Clock)
-	p.onClose(p.system.Close)
+	self := p.reader()
+	store := system.NewAlone(p.node, cfg.Env.Clock, self)
+	p.host, p.system = p.node, system.NewCache(store, cfg.Env.Clock)
+	p.onClose(func() {
+		p.system.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), system.FarewellLimit)
+		defer cancel()
+		if p.node.Opened(base.SystemDatabase) != nil {
+			store.Dismiss(ctx, self)
+		}
+	})
 }
+
+// reader returns a new name for this process. Of its listeners, HTTP's is closed last.
+func (p *Process) reader() system.Reader { return system.NewReader(p.HTTPAddr.String()) }
 
 // advertise returns the address at which other machines can reach a listener.
 func advertise(addr net.Addr) string {
@@ -212,16 +228,44 @@ func advertise(addr net.Addr) string {
 	return addr.String()
 }
 
-func (p *Process) openSystem(ctx context.Context) error {
+// persist repeats a step of starting until the store is there for it. A node that gave
+// up in an outage would stay down after it, until somebody started it again.
+func (p *Process) persist(ctx context.Context, step func(context.Context) error) error {
+	var complained time.Time
+	for {
+		err := step(ctx)
+		if !slices.ContainsFunc(passing, func(class error) bool { return errors.Is(err, class) }) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		p.started.Store(true)
+		switch standingBy := errors.Is(err, base.ErrFenced); {
+		case standingBy && complained.IsZero():
+			p.cfg.Logger.Info("standing by until the system database is free", "because", err)
+			complained = time.Now()
+		case !standingBy && time.Since(complained) > time.Minute:
+			p.cfg.Logger.Warn(`cannot start yet, and will keep trying; "varve doctor" tests the way to the store`, "err", err)
+			complained = time.Now()
+		}
+		if err := clock.Sleep(ctx, time.Second); err != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// passing are the errors of a store that is out, or of a system database that another node has or had.
+var passing = []error{context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome}
+
+func (p *Process) probeStore(ctx context.Context) error {
 	probing, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	if err := p.store.Probe(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
 	}
-	if err := p.node.Create(ctx, base.SystemDatabase); err != nil {
-		return err
-	}
-	state, err := p.awaitSystem(ctx)
+	return p.node.Create(ctx, base.SystemDatabase)
+}
+
+func (p *Process) openSystem(ctx context.Context) error {
+	state, err := p.system.Refresh(ctx)
 	if err != nil {
 		return err
 	}
@@ -231,24 +275,6 @@ func (p *Process) openSystem(ctx context.Context) error {
 		}
 	}
 	return account.Bootstrap(ctx, p.system, p.cfg.RootPassword)
-}
-
-// awaitSystem waits for its turn to serve the store.
-func (p *Process) awaitSystem(ctx context.Context) (*system.State, error) {
-	for {
-		state, err := p.system.Refresh(ctx)
-		if !errors.Is(err, base.ErrFenced) && !errors.Is(err, base.ErrNotCommitted) && !errors.Is(err, context.DeadlineExceeded) {
-			return state, err
-		}
-		if !p.started.Swap(true) {
-			p.cfg.Logger.Info("standing by until the system database is free", "because", err)
-		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }
 
 func (p *Process) checkRootPassword(accounts system.Accounts) error {

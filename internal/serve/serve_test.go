@@ -78,6 +78,29 @@ func TestSecondNodeWaitsForTheFirst(t *testing.T) {
 	}
 }
 
+func TestANodeThatStartsInAnOutageOutlastsIt(t *testing.T) {
+	t.Parallel()
+	store := simstore.New(simstore.NewMemory(), 1)
+	t.Cleanup(store.Close)
+	store.SetOutage("node", simstore.Refuse)
+	cfg := config(store.Bucket("node"), "127.0.0.1:0", "")
+	cfg.Logger = slog.New(slog.NewTextHandler(watcher(func(line string) {
+		if strings.Contains(line, "cannot start yet") {
+			store.SetOutage("node", simstore.NoOutage)
+		}
+	}), nil))
+	p, err := startWith(t.Context(), t, cfg)
+	must(t, err)
+	must(t, exec(p, "root", "create database d"))
+}
+
+type watcher func(line string)
+
+func (w watcher) Write(p []byte) (int, error) {
+	w(string(p))
+	return len(p), nil
+}
+
 func TestNoRootPasswordMeansLoopbackOnly(t *testing.T) {
 	bucket := simstore.NewMemory()
 	refused := func() {

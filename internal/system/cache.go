@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 )
 
@@ -31,6 +32,7 @@ type Cache struct {
 	closed     context.Context
 	close      context.CancelFunc
 	refreshing atomic.Bool
+	mu         sync.Mutex // orders close before any more of background
 	background sync.WaitGroup
 }
 
@@ -50,13 +52,20 @@ func NewCache(store Store, clock clock.Clock) *Cache {
 
 // Get returns a state that is less than MaxAge old.
 func (c *Cache) Get(ctx context.Context) (*State, error) {
+	if c.closed.Err() != nil {
+		return nil, base.ErrClosed
+	}
 	r := c.current.Load()
 	age := c.clock.Now().Sub(r.asked)
 	if age >= MaxAge {
 		return c.Refresh(ctx)
 	}
 	if age >= refreshAge && c.refreshing.CompareAndSwap(false, true) {
-		c.background.Go(c.refreshAhead)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.closed.Err() == nil {
+			c.background.Go(c.refreshAhead)
+		}
 	}
 	return r.state, nil
 }
@@ -80,6 +89,9 @@ func (c *Cache) refreshAhead() {
 func (c *Cache) Refresh(ctx context.Context) (*State, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if c.closed.Err() != nil { // a Read would put this node on the list of readers again
+		return nil, base.ErrClosed
+	}
 	begun := c.reads.Load()
 	select {
 	case c.turn <- struct{}{}:
@@ -158,8 +170,10 @@ func (c *Cache) CatchUp(ctx context.Context) {
 	c.current.Store(&reading{state: c.current.Load().state, asked: c.clock.Now().Add(-MaxAge)})
 }
 
-// Close ends any refresh in the background. No call may follow it.
+// Close gives the copy up, so that every later Get fails.
 func (c *Cache) Close() {
+	c.mu.Lock()
 	c.close()
+	c.mu.Unlock()
 	c.background.Wait()
 }

@@ -20,7 +20,7 @@ import (
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'h'                  header, as JSON
 //	'n' | folded name    Database, as JSON
-//	'r' | node           one of the Readers; empty
+//	'r' | Reader         empty
 //	's' | id             Settings, as JSON
 //	't' | id             Tombstone, as JSON
 const (
@@ -49,7 +49,7 @@ type Opener interface {
 	Open(context.Context, base.DatabaseID) (*txn.Manager, error)
 }
 
-// Local is the Store of the node that owns the system database.
+// Local is the system database on the node that owns it. As a Store it tells nobody of a change; see Herald.
 type Local struct{ Opener Opener }
 
 // Read implements Store.

@@ -2,32 +2,69 @@ package system
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"strings"
 
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// Readers returns the nodes of a cluster that may have a copy of the State, and
-// so must hear of a change. They are no part of the State, or of its Version.
-func (l Local) Readers(ctx context.Context) (nodes []string, err error) {
+// Reader names one run of a process that may have a copy of the State:
+// BERTH-START, and in a cluster then '@' and its address.
+//
+// A berth is a listening port of one boot of one machine. Only one process can be
+// in it at a time, so a later one is proof that an earlier one has ended. Nothing
+// that the network says is such proof: a firewall can refuse connections to a
+// process that is running, and its address can be given to another.
+type Reader string
+
+// NewReader names this process, which must listen on address already, and until it has closed its Cache.
+func NewReader(address string) Reader {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	network, networkErr := os.Readlink("/proc/self/ns/net")
+	if err != nil || networkErr != nil {
+		network = rand.Text() // a berth that no other will have
+	}
+	host, _ := os.Hostname() // machines that were cloned while running share the rest
+	berth := sha256.Sum256(fmt.Appendln(nil, boot, network, host, address))
+	return Reader(fmt.Sprintf("%x-%012x", berth[:6], clock.System{}.Now()>>12))
+}
+
+// supersedes reports whether r started in the berth of other, and later.
+func (r Reader) supersedes(other Reader) bool {
+	berth, _, ok := strings.Cut(string(r), "-")
+	return ok && strings.HasPrefix(string(other), berth+"-") && r > other
+}
+
+// readers returns those on the list, which is no part of the State or of its Version.
+func (l Local) readers(ctx context.Context) (listed []Reader, err error) {
 	err = l.run(ctx, txn.Options{ReadOnly: true}, func(t *txn.Txn) error {
 		it := t.Scan(ctx, kv.Prefix([]byte{readerTag}), kv.Ascending, txn.Access{})
 		defer it.Close()
-		for nodes = nil; it.Next(); {
-			nodes = append(nodes, string(it.Key()[1:]))
+		for listed = nil; it.Next(); {
+			listed = append(listed, Reader(it.Key()[1:]))
 		}
 		return it.Err()
 	})
-	return nodes, err
+	return listed, err
 }
 
-// SetReader adds a node to the Readers, or removes it.
-func (l Local) SetReader(ctx context.Context, node string, listed bool) error {
+// editReaders adds one to the list, unless that is "", and removes others.
+func (l Local) editReaders(ctx context.Context, add Reader, remove []Reader) error {
+	key := func(r Reader) []byte { return append([]byte{readerTag}, r...) }
 	return l.run(ctx, txn.Options{LockTimeout: timeout}, func(t *txn.Txn) error {
-		key := append([]byte{readerTag}, node...)
-		if listed {
-			return t.Put(ctx, key, kv.NewValue(nil))
+		for _, r := range remove {
+			if err := t.Delete(ctx, key(r)); err != nil {
+				return err
+			}
 		}
-		return t.Delete(ctx, key)
+		if add == "" {
+			return nil
+		}
+		return t.Put(ctx, key(add), kv.NewValue(nil))
 	})
 }
