@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strconv"
@@ -136,7 +137,7 @@ const (
 	shortestTangle = 200
 )
 
-var errTangled = sqlerr.TooDeep.New("the statement is too complex: its common table expressions, or its BETWEEN, NULLIF or EXISTS, use each other too often")
+var errTangled = sqlerr.TooDeep.New("the statement is too complex: its common table expressions, its aliases, or its BETWEEN, NULLIF or EXISTS, use each other too often")
 
 // maxPaddedBytes bounds CAST(x AS BINARY(n)), which allocates n bytes for each row.
 const maxPaddedBytes = 65_535
@@ -146,7 +147,7 @@ func checkTree(text string, ast sqlparser.Statement) (spatial bool, err error) {
 	if ast == nil || len(text) <= 2*maxTreeDepth && isHarmless(strings.ToLower(text)) {
 		return false, nil
 	}
-	m := measure{named: map[string]int{}}
+	m := measure{named: map[string]int{}, aliases: map[string]int{}}
 	_, err = m.descend(ast, 0)
 	return m.spatial, err
 }
@@ -155,6 +156,7 @@ func checkTree(text string, ast sqlparser.Statement) (spatial bool, err error) {
 func isHarmless(text string) bool {
 	has := func(word string) bool { return strings.Contains(text, word) }
 	tangles := len(text) >= shortestTangle && (has("with") || strings.Count(text, "between")+strings.Count(text, "nullif")+strings.Count(text, "exists") > 4)
+	tangles = tangles || len(text) >= shortestTangle/2 && strings.Count(text, "select") > 2
 	return !tangles && !has("binary") && !slices.ContainsFunc(spatialWords, has)
 }
 
@@ -168,6 +170,7 @@ func IsSpatialType(name string) bool {
 
 type measure struct {
 	named   map[string]int // the weight of each common table expression
+	aliases map[string]int // and of each alias so far in the select lists that are open
 	repeats int
 	spatial bool
 }
@@ -184,6 +187,8 @@ func (m *measure) descend(node sqlparser.SQLNode, depth int) (weight int, err er
 		return 0, errTooDeep
 	}
 	heaviest := 0
+	list, _ := node.(sqlparser.SelectExprs)
+	defer m.openAliases(list)()
 	err = eachChild(reflect.ValueOf(node), func(child sqlparser.SQLNode) error {
 		w, err := m.descend(child, depth+1)
 		weight, heaviest = weight+w, max(heaviest, w)
@@ -197,6 +202,14 @@ func (m *measure) descend(node sqlparser.SQLNode, depth int) (weight int, err er
 	case *sqlparser.AliasedTableExpr:
 		if table, ok := node.Expr.(sqlparser.TableName); ok && len(m.named) > 0 {
 			again = m.named[strings.ToLower(table.Name.String())]
+		}
+	case *sqlparser.AliasedExpr:
+		if name := node.As.Lowered(); name != "" {
+			m.aliases[name] = max(m.aliases[name], weight)
+		}
+	case *sqlparser.ColName: // a subquery that names an alias gets a copy of its expression
+		if node.Qualifier.IsEmpty() {
+			again = m.aliases[node.Name.Lowered()]
 		}
 	case *sqlparser.ColumnType:
 		m.spatial = m.spatial || IsSpatialType(node.Type)
@@ -217,6 +230,20 @@ func (m *measure) descend(node sqlparser.SQLNode, depth int) (weight int, err er
 		return 0, errTangled
 	}
 	return 1 + weight + again, err
+}
+
+// openAliases returns what forgets the aliases of a select list, once that has been measured.
+func (m *measure) openAliases(list sqlparser.SelectExprs) (closeAliases func()) {
+	var outer map[string]int
+	for _, e := range list {
+		if aliased, ok := e.(*sqlparser.AliasedExpr); ok && !aliased.As.IsEmpty() {
+			if outer == nil {
+				outer = map[string]int{}
+			}
+			outer[aliased.As.Lowered()] = m.aliases[aliased.As.Lowered()]
+		}
+	}
+	return func() { maps.Copy(m.aliases, outer) }
 }
 
 // eachChild visits the nodes directly below v, a WITH first. sqlparser.Walk

@@ -29,6 +29,8 @@ func TestWhatIsTooDeep(t *testing.T) {
 		"select " + r("(", 40) + "1" + r(" between 0 and 1)", 40):              true,
 		"select " + r("nullif(", 40) + "1" + r(", 2)", 40):                     true,
 		"select " + r("exists (select 1 from t where ", 40) + "1" + r(")", 40): true,
+		"select 1 a" + r(", (select a + a) b, (select b + b) a", 20):           true,
+		r("select a + a as a from (", 40) + "select 1 a" + r(") d", 40):        false,
 		doubling + " select * from c30":                                        true,
 
 		"insert into t values " + r(`('', 'it''s', 'a "b" ', ' '), `, 20_000) + "(1)": false,
