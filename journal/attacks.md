@@ -92,6 +92,7 @@ suggest the one in the index build.
 ## Left open
 
 A `LIKE` pattern of 50 MB took a node with `--memory 1GiB` to 1,234 MiB, and a JSON path of 40 MB to 1,080 MiB, and
-neither could be interrupted. Subqueries that each use the previous alias twice still wedge a core. While statements
+neither could be interrupted. Subqueries that each use the previous alias twice wedged a core. Since then `LIKE` has
+become [our own](trailing-spaces.md), and such subqueries are refused. But while statements
 run inside a library in our own process, this list will not be empty. The cure is a process for each group of tenants,
 or patches to the library.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/kv"
@@ -55,9 +56,10 @@ type Job struct {
 //
 //	| version byte | stamp uint64 | JSON |
 //
-// The version also covers the keys and rows of the tables described.
+// The version also covers the keys and rows of the tables described. Version 2 is
+// written only for a table with a Padded index, which older releases would misread.
 const (
-	version     = 1
+	version     = 2
 	headerBytes = 9
 )
 
@@ -67,7 +69,11 @@ func Encode(description any) kv.Value {
 	if err != nil {
 		panic(fmt.Sprintf("catalog: %v", err))
 	}
-	return kv.NewValue(append(binary.LittleEndian.AppendUint64([]byte{version}, rand.Uint64()), body...))
+	needed := byte(1)
+	if e, ok := description.(Entry); ok && e.Table != nil && slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Padded }) {
+		needed = version
+	}
+	return kv.NewValue(append(binary.LittleEndian.AppendUint64([]byte{needed}, rand.Uint64()), body...))
 }
 
 // Decode is the inverse of Encode. It leaves description alone if v does not exist.
@@ -77,8 +83,8 @@ func Decode(v kv.Value, description any) error {
 		return nil
 	case len(data) < headerBytes:
 		return errors.New("catalog: truncated description")
-	case data[0] != version:
-		return fmt.Errorf("catalog: description has version %d, and this release reads version %d", data[0], version)
+	case data[0] == 0 || data[0] > version:
+		return fmt.Errorf("catalog: description has version %d, and this release reads up to version %d", data[0], version)
 	default:
 		return json.Unmarshal(data[headerBytes:], description)
 	}

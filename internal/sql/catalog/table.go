@@ -51,6 +51,10 @@ type Index struct {
 	Parts   []Part `json:"parts,omitempty"`
 	Unique  bool   `json:"unique,omitempty"`
 	Comment string `json:"comment,omitempty"`
+
+	// Padded says that its keys leave out trailing spaces where a column's collation
+	// does. Only an index from before version 2 has such a column and is not.
+	Padded bool `json:"padded,omitempty"`
 }
 
 // Part is one column of an index.

@@ -29,8 +29,8 @@ func list(literals string) []string { return strings.Split(literals, "|") }
 
 var (
 	numberProbes = list("0|1|2|-1|3|1.5|-0.5|2.0|127|128|255|256|-129|4294967296|9223372036854775807|18446744073709551615|'1'|'2'|'1.5'")
-	textValues   = list("''|'a'|'A'|'ab'|'aB'|'abc'|'abd'|'b'|'B'|'é'|'e'|'z'|'10'|'9'|'a_c'|'a%'")
-	textProbes   = list("'aa'|'ABC'|'abcdefghijkl'|'c'|'E'|'1'")
+	textValues   = list("''|'a'|'A'|'ab'|'aB'|'abc'|'abd'|'b'|'B'|'é'|'e'|'z'|'10'|'9'|'a_c'|'a%'|'a '|'A  '|' '|'a b'|'a\t'")
+	textProbes   = list("'aa'|'ABC'|'abcdefghijkl'|'c'|'E'|'1'|'ab '|'b '")
 	dateProbes   = list("'2020-01-01'|'2020-01-01 00:00:00'|'2020-01-01 12:00:00'|'2020-01-01 12:00:00.25'|'2020-02-29 00:00:01'|'1999-12-31 23:59:59'")
 )
 
@@ -43,7 +43,7 @@ func number(tag, definition, values, refused string) *columnType {
 }
 
 func text(tag, definition string) *columnType {
-	t := &columnType{tag: tag, definition: definition, family: texts, values: textValues, probes: textProbes, folds: strings.HasSuffix(definition, "_ci")}
+	t := &columnType{tag: tag, definition: definition, family: texts, values: textValues, probes: textProbes, folds: strings.Contains(definition, "collate")}
 	if t.needsPrefix = strings.HasPrefix(definition, "text"); !t.needsPrefix {
 		t.refused = "'much too long to fit'"
 	}

@@ -153,7 +153,7 @@ func mendExtreme(ctx *sql.Context, e sql.Expression, direction int) sql.Expressi
 	return &call{e, t, func(a *arguments) (best any) {
 		for i := range a.values {
 			v := a.widened(i)
-			order, err := t.Compare(a.ctx, v, best)
+			order, err := Padded(t).Compare(a.ctx, v, best)
 			if a.check(err); best == nil || order*direction > 0 {
 				best = v
 			}
@@ -179,8 +179,39 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if unified := unify(ctx, operands, false); unified != nil {
 		operands = unified
 	}
+	if padded := padOperands(ctx, operands); padded != nil {
+		operands = padded
+	}
 	if equal, err := expression.NewEquals(operands[0], operands[1]).Eval(ctx, row); err != nil || equal == true {
 		return nil, err
 	}
 	return n.Children()[0].Eval(ctx, row)
+}
+
+// mendStrcmp compares as < does.
+func mendStrcmp(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	mended, err := mapChildren(ctx, e, 0, asText)
+	e = cmp.Or(mended, e)
+	common, ok := Padded(textAmong(ctx, e.Children())).(padded)
+	if !ok || err != nil {
+		return mended, err
+	}
+	return &call{e, e.Type(ctx), func(a *arguments) any { return a.convert(common.keys.ComparePadded(a.text(0), a.text(1))) }}, nil
+}
+
+// mendField looks for a string in its collation. go-mysql-server ignores case, and nothing else.
+func mendField(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	arguments := slices.Clone(e.Children())
+	if _, done := arguments[0].(*identity); done {
+		return nil, nil
+	}
+	for i, argument := range arguments {
+		arguments[i] = asTextOrNumber(ctx, argument)
+	}
+	if common := commonOfTexts(ctx, arguments); common != nil {
+		for i, argument := range arguments {
+			arguments[i] = &identity{&converted{argument, common}}
+		}
+	}
+	return e.WithChildren(ctx, arguments...)
 }

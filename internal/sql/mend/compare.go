@@ -4,10 +4,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
@@ -71,11 +73,15 @@ func mendTextList(ctx *sql.Context, in *expression.HashInTuple) (sql.Expression,
 
 // unify returns the operands of a comparison with one type, or nil to leave them as they are.
 func unify(ctx *sql.Context, operands []sql.Expression, ordering bool) []sql.Expression {
+	if isPadded(ctx, operands[0]) {
+		return nil
+	}
 	operands = slices.Clone(operands)
 	if spellDates(ctx, operands) {
 		return operands
 	}
 	spellMembers(ctx, operands, ordering)
+	spellBytes(ctx, operands)
 	common := commonType(ctx, operands)
 	if common == nil {
 		return nil
@@ -134,13 +140,27 @@ func commonType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 	return nil
 }
 
+// commonCollation has the connection's give way in a tie. That is how a literal looks
+// once it has passed through a derived table or a variable.
 func commonCollation(ctx *sql.Context, operands []sql.Expression) (sql.CollationID, byte) {
-	collation, coercibility := sql.GetCoercibility(ctx, operands[0])
+	collation, coercibility := coercibilityOf(ctx, operands[0])
 	for _, e := range operands[1:] {
-		other, otherCoercibility := sql.GetCoercibility(ctx, e)
+		other, otherCoercibility := coercibilityOf(ctx, e)
+		if coercibility == otherCoercibility && collation != other && collation == ctx.GetCollation() && !strings.HasSuffix(collation.Name(), "_bin") {
+			collation = other
+		}
 		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, other, otherCoercibility)
 	}
 	return collation, coercibility
+}
+
+// coercibilityOf knows that a subquery has the collation of its column.
+func coercibilityOf(ctx *sql.Context, e sql.Expression) (sql.CollationID, byte) {
+	const ofColumn = 2
+	if _, ok := e.(*plan.Subquery); ok && types.IsTextOnly(e.Type(ctx)) {
+		return e.Type(ctx).(sql.StringType).Collation(), ofColumn
+	}
+	return sql.GetCoercibility(ctx, e)
 }
 
 func commonText(ctx *sql.Context, operands []sql.Expression) sql.Type {
@@ -248,6 +268,18 @@ func spellDates(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 	return spelled
 }
 
+// spellBytes reads x'61' beside a column of text as a string, in that column's collation.
+func spellBytes(ctx *sql.Context, operands []sql.Expression) {
+	column := slices.IndexFunc(operands, func(e sql.Expression) bool { return isColumn(e) && types.IsTextOnly(e.Type(ctx)) })
+	for i, e := range operands {
+		if l, ok := e.(*expression.Literal); ok && column >= 0 && types.IsBinaryType(l.Typ) {
+			if raw, ok := l.Val.([]byte); ok && utf8.Valid(raw) {
+				operands[i] = expression.NewLiteral(string(raw), operands[column].Type(ctx).Promote())
+			}
+		}
+	}
+}
+
 // spellMembers has an ENUM or SET compared with strings as a string. Only for
 // equality with its own members is its number as good.
 func spellMembers(ctx *sql.Context, operands []sql.Expression, ordering bool) {
@@ -289,7 +321,7 @@ func (c *converted) WithChildren(_ *sql.Context, children ...sql.Expression) (sq
 }
 
 func (c *converted) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	collation, coercibility := sql.GetCoercibility(ctx, c.Expression)
+	collation, coercibility := coercibilityOf(ctx, c.Expression)
 	if text, ok := c.as.(sql.StringType); ok {
 		collation = text.Collation()
 	}

@@ -47,8 +47,11 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	case sql.Aggregation:
 		return mendAggregate(ctx, e), nil
 	case *expression.Like:
-		return mendLike(ctx, e)
+		return mendLike(ctx, e), nil
 	case *expression.Case:
+		if c := padCase(ctx, e); c != e {
+			return cmp.Or(mendCase(ctx, c), sql.Expression(c)), nil
+		}
 		return mendCase(ctx, e), nil
 	case *expression.Convert:
 		return mendCast(ctx, e)
@@ -79,6 +82,10 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 		return mendExtreme(ctx, e, 1), nil
 	case "least":
 		return mendExtreme(ctx, e, -1), nil
+	case "strcmp":
+		return mendStrcmp(ctx, e)
+	case "field":
+		return mendField(ctx, e)
 	case "nullif":
 		return nullIf{e}, nil
 	case "quote":
@@ -87,9 +94,9 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 	case "concat", "concat_ws":
 		return mendJoining(ctx, e, 0)
 	case "length", "char_length", "bit_length", "upper", "lower", "ltrim", "rtrim", "substring_index",
-		"md5", "sha1", "sha2", "crc32", "to_base64", "ascii", "ord", "strcmp", "regexp_like", "regexp_replace", "regexp_substr", "regexp_instr":
+		"md5", "sha1", "sha2", "crc32", "to_base64", "ascii", "ord", "regexp_like", "regexp_replace", "regexp_substr", "regexp_instr":
 		return mapChildren(ctx, e, 0, asText)
-	case "field", "hex", "json_array", "json_object", "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
+	case "hex", "json_array", "json_object", "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
 		return mapChildren(ctx, e, 0, asTextOrNumber)
 	}
 	return nil, nil

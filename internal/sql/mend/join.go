@@ -8,11 +8,15 @@ import (
 )
 
 // mendHashJoin corrects a join on several values, which go-mysql-server hashes
-// in the types of one side, and in no collation. It returns nil for any other.
+// in the types of one side, and in no collation, and a join on text that is padded.
+// It returns nil for any other.
 func mendHashJoin(ctx *sql.Context, n *plan.HashLookup) sql.Node {
 	left, _ := n.LeftProbeKey.(expression.Tuple)
 	right, _ := n.RightEntryKey.(expression.Tuple)
 	if len(left) < 2 || len(left) != len(right) {
+		if keys := weighPadded(ctx, []sql.Expression{n.RightEntryKey, n.LeftProbeKey}); keys != nil {
+			return plan.NewHashLookup(ctx, n.Child, keys[0], keys[1], n.JoinType)
+		}
 		return nil
 	}
 	common := make([]sql.Type, len(left))

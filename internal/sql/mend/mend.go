@@ -9,6 +9,7 @@
 package mend
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -34,6 +35,8 @@ var Install = sync.OnceFunc(func() {
 	analyzer.OnceBeforeDefault = slices.Insert(analyzer.OnceBeforeDefault, 0, analyzer.Rule{Id: firstID + 2, Apply: exposeChecks})
 	// This would apply @@sql_select_limit to INSERT ... SELECT too. The session applies it instead.
 	analyzer.OnceBeforeDefault = slices.DeleteFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "applyDefaultSelectLimit" })
+	simplify := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "simplifyFilters" })
+	analyzer.OnceBeforeDefault = slices.Insert(analyzer.OnceBeforeDefault, simplify, analyzer.Rule{Id: firstID + 10, Apply: mender(beforeSimplifying).rule})
 	groupBy := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "validateGroupBy" })
 	analyzer.OnceBeforeDefault[groupBy].Apply = allowConstantsInGroups(analyzer.OnceBeforeDefault[groupBy].Apply)
 })
@@ -45,6 +48,10 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, n sql.Node, row sql.Ro
 		if len(n.DistinctOn()) == 0 {
 			return buildDistinct(ctx, builder, n.Child, row)
 		}
+	case *plan.OrderedDistinct:
+		return buildDistinct(ctx, builder, n.Child, row)
+	case *plan.RecursiveCte:
+		return buildRecursion(ctx, builder, n, row)
 	case *plan.SetOp:
 		return buildSetOp(ctx, builder, n, row)
 	case *plan.Window:
@@ -55,6 +62,19 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, n sql.Node, row sql.Ro
 
 // mender returns an expression's replacement, or nil. It may meet one several times.
 type mender func(*sql.Context, sql.Expression) (sql.Expression, error)
+
+// beforeSimplifying is for what the planner would work out by itself, even before it plans.
+func beforeSimplifying(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	switch e := e.(type) {
+	case *expression.Like:
+		return mendLike(ctx, e), nil
+	case expression.Comparer, *expression.Between:
+		if !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool { return isColumn(e) }) {
+			return padComparison(ctx, e)
+		}
+	}
+	return nil, nil
+}
 
 func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
@@ -85,9 +105,24 @@ func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) 
 	return mendFunction(ctx, e)
 }
 
-// afterPlanning is for what the planner must see as it is, to match an index on an expression.
+// afterPlanning is for what the planner must see as it is, to match an index.
 func afterPlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	mended, err := mendPlanned(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	padded, err := padComparison(ctx, cmp.Or(mended, e))
+	return cmp.Or(padded, mended), err
+}
+
+func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
+	case ordered:
+		return padOrder(ctx, e.Expression), nil
+	case *aggregation.Min, *aggregation.Max:
+		return padExtreme(ctx, e.(sql.Aggregation))
+	case *plan.InSubquery:
+		return collateInSubquery(ctx, e), nil
 	case *expression.Arithmetic:
 		return mendArithmetic(ctx, e)
 	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual,
@@ -135,7 +170,18 @@ func (m mender) rule(ctx *sql.Context, _ *analyzer.Analyzer, n sql.Node, _ *plan
 func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, n, func(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity, error) {
 		n, same, err := transform.OneNodeExpressions(ctx, n, m.expression)
+		if err == nil && hasCondition(n) {
+			var sameHints transform.TreeIdentity
+			n, sameHints, err = hintLikes(ctx, n)
+			same = same && sameHints
+		}
 		switch n := n.(type) {
+		case *plan.Sort, *plan.TopN, *plan.CaseStatement:
+			if mended, err := m.sort(ctx, n); mended != nil || err != nil {
+				return mended, transform.NewTree, err
+			}
+		case *plan.RangeHeap:
+			n.ComparisonType = Padded(n.ComparisonType)
 		case *plan.InsertInto: // its source is not among its children
 			if source, sameSource, err := m.node(ctx, n.Source); err != nil || !sameSource {
 				return n.WithSource(source), transform.NewTree, err
@@ -163,6 +209,30 @@ func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIden
 		}
 		return n, same, err
 	})
+}
+
+func hasCondition(n sql.Node) bool {
+	switch n.(type) {
+	case *plan.Filter, *plan.JoinNode:
+		return true
+	}
+	return false
+}
+
+// sort mends what n sorts by, or a CASE statement compares. It returns nil if nothing changes.
+func (m mender) sort(ctx *sql.Context, n sql.Node) (sql.Node, error) {
+	keys, changed := slices.Clone(n.(sql.Expressioner).Expressions()), false
+	for i, e := range keys {
+		mended, err := m(ctx, ordered{e})
+		if err != nil {
+			return nil, err
+		}
+		keys[i], changed = cmp.Or(mended, e), changed || mended != nil
+	}
+	if !changed {
+		return nil, nil
+	}
+	return n.(sql.Expressioner).WithExpressions(ctx, keys...)
 }
 
 func (m mender) expression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

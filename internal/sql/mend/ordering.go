@@ -13,7 +13,7 @@ type ordering struct {
 func newOrdering(ctx *sql.Context, conditions sql.SortConditions) *ordering {
 	o := &ordering{ctx: ctx, conditions: conditions}
 	for _, c := range conditions {
-		o.types = append(o.types, c.Expr.Type(ctx))
+		o.types = append(o.types, Padded(c.Expr.Type(ctx)))
 	}
 	return o
 }

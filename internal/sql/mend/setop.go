@@ -140,7 +140,7 @@ func buildPage(ctx *sql.Context, builder sql.NodeExecBuilder, n *plan.SetOp, row
 		return nil, err
 	}
 	if len(n.SortConditions) > 0 {
-		rows = iters.NewSortIter(n.SortConditions, rows)
+		rows = iters.NewSortIter(padConditions(ctx, n.SortConditions), rows)
 	}
 	if n.Limit != nil {
 		rows = &iters.LimitIter{Limit: skip + limit, ChildIter: rows}
@@ -194,4 +194,39 @@ func (f *filtered) Next(ctx *sql.Context) (sql.Row, error) {
 			return row, err
 		}
 	}
+}
+
+// buildRecursion has a recursive UNION tell its rows apart in their collations. It returns
+// nil for a UNION ALL, and for the copy that it has go-mysql-server run.
+func buildRecursion(ctx *sql.Context, builder sql.NodeExecBuilder, n *plan.RecursiveCte, row sql.Row) (sql.RowIter, error) {
+	if _, done := n.Left().(*unseen); done || !n.Union().Distinct {
+		return nil, nil
+	}
+	hasher, seen := &rowHasher{schema: n.Schema(ctx)}, map[uint64]bool{}
+	isNew := func(row sql.Row) (bool, error) {
+		hash, err := hasher.HashOf(ctx, row)
+		known := seen[hash]
+		seen[hash] = true
+		return !known, err
+	}
+	mended, err := n.WithChildren(ctx, &unseen{n.Left(), builder, isNew}, &unseen{n.Right(), builder, isNew})
+	if err != nil {
+		return nil, err
+	}
+	return builder.Build(ctx, mended, row)
+}
+
+// unseen is one side of a recursive UNION, without the rows that either has given before.
+type unseen struct {
+	sql.Node
+	builder sql.NodeExecBuilder
+	isNew   func(sql.Row) (bool, error)
+}
+
+func (u *unseen) RowIter(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
+	rows, err := u.builder.Build(ctx, u.Node, row)
+	if err != nil {
+		return nil, err
+	}
+	return &filtered{rows, u.isNew}, nil
 }

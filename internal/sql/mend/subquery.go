@@ -2,11 +2,15 @@ package mend
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sortkey"
 )
 
 // mendInSubquery takes over in two cases. If the sides are not alike, go-mysql-server
@@ -25,6 +29,23 @@ func mendInSubquery(ctx *sql.Context, in *plan.InSubquery, negated bool) sql.Exp
 		return nil
 	}
 	return &inSubquery{left: left, subquery: subquery, common: common}
+}
+
+// collateInSubquery is for what the planner has not made a join of. go-mysql-server would
+// hash trailing spaces, and the text in a row in no collation at all.
+func collateInSubquery(ctx *sql.Context, in *plan.InSubquery) sql.Expression {
+	subquery, ok := in.RightChild.(*plan.Subquery)
+	if !ok {
+		return nil
+	}
+	if !types.IsTuple(in.LeftChild.Type(ctx)) {
+		if common := commonOfTexts(ctx, []sql.Expression{in.LeftChild, expression.NewGetField(0, subquery.Type(ctx), "", true)}); sortkey.Pads(common) {
+			return &inSubquery{left: in.LeftChild, subquery: subquery, common: common}
+		}
+	} else if commonOfRows(ctx, in.Children()) != nil {
+		return &rowInSubquery{inSubquery: inSubquery{left: in.LeftChild, subquery: subquery}}
+	}
+	return nil
 }
 
 // mendExists keeps the planner from making a join of a subquery that aggregates
@@ -107,3 +128,80 @@ func (in *inSubquery) Resolved() bool             { return in.left.Resolved() &&
 func (in *inSubquery) String() string             { return fmt.Sprintf("(%s IN %s)", in.left, in.subquery) }
 func (*inSubquery) Type(*sql.Context) sql.Type    { return types.Boolean }
 func (*inSubquery) IsNullable(*sql.Context) bool  { return true }
+
+// rowInSubquery is (a, b) IN (SELECT two columns).
+type rowInSubquery struct {
+	inSubquery
+	whole        keySet     // the rows without a NULL
+	all, partial [][]string // the keys of each row, and of those with a NULL, for which it is ""
+}
+
+func (in *rowInSubquery) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	e, err := in.inSubquery.WithChildren(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return &rowInSubquery{inSubquery: *e.(*inSubquery)}, nil
+}
+
+func (in *rowInSubquery) Dispose(ctx *sql.Context) {
+	in.whole, in.all, in.partial = nil, nil, nil
+	in.subquery.Dispose(ctx)
+}
+
+func (in *rowInSubquery) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	v, err := in.left.Eval(ctx, row)
+	if err == nil && (in.whole == nil || !in.subquery.CanCacheResults()) {
+		err = in.load(ctx, row)
+	}
+	if err != nil {
+		return nil, err
+	}
+	keys, err := in.keysOf(ctx, v)
+	candidates := in.partial
+	if slices.Contains(keys, "") {
+		candidates = in.all
+	} else if _, found := in.whole[strings.Join(keys, "")]; found {
+		return true, err
+	}
+	mayEqual := func(a, b string) bool { return a == b || a == "" || b == "" }
+	if slices.ContainsFunc(candidates, func(other []string) bool { return slices.EqualFunc(keys, other, mayEqual) }) {
+		return nil, err
+	}
+	return false, err
+}
+
+func (in *rowInSubquery) load(ctx *sql.Context, row sql.Row) error {
+	common := make(types.TupleType, types.NumColumns(in.left.Type(ctx)))
+	for i := range common {
+		l, r := element(ctx, in.left, i), element(ctx, in.subquery, i)
+		if common[i] = keyType(ctx, l, r); l.Type(ctx) == types.Null || r.Type(ctx) == types.Null {
+			common[i] = types.LongBlob
+		} else if common[i] == nil {
+			return sql.ErrUnsupportedFeature.New(fmt.Sprintf("a row in IN (SELECT ...) that compares %s with %s", l.Type(ctx), r.Type(ctx)))
+		}
+	}
+	rows, err := in.subquery.EvalMultiple(ctx, row)
+	in.common, in.whole, in.all, in.partial = common, keySet{}, nil, nil
+	for i := 0; i < len(rows) && err == nil; i++ {
+		var keys []string
+		if keys, err = in.keysOf(ctx, rows[i]); slices.Contains(keys, "") {
+			in.partial = append(in.partial, keys)
+		} else {
+			in.whole[strings.Join(keys, "")] = struct{}{}
+		}
+		in.all = append(in.all, keys)
+	}
+	return err
+}
+
+func (in *rowInSubquery) keysOf(ctx *sql.Context, row any) ([]string, error) {
+	weighed, err := keyOf(ctx, in.common, row)
+	values, _ := weighed.([]any)
+	keys := make([]string, types.NumColumns(in.common))
+	for i, v := range values {
+		key, _ := v.([]byte)
+		keys[i] = string(key)
+	}
+	return keys, err
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 )
@@ -74,13 +73,4 @@ func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 		return &converted{e, types.CreateLongText(members.Collation())}
 	}
 	return &converted{e, types.LongText}
-}
-
-// mendLike lets a binary pattern outweigh a column's collation. LIKE BINARY is how
-// Django asks for a match that minds case.
-func mendLike(ctx *sql.Context, like *expression.Like) (sql.Expression, error) {
-	if !types.IsBinaryType(like.RightChild.Type(ctx)) || !types.IsTextOnly(like.LeftChild.Type(ctx)) {
-		return mapChildren(ctx, like, 0, asText)
-	}
-	return expression.NewLike(expression.NewBinary(like.LeftChild), like.RightChild, like.Escape), nil
 }

@@ -87,10 +87,11 @@ func (c *client) startSession() {
 	c.session.Store(c.server.cfg.Engine.NewSession(
 		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities},
 		session.Conn{
-			ID:       c.conn.ConnectionID,
-			Address:  c.socket.RemoteAddr().String(),
-			Close:    func() { c.socket.Close() },
-			ReadFile: c.readFile,
+			ID:        c.conn.ConnectionID,
+			Address:   c.socket.RemoteAddr().String(),
+			Close:     func() { c.socket.Close() },
+			ReadFile:  c.readFile,
+			Collation: sql.CollationID(c.conn.CharacterSet),
 		}))
 	c.packets.loan.borrow = c.session.Load().Borrow
 	c.updateStatus()

@@ -71,7 +71,7 @@ func TestRunawayStatementsStop(t *testing.T) {
 		"create procedure spin() begin l: loop iterate l; end loop; end",
 		"create procedure stubborn() begin declare continue handler for sqlexception begin end; loop select * from nowhere; end loop; end",
 		"create trigger g before insert on t for each row begin while 1 do set @a = 1; end while; end")
-	for _, query := range []string{thousand + "select count(*) from n a, n b, n c, n d", "call spin()", "call stubborn()", "insert into t values (3, 3)"} {
+	for _, query := range []string{thousand + "select count(*) from n a, n b, n c, n d", "select repeat('a', 1e6) like concat('%', repeat('a', 5e5), 'b')", "call spin()", "call stubborn()", "insert into t values (3, 3)"} {
 		c := r.dial("u@/d")
 		id, ended := strings.Trim(c.run("select connection_id()"), "()"), make(chan string, 1)
 		go func() { ended <- c.run(query) }()
@@ -99,6 +99,7 @@ func TestTenantCannotEndTheProcess(t *testing.T) {
 		"select * from k where" + strings.ReplaceAll(" a in (N) and b in (N) and c in (N) and d in (N) and e in (N)", "N", hundred): "error 1436",
 		"select json_set('{}', concat('$', repeat('[0]', 1e7)), 1)":                                                                 "error 1436",
 
+		"select @many like @many, repeat('a', 200) like concat(repeat('%a', 50), 'b')": "(1 0)",
 		"select replace(@a, 'a', @a)":                                             "error 1301",
 		"select regexp_replace(@a, 'a', @a)":                                      "error 1301",
 		"select concat(" + strings.Repeat("@many, ", 9000) + "1)":                 "error 1301",

@@ -51,7 +51,7 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			child, err := s.engine.analyzer.ExecBuilder.Build(ctx, n.Child, row)
 			return &groupIter{node: n, child: child}, err
 		}
-	case *plan.Distinct, *plan.SetOp, *plan.Window:
+	case *plan.Distinct, *plan.OrderedDistinct, *plan.SetOp, *plan.RecursiveCte, *plan.Window:
 		rows, err := mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
 		if rows == nil {
 			return nil, err
@@ -73,6 +73,8 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		if err := printChecks(ctx, n.Check); err != nil {
 			return nil, err
 		}
+	case *plan.Set, *plan.Into:
+		s.noteCollations(ctx, n)
 	case *plan.LoadData:
 		s.run.irreversible = true // the client sends its file only once
 	}

@@ -39,6 +39,7 @@ type execution struct {
 
 	views      int // that the plan being made has expanded
 	holdings   holdings
+	collations map[string]sql.CollationID // of the user variables that it assigns
 	procedures procedureState
 	standIns   map[string]*storage.Database // by folded name
 }

@@ -29,6 +29,8 @@ type Conn struct {
 	Close func()
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
 	ReadFile func(name string) (io.ReadCloser, error)
+	// Collation is the one that the client named as it logged in, if any.
+	Collation sql.CollationID
 }
 
 // Session is one client's state. Only Interrupt and Kill may be called while
@@ -88,6 +90,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 		sql.WithMemoryManager(e.memory),
 		sql.WithProcessList(processList{viewer: s}),
 		sql.WithServices(sql.Services{LoadInfile: conn.ReadFile}))
+	s.adoptCollation(conn.Collation)
 	s.loadSettings()
 	e.sessions.Store(conn.ID, s)
 	return s

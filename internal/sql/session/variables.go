@@ -165,7 +165,8 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 	if err != nil {
 		return err
 	}
-	return s.assign(variable{name: strings.ToLower(name)}, value{v, t})
+	name = strings.ToLower(name)
+	return s.assign(variable{name: name}, value{v, s.collated(name, t)})
 }
 
 type variable struct {

@@ -52,9 +52,17 @@ func digestOfKeys(t *testing.T, collation sql.CollationID) string {
 		}
 	}
 	codec, _ := For(types.MustCreateString(sqltypes.VarChar, 1, collation))
-	key, err := codec.Append(t.Context(), nil, text, 0)
+	key, err := codec.Unpadded().Append(t.Context(), nil, text, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return fmt.Sprintf("%.8x", sha256.Sum256(key))
+}
+
+func TestPaddedKeysNeverChange(t *testing.T) {
+	codec, _ := For(types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_bin))
+	key, err := codec.Append(t.Context(), nil, "a b \t  ", 0)
+	if got, want := fmt.Sprintf("%x", key), "01642365210a2200"; got != want || err != nil {
+		t.Errorf("got %s, %v; want %s", got, err, want)
+	}
 }

@@ -28,6 +28,13 @@ func (c Codec) Locate(ctx context.Context, v any, prefix int) (below, above []by
 	if v = c.coerce(ctx, v); v == nil {
 		return []byte(AboveNull), []byte(AboveNull), nil
 	}
+	if raw, ok := v.([]byte); ok && c.loose {
+		v = string(raw)
+	}
+	if c.loose {
+		below, above = c.locateLoosely(v.(string), prefix)
+		return below, above, nil
+	}
 	part, err := c.Append(ctx, nil, v, prefix)
 	return part, kv.PrefixEnd(part), err
 }

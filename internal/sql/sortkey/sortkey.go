@@ -35,6 +35,8 @@ type Codec struct {
 	family family
 	runes  encodings.Encoder   // of texts; nil for binary strings
 	weigh  sql.CollationSorter // of texts
+	pads   bool                // trailing spaces do not count
+	loose  bool                // they should not, but do
 }
 
 // For returns the Codec of a type, or false if the type cannot be part of a key.
@@ -54,6 +56,7 @@ func For(t sql.Type) (Codec, bool) {
 	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
 		collation := t.(sql.StringType).Collation()
 		c.family, c.runes, c.weigh = texts, collation.CharacterSet().Encoder(), collation.Sorter()
+		c.pads = Pads(t)
 	default:
 		return c, sqltypes.IsIntegral(t.Type())
 	}
@@ -127,6 +130,9 @@ func appendFloat(dst []byte, f float64) []byte {
 }
 
 func (c Codec) appendString(dst []byte, s string, prefix int) []byte {
+	if c.pads {
+		return c.appendPadded(dst, s, prefix)
+	}
 	if prefix == 0 {
 		prefix = len(s)
 	}

@@ -3,6 +3,7 @@ package sortkey
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -44,6 +45,14 @@ func checkOrder[T any](t *testing.T, typ sql.Type, values *rapid.Generator[T]) {
 		a, x := draw()
 		b, y := draw()
 		want, err := typ.Compare(ctx, a, b)
+		if a != nil && b != nil && Pads(typ) {
+			want, err = typ.Compare(ctx, fmt.Sprintf("%-4s", a), fmt.Sprintf("%-4s", b))
+			below, above, _ := c.Unpadded().Locate(ctx, a, 0)
+			old, _ := c.Unpadded().Append(ctx, nil, b, 0)
+			if c.ComparePadded(a.(string), b.(string)) != want || want <= 0 && bytes.Compare(old, below) < 0 || want >= 0 && bytes.Compare(old, above) >= 0 {
+				t.Fatalf("%q and %q compare %d, but the second's unpadded key is %x, and the first is at %x..%x", a, b, want, old, below, above)
+			}
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -72,6 +72,9 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 		text, rest = sql.RemoveSpaceAndDelimiter(text[:end], ';'), strings.TrimLeft(text[end:], separators)
 	}
 	spatial, err := checkTree(text, ast)
+	if err == nil {
+		err = keepCollations(text, ast, options)
+	}
 	if err != nil {
 		return nil, "", err
 	}

@@ -71,6 +71,7 @@ func (c *change) apply(ctx *sql.Context) (err error) {
 			if ix.ID, err = c.db.newID(ctx, c.tx); err != nil {
 				return err
 			}
+			choosePadding(c.to, ix)
 			b.job.Indexes = append(b.job.Indexes, ix.ID)
 		}
 	}

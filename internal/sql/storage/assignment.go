@@ -3,11 +3,13 @@ package storage
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/row"
 )
@@ -20,8 +22,15 @@ type exactString struct{ sql.StringType }
 
 type exactJSON struct{ types.JsonType }
 
-func (exactString) Compare(ctx context.Context, a, b any) (int, error) { return differ(ctx, a, b), nil }
-func (exactJSON) Compare(ctx context.Context, a, b any) (int, error)   { return differ(ctx, a, b), nil }
+func (t exactString) Compare(ctx context.Context, a, b any) (int, error) {
+	x, isText := a.(string)
+	if y, ok := b.(string); ok && isText && t.Type() == sqltypes.Char { // which keeps no trailing spaces
+		a, b = strings.TrimRight(x, " "), strings.TrimRight(y, " ")
+	}
+	return differ(ctx, a, b), nil
+}
+
+func (exactJSON) Compare(ctx context.Context, a, b any) (int, error) { return differ(ctx, a, b), nil }
 
 func differ(ctx context.Context, a, b any) int {
 	if row.Same(ctx, a, b) {

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 )
@@ -37,12 +38,14 @@ type index struct {
 
 	expressions []string
 	prefixes    []uint16 // nil unless some part is a prefix
+	unpadded    bool     // trailing spaces count in its keys, but not in their collation
 }
 
 type part struct {
-	ordinal int
-	prefix  int
-	sortkey.Codec
+	ordinal       int
+	prefix        int
+	sortkey.Codec               // orders values as they compare
+	stored        sortkey.Codec // makes the keys: the same, unless the index is unpadded
 }
 
 func newIndex(l *layout, def *catalog.Index) (*index, error) {
@@ -57,7 +60,12 @@ func newIndex(l *layout, def *catalog.Index) (*index, error) {
 		if !ok {
 			return nil, errUnsupported("an index on column %s, which is of type %s", c.Name, c.Type)
 		}
-		ix.parts = append(ix.parts, part{i, p.Prefix, keyCodec})
+		stored := keyCodec
+		if !def.Padded {
+			stored = keyCodec.Unpadded()
+		}
+		ix.unpadded = ix.unpadded || stored.Loose()
+		ix.parts = append(ix.parts, part{i, p.Prefix, keyCodec, stored})
 		ix.expressions = append(ix.expressions, l.def.Name+"."+c.Name)
 		ix.prefixes = append(ix.prefixes, uint16(p.Prefix))
 	}
@@ -86,12 +94,15 @@ func (ix *index) cover(parts []part) {
 func (ix *index) isPrimary() bool { return ix == ix.table.primary }
 func (ix *index) span() kv.Span   { return kv.Prefix(ix.prefix) }
 
+// coarse reports whether its keys say too little to tell which rows are wanted, or their order.
+func (ix *index) coarse() bool { return ix.prefixes != nil || ix.unpadded }
+
 // key returns the prefix and the parts of r's key, and whether one of them is NULL.
 func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, hasNull bool, err error) {
 	key = append(make([]byte, 0, len(ix.prefix)+10*len(ix.parts)+spareBytes), ix.prefix...)
 	for _, p := range ix.parts {
 		hasNull = hasNull || r[p.ordinal] == nil
-		if key, err = p.Append(ctx, key, r[p.ordinal], p.prefix); err != nil {
+		if key, err = p.stored.Append(ctx, key, r[p.ordinal], p.prefix); err != nil {
 			return nil, false, err
 		}
 	}
@@ -221,10 +232,10 @@ func (ix *index) IndexType() string                          { return "BTREE" }
 func (ix *index) PrefixLengths() []uint16                    { return ix.prefixes }
 func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool { return true }
 func (ix *index) CanSupportOrderBy(sql.Expression) bool      { return false }
-func (ix *index) Reversible(*sql.Context) bool               { return ix.prefixes == nil }
+func (ix *index) Reversible(*sql.Context) bool               { return !ix.coarse() }
 
 func (ix *index) Order(*sql.Context) sql.IndexOrder {
-	if ix.prefixes != nil {
+	if ix.coarse() {
 		return sql.IndexOrderNone
 	}
 	return sql.IndexOrderAsc
@@ -249,7 +260,7 @@ func boundType(column sql.Type) sql.Type {
 	case types.IsDecimal(column):
 		return anyDecimal{types.InternalDecimalType, column.(sql.DecimalType).Scale()}
 	case types.IsText(column):
-		return column.Promote()
+		return mend.Padded(column.Promote())
 	}
 	return column
 }

@@ -41,12 +41,17 @@ type probe struct {
 	boxes []box
 }
 
-// interval encodes the range between two of go-mysql-server's cuts. With a
-// prefix, it is widened to all values that begin like one in the range.
-func (p part) interval(ctx *sql.Context, r sql.MySQLRangeColumnExpr, prefix int) (in interval, err error) {
+// interval encodes the range between two of go-mysql-server's cuts. For the
+// stored keys of a coarse index, it is widened to all that begin like one in the range.
+func (p part) interval(ctx *sql.Context, r sql.MySQLRangeColumnExpr, asStored bool) (in interval, err error) {
+	keys, prefix := p.Codec, 0
+	if asStored {
+		keys, prefix = p.stored, p.prefix
+	}
+	widen := prefix > 0 || keys.Loose()
 	locate := func(cut sql.MySQLRangeCut) (below, above []byte) {
 		if err == nil {
-			below, above, err = p.Locate(ctx, sql.GetMySQLRangeCutKey(cut), prefix)
+			below, above, err = keys.Locate(ctx, sql.GetMySQLRangeCutKey(cut), prefix)
 		}
 		return below, above
 	}
@@ -59,7 +64,7 @@ func (p part) interval(ctx *sql.Context, r sql.MySQLRangeColumnExpr, prefix int)
 	case sql.Below:
 		in.low, afterLow = locate(r.LowerBound)
 	case sql.Above:
-		if below, above := locate(r.LowerBound); prefix > 0 {
+		if below, above := locate(r.LowerBound); widen {
 			in.low = below
 		} else {
 			in.low = above
@@ -73,7 +78,7 @@ func (p part) interval(ctx *sql.Context, r sql.MySQLRangeColumnExpr, prefix int)
 	case sql.AboveNull:
 		in.high = []byte(sortkey.AboveNull)
 	case sql.Below:
-		if below, above := locate(r.UpperBound); prefix > 0 {
+		if below, above := locate(r.UpperBound); widen {
 			in.high = above
 		} else {
 			in.high = below
@@ -83,20 +88,16 @@ func (p part) interval(ctx *sql.Context, r sql.MySQLRangeColumnExpr, prefix int)
 	default:
 		in.high = everything.high
 	}
-	in.single = bytes.Equal(in.high, afterLow)
+	in.single = bytes.Equal(in.high, afterLow) && !keys.Loose()
 	return in, err
 }
 
 // boxOf returns nil if nothing can be in r.
-func (ix *index) boxOf(ctx *sql.Context, r sql.MySQLRange, ofPrefixes bool) (box, error) {
+func (ix *index) boxOf(ctx *sql.Context, r sql.MySQLRange, asStored bool) (box, error) {
 	b := make(box, min(len(r), len(ix.parts)))
 	for i := range b {
-		prefix := 0
-		if ofPrefixes {
-			prefix = ix.parts[i].prefix
-		}
 		var err error
-		if b[i], err = ix.parts[i].interval(ctx, r[i], prefix); err != nil || b[i].empty() {
+		if b[i], err = ix.parts[i].interval(ctx, r[i], asStored); err != nil || b[i].empty() {
 			return nil, err
 		}
 	}
@@ -118,11 +119,11 @@ func (ix *index) probeOf(b box) (p probe, exact bool) {
 
 // probes returns the stretches of the index that hold the ranges, in order and apart.
 func (ix *index) probes(ctx *sql.Context, ranges sql.MySQLRangeCollection) ([]probe, error) {
-	probes, allExact := make([]probe, 0, len(ranges)), ix.prefixes == nil
+	probes, allExact := make([]probe, 0, len(ranges)), !ix.coarse()
 	for _, r := range ranges {
 		b, err := ix.boxOf(ctx, r, false)
 		stored := b
-		if b != nil && ix.prefixes != nil {
+		if b != nil && ix.coarse() {
 			stored, err = ix.boxOf(ctx, r, true)
 		}
 		if err != nil {

@@ -42,8 +42,8 @@ func (c *cursor) next(ctx *sql.Context) (err error) {
 			c.probes, c.began = c.probes[1:], false
 			continue
 		}
-		// The key of a prefix index says too little: its caller looks at the row.
-		if c.began = true; err != nil || c.value.Exists() && (c.index.prefixes != nil || p.wants(c.key[len(c.index.prefix):])) {
+		// The key of a coarse index says too little: its caller looks at the row.
+		if c.began = true; err != nil || c.value.Exists() && (c.index.coarse() || p.wants(c.key[len(c.index.prefix):])) {
 			return err
 		}
 	}
@@ -102,7 +102,7 @@ func (t *table) PartitionRows(ctx *sql.Context, part sql.Partition) (sql.RowIter
 	}
 	// A locking read must lock the row itself, as that is what writers lock.
 	it.covering = !it.index.isPrimary() && t.projection != nil && it.access.Mode == txn.Plain &&
-		it.index.prefixes == nil && it.index.CoversColumns(t.projection)
+		!it.index.coarse() && it.index.CoversColumns(t.projection)
 	it.ahead.useful = len(it.probes) > 1 || it.needsRows() && len(it.probes) == 1 && !it.probes[0].point
 	if z := t.layout.zone(ctx); z != nil {
 		return &zonedIter{it, z, t.Schema(ctx)}, nil
@@ -156,9 +156,9 @@ func (it *rowIter) followEntry(ctx *sql.Context) (key []byte, stored kv.Value, e
 	return key, stored, err
 }
 
-// wantsWholeValues checks a row that an index of prefixes has led to. A join does not check again.
+// wantsWholeValues checks a row that a coarse index has led to. A join does not check again.
 func (it *rowIter) wantsWholeValues(ctx *sql.Context, stored kv.Value) (bool, error) {
-	if it.index.prefixes == nil || it.probes[0].boxes == nil {
+	if !it.index.coarse() || it.probes[0].boxes == nil {
 		return true, nil
 	}
 	r, err := it.table.layout.decodeIndexed(ctx, stored, it.tx)

@@ -133,6 +133,8 @@ func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte
 	taken, err := w.tx.Get(ctx, key, forWrite)
 	if err == nil && taken.Exists() {
 		err = w.duplicate(ctx, w.primary, r, taken)
+	} else if err == nil {
+		err = w.claimPadded(ctx, w.primary, r, old.key)
 	}
 	return key, err
 }
@@ -159,7 +161,7 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 		}
 		moved := !bytes.Equal(gone.Key, added.Key)
 		if moved && added.exclusive && err == nil {
-			err = w.claim(ctx, added, r)
+			err = w.claim(ctx, added, r, old.key)
 		}
 		if err != nil {
 			return nil, err
@@ -175,10 +177,12 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 }
 
 // claim fails if another row has the key of r's entry.
-func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row) error {
+func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row, ownKey []byte) error {
 	taken, err := w.tx.Get(ctx, e.Key, forWrite)
-	if err != nil || !taken.Exists() {
+	if err != nil {
 		return err
+	} else if !taken.Exists() {
+		return w.claimPadded(ctx, e.index, r, ownKey)
 	}
 	key, err := e.index.rowKey(e.Key, taken)
 	if err != nil {

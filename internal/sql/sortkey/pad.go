@@ -1,0 +1,106 @@
+package sortkey
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// A PAD SPACE collation compares strings as if each went on with spaces for ever.
+// So 'a' equals 'a ', but is above 'a\t'. Its keys leave out trailing spaces and end
+// with a unit for that padding, and the weight s of a space becomes three units:
+//
+//	s      a space in a run that something lighter follows
+//	s+1    the padding
+//	s+2    a space in a run that something heavier follows
+//
+// Heavier characters move up by two to make room.
+
+// Pads reports whether t is text in which trailing spaces do not count.
+func Pads(t sql.Type) bool {
+	text, ok := t.(sql.StringType)
+	return ok && types.IsTextOnly(t) && text.Collation().PadAttribute() == "PAD SPACE"
+}
+
+// Unpadded returns the codec of the indexes that were made before keys were padded.
+// Its keys tell 'a' from 'a ', and so do not quite sort as their values compare.
+// Its Locate is loose: others than the equal values may lie between below and above.
+func (c Codec) Unpadded() Codec {
+	c.loose, c.pads = c.pads, false
+	return c
+}
+
+// Loose reports whether c is Unpadded, and its collation is not.
+func (c Codec) Loose() bool { return c.loose }
+
+// next returns the weight of the first character of s, and what follows it.
+func (c Codec) next(s string) (weight uint32, rest string) {
+	if c.runes == nil {
+		return uint32(s[0]), s[1:]
+	}
+	r, size := c.runes.NextRune(s)
+	return uint32(c.weigh(r)), s[max(size, 1):]
+}
+
+// weights yields those of the first prefix characters of s, or of all if that is 0.
+func (c Codec) weights(s string, prefix int) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for n := cmp.Or(prefix, len(s)); n > 0 && s != ""; n-- {
+			var weight uint32
+			if weight, s = c.next(s); !yield(weight) {
+				return
+			}
+		}
+	}
+}
+
+func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
+	space, spaces := uint32(c.weigh(' ')), 0
+	dst = append(dst, tagList)
+	for weight := range c.weights(s, prefix) {
+		if weight == space {
+			spaces++
+			continue
+		}
+		var shift uint32
+		if weight > space {
+			shift = 2
+		}
+		for ; spaces > 0; spaces-- {
+			dst = appendUnit(dst, space+shift)
+		}
+		dst = appendUnit(dst, weight+shift)
+	}
+	return append(appendUnit(dst, space+1), endOfList)
+}
+
+// locateLoosely surrounds the strings that have the same first word as s. Only
+// among those does padding change the order.
+func (c Codec) locateLoosely(s string, prefix int) (below, above []byte) {
+	space, word := uint32(c.weigh(' ')), []byte{tagList}
+	for weight := range c.weights(s, prefix) {
+		if weight <= space {
+			break
+		}
+		word = appendUnit(word, weight)
+	}
+	return append(word[:len(word):len(word)], endOfList), appendUnit(word, space+1)
+}
+
+// ComparePadded orders two strings as their keys would, in a type that Pads.
+func (c Codec) ComparePadded(a, b string) (order int) {
+	space := uint32(c.weigh(' '))
+	for order == 0 && (a != "" || b != "") {
+		x, y := space, space
+		if a != "" {
+			x, a = c.next(a)
+		}
+		if b != "" {
+			y, b = c.next(b)
+		}
+		order = cmp.Compare(x, y)
+	}
+	return order
+}
