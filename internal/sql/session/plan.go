@@ -91,7 +91,7 @@ func (s *Session) build(ctx *sql.Context, plan queryPlan) (sql.Schema, sql.RowIt
 	if schema == nil {
 		schema = plan.node.Schema(ctx) // a CALL knows it only now
 	}
-	return schema, rows, err
+	return schema, storage.CountDisplaced(plan.node, rows), err
 }
 
 func (s *Session) describe(ctx *sql.Context, st *statement.Statement, out *output) (err error) {

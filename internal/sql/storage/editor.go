@@ -92,7 +92,11 @@ func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 		return err
 	}
 	mend.WarnOfZeroDates(ctx, w.schema, nil, r)
-	return w.put(ctx, storedRow{}, r, nil)
+	err = w.put(ctx, storedRow{}, r, nil)
+	if replacement := replacementOf(ctx, e.table); replacement != nil {
+		replacement.inserted(err)
+	}
+	return err
 }
 
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
@@ -111,6 +115,9 @@ func (e *editor) Delete(ctx *sql.Context, r sql.Row) error {
 	w, old, err := e.find(ctx, r)
 	if err != nil || !old.value.Exists() {
 		return err
+	}
+	if replacement := replacementOf(ctx, e.table); replacement != nil {
+		replacement.deleted()
 	}
 	return w.delete(ctx, old)
 }
