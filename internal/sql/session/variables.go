@@ -162,6 +162,10 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 	if err == nil {
 		err = s.afford(ctx, valueBytes(v))
 	}
+	if doc, ok := v.(sql.JSONWrapper); ok && err == nil { // MySQL has no variables of that type
+		v, err = types.JsonToMySqlString(ctx, doc)
+		t = types.CreateLongText(sql.Collation_utf8mb4_bin)
+	}
 	if err != nil {
 		return err
 	}
