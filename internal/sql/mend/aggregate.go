@@ -28,6 +28,8 @@ func mendAggregate(ctx *sql.Context, a sql.Aggregation) sql.Expression {
 		return mendTotal(ctx, a, 0)
 	case *aggregation.Avg:
 		return mendTotal(ctx, a, quotientDigits)
+	case *aggregation.Min, *aggregation.Max:
+		return mendExtremeDocument(ctx, a)
 	case *aggregation.StdDevPop, *aggregation.StdDevSamp, *aggregation.VarPop, *aggregation.VarSamp:
 		return &aggregate{a, types.Float64, nil}
 	}
@@ -95,7 +97,7 @@ func newTotal(_ *sql.Context, a *aggregate) sql.AggregationBuffer {
 }
 
 func (t *total) Update(ctx *sql.Context, row sql.Row) error {
-	v, err := t.term.Eval(ctx, row)
+	v, err := evalUnrounded(ctx, t.term, row)
 	if err != nil || v == nil {
 		return err
 	}
@@ -112,15 +114,17 @@ func (t *total) Update(ctx *sql.Context, row sql.Row) error {
 	return err
 }
 
-func (t *total) Eval(*sql.Context) (any, error) {
+func (t *total) Eval(ctx *sql.Context) (any, error) {
 	if t.count == 0 {
 		return nil, nil
 	}
-	if _, isMean := t.of.Aggregation.(*aggregation.Avg); !isMean {
-		return new(apd.Decimal).Set(&t.sum), nil
+	if _, isMean := t.of.Aggregation.(*aggregation.Avg); isMean {
+		mean := ratOf(&t.sum)
+		return decimalOf(mean.Quo(mean, big.NewRat(t.count, 1)), scaleOf(t.of.result)), nil
+	} else if scale := scaleOf(t.of.result); int(-t.sum.Exponent) > scale && hasQuotient(ctx, t.term) {
+		return decimalOf(ratOf(&t.sum), scale), nil
 	}
-	mean := ratOf(&t.sum)
-	return decimalOf(mean.Quo(mean, big.NewRat(t.count, 1)), scaleOf(t.of.result)), nil
+	return new(apd.Decimal).Set(&t.sum), nil
 }
 
 func (*total) Dispose(*sql.Context) {}

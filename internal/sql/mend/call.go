@@ -55,14 +55,16 @@ func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 	return sql.GetCoercibility(ctx, c.Expression)
 }
 
-func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) { return c.evaluate(ctx, row, false) }
+
+func (c *call) evaluate(ctx *sql.Context, row sql.Row, takesNull bool) (any, error) {
 	a := &arguments{ctx: ctx, library: c.Expression, result: c.result}
 	for _, e := range c.Children() {
 		v, err := e.Eval(ctx, row)
 		if err == nil {
 			v, err = sql.UnwrapAny(ctx, v)
 		}
-		if err != nil || v == nil {
+		if err != nil || v == nil && !takesNull {
 			return nil, err
 		}
 		a.values, a.types = append(a.values, v), append(a.types, e.Type(ctx))
@@ -72,6 +74,18 @@ func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		v = []byte(text)
 	}
 	return v, a.err
+}
+
+// lenientCall is a call that decides for itself what a NULL means.
+type lenientCall struct{ *call }
+
+func (c lenientCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	return c.evaluate(ctx, row, true)
+}
+
+func (c lenientCall) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	e, err := c.call.WithChildren(ctx, children...)
+	return lenientCall{e.(*call)}, err
 }
 
 // arguments are those of one call. They keep the first error in converting them.

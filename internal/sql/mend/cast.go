@@ -15,7 +15,7 @@ var wholeDecimal = regexp.MustCompile(`\(\d+\)\)$`)
 func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 	switch from, to := c.Child.Type(ctx), c.Type(ctx); {
 	case types.IsJSON(to):
-		return keepIntegers(ctx, c, 1)
+		return keepIntegers(ctx, c)
 	case types.IsTextOnly(to):
 		return mapChildren(ctx, c, 0, asText)
 	case types.IsDecimal(to) && wholeDecimal.MatchString(c.String()): // it would keep the fraction

@@ -16,7 +16,7 @@ func blend(ctx *sql.Context, candidates []sql.Expression) sql.Type {
 	scale := 0
 	for _, e := range candidates {
 		if t := e.Type(ctx); t != types.Null {
-			all, known, scale = append(all, t), append(known, e), max(scale, scaleOf(t))
+			all, known, scale = append(all, t), append(known, e), max(scale, placesOf(ctx, e))
 		}
 	}
 	every := func(is func(sql.Type) bool) bool {
@@ -25,7 +25,7 @@ func blend(ctx *sql.Context, candidates []sql.Expression) sql.Type {
 	switch {
 	case len(all) == 0:
 		return nil
-	case every(all[0].Equals) && !hasMembers(all[0]):
+	case every(all[0].Equals) && !hasMembers(all[0]) && !types.IsDecimal(all[0]): // whose precision may be a guess
 		return all[0]
 	case every(types.IsInteger) && !slices.Contains(all, sql.Type(types.Uint64)):
 		return types.Int64
@@ -125,9 +125,15 @@ func (a *arguments) widened(i int) any {
 	return a.convert(a.values[i])
 }
 
-// mendCase gives the results of a CASE their text, if any of them is text.
+// mendCase gives the results of a CASE their text, if any of them is text, and decimals their scale.
 func mendCase(ctx *sql.Context, c *expression.Case) sql.Expression {
-	if !types.IsTextOnly(c.Type(ctx)) {
+	if c.Expr != nil && types.IsJSON(c.Expr.Type(ctx)) {
+		c = withDocumentKeys(ctx, c)
+		return cmp.Or(mendCase(ctx, c), sql.Expression(c))
+	}
+	if t := blend(ctx, carriers(ctx, c)); t != nil && types.IsDecimal(t) && scaleOf(t) < types.DecimalTypeMaxScale {
+		return &roundedLast{c, t}
+	} else if !types.IsTextOnly(c.Type(ctx)) {
 		return nil
 	}
 	branches, otherwise := slices.Clone(c.Branches), c.Else

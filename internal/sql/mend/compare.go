@@ -77,7 +77,7 @@ func unify(ctx *sql.Context, operands []sql.Expression, ordering bool) []sql.Exp
 		return nil
 	}
 	operands = slices.Clone(operands)
-	if spellDates(ctx, operands) {
+	if keyDocuments(ctx, operands) || spellDates(ctx, operands) {
 		return operands
 	}
 	spellMembers(ctx, operands, ordering)

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 )
 
@@ -25,6 +26,10 @@ func appendKey(ctx *sql.Context, dst []byte, t sql.Type, v any) ([]byte, error) 
 		return append(dst, 0), err
 	}
 	dst = append(dst, 1)
+	if types.IsJSON(t) {
+		v, err = asDocument(ctx, v)
+		return document.AppendKey(dst, v), err
+	}
 	if keys, ok := sortkey.For(t); ok {
 		if key, _, err := keys.Locate(ctx, v, 0); err != nil || string(key) != sortkey.AboveNull {
 			return append(dst, key...), err
@@ -39,6 +44,8 @@ func keyType(ctx *sql.Context, left, right sql.Expression) sql.Type {
 	switch l, r := left.Type(ctx), right.Type(ctx); {
 	case types.IsTime(l) && (types.IsTime(r) || types.IsText(r)), types.IsText(l) && types.IsTime(r):
 		return types.DatetimeMaxPrecision
+	case types.IsJSON(l) || types.IsJSON(r):
+		return types.JSON
 	case l.Equals(r):
 		return l
 	case types.IsBinaryType(l) && types.IsBinaryType(r):

@@ -62,14 +62,6 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 }
 
 func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression, error) {
-	if count := documentsOf(name, len(e.Children())); count > 0 {
-		if exact, err := keepIntegers(ctx, e, count); err != nil {
-			return nil, err
-		} else if exact != nil {
-			mended, err := mendByName(ctx, name, exact)
-			return cmp.Or(mended, exact), err
-		}
-	}
 	if mended := recompute(ctx, name, e); mended != nil {
 		return mended, nil
 	}
@@ -86,6 +78,8 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 		return mendStrcmp(ctx, e)
 	case "field":
 		return mendField(ctx, e)
+	case "json_pretty":
+		return keepIntegers(ctx, e)
 	case "nullif":
 		return nullIf{e}, nil
 	case "quote":

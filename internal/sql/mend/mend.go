@@ -37,6 +37,8 @@ var Install = sync.OnceFunc(func() {
 	analyzer.OnceBeforeDefault = slices.DeleteFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "applyDefaultSelectLimit" })
 	simplify := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "simplifyFilters" })
 	analyzer.OnceBeforeDefault = slices.Insert(analyzer.OnceBeforeDefault, simplify, analyzer.Rule{Id: firstID + 10, Apply: mender(beforeSimplifying).rule})
+	copies := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "resolveCreateSelect" })
+	analyzer.OnceBeforeDefault[copies].Apply = mendCopies(analyzer.OnceBeforeDefault[copies].Apply)
 	groupBy := slices.IndexFunc(analyzer.OnceBeforeDefault, func(r analyzer.Rule) bool { return r.Id.String() == "validateGroupBy" })
 	analyzer.OnceBeforeDefault[groupBy].Apply = allowConstantsInGroups(analyzer.OnceBeforeDefault[groupBy].Apply)
 })
@@ -54,6 +56,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, n sql.Node, row sql.Ro
 		return buildRecursion(ctx, builder, n, row)
 	case *plan.SetOp:
 		return buildSetOp(ctx, builder, n, row)
+	case *plan.JSONTable:
+		return buildJSONTable(ctx, n, row)
 	case *plan.Window:
 		return buildWindow(ctx, builder, n, row)
 	}
@@ -112,7 +116,11 @@ func afterPlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		return nil, err
 	}
 	padded, err := padComparison(ctx, cmp.Or(mended, e))
-	return cmp.Or(padded, mended), err
+	if err != nil {
+		return nil, err
+	}
+	precise, err := quotients(ctx, cmp.Or(padded, mended, e))
+	return cmp.Or(precise, padded, mended), err
 }
 
 func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
@@ -130,6 +138,8 @@ func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		if slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return isColumn(e) && types.IsDecimal(e.Type(ctx)) }) {
 			return mendComparison(ctx, e) // moved into a derived table, the column has its own scale again
 		}
+	case *expression.IntDiv:
+		return mendIntegerDivision(ctx, e), nil
 	case *aggregation.GroupConcat:
 		return mendGroupConcat(ctx, e), nil
 	case *expression.HashInTuple:
@@ -177,8 +187,9 @@ func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIden
 		}
 		switch n := n.(type) {
 		case *plan.Sort, *plan.TopN, *plan.CaseStatement:
-			if mended, err := m.sort(ctx, n); mended != nil || err != nil {
-				return mended, transform.NewTree, err
+			keyed, errKeying := sortDocuments(ctx, n)
+			if mended, err := m.sort(ctx, cmp.Or(keyed, n)); mended != nil || keyed != nil || cmp.Or(errKeying, err) != nil {
+				return cmp.Or(mended, keyed), transform.NewTree, cmp.Or(errKeying, err)
 			}
 		case *plan.RangeHeap:
 			n.ComparisonType = Padded(n.ComparisonType)

@@ -22,6 +22,35 @@ func scaleOf(t sql.Type) int {
 	return 0
 }
 
+// placesOf returns how many fractional digits e shows. The type of a remainder may tell too few.
+func placesOf(ctx *sql.Context, e sql.Expression) int {
+	switch e := e.(type) {
+	case *expression.Div:
+		return placesOf(ctx, e.LeftChild) + quotientDigits
+	case *expression.IntDiv:
+	case expression.ArithmeticOp:
+		l, r := placesOf(ctx, e.Left()), placesOf(ctx, e.Right())
+		if e.Operator() == "*" {
+			return l + r
+		}
+		return max(l, r)
+	}
+	return scaleOf(e.Type(ctx))
+}
+
+// mendIntegerDivision keeps DIV from rounding down, not towards zero, if it is given a string.
+func mendIntegerDivision(ctx *sql.Context, e *expression.IntDiv) sql.Expression {
+	if !types.IsText(e.LeftChild.Type(ctx)) && !types.IsText(e.RightChild.Type(ctx)) {
+		return nil
+	}
+	return &call{e, e.Type(ctx), func(a *arguments) any {
+		if a.unmended() == nil { // it gives the warnings
+			return nil
+		}
+		return int64(a.float(0) / a.float(1))
+	}}
+}
+
 // decimalType returns the widest with that many fractional digits.
 func decimalType(scale int) sql.Type {
 	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(max(scale, 0), types.DecimalTypeMaxScale)))

@@ -1,6 +1,9 @@
 package mend
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
 
 // ordering compares what sortKeys returns, or the first few of them. It keeps its first error.
 type ordering struct {
@@ -13,7 +16,11 @@ type ordering struct {
 func newOrdering(ctx *sql.Context, conditions sql.SortConditions) *ordering {
 	o := &ordering{ctx: ctx, conditions: conditions}
 	for _, c := range conditions {
-		o.types = append(o.types, Padded(c.Expr.Type(ctx)))
+		t := Padded(c.Expr.Type(ctx))
+		if types.IsJSON(t) {
+			t = exactJSON{}
+		}
+		o.types = append(o.types, t)
 	}
 	return o
 }

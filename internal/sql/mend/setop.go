@@ -140,7 +140,7 @@ func buildPage(ctx *sql.Context, builder sql.NodeExecBuilder, n *plan.SetOp, row
 		return nil, err
 	}
 	if len(n.SortConditions) > 0 {
-		rows = iters.NewSortIter(padConditions(ctx, n.SortConditions), rows)
+		rows = iters.NewSortIter(padConditions(ctx, comparableOrder(ctx, n.SortConditions)), rows)
 	}
 	if n.Limit != nil {
 		rows = &iters.LimitIter{Limit: skip + limit, ChildIter: rows}

@@ -63,7 +63,7 @@ func alike(l, r, common sql.Type) bool {
 	if text, ok := common.(sql.StringType); ok {
 		return r.(sql.StringType).Collation() == text.Collation()
 	}
-	return l.Equals(r) || types.IsInteger(common)
+	return l.Equals(r) && !types.IsJSON(l) || types.IsInteger(common)
 }
 
 // inSubquery is IN (SELECT one column).

@@ -42,6 +42,14 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 		return false, nil // there may be very many
 	case *sqlparser.Select:
 		separateAggregates(node)
+	case *sqlparser.BinaryExpr:
+		node.Left, node.Right = spellMean(node.Left), spellMean(node.Right)
+	case *sqlparser.FuncExpr:
+		if len(node.Exprs) > 0 && slices.Contains([]string{"round", "truncate", "floor", "ceil", "ceiling", "format", "abs", "ifnull", "coalesce"}, node.Name.Lowered()) {
+			if argument, ok := node.Exprs[0].(*sqlparser.AliasedExpr); ok {
+				argument.Expr = spellMean(argument.Expr)
+			}
+		}
 	case *sqlparser.SetOp:
 		walkFields(reflect.ValueOf(node.With))
 	}
@@ -73,6 +81,30 @@ func mendCastSyntax(cast *sqlparser.ConvertExpr) {
 	case strings.EqualFold(to.Type, "char") && to.Length != nil: // the length would be in bytes, or ignored
 		cast.Expr, to.Length = callSyntax("left", cast.Expr, to.Length), nil
 	}
+}
+
+// spellMean writes AVG as the quotient that it is, for an operator to see its hidden places.
+func spellMean(e sqlparser.Expr) sqlparser.Expr {
+	if parentheses, ok := e.(*sqlparser.ParenExpr); ok {
+		parentheses.Expr = spellMean(parentheses.Expr)
+	}
+	mean, ok := e.(*sqlparser.FuncExpr)
+	if !ok || mean.Name.Lowered() != "avg" || mean.Over != nil || holdsAggregate(mean.Exprs) {
+		return e
+	}
+	sum, count := *mean, *mean
+	sum.Name, count.Name = sqlparser.NewColIdent("sum"), sqlparser.NewColIdent("count")
+	return &sqlparser.ParenExpr{Expr: &sqlparser.BinaryExpr{Left: &sum, Operator: sqlparser.DivStr, Right: &count}}
+}
+
+// holdsAggregate keeps spellMean from doubling a statement's size at each level of nesting.
+func holdsAggregate(node sqlparser.SQLNode) (found bool) {
+	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		f, ok := node.(*sqlparser.FuncExpr)
+		found = found || ok && f.IsAggregate()
+		return !found, nil
+	}, node)
+	return found
 }
 
 // separateAggregates adds a needless COALESCE to an aggregate that differs from another

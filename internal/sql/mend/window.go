@@ -143,7 +143,7 @@ func (p *partition) picker(e sql.Expression, pick func(start, end int) int) func
 // ranker leaves the functions that have no frame, such as RANK and LAG, to go-mysql-server.
 func (p *partition) ranker(f sql.WindowAdaptableExpression) (func(int) (any, error), error) {
 	over := *p.over
-	over.OrderBy = padConditions(p.ctx, over.OrderBy)
+	over.OrderBy = padConditions(p.ctx, comparableOrder(p.ctx, over.OrderBy))
 	function, err := f.WithWindow(p.ctx, &over).NewWindowFunction(p.ctx)
 	if err != nil {
 		return nil, err

@@ -83,19 +83,10 @@ func (f boundedFunction) check(ctx *sql.Context, args []any) error {
 	if bytes > MaxPacketBytes {
 		return sqlerr.ResultTooLarge.New("Result of %s() could be larger than max_allowed_packet", name)
 	}
-	if strings.HasPrefix(name, "json_") && slices.ContainsFunc(args, isDeepPath) {
-		return sqlerr.TooDeep.New("A JSON path in %s() is too deep", name)
-	}
 	if s, ok := ctx.Session.(*Session); ok { // a stored expression may be evaluated in the background
 		return s.memory.Pass(ctx, int64(bytes))
 	}
 	return nil
-}
-
-// isDeepPath matters because a document is changed by recursion along the path.
-func isDeepPath(v any) bool {
-	path, _ := v.(string)
-	return len(path) > maxJSONDepth && strings.HasPrefix(strings.TrimSpace(path), "$") && strings.Count(path, "[")+strings.Count(path, ".") > maxJSONDepth
 }
 
 func (f boundedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {

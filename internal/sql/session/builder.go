@@ -57,6 +57,8 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return nil, err
 		}
 		return &heldIter{RowIter: rows, left: math.MaxInt64, size: hashBytes}, nil
+	case *plan.JSONTable:
+		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
 	case *plan.Call:
 		if n.Procedure != nil {
 			n.Procedure.Ops = withPulses(n.Procedure.Ops)

@@ -50,14 +50,16 @@ func (g *groupIter) Next(ctx *sql.Context) (sql.Row, error) {
 
 func (g *groupIter) fill(ctx *sql.Context) error {
 	key, keySchema := make(sql.Row, len(g.node.GroupByExprs)), sql.Schema{}
-	for _, e := range g.node.GroupByExprs {
-		keySchema = append(keySchema, &sql.Column{Type: e.Type(ctx)})
+	by := make([]sql.Expression, len(key))
+	for i, e := range g.node.GroupByExprs {
+		by[i] = mend.Comparable(ctx, e)
+		keySchema = append(keySchema, &sql.Column{Type: by[i].Type(ctx)})
 	}
 	hasher, byKey := mend.NewHasher(keySchema), map[uint64][]sql.AggregationBuffer{}
 	for ctx.Err() == nil {
 		row, err := g.child.Next(ctx)
 		for i := 0; err == nil && i < len(key); i++ {
-			key[i], err = g.node.GroupByExprs[i].Eval(ctx, row)
+			key[i], err = by[i].Eval(ctx, row)
 		}
 		if err != nil {
 			return err

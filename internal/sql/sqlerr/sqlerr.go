@@ -68,6 +68,10 @@ var (
 	Internal           = Code{1815, "HY000"}
 	TimedOut           = Code{3024, "HY000"}
 	BadLockName        = Code{3057, "42000"}
+	BadPath            = Code{3143, "42000"}
+	PathIsPlural       = Code{3149, "42000"}
+	PathIsRoot         = Code{3153, "42000"}
+	PathNotCell        = Code{3165, "42000"}
 	OutOfMemory        = Code{3170, "HY000"}
 	NeedsTLS           = Code{3159, "HY000"}
 	Locked             = Code{3572, "HY000"}

@@ -57,6 +57,7 @@ func correctNode(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIdentity
 		}
 		n, same, err := transform.OneNodeExpressions(ctx, n, correctExpression)
 		if insert, ok := n.(*plan.InsertInto); ok && err == nil { // its source is not among its children
+			mend.Insert(ctx, insert)
 			if source, sameSource, err := correctNode(ctx, insert.Source); err != nil || !sameSource {
 				return insert.WithSource(source), transform.NewTree, err
 			}
