@@ -63,6 +63,7 @@ type Cluster struct {
 	solo   *node.Solo
 	herald *system.Herald
 
+	joined  chan struct{} // closed once Directory is set
 	running context.Context
 	stop    context.CancelFunc // under mu
 	workers sync.WaitGroup
@@ -92,19 +93,20 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c := &Cluster{
 		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger, solo: &node.Solo{Env: env},
 		hints: map[base.DatabaseID]hint{}, tenures: map[base.DatabaseID]*tenure{},
-		standbys: map[base.DatabaseID]*standby{}, jobs: map[any]bool{},
+		standbys: map[base.DatabaseID]*standby{}, jobs: map[any]bool{}, joined: make(chan struct{}),
 	}
 	key, err := peer.NewKey(cfg.Secret)
 	if err != nil {
 		return nil, err
 	}
-	c.Peers = peer.Listen(cfg.Listener, peer.Config{Self: c.self, Key: key, Patience: cfg.Patience})
+	c.Peers = peer.Listen(cfg.Listener, peer.Config{Self: c.self, Key: key, Patience: cfg.Patience, Relay: c.relay})
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining = true
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
 		c.Peers.Close()
 		return nil, err
 	}
+	close(c.joined)
 	c.running, c.stop = context.WithCancel(context.Background())
 	cfg.Node.Open = c.take
 	c.Node = node.New(cfg.Node)
@@ -240,6 +242,15 @@ func (c *Cluster) sample(n int, except peer.ID) (some []peer.ID) {
 		}
 	})
 	return some
+}
+
+func (c *Cluster) relay(to peer.ID) peer.ID {
+	select {
+	case <-c.joined:
+		return cmp.Or(c.sample(1, to)...)
+	default: // a peer has called before there is a directory
+		return ""
+	}
 }
 
 // job starts work in the background, unless work under the same key is still running or resting.

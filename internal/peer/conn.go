@@ -24,6 +24,7 @@ const (
 type Conn struct {
 	Peer ID
 
+	via    ID // the node that relays it, if any
 	socket net.Conn
 	tls    *tls.Conn
 	header [headerBytes]byte

@@ -43,10 +43,12 @@ const (
 
 // watch listens to one peer. Network.mu guards its fields.
 type watch struct {
-	n       *Network
-	peer    ID
-	decided chan struct{} // closed once health is not Unknown
+	n        *Network
+	peer     ID
+	decided  chan struct{} // closed once health is not Unknown
+	detoured time.Time     // when run last tried a relay
 
+	via      ID // the node that relays its pulses, if any
 	health   Health
 	why      error // the last dial failed
 	used     time.Time
@@ -98,10 +100,17 @@ func (n *Network) Check(ctx context.Context, id ID) (Health, error) {
 	return w.health, w.why
 }
 
-// Tether has c closed if its peer ends, or stays silent. TCP alone would wait for
-// a paused process for ever.
+// Tether has c closed if its peer or its relay ends, or stays silent. TCP alone
+// would wait for a paused process for ever.
 func (n *Network) Tether(c *Conn) {
-	w := n.watch(c.Peer)
+	n.watch(c.Peer).tether(c)
+	if c.via != "" {
+		n.watch(c.via).tether(c)
+	}
+}
+
+func (w *watch) tether(c *Conn) {
+	n := w.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	w.tethered[c] = struct{}{}
@@ -128,10 +137,10 @@ func (n *Network) watch(id ID) *watch {
 	return w
 }
 
-func (w *watch) heard() context.Context {
+func (w *watch) heard() (hearing context.Context, via ID) {
 	w.n.mu.Lock()
 	defer w.n.mu.Unlock()
-	return w.hearing
+	return w.hearing, w.via
 }
 
 func (n *Network) sendPulses(ctx context.Context, c *Conn) {
@@ -150,24 +159,37 @@ func (n *Network) sendPulses(ctx context.Context, c *Conn) {
 func (w *watch) run() {
 	patience := w.n.cfg.Patience
 	hungUp := false // the peer's end closed the last stream, as when a process dies
-	for !w.retire() {
+	for settled := time.Now(); !w.retire(); {
 		began := time.Now()
 		c, err := w.connect()
-		switch {
-		case err == nil:
-			hungUp = w.listen(c)
-		case errors.Is(err, errReplaced), hungUp && errors.Is(err, syscall.ECONNREFUSED):
-			w.set(Gone, err)
-		case errors.Is(err, syscall.ECONNREFUSED):
-			w.set(Refusing, err)
-		default:
-			w.set(Silent, err)
+		if err != nil {
+			w.set(verdict(err, hungUp), err)
+			if time.Since(settled) >= patiencesToCut*patience { // since it was last heard, or cut
+				w.cut()
+				settled = time.Now()
+			}
+			if !errors.Is(err, errReplaced) {
+				c = w.detour()
+			}
+		}
+		if c != nil {
+			hungUp, settled = w.listen(c) && c.via == "", time.Now()
 		}
 		select {
 		case <-time.After(time.Until(began.Add(patience / pulsesPerPatience))):
 		case <-w.n.closed.Done():
 		}
 	}
+}
+
+func verdict(dialing error, hungUp bool) Health {
+	switch refused := errors.Is(dialing, syscall.ECONNREFUSED); {
+	case errors.Is(dialing, errReplaced), refused && hungUp:
+		return Gone
+	case refused:
+		return Refusing
+	}
+	return Silent
 }
 
 // connect gives its verdict after half of Patience, but goes on waiting.
@@ -180,12 +202,9 @@ func (w *watch) connect() (*Conn, error) {
 		w.set(Silent, errors.New("no answer"))
 		close(doubted)
 	})
-	c, err := w.n.dial(ctx, w.peer, pulseService)
+	c, err := w.n.dial(ctx, w.peer, "", pulseService)
 	if !doubt.Stop() {
 		<-doubted
-	}
-	if err != nil && ctx.Err() != nil {
-		w.cut()
 	}
 	return c, err
 }
@@ -194,6 +213,9 @@ func (w *watch) connect() (*Conn, error) {
 func (w *watch) listen(c *Conn) (hungUp bool) {
 	defer c.Close()
 	defer context.AfterFunc(w.n.closed, c.Close)()
+	w.n.mu.Lock()
+	w.via = c.via
+	w.n.mu.Unlock()
 	for missed := 0; !w.idle(); {
 		pulse, err := w.nextPulse(c)
 		switch {

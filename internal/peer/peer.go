@@ -43,11 +43,14 @@ type Config struct {
 	Key  *Key
 	// Patience is how long a peer may say nothing before it counts as silent.
 	Patience time.Duration
+	// Relay, if it is not nil, picks some other node through which to try a peer, or "".
+	Relay func(to ID) ID
 }
 
 // Network is one node's connections to the others.
 type Network struct {
 	cfg      Config
+	connect  func(ctx context.Context, address string) (net.Conn, error)
 	services sync.Map // name to func(context.Context, *Conn)
 	changed  chan struct{}
 
@@ -62,15 +65,17 @@ type Network struct {
 
 type greeting struct {
 	From, To ID
+	Via      ID `json:",omitempty"`
 	Service  string
 }
 
 // Listen answers peers on listener until Close.
 func Listen(listener net.Listener, cfg Config) *Network {
-	n := &Network{cfg: cfg, changed: make(chan struct{}, 1), watches: map[ID]*watch{}}
+	n := &Network{cfg: cfg, connect: connectTCP, changed: make(chan struct{}, 1), watches: map[ID]*watch{}}
 	n.closed, n.close = context.WithCancel(context.Background())
 	context.AfterFunc(n.closed, func() { listener.Close() })
 	n.Handle(pulseService, n.sendPulses)
+	n.Handle(relayService, n.relay)
 	n.workers.Go(func() { n.accept(listener) })
 	return n
 }
@@ -120,7 +125,7 @@ func (n *Network) serve(c *Conn) {
 		return
 	}
 	c.socket.SetDeadline(time.Time{})
-	c.Peer = hello.From
+	c.Peer, c.via = hello.From, hello.Via
 	serve.(func(context.Context, *Conn))(c.closed, c)
 }
 
@@ -129,12 +134,12 @@ func (n *Network) serve(c *Conn) {
 func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetLimit)
 	defer cancel()
-	heard := n.watch(to).heard()
+	heard, via := n.watch(to).heard()
 	if heard.Err() != nil {
 		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
 	}
 	defer context.AfterFunc(heard, cancel)()
-	c, err := n.dial(ctx, to, service)
+	c, err := n.dial(ctx, to, via, service)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", to, err)
 	}
@@ -142,14 +147,19 @@ func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error
 	return c, nil
 }
 
-func (n *Network) dial(ctx context.Context, to ID, service string) (*Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", to.Address())
+func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, error) {
+	socket, err := n.socketTo(ctx, to, via)
 	if err != nil {
 		return nil, err
 	}
 	c := newConn(socket, tls.Client(socket, n.cfg.Key.tls))
+	c.via = via
 	stop := context.AfterFunc(ctx, c.Close)
-	if err = c.SendJSON(greeting{From: n.cfg.Self, To: to, Service: service}); err == nil {
+	if err = c.SendJSON(greeting{From: n.cfg.Self, To: to, Via: via, Service: service}); err == nil {
 		err = c.ReceiveJSON(&c.Peer)
 	}
 	if !stop() {
