@@ -101,6 +101,8 @@ func (d *Directory) connect(ctx context.Context) (*clientv3.Client, error) {
 	retry.BaseDelay, retry.MaxDelay = 100*time.Millisecond, time.Second
 	return clientv3.New(clientv3.Config{
 		Context: ctx, Endpoints: d.cfg.Endpoints, TLS: d.cfg.TLS, Username: d.cfg.User, Password: d.cfg.Password,
+		// The watch and the lease may be on different members of etcd. If the watch's loses power, nothing else would tell.
+		DialKeepAliveTime: pingAfter, DialKeepAliveTimeout: requestLimit,
 		DialTimeout: requestLimit, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: requestLimit})},
 	})

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -27,6 +28,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/etcd"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/peer/peertest"
 	"github.com/varvedb/varve/internal/rig/rigtest"
 )
 
@@ -58,6 +60,24 @@ func eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}
+}
+
+// Two wires to one server stand for two members of etcd. Which one a node's watch and its lease take is chance.
+func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
+	t.Parallel()
+	ctx, address := t.Context(), rigtest.FreeAddress(t)
+	defer must(etcd.Start(ctx, address, t.TempDir())).Close()
+	silent, whole := peertest.NewWire(t, address), peertest.NewWire(t, address)
+	var copies []*directory.Directory
+	for i := range 16 {
+		copies = append(copies, must(join(ctx, t, directory.Config{Endpoints: []string{silent.Address, whole.Address}}, peer.ID(fmt.Sprint(i)))))
+	}
+	silent.Cut()
+	defer silent.Mend()
+	must(join(ctx, t, directory.Config{Endpoints: []string{address}}, "new"))
+	eventually(t, "all have seen the new node", func() bool {
+		return !slices.ContainsFunc(copies, func(d *directory.Directory) bool { _, seen := d.Member("new"); return !seen })
+	})
 }
 
 func TestTheCopyOutlastsEtcdAndAWipedEtcdIsRejoined(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 	leaseSeconds = 3
 	requestLimit = 2 * time.Second
 	leaveLimit   = 500 * time.Millisecond
+	pingAfter    = 10 * time.Second // of silence; gRPC allows no less
 	rejoinPause  = 250 * time.Millisecond
 )
 
