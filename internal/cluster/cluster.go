@@ -43,6 +43,8 @@ type Config struct {
 	Etcd     directory.Config
 	// Patience is how long a peer, or the store, may say nothing before that counts against it.
 	Patience time.Duration
+	// ReportEvery is the unit of all of placement's times. It is a second, unless a test cannot wait for minutes.
+	ReportEvery time.Duration
 }
 
 // DefaultPatience leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
@@ -88,7 +90,7 @@ const hintLife = 2 * time.Second
 
 // Join returns when this node is a member.
 func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
-	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
+	cfg.Patience, cfg.ReportEvery = cmp.Or(cfg.Patience, DefaultPatience), cmp.Or(cfg.ReportEvery, time.Second)
 	env := cfg.Node.Env
 	c := &Cluster{
 		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger, solo: &node.Solo{Env: env},

@@ -37,6 +37,8 @@ type adoption struct {
 	DB        base.DatabaseID
 	Pinned    bool
 	WarmLimit time.Duration
+	// Relieves is the owner, if the move is only to even the load.
+	Relieves peer.ID `json:",omitempty"`
 }
 
 func (c *Cluster) serveMoves() {
@@ -68,11 +70,6 @@ func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target peer.ID) 
 	return err
 }
 
-func (c *Cluster) handOver(ctx context.Context, id base.DatabaseID, target peer.ID, warmLimit time.Duration) error {
-	_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, WarmLimit: warmLimit})
-	return err
-}
-
 func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 	if err := c.checkFit(); err != nil {
 		return err
@@ -83,6 +80,10 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		if err := errors.Join(err, c.checkFit()); err != nil {
 			return err
 		}
+	}
+	// Warming can take half an hour, in which an operator may have placed the database, or dropped it.
+	if now := c.Directory.Assignment(a.DB); a.Relieves != "" && (now.Owner != a.Relieves || !now.Movable) {
+		return errors.New("it is no longer to be moved")
 	}
 	// This node may be wrong about the owner, and is then told better.
 	err := c.Peers.Chase(ctx, c.Locate(a.DB), func(owner peer.ID) error {
@@ -169,5 +170,6 @@ func (c *Cluster) giveAway(ctx context.Context, id base.DatabaseID, warmLimit ti
 	if fitness != placement.Fit {
 		return errNoHeir
 	}
-	return c.handOver(ctx, id, heir, warmLimit)
+	_, err := adopt.Call(ctx, c.Peers, heir, adoption{DB: id, WarmLimit: warmLimit})
+	return err
 }

@@ -13,20 +13,28 @@ import (
 	"github.com/varvedb/varve/internal/txn"
 )
 
+// These times are counted in reports, of which there is normally one a second.
 const (
-	reportEvery = time.Second
-	// The cache is measured, and a move considered, once in this many reports.
+	// The cache is measured, and a move considered, once in this many.
 	reportsPerSurvey = 10
 	// loadMemory is the time constant of a database's measured load.
-	loadMemory = 10 * time.Second
-
-	// A database has a standby from when it runs busyLoad transactions a second,
-	// until it has not for standbyLinger.
-	busyLoad      = 100
-	standbyLinger = 5 * time.Minute
+	loadMemory = 10
+	// standbyLinger is how long a database keeps its standby after it was last busy.
+	standbyLinger = 5 * 60
 	// settleTime is how long a database stays where it is, unless its node fails or drains.
-	settleTime = 5 * time.Minute
+	settleTime = 5 * 60
+	// reliefRest is how long a node waits after it has given a database away.
+	reliefRest = 60
 )
+
+const (
+	// busyLoad is the transactions a second at which a database gets a standby.
+	busyLoad = 100
+	// surveysToMove is how many in a row must want a move. A burst, or the backlog after a stall, does not last so long.
+	surveysToMove = 4
+)
+
+func (c *Cluster) reports(n time.Duration) time.Duration { return n * c.cfg.ReportEvery }
 
 // tenure is what the owner measures of an open database. Cluster.mu guards it.
 type tenure struct {
@@ -53,7 +61,8 @@ func (c *Cluster) beginTenure(id base.DatabaseID, usage placement.Usage) {
 // reportLoop keeps the directory true of this node's databases. It writes only
 // when something has changed by a good deal, so a steady cluster writes nothing.
 func (c *Cluster) reportLoop() {
-	for round, last := 1, time.Now(); clock.Sleep(c.running, reportEvery) == nil; round++ {
+	strained := 0 // surveys in a row
+	for round, last := 1, time.Now(); clock.Sleep(c.running, c.cfg.ReportEvery) == nil; round++ {
 		open, survey := c.All(), round%reportsPerSurvey == 0
 		wanted := c.measure(open, time.Since(last), survey)
 		last = time.Now()
@@ -64,7 +73,7 @@ func (c *Cluster) reportLoop() {
 			c.report(id, want)
 		}
 		if survey {
-			c.relieve()
+			strained = c.relieve(strained)
 		}
 	}
 }
@@ -81,8 +90,8 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.tenures, func(id base.DatabaseID, _ *tenure) bool { return !c.Holds(id) })
-	maps.DeleteFunc(c.hints, func(_ base.DatabaseID, h hint) bool { return time.Since(h.until) > settleTime })
-	wanted, weight := map[base.DatabaseID]placement.Assignment{}, 1-math.Exp(-elapsed.Seconds()/loadMemory.Seconds())
+	maps.DeleteFunc(c.hints, func(_ base.DatabaseID, h hint) bool { return time.Since(h.until) > c.reports(settleTime) })
+	wanted, weight := map[base.DatabaseID]placement.Assignment{}, 1-math.Exp(-elapsed.Seconds()/c.reports(loadMemory).Seconds())
 	for id, manager := range open {
 		t, begun := c.tenures[id], manager.Stats().Begun
 		if t == nil || begun < t.begun { // it has been reopened this moment
@@ -97,9 +106,9 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 		}
 		want := placement.Assignment{
 			Owner: c.self, Usage: placement.Usage{Load: int64(t.load), Bytes: t.bytes},
-			Movable: !t.pinned && time.Since(t.began) > settleTime,
+			Movable: !t.pinned && time.Since(t.began) > c.reports(settleTime),
 		}
-		if time.Since(t.lastBusy) < standbyLinger {
+		if time.Since(t.lastBusy) < c.reports(standbyLinger) {
 			want.Standby = c.self
 		}
 		wanted[id] = want
@@ -151,14 +160,19 @@ func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival peer.I
 	return !member || !c.Peers.Health(rival).Down()
 }
 
-func (c *Cluster) relieve() {
+// relieve is given, and returns, how many surveys in a row have wanted a move.
+func (c *Cluster) relieve(strained int) int {
 	var id base.DatabaseID
 	var target peer.ID
 	c.Directory.Read(func(v *placement.View) { id, target = v.Relieve(c.self, c.judge("")) })
-	if target != "" {
-		c.job(relieving{}, time.Minute, func(ctx context.Context) {
-			err := c.handOver(ctx, id, target, warmLimit)
+	if target == "" {
+		return 0
+	}
+	if strained++; strained >= surveysToMove {
+		c.job(relieving{}, c.reports(reliefRest), func(ctx context.Context) {
+			_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, WarmLimit: warmLimit, Relieves: c.self})
 			c.log.Info("moved a database to even the load", "db", id, "to", target, "err", err)
 		})
 	}
+	return strained
 }

@@ -1,0 +1,181 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/etcd"
+	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/db/dbtest"
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/node"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/peer/peertest"
+	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// second is a second of placement's time, and settling is how long a database stays put.
+const (
+	second   = 10 * time.Millisecond
+	settling = 5 * 60 * second
+)
+
+// crowd is three nodes without SQL, and nine equally busy databases that all begin on the first.
+type crowd struct {
+	t       *testing.T
+	nodes   []*cluster.Cluster
+	tenants []*tenant
+	stop    func()
+}
+
+type tenant struct {
+	id      base.DatabaseID
+	commits int
+	tenures atomic.Int32
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newCrowd(t *testing.T) *crowd {
+	t.Parallel()
+	server, err := etcd.Start(t.Context(), "127.0.0.1:0", t.TempDir())
+	must(t, err)
+	t.Cleanup(server.Close)
+	c, bucket := &crowd{t: t}, simstore.NewMemory()
+	for i := range 3 {
+		c.nodes = append(c.nodes, join(t, strconv.Itoa(i), server.URL, bucket))
+	}
+	c.nodes[0].Serve()
+	for range 9 {
+		d := &tenant{id: base.NewDatabaseID()}
+		must(t, c.nodes[0].Create(t.Context(), d.id))
+		_, err := c.nodes[0].Open(t.Context(), d.id)
+		must(t, err)
+		c.tenants = append(c.tenants, d)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() { c.read(ctx) })
+	for _, d := range c.tenants {
+		load.Go(func() { c.write(ctx, d) })
+	}
+	c.stop = func() { cancel(); load.Wait() }
+	t.Cleanup(c.stop)
+	c.nodes[1].Serve()
+	c.nodes[2].Serve()
+	return c
+}
+
+func join(t *testing.T, name, etcd string, bucket objstore.Bucket) *cluster.Cluster {
+	listener, env := peertest.Listener(t), dbtest.NewEnv(t, bucket)
+	self := placement.Node{ID: peer.NewID(listener.Addr().String()), Name: name, CacheBytes: 1 << 40}
+	env.Owner, env.Logger = "/"+string(self.ID), slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
+	n, err := cluster.Join(t.Context(), cluster.Config{
+		Node: node.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
+		Etcd: directory.Config{Endpoints: []string{etcd}, Prefix: "/varve"}, Patience: patience, ReportEvery: second,
+	})
+	must(t, err)
+	t.Cleanup(n.Close)
+	return n
+}
+
+// read gives every database the same load, however slow the machine is.
+func (c *crowd) read(ctx context.Context) {
+	for clock.Sleep(ctx, second) == nil {
+		for _, n := range c.nodes {
+			for _, manager := range n.All() {
+				for range 50 {
+					manager.Begin(txn.Options{ReadOnly: true}).Abort()
+				}
+			}
+		}
+	}
+}
+
+// write counts in a database, wherever that is, and wants to find its last count there each time.
+func (c *crowd) write(ctx context.Context, d *tenant) {
+	var last *txn.Manager
+	for clock.Sleep(ctx, 5*second) == nil {
+		for _, n := range c.nodes {
+			manager := n.Opened(d.id)
+			if manager == nil {
+				continue
+			}
+			switch err := d.count(context.WithoutCancel(ctx), c.t, manager); {
+			case errors.Is(err, base.ErrUnknownOutcome):
+				c.t.Errorf("a planned move left a commit in doubt: %v", err)
+				return
+			case err == nil && manager != last:
+				last = manager
+				d.tenures.Add(1)
+			}
+		}
+	}
+}
+
+func (d *tenant) count(ctx context.Context, t *testing.T, manager *txn.Manager) error {
+	key, found := []byte("count"), 0
+	_, err := manager.Run(ctx, txn.Options{}, func(tx *txn.Txn) error {
+		value, err := tx.Get(ctx, key, txn.Access{})
+		if err != nil {
+			return err
+		} else if value.Exists() {
+			found, _ = strconv.Atoi(string(value.Data()))
+		}
+		return tx.Put(ctx, key, kv.NewValue([]byte(strconv.Itoa(found+1))))
+	})
+	if err == nil {
+		if found != d.commits {
+			t.Errorf("database %v had %d commits, but shows %d", d.id, d.commits, found)
+		}
+		d.commits = found + 1
+	}
+	return err
+}
+
+func TestAnOverloadedNodeShedsDatabasesAndThenAllStay(t *testing.T) {
+	c := newCrowd(t)
+	eventually(t, "no node has 1.45 times its share", func() bool {
+		return c.nodes[0].Len() <= 4 && len(c.nodes[1].All())+len(c.nodes[2].All()) >= 5
+	})
+	time.Sleep(settling + settling/2) // so that all are free to move again
+	c.stop()
+	moved := 0
+	for _, d := range c.tenants {
+		if moved += int(d.tenures.Load()) - 1; d.tenures.Load() > 2 {
+			t.Errorf("database %v has had %d owners", d.id, d.tenures.Load())
+		}
+	}
+	if moved < 5 || moved > 6 {
+		t.Errorf("%d databases were written on a second node", moved)
+	}
+}
+
+// The target of a move to even the load warms first, and an operator may act meanwhile.
+func TestAnOperatorsMoveOutranksOneToEvenTheLoad(t *testing.T) {
+	c := newCrowd(t)
+	c.stop()
+	id, first, chosen := c.tenants[0].id, c.nodes[0].Peers.Self(), c.nodes[1].Peers.Self()
+	must(t, c.nodes[0].Move(t.Context(), id, chosen))
+	eventually(t, "the target has heard", func() bool { return c.nodes[2].Directory.Assignment(id).Owner == chosen })
+	if err := c.nodes[2].Relieve(t.Context(), id, first); err == nil || c.nodes[1].Opened(id) == nil {
+		t.Errorf("it has been taken away: %v", err)
+	}
+}
