@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -25,27 +24,22 @@ const logInLimit = 10 * time.Second
 // is a procedure there, which any MySQL client could call as well.
 type adminOptions struct {
 	server, tlsCA string
-	json          bool
-}
-
-func (o *adminOptions) addTo(cmd *cobra.Command) {
-	defer o.addCompletions(cmd)
-	flags := cmd.Flags()
-	flags.StringVar(&o.server, "server", "127.0.0.1:3306", "MySQL `address` of any node; logs in as root with $"+rootPasswordVariable)
-	flags.StringVar(&o.tlsCA, "tls-ca", "", "PEM `file` of authorities: insist on TLS, and check the node's certificate")
-	flags.BoolVar(&o.json, "json", false, "print JSON")
 }
 
 // adminCommand completes a command that calls a node's procedures.
 func adminCommand(cmd *cobra.Command, run func(admin adminOptions, args []string) (result any, text string, err error)) *cobra.Command {
 	var admin adminOptions
-	admin.addTo(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&admin.server, "server", "127.0.0.1:3306", "MySQL `address` of any node; logs in as root with $"+rootPasswordVariable)
+	flags.StringVar(&admin.tlsCA, "tls-ca", "", "PEM `file` of authorities: insist on TLS, and check the node's certificate")
+	asJSON := jsonFlag(cmd)
+	admin.addCompletions(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		result, text, err := run(admin, args)
 		if err != nil {
 			return err
 		}
-		return admin.report(cmd.OutOrStdout(), result, text)
+		return printResult(cmd, *asJSON, result, text)
 	}
 	return cmd
 }
@@ -140,13 +134,14 @@ func loadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// report prints value as JSON if that was asked for, and text otherwise.
-func (o adminOptions) report(out io.Writer, value any, text string) error {
-	if !o.json {
-		_, err := fmt.Fprintln(out, text)
+func jsonFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }
+
+func printResult(cmd *cobra.Command, asJSON bool, value any, text string) error {
+	if !asJSON {
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
 		return err
 	}
-	encoder := json.NewEncoder(out)
+	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -36,7 +35,6 @@ func readStore(ctx context.Context, url string, work func(*db.Env) error) error 
 }
 
 func newCheckCommand() *cobra.Command {
-	var output adminOptions
 	cmd := &cobra.Command{
 		Use:   "check DB --store URL",
 		Short: "Verify a database and its history, from the store alone",
@@ -51,7 +49,7 @@ covers the whole window. If anything is damaged it names it, and exits with stat
 	}
 	store := requiredFlag(cmd, "store", storeUsage)
 	deep := cmd.Flags().Bool("deep", false, "walk the trees of every kept checkpoint, not only the newest")
-	cmd.Flags().BoolVar(&output.json, "json", false, "print JSON")
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return readStore(cmd.Context(), *store, func(env *db.Env) error {
 			id, err := check.Find(cmd.Context(), env, args[0])
@@ -64,7 +62,7 @@ covers the whole window. If anything is damaged it names it, and exits with stat
 			report, err := check.Run(cmd.Context(), env, id, *deep)
 			stop()
 			if err == nil {
-				err = output.report(cmd.OutOrStdout(), report, describeCheck(report))
+				err = printResult(cmd, *asJSON, report, describeCheck(report))
 			}
 			if err == nil && len(report.Problems) > 0 {
 				err = fmt.Errorf("%s is damaged", args[0])
@@ -109,22 +107,21 @@ the store, as "varve check" prints them; or a database, for its newest manifest;
 	store := cmd.Flags().String("store", "", storeUsage)
 	contents := cmd.Flags().Bool("contents", false, "also print each write of a log, and each entry of a page")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		show := func(out io.Writer, object []byte, err error) error {
-			if err == nil {
-				err = inspect.Print(out, object, *contents)
-			}
-			return err
-		}
 		if *store == "" {
 			object, err := os.ReadFile(args[0])
 			if errors.Is(err, os.ErrNotExist) {
 				return fmt.Errorf("%w; for an object in a store, give --store", err)
+			} else if err != nil {
+				return err
 			}
-			return show(cmd.OutOrStdout(), object, err)
+			return inspect.Print(cmd.OutOrStdout(), object, *contents)
 		}
 		return readStore(cmd.Context(), *store, func(env *db.Env) error {
 			object, err := fetchObject(cmd.Context(), env, args[0])
-			return show(cmd.OutOrStdout(), object, err)
+			if err != nil {
+				return err
+			}
+			return inspect.Print(cmd.OutOrStdout(), object, *contents)
 		})
 	}
 	return cmd

@@ -69,8 +69,6 @@ func (o clusterOptions) load() (cfg serve.ClusterConfig, err error) {
 }
 
 func newMoveCommand() *cobra.Command {
-	var admin adminOptions
-	var to string
 	cmd := &cobra.Command{
 		Use:   "move DB --to NODE",
 		Short: "Move a database to another node",
@@ -81,23 +79,16 @@ and transactions that are open at that moment fail with an error that is safe to
 database is called mysql.`,
 		Example: `  varve move photos --to node2`,
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			defer showProgress(cmd, func(context.Context) string { return to + " is warming its cache and taking " + args[0] + " over" })()
-			if _, err := admin.call(cmd.Context(), "move", args[0], to); err != nil {
-				return err
-			}
-			return admin.report(cmd.OutOrStdout(), map[string]string{"database": args[0], "owner": to}, args[0]+" is on "+to)
-		},
 	}
-	cmd.Flags().StringVar(&to, "to", "", "`node` to move it to (required)")
-	cmd.MarkFlagRequired("to")
-	admin.addTo(cmd)
-	return cmd
+	to := requiredFlag(cmd, "to", "`node` to move it to")
+	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
+		defer showProgress(cmd, func(context.Context) string { return *to + " is warming its cache and taking " + args[0] + " over" })()
+		_, err := admin.call(cmd.Context(), "move", args[0], *to)
+		return map[string]string{"database": args[0], "owner": *to}, args[0] + " is on " + *to, err
+	})
 }
 
 func newDrainCommand() *cobra.Command {
-	var admin adminOptions
-	var undo bool
 	cmd := &cobra.Command{
 		Use:   "drain [NODE]",
 		Short: "Move every database off a node, and give it no more",
@@ -108,23 +99,21 @@ forwarding its clients' statements. SIGTERM drains a node too, but waits less fo
 		Example: `  varve drain node2
   varve drain node2 --undo`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			node, procedure, state := append(args, "")[0], "drain", "drained"
-			if undo {
-				procedure, state = "undrain", "up"
-			}
-			defer showProgress(cmd, func(ctx context.Context) string { return describeDrains(ctx, admin) })()
-			rows, err := admin.call(cmd.Context(), procedure, node)
-			if err != nil {
-				return err
-			}
-			node = rows[0]["node"]
-			return admin.report(cmd.OutOrStdout(), map[string]string{"node": node, "state": state}, node+" is "+state)
-		},
 	}
-	cmd.Flags().BoolVar(&undo, "undo", false, "let the node take databases again")
-	admin.addTo(cmd)
-	return cmd
+	undo := cmd.Flags().Bool("undo", false, "let the node take databases again")
+	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
+		procedure, state := "drain", "drained"
+		if *undo {
+			procedure, state = "undrain", "up"
+		}
+		defer showProgress(cmd, func(ctx context.Context) string { return describeDrains(ctx, admin) })()
+		rows, err := admin.call(cmd.Context(), procedure, strings.Join(args, ""))
+		if err != nil {
+			return nil, "", err
+		}
+		node := rows[0]["node"]
+		return map[string]string{"node": node, "state": state}, node + " is " + state, nil
+	})
 }
 
 func describeDrains(ctx context.Context, admin adminOptions) string {

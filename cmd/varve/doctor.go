@@ -16,7 +16,6 @@ import (
 )
 
 func newDoctorCommand() *cobra.Command {
-	var output adminOptions
 	cfg := doctor.Config{Pace: wal.DefaultPace}
 	cmd := &cobra.Command{
 		Use:   "doctor --store URL",
@@ -33,13 +32,13 @@ under probe/, for less than a cent, and is safe on a store that is in use.`,
 	store := requiredFlag(cmd, "store", storeUsage)
 	cmd.Flags().Var((*paceFlag)(&cfg.Pace), "pace", "predict for this many log `requests` a second at most")
 	cmd.Flags().DurationVar(&cfg.Patience, "timeout", 20*time.Second, "how long each test may take")
-	cmd.Flags().BoolVar(&output.json, "json", false, "print JSON")
+	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Bucket, err = openStore(cmd.Context(), *store); err != nil {
 			return err
 		}
 		cfg.OnCheck = func(c doctor.Check) {
-			if !output.json {
+			if !*asJSON {
 				fmt.Fprintf(cmd.OutOrStdout(), "%-4s  %-13s  %s\n", map[bool]string{true: "ok", false: "FAIL"}[c.Passed], c.Name, c.Detail)
 			}
 		}
@@ -47,8 +46,8 @@ under probe/, for less than a cent, and is safe on a store that is in use.`,
 		if errors.Is(err, context.Canceled) {
 			return err
 		}
-		if err == nil || output.json {
-			output.report(cmd.OutOrStdout(), report, describePredictions(report.Predictions, cfg.Pace))
+		if err == nil || *asJSON {
+			printResult(cmd, *asJSON, report, describePredictions(report.Predictions, cfg.Pace))
 		}
 		if err != nil {
 			last := report.Checks[len(report.Checks)-1]

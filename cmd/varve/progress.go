@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/varvedb/varve/internal/clock"
 )
 
 const progressEvery = 2 * time.Second
@@ -17,12 +19,7 @@ func showProgress(cmd *cobra.Command, describe func(context.Context) string) (st
 	ctx, cancel := context.WithCancel(cmd.Context())
 	var shower sync.WaitGroup
 	shower.Go(func() {
-		for began := time.Now(); ; {
-			select {
-			case <-time.After(progressEvery):
-			case <-ctx.Done():
-				return
-			}
+		for began := time.Now(); clock.Sleep(ctx, progressEvery) == nil; {
 			if text := describe(ctx); text != "" {
 				cmd.PrintErrln(fmt.Sprintf("%v: %s", time.Since(began).Round(time.Second), text))
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 )
 
@@ -90,11 +91,7 @@ func (s *Solo) outranks(ctx context.Context, id base.DatabaseID) bool {
 func (s *Solo) BackOff(ctx context.Context, id base.DatabaseID, unfinished int) error {
 	if duels := unfinished + s.countRetake(id); duels > 0 {
 		wait := backoffUnit << min(duels-1, maxDoubling)
-		select {
-		case <-time.After(wait + mathrand.N(wait)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return clock.Sleep(ctx, wait+mathrand.N(wait))
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ type Health int
 // From Silent on, a peer is down.
 const (
 	Unknown  Health = iota // it is not being watched
-	Alive                  //
+	Alive                  // its pulses arrive
 	CutOff                 // alive, but it says that the store does not answer it
 	Silent                 // paused, unreachable or dead
 	Refusing               // nothing listens at its address, or a firewall says so

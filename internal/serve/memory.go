@@ -19,9 +19,9 @@ type memoryShares struct {
 	pages, memtables, uploads, packets, replay, work int64
 }
 
-// divideMemory hands out three quarters, not all of which is full at once. Old snapshots keep half as much
-// again as the memtables, a packet is copied a few times on its way to a row, and
-// the garbage collector needs room to work in.
+// divideMemory hands out three quarters, not all of which is full at once. Old
+// snapshots keep half as much again as the memtables, a packet is copied a few
+// times on its way to a row, and the garbage collector needs room to work in.
 func divideMemory(cfg Config) (memoryShares, error) {
 	bytes := cfg.MemoryBytes
 	if bytes < MinMemoryBytes {

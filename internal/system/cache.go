@@ -77,10 +77,7 @@ func (c *Cache) refreshAhead() {
 	defer c.refreshing.Store(false)
 	if _, err := c.Refresh(c.closed); err != nil {
 		// Get reports a failure that lasts. Until then, pace the attempts.
-		select {
-		case <-time.After(time.Second):
-		case <-c.closed.Done():
-		}
+		clock.Sleep(c.closed, time.Second)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/peer"
 )
@@ -54,10 +55,7 @@ func (d *Directory) run(ctx context.Context, joined chan<- error) {
 			away = true
 			d.log.Warn("out of touch with etcd; trying again", "err", err)
 		}
-		select {
-		case <-time.After(rejoinPause + rand.N(rejoinPause)):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, rejoinPause+rand.N(rejoinPause))
 	}
 }
 

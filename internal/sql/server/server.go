@@ -17,10 +17,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 )
 
-const (
-	// drainLimit is how long running statements get to finish at shutdown.
-	drainLimit = 5 * time.Second
-)
+// drainLimit is how long running statements get to finish at shutdown.
+const drainLimit = 5 * time.Second
 
 // Config is what a Server needs.
 type Config struct {

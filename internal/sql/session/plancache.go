@@ -131,7 +131,7 @@ func (s *Session) makePlan(ctx *sql.Context, st *statement.Statement, args []*ex
 
 func storedDatabase(name string) bool {
 	name = system.Fold(name)
-	return name != "mysql" && name != sql.InformationSchemaDatabaseName
+	return name != system.Name && name != sql.InformationSchemaDatabaseName
 }
 
 // reusable allows a bare table only as the destination of an INSERT. Anywhere else

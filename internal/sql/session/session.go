@@ -33,8 +33,8 @@ type Conn struct {
 	Collation sql.CollationID
 }
 
-// Session is one client's state. Only Interrupt and Kill may be called while
-// another goroutine is using it.
+// Session is one client's state. Only Interrupt, Kill, Patrol and RunningSince
+// may be called while another goroutine is using it.
 type Session struct {
 	*sql.BaseSession
 	engine   *Engine

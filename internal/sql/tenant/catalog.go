@@ -246,7 +246,7 @@ func (c *Catalog) update(ctx context.Context, decide func(*system.State) (system
 func CheckName(name string) error {
 	const maxRunes = 64
 	switch system.Fold(name) {
-	case "mysql", sql.InformationSchemaDatabaseName:
+	case system.Name, sql.InformationSchemaDatabaseName:
 		return sql.ErrDatabaseExists.New(name)
 	}
 	if name == "" || !utf8.ValidString(name) || utf8.RuneCountInString(name) > maxRunes ||

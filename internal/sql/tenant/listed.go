@@ -3,6 +3,7 @@ package tenant
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -75,7 +76,7 @@ func (l listed) GetStoredProcedure(ctx *sql.Context, name string) (sql.StoredPro
 func (l listed) GetCollation(ctx *sql.Context) sql.CollationID {
 	d, err := l.open(ctx, l.name)
 	if err != nil {
-		return sql.Collation_Default
+		return catalog.DefaultCollation
 	}
 	return d.GetCollation(ctx)
 }
