@@ -3,9 +3,9 @@
 // ways to compare two values (a filter, a hashed list, an index, a hash join),
 // and each guesses for itself the type to compare them in. So mend settles that
 // type before any of them is chosen. The rest are in single functions, which it
-// computes itself, and in windows and set operations, which it runs itself.
+// computes itself, and in windows, set operations and LOAD DATA, which it runs itself.
 //
-// Package differential found each of these, and keeps them fixed.
+// Package differential found most of these. It and the scripts of package server keep them fixed.
 package mend
 
 import (
@@ -58,6 +58,8 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, n sql.Node, row sql.Ro
 		return buildSetOp(ctx, builder, n, row)
 	case *plan.JSONTable:
 		return buildJSONTable(ctx, n, row)
+	case *plan.LoadData:
+		return buildLoad(ctx, n)
 	case *plan.Window:
 		return buildWindow(ctx, builder, n, row)
 	}
@@ -194,6 +196,7 @@ func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIden
 		case *plan.RangeHeap:
 			n.ComparisonType = Padded(n.ComparisonType)
 		case *plan.InsertInto: // its source is not among its children
+			ignoreGeneratedFields(n)
 			if source, sameSource, err := m.node(ctx, n.Source); err != nil || !sameSource {
 				return n.WithSource(source), transform.NewTree, err
 			}

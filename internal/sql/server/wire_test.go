@@ -118,6 +118,26 @@ func TestLoadDataLocal(t *testing.T) {
 	c.expect("(302)", "select count(*) from t")
 }
 
+func TestLoadDataReadsAsMySQLDoes(t *testing.T) {
+	_, c := withTable(t, server.Config{})
+	c.must("create table f (id int primary key, s text, n int default 7)")
+	const csv = `fields terminated by ',' optionally enclosed by '"' lines terminated by '\r\n' `
+	for _, test := range []struct{ clauses, file, want string }{
+		{"", "1\ta\\\nb\\tc\t\n2\tNULL\t\\N\n3\t\\\\\t3\textra", "(1 [a\nb\tc] 0) (2 [NULL] NULL) (3 [\\] 3)"},
+		{csv + "(id, s)", "1,\"a,\"\"b\"\"\"\r\n2,\"c\r\nd\"\r\n3,NULL\r\n4,\"NULL\"", "(1 [a,\"b\"] 7) (2 [c\r\nd] 7) (3 NULL 7) (4 [NULL] 7)"},
+		{csv + "ignore 1 lines (n, @s, id) set s = concat(@s, n + 1)", "n,s,id\r\n5,a,1\r\n6,\\N,2\r\n", "(1 [a6] 5) (2 NULL 6)"},
+		{"lines starting by '>' (@id) set id = @id", "x>1\nnothing\n>2\n", "(1 NULL 7) (2 NULL 7)"},
+		{"character set latin1 (id, s)", "1\t\xe9t\xe9\n", "(1 [été] 7)"},
+	} {
+		mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader(test.file) })
+		c.must("delete from f", "load data local infile 'Reader::"+t.Name()+"' into table f "+test.clauses)
+		c.expect(test.want, "select id, concat('[', s, ']'), n from f")
+	}
+	mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader("1\t0\t3\n") })
+	c.must("create table g (a int, twice int as (2 * a) stored, b int)", "load data local infile 'Reader::"+t.Name()+"' into table g")
+	c.expect("(1 2 3)", "select * from g")
+}
+
 func TestHalfAFileIsNotLoaded(t *testing.T) {
 	r, c := withTable(t, server.Config{})
 	before, raw := r.server.Connections(), r.dialRaw()

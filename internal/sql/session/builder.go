@@ -79,6 +79,13 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		s.noteCollations(ctx, n)
 	case *plan.LoadData:
 		s.run.irreversible = true // the client sends its file only once
+		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
+	case *plan.TableCopier: // it would add the rows to a table that is there already
+		if create, ok := n.Destination.(*plan.CreateTable); ok && create.IfNotExists() {
+			if _, exists, err := n.Database().GetTableInsensitive(ctx, create.Name()); exists || err != nil {
+				return affected(0), err
+			}
+		}
 	}
 	return b.next.Build(ctx, node, row)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"strings"
 	"unicode/utf8"
 
@@ -19,8 +20,8 @@ func fit(e sql.Expression, t sql.Type, ignore bool) sql.Expression {
 		return exactDocument{e}
 	case types.IsInteger(t), types.IsFloat(t), types.IsDecimal(t), types.IsTime(t):
 		return rounded{e, t, ignore}
-	case ignore && types.IsTextOnly(t) && !types.IsTextBlob(t):
-		return shortened{e, int(t.(sql.StringType).MaxCharacterLength())}
+	case ignore && types.IsTextOnly(t):
+		return shortened{e, t.(sql.StringType)}
 	}
 	return nil
 }
@@ -86,18 +87,25 @@ func nearest(ctx *sql.Context, v, converted any, t sql.Type) any {
 	return converted
 }
 
-// shortened is text that is cut to so many characters. go-mysql-server would count bytes, and split one.
+// shortened is text that is cut to fit its column. go-mysql-server would cut too much, and split a character.
 type shortened struct {
 	sql.Expression
-	to int
+	to sql.StringType
 }
 
 func (e shortened) Eval(ctx *sql.Context, r sql.Row) (any, error) {
 	v, err := e.Expression.Eval(ctx, r)
-	if text, ok := v.(string); ok && utf8.RuneCountInString(text) > e.to && utf8.ValidString(text) {
-		const truncated = 1265
-		ctx.Warn(truncated, "Data truncated to %d characters", e.to)
-		return string([]rune(text)[:e.to]), err
+	text, ok := v.(string)
+	if !ok || int64(len(text)) <= e.to.MaxCharacterLength() || !utf8.ValidString(text) {
+		return v, err
 	}
-	return v, err
+	cut := strings.ToValidUTF8(text[:min(int64(len(text)), e.to.MaxByteLength())], "")
+	if !types.IsTextBlob(e.to) { // whose limit is in bytes alone
+		cut = fmt.Sprintf("%.*s", int(e.to.MaxCharacterLength()), text)
+	}
+	if cut != text {
+		const truncated = 1265
+		ctx.Warn(truncated, "Data truncated to fit %s", e.to)
+	}
+	return cut, err
 }
