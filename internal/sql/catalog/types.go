@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // Type describes a column's type.
@@ -45,6 +47,8 @@ func TypeOf(t sql.Type, tableCollation sql.CollationID) (Type, error) {
 		d.Size = int64(t.DisplayWidth())
 	case sql.DatetimeType:
 		d.Size = int64(t.Precision())
+	case timespan.Type: // 0 is for a TIME that keeps whatever digits it is given
+		d.Size = int64(t.Digits) + 1
 	case types.BitType:
 		d.Size = int64(t.NumberOfBits())
 	case types.VectorType:
@@ -102,6 +106,11 @@ func (t Type) SQL() (sql.Type, error) {
 	case sqltypes.Vector:
 		return types.CreateVectorType(int(t.Size))
 	case sqltypes.Time:
+		if t.Size < 0 || t.Size > timespan.MaxDigits+1 {
+			return nil, fmt.Errorf("a TIME cannot have size %d", t.Size)
+		} else if t.Size > 0 {
+			return timespan.Of(int(t.Size) - 1), nil
+		}
 		return types.Time, nil
 	case sqltypes.Year:
 		return types.Year, nil
@@ -135,6 +144,8 @@ func (t Type) Holds(old Type) bool {
 	switch t.base() {
 	case sqltypes.Enum, sqltypes.Set:
 		return len(t.Members) >= len(old.Members) && slices.Equal(t.Members[:len(old.Members)], old.Members)
+	case sqltypes.Time:
+		return old.Size > 0 && t.Size >= old.Size || t.Size == old.Size
 	case sqltypes.Binary, sqltypes.Vector: // these fill their size
 		return t.Size == old.Size
 	}

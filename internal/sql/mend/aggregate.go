@@ -37,6 +37,9 @@ func mendAggregate(ctx *sql.Context, a sql.Aggregation) sql.Expression {
 }
 
 func mendTotal(ctx *sql.Context, a sql.Aggregation, moreDigits int) sql.Expression {
+	if numeric, _ := spansAsNumbers(ctx, a); numeric != nil {
+		a = numeric.(sql.Aggregation)
+	}
 	if t := a.Children()[0].Type(ctx); isExact(t) {
 		return &aggregate{a, decimalType(scaleOf(t) + moreDigits), newTotal}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // integerArithmetic is +, - or * that fails on overflow. go-mysql-server's wraps
@@ -24,8 +25,6 @@ func mendArithmetic(ctx *sql.Context, a *expression.Arithmetic) (sql.Expression,
 	l, r := a.LeftChild.Type(ctx), a.RightChild.Type(ctx)
 	_, addsInterval := a.RightChild.(*expression.Interval)
 	switch {
-	case addsInterval && types.IsTimespan(l): // its readers already expect a DATETIME
-		return nil, sqlerr.Unsupported.New("Adding an INTERVAL to a TIME is supported only with DATE_ADD and DATE_SUB")
 	case addsInterval:
 		return mendDateArithmetic(ctx, a), nil
 	case types.IsTime(l) && types.IsInteger(r), types.IsInteger(l) && types.IsTime(r):
@@ -123,7 +122,10 @@ func mendInterval(ctx *sql.Context, a *expression.Arithmetic) (sql.Expression, e
 	}
 	interval, isInterval := span.(*expression.Interval)
 	if !isInterval {
-		return nil, nil
+		return spansAsNumbers(ctx, a)
+	}
+	if timespan.Is(moment.Type(ctx)) {
+		return mendSpanInterval(ctx, a)
 	}
 	interval = exactInterval(ctx, interval)
 	switch t, isMoment := moment.Type(ctx).(sql.DatetimeType); {

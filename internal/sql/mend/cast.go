@@ -3,10 +3,13 @@ package mend
 import (
 	"math"
 	"regexp"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // wholeDecimal matches a cast to DECIMAL(10) or DECIMAL(10,0), which only its text tells.
@@ -16,6 +19,8 @@ func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 	switch from, to := c.Child.Type(ctx), c.Type(ctx); {
 	case types.IsJSON(to):
 		return keepIntegers(ctx, c)
+	case timespan.Is(to):
+		return mendSpanCast(c), nil
 	case types.IsTextOnly(to):
 		return mapChildren(ctx, c, 0, asText)
 	case types.IsDecimal(to) && wholeDecimal.MatchString(c.String()): // it would keep the fraction
@@ -39,17 +44,19 @@ func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 // asNumber has a date read as its digits, as in 20200131.
 func asNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
 	t := e.Type(ctx)
-	if !types.IsTime(t) || precisionOf(t) > 0 {
-		return e
+	if !types.IsTime(t) {
+		return spanAsNumber(ctx, e)
 	}
-	layout := "20060102150405"
+	layout, result := "20060102150405", sql.Type(types.Int64)
 	if types.IsDateType(t) {
 		layout = "20060102"
+	} else if digits := precisionOf(t); digits > 0 {
+		layout, result = layout+"."+strings.Repeat("0", digits), decimalType(digits)
 	}
-	return &call{&converted{e, t}, types.Int64, func(a *arguments) any {
+	return &call{&converted{e, t}, result, func(a *arguments) any {
 		if t, ok := a.date(0); ok {
 			return a.convert(t.Format(layout))
 		}
-		return int64(0)
+		return a.convert(0)
 	}}
 }

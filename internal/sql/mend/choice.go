@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // blend returns the type of a result that may be any of the candidates, or nil if it cannot tell.
@@ -33,6 +35,8 @@ func blend(ctx *sql.Context, candidates []sql.Expression) sql.Type {
 		return decimalType(scale)
 	case every(isNumeric):
 		return types.Float64
+	case every(timespan.Is):
+		return spanType(ctx, known...)
 	case every(types.IsTime):
 		return slices.MaxFunc(all, func(a, b sql.Type) int { return precisionOf(a) - precisionOf(b) })
 	case slices.ContainsFunc(all, func(t sql.Type) bool { return types.IsTextOnly(t) || hasMembers(t) }) && !slices.ContainsFunc(all, types.IsBinaryType):
@@ -58,7 +62,7 @@ func mendChoice(ctx *sql.Context, e sql.Expression, first int) (sql.Expression, 
 	case t == nil:
 	case types.IsTextOnly(t):
 		return mendJoining(ctx, e, first)
-	case types.IsDecimal(t), types.IsFloat(t), types.IsTime(t):
+	case types.IsDecimal(t), types.IsFloat(t), types.IsTime(t), timespan.Is(t):
 		return mapChildren(ctx, e, first, func(ctx *sql.Context, e sql.Expression) sql.Expression { return widen(ctx, e, t) })
 	}
 	return nil, nil
@@ -133,8 +137,10 @@ func mendCase(ctx *sql.Context, c *expression.Case) sql.Expression {
 	}
 	if t := blend(ctx, carriers(ctx, c)); t != nil && types.IsDecimal(t) && scaleOf(t) < types.DecimalTypeMaxScale {
 		return &roundedLast{c, t}
-	} else if !types.IsTextOnly(c.Type(ctx)) {
+	} else if t := c.Type(ctx); !types.IsTextOnly(t) && !types.IsTime(t) {
 		return nil
+	} else if mended := mendTimeCase(ctx, c); mended != nil || types.IsTime(t) {
+		return mended
 	}
 	branches, otherwise := slices.Clone(c.Branches), c.Else
 	var results []sql.Expression

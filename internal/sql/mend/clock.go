@@ -3,38 +3,44 @@ package mend
 import (
 	"math"
 	"math/big"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // This file has the functions that depend on the session's time zone. go-mysql-server
 // ignores it in some, and in the others is an hour out on days when the clocks change.
 
-// now is NOW in the session's zone. The planner must meet the original in a column's definition.
-type now struct{ *function.Now }
+// now is NOW in the session's zone, with the digits that it was asked for.
+// The planner must meet the original in a column's definition.
+type now struct {
+	*function.Now
+	result sql.Type
+}
 
 func mendNow(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-	if n, ok := e.(*function.Now); ok && zone.Of(ctx) != nil {
-		return now{n}, nil
+	if n, ok := e.(*function.Now); ok && (zone.Of(ctx) != nil || len(n.Children()) > 0 && digitsAsked(n) < timespan.MaxDigits) {
+		return now{n, types.MustCreateDatetimeType(sqltypes.Datetime, digitsAsked(n))}, nil
 	}
 	return nil, nil
 }
 
-// mendEarlyNow is for an expression that is evaluated before any rule has run.
-func mendEarlyNow(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-	e, _, err := transform.Expr(ctx, e, mender(mendNow).expression)
-	return e, err
-}
-
 func (n now) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) { return n, nil }
 
+func (n now) Type(*sql.Context) sql.Type { return n.result }
+
 func (n now) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if zone.Of(ctx) == nil {
+		return n.Now.Eval(ctx, row)
+	}
 	utc := *ctx
 	utc.Session = sessionInUTC{ctx.Session}
 	v, err := n.Now.Eval(&utc, row)
@@ -53,25 +59,33 @@ func mendClockFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expr
 	case "curdate", "current_date":
 		return unsteady{&call{e, e.Type(ctx), func(a *arguments) any { return a.now().Format(time.DateOnly) }}}
 	case "current_time":
-		return unsteady{&call{e, types.Time, func(a *arguments) any {
-			return a.convert(a.now().Truncate(time.Duration(math.Pow10(9 - min(max(a.count(0, 0), 0), 6)))))
+		t := timespan.Of(digitsAsked(e))
+		return unsteady{&call{e, t, func(a *arguments) any { return a.convert(a.now().Truncate(t.Unit())) }}}
+	case "utc_timestamp":
+		digits := digitsAsked(e)
+		return unsteady{&call{e, types.MustCreateDatetimeType(sqltypes.Datetime, digits), func(a *arguments) any {
+			return a.ctx.QueryTime().UTC().Truncate(timespan.Of(digits).Unit())
 		}}}
 	case "unix_timestamp":
 		if len(e.Children()) > 0 {
 			return &call{e, e.Type(ctx), unixTimestamp}
 		}
 	case "from_unixtime":
-		if len(e.Children()) == 1 && !mayHaveFraction(ctx, e.Children()[0]) {
-			return &call{e, types.Datetime, fromUnixTime}
+		if len(e.Children()) == 1 {
+			return &call{e, momentType(ctx, e.Children()[0]), fromUnixTime}
 		}
 		return &call{e, e.Type(ctx), fromUnixTime}
 	case "convert_tz":
-		if !mayHaveFraction(ctx, e.Children()[0]) && (!types.IsTime(e.Children()[0].Type(ctx)) || precisionOf(e.Children()[0].Type(ctx)) <= 0) {
-			return &call{e, types.Datetime, convertZone}
-		}
-		return &call{e, types.DatetimeMaxPrecision, convertZone}
+		return &call{e, momentType(ctx, e.Children()[0]), convertZone}
 	}
 	return nil
+}
+
+// digitsAsked returns the 3 of CURTIME(3).
+func digitsAsked(e sql.Expression) int {
+	_, argument, _ := strings.Cut(e.String(), "(")
+	digits, _ := strconv.Atoi(strings.TrimSuffix(argument, ")"))
+	return min(max(digits, 0), timespan.MaxDigits)
 }
 
 // unsteady is a call that the planner must not take for a constant.

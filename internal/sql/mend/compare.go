@@ -11,6 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 func mendComparison(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
@@ -82,8 +85,11 @@ func unify(ctx *sql.Context, operands []sql.Expression, ordering bool) []sql.Exp
 	}
 	spellMembers(ctx, operands, ordering)
 	spellBytes(ctx, operands)
+	spelled := spellSpans(ctx, operands)
 	common := commonType(ctx, operands)
-	if common == nil {
+	if common == nil && spelled {
+		return operands
+	} else if common == nil {
 		return nil
 	}
 	mayBeFractions := 0 // counting the column that they would be looked for in
@@ -126,7 +132,7 @@ func commonType(ctx *sql.Context, operands []sql.Expression) sql.Type {
 		return nil
 	case all(types.IsTextOnly, nil):
 		return commonText(ctx, operands)
-	case all(types.IsTimespan, isTime):
+	case all(timespan.Is, isTime):
 		return types.Time
 	case all(func(t sql.Type) bool { return types.IsInteger(t) && t != types.Uint64 }, fits(types.Int64)):
 		return types.Int64
@@ -251,7 +257,8 @@ func convertLiteral(ctx *sql.Context, l *expression.Literal, t sql.Type) sql.Exp
 	return expression.NewLiteral(v, t)
 }
 
-// spellDates reads 20200201 beside a date as MySQL does, and reports whether there was such a number.
+// spellDates reads 20200201, or a time with an offset, beside a date as MySQL does, and
+// a date beside any other number as a number. It reports whether it has changed an operand.
 func spellDates(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 	if !slices.ContainsFunc(operands, func(e sql.Expression) bool { return types.IsTime(e.Type(ctx)) }) {
 		return false
@@ -263,7 +270,17 @@ func spellDates(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 					operands[i], spelled = expression.NewLiteral(t, types.DatetimeMaxPrecision), true
 				}
 			}
+		} else if ok {
+			if t, ok := zone.Of(ctx).WithOffset(l.Val); ok {
+				operands[i], spelled = expression.NewLiteral(t, types.DatetimeMaxPrecision), true
+			}
 		}
+	}
+	if slices.ContainsFunc(operands, func(e sql.Expression) bool { return isNumeric(e.Type(ctx)) }) { // as in made > 0
+		for i, e := range operands {
+			operands[i] = asNumber(ctx, e)
+		}
+		return true
 	}
 	return spelled
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder/dateparse"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 func mendDateFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expression {
@@ -27,9 +27,15 @@ func mendDateFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expre
 	case "time_to_sec":
 		return clockFunction(e, types.Int64, func(d time.Duration) any { return int64(d / time.Second) })
 	case "time":
-		return clockFunction(e, types.Time, func(d time.Duration) any { return types.Timespan(d.Microseconds()) })
-	case "time_format", "extract":
-		return &call{e, e.Type(ctx), withinOneDay}
+		return &call{e, spanType(ctx, e.Children()...), toSpan}
+	case "timediff":
+		return &call{e, spanType(ctx, e.Children()...), (*arguments).unmended}
+	case "microsecond":
+		return clockFunction(e, e.Type(ctx), func(d time.Duration) any { return d.Abs().Microseconds() % 1e6 })
+	case "time_format":
+		return &call{e, e.Type(ctx), formatSpan}
+	case "extract":
+		return &call{e, e.Type(ctx), extractFromSpan}
 	case "datediff":
 		return &call{e, e.Type(ctx), dateDiff}
 	case "week":
@@ -52,11 +58,11 @@ func mendDateFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expre
 // span returns an argument that is a TIME, or a string like one. go-mysql-server
 // would make it a time of day, though it may be negative or over 24 hours.
 func (a *arguments) span(i int) (time.Duration, bool) {
-	if text, ok := a.values[i].(string); !types.IsTimespan(a.types[i]) && (!ok || !strings.Contains(text, ":") || strings.LastIndex(text, "-") > 0) {
+	if text, ok := a.values[i].(string); !timespan.Is(a.types[i]) && (!ok || !strings.Contains(text, ":") || strings.LastIndex(text, "-") > 0) {
 		return 0, false
 	}
-	span, err := types.Time.ConvertToTimespan(a.values[i])
-	return span.AsTimeDuration(), err == nil
+	span, err := timespan.Parse(a.ctx, a.values[i])
+	return max(min(span, timespan.Max), -timespan.Max), err == nil
 }
 
 func clockFunction(e sql.Expression, result sql.Type, of func(time.Duration) any) sql.Expression {
@@ -66,15 +72,6 @@ func clockFunction(e sql.Expression, result sql.Type, of func(time.Duration) any
 		}
 		return a.unmended()
 	}}
-}
-
-func withinOneDay(a *arguments) any {
-	for i, t := range a.types {
-		if span, _ := a.span(i); types.IsTimespan(t) && (span < 0 || span >= 24*time.Hour) {
-			a.check(sqlerr.Unsupported.New("%.200s is not supported for a TIME that is negative or over 24 hours", a.library))
-		}
-	}
-	return a.unmended()
 }
 
 // dateDiff does not stop at 292 years, as a time.Duration does.
@@ -184,12 +181,20 @@ func mendDateArithmetic(ctx *sql.Context, e sql.Expression) sql.Expression {
 		isDate = isDate || err == nil && !types.IsText(e.Type(ctx))
 	}
 	switch unit := strings.ToUpper(interval.Unit); {
-	case types.IsTimespan(start.Type(ctx)):
-		return &call{e, types.Time, shiftSpan}
+	case timespan.Is(start.Type(ctx)):
+		if strings.Contains(unit, "MICROSECOND") {
+			return &call{e, timespan.Of(timespan.MaxDigits), shiftSpan}
+		}
+		return &call{e, start.Type(ctx), shiftSpan}
 	case isDate && !types.IsDateType(e.Type(ctx)) && strings.Contains(" DAY WEEK MONTH QUARTER YEAR YEAR_MONTH ", " "+unit+" "):
 		return &call{e, types.Date, (*arguments).unmended}
 	case types.IsTime(start.Type(ctx)) && precisionOf(start.Type(ctx)) > 0:
-		return &call{e, start.Type(ctx), shiftExactly}
+		if strings.Contains(unit, "MICROSECOND") {
+			return &call{e, types.DatetimeMaxPrecision, shiftExactly}
+		}
+		return &call{e, momentType(ctx, start), shiftExactly}
+	case types.IsTime(start.Type(ctx)) && types.IsTime(e.Type(ctx)) && precisionOf(e.Type(ctx)) > 0 && !strings.Contains(unit, "MICROSECOND"):
+		return &call{e, types.Datetime, (*arguments).unmended}
 	}
 	return nil
 }
@@ -232,11 +237,31 @@ func retypeDates(ctx *sql.Context, p *plan.Project) sql.Node {
 	return n
 }
 
+// mendSpanInterval is a mender for a TIME plus or minus an interval.
+func mendSpanInterval(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) {
+	a := e.(*expression.Arithmetic)
+	start, interval := a.LeftChild, a.RightChild
+	if _, ok := start.(*expression.Interval); ok {
+		start, interval = interval, start
+	}
+	if _, ok := interval.(*expression.Interval); !ok || !timespan.Is(start.Type(ctx)) {
+		return nil, nil
+	}
+	shift := function.NewDateAdd
+	if a.Op == "-" {
+		shift = function.NewDateSub
+	}
+	if e, err = shift(ctx, start, interval); err != nil {
+		return nil, err
+	}
+	return mendDateAdd(ctx, e), nil
+}
+
 func shiftSpan(a *arguments) any {
 	span, _ := a.span(0)
 	origin := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 	a.values[0], a.types[0] = origin.Add(span), types.DatetimeMaxPrecision
-	if t, ok := a.unmended().(time.Time); ok && t.Sub(origin).Abs() < 839*time.Hour {
+	if t, ok := a.unmended().(time.Time); ok && t.Sub(origin).Abs() <= timespan.Max {
 		return types.Timespan(t.Sub(origin).Microseconds())
 	}
 	return nil

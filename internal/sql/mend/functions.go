@@ -18,6 +18,9 @@ func Functions() (all []sql.Function) {
 	for _, f := range function.BuiltIns {
 		all = append(all, mendedFunction{f})
 	}
+	for _, f := range spanFunctions {
+		all = append(all, f.function())
+	}
 	return all
 }
 
@@ -30,8 +33,8 @@ func (f mendedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sq
 	}
 	if shielded := shieldOf(e); shielded != nil {
 		return shielded, nil
-	} else if c, ok := e.(*function.Coalesce); ok && len(args) == 1 { // as Syntax leaves the time of an AS OF
-		return mendEarlyNow(ctx, c)
+	} else if mended, err := mendEarly(ctx, e); mended != nil || err != nil {
+		return mended, err
 	}
 	if mended, err := mendFunction(ctx, e); mended != nil || err != nil {
 		return mended, err
@@ -62,6 +65,12 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 }
 
 func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression, error) {
+	if slices.Contains([]string{"abs", "round", "floor", "ceil", "truncate", "sign"}, name) {
+		if numeric, _ := spansAsNumbers(ctx, e); numeric != nil {
+			e = numeric
+			return cmp.Or(recompute(ctx, name, e), e), nil
+		}
+	}
 	if mended := recompute(ctx, name, e); mended != nil {
 		return mended, nil
 	}

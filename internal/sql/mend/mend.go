@@ -86,6 +86,12 @@ func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) 
 	switch e := e.(type) {
 	case shielded:
 		return e.Expression, nil
+	case *expression.Div, *expression.IntDiv, *expression.Mod, *expression.UnaryMinus, *expression.BitOp:
+		if mended, err := spansAsNumbers(ctx, e); mended != nil || err != nil {
+			return mended, err
+		}
+	case *expression.SetField:
+		return mendSpanAssignment(ctx, e), nil
 	case *function.Now:
 		return mendNow(ctx, e)
 	case *expression.Arithmetic:

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Printable returns e in a form whose text parses back into it, as that is how a
@@ -56,4 +57,14 @@ func (a *adorned) String() string { return a.before + a.Expression.String() + a.
 func (a *adorned) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	e, err := a.Expression.WithChildren(ctx, children...)
 	return &adorned{e, a.before, a.after}, err
+}
+
+// SpanText returns a constant as a column of a TIME type prints it, or as it is if it is no TIME.
+func SpanText(ctx *sql.Context, constant sql.Expression, t sql.Type) sql.Expression {
+	if l, ok := constant.(*expression.Literal); ok && l.Val != nil {
+		if text, err := Encode(ctx, t, l.Val); err == nil {
+			return expression.NewLiteral(text.ToString(), types.LongText)
+		}
+	}
+	return constant
 }

@@ -24,18 +24,6 @@ func Syntax(ast sqlparser.Statement) {
 	}
 }
 
-// mendColumns lets TIME(0) to TIME(5) be a plain TIME, which has six digits here.
-func mendColumns(ddl *sqlparser.DDL) {
-	if ddl.TableSpec == nil {
-		return
-	}
-	for _, column := range ddl.TableSpec.Columns {
-		if t := &column.Type; strings.EqualFold(t.Type, "time") && t.Length != nil && len(t.Length.Val) == 1 && t.Length.Val[0] < '6' {
-			t.Length = nil
-		}
-	}
-}
-
 func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 	switch node := node.(type) {
 	case sqlparser.Values:
@@ -63,10 +51,16 @@ func mendNode(node sqlparser.SQLNode) {
 		node.Left, node.Right = shield(node.Left), shield(node.Right)
 	case *sqlparser.ConvertExpr:
 		mendCastSyntax(node)
+	case *sqlparser.Select:
+		hastenIntervals(node.SelectExprs)
+	case *sqlparser.FuncExpr:
+		if !isEarly(node) {
+			hastenIntervals(node.Exprs)
+		}
 	case *sqlparser.AliasedTableExpr:
 		if node.AsOf != nil {
-			if f, ok := node.AsOf.Time.(*sqlparser.FuncExpr); ok && !f.Name.EqualString("coalesce") {
-				node.AsOf.Time = callSyntax("coalesce", f)
+			if f, ok := node.AsOf.Time.(*sqlparser.FuncExpr); ok {
+				node.AsOf.Time = early(f)
 			}
 		}
 	case *sqlparser.DDL:

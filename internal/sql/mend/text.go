@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // Encode returns a value as MySQL would send it: a million is not 1e+06, nor noon 12:00:00.000000.
@@ -19,7 +21,7 @@ func Encode(ctx *sql.Context, t sql.Type, v any) (sqltypes.Value, error) {
 	}
 	value, err := t.SQL(ctx, nil, v)
 	switch text := value.Raw(); {
-	case value.Type() == sqltypes.Time:
+	case t == types.Time: // its digits are not known
 		value = sqltypes.MakeTrusted(value.Type(), bytes.TrimSuffix(text, []byte(".000000")))
 	case (value.Type() == sqltypes.Date || value.Type() == sqltypes.Datetime) && bytes.IndexByte(text, '-') == 3: // the year 999
 		value = sqltypes.MakeTrusted(value.Type(), append([]byte("0"), text...))
@@ -52,7 +54,7 @@ func textOf(ctx *sql.Context, t sql.Type, v any) (string, error) {
 
 func needsPrinting(t sql.Type) bool {
 	_, isVariable := t.(sql.SystemVariableType)
-	return !isVariable && (types.IsDateType(t) || types.IsTimespan(t) || types.IsFloat(t) || hasMembers(t))
+	return !isVariable && (types.IsTime(t) && precisionOf(t) != 0 || timespan.Is(t) || types.IsFloat(t) || hasMembers(t))
 }
 
 // asTextOrNumber is for a function that tells the two apart.

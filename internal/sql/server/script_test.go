@@ -93,6 +93,13 @@ func (a *actor) step(root *client, query, want string) string {
 	}
 }
 
+func TestDigitsOfATimeAreDumped(t *testing.T) {
+	c := newRig(t, server.Config{}).dial("root@/d").must("create table s (a time, b time(3) default '1:2:3.4567')")
+	if got := c.run("show create table s"); !strings.Contains(got, "`a` time,") || !strings.Contains(got, "`b` time(3) DEFAULT '01:02:03.457'") {
+		t.Error(got)
+	}
+}
+
 func TestChecksBesideAVirtualColumnAreDumped(t *testing.T) {
 	c := newRig(t, server.Config{}).dial("root@/d").must("create table s (n int, m int as (n) virtual, constraint positive check (n > 0))")
 	if got := c.run("show create table s"); !strings.Contains(got, "CONSTRAINT `positive` CHECK ((`n` > 0))") {

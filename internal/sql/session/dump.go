@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // This file has what a dump needs if it is to load again.
@@ -39,6 +40,9 @@ func printColumns(ctx *sql.Context, n *plan.ShowCreateTable) (err error) {
 			}
 			if types.IsEnum(column.Type) || types.IsSet(column.Type) {
 				printable.OutType = types.LongText
+			}
+			if timespan.Is(column.Type) && printable.IsLiteral() {
+				printable.Expr, printable.OutType = mend.SpanText(ctx, printable.Expr, column.Type), types.LongText
 			}
 			*e = &printable
 		}

@@ -175,7 +175,11 @@ func (p provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) 
 type unsharedTables struct{ sql.Database }
 
 func (unsharedTables) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
-	return information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
+	t, ok, err := information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
+	if columns, ok := t.(*information_schema.ColumnsTable); ok {
+		mend.ListDigits(columns)
+	}
+	return t, ok, err
 }
 
 // noHistograms makes ANALYZE TABLE do nothing. The planner's estimates come from

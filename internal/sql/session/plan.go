@@ -71,6 +71,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 	mend.Syntax(st.AST)
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
 	if err = cmp.Or(err, refusal); err == nil {
+		mend.Columns(ctx, st.AST, node)
 		err = s.refuseLossyCopy(ctx, st.AST)
 	}
 	if err == nil {

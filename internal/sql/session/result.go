@@ -10,6 +10,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -165,6 +166,8 @@ func fieldOf(ctx *sql.Context, column *sql.Column) *querypb.Field {
 		}
 	case sql.DecimalType:
 		field.Decimals = uint32(t.Scale())
+	case timespan.Type:
+		field.Decimals = uint32(t.Digits)
 	case sql.DatetimeType:
 		field.Decimals = uint32(t.Precision())
 	}

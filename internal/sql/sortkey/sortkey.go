@@ -43,8 +43,10 @@ type Codec struct {
 func For(t sql.Type) (Codec, bool) {
 	c := Codec{typ: t}
 	switch t.Type() {
-	case sqltypes.Enum, sqltypes.Set, sqltypes.Bit, sqltypes.Year, sqltypes.Time:
+	case sqltypes.Enum, sqltypes.Set, sqltypes.Bit, sqltypes.Year:
 		c.family = coded
+	case sqltypes.Time:
+		c.family, c.typ = coded, types.Time // which does not round a bound
 	case sqltypes.Float32, sqltypes.Float64:
 		c.family = floats
 	case sqltypes.Decimal:

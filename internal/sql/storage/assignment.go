@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // go-mysql-server skips the update of a row that compares equal to its new self.
@@ -124,9 +125,10 @@ func correctValues(ctx *sql.Context, n *plan.InsertInto, source sql.Node) sql.No
 		return nil
 	}
 	early := n.Ignore || len(n.Checks()) > 0 || source != n.Source || slices.ContainsFunc(schema, isComputed)
+	zoned := zone.Of(ctx) != nil // so a time with an offset must not be read as UTC
 	var corrected *plan.Project
 	for i, e := range project.Projections {
-		if _, given := e.(*expression.GetField); !given || !early && !types.IsJSON(schema[i].Type) {
+		if _, given := e.(*expression.GetField); !given || !early && !types.IsJSON(schema[i].Type) && !(zoned && types.IsTime(schema[i].Type)) {
 			continue
 		}
 		if value := fit(e, schema[i].Type, n.Ignore); value != nil {

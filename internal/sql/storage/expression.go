@@ -59,6 +59,8 @@ func printableLiteral(l *expression.Literal) *expression.Literal {
 		if len(v) == 0 {
 			return expression.NewLiteral("", types.LongText)
 		}
+	case types.Timespan:
+		return expression.NewLiteral(v.String(), types.LongText)
 	case time.Time:
 		return expression.NewLiteral(v.Format(sql.TimestampDatetimeLayout), types.LongText)
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // fit returns e as a column of type t will store it, or nil if that can be left to go-mysql-server.
@@ -18,7 +20,7 @@ func fit(e sql.Expression, t sql.Type, ignore bool) sql.Expression {
 	switch {
 	case types.IsJSON(t):
 		return exactDocument{e}
-	case types.IsInteger(t), types.IsFloat(t), types.IsDecimal(t), types.IsTime(t):
+	case types.IsInteger(t), types.IsFloat(t), types.IsDecimal(t), types.IsTime(t), timespan.Is(t):
 		return rounded{e, t, ignore}
 	case ignore && types.IsTextOnly(t):
 		return shortened{e, t.(sql.StringType)}
@@ -49,6 +51,11 @@ func (e rounded) Eval(ctx *sql.Context, r sql.Row) (any, error) {
 	v, err := e.Expression.Eval(ctx, r)
 	if err != nil || v == nil {
 		return nil, err
+	}
+	if _, isText := v.(string); isText && types.IsTime(e.to) {
+		if clock, ok := zone.Of(ctx).WithOffset(v); ok {
+			v = clock
+		}
 	}
 	switch converted, inRange, err := convertRounding(ctx, v, e.to); {
 	case e.ignore && types.ErrConvertToDecimalLimit.Is(err), e.ignore && err == nil && inRange != sql.InRange:

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // index maps rows to keys. A row's locator is its primary key's parts, or a
@@ -255,6 +256,8 @@ func boundType(column sql.Type) sql.Type {
 	switch {
 	case types.IsTime(column):
 		return anyTime{types.DatetimeMaxPrecision}
+	case timespan.Is(column):
+		return types.Time
 	case types.IsFloat(column):
 		return types.Float64
 	case types.IsDecimal(column):

@@ -142,6 +142,19 @@ func (z *Zone) Instant(clock time.Time) time.Time {
 	return first
 }
 
+// WithOffset returns the reading for a string such as '2020-01-01 10:00:00+05:30', and false for any other value.
+func (z *Zone) WithOffset(v any) (time.Time, bool) {
+	text, _ := v.(string)
+	if len(text) <= len(time.DateTime) || !strings.ContainsAny(text[len(time.DateTime):], "+-Z") {
+		return time.Time{}, false
+	}
+	instant, err := time.Parse(time.RFC3339Nano, strings.Replace(text, " ", "T", 1))
+	if err != nil {
+		return time.Time{}, false
+	}
+	return z.Show(instant), true
+}
+
 // Store returns the instant that a TIMESTAMP column is to hold for a reading.
 func (z *Zone) Store(column string, clock time.Time) (time.Time, error) {
 	if clock.Year() <= 0 {

@@ -1,0 +1,93 @@
+package mend
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// mendColumns moves the digits of a TIME(n), which the planner would refuse, to where it does not look.
+func mendColumns(ddl *sqlparser.DDL) {
+	if ddl.TableSpec == nil {
+		return
+	}
+	for _, column := range ddl.TableSpec.Columns {
+		if t := &column.Type; strings.EqualFold(t.Type, "time") && t.Length != nil && len(t.Length.Val) == 1 && t.Length.Val[0] <= '6' {
+			t.Length, t.Scale = nil, t.Length
+		}
+	}
+}
+
+// Columns gives the TIME columns that a statement declares their digits. Its plan has yet to be analysed.
+func Columns(ctx *sql.Context, ast sqlparser.Statement, n sql.Node) {
+	var clauses []*sqlparser.DDL
+	switch ast := ast.(type) {
+	case *sqlparser.DDL:
+		clauses = append(clauses, ast)
+	case *sqlparser.AlterTable:
+		clauses = ast.Statements
+	}
+	for _, ddl := range clauses {
+		if ddl.TableSpec == nil {
+			continue
+		}
+		for _, declared := range ddl.TableSpec.Columns {
+			if strings.EqualFold(declared.Type.Type, "time") {
+				setDigits(ctx, n, declared)
+			}
+		}
+	}
+}
+
+func setDigits(ctx *sql.Context, n sql.Node, declared *sqlparser.ColumnDefinition) {
+	t := timespan.Of(0)
+	if digits := declared.Type.Scale; digits != nil {
+		t.Digits = int(digits.Val[0] - '0')
+	}
+	transform.InspectWithOpaque(ctx, n, func(_ *sql.Context, n sql.Node) bool {
+		var columns sql.Schema
+		switch n := n.(type) {
+		case *plan.CreateTable:
+			columns = n.PkSchema().Schema
+		case *plan.TableCopier:
+			setDigits(ctx, n.Destination, declared)
+		case *plan.AddColumn:
+			columns = sql.Schema{n.Column()}
+		case *plan.ModifyColumn:
+			columns = sql.Schema{n.NewColumn()}
+		}
+		for _, c := range columns {
+			if declared.Name.EqualString(c.Name) && timespan.Is(c.Type) {
+				c.Type = t
+			}
+		}
+		return true
+	})
+}
+
+// ListDigits gives TIME columns their DATETIME_PRECISION in information_schema.
+func ListDigits(t *information_schema.ColumnsTable) {
+	list, typeAt, digitsAt := t.RowIter, t.TableSchema.IndexOfColName("column_type"), t.TableSchema.IndexOfColName("datetime_precision")
+	t.RowIter = func(ctx *sql.Context, catalog sql.Catalog, defaults sql.Schema) (sql.RowIter, error) {
+		listed, err := list(ctx, catalog, defaults)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := sql.RowIterToRows(ctx, listed)
+		for digits := range timespan.MaxDigits + 1 {
+			name := timespan.Of(digits).String()
+			for _, r := range rows {
+				if r[typeAt] == name {
+					r[digitsAt] = uint32(digits)
+				}
+			}
+		}
+		return sql.RowsToRowIter(rows...), err
+	}
+}
