@@ -31,6 +31,7 @@ var fillBucket = []struct {
 	INSERT INTO photos (title, price, taken, ratio, camera)
 		WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3000)
 		SELECT CONCAT('Fougère ', i), i / 4, '2026-05-17 06:30:15.5', -1.5, '{"iso": 100}' FROM n;
+	CREATE TABLE spilled AS SELECT id, REPEAT(title, 30) AS caption FROM photos; DROP TABLE spilled;
 	UPDATE photos SET image = REPEAT('fern', 600000) WHERE id = 1`, 65 * time.Second},
 	{`INSERT INTO sales VALUES (7); DELETE FROM photos WHERE id = 2000; ALTER TABLE photos ADD sold INT DEFAULT 5`, 65 * time.Second},
 	{`INSERT INTO sales VALUES (8); CALL varve.branch('shop', 'staging'); DELETE FROM staging.sales WHERE photo = 7`, 12 * time.Second},

@@ -21,4 +21,10 @@ type ArchiveRef struct {
 	Last  Commit   `json:"last"`
 	Bytes int64    `json:"bytes"`
 	Sum   uint64   `json:"sum"`
+	// SpilledBytes is the size of the blobs that hold the rest of that log. It is
+	// zero if the archive was entered in a manifest of version 1.
+	SpilledBytes int64 `json:"spilledBytes,omitzero"`
 }
+
+// LogBytes returns how much compressed log must be read to replay the archive.
+func (a ArchiveRef) LogBytes() int64 { return a.Bytes + a.SpilledBytes }

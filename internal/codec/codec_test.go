@@ -39,9 +39,18 @@ func TestEnvelopeCatchesEveryFlipAndCut(t *testing.T) {
 }
 
 func TestEnvelopeNamesOtherFormats(t *testing.T) {
-	for want, other := range map[string]Format{`"ELSE"`: {"ELSE", 2}, "version 3": {"TEST", 3}} {
+	for want, other := range map[string]Format{`"ELSE"`: {"ELSE", 2, 0}, "version 1": {"TEST", 1, 0}, "version 3": {"TEST", 3, 0}} {
 		if _, err := format.Open(seal(other, "")); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestEnvelopeOpensVersionsBackToTheOldest(t *testing.T) {
+	reader := Format{Magic: "TEST", Version: 3, Oldest: 2}
+	for version, want := range []bool{false, false, true, true, false} {
+		if _, err := reader.Open(seal(Format{Magic: "TEST", Version: byte(version)}, "")); (err == nil) != want {
+			t.Errorf("version %d: got %v", version, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ func Sum(data []byte) uint64 { return xxh3.Hash(data) }
 type Format struct {
 	Magic   string
 	Version byte
+	// Oldest, if it is set, is the first of the earlier versions that are still
+	// read. They must decode just as this one does.
+	Oldest byte
 }
 
 const (
@@ -65,7 +69,7 @@ func (f Format) Open(object []byte) ([]byte, error) {
 		return nil, ErrChecksum
 	case string(object[:magicBytes]) != f.Magic:
 		return nil, fmt.Errorf("is of kind %q, not %q", object[:magicBytes], f.Magic)
-	case object[magicBytes] != f.Version:
+	case object[magicBytes] > f.Version || object[magicBytes] < cmp.Or(f.Oldest, f.Version):
 		return nil, fmt.Errorf("has format %s version %d, and this build reads version %d",
 			f.Magic, object[magicBytes], f.Version)
 	}

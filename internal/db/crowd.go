@@ -44,7 +44,7 @@ func (r *replica) admit(ctx context.Context, m *manifest.Manifest) (done func(),
 	var bytes int64
 	for _, archive := range m.Archives {
 		if archive.Last.Seq > m.Checkpoint.Commit.Seq {
-			bytes += replayGrowth * archive.Bytes
+			bytes += replayGrowth * archive.LogBytes()
 		}
 	}
 	if bytes <= freeReplayBytes {

@@ -203,3 +203,23 @@ func TestViewOfMoreLogThanFitsInMemory(t *testing.T) {
 		}
 	})
 }
+
+// A load's log is in blobs, and its archives are next to empty.
+func TestSpilledLogCountsTowardsARestore(t *testing.T) {
+	withSource(t, func(s *source) {
+		ctx := s.t.Context()
+		const loaded = 3 << 20
+		for _, key := range strings.Fields("a b c") {
+			commitNoise(s.t, s.DB, key, loaded/3)
+		}
+		last := s.Last()
+		s.set(s.DB, "later", kv.NewValue(nil))
+		s.ok(s.Checkpoint(ctx))
+		timeline, err := s.Timeline(ctx)
+		s.ok(err)
+		route, err := timeline.Route(ctx, last.Time)
+		if s.ok(err); route.Log.Bytes() < loaded || route.Log.Archives[0].Bytes > 1000 {
+			s.t.Errorf("a load of %d bytes left a log of %d: %+v", loaded, route.Log.Bytes(), route.Log.Archives)
+		}
+	})
+}

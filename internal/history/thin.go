@@ -41,7 +41,7 @@ func (t Timeline) Thin(ctx context.Context, now base.Timestamp, retention time.D
 	}
 	err := t.Log(ctx, t.Checkpoints[0].Commit.Seq, func(a base.ArchiveRef) error {
 		place(a.Last.Seq)
-		logBytes += a.Bytes
+		logBytes += a.LogBytes()
 		return nil
 	})
 	place(t.Manifest.Archived.Seq + 1)

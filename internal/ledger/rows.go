@@ -113,10 +113,14 @@ var archiveTable = table[base.ArchiveRef]{
 	},
 	append: func(dst []byte, a base.ArchiveRef) []byte {
 		dst = appendCommit(appendCommit(codec.AppendObjectID(dst, a.ID), a.First), a.Last)
-		return binary.LittleEndian.AppendUint64(appendInts(dst, a.Bytes), a.Sum)
+		return appendInts(binary.LittleEndian.AppendUint64(appendInts(dst, a.Bytes), a.Sum), a.SpilledBytes)
 	},
 	read: func(r *codec.Reader) base.ArchiveRef {
-		return base.ArchiveRef{ID: r.ObjectID(), First: readCommit(r), Last: readCommit(r), Bytes: readInt(r), Sum: r.Uint64()}
+		a := base.ArchiveRef{ID: r.ObjectID(), First: readCommit(r), Last: readCommit(r), Bytes: readInt(r), Sum: r.Uint64()}
+		if r.Len() > 0 { // rows written under version 1 of the manifest end here
+			a.SpilledBytes = readInt(r)
+		}
+		return a
 	},
 }
 

@@ -22,8 +22,9 @@ import (
 )
 
 // A manifest is an envelope around JSON: it is small, written rarely, and the
-// first thing that a person reads when something has gone wrong.
-var format = codec.Format{Magic: "VMAN", Version: 1}
+// first thing that a person reads when something has gone wrong. Its version
+// also covers the ledger's rows. Version 1 did not count spilled log.
+var format = codec.Format{Magic: "VMAN", Version: 2, Oldest: 1}
 
 // Manifest is the state of a database: Checkpoint, then the records in
 // Archives after it, then those in the slots of Epochs.

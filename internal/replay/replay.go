@@ -41,10 +41,10 @@ func (s Stretch) Commits() uint64 {
 	return uint64(s.Archives[len(s.Archives)-1].Last.Seq - s.After.Seq)
 }
 
-// Bytes returns the size of the stretch's archives.
+// Bytes returns the size of the stretch's log, compressed, or a little more.
 func (s Stretch) Bytes() (total int64) {
 	for _, a := range s.Archives {
-		total += a.Bytes
+		total += a.LogBytes()
 	}
 	return total
 }

@@ -16,14 +16,15 @@ var archiveFormat = codec.Format{Magic: "VARC", Version: 1}
 
 // WriteArchive stores groups, which must follow on from the commit after.
 func (l Log) WriteArchive(ctx context.Context, id base.ObjectID, after base.Commit, groups []Group) (base.ArchiveRef, error) {
+	var spilled int64
 	for _, g := range groups {
 		if err := checkFollows(after, g); err != nil {
 			panic("wal: archiving: " + err.Error())
 		}
-		after = g.Last()
+		after, spilled = g.Last(), spilled+g.Spill.Bytes
 	}
 	data := codec.End(appendGroups(archiveFormat.Begin(groupsBytes(groups...)), groups))
-	ref := base.ArchiveRef{ID: id, First: groups[0].commit(0), Last: after, Bytes: int64(len(data)), Sum: codec.Sum(data)}
+	ref := base.ArchiveRef{ID: id, First: groups[0].commit(0), Last: after, Bytes: int64(len(data)), Sum: codec.Sum(data), SpilledBytes: spilled}
 	return ref, l.Store.Create(ctx, l.Lineage.Archive(id), data, nil)
 }
 
