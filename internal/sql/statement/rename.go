@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -33,23 +32,4 @@ func (s *Statement) RenamesIn(current string) (database string, err error) {
 		}
 	}
 	return database, nil
-}
-
-// MoveTrigger returns the text of a CREATE TRIGGER with another table, if it is on the table from.
-func MoveTrigger(text, from, to string, options sqlparser.ParserOptions) string {
-	var on, table token
-	for t := range tokens(text, options) {
-		switch {
-		case on.kind == 0 && t.kind == sqlparser.ON:
-			on = t
-		case on.kind == 0:
-		case t.kind != sqlparser.FOR:
-			table = t // after its database, if that is named
-		case strings.EqualFold(string(table.text), from):
-			return text[:on.end] + " " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(to) + " " + strings.TrimLeft(text[table.end:], " ")
-		default:
-			return text
-		}
-	}
-	return text
 }

@@ -86,6 +86,9 @@ func (e *editor) writer(ctx *sql.Context) (*writer, error) {
 func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 	w, err := e.writer(ctx)
 	if err == nil {
+		r, err = e.regenerate(ctx, r, "before insert")
+	}
+	if err == nil {
 		err = w.enforceChecks(ctx, r)
 	}
 	if err != nil {
@@ -102,6 +105,9 @@ func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	w, old, err := e.find(ctx, before)
 	if err != nil || !old.value.Exists() {
+		return err
+	}
+	if after, err = e.regenerate(ctx, after, "before update"); err != nil {
 		return err
 	}
 	if err := w.enforceChecks(ctx, after); err != nil {

@@ -45,6 +45,10 @@ func (x executor) Build(ctx *sql.Context, n sql.Node, r sql.Row) (sql.RowIter, e
 		}
 	case *plan.InsertInto:
 		return x.buildInsert(ctx, n, r)
+	case *plan.Set:
+		if corrected := correctSet(ctx, n); corrected != nil {
+			return x.base.Build(ctx, corrected, r)
+		}
 	case *plan.ShowCreateTable:
 		return x.buildShowCreate(ctx, n, r)
 	}
@@ -96,6 +100,9 @@ func (x executor) buildInsert(ctx *sql.Context, n *plan.InsertInto, r sql.Row) (
 		return nil, nil
 	}
 	target, err := plan.GetInsertable(n.Destination)
+	if err == nil {
+		err = refuseWrongTriggers(ctx, n)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +130,16 @@ func (x executor) buildInsert(ctx *sql.Context, n *plan.InsertInto, r sql.Row) (
 		corrected.OnDupExprs = correctAssignments(ctx, n.OnDupExprs, n.Ignore)
 	}
 	return x.base.Build(ctx, &corrected, r)
+}
+
+// destinationOf returns the table that an INSERT writes, or nil if that is none of ours.
+func destinationOf(ctx *sql.Context, n *plan.InsertInto) (found *table) {
+	eachNode(ctx, n.Destination, func(n sql.Node) {
+		if t, ok := n.(sql.TableNode); ok && found == nil {
+			found, _ = t.UnderlyingTable().(*table)
+		}
+	})
+	return found
 }
 
 // rowSource returns the node that yields a write's rows, beneath its BEFORE triggers and foreign keys.

@@ -29,12 +29,7 @@ func lookingAhead(ctx *sql.Context, n *plan.InsertInto, source sql.Node) sql.Nod
 	if !ok || len(values.ExpressionTuples) <= 2 {
 		return nil
 	}
-	ahead := lookAhead{Node: source, columns: n.ColumnNames, tuples: values.ExpressionTuples}
-	eachNode(ctx, n.Destination, func(n sql.Node) {
-		if t, ok := n.(sql.TableNode); ok && ahead.table == nil {
-			ahead.table, _ = t.UnderlyingTable().(*table)
-		}
-	})
+	ahead := lookAhead{Node: source, table: destinationOf(ctx, n), columns: n.ColumnNames, tuples: values.ExpressionTuples}
 	if ahead.table == nil {
 		return nil
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // Views, triggers and procedures are stored as the text that created them.
@@ -128,18 +127,6 @@ func (d *Database) DropTrigger(ctx *sql.Context, name string) error {
 		return sql.ErrTriggerDoesNotExist.New(name)
 	}
 	return d.write(ctx, catalog.TriggersKey, slices.Delete(routines, i, i+1), catalog.RoutineVersionKey)
-}
-
-// moveTriggers keeps triggers on a table that is renamed. Only their text says which is theirs.
-func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
-	var routines []catalog.Routine
-	if err := d.read(ctx, catalog.TriggersKey, &routines); err != nil || len(routines) == 0 {
-		return err
-	}
-	for i, r := range routines {
-		routines[i].Create = statement.MoveTrigger(r.Create, from, to, sql.NewSqlModeFromString(r.SQLMode).ParserOptions())
-	}
-	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
 }
 
 func (d *Database) findTrigger(ctx *sql.Context, name string) (all []catalog.Routine, i int, err error) {
