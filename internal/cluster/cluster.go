@@ -109,6 +109,11 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	close(c.joined)
+	if err := c.checkStore(ctx); err != nil {
+		c.Directory.Close()
+		c.Peers.Close()
+		return nil, err
+	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	cfg.Node.Open = c.take
 	c.Node = node.New(cfg.Node)
@@ -130,6 +135,28 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 
 // Serve tells the others that this node is ready for databases.
 func (c *Cluster) Serve() { c.setDraining(false) }
+
+// ErrWrongStore means that a node and the cluster that it would join have different stores.
+var ErrWrongStore = errors.New("it serves another store: check --store, or give each store its own --etcd-prefix")
+
+// checkStore refuses to go on beside a running node that has another store. Whatever
+// one of them committed, the other would not find when it took the database over.
+func (c *Cluster) checkStore(ctx context.Context) error {
+	var strangers []peer.ID
+	c.Directory.Read(func(v *placement.View) {
+		for id, n := range v.Nodes {
+			if n.Store != "" && n.Store != c.cfg.Self.Store {
+				strangers = append(strangers, id)
+			}
+		}
+	})
+	for _, id := range strangers {
+		if health, _ := c.Peers.Check(ctx, id); health != peer.Gone && health != peer.Refusing {
+			return fmt.Errorf("cannot join node %s: %w", id.Address(), ErrWrongStore)
+		}
+	}
+	return nil
+}
 
 // checkSecret refuses to go on if every member that answers has another secret.
 // This node would take them all for dead, and they it.

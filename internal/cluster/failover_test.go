@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/serve"
 	"github.com/varvedb/varve/internal/simstore"
 )
 
@@ -140,6 +142,14 @@ func TestStoppingTheOwnerLeavesNothingInDoubt(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 	r.dial("c", "root@/d").expect("(2)", "select count(*) from t")
+}
+
+func TestANodeWithAnotherStoreDoesNotStart(t *testing.T) {
+	r := newRig(t, nil)
+	r.edit = func(cfg *serve.Config) { cfg.Bucket = simstore.NewMemory() }
+	if err := r.start("mistyped", "secret"); !errors.Is(err, cluster.ErrWrongStore) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestANodeWithAnotherSecretDoesNotStart(t *testing.T) {

@@ -38,6 +38,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg node.Config) error {
 	}
 	address := cmp.Or(cfg.PeerAddress, advertise(listener.Addr()))
 	self := placement.Node{ID: peer.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
+	self.Store = p.storeID
 	nodeCfg.Env.Owner = node.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, Patience: cfg.Patience,

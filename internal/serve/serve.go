@@ -21,6 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/fair"
+	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/monitor"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
@@ -34,8 +35,12 @@ import (
 	"github.com/varvedb/varve/internal/wal"
 )
 
-// probeLimit is how long the store has to answer before the log says that it does not.
-const probeLimit = 10 * time.Second
+const (
+	// probeLimit is how long the store has to answer before the log says that it does not.
+	probeLimit = 10 * time.Second
+	// createLimit outlasts a 404 that the store has cached.
+	createLimit = time.Minute
+)
 
 // Config is a node's settings.
 type Config struct {
@@ -73,14 +78,16 @@ type Process struct {
 	engine  *session.Engine
 	server  *server.Server
 
-	cacheBytes int64 // what the larger of its caches can hold
+	storeID    string // the nonce of the system database's first manifest
+	cacheBytes int64  // what the larger of its caches can hold
 	monitor    *monitor.Monitor
 	gatherer   *status.Gatherer
 
-	named   atomic.Bool // system has been set, so the log may use it
-	started atomic.Bool // it has served, or is waiting for the store or its turn
-	ready   atomic.Bool
-	closers []func()
+	named     atomic.Bool // system has been set, so the log may use it
+	started   atomic.Bool // it has served, or is waiting for the store or its turn
+	ready     atomic.Bool
+	displaced atomic.Bool // it is in no cluster, and another node says that it has the system database
+	closers   []func()
 }
 
 type host interface {
@@ -138,9 +145,6 @@ func (p *Process) start(ctx context.Context) error {
 		return err
 	}
 
-	if err := p.persist(ctx, p.probeStore); err != nil {
-		return err
-	}
 	if err := p.persist(ctx, p.openSystem); err != nil {
 		return err
 	}
@@ -179,6 +183,9 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		Store: p.store, Cache: p.cache, Owner: node.NewOwnerURL(advertise(p.HTTPAddr)),
 		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger,
 	})
+	if err := p.persist(ctx, func(ctx context.Context) error { return p.probeStore(ctx, env) }); err != nil {
+		return err
+	}
 	nodeCfg := node.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter}
 	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
 		p.standAlone(nodeCfg)
@@ -194,25 +201,6 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	p.addAdminPages(mux)
 	p.followPaces()
 	return nil
-}
-
-func (p *Process) standAlone(cfg node.Config) {
-	solo := &node.Solo{Env: cfg.Env}
-	cfg.Admit = solo.Admit
-	p.node = node.New(cfg)
-	solo.Alone = p.node
-	p.onClose(p.node.Close)
-	self := p.reader()
-	store := system.NewAlone(p.node, cfg.Env.Clock, self)
-	p.host, p.system = p.node, system.NewCache(store, cfg.Env.Clock)
-	p.onClose(func() {
-		p.system.Close()
-		ctx, cancel := context.WithTimeout(context.Background(), system.FarewellLimit)
-		defer cancel()
-		if p.node.Opened(base.SystemDatabase) != nil {
-			store.Dismiss(ctx, self)
-		}
-	})
 }
 
 // reader returns a new name for this process. Of its listeners, HTTP's is closed last.
@@ -255,13 +243,23 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 // passing are the errors of a store that is out, or of a system database that another node has or had.
 var passing = []error{context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome}
 
-func (p *Process) probeStore(ctx context.Context) error {
+// probeStore tests the store, gives it a system database if it is new, and learns which store it is.
+func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
 	probing, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	if err := p.store.Probe(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
 	}
-	return p.node.Create(ctx, base.SystemDatabase)
+	ctx, cancel = context.WithTimeout(ctx, createLimit)
+	defer cancel()
+	if err := db.Create(ctx, env, base.SystemDatabase); err != nil {
+		return err
+	}
+	first, err := manifest.Read(ctx, p.store, base.SystemDatabase, 1)
+	if err == nil {
+		p.storeID = first.Nonce
+	}
+	return err
 }
 
 func (p *Process) openSystem(ctx context.Context) error {

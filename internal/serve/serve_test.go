@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +93,39 @@ func TestANodeThatStartsInAnOutageOutlastsIt(t *testing.T) {
 	p, err := startWith(t.Context(), t, cfg)
 	must(t, err)
 	must(t, exec(p, "root", "create database d"))
+}
+
+func TestANodeThatWasReplacedStandsByAgain(t *testing.T) {
+	t.Parallel()
+	store := simstore.New(simstore.NewMemory(), 1)
+	t.Cleanup(store.Close)
+	first, err := start(t.Context(), t, store.Bucket("first"), "127.0.0.1:0", "")
+	must(t, err)
+	awaitReadiness := func(want int) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+			response, err := http.Get("http://" + first.HTTPAddr.String() + "/readyz")
+			must(t, err)
+			if response.Body.Close(); response.StatusCode == want {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("/readyz stays at %d", response.StatusCode)
+			}
+		}
+	}
+	store.SetOutage("first", simstore.Refuse)
+	second, err := start(t.Context(), t, store.Bucket("second"), "127.0.0.1:0", "")
+	must(t, err)
+	store.SetOutage("first", simstore.NoOutage)
+	for range 2 { // it learns that it was replaced, and then by whom
+		if exec(first, "root", "create database d") == nil {
+			t.Fatal("both nodes serve")
+		}
+	}
+	awaitReadiness(http.StatusServiceUnavailable)
+	second.Close()
+	awaitReadiness(http.StatusOK)
+	must(t, exec(first, "root", "create database d"))
 }
 
 type watcher func(line string)

@@ -38,7 +38,7 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 		}
 	}
 	mux.Handle("GET /healthz", probe(p.started.Load))
-	mux.Handle("GET /readyz", probe(p.ready.Load))
+	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() }))
 	mux.HandleFunc("GET /readyz/{database}", func(w http.ResponseWriter, r *http.Request) {
 		probe(func() bool { return p.ready.Load() && p.isHomeOf(r.PathValue("database")) })(w, r)
 	})

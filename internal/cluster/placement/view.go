@@ -15,6 +15,7 @@ type Node struct {
 	Name       string `json:"name"`
 	MySQL      string `json:"mysql"`
 	CacheBytes int64  `json:"cacheBytes"`
+	Store      string `json:"store,omitempty"` // tells one store from another, however each is addressed
 	Draining   bool   `json:"draining,omitempty"`
 	CutOff     bool   `json:"cutOff,omitempty"` // from the store
 }
