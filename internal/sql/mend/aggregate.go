@@ -31,7 +31,7 @@ func mendAggregate(ctx *sql.Context, a sql.Aggregation) sql.Expression {
 	case *aggregation.Min, *aggregation.Max:
 		return mendExtremeDocument(ctx, a)
 	case *aggregation.StdDevPop, *aggregation.StdDevSamp, *aggregation.VarPop, *aggregation.VarSamp:
-		return &aggregate{a, types.Float64, nil}
+		return inFloats(ctx, a)
 	}
 	return nil
 }
@@ -43,7 +43,32 @@ func mendTotal(ctx *sql.Context, a sql.Aggregation, moreDigits int) sql.Expressi
 	if t := a.Children()[0].Type(ctx); isExact(t) {
 		return &aggregate{a, decimalType(scaleOf(t) + moreDigits), newTotal}
 	}
-	return &aggregate{a, types.Float64, nil}
+	return inFloats(ctx, a)
+}
+
+func inFloats(ctx *sql.Context, a sql.Aggregation) sql.Expression {
+	mended := &aggregate{a, types.Float64, nil}
+	if converted, _ := mapChildren(ctx, mended, 0, asFloat); converted != nil {
+		return converted
+	}
+	return mended
+}
+
+// nullIfEmpty is JSON_ARRAYAGG, which of no rows is not an empty array.
+type nullIfEmpty struct{ sql.AggregationBuffer }
+
+func newArrayBuffer(ctx *sql.Context, a *aggregate) sql.AggregationBuffer {
+	buffer, _ := a.Aggregation.NewBuffer(ctx) // it cannot fail
+	return nullIfEmpty{buffer}
+}
+
+func (b nullIfEmpty) Eval(ctx *sql.Context) (any, error) {
+	v, err := b.AggregationBuffer.Eval(ctx)
+	doc, _ := v.(types.JSONDocument)
+	if array, ok := doc.Val.([]any); ok && len(array) == 0 {
+		return nil, err
+	}
+	return v, err
 }
 
 func (a *aggregate) Type(*sql.Context) sql.Type { return a.result }

@@ -3,6 +3,7 @@ package mend
 import (
 	"math"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,8 +13,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
-// wholeDecimal matches a cast to DECIMAL(10) or DECIMAL(10,0), which only its text tells.
-var wholeDecimal = regexp.MustCompile(`\(\d+\)\)$`)
+// castLength matches the length of a cast to DECIMAL, which only its text tells. The planner's own have none.
+var castLength = regexp.MustCompile(`\((\d+)(?:,\s*(\d+))?\)\)$`)
 
 func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 	switch from, to := c.Child.Type(ctx), c.Type(ctx); {
@@ -23,13 +24,13 @@ func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 		return mendSpanCast(c), nil
 	case types.IsTextOnly(to):
 		return mapChildren(ctx, c, 0, asText)
-	case types.IsDecimal(to) && wholeDecimal.MatchString(c.String()): // it would keep the fraction
-		return &call{c, to, func(a *arguments) any {
-			if a.values[0] = a.unmended(); a.values[0] == nil {
-				return nil
-			}
-			return decimalOf(ratOf(a.decimal(0)), 0)
-		}}, nil
+	case types.IsDecimal(to) && castLength.MatchString(c.String()):
+		length := castLength.FindStringSubmatch(c.String())
+		precision, _ := strconv.Atoi(length[1])
+		scale, _ := strconv.Atoi(length[2])
+		return &call{c, to, castToDecimal(precision, scale)}, nil
+	case to == types.Int64 && from == types.Uint64:
+		return &call{c, to, func(a *arguments) any { return int64(a.exact(0).Num().Uint64()) }}, nil
 	case types.IsInteger(to) && types.IsFloat(from):
 		return &call{c, to, func(a *arguments) any {
 			a.values[0], a.types[0] = math.RoundToEven(a.float(0)), types.Float64

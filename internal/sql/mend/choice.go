@@ -159,7 +159,7 @@ func mendCase(ctx *sql.Context, c *expression.Case) sql.Expression {
 // point, strings in no collation, and a date with a string not at all.
 func mendExtreme(ctx *sql.Context, e sql.Expression, direction int) sql.Expression {
 	t := blend(ctx, e.Children())
-	if t == nil || types.IsText(t) && slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) }) {
+	if t == nil {
 		return nil
 	}
 	return &call{e, t, func(a *arguments) (best any) {

@@ -116,7 +116,7 @@ func expressionDigits(ctx *sql.Context, e sql.Expression, from sql.Node) digits 
 			d.whole = max(1, int(number.NumDigits())+int(number.Exponent))
 		}
 	case *expression.Convert:
-		if t := e.Type(ctx); !types.IsDecimal(t) || strings.HasSuffix(e.String(), "))") { // a UNION's own casts have no length
+		if t := e.Type(ctx); !types.IsDecimal(t) || castLength.MatchString(e.String()) {
 			d.whole = declaredDigits(ctx, t)
 		} else {
 			d = expressionDigits(ctx, e.Child, from)

@@ -46,7 +46,9 @@ func (f mendedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sq
 func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	switch e := e.(type) {
 	case *aggregation.JsonArray:
-		return mapChildren(ctx, e, 0, asTextOrNumber)
+		mended := &aggregate{e, e.Type(ctx), newArrayBuffer}
+		converted, err := mapChildren(ctx, mended, 0, asTextOrNumber)
+		return cmp.Or(converted, sql.Expression(mended)), err
 	case sql.Aggregation:
 		return mendAggregate(ctx, e), nil
 	case *expression.Like:

@@ -22,8 +22,10 @@ func mendJSONFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expre
 	switch name {
 	case "json_type": // of NULL it is NULL, not 'NULL'
 		if _, isCast := e.Children()[0].(*expression.Convert); !isCast { // which it looks into
-			return with((*arguments).unmended)
+			return with(typeOf)
 		}
+	case "json_unquote":
+		return with(unquote)
 	case "json_extract":
 		return with(extract)
 	case "json_value":
@@ -39,9 +41,9 @@ func mendJSONFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expre
 	case "json_search":
 		return lenientCall{with(search)}
 	case "json_merge_patch":
-		return with(merge(document.Patch))
+		return lenientCall{with(patch)}
 	case "json_merge", "json_merge_preserve":
-		return with(merge(document.Merge))
+		return with(merge)
 	case "json_remove":
 		return with(remove)
 	}
@@ -216,14 +218,67 @@ func search(a *arguments) any {
 	return gather(found, len(found) > 1)
 }
 
-func merge(two func(a, b any) any) func(*arguments) any {
-	return func(a *arguments) any {
-		doc := a.document(0)
-		for i := 1; i < len(a.values); i++ {
-			doc = two(doc, a.document(i))
-		}
-		return types.JSONDocument{Val: doc}
+func merge(a *arguments) any {
+	doc := a.document(0)
+	for i := 1; i < len(a.values); i++ {
+		doc = document.Merge(doc, a.document(i))
 	}
+	return types.JSONDocument{Val: doc}
+}
+
+// patch is NULL after a NULL, until a patch that is no object replaces everything.
+func patch(a *arguments) any {
+	var doc any
+	known := false
+	for i, v := range a.values {
+		if v == nil {
+			known = false
+			continue
+		}
+		next := a.document(i)
+		if _, isObject := next.(map[string]any); i == 0 || !isObject {
+			doc, known = next, true
+		} else {
+			doc = document.Patch(doc, next)
+		}
+	}
+	if !known {
+		return nil
+	}
+	return types.JSONDocument{Val: doc}
+}
+
+func typeOf(a *arguments) any {
+	doc := a.document(0)
+	if row.IsWholeDouble(doc) {
+		return "DOUBLE"
+	}
+	switch doc.(type) {
+	case int, int8, int16, int32, uint8, uint16, uint32: // as JSON_ARRAY leaves them
+		return "INTEGER"
+	}
+	return json.TypeOfJsonValue(doc)
+}
+
+// unquote leaves alone what is not in quotes. go-mysql-server's would read its backslashes, or panic.
+func unquote(a *arguments) any {
+	if _, isDocument := a.values[0].(sql.JSONWrapper); isDocument {
+		doc := a.document(0)
+		if text, ok := doc.(string); ok {
+			return text
+		}
+		text, err := types.JSONDocument{Val: doc}.JSONString()
+		a.check(err)
+		return text
+	} else if !types.IsText(a.types[0]) {
+		return a.unmended()
+	}
+	text := a.text(0)
+	if len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
+		return text
+	}
+	a.values[0] = text
+	return a.document(0)
 }
 
 func remove(a *arguments) any {

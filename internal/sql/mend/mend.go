@@ -146,6 +146,8 @@ func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		if slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return isColumn(e) && types.IsDecimal(e.Type(ctx)) }) {
 			return mendComparison(ctx, e) // moved into a derived table, the column has its own scale again
 		}
+	case *expression.UnaryMinus:
+		return mendNegation(ctx, e), nil
 	case *expression.IntDiv:
 		return mendIntegerDivision(ctx, e), nil
 	case *aggregation.GroupConcat:

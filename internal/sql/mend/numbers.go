@@ -38,19 +38,6 @@ func placesOf(ctx *sql.Context, e sql.Expression) int {
 	return scaleOf(e.Type(ctx))
 }
 
-// mendIntegerDivision keeps DIV from rounding down, not towards zero, if it is given a string.
-func mendIntegerDivision(ctx *sql.Context, e *expression.IntDiv) sql.Expression {
-	if !types.IsText(e.LeftChild.Type(ctx)) && !types.IsText(e.RightChild.Type(ctx)) {
-		return nil
-	}
-	return &call{e, e.Type(ctx), func(a *arguments) any {
-		if a.unmended() == nil { // it gives the warnings
-			return nil
-		}
-		return int64(a.float(0) / a.float(1))
-	}}
-}
-
 // decimalType returns the widest with that many fractional digits.
 func decimalType(scale int) sql.Type {
 	return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(min(max(scale, 0), types.DecimalTypeMaxScale)))
@@ -79,7 +66,17 @@ func mendNumberFunction(ctx *sql.Context, name string, e sql.Expression) sql.Exp
 		return &call{e, e.Type(ctx), toInteger(-1)}
 	case name == "ceil" && types.IsDecimal(t):
 		return &call{e, e.Type(ctx), toInteger(1)}
-	case name == "round" && types.IsFloat(t):
+	case (name == "floor" || name == "ceil") && !isExact(t):
+		return &call{e, e.Type(ctx), within64Bits}
+	case name == "abs" && types.IsSigned(t):
+		return &call{e, types.Int64, absolute}
+	case name == "power":
+		return &call{e, e.Type(ctx), finite(func(a *arguments) float64 { return math.Pow(a.float(0), a.float(1)) })}
+	case name == "exp":
+		return &call{e, e.Type(ctx), finite(func(a *arguments) float64 { return math.Exp(a.float(0)) })}
+	case name == "format" && (types.IsFloat(t) || types.IsTextOnly(t)):
+		return &call{e, e.Type(ctx), formatFloat}
+	case name == "round" && (types.IsFloat(t) || types.IsTextOnly(t)):
 		return &call{e, types.Float64, roundFloat}
 	case (name == "round" || name == "truncate") && (types.IsDecimal(t) || t == types.Uint64):
 		return mendRounding(e, scaleOf(t))
@@ -135,6 +132,25 @@ func mendRounding(e sql.Expression, scale int) sql.Expression {
 		a.values[0] = a.unmended()
 		return decimalOf(ratOf(a.decimal(0)), scaleOf(a.result))
 	}}
+}
+
+// formatFloat rounds as ROUND does, and reads as much of a string as is a number.
+func formatFloat(a *arguments) any {
+	if a.count(1, 0) < 0 {
+		a.values[1], a.types[1] = int64(0), types.Int64
+	}
+	a.values[0], a.types[0] = roundFloat(a), types.Float64
+	return a.unmended()
+}
+
+// asFloat has an aggregate read as much of a string as is a number, and not count it as 0.
+func asFloat(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if distinct, ok := e.(*expression.DistinctExpression); ok {
+		return expression.NewDistinctExpression(asFloat(ctx, distinct.Child))
+	} else if !types.IsTextOnly(e.Type(ctx)) {
+		return e
+	}
+	return &call{&converted{e, types.Float64}, types.Float64, func(a *arguments) any { return a.float(0) }}
 }
 
 // format is FORMAT without a detour through floating point.

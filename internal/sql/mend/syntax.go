@@ -2,8 +2,10 @@ package mend
 
 import (
 	"context"
+	"math"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -32,6 +34,9 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 		separateAggregates(node)
 	case *sqlparser.BinaryExpr:
 		node.Left, node.Right = spellMean(node.Left), spellMean(node.Right)
+		if node.Operator == sqlparser.IntDivStr {
+			node.Left, node.Right = signed(node.Left), signed(node.Right)
+		}
 	case *sqlparser.FuncExpr:
 		if len(node.Exprs) > 0 && slices.Contains([]string{"round", "truncate", "floor", "ceil", "ceiling", "format", "abs", "ifnull", "coalesce"}, node.Name.Lowered()) {
 			if argument, ok := node.Exprs[0].(*sqlparser.AliasedExpr); ok {
@@ -75,6 +80,16 @@ func mendCastSyntax(cast *sqlparser.ConvertExpr) {
 	case strings.EqualFold(to.Type, "char") && to.Length != nil: // the length would be in bytes, or ignored
 		cast.Expr, to.Length = callSyntax("left", cast.Expr, to.Length), nil
 	}
+}
+
+// signed keeps the planner from calling 200 unsigned, and so what is divided by it.
+func signed(e sqlparser.Expr) sqlparser.Expr {
+	if literal, ok := e.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.IntVal {
+		if n, err := strconv.ParseInt(string(literal.Val), 10, 64); err == nil && n > math.MaxInt8 {
+			return &sqlparser.ConvertExpr{Name: "cast", Expr: e, Type: &sqlparser.ConvertType{Type: expression.ConvertToSigned}}
+		}
+	}
+	return e
 }
 
 // spellMean writes AVG as the quotient that it is, for an operator to see its hidden places.

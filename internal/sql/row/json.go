@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math"
 	"strconv"
+	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
@@ -32,14 +35,14 @@ func parseJSON(text []byte) (types.JSONDocument, error) {
 	return types.JSONDocument{Val: parseNumbers(v)}, nil
 }
 
-// KeepIntegers parses v if it is JSON text that may hold an integer too long for a float.
+// KeepIntegers parses v if it is JSON text that may hold an integer too long for a float, or a double that would pass for an integer.
 // It returns anything else as it is.
 func KeepIntegers(v any) any {
 	text, _ := v.([]byte)
 	if s, ok := v.(string); ok {
 		text = []byte(s)
 	}
-	if hasLongNumber(text) && json.Valid(text) {
+	if needsCare(text) && json.Valid(text) {
 		if doc, err := parseJSON(text); err == nil {
 			return doc
 		}
@@ -47,17 +50,25 @@ func KeepIntegers(v any) any {
 	return v
 }
 
-func hasLongNumber(text []byte) bool {
+func needsCare(text []byte) bool {
 	const exactDigits = 15
 	digits := 0
 	for _, c := range text {
-		if c < '0' || c > '9' {
+		if digits > 0 && (c == '.' || c == 'e' || c == 'E') {
+			return true
+		} else if c < '0' || c > '9' {
 			digits = 0
 		} else if digits++; digits > exactDigits {
 			return true
 		}
 	}
 	return false
+}
+
+// IsWholeDouble reports whether v is how a parsed document holds a number such as 1.0.
+func IsWholeDouble(v any) bool {
+	d, ok := v.(*apd.Decimal)
+	return ok && strings.HasSuffix(d.Text('f'), ".0")
 }
 
 func parseNumbers(v any) any {
@@ -74,6 +85,9 @@ func parseNumbers(v any) any {
 		const exactInFloat = 1 << 53
 		f, _ := v.Float64()
 		if f > -exactInFloat && f < exactInFloat {
+			if f == math.Trunc(f) && strings.ContainsAny(string(v), ".eE") {
+				return apd.New(int64(f)*10, -1) // a float would print as an integer
+			}
 			return f
 		}
 		if n, err := v.Int64(); err == nil {
