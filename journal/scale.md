@@ -61,22 +61,26 @@ share alone. The cache is memory only, and heap includes it.
 | read; written | 0.3; 0.3 MB | 2.2; 0.5 MB | 1.2; 0.6 MB | 1.1; 0.6 MB |
 | the same for 10,000 | 1.2 s, 16 requests | 1.9 s, 35 | 2.5 s, 111 | 28 s, 7,049 |
 | read; written; heap | 0.4; 0.3; 9 MB | 5.9; 5.4; 48 MB | 56; 32; 296 MB | 128; 32; 125 MB |
-| collector's round with a sweep, deleting those | 126 s, 67 requests | 184 s, 544 | 727 s, 5,101 | **26 hours, 766,446** |
+| collector's round with a sweep, deleting those, at first | 126 s, 67 requests | 184 s, 544 | 727 s, 5,101 | **26 hours, 766,446** |
 | read; heap; cost | 0.3 MB; 8 MB; $0.0002 | 5 MB; 34 MB; $0.002 | 86 MB; 222 MB; $0.02 | 9.1 GB; 185 MB; $0.33 |
-| a later round, with nothing to do | no requests | none | none | 1.1 s, 144 requests, 60 MB |
+| the same now | | | | **187 s, 5,875** |
+| read; heap; cost | | | | 171 MB; 129 MB; $0.025 |
+| a later round that looks for sparse packs, with nothing to do | no requests | none | none | 1.1 s, 144 requests, 60 MB |
 
 A round's time includes two waits for the next checkpoint, a minute each, but not the grace. The whole 20 TB test
 took two minutes of CPU, and four in the small cache.
 
-Opening is flat. Three things are not, and none is fixed yet:
+Opening is flat. Three things are not:
 
-- **The sweep for orphans falls off a cliff when the ledger does not fit in the cache.** Packs are listed by shard, and
-  a shard has every 64th ID, so each of the 64 shards touches every leaf of the accounts. `Ledger.Strangers` prefetches
-  32,768 IDs, which span nearly half of this ledger, and then gets them one at a time: whatever was evicted meanwhile
-  costs a round trip each. Smaller batches with parallel gets would remove the cliff; merging the shards' listings in
-  order of ID would read the ledger once. A disk cache should hide it, which we did not measure. A database's first
-  round on any node sweeps, and deletes nothing else until that is done.
-- **Every round reads every account**, to look for sparse packs: 56 MB each ten minutes, from the cache if it fits.
+- **The sweep for orphans fell off a cliff when the ledger did not fit in the cache.** Packs are listed by shard, and
+  a shard has every 64th ID, so each of the 64 shards touched every leaf of the accounts, and what was evicted meanwhile
+  cost a round trip a row. Now the shards are listed side by side and merged in order of ID, against one scan of the
+  ledger. A ledger of under 32,768 rows is not worth the 128 listings. Reading the code showed a second cliff, which this
+  test has too little history to meet: every batch read all the dead packs and archives, of which a fortnight at peak
+  leaves 8 million. They are now read once, into a bitmap.
+- **Looking for sparse packs reads every account**: 56 MB. A running total of waste would save that, but needs a format
+  change for one second of reading. A pack must be a day old to count, so a look that finds nothing is now not repeated for
+  three hours. Every round still reads the dead packs, twice if it has work: by arithmetic 100 MB each time, at that peak.
 - **A checkpoint rewrites a ledger leaf for each old pack that it touches**: 3-6 KB each, up to the whole ledger.
 
 ## MariaDB with a log as slow as the store

@@ -135,7 +135,11 @@ func (c *checker) firstSight(id base.ObjectID, bytes int64) bool {
 
 // countNewBlobs counts those that only the log since the checkpoint knows of.
 func (c *checker) countNewBlobs(ctx context.Context) error {
-	ids, err := c.timeline.Ledger.Strangers(ctx, slices.SortedFunc(maps.Keys(c.blobs), base.ObjectID.Compare))
+	known, err := c.timeline.Ledger.Known(ctx)
+	if err != nil {
+		return err
+	}
+	ids, err := known.Strangers(ctx, slices.SortedFunc(maps.Keys(c.blobs), base.ObjectID.Compare))
 	for _, id := range ids {
 		c.usage(id, true).add(int64(base.ChunkCount(c.blobs[id])), c.blobs[id])
 	}

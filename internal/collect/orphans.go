@@ -3,13 +3,13 @@ package collect
 import (
 	"context"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/history"
 	"github.com/varvedb/varve/internal/layout"
+	"github.com/varvedb/varve/internal/ledger"
+	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/wal"
 )
@@ -36,28 +36,28 @@ func (c *Collector) sweep(ctx context.Context, d *db.DB, r *Report) error {
 		return err
 	}
 	store, epoch := d.Log().Store, t.Manifest.Epoch
-	nominees := make(map[base.ObjectID][]objstore.Entry)
-	for _, prefix := range layout.SharedPrefixes(c.id) {
-		err := store.Walk(ctx, prefix, func(page []objstore.Entry) (after string, err error) {
-			for _, entry := range page {
-				after = entry.Name
-				if id, ok := layout.ParseShared(c.id, entry.Name); ok && id.Epoch < epoch {
-					nominees[id] = append(nominees[id], entry)
-				} else if ok {
-					after = path.Dir(entry.Name) + "/~" // the rest of this shard is newer still
-				}
-			}
-			if len(nominees) >= batchRows {
-				err = deleteStrangers(ctx, store, t, nominees, r)
-			}
-			return after, err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if err := deleteStrangers(ctx, store, t, nominees, r); err != nil {
+	known, err := t.Ledger.Known(ctx)
+	if err != nil {
 		return err
+	}
+	for _, prefix := range layout.SharedPrefixes(c.id) {
+		// In order of ID the accounts are read only once, which is worth more requests if they are many.
+		prefixes, l := []string{prefix}, listing{store: store, db: c.id, before: epoch}
+		if t.Manifest.Checkpoint.Ledger.Tree.Keys > batchRows {
+			prefixes = layout.Shards(prefix)
+		}
+		for _, prefix := range prefixes {
+			l.lanes = append(l.lanes, &lane{prefix: prefix})
+		}
+		for len(l.lanes) > 0 {
+			nominees, err := l.next(ctx)
+			if err == nil {
+				err = deleteStrangers(ctx, store, t.Manifest, known, nominees, r)
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
 	if epoch == c.swept.Number {
 		err = sweepLateSlots(ctx, store, c.id, c.swept, r)
@@ -79,19 +79,22 @@ func sweepLateSlots(ctx context.Context, store *objstore.Client, id base.Databas
 	})
 }
 
-// deleteStrangers deletes the nominees that the timeline does not know, and clears them all.
-func deleteStrangers(ctx context.Context, store *objstore.Client, t history.Timeline, nominees map[base.ObjectID][]objstore.Entry, r *Report) error {
-	defer clear(nominees)
-	for _, a := range t.Manifest.Archives {
-		delete(nominees, a.ID)
+// deleteStrangers deletes the nominees that neither a manifest nor its ledger knows.
+func deleteStrangers(ctx context.Context, store *objstore.Client, m *manifest.Manifest, known ledger.Known, nominees []listed, r *Report) error {
+	entries := make(map[base.ObjectID][]objstore.Entry)
+	for _, n := range nominees {
+		entries[n.id] = append(entries[n.id], n.Entry)
 	}
-	strangers, err := t.Ledger.Strangers(ctx, slices.SortedFunc(maps.Keys(nominees), base.ObjectID.Compare))
+	for _, a := range m.Archives {
+		delete(entries, a.ID)
+	}
+	strangers, err := known.Strangers(ctx, slices.SortedFunc(maps.Keys(entries), base.ObjectID.Compare))
 	if err != nil {
 		return err
 	}
 	var orphans []objstore.Entry
 	for _, id := range strangers {
-		orphans = append(orphans, nominees[id]...)
+		orphans = append(orphans, entries[id]...)
 	}
 	r.Orphans += int64(len(orphans))
 	return r.delete(ctx, store, orphans)

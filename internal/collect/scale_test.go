@@ -42,14 +42,7 @@ func TestScale(t *testing.T) {
 		t.Skip("needs -scale.gb")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		g := newGiant(t)
-		for first := 0; first < g.packs; first += 1 << 18 {
-			var e ledger.Entry
-			for i := first; i < min(first+1<<18, g.packs); i++ {
-				e.Packs = append(e.Packs, pack.Info{ID: phantomID(i), Bytes: phantomBytes(i) + 600, PageBytes: phantomBytes(i)})
-			}
-			g.enter(e)
-		}
+		g := newGiant(t, *scaleGB, *scaleCacheMiB<<20)
 		t.Logf("%d packs; a ledger of %d levels and %d KB", g.packs, g.state.Ledger.Tree.Level+1, g.store.Stats().BytesStored/1e3)
 		g.store.SetFaults(simstore.Typical())
 
@@ -67,24 +60,57 @@ func TestScale(t *testing.T) {
 	})
 }
 
+func TestSweepReadsALargeLedgerOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGiant(t, 300, 64<<10)
+		f, env, ledgerBytes := &g.fixture, g.newEnv(), g.store.Stats().BytesStored
+		orphans := []string{
+			g.lineage.Pack(phantomID(g.packs + 5)), g.lineage.Chunk(phantomID(g.packs+70), 1),
+			g.lineage.Archive(phantomID(g.packs + 6)), g.lineage.Pack(base.ObjectID{Epoch: 2, Number: 999}),
+		}
+		for _, name := range orphans {
+			f.must(g.Create(f.ctx, name, []byte("orphan")))
+		}
+		f.must(manifest.Start(f.ctx, env.Store, env.Clock, manifest.Manifest{Lineage: g.lineage, Epoch: 2, Checkpoint: g.state}))
+		f.db = dbtest.OpenIn(t, env, g.lineage.DB, db.Options{})
+		f.collector = collect.New(env, g.lineage.DB)
+
+		before := g.store.Stats().ByKind["pack"].BytesOut
+		report, err := f.round()
+		f.must(err)
+		// The rest of the round reads it once more.
+		if read := g.store.Stats().ByKind["pack"].BytesOut - before; report.Orphans != int64(len(orphans)) || read > 4*ledgerBytes {
+			t.Errorf("%+v, from reading %d bytes of a ledger of %d", report, read, ledgerBytes)
+		}
+	})
+}
+
 // giant is a bucket whose listings also show packs that do not exist.
 type giant struct {
 	objstore.Bucket
-	fixture fixture
-	lineage layout.Lineage
-	packs   int
-	store   *simstore.Store
-	state   ledger.Checkpoint
-	lastID  uint64
+	fixture    fixture
+	lineage    layout.Lineage
+	packs      int
+	cacheBytes int64
+	store      *simstore.Store
+	state      ledger.Checkpoint
+	lastID     uint64
 }
 
 const shards = 64
 
-func newGiant(t *testing.T) *giant {
+func newGiant(t *testing.T, gigabytes int, cacheBytes int64) *giant {
 	g := &giant{Bucket: simstore.NewMemory(), fixture: fixture{t: t, ctx: t.Context()}, lineage: layout.Lineage{DB: base.DatabaseID{1}}}
-	g.packs = int(int64(*scaleGB)*1e9/pack.DefaultBytes) / shards * shards
+	g.packs, g.cacheBytes = int(int64(gigabytes)*1e9/pack.DefaultBytes)/shards*shards, cacheBytes
 	g.store = simstore.New(g, 1)
 	t.Cleanup(g.store.Close)
+	for first := 0; first < g.packs; first += 1 << 18 {
+		var e ledger.Entry
+		for i := first; i < min(first+1<<18, g.packs); i++ {
+			e.Packs = append(e.Packs, pack.Info{ID: phantomID(i), Bytes: phantomBytes(i) + 600, PageBytes: phantomBytes(i)})
+		}
+		g.enter(e)
+	}
 	return g
 }
 
@@ -97,13 +123,13 @@ func phantomBytes(i int) int64 {
 
 func (g *giant) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
 	entries, err := g.Bucket.List(ctx, prefix, after, limit)
-	if g.state.Number == 0 || !strings.HasSuffix(prefix, "/pack/") {
+	if g.state.Number == 0 || !strings.Contains(prefix, "/pack/") {
 		return entries, err
 	}
 	perShard := g.packs / shards
 	name := func(rank int) string { return g.lineage.Pack(phantomID(rank%perShard*shards + rank/perShard)) }
-	first := sort.Search(g.packs, func(rank int) bool { return name(rank) > after })
-	for rank := first; rank < min(first+limit, g.packs); rank++ {
+	first := sort.Search(g.packs, func(rank int) bool { return name(rank) > max(prefix, after) })
+	for rank := first; rank < min(first+limit, g.packs) && strings.HasPrefix(name(rank), prefix); rank++ {
 		entries = append(entries, objstore.Entry{Name: name(rank), Bytes: pack.DefaultBytes})
 	}
 	slices.SortFunc(entries, func(a, b objstore.Entry) int { return strings.Compare(a.Name, b.Name) })
@@ -111,7 +137,7 @@ func (g *giant) List(ctx context.Context, prefix, after string, limit int) ([]ob
 }
 
 func (g *giant) newEnv() *db.Env {
-	c, err := cache.New(cache.Config{MemoryBytes: *scaleCacheMiB << 20})
+	c, err := cache.New(cache.Config{MemoryBytes: g.cacheBytes})
 	g.fixture.must(err)
 	g.fixture.t.Cleanup(func() { c.Close() })
 	return db.NewEnv(db.EnvConfig{Store: objstore.NewClient(g.store.Bucket("node"), objstore.Config{}), Cache: c, Clock: clock.Runtime()})

@@ -89,6 +89,14 @@ func (l Lineage) Owner(id base.ObjectID) base.DatabaseID {
 	return l.DB
 }
 
+// Inherited returns the last epoch whose objects are an ancestor's, or zero.
+func (l Lineage) Inherited() base.Epoch {
+	if len(l.Ancestors) == 0 {
+		return 0
+	}
+	return l.Ancestors[len(l.Ancestors)-1].Through
+}
+
 // Archive names an archive of the log.
 func (l Lineage) Archive(id base.ObjectID) string {
 	return fmt.Sprintf("%s/archive/%08x-%012x", l.Owner(id), id.Epoch, id.Number)
@@ -109,6 +117,17 @@ func (l Lineage) Chunk(id base.ObjectID, chunk int) string {
 // the objects that its ledger accounts for, and that its branches may share.
 func SharedPrefixes(db base.DatabaseID) []string {
 	return []string{db.String() + "/archive/", db.String() + "/pack/", db.String() + "/blob/"}
+}
+
+// Shards divides one of the SharedPrefixes into those whose names are in order of ID.
+func Shards(prefix string) (prefixes []string) {
+	if path.Base(prefix) == "archive" {
+		return []string{prefix}
+	}
+	for shard := range shards {
+		prefixes = append(prefixes, fmt.Sprintf("%s%02x/", prefix, shard))
+	}
+	return prefixes
 }
 
 // ParseShared returns the ID in the name of an archive, pack or chunk of db's own.
