@@ -64,7 +64,7 @@ sim-replay:
 	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/sim -first $(SEED) -seeds 1 -story
 
 seasons:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
 
 planted:
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/sim/planted -planted

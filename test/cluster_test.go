@@ -45,17 +45,25 @@ type member struct {
 
 var names = []string{"node1", "node2", "node3"}
 
-// inCluster runs script while sales come in through every node, and then audits them.
-func inCluster(t *testing.T, script func(*cluster)) {
+func startCluster(t *testing.T) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, rig: rigtest.Start(t, roughStore...), etcdAt: rigtest.FreeAddress(t), members: map[string]*member{}}
-	var servers []string
 	for _, name := range names {
 		m := &member{mysql: rigtest.FreeAddress(t), peer: rigtest.FreeAddress(t)}
-		m.inbound, c.members[name], servers = peertest.NewWire(t, m.peer), m, append(servers, m.mysql)
+		m.inbound, c.members[name] = peertest.NewWire(t, m.peer), m
 	}
 	c.startEtcd()
 	c.start(names...)
+	return c
+}
+
+// inCluster runs script while sales come in through every node, and then audits them.
+func inCluster(t *testing.T, script func(*cluster)) {
+	c := startCluster(t)
+	var servers []string
+	for _, name := range names {
+		servers = append(servers, c.members[name].mysql)
+	}
 	underLoad(t, servers, func(awaitSales func()) {
 		c.sales = awaitSales
 		c.sales()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,15 +63,19 @@ func (w *world) boot() *machine {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.skew.Store(int64(w.between(-maxSkew, maxSkew)))
 
+	dice := w
+	if w.alike != nil {
+		dice = &world{Rand: rand.New(new(*w.alike))}
+	}
 	// A large cache is quicker, but hides the loss of what it holds from all but the audits.
-	m.env = newEnv(m, oneOf[int64](w, 32<<10, 4<<20, 4<<20, 4<<20), db.EnvConfig{
-		Clock: m, Owner: m.name, MemtableBytes: oneOf[int64](w, 256<<10, 8<<20), Logger: slog.New(alarm{m}),
+	m.env = newEnv(m, oneOf[int64](dice, 32<<10, 4<<20, 4<<20, 4<<20), db.EnvConfig{
+		Clock: m, Owner: m.name, MemtableBytes: oneOf[int64](dice, 256<<10, 8<<20), Logger: slog.New(alarm{m}),
 	})
-	m.node = node.New(node.Config{Env: m.env, Admit: m.admit, IdleAfter: oneOf(w, 0, 5*time.Minute), Options: db.Options{
-		Window: 4, MergeEvery: oneOf(w, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](w, 16<<10, 0),
+	m.node = node.New(node.Config{Env: m.env, Admit: m.admit, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
+		Window: 4, MergeEvery: oneOf(dice, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](dice, 16<<10, 0),
 		Sizes: checkpoint.Sizes{
-			Shape:     tree.Shape{LeafBytes: oneOf(w, 256, 1024), InteriorBytes: oneOf(w, 256, 0)},
-			PackBytes: oneOf(w, 1<<10, 4<<10), ReleasePages: oneOf(w, 4, 0),
+			Shape:     tree.Shape{LeafBytes: oneOf(dice, 256, 1024), InteriorBytes: oneOf(dice, 256, 0)},
+			PackBytes: oneOf(dice, 1<<10, 4<<10), ReleasePages: oneOf(dice, 4, 0),
 		},
 	}})
 	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m)

@@ -184,25 +184,3 @@ func (w *world) end() {
 		}
 	}
 }
-
-func TestSizeLevelsOffUnderSteadyOverwrites(t *testing.T) {
-	if testing.Short() {
-		t.Skip()
-	}
-	simulate(t, 1, 2*time.Hour, func(w *world) {
-		w.spills = false
-		tenant := w.create()
-		var live, all []int64 // bytes, at the end of each retention
-		for range 5 {
-			for end := time.Now().Add(w.retention); time.Now().Before(end) && !w.failed(); w.wait(2 * time.Minute) {
-				w.write(tenant, nil)
-			}
-			r := w.audit(tenant)
-			live, all = append(live, r.Live.Bytes), append(all, r.Live.Bytes+r.History.Bytes+r.Garbage.Bytes)
-		}
-		t.Log("live:", live, "in all:", all)
-		if live[4] > live[1]*3/2 || all[4] > all[1]*5/4 {
-			w.fail("leak: the bytes stored go on growing: %v, of which %v are live", all, live)
-		}
-	})
-}

@@ -26,6 +26,7 @@ type world struct {
 	retention      time.Duration
 	storeTellsTime bool
 	spills         bool
+	alike          *rand.PCG // if set, every machine draws the same settings from it
 
 	began    time.Time
 	objects  *watcher
