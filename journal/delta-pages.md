@@ -83,8 +83,27 @@ growth aside and without emptying any pack. At 200 GB the uploads are the bound:
 Each node's limit is scaled by a random factor from 0.5 to 1.5. Nodes that were loaded together fill
 together, and would otherwise all empty in one checkpoint.
 
+## Draining
+A write goes down only when others join it. So the last deletions from a table that is used as a queue freed nothing,
+for ever, and nor did setting an image to NULL, which looks like any small write until it meets its leaf.
+
+- **Send down at once every write for a leaf with blobs.** Exact, but where one row in a hundred has a large value, nearly
+  every node has such a leaf, and the table would lose its delta pages. Not built.
+- **Send down the deltas that are old.** They have no age: the last page is topped up, and emptying a pack copies them.
+  It would also need a walk to find them. Not built.
+- **A pass through the keys, by the collector.** Chosen. It reads interior pages, and gives the next checkpoint the spans
+  of up to 2,048 pages in which nothing may wait. One pass is weekly. Another is daily, and goes only where there are blobs.
+  Neither begins without a commit since the last, or enters a subtree that a copy still shares with its source.
+
+Its place is kept in the ledger. A manifest was the first thought, but those are never deleted, and the place is a user's key.
+
+On `BenchmarkCatalog`'s 1.3 GB after 30 checkpoints, a whole pass took 33 steps, 10,857 GETs and **547 MB**, nearly one more
+copy of the 636 MB of live pages; the largest step was 21 MB. By arithmetic, a week at 5,000 commits/s uploads 6 TB at 10 GB and
+16 TB at 200 GB, so a weekly pass adds 0.07% and 0.5%, before counting the leaves that it saves rewriting later. While it
+runs it adds 7% to a checkpoint of 150,000 commits. At 20 TB that limit on a step is what binds: a step a minute covers 47 GB
+of touched leaves a day, so there a pass can take far longer than a week. Its effect on commit latency was not measured.
+
 ## Left open
 - The target is met at 10 GB and missed, by a third, at the density of 200 GB. There a node is rewritten
   for a handful of writes. That run was scaled down 200 times, so it has fewer levels to wait in.
 - Counts in the tree leave out waiting writes, so estimates can be off by a dozen or two rows a leaf.
-- Nothing drains the delta pages of an idle database.

@@ -54,5 +54,5 @@ first case. An account that would go below zero stops the checkpoint with a dama
 
 ## Left open
 - Packs of a checkpoint that failed are in no account. They are orphans, for the sweep of ended epochs.
-- A blob whose row is overwritten by a value with no blob dies only when that write leaves its delta page.
+- A blob whose row is overwritten by a value with no blob dies only when that write [leaves its delta page](delta-pages.md#draining).
 - `Check` holds a map entry for each pack and blob, so its memory does grow with the database.

@@ -45,10 +45,21 @@ The easy way was a hidden restore for each moment. But any tenant could then use
 manifests for ever. A view is a hold in memory, a kept tree and a memtable. Log that does not fit goes to
 scratch packs under the source's own epoch: they are deleted with the view, and after a crash they are orphans.
 
-## What it costs, and what went wrong
-- A pin is never narrowed. A copy that has rewritten every row still holds one whole checkpoint of its source.
-  Restoring and swapping again and again holds one for each generation. Narrowing needs the copy's ledger to
-  report to the source, which is the cross-node call that this design avoids.
+## Narrowing
+At first a pin lasted as long as its copy, so restoring and swapping again and again held a whole checkpoint for each
+generation. We thought that narrowing needed the copy to report to its source, across nodes. It does not: the copy's
+ledger is in the store. A copy forgets an ancestor's object exactly when it would have deleted one of its own, after its
+history, its readers and its own copies have done with it. So the source's collector reads any manifest of the copy, and
+what that no longer lists is never needed again. A stale or failed read only keeps the pin.
+
+- **Object by object** would be exact, but each of the source's dead rows would be looked up in up to 256 other ledgers
+  in every round, and `Needs` would no longer follow from one manifest. Not built.
+- **All the packs, and then all the blobs.** Chosen: one flag in the pin. One cold page would hold everything, so a copy
+  treats its inherited packs as one, and empties them when they are under a third of its live pages.
+
+What remains: a copy that keeps one inherited image holds all that its source had then, even those that both have deleted.
+
+## What went wrong
 - The next checkpoint need not include what is already archived, since it may have been frozen earlier. A pin
   therefore reaches two ahead. The simulation's driver seldom lines that up, so it has a directed test.
 - The simulation found packs that outlived their database: a paused writer finished a checkpoint after its

@@ -73,7 +73,7 @@ The simulation of history found these; none lost data.
 - **The ledger grew under steady overwrites**: live objects went from 410 to 1,576 in eight retentions. Its rows
   are added at one end of a table and deleted at the other, and a deletion that waits in a delta page where no
   more writes come waits for ever. The ledger is now written unbuffered. A user's table that is used as a queue
-  can strand some rows the same way.
+  would strand rows the same way, so its delta pages are [drained](delta-pages.md#draining).
 - **The rest of that growth** was log segments that landed after their slots had been trimmed. The sweep takes them.
 - **A clock that jumps.** The first guard let the horizon move from the first commit at three times real time.
   That purged a young dropped database at once, and an idle one saved up credit. Now the guard is on the time

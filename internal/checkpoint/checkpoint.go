@@ -31,6 +31,10 @@ type Input struct {
 	// count. Damage anywhere in one fails the checkpoint, so retry without them.
 	Evacuate []base.ObjectID
 	Prune    ledger.Prune
+	// Drain is spans whose waiting writes are to reach their leaves, and Drained the
+	// record of that, if there is one. Damage there fails the checkpoint too.
+	Drain   []kv.Span
+	Drained *ledger.Drain
 
 	Sizes Sizes
 }
@@ -63,14 +67,14 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 
 	w := pages.NewWriter(ctx, newID, packBytes)
 	defer w.Close()
-	data, effects, err := tree.Open(pages, moved.Root).Apply(ctx, w, in.Sizes.Shape, in.Changes)
+	data, effects, err := tree.Open(pages, moved.Root).Apply(ctx, w, in.Sizes.Shape, in.Changes, in.Drain...)
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
 	effects.Freed = append(effects.Freed, moved.Freed...)
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
 		Commit: in.Commit, Data: data, Packs: append(w.Flush(), moved.Packs...), Effects: effects, Moved: movedLedger,
-		Blobs: in.Blobs, Archives: in.Archives, Prune: in.Prune, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
+		Blobs: in.Blobs, Archives: in.Archives, Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)

@@ -122,6 +122,11 @@ func (h *history) step(t *rapid.T, sizes checkpoint.Sizes) {
 	if rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(append(h.packs(t), h.NewID())), 1, 5).Draw(t, "packs")
 	}
+	if rapid.IntRange(0, 5).Draw(t, "drain") == 5 {
+		var err error
+		in.Drain, _, err = tree.Open(h.pages, h.newest().Data).PlanDrain(ctx, tree.Drain{From: treetest.Span(t).Start, MaxPages: 20})
+		check(t, err)
+	}
 	if rapid.IntRange(0, 2).Draw(t, "uncached") == 0 {
 		h.pages = h.Open(1) // so that it cannot read a new page before its pack is durable
 	}

@@ -46,6 +46,7 @@ type Policy struct {
 type Report struct {
 	Objects, Bytes int64 // deleted
 	Orphans        int64 // of those objects
+	Unfinished     bool  // there is more to do at once
 }
 
 // Collector collects one database, one round at a time, over any number of
@@ -60,6 +61,8 @@ type Collector struct {
 
 	swept   wal.Epoch // our own, as it was at the last sweep
 	sweptAt clock.Instant
+
+	restingSince clock.Instant // see survey
 }
 
 // New returns a Collector. It does no I/O.
@@ -86,7 +89,7 @@ func (c *Collector) round(ctx context.Context, d *db.DB, at moment, p Policy) (r
 	if err != nil {
 		return r, err
 	}
-	w, err := plan(ctx, t, at, p)
+	w, err := c.plan(ctx, t, at, p)
 	if err == nil && w.worthwhile {
 		err = carryOut(ctx, d, w.chores, p, &r)
 	}
@@ -95,6 +98,9 @@ func (c *Collector) round(ctx context.Context, d *db.DB, at moment, p Policy) (r
 		if err == nil {
 			err = p.tidy(ctx, db.Chores{Evacuate: batch})
 		}
+	}
+	if err == nil && w.drains {
+		err = drain(ctx, at.now, p, &r)
 	}
 	return r, err
 }

@@ -29,8 +29,10 @@ type fixture struct {
 	objstore.Bucket
 	t         *testing.T
 	ctx       context.Context
+	env       *db.Env
 	db        *db.DB
 	collector *collect.Collector
+	shape     tree.Shape
 
 	creates       atomic.Int64
 	refuseDeletes atomic.Bool
@@ -49,17 +51,21 @@ func (f *fixture) Delete(ctx context.Context, names []string) error {
 }
 
 func run(t *testing.T, test func(*fixture)) {
+	runWith(t, tree.Shape{LeafBytes: 256}.Unbuffered(), test)
+}
+
+func runWith(t *testing.T, shape tree.Shape, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Bucket: simstore.NewMemory(), t: t, ctx: t.Context()}
+		f := &fixture{Bucket: simstore.NewMemory(), t: t, ctx: t.Context(), shape: shape}
 		f.open(base.NewDatabaseID())
 		test(f)
 	})
 }
 
 func (f *fixture) open(id base.DatabaseID) {
-	env := dbtest.NewEnv(f.t, f)
-	f.db = dbtest.OpenIn(f.t, env, id, db.Options{Sizes: checkpoint.Sizes{Shape: tree.Shape{LeafBytes: 256}.Unbuffered(), PackBytes: 4 << 10}})
-	f.collector = collect.New(env, id)
+	f.env = dbtest.NewEnv(f.t, f)
+	f.db = dbtest.OpenIn(f.t, f.env, id, db.Options{Sizes: checkpoint.Sizes{Shape: f.shape, PackBytes: 4 << 10}})
+	f.collector = collect.New(f.env, id)
 }
 
 func (f *fixture) must(err error) {

@@ -25,11 +25,13 @@ const (
 // sparsePacks returns the packs that are worth rewriting, oldest first.
 func sparsePacks(ctx context.Context, t history.Timeline, now base.Timestamp, retention time.Duration) ([]base.ObjectID, error) {
 	old := t.From(base.TimestampOf(now.Time().Add(-retention / agesPerRetention))).Checkpoints[0].Number
-	var sparse []base.ObjectID
-	var waste, total int64
+	var sparse, inherited []base.ObjectID
+	var waste, total, live, inheritedLive int64
 	err := t.Ledger.Packs(ctx, func(p ledger.Pack) error {
-		// An ancestor's pack is pinned whatever becomes of our pages in it.
-		if t.Manifest.Lineage.Owner(p.ID) != t.Manifest.DB {
+		if live += p.LiveBytes; p.ID.Epoch <= t.Manifest.Inherited() {
+			if inheritedLive += p.LiveBytes; len(inherited) < maxSparse {
+				inherited = append(inherited, p.ID)
+			}
 			return nil
 		}
 		if total += p.Bytes; p.Born <= old && p.LiveBytes < p.Bytes/sparseShare {
@@ -39,6 +41,10 @@ func sparsePacks(ctx context.Context, t history.Timeline, now base.Timestamp, re
 		}
 		return nil
 	})
+	// The ancestors' packs are pinned all together, so they are as one pack.
+	if err == nil && len(inherited) > 0 && inheritedLive < live/sparseShare {
+		return inherited, nil
+	}
 	if err != nil || waste < total/wasteShare || len(sparse) <= litterPacks && waste <= litterBytes {
 		return nil, err
 	}

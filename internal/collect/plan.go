@@ -29,7 +29,7 @@ const (
 // would find anything to do.
 func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
-	t, err := c.peek(ctx)
+	t, err := c.peek(ctx, c.id)
 	if err != nil {
 		return false, err
 	}
@@ -37,16 +37,16 @@ func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	w, err := plan(ctx, t, at, p)
+	w, err := c.plan(ctx, t, at, p)
 	// A writer that crashed may have left orphans, and log that is in no checkpoint.
 	m := t.Manifest
-	return w.worthwhile || len(w.sparse) > 0 || !m.Released() || m.Archived.Seq > m.Checkpoint.Commit.Seq, err
+	return w.worthwhile || len(w.sparse) > 0 || w.drains || !m.Released() || m.Archived.Seq > m.Checkpoint.Commit.Seq, err
 }
 
-// peek returns the timeline of a recent manifest.
-func (c *Collector) peek(ctx context.Context) (history.Timeline, error) {
-	store := c.env.StoreFor(c.id)
-	m, err := manifest.Listed(ctx, store, c.id)
+// peek returns the timeline of a recent manifest of some database.
+func (c *Collector) peek(ctx context.Context, id base.DatabaseID) (history.Timeline, error) {
+	store := c.env.StoreFor(id)
+	m, err := manifest.Listed(ctx, store, id)
 	if err != nil {
 		return history.Timeline{}, err
 	}
@@ -87,9 +87,10 @@ type work struct {
 	chores     db.Chores
 	worthwhile bool // whether the chores would achieve enough
 	sparse     []base.ObjectID
+	drains     bool // whether a pass over the waiting writes is due
 }
 
-func plan(ctx context.Context, t history.Timeline, at moment, p Policy) (w work, err error) {
+func (c *Collector) plan(ctx context.Context, t history.Timeline, at moment, p Policy) (w work, err error) {
 	// What the new horizon expires is dropped in a later round. So no plan, however
 	// stale, can leave the horizon without a checkpoint before it.
 	expired := t.Expired
@@ -101,24 +102,33 @@ func plan(ctx context.Context, t history.Timeline, at moment, p Policy) (w work,
 	if w.chores.Prune.Checkpoints, err = t.Thin(ctx, at.now, p.Retention); err != nil {
 		return w, err
 	}
-	if w.sparse, err = sparsePacks(ctx, t, at.now, p.Retention); err != nil {
+	if err = c.survey(ctx, t, at, p, &w); err != nil {
 		return w, err
 	}
-	if w.worthwhile = len(w.chores.Unpin) > 0 || at.catchingUp; !w.worthwhile {
+	if at.now != 0 { // or else it is being dismantled
+		if _, w.drains, err = duePass(ctx, t, at.now, p.Retention); err != nil {
+			return w, err
+		}
+	}
+	if w.worthwhile = len(w.chores.Unpin)+len(w.chores.Narrow) > 0 || at.catchingUp; !w.worthwhile {
 		w.worthwhile, err = leavesGarbage(ctx, t, w.chores.Prune.Checkpoints)
 	}
 	return w, err
 }
 
-func (p Policy) gone(ctx context.Context, m *manifest.Manifest) ([]base.DatabaseID, error) {
-	if len(m.Pins) == 0 {
-		return nil, nil
+// survey is the part of a plan that reads every pack's account, and the copies'.
+// What it finds comes about over days, so it rests whenever it has found nothing.
+func (c *Collector) survey(ctx context.Context, t history.Timeline, at moment, p Policy, w *work) (err error) {
+	now := c.env.Clock.Now()
+	if c.restingSince != 0 && now.Sub(c.restingSince) < p.Retention/LooksPerRetention/2 {
+		return nil
 	}
-	var pinning []base.DatabaseID
-	for _, pin := range m.Pins {
-		pinning = append(pinning, pin.For)
+	c.narrow(ctx, t.Manifest, &w.chores)
+	w.sparse, err = sparsePacks(ctx, t, at.now, p.Retention)
+	if err == nil && len(w.sparse)+len(w.chores.Unpin)+len(w.chores.Narrow) == 0 {
+		c.restingSince = now
 	}
-	return p.Gone(ctx, pinning)
+	return err
 }
 
 // leavesGarbage reports whether there would be more than litter without some checkpoints.
@@ -132,7 +142,8 @@ func leavesGarbage(ctx context.Context, t history.Timeline, dropped []ledger.Che
 	enough := errors.New("enough")
 	var packs, bytes int64
 	err := t.Garbage(ctx, needs, func(d ledger.Dead) error {
-		if packs, bytes = packs+1, bytes+d.Bytes; d.IsBlob || packs > litterPacks || bytes > litterBytes {
+		inherited := d.ID.Epoch <= t.Manifest.Inherited() // so its row keeps a pin
+		if packs, bytes = packs+1, bytes+d.Bytes; d.IsBlob || inherited || packs > litterPacks || bytes > litterBytes {
 			return enough
 		}
 		return nil

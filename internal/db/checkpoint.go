@@ -86,7 +86,7 @@ func (d *DB) checkpoint() bool {
 	if chore != nil {
 		chores = chore.Chores
 	}
-	in.Prune, in.Evacuate = chores.Prune, chores.Evacuate
+	in.Prune, in.Evacuate, in.Drain, in.Drained = chores.Prune, chores.Evacuate, chores.Drain, chores.Drained
 
 	var state ledger.Checkpoint
 	ok := d.persist("checkpoint", func() (err error) {
@@ -96,7 +96,7 @@ func (d *DB) checkpoint() bool {
 		}
 		defer done()
 		if state, err = checkpoint.Write(d.ctx, d.pages, d.newID, m.Checkpoint, in); err != nil {
-			in.Evacuate = nil // a damaged pack must not stop checkpoints
+			in.Evacuate, in.Drain, in.Drained = nil, nil, nil // a damaged pack must not stop checkpoints
 			return err
 		}
 		return d.update(func(m *manifest.Manifest) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/history"
+	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/wal"
@@ -23,8 +24,12 @@ type Chores struct {
 	Horizon  base.Timestamp
 	Believed base.Timestamp
 	Evacuate []base.ObjectID
-	// Unpin are databases that are wholly gone, or will never be finished.
+	Drain    []kv.Span
+	Drained  *ledger.Drain
+	// Unpin are databases that are wholly gone, will never be finished, or share nothing any more.
 	Unpin []base.DatabaseID
+	// Narrow are those that share only blobs.
+	Narrow []base.DatabaseID
 }
 
 // chore is Chores on their way through the checkpointer.
@@ -38,6 +43,11 @@ type chore struct {
 func (c Chores) edit(m *manifest.Manifest) {
 	m.Horizon, m.Believed = max(m.Horizon, c.Horizon), cmp.Or(c.Believed, m.Believed)
 	m.Pins = slices.DeleteFunc(m.Pins, func(p manifest.Pin) bool { return slices.Contains(c.Unpin, p.For) })
+	for i, p := range m.Pins {
+		if slices.Contains(c.Narrow, p.For) {
+			m.Pins[i].Hold = manifest.Hold{Checkpoint: p.Checkpoint, Through: p.Through, BlobsOnly: true}
+		}
+	}
 }
 
 // Manifest returns the last that this writer created. Do not modify it.

@@ -28,7 +28,7 @@ func (n Needs) Dead(d ledger.Dead) bool {
 			// The log refers to blobs, but never to packs.
 			return d.Born <= h.Through && h.Checkpoint < d.Died
 		}
-		return d.Born <= h.Checkpoint && h.Checkpoint < d.Died
+		return !h.BlobsOnly && d.Born <= h.Checkpoint && h.Checkpoint < d.Died
 	})
 }
 

@@ -21,12 +21,14 @@ import (
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/replay"
+	"github.com/varvedb/varve/internal/tree"
 )
 
 // Timeline is the history that a manifest keeps.
 type Timeline struct {
 	Manifest *manifest.Manifest
 	Ledger   ledger.Ledger
+	Data     tree.Tree // of the manifest's checkpoint
 	// Checkpoints starts with the base, which is the empty database until the
 	// horizon has passed a real one, and ends with the manifest's own.
 	Checkpoints []ledger.Checkpoint
@@ -36,7 +38,7 @@ type Timeline struct {
 
 // Load reads a manifest's list of checkpoints.
 func Load(ctx context.Context, pages *pack.Store, m *manifest.Manifest) (Timeline, error) {
-	t := Timeline{Manifest: m, Ledger: ledger.Open(pages, m.Checkpoint), Checkpoints: []ledger.Checkpoint{{}}}
+	t := Timeline{Manifest: m, Ledger: ledger.Open(pages, m.Checkpoint), Data: tree.Open(pages, m.Checkpoint.Data), Checkpoints: []ledger.Checkpoint{{}}}
 	err := t.Ledger.History(ctx, func(c ledger.Checkpoint) error {
 		t.Checkpoints = append(t.Checkpoints, c)
 		return nil

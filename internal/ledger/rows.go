@@ -70,8 +70,8 @@ var blobTable = table[Blob]{
 	},
 }
 
-func (d Dead) kind() uint64 {
-	if d.IsBlob {
+func bit(set bool) uint64 {
+	if set {
 		return 1
 	}
 	return 0
@@ -81,9 +81,9 @@ func (d Dead) kind() uint64 {
 // from the front of their list, so that the collector need not read them all.
 var deadTable = table[Dead]{
 	prefix: 'd',
-	order:  func(d Dead) []uint64 { return []uint64{d.kind(), uint64(d.Died), uint64(d.ID.Epoch), d.ID.Number} },
+	order:  func(d Dead) []uint64 { return []uint64{bit(d.IsBlob), uint64(d.Died), uint64(d.ID.Epoch), d.ID.Number} },
 	append: func(dst []byte, d Dead) []byte {
-		return appendCommit(appendInts(codec.AppendObjectID(dst, d.ID), int64(d.kind()), int64(d.Born), int64(d.Died), d.Bytes), d.Commit)
+		return appendCommit(appendInts(codec.AppendObjectID(dst, d.ID), int64(bit(d.IsBlob)), int64(d.Born), int64(d.Died), d.Bytes), d.Commit)
 	},
 	read: func(r *codec.Reader) Dead {
 		return Dead{r.ObjectID(), r.UvarintUpTo(1) == 1, Number(readInt(r)), Number(readInt(r)), readInt(r), readCommit(r)}
@@ -132,6 +132,17 @@ var detachedTable = table[tree.Root]{
 	},
 	append: tree.AppendRoot,
 	read:   tree.ReadRoot,
+}
+
+var drainTable = table[Drain]{
+	prefix: 'w',
+	order:  func(d Drain) []uint64 { return []uint64{bit(d.BlobsOnly)} },
+	append: func(dst []byte, d Drain) []byte {
+		return codec.AppendBytes(appendInts(dst, int64(bit(d.BlobsOnly)), int64(d.Began), int64(d.Through)), d.Resume)
+	},
+	read: func(r *codec.Reader) Drain {
+		return Drain{r.UvarintUpTo(1) == 1, base.Timestamp(r.Uvarint()), base.Seq(r.Uvarint()), r.Bytes()}
+	},
 }
 
 // carryTable's rows are in the carry page, not in the tree.

@@ -21,6 +21,7 @@ type Entry struct {
 	Blobs    []base.BlobRef // mentioned by the log, whether or not Data refers to them
 	Archives []base.ArchiveRef
 	Prune    Prune
+	Drained  *Drain
 	// Moved, if it freed any page, is an evacuation of the ledger's own tree.
 	Moved tree.Move
 	// ReleasePages bounds the pages read to release detached subtrees.
@@ -74,6 +75,9 @@ func (u *update) batch() (b kv.Batch) {
 
 func (u *update) enter(ctx context.Context, e Entry) (freed []pack.Pointer, err error) {
 	u.prune(e.Prune)
+	if e.Drained != nil {
+		u.put(drainTable.encode(*e.Drained))
+	}
 	effects, err := u.release(ctx, e.Effects.Detached, e.ReleasePages)
 	if err != nil {
 		return nil, err

@@ -33,6 +33,8 @@ type Hold struct {
 	// The archives of the commits after After and up to Last are held.
 	After base.Seq `json:"after,omitempty"`
 	Last  base.Seq `json:"last,omitempty"`
+	// BlobsOnly lets go of the checkpoint's packs.
+	BlobsOnly bool `json:"blobsOnly,omitempty"`
 }
 
 // Onward returns a hold on a checkpoint and on all the log after it.

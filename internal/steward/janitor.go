@@ -121,8 +121,8 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 			defer w.busy.Store(false)
 			open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
 			r, err := work(ctx, w, collect.Policy{Retention: retention, Grace: roundEvery(retention), Open: open, Gone: s.gone})
-			if errors.Is(err, base.ErrClosed) {
-				w.lookedAt = 0 // it was closed for being idle, with the round half done
+			if errors.Is(err, base.ErrClosed) || r.Unfinished {
+				w.lookedAt = 0 // the work is half done, perhaps because it was closed for being idle
 			}
 			s.report(ctx, id, r, err)
 		})

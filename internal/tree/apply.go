@@ -49,13 +49,15 @@ const (
 )
 
 // Apply returns the root of a tree that is t with the batch applied. The new
-// pages go to w, and the new tree can be read once they are durable.
-func (t Tree) Apply(ctx context.Context, w *pack.Writer, shape Shape, b kv.Batch) (Root, Effects, error) {
+// pages go to w, and the new tree can be read once they are durable. All
+// writes in the drains, which come from PlanDrain, are sent to their leaves.
+func (t Tree) Apply(ctx context.Context, w *pack.Writer, shape Shape, b kv.Batch, drains ...kv.Span) (Root, Effects, error) {
 	if err := b.Check(); err != nil {
 		return Root{}, Effects{}, err
 	}
-	a := newApplier(t, w, shape)
-	root, err := a.apply(ctx, newChange(b))
+	a, c := newApplier(t, w, shape), newChange(b)
+	c.drains = drains
+	root, err := a.apply(ctx, c)
 	if err != nil {
 		return Root{}, Effects{}, err
 	}
@@ -135,6 +137,9 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 		if s.clearsAll() {
 			e.drop(s.root)
 			s.root, s.clears, s.dirty = Root{}, nil, true
+		}
+		if level == 0 || s.root.IsZero() {
+			s.drains = nil // nothing waits there
 		}
 		if !s.empty() {
 			touched = append(touched, s)
@@ -244,9 +249,13 @@ func (a *applier) split(n node, c change) ([]slot, error) {
 	}
 	a.workers.Enter()
 	defer a.workers.Leave()
+	return a.share(n, c)
+}
+
+func (t Tree) share(n node, c change) ([]slot, error) {
 	slots := make([]slot, n.Len())
 	for i := range slots {
-		root, m, err := a.child(n, i)
+		root, m, err := t.child(n, i)
 		if err != nil {
 			return nil, err
 		}

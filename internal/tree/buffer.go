@@ -26,7 +26,7 @@ const (
 // that is touched, so it waits until that buys enough writes. Appends and bulk
 // changes touch few children for their number, and never wait.
 func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
-	if s.root.IsZero() || len(s.clears) > 0 {
+	if s.root.IsZero() || len(s.clears) > 0 || len(s.drains) > 0 {
 		return false
 	}
 	newBytes := entriesBytes(s.writes)

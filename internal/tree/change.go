@@ -14,6 +14,7 @@ type change struct {
 	bounds kv.Span   // all the keys that belong to the subtree
 	clears []kv.Span // in order, apart from each other, and each overlapping bounds
 	writes []kv.Write
+	drains []kv.Span // in order, and each overlapping bounds; no write in them may wait
 }
 
 func newChange(b kv.Batch) change {
@@ -32,7 +33,7 @@ func newChange(b kv.Batch) change {
 	return c
 }
 
-func (c change) empty() bool { return len(c.clears) == 0 && len(c.writes) == 0 }
+func (c change) empty() bool { return len(c.clears) == 0 && len(c.writes) == 0 && len(c.drains) == 0 }
 
 // clearsAll reports whether nothing that the subtree held survives.
 func (c change) clearsAll() bool { return len(c.clears) == 1 && c.clears[0].Covers(c.bounds) }
@@ -44,11 +45,15 @@ func (c change) cleared(key []byte) bool {
 
 // within returns the part of c that falls in bounds.
 func (c change) within(bounds kv.Span) change {
-	clears := c.clears[sort.Search(len(c.clears), func(i int) bool { return c.clears[i].EndsAfter(bounds.Start) }):]
-	clears = clears[:sort.Search(len(clears), func(i int) bool { return !bounds.EndsAfter(clears[i].Start) })]
 	writes := c.writes[sort.Search(len(c.writes), func(i int) bool { return bytes.Compare(c.writes[i].Key, bounds.Start) >= 0 }):]
 	writes = writes[:sort.Search(len(writes), func(i int) bool { return !bounds.EndsAfter(writes[i].Key) })]
-	return change{bounds, clears, writes}
+	return change{bounds, overlapping(c.clears, bounds), writes, overlapping(c.drains, bounds)}
+}
+
+// overlapping returns those of spans, which are in order and apart, that reach into bounds.
+func overlapping(spans []kv.Span, bounds kv.Span) []kv.Span {
+	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].EndsAfter(bounds.Start) }):]
+	return spans[:sort.Search(len(spans), func(i int) bool { return !bounds.EndsAfter(spans[i].Start) })]
 }
 
 // applyTo returns the entries of leaf after the change, and whether they differ.
