@@ -52,11 +52,12 @@ type Node struct {
 
 // database is one tenure of a database on this node.
 type database struct {
-	release context.CancelFunc
-	opened  chan struct{} // closed once manager or err is set
-	manager *txn.Manager
-	err     error
-	ended   chan struct{} // closed once it has left Node.databases
+	released context.Context // ends with a call of release
+	release  context.CancelFunc
+	opened   chan struct{} // closed once manager or err is set
+	manager  *txn.Manager
+	err      error
+	ended    chan struct{} // closed once it has left Node.databases
 }
 
 // New returns a node with no database open.
@@ -90,7 +91,7 @@ func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, erro
 		if err != nil {
 			return nil, fmt.Errorf("opening database %s: %w", id, err)
 		}
-		if d.err != nil || d.manager.DB().Err() == nil {
+		if d.err != nil || d.released.Err() == nil && d.manager.DB().Err() == nil {
 			return d.manager, d.err
 		}
 		if err := await(ctx, d.ended); err != nil {
@@ -118,7 +119,7 @@ func (n *Node) tenure(id base.DatabaseID) (*database, error) {
 	d := n.databases[id]
 	if d == nil {
 		ctx, release := context.WithCancel(n.stopping)
-		d = &database{release: release, opened: make(chan struct{}), ended: make(chan struct{})}
+		d = &database{released: ctx, release: release, opened: make(chan struct{}), ended: make(chan struct{})}
 		n.databases[id] = d
 		n.keepers.Go(func() { n.keep(ctx, id, d) })
 	}

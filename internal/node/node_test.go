@@ -146,3 +146,16 @@ func TestAsksTheLastClaimant(t *testing.T) {
 		t.Fatalf("a did not reopen: %v", err)
 	}
 }
+
+func TestOpenAfterReleaseGivesTheNextTenure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := newNode(t, simstore.NewMemory(), "a")
+		for range 10 {
+			released, err := n.Open(t.Context(), id)
+			n.Release(id)
+			if next, err2 := n.Open(t.Context(), id); err != nil || err2 != nil || next == released {
+				t.Fatalf("got the tenure that is closing, or %v, %v", err, err2)
+			}
+		}
+	})
+}
