@@ -97,7 +97,8 @@ func (a *arguments) singularPath(i int) document.Path {
 func (a *arguments) wantsAll() bool {
 	choice := strings.ToLower(a.text(1))
 	if choice != "one" && choice != "all" {
-		a.check(fmt.Errorf("the oneOrAll argument to %s may take these values: 'one' or 'all'", a.name()))
+		//lint:ignore ST1005 these are MySQL's words
+		a.check(fmt.Errorf("The oneOrAll argument to %s may take these values: 'one' or 'all'", a.name()))
 	}
 	return choice == "all"
 }
