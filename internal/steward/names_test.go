@@ -1,7 +1,10 @@
 package steward_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/txn"
@@ -146,6 +150,31 @@ func TestFormerNamesAreForgottenWithTheLongestRetention(t *testing.T) {
 		r.said("shop", then, "old")
 		if time.Sleep(retention); len(r.state().Formers) > 0 {
 			r.t.Errorf("left: %+v", r.state().Formers)
+		}
+	})
+}
+
+// closing closes a database the first time that it is opened, as a statement does on learning of a drop.
+type closing struct {
+	*node.Node
+	once sync.Once
+}
+
+func (c *closing) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, error) {
+	m, err := c.Node.Open(ctx, id)
+	c.once.Do(func() {
+		c.Release(id)
+		err = cmp.Or(err, c.Released(ctx, id))
+	})
+	return m, err
+}
+
+func TestMarkOutlastsTheClosingOfItsDatabase(t *testing.T) {
+	run(t, func(r *rig) {
+		id := r.create("shop").ID()
+		last := r.say("shop", "last")
+		if mark, err := (system.Local{Opener: &closing{Node: r.node}}).Mark(r.ctx, id); err != nil || mark.Last != last {
+			r.t.Errorf("got %+v, %v, after a commit at %v", mark, err, last)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,14 +92,20 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 }
 
 // Mark implements Store, for the databases that this node can open.
-func (l Local) Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error) {
+func (l Local) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Mark, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	m, err := l.Opener.Open(ctx, id)
-	if err != nil {
-		return txn.Mark{}, err
+	// A database that has just lost its name is closed by the first statement to learn of that.
+	for range 2 {
+		var m *txn.Manager
+		if m, err = l.Opener.Open(ctx, id); err == nil {
+			mark, err = m.Mark(ctx)
+		}
+		if !errors.Is(err, base.ErrClosed) {
+			break
+		}
 	}
-	return m.Mark(ctx)
+	return mark, err
 }
 
 func (l Local) run(ctx context.Context, opts txn.Options, work func(*txn.Txn) error) error {
