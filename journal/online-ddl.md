@@ -79,3 +79,10 @@ how little it needs. We did not profile why the rewrite, which uses one core, is
 - A dropped column's large values are kept until their rows are next written.
 
 The tests fail if the guard is not touched, if writers do not follow, or if the reaper does not clear; we tried each.
+
+## Across a change of owner
+
+One run each, on a very busy machine: three nodes, a million rows, a writer, and a move or kill -9 three seconds into an index
+build or a rewrite. After a move the statement began again on the new owner, and succeeded. After a kill the client got 50002,
+and the table was as before. `cluster` TestAnAlterAcrossAChangeOfOwnerIsWholeOrNothing keeps a small version. Placement does
+not know that a build is running, so a move to even the load can throw hours of one away.

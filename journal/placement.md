@@ -29,8 +29,17 @@ moving a database off it. With 400 Zipf databases whose loads then wandered by 1
 | move above 1.45 | 8,481 | 6,991 | 4 | 1 |
 
 We took the second, at the price of a worse balance. At 400 nodes it made 27 moves in two rounds, and
-then none. These come from `placement_test.go`, with one seed. A database must also have been still for
-five minutes, so **no test has seen a real cluster rebalance**: only the function and the move, apart.
+then none. These come from `placement_test.go`, with one seed.
+
+A database must also have been still for five minutes, which for long kept any test from seeing running nodes rebalance.
+Placement's times are now multiples of one unit, which a test shrinks a hundredfold: of nine equal databases on one node
+of three, five move, once each, and no commit is lost or in doubt. Writing it showed that one survey was enough for a move,
+so that the backlog after a stall could cause one; now four in a row must agree. And a target that had warmed for long
+took the database even from where an operator had since put it.
+
+One run in real time, on a busy machine and before those two changes: ten databases with a Zipf skew, 1,000 sales a second,
+all on one node of three. After five minutes the busiest moved, at the cost of 11 retries, and in the next twelve nothing did.
+All 1,024,226 sales balanced. It ended at 679, 349 and 0 a second: the slack of 200 leaves a small cluster uneven.
 
 ## What 400 nodes cost
 Loads are written only when they have changed by a quarter, so a steady cluster sends etcd nothing

@@ -50,3 +50,20 @@ the secret gives mutual TLS with nothing to configure, in less code.
 - "Every node has heard" cannot mean every node in etcd, since one that is cut off from etcd still serves
   logins. Waiting out the cache's age after each failover of the system database would have been safe, but
   makes a `GRANT` take 30 s. So a node is listed in the system database before it first reads it.
+
+## Two nodes that cannot reach each other
+Witnesses keep such a pair from taking each other's databases, which left the clients of one with 50001 for as long as the
+fault lasted. Moving the database to a third node helps only until the next broken pair. Having the third forward statements
+would put a second stand-in in each session. So the third copies bytes below TLS, and nothing above `peer` knows.
+
+Pulses take the detour too, but only after the direct way has been judged, so the finding of a dead node is no slower. A
+relayed connection is cut if either its peer or its relay falls silent, at both ends. The direct way is tried once more
+before a detour is taken: otherwise a node that woke from a pause at that moment would be relayed to by sessions that last for days.
+
+Three nodes in network namespaces, on a busy machine, under `varve verify` at 200 commits a second: each pair in turn lost
+its packets for 25 s, and then one of the two its route for 25 s. No node's clients went more than 3.8 s without a commit, no
+database changed owner by force, and every promise held.
+
+The same review found two waits that only TCP would have ended. A silent peer's connections were cut after a dial had timed
+out, so never where dials failed at once. And a watch on a member of etcd that had lost power stood still, while the lease on
+another member said that all was well: it was still stale after a minute, and with pings is current within 20 s.
