@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
@@ -47,7 +48,9 @@ func (c *catalog) forge(b *testing.B) *forger {
 		rig: c.start(b, simstore.Faults{}), catalog: c, lineage: layout.Lineage{DB: base.NewDatabaseID()},
 		lastID: base.ObjectID{Epoch: 1}, last: base.Commit{Time: base.TimestampOf(time.Now().Add(-24 * time.Hour))},
 	}
-	f.pages = pack.NewStore(f.Env.Store, f.Env.Cache, f.lineage)
+	pages, err := cache.New(cache.Config{MemoryBytes: 1 << 30}) // the node's would stay in memory until the benchmark ends
+	f.must(err)
+	f.pages = pack.NewStore(f.Env.Store, pages, f.lineage)
 	var batch kv.Batch
 	for row := range uint64(*rows) {
 		batch.Writes = append(batch.Writes, kv.Write{Key: rowKey('r', row), Value: rowValue(row, 0)})

@@ -56,12 +56,20 @@ func BenchmarkRestore(b *testing.B) {
 	b.ReportMetric(float64(*commits)/b.Elapsed().Seconds(), "commits/s")
 	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(*commits), "CPU-µs/commit")
 	b.ReportMetric(float64(peakHeap())/1e6, "MB-live-heap")
+	b.ReportMetric(float64(stats.Gets), "GETs")
 	b.ReportMetric(float64(stats.BytesRead)/1e6, "MB-downloaded")
 	b.ReportMetric(float64(stats.BytesWritten)/1e6, "MB-uploaded")
 
 	c.store.SetFaults(simstore.Faults{})
 	r.must(c.check(r.ctx, s))
 	s.Close()
+	r.stop()
+
+	r = c.start(b, simstore.Faults{})
+	c.reportColdScans(b, r, r.open(name))
+	c.store.SetFaults(simstore.Typical())
+	c.reportCheckpoints(b, r, r.open(name))
+	c.store.SetFaults(simstore.Faults{})
 	r.drop(name)
 	r.stop()
 	r.must(r.Env.Store.Walk(r.ctx, made.ID.String()+"/pack/", func(page []objstore.Entry) (string, error) {
@@ -95,6 +103,42 @@ func (c *catalog) prepare(b *testing.B, file string) (end base.Timestamp) {
 	f.publish(start)
 	f.must(os.WriteFile(file, binary.BigEndian.AppendUint64(nil, uint64(end)), 0o644))
 	return end
+}
+
+// reportColdScans counts the reads for ten rows of a copy, below a node that is cached.
+func (c *catalog) reportColdScans(b *testing.B, r *rig, d *db.DB) {
+	const scans = 200
+	s, err := d.Snapshot()
+	r.must(err)
+	defer s.Close()
+	var gets int64
+	for range scans {
+		row := c.dice.Uint64N(uint64(*rows))
+		r.must(second(s.Get(r.ctx, rowKey('r', row))))
+		gets -= r.Env.Store.Stats().Gets
+		it := s.Scan(r.ctx, kv.Span{Start: rowKey('r', row+200), End: rowKey('r', row+210)}, kv.Ascending)
+		for it.Next() {
+		}
+		r.must(it.Err())
+		it.Close()
+		gets += r.Env.Store.Stats().Gets
+	}
+	b.ReportMetric(float64(gets)/scans, "GETs/cold-scan")
+}
+
+// reportCheckpoints puts a copy to work. At peak load, each of these has 15 s.
+func (c *catalog) reportCheckpoints(b *testing.B, r *rig, d *db.DB) {
+	const checkpoints = 3
+	var worst time.Duration
+	before := r.Env.Store.Stats().BytesWritten
+	for range checkpoints {
+		began := time.Now()
+		c.sell(r, d, commitsPerCheckpoint)
+		r.must(d.Checkpoint(r.ctx))
+		worst = max(worst, time.Since(began))
+	}
+	b.ReportMetric(worst.Seconds(), "s-worst-checkpoint")
+	b.ReportMetric(float64(r.Env.Store.Stats().BytesWritten-before)/checkpoints/1e6, "MB/checkpoint")
 }
 
 // check reads every key of a copy, the rows in parts side by side.
