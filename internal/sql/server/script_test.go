@@ -1,13 +1,16 @@
 package server_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/server"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // TestScripts runs the scenarios in testdata, each on a new server that has the
@@ -15,7 +18,7 @@ import (
 //
 //	== name of a scenario
 //	session: statement                   which must succeed
-//	session: statement => outcome        rows, "empty", "error N" or "blocks"
+//	session: statement => outcome        rows, "empty", "error N", "blocks" or "queues" (for a row's lock)
 //	session: ... => outcome              of the statement that blocked
 //
 // A session called user@db logs in as that user, with the password p.
@@ -67,17 +70,23 @@ func runScript(t *testing.T, script string) {
 		}
 		if !exact {
 			a.must(query)
-		} else if got := a.step(root, query, want); got != want {
+		} else if got := a.step(r, root, query, want); got != want {
 			t.Errorf("%s\ngot %s (%v)", line, got, a.lastErr)
 		}
 	}
 }
 
-func (a *actor) step(root *client, query, want string) string {
+func (a *actor) step(r *rig, root *client, query, want string) string {
 	switch {
 	case query == "...":
 		eventually(a.t, "a blocked statement ends", func() bool { return len(a.blocked) > 0 })
 		return <-a.blocked
+	case want == "queues": // unlike "blocks", this proves that it has got as far as the lock
+		go func() { a.blocked <- a.run(query) }()
+		eventually(a.t, query+" queues", func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(r.node.All())), func(m *txn.Manager) bool { return m.Stats().Locks.Waiting > 0 })
+		})
+		return want
 	case want != "blocks":
 		return a.run(query)
 	}
