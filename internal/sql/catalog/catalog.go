@@ -56,10 +56,10 @@ type Job struct {
 //
 //	| version byte | stamp uint64 | JSON |
 //
-// The version also covers the keys and rows of the tables described. Version 2 is
-// written only for a table with a Padded index, which older releases would misread.
+// The version also covers the keys and rows of the tables described. Each is written only
+// where older releases would go wrong: 2 for a table with a Padded index, 3 for one with Semantics.
 const (
-	version     = 2
+	version     = 3
 	headerBytes = 9
 )
 
@@ -70,8 +70,12 @@ func Encode(description any) kv.Value {
 		panic(fmt.Sprintf("catalog: %v", err))
 	}
 	needed := byte(1)
-	if e, ok := description.(Entry); ok && e.Table != nil && slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Padded }) {
-		needed = version
+	if e, ok := description.(Entry); ok && e.Table != nil {
+		if e.Table.Semantics != 0 {
+			needed = 3
+		} else if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Padded }) {
+			needed = 2
+		}
 	}
 	return kv.NewValue(append(binary.LittleEndian.AppendUint64([]byte{needed}, rand.Uint64()), body...))
 }

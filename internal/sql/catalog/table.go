@@ -21,6 +21,10 @@ type Table struct {
 	ForeignKeys []ForeignKey `json:"foreignKeys,omitempty"`
 	Counter     Counter      `json:"counter,omitzero"`
 	LastColumn  row.ColumnID `json:"lastColumn"`
+
+	// Semantics is the mend.Semantics that computed its stored generated columns, and its
+	// indexes on virtual ones. It is 0 if it has none, or is from before version 3.
+	Semantics int `json:"semantics,omitempty"`
 }
 
 // Column describes a column. Its expressions are SQL text.

@@ -65,6 +65,10 @@ func (t *table) alter(ctx *sql.Context, edit func(*change) error) error {
 
 func (c *change) apply(ctx *sql.Context) (err error) {
 	c.rewrite = c.rewrite || !slices.Equal(c.from.def.Indexes[0].Parts, c.to.Indexes[0].Parts)
+	if !c.midRename { // or nothing could be computed yet
+		c.rewrite = c.rewrite || c.from.stale && keepsAny(c.to)
+		markComputed(c.to)
+	}
 	b := &build{db: c.db, from: c.from}
 	for i := range c.to.Indexes {
 		if ix := &c.to.Indexes[i]; ix.ID == 0 || c.rewrite {

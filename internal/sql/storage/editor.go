@@ -69,6 +69,8 @@ func (e *editor) writer(ctx *sql.Context) (*writer, error) {
 	tx, t, err := e.table.open(ctx)
 	if err != nil {
 		return nil, err
+	} else if t.layout.stale {
+		return nil, errStale(t.Table)
 	}
 	w := writer{db: t.db, tx: tx, layout: t.layout}
 	if w.builds, err = t.db.joinBuilds(ctx, tx, t.layout); err != nil {

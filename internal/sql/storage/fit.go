@@ -57,6 +57,11 @@ func (e rounded) Eval(ctx *sql.Context, r sql.Row) (any, error) {
 			v = clock
 		}
 	}
+	if e.to == types.Time && !e.ignore { // which would take the nearest in silence
+		if _, _, err := timespan.Of(timespan.MaxDigits).Convert(ctx, v); err != nil {
+			return nil, err
+		}
+	}
 	switch converted, inRange, err := convertRounding(ctx, v, e.to); {
 	case e.ignore && types.ErrConvertToDecimalLimit.Is(err), e.ignore && err == nil && inRange != sql.InRange:
 		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", sql.ErrValueOutOfRange.New(v, e.to))

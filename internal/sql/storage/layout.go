@@ -31,7 +31,8 @@ type layout struct {
 	listed       []sql.Index // as go-mysql-server sees them
 	guardKey     []byte
 	hasTimestamp bool
-	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
+	stale        bool // see isStale
+	auto         int  // the ordinal of the AUTO_INCREMENT column, or -1
 
 	whole        *row.Decoder // every column
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
@@ -46,7 +47,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 	if len(def.Indexes) == 0 {
 		return nil, errors.New("table has no index to hold its rows")
 	}
-	l = &layout{def: def, database: database, auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
+	l = &layout{def: def, database: database, stale: isStale(def), auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
 	if l.collation, err = catalog.ParseCollation(def.Collation); err != nil {
 		return nil, err
 	}

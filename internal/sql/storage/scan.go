@@ -100,6 +100,9 @@ func (t *table) PartitionRows(ctx *sql.Context, part sql.Partition) (sql.RowIter
 		}
 		it.index = current
 	}
+	if t.layout.stale && t.readsComputed(it.index) {
+		return nil, errStale(t.Table)
+	}
 	// A locking read must lock the row itself, as that is what writers lock.
 	it.covering = !it.index.isPrimary() && t.projection != nil && it.access.Mode == txn.Plain &&
 		!it.index.coarse() && it.index.CoversColumns(t.projection)

@@ -10,6 +10,17 @@ import (
 // unpad makes a table in utf8mb4_0900_bin into what an older release would have stored for
 // one in utf8mb4_bin. The two weigh ASCII alike, and the first does not pad.
 func (f *fixture) unpad(table string) {
+	f.redescribe(table, func(t *catalog.Table) {
+		for i, c := range t.Columns {
+			if c.Type.Collation != "" {
+				t.Columns[i].Type.Collation = "utf8mb4_bin"
+			}
+		}
+	})
+}
+
+// redescribe changes a table's description, and leaves its rows and indexes as they are.
+func (f *fixture) redescribe(table string, edit func(*catalog.Table)) {
 	snapshot, err := f.db().Latest()
 	if err != nil {
 		f.t.Fatal(err)
@@ -23,11 +34,7 @@ func (f *fixture) unpad(table string) {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	for i, c := range e.Table.Columns {
-		if c.Type.Collation != "" {
-			e.Table.Columns[i].Type.Collation = "utf8mb4_bin"
-		}
-	}
+	edit(e.Table)
 	if _, err := f.db().Commit(f.t.Context(), kv.Batch{Writes: []kv.Write{{Key: catalog.EntryKey(table), Value: catalog.Encode(e)}}}); err != nil {
 		f.t.Fatal(err)
 	}

@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/mend"
+)
+
+// A stored generated column, or an index on a virtual one, keeps the answers of the release
+// that computed them. If this release's may differ the table is stale: nothing that was
+// computed is read, and no row is written, until an ALTER TABLE has computed it all again.
+
+// keeps reports whether the values of a column are computed and then stored.
+func keeps(t *catalog.Table, c catalog.Column) bool {
+	return c.Generated != "" && (!c.Virtual || slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return ix.Has(c.ID) }))
+}
+
+func keepsAny(t *catalog.Table) bool {
+	return slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return keeps(t, c) })
+}
+
+// markComputed is for a table whose computed values will all be this release's.
+func markComputed(t *catalog.Table) {
+	if t.Semantics = 0; keepsAny(t) {
+		t.Semantics = mend.Semantics
+	}
+}
+
+func isStale(t *catalog.Table) bool { return t.Semantics != mend.Semantics && keepsAny(t) }
+
+// readsComputed reports whether a scan depends on what was computed. A virtual column may be made from a stored one.
+func (t *table) readsComputed(ix *index) bool {
+	stores := slices.ContainsFunc(t.layout.schema, isStored)
+	return slices.ContainsFunc(t.Table.Columns, func(c catalog.Column) bool {
+		wanted := t.projection == nil || slices.ContainsFunc(t.projection, func(name string) bool { return strings.EqualFold(name, c.Name) })
+		return c.Generated != "" && (ix.def.Has(c.ID) || wanted && stores)
+	})
+}
+
+func errStale(t *catalog.Table) error {
+	rebuild := fmt.Sprintf("ALTER TABLE %s COMMENT '%s'", sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(t.Name), strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(t.Comment))
+	return errUnsupported("the generated columns or expression indexes of table %s as another release computed them; rebuild it with %s", t.Name, rebuild)
+}
