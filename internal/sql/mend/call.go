@@ -108,7 +108,9 @@ func (a *arguments) text(i int) string {
 
 // float reads as much of a string as is a number.
 func (a *arguments) float(i int) float64 {
-	v, _, _ := types.Float64.Convert(a.ctx, a.values[i])
+	v, err := asDocument(a.ctx, a.values[i])
+	a.check(err)
+	v, _, _ = types.Float64.Convert(a.ctx, v)
 	f, _ := v.(float64)
 	return f
 }

@@ -68,6 +68,20 @@ func mendChoice(ctx *sql.Context, e sql.Expression, first int) (sql.Expression, 
 	return nil, nil
 }
 
+// mendIf also takes a document for the number that it holds.
+func mendIf(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) {
+	operands := slices.Clone(e.Children())
+	if !types.IsJSON(operands[0].Type(ctx)) {
+		return mendChoice(ctx, e, 1)
+	}
+	operands[0] = asFloat(ctx, operands[0])
+	if e, err = e.WithChildren(ctx, operands...); err != nil {
+		return nil, err
+	}
+	mended, err := mendChoice(ctx, e, 1)
+	return cmp.Or(mended, e), err
+}
+
 // collate gives a string the collation of those that it is made from, in place of the default.
 func collate(ctx *sql.Context, e sql.Expression, sources []sql.Expression) sql.Expression {
 	sources = slices.DeleteFunc(slices.Clone(sources), func(e sql.Expression) bool { return !types.IsText(e.Type(ctx)) })

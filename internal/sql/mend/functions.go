@@ -80,7 +80,7 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 	case "coalesce", "ifnull":
 		return mendChoice(ctx, e, 0)
 	case "if":
-		return mendChoice(ctx, e, 1)
+		return mendIf(ctx, e)
 	case "greatest":
 		return mendExtreme(ctx, e, 1), nil
 	case "least":

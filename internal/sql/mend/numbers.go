@@ -121,11 +121,13 @@ func roundFloat(a *arguments) any {
 func mendRounding(e sql.Expression, scale int) sql.Expression {
 	digits := int64(0)
 	if arguments := e.Children(); len(arguments) > 1 {
-		l, ok := arguments[1].(*expression.Literal)
-		if !ok || !types.IsInteger(l.Typ) {
+		if l, ok := arguments[1].(*expression.Literal); ok && types.IsInteger(l.Typ) && l.Val != nil {
+			digits, _ = exactNumber(l.Val).Int64()
+		} else if ok {
 			return nil
+		} else {
+			digits = int64(scale)
 		}
-		digits, _ = exactNumber(l.Val).Int64()
 	}
 	return &call{e, decimalType(min(scale, int(digits))), func(a *arguments) any {
 		a.values[0], a.types[0] = a.decimal(0), types.InternalDecimalType
@@ -147,10 +149,10 @@ func formatFloat(a *arguments) any {
 func asFloat(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if distinct, ok := e.(*expression.DistinctExpression); ok {
 		return expression.NewDistinctExpression(asFloat(ctx, distinct.Child))
-	} else if !types.IsTextOnly(e.Type(ctx)) {
+	} else if t := e.Type(ctx); !types.IsTextOnly(t) && !types.IsJSON(t) {
 		return e
 	}
-	return &call{&converted{e, types.Float64}, types.Float64, func(a *arguments) any { return a.float(0) }}
+	return &call{&converted{e, e.Type(ctx)}, types.Float64, func(a *arguments) any { return a.float(0) }}
 }
 
 // format is FORMAT without a detour through floating point.

@@ -1,6 +1,7 @@
 package mend
 
 import (
+	"reflect"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -12,16 +13,36 @@ import (
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
-// mendColumns moves the digits of a TIME(n), which the planner would refuse, to where it does not look.
 func mendColumns(ddl *sqlparser.DDL) {
-	if ddl.TableSpec == nil {
-		return
-	}
-	for _, column := range ddl.TableSpec.Columns {
-		if t := &column.Type; strings.EqualFold(t.Type, "time") && t.Length != nil && len(t.Length.Val) == 1 && t.Length.Val[0] <= '6' {
-			t.Length, t.Scale = nil, t.Length
+	if ddl.TableSpec != nil {
+		for _, column := range ddl.TableSpec.Columns {
+			hideDigits(&column.Type)
 		}
 	}
+	if ddl.ProcedureSpec != nil {
+		for i := range ddl.ProcedureSpec.Params {
+			hideDigits(&ddl.ProcedureSpec.Params[i].Type)
+		}
+		walkFields(reflect.ValueOf(ddl.ProcedureSpec.Body), func(node sqlparser.SQLNode) {
+			if declare, ok := node.(*sqlparser.Declare); ok && declare.Variables != nil {
+				hideDigits(&declare.Variables.VarType)
+			}
+		})
+	}
+}
+
+// hideDigits moves the digits of a TIME(n), which the planner would refuse, to where it does not look.
+func hideDigits(t *sqlparser.ColumnType) {
+	if strings.EqualFold(t.Type, "time") && t.Length != nil && len(t.Length.Val) == 1 && t.Length.Val[0] <= '6' {
+		t.Length, t.Scale = nil, t.Length
+	}
+}
+
+func declaredSpan(t sqlparser.ColumnType) timespan.Type {
+	if t.Scale == nil {
+		return timespan.Of(0)
+	}
+	return timespan.Of(int(t.Scale.Val[0] - '0'))
 }
 
 // Columns gives the TIME columns that a statement declares their digits. Its plan has yet to be analysed.
@@ -46,10 +67,6 @@ func Columns(ctx *sql.Context, ast sqlparser.Statement, n sql.Node) {
 }
 
 func setDigits(ctx *sql.Context, n sql.Node, declared *sqlparser.ColumnDefinition) {
-	t := timespan.Of(0)
-	if digits := declared.Type.Scale; digits != nil {
-		t.Digits = int(digits.Val[0] - '0')
-	}
 	transform.InspectWithOpaque(ctx, n, func(_ *sql.Context, n sql.Node) bool {
 		var columns sql.Schema
 		switch n := n.(type) {
@@ -64,7 +81,7 @@ func setDigits(ctx *sql.Context, n sql.Node, declared *sqlparser.ColumnDefinitio
 		}
 		for _, c := range columns {
 			if declared.Name.EqualString(c.Name) && timespan.Is(c.Type) {
-				c.Type = t
+				c.Type = declaredSpan(declared.Type)
 			}
 		}
 		return true

@@ -22,7 +22,7 @@ func Syntax(ast sqlparser.Statement) {
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
 		sqlparser.Walk(mendSyntax, ast)
 	case *sqlparser.DDL, *sqlparser.AlterTable:
-		walkFields(reflect.ValueOf(ast))
+		walkFields(reflect.ValueOf(ast), mendNode)
 	}
 }
 
@@ -44,7 +44,7 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 			}
 		}
 	case *sqlparser.SetOp:
-		walkFields(reflect.ValueOf(node.With))
+		walkFields(reflect.ValueOf(node.With), mendNode)
 	}
 	mendNode(node)
 	return true, nil
@@ -141,23 +141,23 @@ func separateAggregates(query *sqlparser.Select) {
 }
 
 // walkFields reaches what sqlparser.Walk does not, such as checks and the body of a trigger.
-func walkFields(v reflect.Value) {
+func walkFields(v reflect.Value, visit func(sqlparser.SQLNode)) {
 	switch v.Kind() {
 	case reflect.Pointer, reflect.Interface:
 		if v.IsNil() || !v.CanInterface() {
 			return
 		}
 		if node, ok := v.Interface().(sqlparser.SQLNode); ok && v.Kind() == reflect.Pointer {
-			mendNode(node)
+			visit(node)
 		}
-		walkFields(v.Elem())
+		walkFields(v.Elem(), visit)
 	case reflect.Struct:
 		for i := range v.NumField() {
-			walkFields(v.Field(i))
+			walkFields(v.Field(i), visit)
 		}
 	case reflect.Slice:
 		for i := range v.Len() {
-			walkFields(v.Index(i))
+			walkFields(v.Index(i), visit)
 		}
 	}
 }
@@ -174,6 +174,7 @@ func (p parser) ParseSimple(query string) (sqlparser.Statement, error) {
 func (p parser) ParseWithOptions(ctx context.Context, query string, delimiter rune, multi bool, options sqlparser.ParserOptions) (sqlparser.Statement, string, string, error) {
 	ast, parsed, rest, err := p.Parser.ParseWithOptions(ctx, query, delimiter, multi, options)
 	Syntax(ast)
+	seal(ctx, ast)
 	return ast, parsed, rest, err
 }
 

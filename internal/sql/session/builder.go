@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // builder sees every node of a plan just before it runs, wherever the node came
@@ -60,8 +61,12 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.JSONTable:
 		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
 	case *plan.Call:
-		if n.Procedure != nil {
-			n.Procedure.Ops = withPulses(n.Procedure.Ops)
+		if n.Procedure.ExternalProc == nil {
+			return s.call(ctx, n, row)
+		}
+	case *plan.DeclareVariables: // in a trigger, where TIME(n) is refused
+		if n.Type == types.Time {
+			n.Type = timespan.Of(0)
 		}
 	case *plan.ShowCreateTable:
 		if err := errors.Join(printColumns(ctx, n), printChecks(ctx, n.Checks()...)); err != nil {
@@ -76,7 +81,7 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return nil, err
 		}
 	case *plan.Set, *plan.Into:
-		s.noteCollations(ctx, n)
+		s.noteTypes(ctx, n)
 	case *plan.LoadData:
 		s.run.irreversible = true // the client sends its file only once
 		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/mend"
 )
 
 // adoptCollation gives string constants the collation that the client logged in with. Text is
@@ -25,16 +27,15 @@ func (s *Session) adoptCollation(named sql.CollationID) {
 	}
 }
 
-// noteCollations is told of a node that is about to assign user variables. Each is to have
-// the collation of its value, but go-mysql-server makes up a type from the value alone.
-func (s *Session) noteCollations(ctx *sql.Context, n sql.Node) {
+// noteTypes is told of a node that is about to assign user variables. Each is to have
+// the collation or the digits of its value, but go-mysql-server makes up a type from the value alone.
+func (s *Session) noteTypes(ctx *sql.Context, n sql.Node) {
 	note := func(target sql.Expression, t sql.Type) {
-		variable, isVariable := target.(*expression.UserVar)
-		if text, ok := t.(sql.TypeWithCollation); ok && isVariable && text.Collation() != sql.Collation_binary {
-			if s.run.collations == nil {
-				s.run.collations = map[string]sql.CollationID{}
+		if variable, ok := target.(*expression.UserVar); ok {
+			if s.run.assigning == nil {
+				s.run.assigning = map[string]sql.Type{}
 			}
-			s.run.collations[strings.ToLower(variable.Name)] = text.Collation()
+			s.run.assigning[strings.ToLower(variable.Name)] = t
 		}
 	}
 	switch n := n.(type) {
@@ -52,10 +53,14 @@ func (s *Session) noteCollations(ctx *sql.Context, n sql.Node) {
 	}
 }
 
-// collated returns the type for a user variable, given the one that go-mysql-server made up.
-func (s *Session) collated(name string, t sql.Type) sql.Type {
-	if collation, noted := s.run.collations[name]; noted && types.IsTextOnly(t) {
-		return types.CreateLongText(collation)
+// userValue returns what a user variable is to hold, given the type that go-mysql-server made up.
+func (s *Session) userValue(ctx *sql.Context, name string, v any, t sql.Type) (any, sql.Type, error) {
+	noted, isNoted := s.run.assigning[name]
+	delete(s.run.assigning, name)
+	if text, ok := noted.(sql.StringType); ok && types.IsTextOnly(text) && types.IsTextOnly(t) {
+		return v, types.CreateLongText(text.Collation()), nil
+	} else if isNoted && mend.IsKeptAsText(noted) {
+		t = noted
 	}
-	return t
+	return mend.UserValue(ctx, v, t)
 }

@@ -108,7 +108,6 @@ func NewEngine(cfg Config) *Engine {
 	a.Catalog.AuthHandler = authorizer{a.Catalog.AuthHandler}
 	a.Catalog.InfoSchema = unsharedTables{a.Catalog.InfoSchema}
 	a.Catalog.StatsProvider = noHistograms{a.Catalog.StatsProvider}
-	a.Runner, a.ExecBuilder.Runner = procedureRunner{}, procedureRunner{}
 	a.ExecBuilder.PriorityBuilder = builder{next: a.ExecBuilder.PriorityBuilder}
 	e.analyzer = a
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())

@@ -39,7 +39,7 @@ type execution struct {
 
 	views      int // that the plan being made has expanded
 	holdings   holdings
-	collations map[string]sql.CollationID // of the user variables that it assigns
+	assigning  map[string]sql.Type // the values that are on their way to user variables
 	procedures procedureState
 	standIns   map[string]*storage.Database // by folded name
 }

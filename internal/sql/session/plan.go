@@ -60,7 +60,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		s.SetCurrentDatabase(database)
 	}
 	s.engine.plans.Add(1)
-	binder := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil)
+	binder := planbuilder.New(mend.Binding(ctx, st.AST), s.engine.analyzer.Catalog, nil)
 	if len(args) > 0 {
 		bindings := make(map[string]sql.Expression, len(args))
 		for i, arg := range args {

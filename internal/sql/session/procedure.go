@@ -5,8 +5,10 @@ import (
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
@@ -21,24 +23,34 @@ type procedureState struct {
 	fatal           error // ended the transaction, so no handler may swallow it
 }
 
-// procedureRunner runs the statements of stored procedures. A CALL is atomic,
-// like any other statement, unless its procedure says COMMIT.
-type procedureRunner struct{}
+// call runs a stored procedure. It is atomic, like any other statement, unless the procedure says COMMIT.
+func (s *Session) call(ctx *sql.Context, n *plan.Call, row sql.Row) (sql.RowIter, error) {
+	if err := n.Procedure.ValidationError; err != nil {
+		return nil, err
+	}
+	result, err := procedure.Call(ctx, n, row, s.runForProcedure)
+	n.SetSchema(result.Schema)
+	return sql.RowsToRowIter(result.Rows...), err
+}
 
-// QueryWithBindings implements sql.StatementRunner.
-func (procedureRunner) QueryWithBindings(ctx *sql.Context, text string, ast sqlparser.Statement, _ map[string]sqlparser.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	s := sessionOf(ctx)
+// GetStoredProcParam implements sql.Session. The planner would put what it finds in
+// place of an argument that has a parameter's name, such as NEW.id.
+func (s *Session) GetStoredProcParam(string) *sql.StoredProcParam { return nil }
+
+// NewStoredProcParam implements sql.Session.
+func (s *Session) NewStoredProcParam(_ string, p *sql.StoredProcParam) *sql.StoredProcParam { return p }
+
+// runForProcedure is a procedure.Runner.
+func (s *Session) runForProcedure(ctx *sql.Context, ast sqlparser.Statement) (procedure.Result, error) {
+	ctx = sql.NewContext(ctx.Context, sql.WithSession(s)) // each statement has its own NOW()
 	state := &s.run.procedures
 	unwindIf(cmp.Or(state.fatal, ctx.Err()))
-	if isPulse(ast) {
-		return nil, sql.RowsToRowIter(sql.Row{true}), nil, nil
-	}
 	if state.depth >= maxProcedureDepth {
-		return nil, nil, nil, sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
+		return procedure.Result{}, sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
 	}
 	caller, insideWrite := s.run.statement, state.insideWrite
 	_, byCall := caller.AST.(*sqlparser.Call)
-	s.run.statement, state.insideWrite = statement.FromAST(text, ast), insideWrite || !byCall
+	s.run.statement, state.insideWrite = statement.FromAST("", ast), insideWrite || !byCall
 	state.depth++
 	defer func() {
 		state.depth--
@@ -51,10 +63,7 @@ func (procedureRunner) QueryWithBindings(ctx *sql.Context, text string, ast sqlp
 	if sqlerr.EndsTransaction(err) {
 		state.fatal = err
 	}
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	return out.batch.Schema, sql.RowsToRowIter(out.batch.Rows...), nil, nil
+	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows}, err
 }
 
 func (s *Session) runInProcedure(ctx *sql.Context, st *statement.Statement, out *output) error {

@@ -2,11 +2,8 @@ package session
 
 import (
 	"runtime"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/procedures"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -41,32 +38,4 @@ func (s *Session) EnterView(ctx *sql.Context) error {
 		return sqlerr.TooDeep.New("Views refer to each other in a circle, or too often")
 	}
 	return ctx.Err()
-}
-
-// withPulses puts a pulse before each jump backwards, since a loop with no SQL in
-// it would never come back to the session. A pulse is the condition of an IF, with
-// no expression, which procedureRunner answers at once.
-func withPulses(ops []*procedures.InterpreterOperation) (pulsed []*procedures.InterpreterOperation) {
-	var jumps []int
-	for i, op := range ops {
-		if op.OpCode == procedures.OpCode_Goto && 0 <= op.Index && op.Index <= i && (i == 0 || !isPulse(ops[i-1].PrimaryData)) {
-			jumps = append(jumps, i)
-		}
-	}
-	for i, op := range ops {
-		if _, jump := slices.BinarySearch(jumps, i); jump {
-			pulse := &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{}}
-			pulsed = append(pulsed, &procedures.InterpreterOperation{OpCode: procedures.OpCode_If, PrimaryData: pulse})
-		}
-		moved := *op
-		added, _ := slices.BinarySearch(jumps, op.Index)
-		moved.Index += added
-		pulsed = append(pulsed, &moved)
-	}
-	return pulsed
-}
-
-func isPulse(ast sqlparser.Statement) bool {
-	query, ok := ast.(*sqlparser.Select)
-	return ok && len(query.SelectExprs) == 0
 }

@@ -166,11 +166,13 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 		v, err = types.JsonToMySqlString(ctx, doc)
 		t = types.CreateLongText(sql.Collation_utf8mb4_bin)
 	}
+	if name = strings.ToLower(name); err == nil {
+		v, t, err = s.userValue(ctx, name, v, t)
+	}
 	if err != nil {
 		return err
 	}
-	name = strings.ToLower(name)
-	return s.assign(variable{name: name}, value{v, s.collated(name, t)})
+	return s.assign(variable{name: name}, value{v, t})
 }
 
 type variable struct {

@@ -34,6 +34,7 @@ var uncoded = []struct {
 	{sql.ErrEventsNotSupported, Unsupported},
 	{sql.ErrUnsupportedSyntax, Unsupported},
 	{sql.ErrSystemVariableReadOnly, Code{1238, "HY000"}},
+	{sql.ErrMoreThanOneRow, Code{1172, "42000"}},
 	{sql.ErrUnknownPreparedStatement, Code{1243, "HY000"}},
 	{sql.ErrCollationInvalidForCharSet, Code{1253, "42000"}},
 	{sql.ErrValueOutOfRange, Code{1264, "22003"}},

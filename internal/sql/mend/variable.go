@@ -1,0 +1,91 @@
+package mend
+
+import (
+	"context"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// sealed is a procedure's body that go-mysql-server takes for one statement, and so does not take apart.
+type sealed struct {
+	sqlparser.Statement
+	spec sqlparser.ProcedureSpec
+}
+
+type defining struct{}
+
+// Binding returns the context in which to bind a statement. CREATE PROCEDURE must see into the body, to check it.
+func Binding(ctx *sql.Context, ast sqlparser.Statement) *sql.Context {
+	if ddl, ok := ast.(*sqlparser.DDL); ok && ddl.ProcedureSpec != nil {
+		return ctx.WithContext(context.WithValue(ctx.Context, defining{}, true))
+	}
+	return ctx
+}
+
+func seal(ctx context.Context, ast sqlparser.Statement) {
+	if ddl, ok := ast.(*sqlparser.DDL); ok && ddl.ProcedureSpec != nil && ctx.Value(defining{}) == nil {
+		ddl.ProcedureSpec.Body = sealed{ddl.ProcedureSpec.Body, *ddl.ProcedureSpec}
+	}
+}
+
+// Definition returns the syntax of a stored procedure that a plan calls.
+func Definition(p *plan.Procedure) sqlparser.ProcedureSpec { return p.Ops[0].PrimaryData.(sealed).spec }
+
+// DeclaredType returns the type of a variable in a statement that Syntax has seen.
+func DeclaredType(declared sqlparser.ColumnType) (sql.Type, error) {
+	if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
+		return declaredSpan(declared), nil
+	}
+	return types.ColumnTypeToType(&declared)
+}
+
+// Assign converts a value for a variable, as for a column in strict mode.
+func Assign(ctx *sql.Context, v any, from, to sql.Type) (any, error) {
+	v, err := sql.UnwrapAny(ctx, v)
+	if v == nil || err != nil {
+		return nil, err
+	}
+	switch {
+	case types.IsJSON(to):
+		v = row.KeepIntegers(v)
+	case types.IsText(to), hasMembers(to) && !isNumeric(from):
+		v, err = textOf(ctx, from, v)
+	case types.IsNumber(to):
+		v, err = asNumber(ctx, expression.NewLiteral(v, from)).Eval(ctx, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	convert := to.Convert
+	if rounding, ok := to.(sql.RoundingNumberType); ok {
+		convert = rounding.ConvertRound
+	}
+	converted, inRange, err := convert(ctx, v)
+	if err == nil && inRange != sql.InRange {
+		err = sql.ErrValueOutOfRange.New(v, to)
+	}
+	return converted, err
+}
+
+// IsKeptAsText reports whether a user variable keeps only the text of a value of t.
+func IsKeptAsText(t sql.Type) bool {
+	_, isSetting := t.(sql.SystemVariableType)
+	return !isSetting && (types.IsTime(t) || timespan.Is(t) || hasMembers(t))
+}
+
+// UserValue returns a value as a user variable keeps it, which is as a number or a string.
+func UserValue(ctx *sql.Context, v any, t sql.Type) (any, sql.Type, error) {
+	if v == nil || !IsKeptAsText(t) {
+		return v, t, nil
+	}
+	text, err := textOf(ctx, t, v)
+	return text, stringType(ctx, expression.NewLiteral(v, t)), err
+}
