@@ -120,7 +120,13 @@ func (a *arguments) count(i, otherwise int) int {
 	if i >= len(a.values) {
 		return otherwise
 	}
-	return int(max(min(math.Round(a.float(i)), math.MaxInt32), -math.MaxInt32))
+	whole := math.Round
+	if types.IsText(a.types[i]) {
+		whole = math.Trunc
+	} else if types.IsFloat(a.types[i]) {
+		whole = math.RoundToEven
+	}
+	return int(max(min(whole(a.float(i)), math.MaxInt32), -math.MaxInt32))
 }
 
 func (a *arguments) decimal(i int) *apd.Decimal {

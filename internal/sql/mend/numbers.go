@@ -3,6 +3,7 @@ package mend
 import (
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
@@ -79,7 +80,7 @@ func mendNumberFunction(ctx *sql.Context, name string, e sql.Expression) sql.Exp
 	case name == "round" && (types.IsFloat(t) || types.IsTextOnly(t)):
 		return &call{e, types.Float64, roundFloat}
 	case (name == "round" || name == "truncate") && (types.IsDecimal(t) || t == types.Uint64):
-		return mendRounding(e, scaleOf(t))
+		return mendRounding(ctx, e, scaleOf(t))
 	case name == "format" && isExact(t) && len(e.Children()) == 2:
 		return &call{e, e.Type(ctx), format}
 	}
@@ -118,22 +119,28 @@ func roundFloat(a *arguments) any {
 }
 
 // mendRounding drops from the type the digits that ROUND or TRUNCATE drops from the value.
-func mendRounding(e sql.Expression, scale int) sql.Expression {
-	digits := int64(0)
-	if arguments := e.Children(); len(arguments) > 1 {
-		if l, ok := arguments[1].(*expression.Literal); ok && types.IsInteger(l.Typ) && l.Val != nil {
-			digits, _ = exactNumber(l.Val).Int64()
-		} else if ok {
-			return nil
-		} else {
-			digits = int64(scale)
+func mendRounding(ctx *sql.Context, e sql.Expression, scale int) sql.Expression {
+	digits := 0
+	if operands := e.Children(); len(operands) > 1 {
+		if digits = scale; isFixed(operands[1]) {
+			v, _ := operands[1].Eval(ctx, nil) // any error will recur
+			digits = (&arguments{ctx: ctx, values: []any{v}, types: []sql.Type{operands[1].Type(ctx)}}).count(0, 0)
 		}
 	}
-	return &call{e, decimalType(min(scale, int(digits))), func(a *arguments) any {
+	return &call{e, decimalType(min(scale, digits)), func(a *arguments) any {
 		a.values[0], a.types[0] = a.decimal(0), types.InternalDecimalType
 		a.values[0] = a.unmended()
 		return decimalOf(ratOf(a.decimal(0)), scaleOf(a.result))
 	}}
+}
+
+// isFixed reports whether e is made of literals and arithmetic alone.
+func isFixed(e sql.Expression) bool {
+	switch e.(type) {
+	case *expression.Literal, *expression.UnaryMinus, expression.ArithmeticOp, *expression.Convert:
+		return !slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return !isFixed(e) })
+	}
+	return false
 }
 
 // formatFloat rounds as ROUND does, and reads as much of a string as is a number.
