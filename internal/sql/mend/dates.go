@@ -29,7 +29,7 @@ func mendDateFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expre
 	case "time":
 		return &call{e, spanType(ctx, e.Children()...), toSpan}
 	case "timediff":
-		return &call{e, spanType(ctx, e.Children()...), (*arguments).unmended}
+		return &call{e, spanType(ctx, e.Children()...), timeDiff}
 	case "microsecond":
 		return clockFunction(e, e.Type(ctx), func(d time.Duration) any { return d.Abs().Microseconds() % 1e6 })
 	case "time_format":
@@ -62,7 +62,7 @@ func (a *arguments) span(i int) (time.Duration, bool) {
 		return 0, false
 	}
 	span, err := timespan.Parse(a.ctx, a.values[i])
-	return max(min(span, timespan.Max), -timespan.Max), err == nil
+	return a.bound(span), err == nil
 }
 
 func clockFunction(e sql.Expression, result sql.Type, of func(time.Duration) any) sql.Expression {
@@ -263,6 +263,17 @@ func shiftSpan(a *arguments) any {
 	a.values[0], a.types[0] = origin.Add(span), types.DatetimeMaxPrecision
 	if t, ok := a.unmended().(time.Time); ok && t.Sub(origin).Abs() <= timespan.Max {
 		return types.Timespan(t.Sub(origin).Microseconds())
+	} else if ok {
+		a.bound(t.Sub(origin)) // for its warning
 	}
 	return nil
+}
+
+// timeDiff warns of the longest TIME, which go-mysql-server gives for any that is longer.
+func timeDiff(a *arguments) any {
+	v := a.unmended()
+	if span, ok := v.(types.Timespan); ok && span.AsTimeDuration().Abs() >= timespan.Max {
+		a.bound(timespan.Max + time.Second)
+	}
+	return v
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -24,6 +25,9 @@ type like struct {
 // Django asks for a match that minds case.
 func mendLike(ctx *sql.Context, l *expression.Like) sql.Expression {
 	text, pattern := asText(ctx, l.LeftChild), asText(ctx, l.RightChild)
+	if field, ok := text.(*expression.GetField); ok && field.Table() == "" && field.Name() == "Field" && field.Type(ctx) == plan.VarChar25000 {
+		text = expression.NewGetField(field.Index(), types.CreateLongText(sql.Collation_utf8mb4_general_ci), field.Name(), false) // of SHOW COLUMNS
+	}
 	if types.IsBinaryType(pattern.Type(ctx)) && types.IsTextOnly(text.Type(ctx)) {
 		text = expression.NewBinary(text)
 	}

@@ -122,15 +122,17 @@ func (a *arguments) anySpan(i int) (time.Duration, bool) {
 	if err != nil {
 		a.ctx.Warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%.100s'", a.text(i))
 	}
-	return max(min(span, timespan.Max), -timespan.Max), err == nil
+	return a.bound(span), err == nil
 }
 
 // clamp returns the nearest value of the result's type.
-func (a *arguments) clamp(span time.Duration) any {
+func (a *arguments) clamp(span time.Duration) any { return a.convert(a.bound(span)) }
+
+func (a *arguments) bound(span time.Duration) time.Duration {
 	if span.Abs() > timespan.Max {
 		a.ctx.Warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%v'", span)
 	}
-	return a.convert(max(min(span, timespan.Max), -timespan.Max))
+	return max(min(span, timespan.Max), -timespan.Max)
 }
 
 // formatSpan is TIME_FORMAT, whose hours may be more than a day's.

@@ -11,7 +11,7 @@ import (
 )
 
 // StrictError returns the error that a write which has just run should have failed with.
-// go-mysql-server only warns of a division by zero, and stores NULL, and we only warn of a zero date.
+// go-mysql-server only warns of a division by zero, and stores NULL, and we only warn of a zero date or a bad time.
 func StrictError(ctx *sql.Context, ast sqlparser.Statement) error {
 	insert, _ := ast.(*sqlparser.Insert)
 	update, _ := ast.(*sqlparser.Update)
@@ -22,7 +22,7 @@ func StrictError(ctx *sql.Context, ast sqlparser.Statement) error {
 	for _, warning := range ctx.Warnings() {
 		if warning.Code == sqlerr.DivisionByZero.Number {
 			return sqlerr.DivisionByZero.New("Division by 0")
-		} else if strings.HasPrefix(warning.Message, zeroDate) {
+		} else if strings.HasPrefix(warning.Message, zeroDate) || strings.HasPrefix(warning.Message, "Truncated incorrect time value") {
 			return sqlerr.WrongValue.New("%s", warning.Message)
 		}
 	}

@@ -63,6 +63,9 @@ func mendNode(node sqlparser.SQLNode) {
 			hastenIntervals(node.Exprs)
 		}
 	case *sqlparser.AliasedTableExpr:
+		if derived, ok := node.Expr.(*sqlparser.Subquery); ok {
+			nameColumns(derived.Select)
+		}
 		if node.AsOf != nil {
 			if f, ok := node.AsOf.Time.(*sqlparser.FuncExpr); ok {
 				node.AsOf.Time = early(f)
@@ -70,6 +73,24 @@ func mendNode(node sqlparser.SQLNode) {
 		}
 	case *sqlparser.DDL:
 		mendColumns(node)
+	}
+}
+
+// nameColumns lets the columns of a derived table be selected by the names that it shows.
+func nameColumns(query sqlparser.SelectStatement) {
+	switch query := query.(type) {
+	case *sqlparser.SetOp:
+		nameColumns(query.Left)
+	case *sqlparser.Select:
+		for _, item := range query.SelectExprs {
+			if item, ok := item.(*sqlparser.AliasedExpr); ok && item.As.IsEmpty() && item.InputExpression != "" {
+				switch item.Expr.(type) {
+				case *sqlparser.ColName, *sqlparser.SQLVal:
+				default:
+					item.As = sqlparser.NewColIdent(item.InputExpression)
+				}
+			}
+		}
 	}
 }
 

@@ -76,6 +76,14 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 		if err := printChecks(ctx, n.Checks()...); err != nil {
 			return nil, err
 		}
+	case *plan.CreateView:
+		if err := s.freezeColumns(ctx, n); err != nil {
+			return nil, err
+		}
+	case *plan.AlterTableCollation:
+		if s.run.statement.Converts(s.ParserOptions()) {
+			return affected(0), convertTable(ctx, n)
+		}
 	case *plan.CreateCheck:
 		if err := printChecks(ctx, n.Check); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -63,4 +64,14 @@ func (s *Session) userValue(ctx *sql.Context, name string, v any, t sql.Type) (a
 		t = noted
 	}
 	return mend.UserValue(ctx, v, t)
+}
+
+// convertTable is CONVERT TO CHARACTER SET, which go-mysql-server takes for a change of the default alone.
+func convertTable(ctx *sql.Context, n *plan.AlterTableCollation) error {
+	name := n.Table.(sql.Nameable).Name()
+	table, _, err := n.Database().GetTableInsensitive(ctx, name)
+	if alterable, ok := table.(sql.CollationAlterableTable); ok {
+		return alterable.ModifyStoredCollation(ctx, n.Collation)
+	}
+	return cmp.Or(err, error(sql.ErrAlterTableCollationNotSupported.New(name)))
 }

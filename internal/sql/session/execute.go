@@ -212,6 +212,9 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 	s.run.executing, s.run.views = false, 0
 	plan, err := s.plan(ctx, req)
 	s.run.executing = true
+	if err == nil && s.settings.safeUpdates {
+		err = refuseUnsafeUpdate(req.statement.AST, plan.node)
+	}
 	if err != nil {
 		return err
 	}

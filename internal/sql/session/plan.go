@@ -69,6 +69,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		binder.SetBindingsWithExpr(bindings)
 	}
 	mend.Syntax(st.AST)
+	honourRealAsFloat(ctx, st.AST)
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
 	if err = cmp.Or(err, refusal); err == nil {
 		mend.Columns(ctx, st.AST, node)

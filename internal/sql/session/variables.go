@@ -56,6 +56,7 @@ var defineVariables = sync.OnceFunc(func() {
 	}); err != nil {
 		panic(err)
 	}
+	guardVariables()
 	stockVariables = sql.NewBaseSession().GetAllSessionVariables()
 	maps.DeleteFunc(stockVariables, func(name string, _ any) bool {
 		v, _, _ := sql.SystemVariables.GetGlobal(name)
@@ -74,6 +75,7 @@ type settings struct {
 	generation uint64 // counts changes to any system variable
 
 	autocommit, readOnly, durableReads bool
+	safeUpdates                        bool
 	lockTimeout, storeTimeout          time.Duration
 	selectLimit                        int64
 	sqlMode                            any
@@ -101,6 +103,7 @@ func (s *Session) loadSettings() {
 		autocommit:   on(sql.AutoCommitSessionVar),
 		readOnly:     on("transaction_read_only") || on("tx_read_only"),
 		durableReads: on(durableReadsVariable),
+		safeUpdates:  on("sql_safe_updates"),
 		lockTimeout:  seconds(lockTimeoutVariable),
 		storeTimeout: seconds(storeTimeoutVariable),
 		selectLimit:  get("sql_select_limit").(int64),

@@ -47,6 +47,7 @@ var (
 	Failed             = Code{1105, "HY000"}
 	TableDenied        = Code{1142, "42000"}
 	PacketTooLarge     = Code{1153, "08S01"}
+	UnsafeUpdate       = Code{1175, "HY000"}
 	DatabaseBusy       = Code{1203, "42000"}
 	LockTimeout        = Code{1205, "HY000"}
 	WrongArguments     = Code{1210, "HY000"}
@@ -59,6 +60,7 @@ var (
 	WrongValue         = Code{1292, "22007"}
 	UnknownTimeZone    = Code{1298, "HY000"}
 	DivisionByZero     = Code{1365, "22012"}
+	WrongString        = Code{1366, "HY000"}
 	TooManyParams      = Code{1390, "HY000"}
 	TooDeep            = Code{1436, "HY000"}
 	TooManyPrepared    = Code{1461, "42000"}

@@ -30,3 +30,15 @@ func tokens(text string, options sqlparser.ParserOptions) iter.Seq[token] {
 		}
 	}
 }
+
+// Converts reports whether an ALTER TABLE says CONVERT TO, of which its tree keeps no trace.
+func (s *Statement) Converts(options sqlparser.ParserOptions) bool {
+	previous := 0
+	for token := range tokens(s.Text, options) {
+		if previous == sqlparser.CONVERT && token.kind == sqlparser.TO {
+			return true
+		}
+		previous = token.kind
+	}
+	return false
+}

@@ -107,6 +107,9 @@ func (c *change) fill(ctx *sql.Context, at int) error {
 			return err
 		}
 	}
+	if err := l.checkCharacters(ctx, nil, r); err != nil {
+		return err
+	}
 	if r, err = l.conform(ctx, r); err == nil {
 		c.to.Columns[at].Fill, err = l.format.AppendField(ctx, nil, at, r[at])
 	}
@@ -239,7 +242,9 @@ func convertValue(ctx *sql.Context, column string, v any, from, to sql.Type) (_ 
 		return nil, sql.ErrInvalidValue.New(v, to)
 	case err == nil && inRange != sql.InRange:
 		return nil, sql.ErrValueOutOfRange.New(v, to)
+	case err == nil:
+		return converted, checkCharacters(ctx, column, to, converted)
 	default:
-		return converted, err
+		return nil, err
 	}
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -91,7 +93,7 @@ func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 		r, err = e.regenerate(ctx, r, "before insert")
 	}
 	if err == nil {
-		err = w.enforceChecks(ctx, r)
+		err = cmp.Or(w.checkCharacters(ctx, nil, r), w.enforceChecks(ctx, r))
 	}
 	if err != nil {
 		return err
@@ -112,7 +114,7 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if after, err = e.regenerate(ctx, after, "before update"); err != nil {
 		return err
 	}
-	if err := w.enforceChecks(ctx, after); err != nil {
+	if err := cmp.Or(w.checkCharacters(ctx, before, after), w.enforceChecks(ctx, after)); err != nil {
 		return err
 	}
 	mend.WarnOfZeroDates(ctx, w.schema, before, after)

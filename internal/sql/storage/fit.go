@@ -66,6 +66,11 @@ func (e rounded) Eval(ctx *sql.Context, r sql.Row) (any, error) {
 	case e.ignore && types.ErrConvertToDecimalLimit.Is(err), e.ignore && err == nil && inRange != sql.InRange:
 		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", sql.ErrValueOutOfRange.New(v, e.to))
 		return nearest(ctx, v, converted, e.to), nil
+	case e.ignore && err != nil && timespan.Is(e.to):
+		span, _ := timespan.Parse(ctx, v)
+		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", err)
+		converted, _, err = e.to.Convert(ctx, types.Timespan(max(min(span, timespan.Max), -timespan.Max).Microseconds()))
+		return converted, err
 	case err != nil:
 		return v, nil // for the statement to report
 	case inRange != sql.InRange:

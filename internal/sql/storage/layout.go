@@ -30,6 +30,7 @@ type layout struct {
 	secondaries  []*index
 	listed       []sql.Index // as go-mysql-server sees them
 	guardKey     []byte
+	narrow       []int // the columns that cannot hold every character
 	hasTimestamp bool
 	stale        bool // see isStale
 	auto         int  // the ordinal of the AUTO_INCREMENT column, or -1
@@ -84,6 +85,9 @@ func (l *layout) addColumns() (err error) {
 			return fmt.Errorf("column %s: %w", c.Name, err)
 		}
 		l.hasTimestamp = l.hasTimestamp || types.IsTimestampType(typ)
+		if isNarrow(typ) {
+			l.narrow = append(l.narrow, i)
+		}
 		columns[i] = row.Column{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
 		l.schema = append(l.schema, &sql.Column{
 			Name: c.Name, Source: l.def.Name, DatabaseSource: l.database, Type: typ,

@@ -37,6 +37,8 @@ func Of(digits int) Type { return Type{Digits: digits} }
 // Is reports whether t is a TIME, whether or not its digits are known.
 func Is(t sql.Type) bool { return t != nil && t.Type() == sqltypes.Time }
 
+var withoutColons = regexp.MustCompile(`^(-?\d{3,})(\d\d)(\d\d(?:\.\d*)?)$`)
+
 var withDays = regexp.MustCompile(`^(-?)(?:(\d{1,2}) +)?(\d{1,9})(:.*)?$`)
 
 // Parse reads a value as a TIME, which may be beyond Max.
@@ -48,6 +50,13 @@ func Parse(ctx context.Context, v any) (time.Duration, error) {
 		v = string(value)
 	}
 	text, isText := v.(string)
+	if digits := plainText(v); len(digits) >= len("8385959") { // go-mysql-server would clamp it
+		if m := withoutColons.FindStringSubmatch(digits); m != nil && len(m[1]) < len("yymmddhh") {
+			text = m[1] + ":" + m[2] + ":" + m[3]
+		} else if m != nil { // a date and a time
+			text = m[1][len(m[1])-len("hh"):] + ":" + m[2] + ":" + m[3]
+		}
+	}
 	if m := withDays.FindStringSubmatch(text); m != nil && m[2]+m[4] != "" {
 		days, _ := strconv.Atoi(m[2])
 		hours, _ := strconv.Atoi(m[3])
@@ -64,6 +73,17 @@ func Parse(ctx context.Context, v any) (time.Duration, error) {
 		}
 	}
 	return span, err
+}
+
+// plainText returns a number's digits, or a string as it is.
+func plainText(v any) string {
+	switch v := v.(type) {
+	case float64:
+		return strconv.FormatFloat(v, 'f', -1, 64)
+	case string, int32, int64, uint32, uint64:
+		return fmt.Sprint(v)
+	}
+	return ""
 }
 
 // Convert rounds to the type's digits.
