@@ -61,6 +61,7 @@ type Network struct {
 	mu      sync.Mutex
 	cutOff  bool
 	watches map[ID]*watch
+	trunks  map[route]*dialling
 }
 
 type greeting struct {
@@ -71,7 +72,10 @@ type greeting struct {
 
 // Listen answers peers on listener until Close.
 func Listen(listener net.Listener, cfg Config) *Network {
-	n := &Network{cfg: cfg, connect: connectTCP, changed: make(chan struct{}, 1), watches: map[ID]*watch{}}
+	n := &Network{
+		cfg: cfg, connect: connectTCP, changed: make(chan struct{}, 1),
+		watches: map[ID]*watch{}, trunks: map[route]*dialling{},
+	}
 	n.closed, n.close = context.WithCancel(context.Background())
 	context.AfterFunc(n.closed, func() { listener.Close() })
 	n.Handle(pulseService, n.sendPulses)
@@ -83,7 +87,7 @@ func Listen(listener net.Listener, cfg Config) *Network {
 // Self returns this process's ID.
 func (n *Network) Self() ID { return n.cfg.Self }
 
-// Close ends every connection that others opened, and waits for its handler.
+// Close ends every stream, and every connection that others opened, and waits for their handlers.
 func (n *Network) Close() {
 	n.mu.Lock()
 	n.close()

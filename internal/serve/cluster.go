@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/system"
@@ -66,7 +67,8 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 	if p.cluster == nil {
 		return session.Cluster{}
 	}
-	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, OrderBytes: shares.packets}
+	limits := remote.Limits{Visits: p.cfg.MaxConnections, OrderBytes: shares.packets}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits}
 }
 
 // status describes a node that serves alone as a cluster of one.

@@ -3,12 +3,13 @@ package remote
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
@@ -17,11 +18,11 @@ const closeLimit = 5 * time.Second
 
 // Host serves the links that other nodes open to this one.
 type Host struct {
-	peers       *peer.Network
-	start       func(*Visit) Session
-	budgetBytes int64
-	budget      *semaphore.Weighted
-	visits      sync.Map // by Visitor.Connection
+	start    func(*Visit) Session
+	limits   Limits
+	budget   *semaphore.Weighted
+	visits   sync.Map // by Visitor.Connection
+	visitors atomic.Int64
 
 	closing, overdue context.Context
 	close, giveUp    context.CancelFunc
@@ -29,13 +30,19 @@ type Host struct {
 	serving          sync.WaitGroup
 }
 
-// Serve gives each link from another node a session. The large orders that are
-// being read or run take at most budgetBytes between them, or are just one.
-func Serve(peers *peer.Network, budgetBytes int64, start func(*Visit) Session) *Host {
-	h := &Host{peers: peers, start: start, budgetBytes: budgetBytes, budget: semaphore.NewWeighted(budgetBytes)}
+// Limits bound what other nodes can ask of this one.
+type Limits struct {
+	Visits int
+	// OrderBytes is the most that large orders take while they are read or run, unless they are just one.
+	OrderBytes int64
+}
+
+// Serve gives each link from another node a session.
+func Serve(peers *peer.Network, limits Limits, start func(*Visit) Session) *Host {
+	h := &Host{start: start, limits: limits, budget: semaphore.NewWeighted(limits.OrderBytes)}
 	h.closing, h.close = context.WithCancel(context.Background())
 	h.overdue, h.giveUp = context.WithCancel(context.Background())
-	peers.Handle(service, h.serve)
+	peers.HandleStreams(service, h.serve)
 	interrupt.Serve(peers, h.interrupt)
 	return h
 }
@@ -60,13 +67,14 @@ func (h *Host) admit() bool {
 	return true
 }
 
-func (h *Host) serve(ctx context.Context, conn *peer.Conn) {
+func (h *Host) serve(ctx context.Context, conn *peer.Stream) {
 	v := &Visit{host: h, conn: conn, kept: map[string]*statement.Statement{}}
 	if conn.ReceiveJSON(&v.Visitor) != nil {
 		return
 	}
-	if err := fair.CheckFiles(conn.Socket()); err != nil {
-		v.refuse(err)
+	defer h.visitors.Add(-1)
+	if h.visitors.Add(1) > int64(h.limits.Visits) {
+		v.refuse(sqlerr.TooManyConnections.New("Too many connections to the node that serves this database"))
 		return
 	}
 	if !h.admit() {
@@ -74,12 +82,11 @@ func (h *Host) serve(ctx context.Context, conn *peer.Conn) {
 		return
 	}
 	defer h.serving.Done()
-	h.peers.Tether(conn) // or a node that is paused would keep its clients' locks
 	v.session = h.start(v)
 	defer v.session.Close()
 	defer context.AfterFunc(ctx, v.session.Kill)()
 	defer context.AfterFunc(h.overdue, v.Close)()
-	defer context.AfterFunc(h.closing, func() { conn.Socket().SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(h.closing, conn.StopReading)()
 	h.visits.Store(v.Connection, v)
 	defer h.visits.CompareAndDelete(v.Connection, v)
 	for v.serveOne(ctx) == nil {

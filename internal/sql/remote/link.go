@@ -11,13 +11,12 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/codec"
-	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/peer"
 )
 
 // The services' names carry the protocol's version.
 const (
-	service                                       = "session/1"
+	service                                       = "session/2"
 	interrupt peer.Method[interruption, struct{}] = "interrupt/1"
 
 	filePieceBytes = 64 << 10
@@ -42,20 +41,16 @@ type interruption struct {
 // Link is a session's connection to its stand-in on another node.
 type Link struct {
 	peers      *peer.Network
-	conn       *peer.Conn
+	conn       *peer.Stream
 	connection uint32
 	orders     uint64
 }
 
 // Dial starts a session on another node.
 func Dial(ctx context.Context, peers *peer.Network, to peer.ID, visitor Visitor) (*Link, error) {
-	conn, err := peers.Dial(ctx, to, service)
+	conn, err := peers.Open(ctx, to, service)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, err)
-	}
-	if err := fair.CheckFiles(conn.Socket()); err != nil {
-		conn.Close()
-		return nil, err
 	}
 	conn.SendJSON(visitor) // if that fails, so will the first order
 	return &Link{peers: peers, conn: conn, connection: visitor.Connection}, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,8 @@ const (
 	maxKeptBytes = 16 << 10
 	// freeBytes is the size up to which an order does not count against the budget.
 	freeBytes = 64 << 10
-	// goodbyeLimit is how long an order that crosses a goodbye may take to arrive.
-	goodbyeLimit = 250 * time.Millisecond
+	// goodbyeLimit is how long a node that is stopping waits for its last words to arrive.
+	goodbyeLimit = 2 * time.Second
 )
 
 // Session is what runs a visitor's statements.
@@ -44,7 +43,7 @@ type Session interface {
 type Visit struct {
 	Visitor
 	host    *Host
-	conn    *peer.Conn
+	conn    *peer.Stream
 	session Session
 	orders  atomic.Uint64
 	kept    map[string]*statement.Statement
@@ -61,13 +60,9 @@ func (v *Visit) refuse(why error) {
 }
 
 // sayGoodbye promises that no order has been run since the last reply, or will be.
-// To close with one unread would reset the connection, and might lose the promise.
 func (v *Visit) sayGoodbye() {
-	socket := v.conn.Socket()
-	socket.SetDeadline(time.Now().Add(goodbyeLimit))
-	if v.conn.Send(append(v.conn.Frame(), goodbyeTag)) == nil {
-		io.Copy(io.Discard, socket)
-	}
+	v.conn.Send(append(v.conn.Frame(), goodbyeTag))
+	v.conn.Finish(goodbyeLimit)
 }
 
 // Close hangs up. It may be called from any goroutine.
@@ -90,7 +85,7 @@ func (v *Visit) serveOne(ctx context.Context) (err error) {
 	if repay != nil {
 		defer repay()
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, peer.ErrStopped) {
 		v.sayGoodbye()
 	}
 	if err != nil {
@@ -114,7 +109,7 @@ func (v *Visit) serveOne(ctx context.Context) (err error) {
 }
 
 func (v *Visit) borrow(ctx context.Context, bytes int64) (repay func(), _ error) {
-	bytes = min(bytes, v.host.budgetBytes)
+	bytes = min(bytes, v.host.limits.OrderBytes)
 	repayTenant, err := v.session.Borrow(ctx, bytes)
 	if err != nil {
 		return nil, err
@@ -157,7 +152,7 @@ func (v *Visit) ReadFile(name string) (io.ReadCloser, error) {
 }
 
 type file struct {
-	conn *peer.Conn
+	conn *peer.Stream
 	rest []byte
 	err  error
 }

@@ -29,7 +29,7 @@ func (fragileSession) Obey(order *Order, _ func(*sqltypes.Result) error) Reply {
 func TestAPanicCostsOnlyItsLink(t *testing.T) {
 	near, far := peertest.Listen(t), peertest.Listen(t)
 	closed := make(chan struct{}, 2)
-	defer Serve(far, 1<<20, func(*Visit) Session { return fragileSession{closed: closed} }).Close()
+	defer Serve(far, Limits{Visits: 10, OrderBytes: 1 << 20}, func(*Visit) Session { return fragileSession{closed: closed} }).Close()
 	use := func(database string) error {
 		link, err := Dial(t.Context(), near, far.Self(), Visitor{})
 		if err != nil {

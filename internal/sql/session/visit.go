@@ -19,8 +19,7 @@ import (
 type Cluster struct {
 	Peers  *peer.Network
 	Roster Roster
-	// OrderBytes bounds the large statements from other nodes that are in memory.
-	OrderBytes int64
+	Limits remote.Limits
 }
 
 // Roster gives each node a number, which goes in the IDs of its connections.
@@ -35,7 +34,7 @@ const connectionBits = 21
 const fetchOutline peer.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
-	e.host = remote.Serve(e.cluster.Peers, e.cluster.OrderBytes, func(v *remote.Visit) remote.Session {
+	e.host = remote.Serve(e.cluster.Peers, e.cluster.Limits, func(v *remote.Visit) remote.Session {
 		s := e.NewSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile})
 		s.visiting = true
 		for _, x := range s.customised() {

@@ -104,7 +104,6 @@ var engineErrors = []struct {
 	{txn.ErrLocked, Locked, "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set"},
 	{txn.ErrReadOnly, ReadOnly, "Cannot execute statement in a READ ONLY transaction"},
 	{fair.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
-	{fair.ErrNoFiles, TooManyConnections, "Too many connections"},
 	{workmem.ErrExhausted, OutOfMemory, "Out of memory; the statement changed nothing. Make it handle fewer rows or smaller values at once"},
 	{base.ErrClosed, NotCommitted, "Not committed; safe to retry"},
 	{base.ErrSnapshotExpired, NotCommitted, "Not committed; safe to retry"},

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/peer/peertest"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/system"
@@ -40,7 +41,7 @@ func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *se
 	t.Helper()
 	host, cache := newNode(t, bucket)
 	near, far := peertest.Listen(t), peertest.Listen(t)
-	owner = newEngine(t, host, cache, session.Cluster{Peers: far, OrderBytes: 64 << 20})
+	owner = newEngine(t, host, cache, session.Cluster{Peers: far, Limits: remote.Limits{Visits: 1000, OrderBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
 }
 
