@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -18,8 +19,9 @@ import (
 // and starts to open the database, so that statements can queue for it. Only then
 // does it ask the owner to close it, which spares the wait for a lease.
 const (
-	adopt   peer.Method[adoption, struct{}]    = "adopt/1"
-	release peer.Method[base.DatabaseID, bool] = "release/1"
+	adopt   peer.Method[adoption, struct{}]        = "adopt/1"
+	prepare peer.Method[base.DatabaseID, struct{}] = "prepare/1"
+	release peer.Method[base.DatabaseID, parting] = "release/2"
 	// drain empties a node or, with false, has it take databases again.
 	drain peer.Method[bool, struct{}] = "drain/1"
 
@@ -41,19 +43,22 @@ type adoption struct {
 	Relieves peer.ID `json:",omitempty"`
 }
 
+type parting struct {
+	Held     bool
+	Manifest []byte // the last that the owner created, if it had the database open
+}
+
 func (c *Cluster) serveMoves() {
 	adopt.Serve(c.Peers, func(ctx context.Context, _ peer.ID, a adoption) (struct{}, error) {
 		return struct{}{}, c.adopt(ctx, a)
 	})
-	release.Serve(c.Peers, func(ctx context.Context, heir peer.ID, id base.DatabaseID) (bool, error) {
-		if !c.Holds(id) {
-			return false, nil
+	prepare.Serve(c.Peers, func(ctx context.Context, _ peer.ID, id base.DatabaseID) (_ struct{}, err error) {
+		if manager := c.Opened(id); manager != nil {
+			err = manager.DB().PrepareHandover(ctx)
 		}
-		c.setHint(id, hint{node: heir}, closingLimit)
-		defer c.setHint(id, hint{node: heir}, hintLife)
-		c.Release(id)
-		return true, c.Released(ctx, id)
+		return struct{}{}, err
 	})
+	release.Serve(c.Peers, c.leaveTo)
 	drain.Serve(c.Peers, func(ctx context.Context, _ peer.ID, draining bool) (struct{}, error) {
 		if !draining {
 			c.setDraining(false)
@@ -61,6 +66,20 @@ func (c *Cluster) serveMoves() {
 		}
 		return struct{}{}, c.drain(ctx, warmLimit)
 	})
+}
+
+func (c *Cluster) leaveTo(ctx context.Context, heir peer.ID, id base.DatabaseID) (f parting, err error) {
+	if f.Held = c.Holds(id); !f.Held {
+		return f, nil
+	}
+	c.setHint(id, hint{node: heir}, closingLimit)
+	defer c.setHint(id, hint{node: heir}, hintLife)
+	manager := c.Opened(id)
+	c.Release(id)
+	if err = c.Released(ctx, id); manager != nil {
+		f.Manifest = manager.DB().Manifest().Encode()
+	}
+	return f, err
 }
 
 // Move returns when a database is open on target. It then stays there until it
@@ -111,18 +130,22 @@ func (c *Cluster) checkFit() error {
 	return nil
 }
 
-// askToLeave has a database's owner close it. With no owner named, the caller has seen to that.
-func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) error {
+// askToLeave has a database's owner close it, and returns its last manifest if it
+// tells. With no owner named, the caller has seen to that.
+func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (*manifest.Manifest, error) {
 	if owner == "" {
-		return nil
+		return nil, nil
 	}
 	if owner != c.self {
-		if released, err := release.Call(ctx, c.Peers, owner, id); released || errors.Is(err, peer.ErrNoAnswer) {
-			return nil
+		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, peer.ErrNoAnswer) {
+			if last, err := manifest.Decode(f.Manifest); err == nil {
+				return last, nil
+			}
+			return nil, nil
 		}
 	}
 	c.dropHint(id)
-	return c.askClaimant(ctx, id, c.Directory.Assignment(id))
+	return nil, c.askClaimant(ctx, id, c.Directory.Assignment(id))
 }
 
 // Drain returns when a node has no database left, or with draining false, has it take them again.

@@ -107,8 +107,30 @@ func (c *Cluster) warm(ctx context.Context, id base.DatabaseID, limit time.Durat
 	warming, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	defer context.AfterFunc(s.wanted, cancel)()
-	if err := s.following.Warm(warming); err != nil && ctx.Err() == nil {
+	if err := c.catchUp(warming, id, s.following); err != nil && ctx.Err() == nil {
 		c.log.Warn("taking a database before it is warm", "db", id, "err", err)
 	}
 	return done, ctx.Err()
+}
+
+// catchUp goes round again if the owner has had time to move on.
+func (c *Cluster) catchUp(ctx context.Context, id base.DatabaseID, following *db.Standby) error {
+	const mostRounds, closeEnough = 3, 2 * time.Second
+	for round := 1; ; round++ {
+		c.askToPrepare(ctx, id)
+		began := time.Now()
+		if err := following.Warm(ctx); err != nil || round == mostRounds || time.Since(began) < closeEnough {
+			return err
+		}
+	}
+}
+
+// askToPrepare leaves half of the time for warming. The move can do without its answer.
+func (c *Cluster) askToPrepare(ctx context.Context, id base.DatabaseID) {
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	if owner := c.Locate(id); owner != c.self {
+		prepare.Call(ctx, c.Peers, owner, id)
+	}
 }

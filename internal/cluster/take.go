@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -40,10 +41,11 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	}
 	invitation, invited := c.hint(id)
 	old := c.Directory.Assignment(id)
+	var last *manifest.Manifest
 	var err error
 	switch {
 	case invited:
-		err = c.askToLeave(ctx, id, invitation.from)
+		last, err = c.askToLeave(ctx, id, invitation.from)
 	case old.Owner != "" && old.Owner != c.self && c.Directory.Current():
 		err = c.condemn(ctx, id, old.Owner)
 	default:
@@ -60,7 +62,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	}
 	c.beginTenure(id, old.Usage)
 	if standby := c.claimStandby(id); standby != nil {
-		return standby.Promote(ctx)
+		return standby.Promote(ctx, last)
 	}
 	return db.Open(ctx, c.env, id, c.cfg.Node.Options)
 }

@@ -99,7 +99,8 @@ type DB struct {
 	merger       merger
 	checkpointer checkpointer
 	visitors     visitors
-	inUse        bell // there has been a reader since the last heat map
+	inUse        bell            // there has been a reader since the last heat map
+	handovers    chan chan error // requests for PrepareHandover
 	warm         atomic.Bool
 	warmedBytes  atomic.Int64
 

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
@@ -51,18 +50,46 @@ func (d *DB) heatLoop() {
 	}
 	d.warm.Store(true)
 
-	for pause := d.opts.HeatEvery; ; {
+	var due <-chan time.Time
+	for inUse, pause := d.inUse, d.opts.HeatEvery; ; {
 		select {
-		case <-d.inUse:
+		case <-inUse:
+			inUse, due = nil, time.After(pause)
+		case <-due:
+			start = time.Now()
+			d.warn("could not save the heat map", d.saveHeat())
+			inUse, pause = d.inUse, max(d.opts.HeatEvery, min(heatDuty*time.Since(start), 10*d.opts.HeatEvery))
+		case done := <-d.handovers:
+			done <- errors.Join(d.saveHeat(), d.merge(nil))
 		case <-d.ctx.Done():
 			return
 		}
-		if clock.Sleep(d.ctx, pause) != nil {
-			return
+	}
+}
+
+// PrepareHandover spares the next owner some waiting, while this one still serves.
+// It brings the heat map up to date, and leaves Close little log to archive.
+func (d *DB) PrepareHandover(ctx context.Context) error {
+	// A checkpoint that ended just before Close would replace the pages that the next owner has loaded.
+	if d.room.used.Load() > d.opts.CheckpointBytes/2 {
+		if err := d.Checkpoint(ctx); err != nil {
+			return err
 		}
-		start = time.Now()
-		d.warn("could not save the heat map", d.saveHeat())
-		pause = max(d.opts.HeatEvery, min(heatDuty*time.Since(start), 10*d.opts.HeatEvery))
+	}
+	if !d.warm.Load() {
+		return nil // its own predecessor's map is still the best
+	}
+	done := make(chan error, 1)
+	for requests := d.handovers; ; requests = nil {
+		select {
+		case requests <- done:
+		case err := <-done:
+			return err
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 }
 

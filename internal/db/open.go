@@ -106,6 +106,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (
 		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1)},
 		visitors:     visitors{choosing: make(chan struct{}, 1)},
 		inUse:        newBell(),
+		handovers:    make(chan chan error),
 		done:         make(chan struct{}),
 	}
 	tail, err := d.takeOverUnlessOvertaken(ctx, r, claim)

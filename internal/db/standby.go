@@ -70,13 +70,15 @@ func (s *Standby) Warm(ctx context.Context) error {
 	}
 }
 
-// Promote ends the standby and opens its database, as Open would.
-func (s *Standby) Promote(ctx context.Context) (*DB, error) {
+// Promote ends the standby and opens its database, as Open would. The caller may
+// know of a later manifest than the standby, such as the last owner's release.
+// That saves a round trip, and like any other it is only where the claim starts.
+func (s *Standby) Promote(ctx context.Context, known *manifest.Manifest) (*DB, error) {
 	s.stop()
 	s.workers.Wait()
 	m := s.newest
-	if release, err := manifest.Peek(ctx, s.replica.log.Store, m.DB, m.Number+1); err == nil {
-		m = release
+	if known != nil && known.DB == m.DB && known.Number > m.Number {
+		m = known
 	}
 	r := s.replica
 	s.replica = nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/simstore"
 )
 
@@ -17,8 +18,8 @@ func (w *world) follow(env *db.Env, opts db.Options) *db.Standby {
 	return s
 }
 
-func (w *world) promote(s *db.Standby) *db.DB {
-	d, err := s.Promote(w.Context())
+func (w *world) promote(s *db.Standby, known *manifest.Manifest) *db.DB {
+	d, err := s.Promote(w.Context(), known)
 	w.must(err)
 	w.Cleanup(d.Abort)
 	return d
@@ -42,12 +43,13 @@ func TestStandbyLosesNothingWhateverItMissed(t *testing.T) {
 				w.commit(d, set("large", noise(1<<20)))
 				w.load(d, "l", 4000, 3*time.Millisecond, "value")
 				if how == "handover" {
+					w.must(d.PrepareHandover(w.Context()))
 					w.must(d.Close(w.Context()))
 				}
 				d.Abort()
 				w.store.SetOutage("standby", simstore.NoOutage)
 
-				d = w.promote(standby)
+				d = w.promote(standby, d.Manifest())
 				w.must(d.Checkpoint(w.Context()))
 				if got, again := len(w.contents(d)), len(w.contents(w.open("d", opts))); got != 8001 || again != got {
 					w.Errorf("the standby has %d keys, and its successor %d", got, again)
@@ -102,7 +104,7 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 
 		start := time.Now()
 		w.must(d.Close(w.Context()))
-		d = w.promote(standby)
+		d = w.promote(standby, nil)
 		if moved, took := time.Since(start), w.readRows(d); moved > time.Second || took > 0 {
 			w.Errorf("the move took %v, and reads after it %v", moved, took)
 		}

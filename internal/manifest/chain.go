@@ -138,7 +138,7 @@ func create(ctx context.Context, store *objstore.Client, c clock.Clock, m *Manif
 
 func stamp(m *Manifest, c clock.Clock) []byte {
 	m.Nonce, m.Written = rand.Text(), base.TimestampOf(c.Wall())
-	return m.encode()
+	return m.Encode()
 }
 
 func put(ctx context.Context, store *objstore.Client, m *Manifest, data []byte) (winner *Manifest, err error) {

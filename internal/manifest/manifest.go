@@ -76,7 +76,8 @@ func (m *Manifest) clone() *Manifest {
 	return &c
 }
 
-func (m *Manifest) encode() []byte {
+// Encode returns the manifest as it is stored.
+func (m *Manifest) Encode() []byte {
 	if err := m.check(); err != nil {
 		panic(fmt.Sprintf("manifest %d of %v: %v", m.Number, m.DB, err))
 	}

@@ -101,7 +101,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(`{"number":2,"nonce":"n","archived":{"seq":5},"archives":[{"first":{"seq":1},"last":{"seq":5}}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		if m, err := Decode(codec.End(append(format.Begin(0), body...))); err == nil {
-			if _, err := Decode(m.encode()); err != nil {
+			if _, err := Decode(m.Encode()); err != nil {
 				t.Fatal(err)
 			}
 		}
