@@ -115,7 +115,7 @@ func (c *Cluster) warm(ctx context.Context, id base.DatabaseID, limit time.Durat
 
 // catchUp goes round again if the owner has had time to move on.
 func (c *Cluster) catchUp(ctx context.Context, id base.DatabaseID, following *db.Standby) error {
-	const mostRounds, closeEnough = 3, 2 * time.Second
+	const mostRounds, closeEnough = 3, 4 * time.Second
 	for round := 1; ; round++ {
 		c.askToPrepare(ctx, id)
 		began := time.Now()

@@ -9,9 +9,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -23,6 +25,9 @@ const (
 	openLimit = 10 * time.Minute
 	// closeLimit bounds a clean close. Past it the next owner waits out a lease.
 	closeLimit = 20 * time.Second
+	// Those who waited for a database are let in this far apart, in the order in which
+	// they came. Thousands at once would advance in step, and none commit until all did.
+	queueStep = 100 * time.Microsecond
 )
 
 // Config is what a Node needs.
@@ -55,6 +60,7 @@ type database struct {
 	released context.Context // ends with a call of release
 	release  context.CancelFunc
 	opened   chan struct{} // closed once manager or err is set
+	queued   atomic.Int64  // how many have waited for that
 	manager  *txn.Manager
 	err      error
 	ended    chan struct{} // closed once it has left Node.databases
@@ -86,7 +92,7 @@ func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, erro
 	for {
 		d, err := n.tenure(id)
 		if err == nil {
-			err = await(ctx, d.opened)
+			err = d.awaitTurn(ctx)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("opening database %s: %w", id, err)
@@ -98,6 +104,19 @@ func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, erro
 			return nil, fmt.Errorf("reopening database %s: %w", id, err)
 		}
 	}
+}
+
+func (d *database) awaitTurn(ctx context.Context) error {
+	select {
+	case <-d.opened:
+		return nil
+	default:
+	}
+	ahead := d.queued.Add(1) - 1
+	if err := await(ctx, d.opened); err != nil || d.err != nil {
+		return err
+	}
+	return clock.Sleep(ctx, min(time.Duration(ahead)*queueStep, time.Second))
 }
 
 func await(ctx context.Context, event <-chan struct{}) error {
