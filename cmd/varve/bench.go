@@ -80,6 +80,7 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.Int64Var(&cfg.Photos, "photos", cfg.Photos, "photos in each database")
 	flags.Int64Var(&cfg.Accounts, "accounts", cfg.Accounts, "accounts in each database")
 	flags.Int64Var(&cfg.ArchiveRows, "archive-rows", 0, "rows of 1 KB in each database's archive")
+	flags.Var((*byteSize)(&cfg.StatementBytes), "statement-size", "size of each INSERT that fills a table, such as mariadb-dump's 1MB; 0 is 1,000 rows")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the data and the traffic (default random)")
 	flags.BoolVar(&cfg.Loaded, "loaded", false, "use the tables that --workload load left, with the same seed and sizes")
 	flags.BoolVar(&cfg.Keep, "keep", false, "do not drop the databases")

@@ -47,6 +47,7 @@ type Config struct {
 	Seed                          uint64
 	Databases                     int
 	Photos, Accounts, ArchiveRows int64 // in each database
+	StatementBytes                int64 // of each INSERT that fills a table; zero is a thousand rows
 	Loaded                        bool  // by an earlier Load with the same seed and sizes
 	Keep                          bool  // do not drop the databases at the end
 
@@ -91,7 +92,7 @@ func (c Config) Validate() error {
 		return errors.New("connections, databases, photos and accounts must each be at least 1")
 	case min(c.Duration, c.Interval, c.Timeout, c.Patience) <= 0:
 		return errors.New("the duration, the interval, the timeout and the patience must be positive")
-	case min(c.Rate, c.ReadRate) < 0 || min(c.Warmup, c.Drain) < 0 || c.ArchiveRows < 0:
+	case min(c.Rate, c.ReadRate) < 0 || min(c.Warmup, c.Drain) < 0 || min(c.ArchiveRows, c.StatementBytes) < 0:
 		return errors.New("rates, times and sizes cannot be negative")
 	case min(c.ImageShare, c.ColdShare) < 0 || c.ImageShare+c.ColdShare > 1:
 		return errors.New("the shares of images and cold reads must be from 0 to 1, together")

@@ -74,7 +74,7 @@ func (r *run) fill(ctx context.Context) (*Throughput, error) {
 	var rows, bytes atomic.Int64
 	start := time.Now()
 	for _, table := range tables {
-		err := r.inBatches(ctx, table.rows, batchRows, func(ctx context.Context, t *tenant, first, last int64) error {
+		err := r.inBatches(ctx, table.rows, r.rowsPerStatement(table.appendRow), func(ctx context.Context, t *tenant, first, last int64) error {
 			statement := []byte("INSERT INTO " + table.name + " VALUES ")
 			for id := first; id <= last; id++ {
 				statement = table.appendRow(statement, id)
@@ -88,6 +88,18 @@ func (r *run) fill(ctx context.Context) (*Throughput, error) {
 		}
 	}
 	return newThroughput(rows.Load(), bytes.Load(), time.Since(start)), nil
+}
+
+// rowsPerStatement judges the size of a table's rows by its first few.
+func (r *run) rowsPerStatement(appendRow func(to []byte, id int64) []byte) int64 {
+	if r.StatementBytes == 0 {
+		return batchRows
+	}
+	var sample []byte
+	for id := range int64(batchRows) {
+		sample = appendRow(sample, id+1)
+	}
+	return max(1, r.StatementBytes*batchRows/int64(len(sample)))
 }
 
 func (r *run) insertOnce(ctx context.Context, t *tenant, statement string) error {

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -47,4 +48,24 @@ func BenchmarkStatement(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
 	})
+}
+
+// BenchmarkLoad measures one connection that sends rows of 180 bytes as a dump does, on a store that answers at once.
+func BenchmarkLoad(b *testing.B) {
+	const rows = 5000
+	f := newFixture(b)
+	f.exec("create table t (id bigint primary key, owner bigint, price int, sold bigint, title varchar(100), caption varchar(500))")
+	words := strings.Repeat("a few words ", 13)
+	b.ReportAllocs()
+	for id := 0; b.Loop(); {
+		b.StopTimer()
+		statement := []byte("insert into t values ")
+		for range rows {
+			id++
+			statement = fmt.Appendf(statement, "(%d,%d,%d,0,'%s','%s'),", id, rand.N(100_000), rand.N(10_000), words[:40], words[:120])
+		}
+		b.StartTimer()
+		f.exec(string(statement[:len(statement)-1]))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
 }
