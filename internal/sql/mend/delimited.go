@@ -21,6 +21,19 @@ type delimited struct {
 	in     *bufio.Reader
 	err    error // the first that was not the end of the file
 	room   int   // bytes that the current line may still have
+
+	marks [256]bool // the bytes that begin a terminator, a quote or an escape
+	text  []byte    // the last field's, for the next to use
+}
+
+func newDelimited(format *plan.LoadData, file io.Reader) *delimited {
+	d := &delimited{format: format, in: bufio.NewReaderSize(file, 64<<10)}
+	for _, mark := range []string{format.LinesTerminatedBy, format.FieldsTerminatedBy, format.FieldsEnclosedBy, format.FieldsEscapedBy} {
+		if mark != "" {
+			d.marks[mark[0]] = true
+		}
+	}
+	return d
 }
 
 // peek returns up to n bytes, and fewer only at the end of the file or after an error.
@@ -52,6 +65,17 @@ func (d *delimited) take() byte {
 	return c
 }
 
+// takePlain returns some of the next bytes, if they can only stand for themselves.
+func (d *delimited) takePlain() []byte {
+	next, n := d.peek(d.in.Buffered()), 0
+	for n < len(next) && !d.marks[next[n]] {
+		n++
+	}
+	d.in.Discard(n)
+	d.room -= n
+	return next[:n]
+}
+
 // skipLine minds escapes but not quotes, as MySQL's IGNORE n LINES does.
 func (d *delimited) skipLine() {
 	for !d.atEnd() && !d.skip(d.format.LinesTerminatedBy) {
@@ -69,7 +93,7 @@ func (d *delimited) line(most int) (fields []any, _ error) {
 	if d.atEnd() {
 		return nil, cmp.Or(d.err, io.EOF)
 	}
-	d.room = maxLineBytes
+	d.room, fields = maxLineBytes, make([]any, 0, most)
 	for more := true; more && (len(fields) == 0 || !d.atEnd()); {
 		var field any
 		if field, more = d.field(); len(fields) < most {
@@ -92,10 +116,10 @@ var escapes = map[byte]byte{'0': 0, 'b': '\b', 'n': '\n', 'r': '\r', 't': '\t', 
 
 func (d *delimited) field() (_ any, more bool) {
 	quote, escape := d.format.FieldsEnclosedBy, d.format.FieldsEscapedBy
-	var text []byte
+	text := d.text[:0]
 	quoted, escapedN := d.skip(quote), false
 	for found := false; ; d.room-- {
-		if d.room < 0 {
+		if text = append(text, d.takePlain()...); d.room < 0 {
 			d.err = fmt.Errorf("a line of the file is %w: the limit is %d MiB", base.ErrTooLarge, maxLineBytes>>20)
 		}
 		if quoted && d.atEnd() {
@@ -128,7 +152,7 @@ func (d *delimited) field() (_ any, more bool) {
 			text, escapedN = append(text, c), c == 'N'
 		}
 	}
-	if escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {
+	if d.text = text; escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {
 		return nil, more
 	}
 	return string(text), more

@@ -1,7 +1,6 @@
 package mend
 
 import (
-	"bufio"
 	"io"
 	"slices"
 
@@ -19,7 +18,7 @@ import (
 type loadIter struct {
 	*plan.LoadData
 	file    io.Closer
-	lines   delimited
+	lines   *delimited
 	charset sql.CharacterSetID // of the file, if the statement names one
 	named   []int              // the ordinals of the columns that the INSERT expects, in its order
 	fed     []int              // those of them that fields go to
@@ -50,7 +49,7 @@ func buildLoad(ctx *sql.Context, n *plan.LoadData) (_ sql.RowIter, err error) {
 	if err != nil {
 		return nil, err
 	}
-	it.file, it.lines = file, delimited{format: n, in: bufio.NewReaderSize(file, 64<<10)}
+	it.file, it.lines = file, newDelimited(n, file)
 	for left := n.IgnoreNum; left > 0 && !it.lines.atEnd(); left-- {
 		it.lines.skipLine()
 	}

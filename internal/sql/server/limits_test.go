@@ -36,7 +36,7 @@ func TestHungryStatementsFailAlone(t *testing.T) {
 		"with recursive n(i, v) as (select 1, @v union all select i+1, v from n where i < 900) select count(*) from n",
 		"select @w, @w, @w, @w, @w, @w",
 		"set @a = @w, @b = @w, @c = @w, @d = @w, @e = @w, @f = @w",
-		"insert into t values (1, 1)" + strings.Repeat(",(1,1)", 300_000),
+		"insert into t values (1, 1+0)" + strings.Repeat(",(1,1)", 300_000), // literals alone would need no tree
 	} {
 		c.expect("error 3170", query)
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"strconv"
 	"unicode/utf8"
 
@@ -30,6 +31,9 @@ func (s *Session) plan(ctx *sql.Context, req *request) (queryPlan, error) {
 	if err != nil {
 		return queryPlan{}, err
 	}
+	if req.statement.Rows != nil {
+		return s.planAbridged(ctx, req.statement)
+	}
 	if s.run.procedures.depth == 0 { // a procedure's statements last for one call
 		if plan := s.reusePlan(ctx, req.statement, args); plan.node != nil {
 			return plan, nil
@@ -39,11 +43,33 @@ func (s *Session) plan(ctx *sql.Context, req *request) (queryPlan, error) {
 	for i, arg := range args {
 		bound[i] = arg
 	}
-	plan, err := s.analyze(ctx, req.statement, bound)
+	return s.planAfresh(ctx, req.statement, bound)
+}
+
+var errNeedsAllRows = errors.New("the statement cannot be planned by its first rows")
+
+// planAbridged plans a long INSERT by its first rows, if those are enough to go by.
+func (s *Session) planAbridged(ctx *sql.Context, st *statement.Statement) (queryPlan, error) {
+	plan, err := s.analyze(ctx, st, nil)
+	if err != errNeedsAllRows && !sql.ErrGeneratedColumnValue.Is(err) {
+		return plan, err
+	}
+	s.ClearWarnings()
+	if err = s.affordParsing(ctx, st.Text); err == nil {
+		st, err = st.Unabridged()
+	}
+	if err != nil {
+		return queryPlan{}, err
+	}
+	return s.planAfresh(ctx, st, nil)
+}
+
+func (s *Session) planAfresh(ctx *sql.Context, st *statement.Statement, args []sql.Expression) (queryPlan, error) {
+	plan, err := s.analyze(ctx, st, args)
 	if sql.ErrGeneratedColumnValue.Is(err) {
-		lenient := *req.statement
+		lenient := *st
 		if lenient.AST = s.withoutGeneratedValues(ctx, lenient.AST); lenient.AST != nil {
-			return s.analyze(ctx, &lenient, bound)
+			return s.analyze(ctx, &lenient, args)
 		}
 	}
 	return plan, err
@@ -77,6 +103,9 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 	}
 	if err == nil {
 		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
+	}
+	if err == nil && st.Rows != nil && !storage.Supply(ctx, node, st.Rows) {
+		err = errNeedsAllRows
 	}
 	if err == nil {
 		node, err = storage.Correct(ctx, node)

@@ -129,6 +129,9 @@ func (s *Session) Parse(text string, several bool) (st *statement.Statement, arg
 	if st, args = s.templates.Match(text, s.ParserOptions()); st != nil {
 		return st, args, "", nil
 	}
+	if st, rest := statement.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
+		return st, nil, rest, nil
+	}
 	if err := s.affordParsing(s.process.life, text); err != nil {
 		return nil, nil, "", err
 	}

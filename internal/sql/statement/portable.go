@@ -27,6 +27,10 @@ func originOf(options sqlparser.ParserOptions, share bool) origin {
 	return origin(0).with(ansiQuotes, options.AnsiQuotes).with(pipesAsConcat, options.PipesAsConcat).with(forShare, share)
 }
 
+func (o origin) options() sqlparser.ParserOptions {
+	return sqlparser.ParserOptions{AnsiQuotes: o&ansiQuotes != 0, PipesAsConcat: o&pipesAsConcat != 0}
+}
+
 // Use returns the statement that makes a database the current one.
 func Use(name string) *Statement {
 	table := sqlparser.NewTableIdent(name)
@@ -47,11 +51,13 @@ func Decode(data []byte) (*Statement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("a statement is missing")
 	}
-	from, parse := origin(data[0]), ParseOne
+	from, text, parse := origin(data[0]), string(data[1:]), ParseOne
 	if from&prepared != 0 {
 		parse = Prepare
+	} else if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
+		return s, nil
 	}
-	s, err := parse(string(data[1:]), sqlparser.ParserOptions{AnsiQuotes: from&ansiQuotes != 0, PipesAsConcat: from&pipesAsConcat != 0})
+	s, err := parse(text, from.options())
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,7 @@ const (
 type Statement struct {
 	Text    string
 	AST     sqlparser.Statement
+	Rows    *Rows // if it is abridged
 	Kind    Kind
 	Params  int  // how many placeholders it has, if it came from Prepare
 	Spatial bool // it names a spatial type

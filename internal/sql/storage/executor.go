@@ -112,19 +112,19 @@ func (x executor) buildInsert(ctx *sql.Context, n *plan.InsertInto, r sql.Row) (
 		corrected.Source = replaceRowSource(n.Source, exact)
 		return x.base.Build(ctx, &corrected, r)
 	}
-	if ahead := lookingAhead(ctx, n, source); ahead != nil {
+	readFirst, upsert := reads(ctx, source, target.Name()), n.OnDupExprs.HasUpdates()
+	if ahead := lookingAhead(ctx, n, source); ahead != nil && !readFirst {
 		corrected := *n
 		corrected.Source = replaceRowSource(n.Source, ahead)
 		return x.base.Build(ctx, &corrected, r)
 	}
-	readFirst, upsert := reads(ctx, source, target.Name()), n.OnDupExprs.HasUpdates()
 	if !readFirst && !upsert {
 		return nil, nil
 	}
 	corrected := *n
 	corrected.Destination = &destination{n.Destination, target, exactSchema(n.Destination.Schema(ctx))}
 	if readFirst {
-		corrected.Source = replaceRowSource(n.Source, buffered{source})
+		corrected.Source = replaceRowSource(n.Source, lookAhead{Node: buffered{source}, table: destinationOf(ctx, n)})
 	}
 	if upsert {
 		corrected.OnDupExprs = correctAssignments(ctx, n.OnDupExprs, n.Ignore)

@@ -38,8 +38,10 @@ func (f *fixture) start(first ...string) {
 	f.exec(first...)
 }
 
-func (f *fixture) connect() *client {
-	c := &client{f.t, f.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{})}
+func (f *fixture) connect() *client { return f.connectWith(session.Conn{}) }
+
+func (f *fixture) connectWith(conn session.Conn) *client {
+	c := &client{f.t, f.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, conn)}
 	f.t.Cleanup(c.Close)
 	c.SetCurrentDatabase("d")
 	return c

@@ -6,42 +6,62 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
-// lookAhead yields the rows of an INSERT ... VALUES. Each has its unique keys
+// maxAheadBytes bounds the rows that wait their turn while their pages are loaded.
+const maxAheadBytes = 4 << 20
+
+// lookAhead yields the rows of an INSERT or a LOAD DATA. Each has its unique keys
 // checked in turn, so once one has been slow it loads the pages for those to come.
 type lookAhead struct {
 	sql.Node
 	table   *table
-	columns []string
-	tuples  [][]sql.Expression
+	columns []string // of the rows, or nil if they are whole
 }
 
-// lookingAhead returns source with a lookAhead, or nil if that would be of no use.
+// lookingAhead returns source with a lookAhead, or nil if that would be of no use or
+// could be noticed. It goes beneath the defaults, so that no id is drawn early.
 func lookingAhead(ctx *sql.Context, n *plan.InsertInto, source sql.Node) sql.Node {
 	project, ok := source.(*plan.Project)
 	if !ok {
 		return nil
 	}
-	values, ok := project.Child.(*plan.Values)
-	if !ok || len(values.ExpressionTuples) <= 2 {
+	switch given := project.Child.(type) {
+	case lookAhead:
+		return nil
+	case literals:
+	case *plan.Values: // which are all evaluated at the start
+		if len(given.ExpressionTuples) <= 2 {
+			return nil
+		}
+	default:
+		if writesElsewhere(n) {
+			return nil
+		}
+	}
+	t := destinationOf(ctx, n)
+	if t == nil {
 		return nil
 	}
-	ahead := lookAhead{Node: source, table: destinationOf(ctx, n), columns: n.ColumnNames, tuples: values.ExpressionTuples}
-	if ahead.table == nil {
-		return nil
-	}
-	return ahead
+	ahead := *project
+	ahead.Child = lookAhead{project.Child, t, n.ColumnNames}
+	return &ahead
+}
+
+// writesElsewhere reports whether inserting one row might change how a later one is read.
+func writesElsewhere(n *plan.InsertInto) bool {
+	_, beforeTrigger := n.Source.(*plan.TriggerExecutor)
+	_, foreignKeys := n.Destination.(*plan.ForeignKeyHandler)
+	return beforeTrigger || n.HasAfterTrigger || foreignKeys && (n.IsReplace || n.OnDupExprs.HasUpdates())
 }
 
 func (l lookAhead) Children() []sql.Node { return []sql.Node{l.Node} }
 
 func (l lookAhead) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r sql.Row) (sql.RowIter, error) {
 	source, err := builder.Build(ctx, l.Node, r)
-	if err != nil {
-		return nil, err
+	if err != nil || l.table == nil {
+		return source, err
 	}
 	return &lookAheadIter{RowIter: source, lookAhead: l}, nil
 }
@@ -49,65 +69,112 @@ func (l lookAhead) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r
 type lookAheadIter struct {
 	sql.RowIter
 	lookAhead
-	next, loaded int // in tuples
-	yieldedAt    time.Time
+	ahead     []earlyRow
+	yieldedAt time.Time
 }
 
-func (it *lookAheadIter) Next(ctx *sql.Context) (sql.Row, error) {
-	if it.next > it.loaded && it.next < len(it.tuples) && time.Since(it.yieldedAt) > slowRead {
-		it.loaded = min(it.next+lastWindow, len(it.tuples))
-		if err := it.prefetch(ctx, it.tuples[it.next:it.loaded]); err != nil {
+// earlyRow is a row that was read before its turn, with the warnings that reading it gave.
+type earlyRow struct {
+	result
+	warnings []*sql.Warning
+}
+
+func (it *lookAheadIter) Next(ctx *sql.Context) (r sql.Row, err error) {
+	if len(it.ahead) == 0 && !it.yieldedAt.IsZero() && time.Since(it.yieldedAt) > slowRead {
+		it.readAhead(ctx)
+		if err := it.prefetch(ctx); err != nil {
 			return nil, err
 		}
 	}
-	it.next, it.yieldedAt = it.next+1, time.Now()
-	return it.RowIter.Next(ctx)
+	if len(it.ahead) == 0 {
+		r, err = it.RowIter.Next(ctx)
+	} else {
+		next := it.ahead[0]
+		r, err, it.ahead = next.row, next.err, it.ahead[1:]
+		giveWarnings(ctx, next.warnings)
+	}
+	it.yieldedAt = time.Now()
+	return r, err
 }
 
-func (l lookAhead) prefetch(ctx *sql.Context, tuples [][]sql.Expression) error {
-	tx, t, err := l.table.open(ctx)
+func (it *lookAheadIter) readAhead(ctx *sql.Context) {
+	defer giveWarnings(ctx, takeWarnings(ctx))
+	var err error
+	for bytes := 0; err == nil && len(it.ahead) < lastWindow && bytes < maxAheadBytes; {
+		var r sql.Row
+		r, err = it.RowIter.Next(ctx)
+		it.ahead, bytes = append(it.ahead, earlyRow{result{r.Copy(), err}, takeWarnings(ctx)}), bytes+rowBytes(r)
+	}
+}
+
+// takeWarnings removes the statement's warnings, and returns them newest first.
+func takeWarnings(ctx *sql.Context) []*sql.Warning {
+	warnings := ctx.Session.Warnings()
+	if ctx.Session.ClearWarnings(); ctx.Session.WarningCount() > 0 {
+		return nil // @@lock_warnings keeps them where they are
+	}
+	return warnings
+}
+
+func giveWarnings(ctx *sql.Context, warnings []*sql.Warning) {
+	for _, w := range slices.Backward(warnings) {
+		ctx.Session.Warn(w)
+	}
+}
+
+func (it *lookAheadIter) prefetch(ctx *sql.Context) error {
+	tx, t, err := it.table.open(ctx)
 	if err != nil {
 		return err
 	}
-	ordinals := make([]int, len(l.columns))
-	for i, name := range l.columns {
-		ordinals[i] = t.layout.schema.IndexOfColName(name)
-	}
+	l := t.layout
+	unique := slices.DeleteFunc(slices.Concat([]*index{l.primary}, l.secondaries), func(ix *index) bool {
+		return len(ix.parts) == 0 || !ix.isPrimary() && !ix.def.Unique
+	})
+	positions := l.positionsIn(it.columns, unique)
 	var keys [][]byte
-	for _, tuple := range tuples {
-		keys = t.layout.appendUniqueKeys(ctx, keys, t.layout.literalsOf(tuple, ordinals))
+	for _, early := range it.ahead {
+		keys = l.appendKeys(ctx, keys, unique, l.partialRow(early.row, positions))
 	}
 	return tx.Prefetch(ctx, keys)
 }
 
-// literalsOf returns as much of a row as is known without evaluating anything,
-// which might have an effect. The rest is NULL.
-func (l *layout) literalsOf(tuple []sql.Expression, ordinals []int) sql.Row {
-	r := make(sql.Row, len(l.schema))
-	for i, e := range tuple[:min(len(tuple), len(ordinals))] {
-		if wrapper, ok := e.(*expression.Wrapper); ok {
-			e = wrapper.Unwrap()
+// positionsIn returns where each column of the table is among those named, or -1 if
+// it is not, or if none of the indexes has it.
+func (l *layout) positionsIn(names []string, indexes []*index) []int {
+	positions := slices.Repeat([]int{-1}, len(l.schema))
+	for _, ix := range indexes {
+		for _, p := range ix.parts {
+			if positions[p.ordinal] = p.ordinal; len(names) > 0 {
+				positions[p.ordinal] = positionOf(l.schema[p.ordinal], names)
+			}
 		}
-		if literal, ok := e.(*expression.Literal); ok && ordinals[i] >= 0 {
-			if v, _, err := l.schema[ordinals[i]].Type.Convert(context.Background(), literal.Val); err == nil {
-				r[ordinals[i]] = v
+	}
+	return positions
+}
+
+// partialRow returns a row with the values at those positions, if they fit. The rest are NULL.
+func (l *layout) partialRow(given sql.Row, positions []int) sql.Row {
+	r := make(sql.Row, len(l.schema))
+	for i, at := range positions {
+		if 0 <= at && at < len(given) {
+			if v, _, err := l.schema[i].Type.Convert(context.Background(), given[at]); err == nil {
+				r[i] = v
 			}
 		}
 	}
 	return r
 }
 
-// appendUniqueKeys leaves out those with a NULL, and those that the insert itself will refuse.
-func (l *layout) appendUniqueKeys(ctx *sql.Context, keys [][]byte, r sql.Row) [][]byte {
+// appendKeys leaves out those with a NULL, and those that the insert itself will refuse.
+func (l *layout) appendKeys(ctx *sql.Context, keys [][]byte, indexes []*index, r sql.Row) [][]byte {
 	r, err := l.conform(ctx, r)
 	if err != nil {
 		return keys
 	}
-	for _, ix := range slices.Concat([]*index{l.primary}, l.secondaries) {
-		if len(ix.parts) > 0 && (ix.isPrimary() || ix.def.Unique) {
-			if key, hasNull, err := ix.key(ctx, r, 0); err == nil && !hasNull {
-				keys = append(keys, key)
-			}
+	for _, ix := range indexes {
+		if key, hasNull, err := ix.key(ctx, r, 0); err == nil && !hasNull {
+			keys = append(keys, key)
 		}
 	}
 	return keys

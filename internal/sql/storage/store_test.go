@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/sql/session"
 )
 
 func TestColdRowsAreFetchedTogether(t *testing.T) {
@@ -60,20 +62,38 @@ func TestColdKeysOfAnInsertAreCheckedTogether(t *testing.T) {
 		})
 		f.checkpoint()
 		store.SetFaults(simstore.Faults{Latency: simstore.Fixed(125 * time.Millisecond)})
-		for round, form := range []string{"values", "(id, code, padding) values"} {
+		forms := []string{
+			"insert into wide values #",
+			"insert /* parsed */ into wide (id, code, padding) values #",
+			"insert into wide (code, id) select code, id from staged",
+			"insert into wide select * from staged where exists (select * from wide where id = 2)",
+			`load data local infile 'staged' into table wide fields terminated by ',' enclosed by "'" lines starting by '(' terminated by ')'`,
+		}
+		for round, form := range forms {
 			var tuples []string
 			for i := range added {
-				tuples = append(tuples, fmt.Sprintf("(%d, '%02x%d', '')", 2*(i*rows/added+round)+1, 256*i/added, round))
+				tuples = append(tuples, fmt.Sprintf("(%d,'%02x%d','')", 2*(i*rows/added+round)+1, 256*i/added, round))
 			}
+			values := strings.Join(tuples, ", ")
+			f.exec("drop table if exists staged", "create table staged like wide", "insert into staged values "+values)
 			f.crash()
-			f.exec("select * from wide where id = 2")
+			loader := f.connectWith(session.Conn{ReadFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(values)), nil }})
+			loader.exec("select * from wide where id = 2")
 			began := time.Now()
-			f.exec("insert into wide " + form + strings.Join(tuples, ", "))
+			loader.exec(strings.Replace(form, "#", values, 1))
 			if t.Logf("%d scattered rows: %v", added, time.Since(began)); time.Since(began) > 1500*time.Millisecond {
-				t.Error("too slow")
+				t.Errorf("too slow: %s", form)
 			}
 		}
-		f.expect("select count(*) from wide", fmt.Sprint(rows+2*added))
+		f.expect("select count(*) from wide", fmt.Sprint(rows+len(forms)*added))
+
+		// Rows that are read early give their warnings in their turn, so none if that never comes.
+		const failing = "insert into wide (id, code) select if(id < 9000, id + 20, id - 1), concat('w', id, concat(id, 'x') + 0) from staged order by id"
+		warnings := func() string { f.expect(failing, "error 1062"); return f.answer("show warnings") }
+		f.crash()
+		if cold, warm := warnings(), warnings(); cold != warm || cold == "" {
+			t.Errorf("cold:\n%s\nwarm:\n%s", cold, warm)
+		}
 	})
 }
 

@@ -1,0 +1,323 @@
+package statement
+
+import (
+	"io"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// A dump is mostly INSERTs of thousands of rows of literals. A syntax tree and a
+// plan for each literal cost as much as storing it. So the parser is shown only the
+// first rows, and the values are read from the text as they are inserted.
+//
+// Whatever is not plainly such a statement is left to the parser, errors included.
+
+const (
+	minAbridgedBytes = 1 << 10
+	// parsedRows keeps the statement one of several rows, for all who look at its tree.
+	parsedRows = 2
+	// maxNumberBytes leaves out the numbers that the planner may refuse, or take for text.
+	maxNumberBytes = 30
+
+	blanks = " \t\r\n"
+)
+
+// Rows is all the rows of an abridged statement, as text that is known to be well formed.
+type Rows struct {
+	text    string
+	counted []bool // for each column
+}
+
+// Counted reports whether a column has only whole numbers other than zero, so
+// that AUTO_INCREMENT would generate none of its values.
+func (r *Rows) Counted(column int) bool { return r.counted[column] }
+
+// Abridge is Parse for a long INSERT or REPLACE of literals, and returns nil for
+// anything else. The statement's AST has only the first of its Rows.
+func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest string) {
+	if len(text) < minAbridgedBytes {
+		return nil, ""
+	}
+	text = sql.RemoveSpaceAndDelimiter(text, ';')
+	start := startOfRows(text)
+	if start < 0 {
+		return nil, ""
+	}
+	c, rows, parsed := cursor{text: text, at: start}, &Rows{}, 0
+	for n := 1; n == 1 || c.skip(','); n++ {
+		if !rows.survey(&c) {
+			return nil, ""
+		} else if n == parsedRows {
+			parsed = c.at
+		}
+	}
+	end := c.at
+	if parsed == 0 || end < len(text) && !c.skip(';') {
+		return nil, ""
+	}
+	s, err := ParseOne(text[:parsed], options)
+	if err != nil || !insertsRows(s.AST, parsedRows) {
+		return nil, ""
+	}
+	s.Text, s.Rows, rows.text = strings.TrimRight(text[:end], blanks), rows, text[start:end]
+	return s, strings.TrimLeft(text[end:], separators)
+}
+
+// Unabridged parses all of a statement that has Rows.
+func (s *Statement) Unabridged() (*Statement, error) { return ParseOne(s.Text, s.origin.options()) }
+
+// startOfRows returns the offset just past the VALUES of an INSERT, or -1.
+func startOfRows(text string) int {
+	if verb := text[:wordBytes(text)]; !strings.EqualFold(verb, "insert") && !strings.EqualFold(verb, "replace") {
+		return -1
+	}
+	for at := 0; at < len(text); {
+		switch word := text[at : at+wordBytes(text[at:])]; {
+		case strings.EqualFold(word, "values"):
+			return at + len(word)
+		case word != "":
+			at += len(word)
+		case text[at] == '`':
+			name, _, _ := strings.Cut(text[at+1:], "`")
+			at += len(name) + 2
+		case strings.IndexByte(blanks+"(),.", text[at]) >= 0:
+			at++
+		default:
+			return -1
+		}
+	}
+	return -1
+}
+
+func insertsRows(ast sqlparser.Statement, n int) bool {
+	if insert, ok := ast.(*sqlparser.Insert); ok {
+		rows, ok := insert.Rows.(*sqlparser.AliasedValues)
+		return ok && len(rows.Values) == n
+	}
+	return false
+}
+
+// survey passes over a row, if it is of literals and as wide as those before it.
+func (r *Rows) survey(c *cursor) bool {
+	if !c.skip('(') {
+		return false
+	}
+	first, width := r.counted == nil, 0
+	for ; width == 0 || c.skip(','); width++ {
+		if first {
+			r.counted = append(r.counted, true)
+		}
+		kind, text := c.literal()
+		if kind == noLiteral || width == len(r.counted) {
+			return false
+		} else if kind != wholeNumber || strings.TrimLeft(text, "-0") == "" {
+			r.counted[width] = false
+		}
+	}
+	return width == len(r.counted) && c.skip(')')
+}
+
+type literalKind int
+
+const (
+	noLiteral literalKind = iota
+	null
+	wholeNumber
+	fraction // or it has an exponent
+	hexNumber
+	plainString
+	escapedString
+)
+
+// cursor reads tokens, and the blanks around them.
+type cursor struct {
+	text string
+	at   int
+}
+
+// peek returns zero at the end.
+func (c *cursor) peek() byte {
+	if c.at < len(c.text) {
+		return c.text[c.at]
+	}
+	return 0
+}
+
+func (c *cursor) skipBlanks() {
+	for b := c.peek(); b == ' ' || b == '\n' || b == '\t' || b == '\r'; b = c.peek() {
+		c.at++
+	}
+}
+
+func (c *cursor) skip(punctuation byte) bool {
+	if c.skipBlanks(); c.peek() != punctuation {
+		return false
+	}
+	c.at++
+	c.skipBlanks()
+	return true
+}
+
+func (c *cursor) skipDigits() (some bool) {
+	for ; c.peek()-'0' <= 9; c.at++ {
+		some = true
+	}
+	return some
+}
+
+// literal returns a string without its quotes. It need not check what follows, as
+// its callers accept only a comma or a parenthesis there.
+func (c *cursor) literal() (_ literalKind, text string) {
+	switch rest := c.text[c.at:]; {
+	case c.peek() == '\'':
+		return c.quoted()
+	case strings.HasPrefix(rest, "0x"):
+		c.at = len(c.text) - len(strings.TrimLeft(rest[2:], "0123456789abcdefABCDEF"))
+		return hexNumber, rest[:len(rest)-len(c.text[c.at:])]
+	case c.peek()|0x20 == 'n' && strings.EqualFold(rest[:wordBytes(rest)], "null"):
+		c.at += len("null")
+		return null, ""
+	}
+	return c.number()
+}
+
+func (c *cursor) number() (kind literalKind, text string) {
+	start := c.at
+	if c.peek() == '-' {
+		c.at++
+	}
+	if kind = wholeNumber; !c.skipDigits() {
+		return noLiteral, ""
+	}
+	if c.peek() == '.' {
+		kind, c.at = fraction, c.at+1
+		c.skipDigits()
+	}
+	if c.peek()|0x20 == 'e' {
+		if kind, c.at = fraction, c.at+1; c.peek() == '+' || c.peek() == '-' {
+			c.at++
+		}
+		c.skipDigits()
+		if _, err := strconv.ParseFloat(c.text[start:c.at], 64); err != nil {
+			return noLiteral, ""
+		}
+	}
+	if c.at-start > maxNumberBytes {
+		return noLiteral, ""
+	}
+	return kind, c.text[start:c.at]
+}
+
+func (c *cursor) quoted() (kind literalKind, text string) {
+	start := c.at + 1
+	for kind, c.at = plainString, start; ; c.at++ {
+		part, _, closed := strings.Cut(c.text[c.at:], "'")
+		if !closed {
+			return noLiteral, ""
+		} else if c.at += len(part); strings.IndexByte(part, '\\') >= 0 {
+			if kind = escapedString; (len(part)-len(strings.TrimRight(part, `\`)))%2 == 1 {
+				continue
+			}
+		}
+		if c.at++; c.peek() != '\'' {
+			return kind, c.text[start : c.at-1]
+		}
+		kind = escapedString
+	}
+}
+
+// Read yields the values that the planner would have made of the rows.
+func (r *Rows) Read(ctx *sql.Context) sql.RowIter {
+	return &rowReader{cursor: cursor{text: r.text}, width: len(r.counted), planner: planbuilder.New(ctx, nil, nil)}
+}
+
+type rowReader struct {
+	cursor
+	width   int
+	planner *planbuilder.Builder // for the rarer kinds of number
+}
+
+func (r *rowReader) Close(*sql.Context) error { return nil }
+
+func (r *rowReader) Next(ctx *sql.Context) (_ sql.Row, err error) {
+	if r.skip(','); !r.skip('(') {
+		return nil, io.EOF
+	}
+	row := make(sql.Row, r.width)
+	for i := 0; i < r.width && err == nil; i++ {
+		r.skip(',')
+		row[i], err = r.value(ctx)
+	}
+	r.skip(')')
+	return row, err
+}
+
+func (r *rowReader) value(ctx *sql.Context) (any, error) {
+	planned := func(t sqlparser.ValType, text string) sql.Expression {
+		return r.planner.ConvertVal(&sqlparser.SQLVal{Type: t, Val: []byte(text)})
+	}
+	switch kind, text := r.literal(); kind {
+	case plainString:
+		return text, nil
+	case escapedString:
+		return unescape(text), nil
+	case wholeNumber:
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			return narrowest(n), nil
+		}
+		return planned(sqlparser.IntVal, text).Eval(ctx, nil)
+	case fraction:
+		if size, negative := strings.CutPrefix(text, "-"); negative {
+			return expression.NewUnaryMinus(planned(sqlparser.FloatVal, size)).Eval(ctx, nil)
+		}
+		return planned(sqlparser.FloatVal, text).Eval(ctx, nil)
+	case hexNumber:
+		return planned(sqlparser.HexNum, text).Eval(ctx, nil)
+	}
+	return nil, nil
+}
+
+// narrowest gives n the type that the planner would. What a column makes of a number may depend on that.
+func narrowest(n int64) any {
+	switch {
+	case n == int64(int8(n)):
+		return int8(n)
+	case 0 < n && n <= math.MaxUint8:
+		return uint8(n)
+	case n == int64(int16(n)):
+		return int16(n)
+	case 0 < n && n <= math.MaxUint16:
+		return uint16(n)
+	case n == int64(int32(n)):
+		return int32(n)
+	case 0 < n && n <= math.MaxUint32:
+		return uint32(n)
+	}
+	return n
+}
+
+func unescape(text string) string {
+	var out strings.Builder
+	out.Grow(len(text))
+	for {
+		i := strings.IndexAny(text, `\'`)
+		if i < 0 {
+			out.WriteString(text)
+			return out.String()
+		}
+		b := text[i+1]
+		if meant := sqltypes.SQLDecodeMap[b]; meant != sqltypes.DontEscape {
+			b = meant
+		}
+		out.WriteString(text[:i])
+		out.WriteByte(b)
+		text = text[i+2:]
+	}
+}
