@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
@@ -49,25 +50,30 @@ func (g *gatherer) add(commit base.Commit, b kv.Batch) {
 }
 
 // finish copies the writes that are left, so that they do not hold on to the log.
+// Their keys lie together and in order, since all that follows reads them so.
 func (g *gatherer) finish() Changes {
-	size := 0
-	g.Writes = make([]kv.Write, 0, len(g.latest))
+	var keyBytes, valueBytes int
 	for key, value := range g.latest {
-		size += len(key) + len(value)
+		keyBytes, valueBytes = keyBytes+len(key), valueBytes+len(value)
 	}
-	arena := make([]byte, 0, size)
-	for key, value := range g.latest {
-		start := len(arena)
-		arena = append(append(arena, key...), value...)
-		w := kv.Write{Key: slices.Clip(arena[start : start+len(key)])}
-		if value.Exists() {
-			w.Value = slices.Clip(arena[start+len(key):])
+	keys, values := make(arena, 0, keyBytes), make(arena, 0, valueBytes)
+	g.Writes = make([]kv.Write, 0, len(g.latest))
+	for _, key := range slices.Sorted(maps.Keys(g.latest)) {
+		w := kv.Write{Key: keys.copy([]byte(key))}
+		if value := g.latest[key]; value.Exists() {
+			w.Value = values.copy(value)
 		}
 		g.Writes = append(g.Writes, w)
 	}
-	slices.SortFunc(g.Writes, kv.ByKey)
-	g.bytes = int64(size + writeOverheadBytes*(len(g.Writes)+len(g.Clears)+len(g.Blobs)))
+	g.bytes = int64(keyBytes + valueBytes + writeOverheadBytes*(len(g.Writes)+len(g.Clears)+len(g.Blobs)))
 	return g.Changes
+}
+
+type arena []byte
+
+func (a *arena) copy(data []byte) []byte {
+	*a = append(*a, data...)
+	return slices.Clip((*a)[len(*a)-len(data):])
 }
 
 // then returns the effect of c followed by later. It uses both up.
@@ -86,7 +92,7 @@ func (c Changes) then(later Changes) Changes {
 	}
 }
 
-// Nearly every comparison of a long merge misses the processor's cache, so it is
+// A long merge would hold up all the workers before it, so it is
 // cut up by key, into as many as mergeWays parts of about splitWrites or more.
 const (
 	mergeWays   = 8
