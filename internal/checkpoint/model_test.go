@@ -119,6 +119,7 @@ func (h *history) step(t *rapid.T, sizes checkpoint.Sizes) {
 	// Old blobs too, even dead ones, so that references are shared and move.
 	blobs := append([]base.BlobRef{h.newBlob()}, h.blobs[max(0, len(h.blobs)-4):]...)
 	in := checkpoint.Input{Changes: treetest.Batch(t, blobs), Blobs: blobs[:2], Sizes: sizes}
+	in.Sizes.Hurried = rapid.Bool().Draw(t, "hurried")
 	if rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(append(h.packs(t), h.NewID())), 1, 5).Draw(t, "packs")
 	}

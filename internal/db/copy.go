@@ -92,8 +92,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	pages := pack.NewStore(d.env.StoreFor(first.DB), d.env.Cache, first.Lineage)
 	last := base.ObjectID{Epoch: first.Epoch}
 	newID := func() base.ObjectID { last.Number++; return last }
-	sizes := d.opts.Sizes
-	sizes.Workers = 1 + runtime.GOMAXPROCS(0)/2 // somebody is waiting for these
+	sizes := d.hurriedSizes()
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
 		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes}
 		if state, err = checkpoint.Write(ctx, pages, newID, state, in); err == nil {
@@ -102,6 +101,13 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 		return err
 	})
 	return state, err
+}
+
+// hurriedSizes are for replaying the log, which somebody is waiting for.
+func (d *DB) hurriedSizes() checkpoint.Sizes {
+	sizes := d.opts.Sizes
+	sizes.Hurried, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
+	return sizes
 }
 
 // firstOfCopy begins a copy's first manifest. Its epoch is above any that it can

@@ -62,7 +62,7 @@ func (v *View) writeScratch(ctx context.Context, onto tree.Tree, c replay.Change
 		return id
 	}, cmp.Or(d.opts.Sizes.PackBytes, pack.DefaultBytes))
 	defer w.Close()
-	root, _, err := onto.Apply(ctx, w, d.opts.Sizes.Shape, c.Batch)
+	root, _, err := onto.Apply(ctx, w, d.hurriedSizes().Shape, c.Batch)
 	if err != nil {
 		return onto, err
 	}

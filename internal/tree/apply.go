@@ -24,6 +24,9 @@ type Shape struct {
 	// WritesPerPage is about how many writes for each child may wait in a node's
 	// delta pages: see journal/delta-pages.md.
 	WritesPerPage int
+	// Hurried lets several times as many wait, so that the new tree is ready sooner.
+	// If it is changed again, later Applys send them down a part at a time.
+	Hurried bool
 	// Workers is how many cores an Apply may use. By default most are left to queries.
 	Workers int
 }

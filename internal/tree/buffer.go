@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -10,62 +9,11 @@ import (
 	"github.com/varvedb/varve/internal/page"
 )
 
-const (
-	defaultWritesPerPage = 12
-	// Large writes stop waiting sooner: when they come to this share of the
-	// pages that they would rewrite. It bounds the space that delta pages add.
-	maxBufferedShare = 0.25
-	// No child gets more than this many times its share of waiting writes. Rows
-	// appended to a table would otherwise pile up behind one entry, on the
-	// allowance of its neighbours, for every scan of the newest rows to sort.
-	maxCrowding = 8
-)
-
-// shouldBuffer decides whether s's writes join its delta pages, or go down to
-// its children with all that is there. Going down costs a page for each child
-// that is touched, so it waits until that buys enough writes. Appends and bulk
-// changes touch few children for their number, and never wait.
-func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
-	if s.root.IsZero() || len(s.clears) > 0 || len(s.drains) > 0 {
-		return false
-	}
-	newBytes := entriesBytes(s.writes)
-	writes, size := len(s.writes), int64(newBytes)
-	for _, delta := range deltas {
-		writes, size = writes+int(delta.Keys), size+delta.Bytes
-	}
-	touched, pageBytes, perPage := 0, a.shape.pageBytes(0), cmp.Or(a.shape.WritesPerPage, defaultWritesPerPage)
-	for i := range children {
-		if waiting := children[i].waiting(); waiting > maxCrowding*perPage || children[i].urgent() {
-			return false
-		} else if waiting > 0 {
-			touched++
-		}
-	}
-	// Nodes that were loaded together fill at the same rate. With one limit for
-	// all, a single checkpoint would rewrite the whole table. A child's checksum
-	// is a random number that holds still for as long as the node buffers.
-	luck := 0.5 + float64(children[0].root.Page.Sum%1024)/1024
-	return float64(writes) <= luck*float64(touched*perPage) &&
-		float64(size) <= luck*float64(touched*pageBytes)*maxBufferedShare &&
-		len(deltas)+3*newBytes/pageBytes <= maxDeltas/2 // with room for any way that cut falls
-}
-
-// urgent reports whether a write for the slot is likely to free a blob. That is
-// accounted only when the write reaches its leaf, and someone who deletes an
-// image does not expect it to be kept until its neighbours change. So no delta
-// page refers to a blob.
-func (s *slot) urgent() bool {
-	return slices.ContainsFunc(s.writes, func(w kv.Write) bool {
-		return w.Value.HasBlobs() || s.root.Blobs && !w.Value.Exists()
-	})
-}
-
 // buffer writes a new version of n that has s's writes in delta pages.
 func (a *applier) buffer(ctx context.Context, s *slot, n node, children []slot, deltas []Root) error {
 	writes := s.writes
-	// Topping up the last page keeps a trickle of writes from making many tiny ones.
-	if last := len(deltas) - 1; last >= 0 && deltas[last].Bytes < int64(a.shape.pageBytes(0)/2) {
+	if a.shouldTopUp(deltas) {
+		last := len(deltas) - 1
 		var err error
 		if writes, err = a.takeBack(ctx, deltas[last:], s.change); err != nil {
 			return err

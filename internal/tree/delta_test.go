@@ -65,6 +65,58 @@ func TestNodesEmptyAtDifferentTimes(t *testing.T) {
 	})
 }
 
+// hurry gives each leaf of a loaded table 30 writes, which is more than may usually wait.
+func (f *fixture) hurry(keys int) {
+	f.shape.Hurried = true
+	for i := range 10 {
+		f.apply(puts(i, keys, leafKeys/3, "b"))
+	}
+	f.shape.Hurried = false
+}
+
+func TestAHurriedApplyLeavesMoreWaiting(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.apply(puts(0, 20_000, 1, "a"))
+		leaves := f.list(page.Leaf)
+		if f.hurry(20_000); !slices.Equal(f.list(page.Leaf), leaves) {
+			f.Fatal("leaves were written")
+		}
+		f.chill()
+		f.list(page.Interior)
+		f.shape.Hurried = true
+		if f.apply(puts(10, 20_000, 10*leafKeys, "c")); f.Gets.Load() != 0 {
+			f.Fatalf("%d pages were read", f.Gets.Load())
+		}
+		if f.apply(puts(0, 20_000, 2, "d")); slices.Contains(f.list(page.Leaf), leaves[0]) {
+			f.Fatal("there is no limit")
+		}
+	})
+}
+
+func TestOverfullNodesEmptyAtDifferentTimes(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.apply(puts(0, 100_000, 1, "a"))
+		f.hurry(100_000)
+		old := make(map[pack.Pointer]bool)
+		for _, leaf := range f.list(page.Leaf) {
+			old[leaf.Page] = true
+		}
+		leaves := len(old)
+		for i := range 20 {
+			before := len(old)
+			for _, freed := range f.apply(puts(i, 100_000, leafKeys, "c")).Freed {
+				delete(old, freed)
+			}
+			if before-len(old) > leaves/2 {
+				f.Fatalf("one Apply replaced %d leaves of %d", before-len(old), leaves)
+			}
+		}
+		if len(old) > leaves*3/4 {
+			f.Fatalf("%d leaves of %d are still as they were", len(old), leaves)
+		}
+	})
+}
+
 func TestATrickleMakesFewPages(t *testing.T) {
 	run(t, func(f *fixture) {
 		f.apply(puts(0, 1500, 1, "a"))
