@@ -218,6 +218,18 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 	if err != nil {
 		return err
 	}
+	if plan.direct != nil {
+		err = plan.direct.answer(ctx, out)
+	} else {
+		err = s.iterate(ctx, req, plan, out)
+	}
+	if err != nil || s.WarningCount() == 0 {
+		return err
+	}
+	return mend.StrictError(ctx, req.statement.AST)
+}
+
+func (s *Session) iterate(ctx *sql.Context, req *request, plan queryPlan, out *output) error {
 	schema, rows, err := s.build(ctx, plan)
 	if err != nil {
 		return err
@@ -226,10 +238,7 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
 	}
 	out.begin(ctx, schema)
-	if err := out.drain(ctx, rows); err != nil || s.WarningCount() == 0 {
-		return err
-	}
-	return mend.StrictError(ctx, req.statement.AST)
+	return out.drain(ctx, rows)
 }
 
 // takesSelectLimit reports whether @@sql_select_limit applies to a client's statement.

@@ -24,6 +24,8 @@ import (
 type queryPlan struct {
 	node  sql.Node
 	flags *sql.QueryFlags
+
+	direct *directPlan // a quicker way to run it, if it is cached and has one
 }
 
 func (s *Session) plan(ctx *sql.Context, req *request) (queryPlan, error) {
@@ -110,7 +112,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 	if err == nil {
 		node, err = storage.Correct(ctx, node)
 	}
-	return queryPlan{node, flags}, err
+	return queryPlan{node: node, flags: flags}, err
 }
 
 func (s *Session) build(ctx *sql.Context, plan queryPlan) (sql.Schema, sql.RowIter, error) {

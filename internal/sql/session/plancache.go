@@ -95,7 +95,7 @@ func (s *Session) makePlan(ctx *sql.Context, st *statement.Statement, args []*ex
 		if c.types = append(c.types, arg.Typ); arg.Val == nil {
 			late[i] = arg
 		} else if types.IsInteger(arg.Typ) || types.IsText(arg.Typ) || types.IsFloat(arg.Typ) {
-			late[i] = &parameter{i, arg.Typ}
+			late[i] = &parameter{i, arg.Typ, &s.run}
 		} else {
 			return nil
 		}
@@ -121,6 +121,7 @@ func (s *Session) makePlan(ctx *sql.Context, st *statement.Statement, args []*ex
 	}
 	if s.WarningCount() == 0 && !s.run.irreversible && reusable(ctx, made.node) {
 		c.queryPlan = made
+		c.direct = s.compile(ctx, made.node)
 	}
 	s.ClearWarnings()
 	if insert, ok := made.node.(*plan.InsertInto); ok {
@@ -177,14 +178,15 @@ func reusableExpression(ctx *sql.Context, e sql.Expression) bool {
 type parameter struct {
 	index int
 	t     sql.Type
+	run   *execution // the session's
 }
 
 var errNotYetBound = errors.New("a parameter has no value until its plan runs")
 
 // Eval fails during planning, so that no rule can fold one value into the plan.
-func (p *parameter) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
-	if run := &sessionOf(ctx).run; run.executing {
-		return run.args[p.index].Val, nil
+func (p *parameter) Eval(*sql.Context, sql.Row) (any, error) {
+	if p.run.executing {
+		return p.run.args[p.index].Val, nil
 	}
 	return nil, errNotYetBound
 }
@@ -192,7 +194,14 @@ func (p *parameter) Eval(ctx *sql.Context, _ sql.Row) (any, error) {
 // LateBound tells storage that it can search an index for the value.
 func (*parameter) LateBound() {}
 
-func (p *parameter) String() string             { return ":v" + strconv.Itoa(p.index+1) }
+// String gives an error's message the value, as a plan that was not cached would.
+func (p *parameter) String() string {
+	if p.run.executing {
+		return p.run.args[p.index].String()
+	}
+	return ":v" + strconv.Itoa(p.index+1)
+}
+
 func (p *parameter) Type(*sql.Context) sql.Type { return p.t }
 func (*parameter) IsNullable(*sql.Context) bool { return false }
 func (*parameter) Resolved() bool               { return true }

@@ -37,16 +37,15 @@ type output struct {
 }
 
 func (o *output) begin(ctx *sql.Context, schema sql.Schema) {
-	o.batch = &Result{Schema: schema}
-	if len(schema) == 0 || types.IsOkResultSchema(schema) {
-		return
-	}
-	o.batch.Wire.Fields = make([]*querypb.Field, len(schema))
-	for i, column := range schema {
-		o.batch.Wire.Fields[i] = fieldOf(ctx, column)
-		if o.hashing {
-			o.digest.addString(column.Name)
-			o.digest.addNumber(uint64(column.Type.Type()))
+	o.beginWith(schema, fieldsOf(ctx, schema))
+}
+
+func (o *output) beginWith(schema sql.Schema, fields []*querypb.Field) {
+	o.batch = &Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}
+	if o.hashing {
+		for _, field := range fields {
+			o.digest.addString(field.Name)
+			o.digest.addNumber(uint64(field.Type))
 		}
 	}
 }
@@ -142,6 +141,18 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 	o.batch = &Result{Schema: o.batch.Schema, Wire: sqltypes.Result{Fields: o.batch.Wire.Fields}}
 	o.tab.settle(ctx)
 	return nil
+}
+
+// fieldsOf returns nil for a mere OK.
+func fieldsOf(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
+	if len(schema) == 0 || types.IsOkResultSchema(schema) {
+		return nil
+	}
+	fields := make([]*querypb.Field, len(schema))
+	for i, column := range schema {
+		fields[i] = fieldOf(ctx, column)
+	}
+	return fields
 }
 
 func fieldOf(ctx *sql.Context, column *sql.Column) *querypb.Field {

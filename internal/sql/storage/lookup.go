@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -91,6 +92,30 @@ func (s *equalitySearch) ranges(ctx *sql.Context) (sql.MySQLRangeCollection, err
 		r[i] = sql.ClosedRangeColumnExpr(v, v, s.table.schema[s.parts[i].ordinal].Type)
 	}
 	return sql.MySQLRangeCollection{r}, nil
+}
+
+// isPoint reports whether the values make the whole of a key that only one row can have.
+func (s *equalitySearch) isPoint() bool {
+	return s.def.Unique && len(s.values) == len(s.parts) && !s.coarse()
+}
+
+// point is a short way to the partition of a search that isPoint.
+func (s *equalitySearch) point(ctx *sql.Context) (*partition, error) {
+	part := &partition{index: s.index, dir: kv.Ascending}
+	key := append(make([]byte, 0, len(s.prefix)+10*len(s.parts)), s.prefix...)
+	for i, e := range s.values {
+		v, err := e.Eval(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		below, above, err := s.parts[i].Locate(ctx, v, 0)
+		if err != nil || bytes.Equal(below, above) {
+			return part, err
+		}
+		key = append(key, below...)
+	}
+	part.probes = []probe{{Span: kv.Span{Start: key, End: append(key, 0)}, point: true}}
+	return part, nil
 }
 
 func (t *table) SkipIndexCosting() bool { return false }
