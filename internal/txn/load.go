@@ -30,8 +30,8 @@ func (t *Txn) noteVacancy(value kv.Value) {
 }
 
 func (t *Txn) lockInBatch(ctx context.Context, r lock.Request) error {
-	if n := len(t.deferred); n > 0 && t.deferred[n-1].Mode >= r.Mode && t.deferred[n-1].Span.Covers(r.Span) {
-		return nil // the write that follows the read
+	if t.justDeferred(r) {
+		return nil
 	}
 	if len(t.deferred) >= locksPerBatch {
 		if err := t.lockDeferred(ctx); err != nil {

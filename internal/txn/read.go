@@ -32,7 +32,17 @@ func (t *Txn) get(ctx context.Context, key []byte, access Access) (kv.Value, err
 		}
 		return value, nil
 	}
+	if read := t.recalled.find(key); read != nil {
+		if access = t.escalated(read.span, access); access.Mode == Plain {
+			return read.value, nil
+		}
+		t.noteVacancy(read.value)
+		return read.value, t.lockToRead(ctx, read.span, access)
+	}
+	return t.getAnew(ctx, key, access)
+}
 
+func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value, error) {
 	// Read before locking, so that a cold page is not waited for with the lock held.
 	value, err := t.fetch(ctx, key)
 	if err != nil {
@@ -53,8 +63,11 @@ func (t *Txn) get(ctx context.Context, key []byte, access Access) (kv.Value, err
 	}
 	const maxCommitsToSearch = 16 // beyond which it is quicker to read again
 	if now := t.snap.Seq(); now-fetchedAt > maxCommitsToSearch || t.m.history.load().unchanged(span, kv.Ascending, fetchedAt, now).Empty() {
-		return t.fetch(ctx, key)
+		if value, err = t.fetch(ctx, key); err != nil {
+			return nil, err
+		}
 	}
+	t.recall(span, value)
 	return value, nil
 }
 

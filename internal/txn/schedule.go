@@ -118,7 +118,9 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 	}
 	deferrable := !access.Explicit && !r.NoWait
 	if t.optimistic && deferrable && len(t.deferred) < maxDeferredLocks {
-		t.deferred = append(t.deferred, r)
+		if !t.justDeferred(r) {
+			t.deferred = append(t.deferred, r)
+		}
 		return nil
 	}
 	if t.requests++; t.requests == maxRevocableLocks {
@@ -170,6 +172,12 @@ func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
 		return ErrConflict // the order of the client's statements is not at fault
 	}
 	return err
+}
+
+// justDeferred reports whether r is the write that follows a read whose lock was put off.
+func (t *Txn) justDeferred(r lock.Request) bool {
+	n := len(t.deferred)
+	return n > 0 && t.deferred[n-1].Mode >= r.Mode && t.deferred[n-1].Span.Covers(r.Span)
 }
 
 // lockDeferred ends optimism.

@@ -7,7 +7,7 @@
 // of that. Commit checks once more and appends, under one mutex. So a transaction
 // that writes behaves as if it ran alone at its commit, and one that does not,
 // as if it ran at its snapshot. The whole of that argument is in history.go,
-// lastwrite.go, readset.go, spanset.go, read.go, quiet.go, scan.go and commit.go.
+// lastwrite.go, readset.go, spanset.go, read.go, recall.go, quiet.go, scan.go and commit.go.
 //
 // The rest (schedule.go, heat.go, optimism.go, load.go, escalate.go, package lock)
 // only puts transactions in an order in which validation will pass. A mistake there
@@ -119,12 +119,13 @@ type Txn struct {
 	ended bool
 	marks uint64 // the manager's, when this attempt began
 
-	snap    *db.Snapshot // nil before an attempt's first read
-	seen    base.Seq     // of the newest snapshot that any attempt has had
-	scans   []*scan      // those that have a source open
-	reads   readSet
-	writes  writeSet
-	uploads []*upload
+	snap     *db.Snapshot // nil before an attempt's first read
+	seen     base.Seq     // of the newest snapshot that any attempt has had
+	scans    []*scan      // those that have a source open
+	reads    readSet
+	recalled recalled
+	writes   writeSet
+	uploads  []*upload
 
 	stopwatch stopwatch
 	schedule
@@ -209,5 +210,6 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
+	t.recalled = recalled{}
 	t.writes = writeSet{}
 }

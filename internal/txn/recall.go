@@ -1,0 +1,45 @@
+package txn
+
+import (
+	"bytes"
+
+	"github.com/varvedb/varve/internal/kv"
+)
+
+// Short transactions read the same few keys over and over: the schema in each
+// statement, and a row to show it, to find it and to change it. The snapshot moves
+// only while all that was read stays true, so within an attempt the answer is fixed.
+
+const maxRecalled, maxRecalledBytes = 12, 1 << 10
+
+// recalled is the first keys that an attempt has added to its read set, with their values.
+type recalled struct {
+	count int
+	reads [maxRecalled]recalledRead
+}
+
+type recalledRead struct {
+	span  kv.Span
+	value kv.Value
+}
+
+func (r *recalled) find(key []byte) *recalledRead {
+	for i := range r.reads[:r.count] {
+		if bytes.Equal(r.reads[i].span.Start, key) {
+			return &r.reads[i]
+		}
+	}
+	return nil
+}
+
+func (t *Txn) recall(span kv.Span, value kv.Value) {
+	r := &t.recalled
+	if r.count == maxRecalled || len(value) > maxRecalledBytes {
+		return
+	}
+	if t.spellOf(span.Start) == nil { // which has a copy already
+		value = bytes.Clone(value) // or an idle transaction would pin a page
+	}
+	r.reads[r.count] = recalledRead{span, value}
+	r.count++
+}
