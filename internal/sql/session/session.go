@@ -55,6 +55,7 @@ type Session struct {
 	released     bool
 	named        map[string]*statement.Statement // from PREPARE
 	heldLocks    map[lockName]int32              // how often it has taken each named lock
+	counts       map[string]uint64               // added to its status variables
 	templates    statement.Templates
 	seat         *fair.Seat
 	lastOpened   *storage.Database // by the running statement

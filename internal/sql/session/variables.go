@@ -32,6 +32,7 @@ const (
 // defineVariables adjusts go-mysql-server's variables, which belong to the process.
 var defineVariables = sync.OnceFunc(func() {
 	variables.InitStatusVariables()
+	sql.StatusVariables = lazyStatus{sql.StatusVariables}
 	define := func(name string, dynamic bool, t sql.Type, value any) {
 		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: dynamic, Type: t, Default: value,
