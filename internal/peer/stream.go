@@ -8,9 +8,15 @@ import (
 	"time"
 )
 
-// windowBytes is how much of a stream may be on its way, or waiting to be read.
-// Between nodes that are 1 ms apart it allows one stream 256 MB/s.
-const windowBytes = 256 << 10
+const (
+	// windowBytes is how much of a stream may be on its way, or waiting to be read.
+	// Between nodes that are 1 ms apart it allows one stream 256 MB/s.
+	windowBytes = 256 << 10
+	// Frames of over smallBytes take turns for roomBytes of their trunk's queue. Otherwise
+	// a commit would wait behind a whole window of every long result and file.
+	smallBytes = 4 << 10
+	roomBytes  = 512 << 10
+)
 
 // ErrStopped is what a stream's reader gets after StopReading.
 var ErrStopped = errors.New("this end has stopped reading")
@@ -88,6 +94,23 @@ func (s *Stream) awaitCreditLocked() bool {
 	return !s.sentEnd
 }
 
+// awaitRoomLocked lets go of the lock while it waits.
+func (s *Stream) awaitRoomLocked(bytes int64) bool {
+	t := s.trunk
+	if !t.room.TryAcquire(bytes) {
+		t.mu.Unlock()
+		err := t.room.Acquire(s.life, bytes)
+		if t.mu.Lock(); err != nil {
+			return false
+		} else if s.sentEnd {
+			t.room.Release(bytes)
+			return false
+		}
+	}
+	t.largeBytes.Add(bytes)
+	return true
+}
+
 // bytesOf is what a stream's frames are written to and read from.
 type bytesOf struct{ *Stream }
 
@@ -99,6 +122,9 @@ func (s bytesOf) Write(p []byte) (written int, _ error) {
 			return written, errHungUp
 		}
 		n := min(len(p)-written, s.credit, maxPieceBytes)
+		if len(p) > smallBytes && !s.awaitRoomLocked(int64(n)) {
+			return written, errHungUp
+		}
 		s.trunk.queueLocked(s.id, dataPiece, n, p[written:written+n])
 		s.credit, written = s.credit-n, written+n
 	}

@@ -157,3 +157,47 @@ func TestSilenceEndsStreamsAtBothEnds(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Whatever has been queued is ahead of every other stream's next commit.
+func TestLargeFramesWaitOutsideTheQueue(t *testing.T) {
+	const senders, frameBytes = 200, 200 << 10 // several times what the sockets hold
+	far := peertest.Listener(t)
+	wire := peertest.NewWire(t, far.Addr().String())
+	a := peertest.Listen(t)
+	b := peer.Listen(far, peer.Config{Self: peer.NewID(wire.Address), Key: peertest.Key(), Patience: time.Minute})
+	defer b.Close()
+	b.HandleStreams("measure", func(_ context.Context, s *peer.Stream) {
+		frame, _ := s.Receive()
+		s.SendJSON(len(frame))
+	})
+	var streams []*peer.Stream
+	for range senders {
+		streams = append(streams, open(t, a, b, "measure"))
+	}
+	wire.Cut()
+	var queued atomic.Int64
+	var group errgroup.Group
+	frame := make([]byte, frameBytes)
+	for i, s := range streams {
+		group.Go(func() error {
+			var got int
+			err := s.Send(append(s.Frame(), frame...))
+			queued.Add(1)
+			if err = errors.Join(err, s.ReceiveJSON(&got)); i%2 == 0 && got != frameBytes {
+				return fmt.Errorf("%d bytes arrived: %v", got, err)
+			}
+			return nil
+		})
+	}
+	time.Sleep(200 * time.Millisecond)
+	if n := queued.Load(); n > senders/2 {
+		t.Errorf("%d MB are queued", n*frameBytes>>20)
+	}
+	for i := 1; i < senders; i += 2 { // those that give up must not keep their turns
+		streams[i].Close()
+	}
+	wire.Mend()
+	if err := group.Wait(); err != nil {
+		t.Error(err)
+	}
+}

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A trunk is one connection that carries many streams, a piece at a time:
@@ -36,6 +39,9 @@ var errHungUp = errors.New("the connection has closed")
 type trunk struct {
 	conn   *Conn
 	queued chan struct{} // the queue is not empty
+	// room is for the pieces of large frames in the queue, which have taken largeBytes of it.
+	room       *semaphore.Weighted
+	largeBytes atomic.Int64
 
 	mu      sync.Mutex // also guards the streams' fields
 	streams map[uint64]*Stream
@@ -46,7 +52,7 @@ type trunk struct {
 }
 
 func newTrunk(conn *Conn) *trunk {
-	return &trunk{conn: conn, queued: make(chan struct{}, 1), streams: map[uint64]*Stream{}}
+	return &trunk{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
 }
 
 // route names a trunk that this node has dialled, and dialling is that trunk in the making.
@@ -245,6 +251,7 @@ func (t *trunk) writeLoop() {
 		t.mu.Lock()
 		batch, t.queue = t.queue, batch[:0]
 		t.mu.Unlock()
+		t.room.Release(t.largeBytes.Swap(0))
 		if _, err := t.conn.tls.Write(batch); err != nil {
 			return
 		}
