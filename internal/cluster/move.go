@@ -21,7 +21,7 @@ import (
 const (
 	adopt   peer.Method[adoption, struct{}]        = "adopt/1"
 	prepare peer.Method[base.DatabaseID, struct{}] = "prepare/1"
-	release peer.Method[base.DatabaseID, parting] = "release/2"
+	release peer.Method[base.DatabaseID, parting]  = "release/2"
 	// drain empties a node or, with false, has it take databases again.
 	drain peer.Method[bool, struct{}] = "drain/1"
 

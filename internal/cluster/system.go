@@ -14,7 +14,7 @@ import (
 const (
 	readSystem peer.Method[system.Version, *system.State] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
-	applySystem peer.Method[system.Change, bool]       = "system.apply/1"
+	applySystem peer.Method[system.Change, bool]       = "system.apply/2"
 	markLog     peer.Method[base.DatabaseID, txn.Mark] = "system.mark/1"
 	// systemChanged is answered once a node will no longer act on an earlier state.
 	systemChanged peer.Method[struct{}, struct{}] = "system.changed/1"
