@@ -3,11 +3,11 @@ package remote
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -18,11 +18,11 @@ const closeLimit = 5 * time.Second
 
 // Host serves the links that other nodes open to this one.
 type Host struct {
-	start    func(*Visit) Session
-	limits   Limits
-	budget   *semaphore.Weighted
-	visits   sync.Map // by Visitor.Connection
-	visitors atomic.Int64
+	start  func(*Visit) Session
+	limits Limits
+	budget *semaphore.Weighted
+	visits sync.Map // by Visitor.Connection
+	places *fair.Places
 
 	closing, overdue context.Context
 	close, giveUp    context.CancelFunc
@@ -39,7 +39,7 @@ type Limits struct {
 
 // Serve gives each link from another node a session.
 func Serve(peers *peer.Network, limits Limits, start func(*Visit) Session) *Host {
-	h := &Host{start: start, limits: limits, budget: semaphore.NewWeighted(limits.OrderBytes)}
+	h := &Host{start: start, limits: limits, places: fair.NewPlaces(limits.Visits), budget: semaphore.NewWeighted(limits.OrderBytes)}
 	h.closing, h.close = context.WithCancel(context.Background())
 	h.overdue, h.giveUp = context.WithCancel(context.Background())
 	peers.HandleStreams(service, h.serve)
@@ -72,11 +72,11 @@ func (h *Host) serve(ctx context.Context, conn *peer.Stream) {
 	if conn.ReceiveJSON(&v.Visitor) != nil {
 		return
 	}
-	defer h.visitors.Add(-1)
-	if h.visitors.Add(1) > int64(h.limits.Visits) {
+	if !h.places.Take(v.Client.User) {
 		v.refuse(sqlerr.TooManyConnections.New("Too many connections to the node that serves this database"))
 		return
 	}
+	defer h.places.Give(v.Client.User)
 	if !h.admit() {
 		v.sayGoodbye()
 		return

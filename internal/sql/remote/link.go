@@ -1,8 +1,8 @@
 package remote
 
 import (
+	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -98,7 +98,7 @@ func (l *Link) Run(ctx context.Context, order *Order, client Client) (Reply, err
 		case goodbyeTag:
 			err = fmt.Errorf("%w: it is stopping", peer.ErrNotSent)
 		case wantFileTag:
-			err = l.sendFile(r.text(), client)
+			l.sendFile(r.text(), client)
 		default:
 			reply := r.reply(tag)
 			return reply, r.Finish()
@@ -123,22 +123,26 @@ func (l *Link) interrupt(which interruption, answered <-chan struct{}) {
 }
 
 // sendFile reads the client's file to its end, as the MySQL protocol requires, whatever happens.
-func (l *Link) sendFile(name string, client Client) error {
+// If the other node hangs up meanwhile it may have answered first, so that is left for Receive to find.
+func (l *Link) sendFile(name string, client Client) {
 	file, err := client.ReadFile(name)
 	if err == nil {
 		defer file.Close()
 		defer io.Copy(io.Discard, file)
-	}
-	piece := make([]byte, filePieceBytes)
-	for n := 0; err == nil; {
-		if n, err = io.ReadFull(file, piece); n > 0 {
-			if err := l.conn.Send(append(append(l.conn.Frame(), fileTag), piece[:n]...)); err != nil {
-				return err
-			}
+		pieces := bufio.NewWriterSize(filePieces{l.conn}, filePieceBytes)
+		if _, err = pieces.ReadFrom(file); err == nil {
+			err = pieces.Flush()
 		}
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return l.conn.Send(append(l.conn.Frame(), fileTag))
+	if err != nil {
+		l.conn.Send(append(append(l.conn.Frame(), noFileTag), err.Error()...))
+		return
 	}
-	return l.conn.Send(append(append(l.conn.Frame(), noFileTag), err.Error()...))
+	l.conn.Send(append(l.conn.Frame(), fileTag))
+}
+
+type filePieces struct{ conn *peer.Stream }
+
+func (f filePieces) Write(piece []byte) (int, error) {
+	return len(piece), f.conn.Send(append(append(f.conn.Frame(), fileTag), piece...))
 }

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -163,6 +165,8 @@ func (f *file) Read(p []byte) (int, error) {
 			return 0, f.err
 		}
 		switch data, err := f.conn.Receive(); {
+		case errors.Is(err, peer.ErrStopped):
+			f.err = fmt.Errorf("%w: the node that serves it is stopping", base.ErrClosed)
 		case err != nil || len(data) == 0:
 			f.err = errors.New("the client's node has gone") // never io.EOF, or half a file would be loaded
 		case data[0] != fileTag:

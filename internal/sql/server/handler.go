@@ -72,7 +72,7 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 		return sqlerr.NeedsTLS.New("Connections using insecure transport are prohibited; connect with TLS")
 	case fair.CheckFiles(c.socket.Conn) != nil:
 		return sqlerr.TooManyConnections.New("Too many connections: %v", fair.ErrNoFiles)
-	case !h.server.places.take(c.holder):
+	case !h.server.places.Take(c.holder):
 		return sqlerr.TooManyConnections.New("Too many connections")
 	}
 	c.socket.trust()
@@ -128,7 +128,7 @@ func (h handler) ConnectionClosed(conn *mysql.Conn) {
 	defer h.server.connected.Add(-1)
 	defer h.server.clients.Delete(c)
 	if s := c.session.Load(); s != nil {
-		h.server.places.give(c.holder)
+		h.server.places.Give(c.holder)
 		s.Close()
 		c.packets.finish()
 	}

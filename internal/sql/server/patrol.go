@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,7 +24,7 @@ func (s *Server) patrol(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		crowded := s.Connections()-s.places.count() > s.cfg.MaxConnections
+		crowded := s.Connections()-s.places.Count() > s.cfg.MaxConnections
 		s.eachClient(func(c *client) {
 			if c.overstayed(crowded) {
 				c.kill()
@@ -62,41 +61,4 @@ func (c *calls) blockedFor() time.Duration {
 		return 0
 	}
 	return time.Since(c.seenAt)
-}
-
-// places counts the clients that have logged in. Strangers take none, or anybody
-// who can reach the port could lock everybody out.
-type places struct {
-	limit int
-
-	mu     sync.Mutex
-	taken  int
-	byUser map[string]int
-}
-
-// take keeps the last tenth for users that have few, so that no tenant can take them all.
-func (p *places) take(user string) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.taken >= p.limit || p.taken >= p.limit-p.limit/10 && p.byUser[user] > p.limit/100 {
-		return false
-	}
-	p.taken++
-	p.byUser[user]++
-	return true
-}
-
-func (p *places) give(user string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.taken--
-	if p.byUser[user]--; p.byUser[user] == 0 {
-		delete(p.byUser, user)
-	}
-}
-
-func (p *places) count() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.taken
 }

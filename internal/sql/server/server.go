@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	vitesslog "github.com/dolthub/vitess/go/vt/log"
 
+	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/session"
 )
 
@@ -38,7 +39,9 @@ type Server struct {
 	cfg      Config
 	listener *mysql.Listener
 	budget   *budget
-	places   places
+	// places are for clients that have logged in. Strangers take none, or anybody
+	// who can reach the port could lock everybody out.
+	places *fair.Places
 
 	clients   sync.Map // the set of *client
 	connected atomic.Int64
@@ -59,7 +62,7 @@ var quietProtocolLog = sync.OnceFunc(func() {
 // Start serves clients until Close.
 func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	quietProtocolLog()
-	s := &Server{cfg: cfg, budget: newBudget(cfg.PacketBytes), places: places{limit: cfg.MaxConnections, byUser: map[string]int{}}}
+	s := &Server{cfg: cfg, budget: newBudget(cfg.PacketBytes), places: fair.NewPlaces(cfg.MaxConnections)}
 	s.listener, err = mysql.NewListenerWithConfig(mysql.ListenerConfig{
 		Listener:           acceptor{listener, s},
 		AuthServer:         cfg.Engine.Grants(),
