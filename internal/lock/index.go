@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/cpu"
 
 	"github.com/varvedb/varve/internal/kv"
 )
@@ -24,6 +25,7 @@ type index struct {
 	random uint64
 
 	// These count the entries, points by their hash, for those who have not taken the mutex.
+	_          cpu.CacheLinePad
 	rangeCount atomic.Int32
 	pointsAt   [1 << 12]atomic.Int32
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -331,4 +332,18 @@ func BenchmarkHandOver(b *testing.B) {
 			wg.Wait()
 		})
 	}
+}
+
+// BenchmarkApart has every processor lock keys that no other wants, so that only the table's mutex is shared.
+func BenchmarkApart(b *testing.B) {
+	var table Table
+	var next atomic.Uint64
+	b.RunParallel(func(pb *testing.PB) {
+		r := Request{Span: kv.Point(fmt.Append(nil, next.Add(1))), Mode: Exclusive, Grip: Revocable}
+		for pb.Next() {
+			o := table.NewOwner()
+			o.TryAcquire(r)
+			o.Release(Firm)
+		}
+	})
 }

@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/spin"
 )
 
 // Table holds the locks of one database. The zero Table is ready to use.
 type Table struct {
-	owners atomic.Uint64
-
 	mu       spin.Mutex
 	index    index
 	changed  []kv.Span // where a waiter may now be able to go; empty whenever mu is free
@@ -20,6 +20,9 @@ type Table struct {
 	tickets  uint64
 	searches uint64
 	stats    Stats
+
+	_      cpu.CacheLinePad
+	owners atomic.Uint64
 }
 
 // Stats counts what has happened in a Table.
