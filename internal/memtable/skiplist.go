@@ -55,6 +55,7 @@ func (v version) value() kv.Value {
 type skiplist struct {
 	arena arena
 	head  [maxHeight]atomic.Uint32
+	hints atomic.Pointer[hints] // nil while the list is small
 }
 
 func (s *skiplist) nextLink(n node, level int) *atomic.Uint32 {
@@ -97,6 +98,10 @@ type finger [maxHeight]node
 
 // put adds a version of key, which must be above the finger's last key.
 func (s *skiplist) put(f *finger, key []byte, value kv.Value, seq base.Seq) {
+	if n := s.hinted(key); n != nil {
+		s.addVersion(n, value, seq)
+		return
+	}
 	// Climb until a level's next node is not before key. From there up, the
 	// finger is still right.
 	top := 0

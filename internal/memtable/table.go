@@ -3,7 +3,6 @@
 package memtable
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -35,6 +34,7 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 		t.clears.Store(&clears)
 	}
 	var f finger
+	t.list.growHints()
 	for _, w := range b.Writes {
 		t.list.put(&f, w.Key, w.Value, seq)
 		if w.Value.HasBlobs() {
@@ -91,7 +91,7 @@ func (t *Table) written(n node, seq base.Seq) (_ kv.Value, ok bool) {
 // Get returns key's value as of seq. If decided is false, no commit in the table
 // up to then touched the key, and older data has the answer.
 func (t *Table) Get(key []byte, seq base.Seq) (_ kv.Value, decided bool) {
-	if _, n := t.list.seek(key); n != nil && bytes.Equal(n.key(), key) {
+	if n := t.list.find(key); n != nil {
 		if value, ok := t.written(n, seq); ok {
 			return value, true
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -157,5 +158,51 @@ func BenchmarkApply(b *testing.B) {
 	value := kv.NewValue(make([]byte, 100))
 	for i := 1; b.Loop(); i++ {
 		table.Apply(base.Seq(i), kv.Batch{Writes: []kv.Write{{Key: numbered(i), Value: value}}})
+	}
+}
+
+// There are more keys than hints, so many a hint leads to another key.
+func TestHintsLeadOnlyToTheirOwnKeys(t *testing.T) {
+	const keys = 2 * len(hints{})
+	var table Table
+	write := func(i int, seq base.Seq) {
+		table.Apply(seq, kv.Batch{Writes: []kv.Write{{Key: numbered(i), Value: kv.NewValue(fmt.Append(nil, seq))}}})
+	}
+	expect := func(i int, at, written base.Seq) {
+		if got, _ := table.Get(numbered(i), at); !got.Exists() || string(got.Data()) != fmt.Sprint(written) {
+			t.Fatalf("at %d, key %d = %q, want %d", at, i, got, written)
+		}
+	}
+	for i := range keys {
+		write(i, base.Seq(1+i))
+	}
+	for i := range keys {
+		first, second := base.Seq(1+i), base.Seq(1+keys+i)
+		expect(i, second-1, first)
+		write(i, second)
+		expect(i, second, second)
+		expect(i, second-1, first)
+		if _, decided := table.Get(numbered(keys+i), second); decided {
+			t.Fatalf("found key %d, which was never written", keys+i)
+		}
+	}
+	if table.list.hints.Load() == nil {
+		t.Error("the table is too small to have hints")
+	}
+}
+
+// BenchmarkIncrement reads and rewrites skewed keys, in a table of half a million.
+func BenchmarkIncrement(b *testing.B) {
+	const keys = 500_000
+	var table Table
+	value := kv.NewValue(make([]byte, 60))
+	for i := range keys {
+		table.Apply(base.Seq(1+i), kv.Batch{Writes: []kv.Write{{Key: numbered(i), Value: value}}})
+	}
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, keys-1)
+	for seq := base.Seq(keys); b.Loop(); seq++ {
+		key := numbered(int(zipf.Uint64()))
+		table.Get(key, seq)
+		table.Apply(seq+1, kv.Batch{Writes: []kv.Write{{Key: key, Value: value}}})
 	}
 }
