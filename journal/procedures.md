@@ -20,7 +20,7 @@ because the parser's own walk skips clauses, which is the very bug we were leavi
 **A wrong guess.** Our parser hides the body from go-mysql-server's compiler, which panics on `SET a = 1, b = 2`. That
 also hid it from the checks of `CREATE PROCEDURE`, which parses the text again. The engine tests caught it.
 
-Triggers still run on go-mysql-server's plan nodes, which do convert what is assigned.
+Triggers run here too: see [writes.md](writes.md).
 
 # Answers that are stored
 

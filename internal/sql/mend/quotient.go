@@ -145,11 +145,7 @@ func mendAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expression,
 // Insert does the same for an INSERT, whose source projects what is given onto the table's
 // columns. It works in place, as there may be very many values.
 func Insert(ctx *sql.Context, insert *plan.InsertInto) {
-	source := insert.Source
-	for trigger, ok := source.(*plan.TriggerExecutor); ok; trigger, ok = source.(*plan.TriggerExecutor) {
-		source = trigger.Left()
-	}
-	project, ok := source.(*plan.Project)
+	project, ok := insert.Source.(*plan.Project)
 	schema := insert.Destination.Schema(ctx)
 	if !ok || len(project.Projections) != len(schema) {
 		return

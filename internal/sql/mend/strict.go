@@ -1,29 +1,27 @@
 package mend
 
 import (
+	"slices"
+	"time"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"strings"
-	"time"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// StrictError returns the error that a write which has just run should have failed with.
-// go-mysql-server only warns of a division by zero, and stores NULL, and we only warn of a zero date or a bad time.
-func StrictError(ctx *sql.Context, ast sqlparser.Statement) error {
-	insert, _ := ast.(*sqlparser.Insert)
-	update, _ := ast.(*sqlparser.Update)
-	mustBeExact := insert != nil && insert.Ignore == "" || update != nil && update.Ignore == ""
-	if mode := sql.LoadSqlMode(ctx); !mustBeExact || !mode.Strict() {
+// StrictError returns the error that a write must fail with, for a warning that is not among the earliest few.
+// Expressions only warn of a bad value, and go on with NULL or the nearest that is good.
+func StrictError(ctx *sql.Context, earlier int) error {
+	if !sql.LoadSqlMode(ctx).Strict() {
 		return nil
 	}
-	for _, warning := range ctx.Warnings() {
-		if warning.Code == sqlerr.DivisionByZero.Number {
-			return sqlerr.DivisionByZero.New("Division by 0")
-		} else if strings.HasPrefix(warning.Message, zeroDate) || strings.HasPrefix(warning.Message, "Truncated incorrect time value") {
-			return sqlerr.WrongValue.New("%s", warning.Message)
+	warnings := ctx.Warnings() // the latest first
+	for _, warning := range slices.Backward(warnings[:max(len(warnings)-earlier, 0)]) {
+		for _, code := range []sqlerr.Code{sqlerr.DivisionByZero, sqlerr.WrongValue, {Number: 1411, State: "HY000"}, {Number: 1441, State: "22008"}} {
+			if warning.Code == code.Number {
+				return code.New("%s", warning.Message)
+			}
 		}
 	}
 	return nil

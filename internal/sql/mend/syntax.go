@@ -28,6 +28,8 @@ func Syntax(ast sqlparser.Statement) {
 
 func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 	switch node := node.(type) {
+	case *sqlparser.Insert:
+		markProposals(node)
 	case sqlparser.Values:
 		return false, nil // there may be very many
 	case *sqlparser.Select:

@@ -75,6 +75,24 @@ func Assign(ctx *sql.Context, v any, from, to sql.Type) (any, error) {
 	return converted, err
 }
 
+// Recast prepares a value for a column of another kind, where its conversion depends on the type that it had.
+func Recast(ctx *sql.Context, v any, from, to sql.Type) (any, error) {
+	_, isText := v.(string)
+	switch printed := IsKeptAsText(from); {
+	case isText || from == nil:
+		return v, nil
+	case printed && (types.IsText(to) || hasMembers(from) && hasMembers(to) && v != uint16(0)), types.IsFloat(from) && types.IsText(to):
+		return textOf(ctx, from, v)
+	case printed && !hasMembers(from) && (types.IsInteger(to) || types.IsFloat(to) || types.IsDecimal(to)):
+		return asNumber(ctx, expression.NewLiteral(v, from)).Eval(ctx, nil)
+	case types.IsTime(to) && (types.IsInteger(from) || types.IsDecimal(from)):
+		if digits, err := textOf(ctx, from, v); len(digits) >= len("yyyymmdd") || err != nil {
+			return digits, err
+		}
+	}
+	return v, nil
+}
+
 // IsKeptAsText reports whether a user variable keeps only the text of a value of t.
 func IsKeptAsText(t sql.Type) bool {
 	_, isSetting := t.(sql.SystemVariableType)

@@ -1,4 +1,4 @@
-// Package procedure runs the bodies of stored procedures: their variables, control flow,
+// Package procedure runs the bodies of stored procedures and triggers: their variables, control flow,
 // cursors and handlers. Every other statement, and every expression, it hands back to its caller.
 //
 // go-mysql-server has an interpreter, but that ignores the types of variables, overlooks
@@ -74,7 +74,7 @@ func Call(ctx *sql.Context, n *plan.Call, row sql.Row, runner Runner) (Result, e
 
 func (c *call) pass(to *variable, direction sqlparser.ProcedureParamDirection, argument sql.Expression, row sql.Row) error {
 	switch argument.(type) {
-	case reference, *expression.UserVar, *expression.ProcedureParam:
+	case reference, *expression.UserVar:
 	default:
 		if direction != sqlparser.ProcedureParamDirection_In {
 			return errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", to.name)
@@ -91,11 +91,8 @@ func (c *call) pass(to *variable, direction sqlparser.ProcedureParamDirection, a
 }
 
 func (c *call) passBack(from *variable, argument sql.Expression) error {
-	switch to := argument.(type) {
-	case reference:
+	if to, ok := argument.(reference); ok {
 		return to.variable.set(c.ctx, from.value, from.t)
-	case *expression.ProcedureParam: // a trigger's variable
-		return to.Set(c.ctx, from.value, from.t)
 	}
 	return c.ctx.SetUserVariable(c.ctx, argument.(*expression.UserVar).Name, from.value, from.t)
 }

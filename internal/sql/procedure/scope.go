@@ -40,22 +40,23 @@ func (s *scope) variable(name string) *variable {
 
 // named returns the variable that hides a column, if any does.
 func (s *scope) named(column *sqlparser.ColName) *variable {
-	if !column.Qualifier.IsEmpty() {
-		return nil
+	if !column.Qualifier.IsEmpty() { // OLD or NEW, in a trigger
+		return s.variable(column.Qualifier.Name.String() + "." + column.Name.String())
 	}
 	return s.variable(column.Name.String())
 }
 
 type variable struct {
-	name  string
-	t     sql.Type
-	value any
+	name     string
+	t        sql.Type
+	value    any
+	assigned bool
 }
 
 func (v *variable) set(ctx *sql.Context, value any, from sql.Type) error {
 	value, err := mend.Assign(ctx, value, from, v.t)
 	if err == nil {
-		v.value = value
+		v.value, v.assigned = value, true
 	}
 	return err
 }
@@ -63,6 +64,9 @@ func (v *variable) set(ctx *sql.Context, value any, from sql.Type) error {
 func (v *variable) literal() *expression.Literal {
 	if text, ok := v.t.(sql.StringType); ok && types.IsTextOnly(text) { // or what it is compared with would have to fit it
 		return expression.NewLiteral(v.value, types.CreateLongText(text.Collation()))
+	}
+	if decimal, ok := v.t.(sql.DecimalType); ok { // or what it is compared with would be rounded
+		return expression.NewLiteral(v.value, types.CreateLiteralDecimalType(decimal.Precision(), decimal.Scale()))
 	}
 	return expression.NewLiteral(v.value, v.t)
 }

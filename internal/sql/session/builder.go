@@ -18,7 +18,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
-	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // builder sees every node of a plan just before it runs, wherever the node came
@@ -63,10 +62,6 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.Call:
 		if n.Procedure.ExternalProc == nil {
 			return s.call(ctx, n, row)
-		}
-	case *plan.DeclareVariables: // in a trigger, where TIME(n) is refused
-		if n.Type == types.Time {
-			n.Type = timespan.Of(0)
 		}
 	case *plan.ShowCreateTable:
 		if err := errors.Join(printColumns(ctx, n), printChecks(ctx, n.Checks()...)); err != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -37,11 +36,12 @@ type execution struct {
 	irreversible bool // it has had an effect that no rollback can reach
 	streamed     bool // the client has some of its rows
 
-	views      int // that the plan being made has expanded
-	holdings   holdings
-	assigning  map[string]sql.Type // the values that are on their way to user variables
-	procedures procedureState
-	standIns   map[string]*storage.Database // by folded name
+	views           int // that the plan being made has expanded
+	earlierWarnings int // than the latest statement
+	holdings        holdings
+	assigning       map[string]sql.Type // the values that are on their way to user variables
+	procedures      procedureState
+	standIns        map[string]*storage.Database // by folded name
 }
 
 // transact runs a statement in the open transaction, or in one of its own.
@@ -209,7 +209,7 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 		out.begin(ctx, nil)
 		return err
 	}
-	s.run.executing, s.run.views = false, 0
+	s.run.executing, s.run.views, s.run.earlierWarnings = false, 0, int(s.WarningCount())
 	plan, err := s.plan(ctx, req)
 	s.run.executing = true
 	if err == nil && s.settings.safeUpdates {
@@ -219,14 +219,9 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
 		return err
 	}
 	if plan.direct != nil {
-		err = plan.direct.answer(ctx, out)
-	} else {
-		err = s.iterate(ctx, req, plan, out)
+		return plan.direct.answer(ctx, out)
 	}
-	if err != nil || s.WarningCount() == 0 {
-		return err
-	}
-	return mend.StrictError(ctx, req.statement.AST)
+	return s.iterate(ctx, req, plan, out)
 }
 
 func (s *Session) iterate(ctx *sql.Context, req *request, plan queryPlan, out *output) error {
@@ -240,6 +235,9 @@ func (s *Session) iterate(ctx *sql.Context, req *request, plan queryPlan, out *o
 	out.begin(ctx, schema)
 	return out.drain(ctx, rows)
 }
+
+// EarlierWarnings implements storage.Session.
+func (s *Session) EarlierWarnings() int { return s.run.earlierWarnings }
 
 // takesSelectLimit reports whether @@sql_select_limit applies to a client's statement.
 func takesSelectLimit(ast sqlparser.Statement) bool {

@@ -139,5 +139,24 @@ func (a authorizer) HandleAuth(ctx *sql.Context, state sql.AuthorizationQuerySta
 			return nil // it shows each account only what that may see
 		}
 	}
+	if sessionOf(ctx).run.procedures.inTrigger && namesOnly(auth, ctx.GetCurrentDatabase()) {
+		return nil // its maker's privileges were checked
+	}
 	return a.AuthorizationHandler.HandleAuth(ctx, state, auth)
+}
+
+// namesOnly reports whether auth is about tables or procedures of one database, which is the current one.
+func namesOnly(auth sqlparser.AuthInformation, database string) bool {
+	switch {
+	case auth.AuthType == sqlparser.AuthType_CALL:
+	case auth.TargetType == sqlparser.AuthTargetType_SingleTableIdentifier, auth.TargetType == sqlparser.AuthTargetType_MultipleTableIdentifiers:
+	default:
+		return false
+	}
+	for i := 0; i+1 < len(auth.TargetNames); i += 2 {
+		if !strings.EqualFold(cmp.Or(auth.TargetNames[i], database), database) {
+			return false
+		}
+	}
+	return true
 }

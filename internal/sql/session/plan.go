@@ -97,16 +97,18 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		binder.SetBindingsWithExpr(bindings)
 	}
 	mend.Syntax(st.AST)
+	mend.HideUpserts(st.AST)
 	honourRealAsFloat(ctx, st.AST)
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
 	if err = cmp.Or(err, refusal); err == nil {
 		mend.Columns(ctx, st.AST, node)
-		err = s.refuseLossyCopy(ctx, st.AST)
+		err = cmp.Or(s.refuseLossyCopy(ctx, st.AST), mend.Upsert(ctx, node))
 	}
+	ctx = storage.Planning(ctx, st.AST)
 	if err == nil {
 		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
 	}
-	if err == nil && st.Rows != nil && !storage.Supply(ctx, node, st.Rows) {
+	if err == nil && st.Rows != nil && !storage.Supply(node, st.Rows) {
 		err = errNeedsAllRows
 	}
 	if err == nil {
@@ -124,7 +126,7 @@ func (s *Session) build(ctx *sql.Context, plan queryPlan) (sql.Schema, sql.RowIt
 	if schema == nil {
 		schema = plan.node.Schema(ctx) // a CALL knows it only now
 	}
-	return schema, storage.CountDisplaced(plan.node, rows), err
+	return schema, rows, err
 }
 
 func (s *Session) describe(ctx *sql.Context, st *statement.Statement, out *output) (err error) {

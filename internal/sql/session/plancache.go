@@ -30,9 +30,6 @@ type cachedPlan struct {
 	schema   uint64
 	context  planContext
 	types    []sql.Type
-
-	// Zero in an AUTO_INCREMENT column changes LAST_INSERT_ID, which the planner decides.
-	zeroMatters bool
 }
 
 // planContext covers names, privileges and the session's variables.
@@ -56,16 +53,11 @@ func (s *Session) reusePlan(ctx *sql.Context, st *statement.Statement, args []*e
 		}
 		st.Plan = cached
 	}
-	if cached.zeroMatters && slices.ContainsFunc(args, isZero) {
-		return queryPlan{}
-	}
 	s.run.args = args
 	return cached.queryPlan
 }
 
 type ranOnce struct{}
-
-func isZero(arg *expression.Literal) bool { return arg.Val == int64(0) || arg.Val == uint64(0) }
 
 func (s *Session) planContext() planContext {
 	return planContext{s.engine.catalog.Version(), s.settings.generation, s.GetCurrentDatabase()}
@@ -124,9 +116,6 @@ func (s *Session) makePlan(ctx *sql.Context, st *statement.Statement, args []*ex
 		c.direct = s.compile(ctx, made.node)
 	}
 	s.ClearWarnings()
-	if insert, ok := made.node.(*plan.InsertInto); ok {
-		c.zeroMatters = insert.FirstGeneratedAutoIncRowIdx < 0 && insert.Destination.Schema(ctx).HasAutoIncrement()
-	}
 	return c
 }
 
@@ -138,6 +127,9 @@ func storedDatabase(name string) bool {
 // reusable allows a bare table only as the destination of an INSERT. Anywhere else
 // it is a scan, which the planner might have avoided had it seen the values.
 func reusable(ctx *sql.Context, node sql.Node) bool {
+	if write, ok := node.(*storage.Write); ok {
+		node = write.Node
+	}
 	insert, inserts := node.(*plan.InsertInto)
 	ok := !inserts || reusable(ctx, insert.Source)
 	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, n sql.Node) bool {

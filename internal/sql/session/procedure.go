@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 const maxProcedureDepth = 64
@@ -19,6 +20,7 @@ const maxProcedureDepth = 64
 type procedureState struct {
 	depth           int
 	insideWrite     bool  // a trigger made the call, so nothing may commit
+	inTrigger       bool  // the statement is in the body of one
 	crossedBoundary bool  // one began or ended a transaction
 	fatal           error // ended the transaction, so no handler may swallow it
 }
@@ -33,6 +35,24 @@ func (s *Session) call(ctx *sql.Context, n *plan.Call, row sql.Row) (sql.RowIter
 	return sql.RowsToRowIter(result.Rows...), err
 }
 
+// Fire implements storage.Session.
+func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
+	info := s.GetLastQueryInfo()
+	defer info.LastInsertId.Store(info.LastInsertId.Load())
+	defer s.SetCurrentDatabase(s.GetCurrentDatabase())
+	s.SetCurrentDatabase(d.Name())
+	return procedure.Fire(ctx, procedure.Trigger{Body: t.Body, Text: t.Text, Collation: d.GetCollation(ctx)}, schema, old, now, s.runForTrigger)
+}
+
+// runForTrigger is a procedure.Runner.
+func (s *Session) runForTrigger(ctx *sql.Context, ast sqlparser.Statement) (procedure.Result, error) {
+	switch ast.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
+		return s.runNested(ctx, ast, true)
+	}
+	return procedure.Result{}, errInTrigger
+}
+
 // GetStoredProcParam implements sql.Session. The planner would put what it finds in
 // place of an argument that has a parameter's name, such as NEW.id.
 func (s *Session) GetStoredProcParam(string) *sql.StoredProcParam { return nil }
@@ -42,7 +62,10 @@ func (s *Session) NewStoredProcParam(_ string, p *sql.StoredProcParam) *sql.Stor
 
 // runForProcedure is a procedure.Runner.
 func (s *Session) runForProcedure(ctx *sql.Context, ast sqlparser.Statement) (procedure.Result, error) {
-	ctx = sql.NewContext(ctx.Context, sql.WithSession(s)) // each statement has its own NOW()
+	return s.runNested(sql.NewContext(ctx.Context, sql.WithSession(s)), ast, false) // each statement has its own NOW()
+}
+
+func (s *Session) runNested(ctx *sql.Context, ast sqlparser.Statement, inTrigger bool) (procedure.Result, error) {
 	state := &s.run.procedures
 	unwindIf(cmp.Or(state.fatal, ctx.Err()))
 	if state.depth >= maxProcedureDepth {
@@ -51,6 +74,8 @@ func (s *Session) runForProcedure(ctx *sql.Context, ast sqlparser.Statement) (pr
 	caller, insideWrite := s.run.statement, state.insideWrite
 	_, byCall := caller.AST.(*sqlparser.Call)
 	s.run.statement, state.insideWrite = statement.FromAST("", ast), insideWrite || !byCall
+	defer func(was bool) { state.inTrigger = was }(state.inTrigger)
+	state.inTrigger = inTrigger
 	state.depth++
 	defer func() {
 		state.depth--

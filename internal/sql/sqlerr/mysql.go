@@ -45,6 +45,7 @@ var uncoded = []struct {
 	{sql.ErrUserCreationFailure, Code{1396, "HY000"}},
 	{sql.ErrUserDeletionFailure, Code{1396, "HY000"}},
 	{types.ErrLengthBeyondLimit, Code{1406, "22001"}},
+	{sql.ErrTriggerTableInUse, Code{1442, "HY000"}},
 	{sql.ErrTruncateReferencedFromForeignKey, Code{1701, "42000"}},
 	{sql.ErrForeignKeyDropTable, Code{3730, "HY000"}},
 	{sql.ErrCheckConstraintViolated, Code{3819, "HY000"}},

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"strconv"
@@ -31,13 +32,9 @@ const (
 
 // Rows is all the rows of an abridged statement, as text that is known to be well formed.
 type Rows struct {
-	text    string
-	counted []bool // for each column
+	text  string
+	width int
 }
-
-// Counted reports whether a column has only whole numbers other than zero, so
-// that AUTO_INCREMENT would generate none of its values.
-func (r *Rows) Counted(column int) bool { return r.counted[column] }
 
 // Abridge is Parse for a long INSERT or REPLACE of literals, and returns nil for
 // anything else. The statement's AST has only the first of its Rows.
@@ -109,19 +106,14 @@ func (r *Rows) survey(c *cursor) bool {
 	if !c.skip('(') {
 		return false
 	}
-	first, width := r.counted == nil, 0
+	width := 0
 	for ; width == 0 || c.skip(','); width++ {
-		if first {
-			r.counted = append(r.counted, true)
-		}
-		kind, text := c.literal()
-		if kind == noLiteral || width == len(r.counted) {
+		if kind, _ := c.literal(); kind == noLiteral {
 			return false
-		} else if kind != wholeNumber || strings.TrimLeft(text, "-0") == "" {
-			r.counted[width] = false
 		}
 	}
-	return width == len(r.counted) && c.skip(')')
+	r.width = cmp.Or(r.width, width)
+	return width == r.width && c.skip(')')
 }
 
 type literalKind int
@@ -235,7 +227,7 @@ func (c *cursor) quoted() (kind literalKind, text string) {
 
 // Read yields the values that the planner would have made of the rows.
 func (r *Rows) Read(ctx *sql.Context) sql.RowIter {
-	return &rowReader{cursor: cursor{text: r.text}, width: len(r.counted), planner: planbuilder.New(ctx, nil, nil)}
+	return &rowReader{cursor: cursor{text: r.text}, width: r.width, planner: planbuilder.New(ctx, nil, nil)}
 }
 
 type rowReader struct {

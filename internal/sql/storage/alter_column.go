@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -168,6 +169,9 @@ func (t *table) ModifyColumn(ctx *sql.Context, name string, column *sql.Column, 
 		if err := c.from.keepChecked(name); err != nil && !strings.EqualFold(name, now.Name) {
 			return err
 		}
+		if column.PrimaryKey && !c.to.Indexes[0].Has(old.ID) {
+			return errUnsupported("PRIMARY KEY in the new definition of a column: say ADD PRIMARY KEY")
+		}
 		now.ID, now.Fill = old.ID, old.Fill
 		now.Nullable = now.Nullable && !c.to.Indexes[0].Has(old.ID)
 		if err := c.retype(old, &now); err != nil {
@@ -227,6 +231,9 @@ func convertValue(ctx *sql.Context, column string, v any, from, to sql.Type) (_ 
 		if v, _, err = types.ConvertToCollatedString(ctx, v, from); err != nil {
 			return nil, err
 		}
+	}
+	if v, err = mend.Recast(ctx, v, from, to); err != nil {
+		return nil, err
 	}
 	if !types.IsText(to) {
 		if v, err = sql.UnwrapAny(ctx, v); err != nil {

@@ -3,13 +3,11 @@ package storage
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"gopkg.in/src-d/go-errors.v1"
 
 	"github.com/varvedb/varve/internal/base"
 )
@@ -66,11 +64,6 @@ func reads(ctx *sql.Context, n sql.Node, table string) (found bool) {
 // buffered yields its node's rows once it has them all.
 type buffered struct{ sql.Node }
 
-func isBuffered(n sql.Node) bool {
-	_, ok := n.(buffered)
-	return ok
-}
-
 func (b buffered) Children() []sql.Node { return []sql.Node{b.Node} }
 
 func (b buffered) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r sql.Row) (sql.RowIter, error) {
@@ -83,34 +76,29 @@ func (b buffered) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r 
 
 type bufferIter struct {
 	sql.RowIter
-	filled  bool
-	results []result
-}
-
-// result keeps an error in its place, because INSERT IGNORE goes on after some.
-type result struct {
-	row sql.Row
-	err error
+	filled bool
+	rows   []sql.Row
 }
 
 func (it *bufferIter) Next(ctx *sql.Context) (sql.Row, error) {
 	for size := 0; !it.filled; {
 		r, err := it.RowIter.Next(ctx)
+		if it.filled = err == io.EOF; it.filled {
+			break
+		} else if err != nil {
+			return nil, err
+		}
 		if size += rowBytes(r); size > maxBufferBytes {
-			err = fmt.Errorf("statement is %w: it reads the table that it writes, and may hold at most %d MiB of rows", base.ErrTooLarge, maxBufferBytes>>20)
+			return nil, fmt.Errorf("statement is %w: it reads the table that it writes, and may hold at most %d MiB of rows", base.ErrTooLarge, maxBufferBytes>>20)
 		}
-		ignorable := err != nil && slices.ContainsFunc(plan.IgnorableErrors, func(kind *errors.Kind) bool { return kind.Is(err) })
-		if it.filled = err != nil && !ignorable; it.filled && err != io.EOF {
-			it.results = nil
-		}
-		it.results = append(it.results, result{r.Copy(), err})
+		it.rows = append(it.rows, r.Copy())
 	}
-	if len(it.results) == 0 {
+	if len(it.rows) == 0 {
 		return nil, io.EOF
 	}
-	next := it.results[0]
-	it.results[0], it.results = result{}, it.results[1:]
-	return next.row, next.err
+	next := it.rows[0]
+	it.rows[0], it.rows = nil, it.rows[1:]
+	return next, nil
 }
 
 func rowBytes(r sql.Row) int {

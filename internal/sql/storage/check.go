@@ -8,19 +8,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
 )
 
-// go-mysql-server wraps a table that has a virtual column, or an index on an
-// expression, and then cannot see its CHECK constraints. So they are enforced here.
-
-// enforceChecks fails if r violates a check that go-mysql-server has not seen.
-func (l *layout) enforceChecks(ctx *sql.Context, r sql.Row) error {
-	if !l.hidesChecks() {
-		return nil
-	}
-	return l.evalChecks(ctx, r)
-}
-
+// hidesChecks reports whether go-mysql-server wraps the table, for a virtual
+// column or an index on an expression, and so cannot see its CHECK constraints.
 func (l *layout) hidesChecks() bool { return len(l.def.Checks) > 0 && l.schema.HasVirtualColumns() }
 
 // evalChecks fails if r violates a check.
@@ -35,14 +28,26 @@ func (l *layout) evalChecks(ctx *sql.Context, r sql.Row) error {
 		return err
 	}
 	for _, check := range *checks {
-		holds, err := sql.EvaluateCondition(ctx, check.Generated.Expr, r)
-		if err != nil {
+		if err := evalCheck(ctx, check.Name, check.Generated.Expr, r); err != nil {
 			return err
-		} else if sql.IsFalse(holds) {
-			return sql.ErrCheckConstraintViolated.New(check.Name)
 		}
 	}
 	return nil
+}
+
+func evalCheck(ctx *sql.Context, name string, condition sql.Expression, r sql.Row) error {
+	holds, err := sql.EvaluateCondition(ctx, condition, r)
+	if err == nil && sql.IsFalse(holds) {
+		return sql.ErrCheckConstraintViolated.New(name)
+	}
+	return err
+}
+
+// cascadesToChecks reports whether a foreign key's action may change a column that a check reads.
+func (l *layout) cascadesToChecks() bool {
+	return len(l.def.Checks) > 0 && slices.ContainsFunc(l.def.ForeignKeys, func(fk catalog.ForeignKey) bool {
+		return slices.ContainsFunc(fk.Columns, func(column string) bool { return l.checkOf(column) != "" })
+	})
 }
 
 // takeChecks returns the enforced checks, each compiled as if it were a generated column.
@@ -72,13 +77,21 @@ func (l *layout) takeChecks(ctx *sql.Context) (*sql.Schema, error) {
 
 // keepChecked refuses to drop or rename a column that a check reads.
 func (l *layout) keepChecked(column string) error {
+	if check := l.checkOf(column); check != "" {
+		return errUnsupported("dropping or renaming column %s before check %s is dropped", column, check)
+	}
+	return nil
+}
+
+// checkOf returns the name of a check that reads a column, or "".
+func (l *layout) checkOf(column string) string {
 	quoted := strings.ToLower(sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(column))
 	for _, check := range l.def.Checks {
 		if strings.Contains(strings.ToLower(check.Expression), quoted) {
-			return errUnsupported("dropping or renaming column %s before check %s is dropped", column, check.Name)
+			return check.Name
 		}
 	}
-	return nil
+	return ""
 }
 
 // buildShowCreate adds those checks to a table's description, and so to its dumps.

@@ -16,12 +16,19 @@ import (
 
 // Correct fits an analysed plan to these tables. Every plan needs it, once.
 func Correct(ctx *sql.Context, n sql.Node) (sql.Node, error) {
-	if _, isBlock := n.(*plan.Block); isBlock || plan.IsDDLNode(n) {
+	_, truncates := n.(*plan.Truncate)
+	if _, isBlock := n.(*plan.Block); isBlock || plan.IsDDLNode(n) && !truncates {
 		return n, nil // their expressions are to be stored
 	}
 	tellDemand(n, math.MaxInt)
 	corrected, _, err := correctNode(ctx, n)
-	return corrected, err
+	if err != nil {
+		return nil, err
+	}
+	if w, err := planWrite(ctx, corrected); w != nil || err != nil {
+		return w, err
+	}
+	return corrected, nil
 }
 
 // tellDemand tells tables how many rows each of their scans is sure to be asked for.

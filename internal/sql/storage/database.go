@@ -32,6 +32,12 @@ type Session interface {
 	// EnterView is asked before the planner expands a view, which it would do without end.
 	EnterView(ctx *sql.Context) error
 
+	// Fire runs a trigger of d on a row. It may change now, which like old may be nil.
+	Fire(ctx *sql.Context, d *Database, t *Trigger, schema sql.Schema, old, now sql.Row) error
+
+	// EarlierWarnings returns how many of the warnings are from before the running statement.
+	EarlierWarnings() int
+
 	// Access says how the running statement reads a table.
 	Access(table string) txn.Access
 

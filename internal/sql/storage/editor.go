@@ -1,14 +1,11 @@
 package storage
 
 import (
-	"cmp"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/mend"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 var (
@@ -19,48 +16,31 @@ var (
 	_ sql.TruncateableTable = (*table)(nil)
 )
 
-func (t *table) Inserter(*sql.Context) sql.RowInserter                 { return &editor{table: t} }
-func (t *table) Updater(*sql.Context) sql.RowUpdater                   { return &editor{table: t} }
-func (t *table) Deleter(*sql.Context) sql.RowDeleter                   { return &editor{table: t} }
-func (t *table) Replacer(*sql.Context) sql.RowReplacer                 { return &editor{table: t} }
-func (t *table) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor { return &editor{table: t} }
+func (t *table) Inserter(*sql.Context) sql.RowInserter { return &editor{table: t} }
+func (t *table) Updater(*sql.Context) sql.RowUpdater   { return &editor{table: t} }
+func (t *table) Deleter(*sql.Context) sql.RowDeleter   { return &editor{table: t} }
+func (t *table) Replacer(*sql.Context) sql.RowReplacer { return &editor{table: t} }
+func (t *table) GetForeignKeyEditor(*sql.Context) sql.ForeignKeyEditor {
+	return &editor{table: t, followsKeys: true}
+}
 
 // editor writes straight into the transaction, so triggers and foreign keys see
 // each row at once. The editors of foreign keys are part of a plan, and outlive a statement.
 type editor struct {
-	table *table
-	trail *trail
-	w     writer // set up by a statement's first write
-
-	began *txn.Txn // the transaction that start is of
-	start txn.Savepoint
+	table       *table
+	followsKeys bool // so a row may come from a cascade, which nothing has checked
+	trail       *trail
+	w           writer // set up by a statement's first write
 }
 
-// StatementBegin marks where to go back to. The session undoes a failed
-// statement, but not one row of an UPDATE IGNORE, nor a statement in a procedure
-// that handles the error.
-func (e *editor) StatementBegin(ctx *sql.Context) {
-	e.w, e.began = writer{}, nil
-	if tx, err := e.table.db.txn(ctx); err == nil { // otherwise the first write reports it
-		e.began, e.start = tx, tx.Savepoint()
-	}
-}
+// The session undoes a statement that fails, and a Write a row that it ignores.
 
-func (e *editor) DiscardChanges(*sql.Context, error) error {
-	if e.began != nil {
-		e.began.RollbackTo(e.start)
-	}
-	e.began = nil
-	return nil
-}
-
-func (e *editor) StatementComplete(*sql.Context) error {
-	e.began = nil
-	return nil
-}
+func (e *editor) StatementBegin(*sql.Context)              { e.w = writer{} }
+func (e *editor) DiscardChanges(*sql.Context, error) error { return nil }
+func (e *editor) StatementComplete(*sql.Context) error     { return nil }
 
 func (e *editor) Close(*sql.Context) error {
-	e.w, e.began = writer{}, nil
+	e.w = writer{}
 	return nil
 }
 
@@ -90,20 +70,13 @@ func (e *editor) writer(ctx *sql.Context) (*writer, error) {
 func (e *editor) Insert(ctx *sql.Context, r sql.Row) error {
 	w, err := e.writer(ctx)
 	if err == nil {
-		r, err = e.regenerate(ctx, r, "before insert")
-	}
-	if err == nil {
-		err = cmp.Or(w.checkCharacters(ctx, nil, r), w.enforceChecks(ctx, r))
+		err = w.checkCharacters(ctx, nil, r)
 	}
 	if err != nil {
 		return err
 	}
 	mend.WarnOfZeroDates(ctx, w.schema, nil, r)
-	err = w.put(ctx, storedRow{}, r, nil)
-	if replacement := replacementOf(ctx, e.table); replacement != nil {
-		replacement.inserted(err)
-	}
-	return err
+	return w.put(ctx, storedRow{}, r, nil)
 }
 
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
@@ -111,10 +84,12 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err != nil || !old.value.Exists() {
 		return err
 	}
-	if after, err = e.regenerate(ctx, after, "before update"); err != nil {
-		return err
+	if e.followsKeys && w.cascadesToChecks() {
+		if err := w.evalChecks(ctx, after); err != nil {
+			return err
+		}
 	}
-	if err := cmp.Or(w.checkCharacters(ctx, before, after), w.enforceChecks(ctx, after)); err != nil {
+	if err := w.checkCharacters(ctx, before, after); err != nil {
 		return err
 	}
 	mend.WarnOfZeroDates(ctx, w.schema, before, after)
@@ -125,9 +100,6 @@ func (e *editor) Delete(ctx *sql.Context, r sql.Row) error {
 	w, old, err := e.find(ctx, r)
 	if err != nil || !old.value.Exists() {
 		return err
-	}
-	if replacement := replacementOf(ctx, e.table); replacement != nil {
-		replacement.deleted()
 	}
 	return w.delete(ctx, old)
 }

@@ -1,83 +1,172 @@
 package storage
 
 import (
+	"context"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
-	"unicode/utf8"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
-// fit returns e as a column of type t will store it, or nil if that can be left to go-mysql-server.
-// With ignore, a value that does not fit becomes the nearest that does.
-func fit(e sql.Expression, t sql.Type, ignore bool) sql.Expression {
-	switch {
-	case types.IsJSON(t):
-		return exactDocument{e}
-	case types.IsInteger(t), types.IsFloat(t), types.IsDecimal(t), types.IsTime(t), timespan.Is(t):
-		return rounded{e, t, ignore}
-	case ignore && types.IsTextOnly(t):
-		return shortened{e, t.(sql.StringType)}
+// fit returns v, which is the value of origin unless that is nil, as a column will store it.
+// With IGNORE, a value that does not fit becomes the nearest that does.
+func (e *edit) fit(ctx *sql.Context, column int, v any, origin sql.Expression) (any, error) {
+	if v == nil {
+		return nil, nil
+	}
+	c := e.schema()[column]
+	v, err := recast(ctx, v, origin, c.Type)
+	if err != nil {
+		return nil, err
+	}
+	converted, err := convertExactly(ctx, v, c.Type)
+	if err == nil {
+		return converted, nil
+	} else if !e.run.ignore || types.IsJSON(c.Type) || ctx.Err() != nil {
+		return nil, misfit(ctx, c, e.run.number, v, err)
+	}
+	if v, err = sql.UnwrapAny(ctx, v); err != nil {
+		return nil, err
+	}
+	return approximate(ctx, c, v), nil
+}
+
+// recast does what takes more than the value and the column's type.
+func recast(ctx *sql.Context, v any, origin sql.Expression, to sql.Type) (any, error) {
+	switch value := v.(type) {
+	case string:
+		if types.IsTime(to) {
+			if clock, ok := zone.Of(ctx).WithOffset(v); ok {
+				return clock, nil
+			}
+		} else if to.Type() == sqltypes.Char {
+			return strings.TrimRight(value, " "), nil
+		}
+		if !types.IsJSON(to) {
+			return v, nil
+		}
+	case int8, int16, int32, int64, uint8, uint32:
+		if types.IsNumber(to) {
+			return v, nil
+		}
+	}
+	if types.IsJSON(to) {
+		return row.KeepIntegers(v), nil // or a 64-bit id would become a float, and so another id
+	} else if origin == nil {
+		return mend.Recast(ctx, v, literalType(v), to)
+	}
+	return mend.Recast(ctx, v, origin.Type(ctx), to)
+}
+
+// literalType returns nil unless v is a number, which is all that a literal can be but for a string.
+func literalType(v any) sql.Type {
+	switch v.(type) {
+	case float64:
+		return types.Float64
+	case int8, int16, int32, int64, uint8, uint16, uint32, uint64:
+		return types.Int64
+	case *apd.Decimal:
+		return types.InternalDecimalType
 	}
 	return nil
 }
 
-// exactDocument parses text on its way to a JSON column. Left to
-// go-mysql-server, every number would become a float, and a 64-bit id another id.
-type exactDocument struct{ sql.Expression }
-
-func (e exactDocument) Eval(ctx *sql.Context, r sql.Row) (any, error) {
-	v, err := e.Expression.Eval(ctx, r)
-	if err != nil {
-		return nil, err
+func convertExactly(ctx *sql.Context, v any, to sql.Type) (any, error) {
+	if text, ok := v.(string); ok && types.IsNumber(to) && !types.IsBit(to) && strings.TrimSpace(text) == "" && sql.LoadSqlMode(ctx).Strict() {
+		return nil, sql.ErrInvalidValue.New(v, to)
 	}
-	return row.KeepIntegers(v), nil
-}
-
-// rounded is a number or a time with the digits that its column keeps.
-type rounded struct {
-	sql.Expression
-	to     sql.Type
-	ignore bool
-}
-
-func (e rounded) Eval(ctx *sql.Context, r sql.Row) (any, error) {
-	v, err := e.Expression.Eval(ctx, r)
-	if err != nil || v == nil {
-		return nil, err
-	}
-	if _, isText := v.(string); isText && types.IsTime(e.to) {
-		if clock, ok := zone.Of(ctx).WithOffset(v); ok {
-			v = clock
-		}
-	}
-	if e.to == types.Time && !e.ignore { // which would take the nearest in silence
+	if to == types.Time { // which would take the nearest in silence
 		if _, _, err := timespan.Of(timespan.MaxDigits).Convert(ctx, v); err != nil {
 			return nil, err
 		}
 	}
-	switch converted, inRange, err := convertRounding(ctx, v, e.to); {
-	case e.ignore && types.ErrConvertToDecimalLimit.Is(err), e.ignore && err == nil && inRange != sql.InRange:
-		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", sql.ErrValueOutOfRange.New(v, e.to))
-		return nearest(ctx, v, converted, e.to), nil
-	case e.ignore && err != nil && timespan.Is(e.to):
-		span, _ := timespan.Parse(ctx, v)
-		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", err)
-		converted, _, err = e.to.Convert(ctx, types.Timespan(max(min(span, timespan.Max), -timespan.Max).Microseconds()))
-		return converted, err
-	case err != nil:
-		return v, nil // for the statement to report
-	case inRange != sql.InRange:
-		return nil, sql.ErrValueOutOfRange.New(v, e.to)
-	default:
-		return converted, nil
+	converted, inRange, err := convertRounding(ctx, v, to)
+	if err == nil && inRange != sql.InRange {
+		err = sql.ErrValueOutOfRange.New(v, to)
 	}
+	return converted, err
+}
+
+// misfit words the error of a conversion as MySQL does.
+func misfit(ctx *sql.Context, c *sql.Column, number int, v any, err error) error {
+	switch {
+	case sql.ErrTruncatedIncorrect.Is(err):
+		return sql.ErrInvalidValue.New(v, c.Type)
+	case types.ErrLengthBeyondLimit.Is(err):
+		return types.ErrLengthBeyondLimit.New(v, c.Name)
+	case sql.ErrNotMatchingSRID.Is(err):
+		return sql.ErrNotMatchingSRIDWithColName.New(c.Name, err)
+	case types.ErrConvertingToEnum.Is(err), sql.ErrInvalidSetValue.Is(err), sql.ErrConvertingToSet.Is(err):
+		return types.ErrDataTruncatedForColumnAtRow.New(c.Name, number)
+	case types.ErrBadCharsetString.Is(err):
+		named := context.WithValue(context.WithValue(ctx.Context, types.ColumnNameKey, c.Name), types.RowNumberKey, int64(number))
+		_, _, err = c.Type.Convert(ctx.WithContext(named), v)
+	}
+	return err
+}
+
+var leadingNumber = regexp.MustCompile(`^\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?`)
+
+// approximate returns what IGNORE stores for a value that does not fit.
+func approximate(ctx *sql.Context, c *sql.Column, v any) any {
+	const truncated = 1265
+	code := truncated
+	if raw, ok := v.([]byte); ok {
+		v = string(raw)
+	}
+	text, isText := v.(string)
+	switch t := c.Type.(type) {
+	case types.BitType:
+		v, code = ^uint64(0)>>(64-t.NumberOfBits()), mysql.ERWarnDataOutOfRange
+	case sql.StringType:
+		if !isText {
+			text = fmt.Sprint(v)
+		}
+		if v = shorten(text, t); len(types.TruncateInvalidUTF8([]byte(text))) < len(text) && types.IsTextOnly(t) {
+			code = mysql.ERTruncatedWrongValueForField
+		}
+	case sql.SetType:
+		v = strings.Join(slices.DeleteFunc(strings.Split(text, ","), func(member string) bool {
+			_, _, err := t.Convert(ctx, member)
+			return err != nil
+		}), ",")
+	default:
+		if timespan.Is(t) {
+			span, _ := timespan.Parse(ctx, v)
+			v, code = types.Timespan(max(min(span, timespan.Max), -timespan.Max).Microseconds()), mysql.ERWarnDataOutOfRange
+		} else if types.IsInteger(t) || types.IsFloat(t) || types.IsDecimal(t) {
+			v, code = nearestNumber(ctx, v, t)
+		}
+	}
+	ctx.Warn(code, "Data truncated for column '%s'", c.Name)
+	if converted, err := convertExactly(ctx, v, c.Type); err == nil {
+		return converted
+	}
+	return zeroOf(ctx, c.Type)
+}
+
+func nearestNumber(ctx *sql.Context, v any, t sql.Type) (_ any, warning int) {
+	if text, ok := v.(string); ok {
+		if v = leadingNumber.FindString(text); v == "" {
+			return t.Zero(), mysql.ERTruncatedWrongValueForField
+		}
+	}
+	converted, inRange, err := convertRounding(ctx, v, t)
+	if err != nil || inRange != sql.InRange {
+		return nearest(ctx, v, converted, t), mysql.ERWarnDataOutOfRange
+	}
+	return converted, mysql.ERTruncatedWrongValueForField
 }
 
 func convertRounding(ctx *sql.Context, v any, to sql.Type) (any, sql.ConvertInRange, error) {
@@ -104,25 +193,12 @@ func nearest(ctx *sql.Context, v, converted any, t sql.Type) any {
 	return converted
 }
 
-// shortened is text that is cut to fit its column. go-mysql-server would cut too much, and split a character.
-type shortened struct {
-	sql.Expression
-	to sql.StringType
-}
-
-func (e shortened) Eval(ctx *sql.Context, r sql.Row) (any, error) {
-	v, err := e.Expression.Eval(ctx, r)
-	text, ok := v.(string)
-	if !ok || int64(len(text)) <= e.to.MaxCharacterLength() || !utf8.ValidString(text) {
-		return v, err
+// shorten cuts text to fit its column, without splitting a character.
+func shorten(text string, t sql.StringType) string {
+	if !types.IsTextOnly(t) {
+		return text[:min(int64(len(text)), t.MaxByteLength())]
+	} else if types.IsTextBlob(t) { // whose limit is in bytes alone
+		return string(types.TruncateInvalidUTF8([]byte(text[:min(int64(len(text)), t.MaxByteLength())])))
 	}
-	cut := strings.ToValidUTF8(text[:min(int64(len(text)), e.to.MaxByteLength())], "")
-	if !types.IsTextBlob(e.to) { // whose limit is in bytes alone
-		cut = fmt.Sprintf("%.*s", int(e.to.MaxCharacterLength()), text)
-	}
-	if cut != text {
-		const truncated = 1265
-		ctx.Warn(truncated, "Data truncated to fit %s", e.to)
-	}
-	return cut, err
+	return fmt.Sprintf("%.*s", int(t.MaxCharacterLength()), types.TruncateInvalidUTF8([]byte(text)))
 }

@@ -10,22 +10,15 @@ import (
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
-// Supply gives all its rows to the plan of an abridged INSERT. It returns false if
-// the planner might have decided otherwise, had it seen them.
-func Supply(ctx *sql.Context, n sql.Node, rows *statement.Rows) bool {
-	insert, ok := rowSource(n).(*plan.InsertInto)
+// Supply gives all its rows to the plan of an abridged INSERT. It returns false if the plan has no place for them.
+func Supply(n sql.Node, rows *statement.Rows) bool {
+	insert, ok := n.(*plan.InsertInto)
 	if !ok {
 		return false
 	}
-	project, ok := rowSource(insert.Source).(*plan.Project)
+	project, ok := insert.Source.(*plan.Project)
 	if !ok {
 		return false
-	}
-	// The planner looks for the first row with a generated value, for LAST_INSERT_ID.
-	for _, c := range insert.Destination.Schema(ctx) {
-		if c.AutoIncrement && insert.FirstGeneratedAutoIncRowIdx < 0 && !rows.Counted(positionOf(c, insert.ColumnNames)) {
-			return false
-		}
 	}
 	values, ok := project.Child.(*plan.Values)
 	if ok {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
 // maxAheadBytes bounds the rows that wait their turn while their pages are loaded.
@@ -20,48 +19,12 @@ type lookAhead struct {
 	columns []string // of the rows, or nil if they are whole
 }
 
-// lookingAhead returns source with a lookAhead, or nil if that would be of no use or
-// could be noticed. It goes beneath the defaults, so that no id is drawn early.
-func lookingAhead(ctx *sql.Context, n *plan.InsertInto, source sql.Node) sql.Node {
-	project, ok := source.(*plan.Project)
-	if !ok {
-		return nil
-	}
-	switch given := project.Child.(type) {
-	case lookAhead:
-		return nil
-	case literals:
-	case *plan.Values: // which are all evaluated at the start
-		if len(given.ExpressionTuples) <= 2 {
-			return nil
-		}
-	default:
-		if writesElsewhere(n) {
-			return nil
-		}
-	}
-	t := destinationOf(ctx, n)
-	if t == nil {
-		return nil
-	}
-	ahead := *project
-	ahead.Child = lookAhead{project.Child, t, n.ColumnNames}
-	return &ahead
-}
-
-// writesElsewhere reports whether inserting one row might change how a later one is read.
-func writesElsewhere(n *plan.InsertInto) bool {
-	_, beforeTrigger := n.Source.(*plan.TriggerExecutor)
-	_, foreignKeys := n.Destination.(*plan.ForeignKeyHandler)
-	return beforeTrigger || n.HasAfterTrigger || foreignKeys && (n.IsReplace || n.OnDupExprs.HasUpdates())
-}
-
 func (l lookAhead) Children() []sql.Node { return []sql.Node{l.Node} }
 
 func (l lookAhead) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r sql.Row) (sql.RowIter, error) {
 	source, err := builder.Build(ctx, l.Node, r)
-	if err != nil || l.table == nil {
-		return source, err
+	if err != nil {
+		return nil, err
 	}
 	return &lookAheadIter{RowIter: source, lookAhead: l}, nil
 }
@@ -75,7 +38,8 @@ type lookAheadIter struct {
 
 // earlyRow is a row that was read before its turn, with the warnings that reading it gave.
 type earlyRow struct {
-	result
+	row      sql.Row
+	err      error
 	warnings []*sql.Warning
 }
 
@@ -103,7 +67,7 @@ func (it *lookAheadIter) readAhead(ctx *sql.Context) {
 	for bytes := 0; err == nil && len(it.ahead) < lastWindow && bytes < maxAheadBytes; {
 		var r sql.Row
 		r, err = it.RowIter.Next(ctx)
-		it.ahead, bytes = append(it.ahead, earlyRow{result{r.Copy(), err}, takeWarnings(ctx)}), bytes+rowBytes(r)
+		it.ahead, bytes = append(it.ahead, earlyRow{r.Copy(), err, takeWarnings(ctx)}), bytes+rowBytes(r)
 	}
 }
 

@@ -83,27 +83,39 @@ func viewDefinition(v *catalog.View) sql.ViewDefinition {
 type triggerList struct {
 	stamp    uint64
 	triggers []sql.TriggerDefinition
+	parsed   []*Trigger
 }
 
 // GetTriggers implements sql.TriggerDatabase.
 func (d *Database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
+	if plansWrite(ctx) {
+		return nil, nil
+	}
+	list, err := d.loadTriggers(ctx)
+	return slices.Clone(list.triggers), err
+}
+
+func (d *Database) loadTriggers(ctx *sql.Context) (triggerList, error) {
 	stored, err := d.get(ctx, catalog.TriggersKey)
 	if err != nil || !stored.Exists() {
-		return nil, err
+		return triggerList{}, err
 	}
 	list := d.triggers.Load()
 	if list == nil || list.stamp != catalog.Stamp(stored) {
 		var routines []catalog.Routine
 		if err := catalog.Decode(stored, &routines); err != nil {
-			return nil, err
+			return triggerList{}, err
 		}
 		list = &triggerList{stamp: catalog.Stamp(stored)}
 		for _, r := range routines {
 			list.triggers = append(list.triggers, sql.TriggerDefinition{Name: r.Name, CreateStatement: r.Create, CreatedAt: r.Created, SqlMode: r.SQLMode})
 		}
+		if list.parsed, err = parseTriggers(ctx, list.triggers); err != nil {
+			return triggerList{}, err
+		}
 		d.triggers.Store(list)
 	}
-	return slices.Clone(list.triggers), nil
+	return *list, nil
 }
 
 // CreateTrigger implements sql.TriggerDatabase.

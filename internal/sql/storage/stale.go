@@ -46,3 +46,5 @@ func errStale(t *catalog.Table) error {
 	rebuild := fmt.Sprintf("ALTER TABLE %s COMMENT '%s'", sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(t.Name), strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(t.Comment))
 	return errUnsupported("the generated columns or expression indexes of table %s as another release computed them; rebuild it with %s", t.Name, rebuild)
 }
+
+func isStored(c *sql.Column) bool { return c.Generated != nil && !c.Virtual }

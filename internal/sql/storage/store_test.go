@@ -89,7 +89,11 @@ func TestColdKeysOfAnInsertAreCheckedTogether(t *testing.T) {
 
 		// Rows that are read early give their warnings in their turn, so none if that never comes.
 		const failing = "insert into wide (id, code) select if(id < 9000, id + 20, id - 1), concat('w', id, concat(id, 'x') + 0) from staged order by id"
-		warnings := func() string { f.expect(failing, "error 1062"); return f.answer("show warnings") }
+		warnings := func() string {
+			f.exec("set sql_mode = ''") // or the first warning would be an error
+			f.expect(failing, "error 1062")
+			return f.answer("show warnings")
+		}
 		f.crash()
 		if cold, warm := warnings(), warnings(); cold != warm || cold == "" {
 			t.Errorf("cold:\n%s\nwarm:\n%s", cold, warm)

@@ -1,18 +1,16 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
-
-// go-mysql-server runs triggers. This file has what it leaves undone.
 
 func readTrigger(text, sqlMode string) statement.Trigger {
 	return statement.ReadTrigger(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
@@ -32,70 +30,96 @@ func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
 	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
 }
 
-// hasTrigger reports whether the table has one for any of these moments, such as "after insert".
-func (t *table) hasTrigger(ctx *sql.Context, moments ...string) (bool, error) {
-	all, err := t.db.GetTriggers(ctx)
-	return slices.ContainsFunc(all, func(def sql.TriggerDefinition) bool {
-		trigger := readTrigger(def.CreateStatement, def.SqlMode)
-		return strings.EqualFold(trigger.Table, t.Name()) && slices.Contains(moments, trigger.When)
-	}), err
+// Trigger is a trigger, parsed. Sessions share it.
+type Trigger struct {
+	*sqlparser.TriggerSpec
+	Text  string
+	table string
 }
 
-// refuseWrongTriggers refuses an INSERT that may do more than insert, if a trigger would
-// notice. Only those of an insert are run, whatever becomes of the row.
-func refuseWrongTriggers(ctx *sql.Context, n *plan.InsertInto) error {
-	var what string
-	var moments []string
-	switch {
-	case n.IsReplace:
-		what, moments = "REPLACE on a table with a DELETE trigger", []string{"before delete", "after delete"}
-	case n.OnDupExprs.HasUpdates():
-		what = "ON DUPLICATE KEY UPDATE on a table with an UPDATE or AFTER INSERT trigger"
-		moments = []string{"before update", "after update", "after insert"}
-	default:
-		return nil
+// parseTriggers returns them in the order in which they fire.
+func parseTriggers(ctx *sql.Context, definitions []sql.TriggerDefinition) (all []*Trigger, _ error) {
+	for _, def := range definitions {
+		ast, _, _, err := sql.DefaultMySQLParser.ParseWithOptions(ctx, def.CreateStatement, ';', false, sql.NewSqlModeFromString(def.SqlMode).ParserOptions())
+		if err != nil {
+			return nil, err
+		}
+		ddl, at := ast.(*sqlparser.DDL), len(all)
+		if order := ddl.TriggerSpec.Order; order != nil {
+			if i := slices.IndexFunc(all, func(t *Trigger) bool { return t.TrigName.Name.EqualString(order.OtherTriggerName) }); i >= 0 {
+				if at = i; order.PrecedesOrFollows == sqlparser.FollowsStr {
+					at++
+				}
+			}
+		}
+		all = slices.Insert(all, at, &Trigger{ddl.TriggerSpec, def.CreateStatement, ddl.Table.Name.String()})
 	}
-	t := destinationOf(ctx, n)
-	if t == nil {
-		return nil
+	return all, nil
+}
+
+func (t *table) triggers(ctx *sql.Context) (own []*Trigger, _ error) {
+	list, err := t.db.loadTriggers(ctx)
+	for _, trigger := range list.parsed {
+		if strings.EqualFold(trigger.table, t.Name()) {
+			own = append(own, trigger)
+		}
 	}
-	if has, err := t.hasTrigger(ctx, moments...); !has {
+	return own, err
+}
+
+type planningWrite struct{}
+
+// Planning returns the context in which to analyse and correct a statement. It
+// hides triggers from the planner of a write, which would add them to the plan.
+func Planning(ctx *sql.Context, ast sqlparser.Statement) *sql.Context {
+	switch ast.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		return ctx.WithContext(context.WithValue(ctx.Context, planningWrite{}, true))
+	}
+	return ctx
+}
+
+func plansWrite(ctx *sql.Context) bool { return ctx.Value(planningWrite{}) != nil }
+
+type firingKey struct{}
+
+// firing returns the tables of the statements whose triggers are running.
+func firing(ctx *sql.Context) []string {
+	tables, _ := ctx.Value(firingKey{}).([]string)
+	return tables
+}
+
+func (t *target) refuseReentry(ctx *sql.Context) error {
+	if slices.Contains(firing(ctx), t.table.Name()) {
+		return sql.ErrTriggerTableInUse.New(t.table.Name())
+	}
+	return nil
+}
+
+func (t *target) fires(time, event string) bool {
+	return slices.ContainsFunc(t.triggers, func(t *Trigger) bool { return t.Time == time && t.Event == event })
+}
+
+// fire runs the triggers of one moment. It first fails a write that has met a bad value, as their warnings are their own.
+func (e *edit) fire(ctx *sql.Context, time, event string, old, now sql.Row) error {
+	if err := e.run.judge(ctx); err != nil || !e.fires(time, event) {
 		return err
 	}
-	return errUnsupported("%s", what)
-}
-
-// regenerate returns r with its stored generated columns computed again, if a trigger may have changed what they read.
-func (e *editor) regenerate(ctx *sql.Context, r sql.Row, moment string) (sql.Row, error) {
-	if !slices.ContainsFunc(e.w.schema, isStored) {
-		return r, nil
+	if now != nil && time == sqlparser.BeforeStr {
+		e.generate(ctx, now) // if this fails, so it will again, unless a trigger mends the row
 	}
-	if has, err := e.table.hasTrigger(ctx, moment); !has {
-		return r, err
+	tables := slices.Clip(firing(ctx))
+	for _, t := range e.run.targets {
+		tables = append(tables, t.table.Name())
 	}
-	r = r.Copy()
-	return r, e.w.generate(ctx, r, func(*sql.Column) bool { return true })
-}
-
-func isStored(c *sql.Column) bool { return c.Generated != nil && !c.Virtual }
-
-// correctSet has SET NEW.x refuse a number that does not fit, as an UPDATE does. It returns nil if n needs no change.
-func correctSet(ctx *sql.Context, n *plan.Set) sql.Node {
-	corrected, changed := *n, false
-	corrected.Exprs = slices.Clone(n.Exprs)
-	for i, e := range n.Exprs {
-		set, ok := e.(*expression.SetField)
-		if !ok {
-			continue
-		}
-		_, toColumn := set.LeftChild.(*expression.GetField)
-		_, done := set.RightChild.(rounded)
-		if value, ok := fit(set.RightChild, set.LeftChild.Type(ctx), false).(rounded); ok && toColumn && !done {
-			corrected.Exprs[i], changed = expression.NewSetField(set.LeftChild, value), true
+	inner := context.WithValue(ctx.Context, firingKey{}, tables)
+	for _, t := range e.triggers {
+		if t.Time == time && t.Event == event {
+			if err := session(ctx).Fire(ctx.WithContext(inner), e.table.db, t, e.schema(), old, now); err != nil {
+				return err
+			}
 		}
 	}
-	if !changed {
-		return nil
-	}
-	return &corrected
+	e.run.judged = int(ctx.WarningCount())
+	return nil
 }
