@@ -34,12 +34,7 @@ func (r *rig) check(id base.DatabaseID) check.Report {
 
 func TestPinNarrowsAsItsCopyOutgrowsIt(t *testing.T) {
 	run(t, func(r *rig) {
-		source := r.create("source")
-		image, err := source.Upload(r.ctx, []byte("image"))
-		r.must(err)
-		r.must(image.Wait(r.ctx))
-		r.must(second(source.Commit(r.ctx, kv.Batch{Writes: []kv.Write{{Key: []byte("k"), Value: kv.NewValue(nil, image.Ref)}}})))
-		image.Release()
+		source := r.createWithImage("source")
 		r.fill("source", 0, 10_000)
 		branch, err := r.Branch(r.ctx, "source", "branch")
 		r.must(err)
