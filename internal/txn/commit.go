@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/kv"
 )
 
 // Commit makes the transaction's writes durable. If there are none, it confirms
@@ -56,19 +57,31 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	if err := t.lockToCommit(ctx); err != nil {
 		return base.Commit{}, err
 	}
-	ctx, cancel := t.withStoreTimeout(ctx)
-	defer cancel()
-	t.stopwatch.start()
-	prepared, err := t.m.db.Prepare(ctx, batch)
-	if t.stopwatch.lap(ForBackpressure); err != nil {
+	prepared, err := t.prepare(ctx, batch)
+	if err != nil {
 		return base.Commit{}, err
 	}
 	defer prepared.Discard()
 	changes := footprintOf(batch)
+	if t.overruns(&changes) {
+		prepared.Discard() // whoever has the lock may need the room
+		if err := t.lockLoad(ctx, &changes); err != nil {
+			return base.Commit{}, err
+		}
+		return t.append(ctx)
+	}
 	if !t.valid() { // leaves little to check under the mutex
 		return base.Commit{}, ErrConflict
 	}
 	return t.validateAndAppend(prepared, changes)
+}
+
+func (t *Txn) prepare(ctx context.Context, batch kv.Batch) (*db.Prepared, error) {
+	ctx, cancel := t.withStoreTimeout(ctx)
+	defer cancel()
+	t.stopwatch.start()
+	defer t.stopwatch.lap(ForBackpressure)
+	return t.m.db.Prepare(ctx, batch)
 }
 
 func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint) (base.Commit, error) {

@@ -60,7 +60,7 @@ func (t *Txn) escalate() {
 	}
 	// The locks that it keeps may be out of order too, which is no other client's fault.
 	t.locks.Volunteer(!t.deadlocked && !t.stubborn.Load())
-	t.requests, t.deadlocked, t.optimistic, t.deferred, t.guesses = 0, false, false, nil, nil
+	t.requests, t.deadlocked, t.optimistic, t.unlocked, t.deferred, t.guesses = 0, false, false, false, nil, nil
 }
 
 func (t *Txn) assignBlame() {

@@ -11,6 +11,9 @@ import (
 // A statement that inserts many rows would visit the lock table for each, and a
 // few dozen such statements would do little but queue for its mutex. Others seldom
 // want a key that does not exist, so these locks are taken late, in batches.
+//
+// Even that would keep the mutex busy. So a load that commits as soon as it ends
+// takes none, unless at the last moment it finds that it would overrun another's.
 
 const (
 	// vacanciesOfALoad is how many new keys in a row show that a statement is a load.
@@ -30,6 +33,10 @@ func (t *Txn) noteVacancy(value kv.Value) {
 }
 
 func (t *Txn) lockInBatch(ctx context.Context, r lock.Request) error {
+	if t.opts.OneShot {
+		t.unlocked = true
+		return nil
+	}
 	if t.justDeferred(r) {
 		return nil
 	}
@@ -53,6 +60,35 @@ func (t *Txn) EndStatement(ctx context.Context) error {
 	}
 	if !t.valid() {
 		return ErrConflict
+	}
+	return nil
+}
+
+// overruns reports whether a load has written, without a lock, what another has locked.
+func (t *Txn) overruns(changes *footprint) bool {
+	if !t.unlocked {
+		return false
+	}
+	var end []byte
+	return slices.ContainsFunc(changes.clears, t.obstructed) || slices.ContainsFunc(changes.keys, func(key []byte) bool {
+		end = append(append(end[:0], key...), 0)
+		return t.obstructed(kv.Span{Start: key, End: end})
+	})
+}
+
+func (t *Txn) obstructed(span kv.Span) bool { return t.locks.Obstructed(span, lock.Exclusive) }
+
+// lockLoad takes the locks that a load has done without.
+func (t *Txn) lockLoad(ctx context.Context, changes *footprint) error {
+	t.unlocked, t.vacancies = false, 0
+	spans := slices.Clone(changes.clears)
+	for _, key := range changes.keys {
+		spans = append(spans, kv.Point(key))
+	}
+	for _, span := range spans {
+		if err := t.lock(ctx, span, Access{Mode: Update}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

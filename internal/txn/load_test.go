@@ -57,6 +57,28 @@ func TestLoadWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
 	})
 }
 
+func TestLoadThatCommitsAtOnceLocksOnlyIfItMust(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const rows = 2*locksPerBatch + 50
+		loader, other := w.Begin(Options{OneShot: true}), w.Begin(Options{})
+		defer loader.Abort()
+		w.load(loader, rows)
+		w.must(loader.EndStatement(w.Context()))
+		if n := w.Stats().Locks.Spans; n > vacanciesOfALoad {
+			w.Errorf("it holds %d locks", n)
+		}
+
+		// Another was told that it has the key, so the load must not commit over it.
+		w.get(other, loadKey(rows-1), forUpdate)
+		w.put(other, loadKey(rows-1), "other")
+		time.AfterFunc(time.Second, func() { w.commit(other) })
+		if _, err := loader.Commit(w.Context()); !errors.Is(err, ErrConflict) {
+			w.Errorf("got %v, want a conflict", err)
+		}
+		time.Sleep(2 * time.Second)
+	})
+}
+
 // Large commits and large read sets each take their own path through validation.
 func TestConflictIsFoundWhateverTheSizes(t *testing.T) {
 	for _, reads := range []int{1, 300} {

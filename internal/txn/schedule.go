@@ -33,7 +33,8 @@ type schedule struct {
 	optimism   *optimism // that allowed it, if it has ever been optimistic
 	deferred   []lock.Request
 
-	vacancies int // how many of the statement's latest locking reads, in a row, found no value
+	vacancies int  // how many of the statement's latest locking reads, in a row, found no value
+	unlocked  bool // it has done without some of a load's locks
 
 	restarts int
 	wanted   kv.Span   // what it last asked to write

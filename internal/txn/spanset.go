@@ -39,6 +39,9 @@ func (s *spanSet) add(span kv.Span) {
 	} else {
 		s.summary = anyKey
 	}
+	if s.older != nil && s.addLast(span) {
+		return
+	}
 	for i, recent := range slices.Backward(s.recent) {
 		if recent.Touches(span) {
 			s.recent[i] = recent.Hull(span)
@@ -54,6 +57,19 @@ func (s *spanSet) add(span kv.Span) {
 	s.recent = append(s.recent, span)
 }
 
+// addLast adds a span to the older ones if it is beyond them all, as those of a load mostly are.
+func (s *spanSet) addLast(span kv.Span) bool {
+	if last, _ := s.older.Max(); len(last.End) == 0 || bytes.Compare(last.End, span.Start) >= 0 {
+		return false
+	}
+	s.older.Load(span)
+	s.bytes += spanBytes(span)
+	s.shrink()
+	return true
+}
+
+func spanBytes(span kv.Span) int { return 64 + len(span.Start) + len(span.End) }
+
 func (s *spanSet) flush() {
 	if s.older == nil {
 		less := func(a, b kv.Span) bool { return bytes.Compare(a.Start, b.Start) < 0 }
@@ -63,29 +79,33 @@ func (s *spanSet) flush() {
 		s.insert(span)
 	}
 	s.recent = s.recent[:0]
+	s.shrink()
+}
+
+func (s *spanSet) shrink() {
 	if s.bytes > maxSpanSetBytes {
 		spans := coarsen(s.older.Items(), s.older.Len()/2)
 		s.older.Clear()
 		s.summary, s.bytes, s.coarse = anyKey, 0, true
 		for _, span := range spans {
-			s.insert(span)
+			s.older.Load(span)
+			s.bytes += spanBytes(span)
 		}
 	}
 }
 
 func (s *spanSet) insert(span kv.Span) {
-	size := func(span kv.Span) int { return 64 + len(span.Start) + len(span.End) }
 	for {
 		near, ok := s.findOlder(span, kv.Span.Touches)
 		if !ok {
 			break
 		}
 		s.older.Delete(near)
-		s.bytes -= size(near)
+		s.bytes -= spanBytes(near)
 		span = span.Hull(near)
 	}
 	s.older.Set(span)
-	s.bytes += size(span)
+	s.bytes += spanBytes(span)
 }
 
 // findOlder tries the spans that start just before and just after span does.

@@ -74,8 +74,9 @@ func (t *Txn) RollbackTo(sp Savepoint) {
 type writeSet struct {
 	writes *btree.BTreeG[kv.Write] // nil if there are none
 	clears []kv.Span
-	bytes  int  // at least the batch's encoded size
-	frozen bool // writes is shared, and must be copied before it changes
+	bytes  int            // at least the batch's encoded size
+	frozen bool           // writes is shared, and must be copied before it changes
+	near   btree.PathHint // the key last used, which the next is often beside
 }
 
 // pairBytes allows for the encoded lengths of a and b.
@@ -103,7 +104,7 @@ func (s *writeSet) thaw() {
 // get returns the value of key, if the set decides it.
 func (s *writeSet) get(key []byte) (kv.Value, bool) {
 	if s.writes != nil {
-		if w, ok := s.writes.Get(kv.Write{Key: key}); ok {
+		if w, ok := s.writes.GetHint(kv.Write{Key: key}, &s.near); ok {
 			return w.Value, true
 		}
 	}
@@ -113,13 +114,13 @@ func (s *writeSet) get(key []byte) (kv.Value, bool) {
 func (s *writeSet) put(w kv.Write) error {
 	s.thaw()
 	growth := pairBytes(w.Key, w.Value)
-	if old, ok := s.writes.Get(w); ok {
+	if old, ok := s.writes.GetHint(w, &s.near); ok {
 		growth -= pairBytes(old.Key, old.Value)
 	}
 	if err := s.grow(growth); err != nil {
 		return err
 	}
-	s.writes.Set(w)
+	s.writes.SetHint(w, &s.near)
 	return nil
 }
 
