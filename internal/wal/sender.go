@@ -93,8 +93,8 @@ func (s *sender) await(timeout <-chan time.Time) bool {
 	return true
 }
 
-// cut turns the queue into groups: one for each staged entry, and one for each
-// run of entries between them.
+// cut turns the queue into groups: one for each entry that is already compressed,
+// and one for each run of entries between them.
 func (s *sender) cut() {
 	s.mu.Lock()
 	queue := s.queue
@@ -102,7 +102,7 @@ func (s *sender) cut() {
 	s.mu.Unlock()
 
 	for len(queue) > 0 {
-		n := slices.IndexFunc(queue, func(e *Entry) bool { return e.spill != nil })
+		n := slices.IndexFunc(queue, func(e *Entry) bool { return e.spill != nil || e.body != nil })
 		if n < 0 {
 			n = len(queue)
 		}
@@ -114,21 +114,15 @@ func (s *sender) cut() {
 
 func (s *sender) add(entries []*Entry) {
 	g := Group{First: entries[0].commit.Seq, Times: make([]base.Timestamp, len(entries))}
-	size := 0
 	for i, e := range entries {
 		g.Times[i] = e.commit.Time
-		size += len(e.payload) + 3
 	}
 	if staged := entries[0].spill; staged != nil {
 		g.Spill = *staged
 		s.pipe.add(g, false)
 		return
 	}
-	payloads := make([]byte, 0, size)
-	for _, e := range entries {
-		payloads = codec.AppendBytes(payloads, e.payload)
-	}
-	if g.Body = codec.Compress(nil, payloads); s.pipe.fits(g) {
+	if g.Body = bodyOf(entries); s.pipe.fits(g) {
 		s.pipe.add(g, false)
 		return
 	}
@@ -136,6 +130,21 @@ func (s *sender) add(entries []*Entry) {
 	g.Body, g.Spill = nil, blob.Describe(s.cfg.NewID(), body)
 	s.pipe.add(g, true)
 	s.requests.Go(func() { s.spill(g, body) })
+}
+
+func bodyOf(entries []*Entry) []byte {
+	if body := entries[0].body; body != nil {
+		return body
+	}
+	size := 0
+	for _, e := range entries {
+		size += len(e.payload) + 4
+	}
+	payloads := make([]byte, 0, size)
+	for _, e := range entries {
+		payloads = codec.AppendBytes(payloads, e.payload)
+	}
+	return codec.Compress(nil, payloads)
 }
 
 // spill uploads a backlog. Its records have their place in the log, so it may

@@ -14,7 +14,6 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/blob"
 	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/spin"
 )
@@ -31,6 +30,9 @@ const (
 	// of a load go up side by side. Up to minStagedBytes it is not worth a request.
 	stageBytes     = 512 << 10
 	minStagedBytes = 32 << 10
+	// With no backlog there is nobody to hold up. So a client that loads alone, as
+	// from a dump, is spared that trip if segments have room for what it compresses to.
+	maxLoneBytes = maxCarriedBytes * 3 / 4
 )
 
 // WriterConfig is what a Writer needs to start an epoch.
@@ -105,7 +107,8 @@ func (l Log) NewWriter(cfg WriterConfig) *Writer {
 // Entry is a payload that has been admitted, and so can be appended at once.
 type Entry struct {
 	payload      []byte
-	spill        *base.BlobRef // instead of payload
+	body         []byte        // instead of payload: that of a group of its own
+	spill        *base.BlobRef // instead of either
 	backlogBytes int64
 	commit       base.Commit
 }
@@ -128,7 +131,10 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 
 	var err error
 	if stage {
-		body := codec.Compress(nil, codec.AppendBytes(nil, payload))
+		body := bodyOf([]*Entry{e})
+		if e = w.admitAlone(body); e != nil {
+			return e, nil
+		}
 		ref := blob.Describe(w.cfg.NewID(), body)
 		e = &Entry{spill: &ref, backlogBytes: minEntryBytes}
 		err = w.log.Blobs.Write(ctx, ref, body)
@@ -142,6 +148,19 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 		err = context.Cause(ctx)
 	}
 	return e, err
+}
+
+// admitAlone returns nil unless a group's body can be carried as the whole backlog.
+func (w *Writer) admitAlone(body []byte) *Entry {
+	e := &Entry{body: body, backlogBytes: int64(max(len(body), minEntryBytes))}
+	if len(body) > maxLoneBytes || !w.backlog.TryAcquire(e.backlogBytes) {
+		return nil
+	}
+	if !w.backlogBytes.CompareAndSwap(0, e.backlogBytes) {
+		w.backlog.Release(e.backlogBytes)
+		return nil
+	}
+	return e
 }
 
 // Discard gives back the room of an entry that will not be appended.
