@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
@@ -23,8 +24,10 @@ type Input struct {
 	Changes kv.Batch
 	// Blobs is every blob that the commits mention or that was abandoned. Those
 	// that the tree does not refer to are dead. It may have repeats.
-	Blobs    []base.BlobRef
-	Archives []base.ArchiveRef
+	Blobs []base.BlobRef
+	// Log, if it is not nil, is called when the data's pages are on their way. So they
+	// can be written while the log is being archived.
+	Log func() (Log, error)
 	// Evacuate is packs whose live pages are to be copied out, so that they die:
 	// a data pack in this checkpoint, unless a cleared subtree still holds it,
 	// and a ledger pack as the next one will record. Only the first MaxEvacuations
@@ -38,6 +41,15 @@ type Input struct {
 
 	Sizes Sizes
 }
+
+// Log is where the commits since the previous checkpoint are archived.
+type Log struct {
+	Archives []base.ArchiveRef
+	Spills   []base.BlobRef
+}
+
+// Ready is for an Input whose log is already archived.
+func (l Log) Ready() (Log, error) { return l, nil }
 
 // Sizes tunes a checkpoint. Zero fields take the defaults.
 type Sizes struct {
@@ -72,9 +84,17 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
 	effects.Freed = append(effects.Freed, moved.Freed...)
+	packs := append(w.Flush(), moved.Packs...)
+	var log Log
+	if in.Log != nil {
+		if log, err = in.Log(); err != nil {
+			return ledger.Checkpoint{}, fmt.Errorf("checkpoint: waiting for the log: %w", err)
+		}
+	}
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
-		Commit: in.Commit, Data: data, Packs: append(w.Flush(), moved.Packs...), Effects: effects, Moved: movedLedger,
-		Blobs: in.Blobs, Archives: in.Archives, Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
+		Commit: in.Commit, Data: data, Packs: packs, Effects: effects, Moved: movedLedger,
+		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives,
+		Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)

@@ -125,8 +125,8 @@ func TestArchivesAreListedInOrder(t *testing.T) {
 			ID: h.NewID(), First: base.Commit{Seq: 2*i + 1, Time: 5}, Last: base.Commit{Seq: 2*i + 2, Time: 6}, Bytes: 9, Sum: 1 << 63,
 		})
 	}
-	h.write(t, checkpoint.Input{Archives: want[100:]})
-	h.write(t, checkpoint.Input{Archives: want[:101]})
+	h.write(t, checkpoint.Input{Log: checkpoint.Log{Archives: want[100:]}.Ready})
+	h.write(t, checkpoint.Input{Log: checkpoint.Log{Archives: want[:101]}.Ready})
 	check(t, ledger.Open(h.pages, h.newest()).Archives(ctx, func(a base.ArchiveRef) error {
 		got = append(got, a)
 		return nil

@@ -28,7 +28,7 @@ func TestPrunedRowsLeaveTheLedger(t *testing.T) {
 	for i := range archives {
 		archives[i] = base.ArchiveRef{ID: env.NewID(), Last: base.Commit{Seq: base.Seq(i + 1)}}
 	}
-	write(checkpoint.Input{Archives: archives})
+	write(checkpoint.Input{Log: checkpoint.Log{Archives: archives}.Ready})
 	for ; len(archives) > 0; archives = archives[3:] {
 		prune := ledger.Prune{Archives: archives[:3]}
 		l := ledger.Open(pages, state)

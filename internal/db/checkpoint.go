@@ -1,10 +1,12 @@
 package db
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
@@ -69,18 +71,23 @@ func (d *DB) checkpoint() bool {
 	if frozen == nil {
 		return true
 	}
-	// History has no holes: the log is archived before a checkpoint passes it.
-	if d.WaitDurable(d.ctx, in.Commit.Seq) != nil || !d.mergeUntilDone() {
-		return false
+	// History has no holes: the log is archived before a checkpoint passes it. If the
+	// database stops first, the pages that were written meanwhile are orphans.
+	var log checkpoint.Log
+	var logErr error
+	archived := make(chan struct{})
+	go func(seq base.Seq) {
+		defer close(archived)
+		log, logErr = d.archiveThrough(seq)
+	}(in.Commit.Seq)
+	defer func() { <-archived }()
+	in.Log = func() (checkpoint.Log, error) {
+		<-archived
+		return log, logErr
 	}
 	changes, blobs := frozen.Changes()
-	in.Changes, in.Blobs = changes, slices.Concat(in.Blobs, blobs, d.merger.takeSpills(in.Commit.Seq))
+	in.Changes, in.Blobs = changes, slices.Concat(in.Blobs, blobs)
 	m := d.chain.Current()
-	for _, a := range m.Archives {
-		if a.Last.Seq <= in.Commit.Seq {
-			in.Archives = append(in.Archives, a)
-		}
-	}
 
 	var chores Chores
 	if chore != nil {
@@ -100,7 +107,7 @@ func (d *DB) checkpoint() bool {
 			return err
 		}
 		return d.update(func(m *manifest.Manifest) {
-			m.Checkpoint, m.Archives = state, m.Archives[len(in.Archives):]
+			m.Checkpoint, m.Archives = state, m.Archives[len(log.Archives):]
 			chores.edit(m)
 		})
 	})
@@ -112,6 +119,20 @@ func (d *DB) checkpoint() bool {
 		close(chore.done)
 	}
 	return ok
+}
+
+// archiveThrough returns the log since the last checkpoint, once all up to seq is archived.
+func (d *DB) archiveThrough(seq base.Seq) (log checkpoint.Log, _ error) {
+	if d.WaitDurable(d.ctx, seq) != nil || !d.mergeUntilDone() {
+		return log, cmp.Or(d.Err(), base.ErrClosed)
+	}
+	for _, a := range d.chain.Current().Archives {
+		if a.Last.Seq <= seq {
+			log.Archives = append(log.Archives, a)
+		}
+	}
+	log.Spills = d.merger.takeSpills(seq)
+	return log, nil
 }
 
 // freeze starts a new memtable and returns the old one, or nil if there is

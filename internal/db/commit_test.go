@@ -69,6 +69,25 @@ func TestLoadOfMiddlingCommitsHoldsUpNoSmallOne(t *testing.T) {
 	})
 }
 
+func TestClientThatLoadsAloneWaitsForOneTrip(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const latency = 100 * time.Millisecond
+		d := w.open("a", db.Options{})
+		w.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(latency)})
+		rows := noise(300<<10) + strings.Repeat("row", 300<<10)
+		for i := range 5 {
+			start := time.Now()
+			_, err := d.Commit(w.Context(), set(fmt.Sprint(i), rows))
+			if w.must(err); time.Since(start) > latency*3/2 {
+				w.Errorf("commit %d took %v", i, time.Since(start))
+			}
+		}
+		if d.Abort(); w.contents(w.open("b", db.Options{}))["4"] != rows {
+			w.Error("the last was lost")
+		}
+	})
+}
+
 func TestOutageStallsCommitsAndThenCatchesUp(t *testing.T) {
 	for _, outage := range []simstore.Outage{simstore.Refuse, simstore.BlackHole, simstore.OneWay} {
 		t.Run(string(outage), func(t *testing.T) {
@@ -173,6 +192,20 @@ func TestSlowCheckpointsSlowCommitsAndBoundMemory(t *testing.T) {
 		}
 		if peak > 4*share+2000 || d.Stats().Throttled == 0 || len(w.contents(d)) != 2000 {
 			w.Errorf("memtables reached %d bytes: %+v", peak, d.Stats())
+		}
+		d.Abort()
+		time.Sleep(time.Minute) // for slowPacks
+	})
+}
+
+func TestLoadThatOutrunsCheckpointsHoldsUpNoSmallCommit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		d := w.openIn(dbtest.NewEnv(w, slowPacks{w.store.Bucket("a")}), db.Options{CheckpointBytes: 512 << 10})
+		loaded := make(chan time.Duration)
+		go func() { loaded <- w.load(d, "large", 100, time.Millisecond, noise(64<<10)) }()
+		small := w.load(d, "small", 500, 10*time.Millisecond, "")
+		if large := <-loaded; small > 300*time.Millisecond || large < 2*time.Second {
+			w.Errorf("the longest waits were %v for a small commit, and %v for a large", small, large)
 		}
 		d.Abort()
 		time.Sleep(time.Minute) // for slowPacks

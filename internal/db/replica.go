@@ -40,7 +40,7 @@ func newReplica(env *Env, m *manifest.Manifest) *replica {
 		env:   env,
 		log:   wal.Log{Store: store, Blobs: blob.NewStore(store, env.Cache, m.Lineage), Lineage: m.Lineage},
 		pages: pack.NewStore(store, env.Cache, m.Lineage),
-		room:  &room{env: env, queue: make(chan struct{}, 1)},
+		room:  newRoom(env),
 		table: new(layer),
 	}
 }

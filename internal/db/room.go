@@ -18,6 +18,9 @@ const (
 	slopeHorizon = time.Second
 	// roomPoll is how often a commit looks again when there is no room at all.
 	roomPoll = 20 * time.Millisecond
+	// Commits that cost more than largeBytes wait apart, and leave half a share
+	// to the rest. So a load that outruns checkpoints slows only itself.
+	largeBytes = 32 << 10
 )
 
 // room is a database's share of the memory for memtables. It counts commits from
@@ -25,12 +28,28 @@ const (
 type room struct {
 	env       *Env
 	used      atomic.Int64
-	throttled atomic.Int64  // a time.Duration
-	queue     chan struct{} // held by the first of the commits that are waiting
+	throttled atomic.Int64 // a time.Duration
 
-	mu       spin.Mutex
-	closed   bool
-	nextTurn clock.Instant // when the next commit may go, while on the slope
+	mu           spin.Mutex
+	closed       bool
+	small, large queue
+}
+
+// queue is the commits of one size that are waiting for room.
+type queue struct {
+	head     chan struct{} // held by the first
+	nextTurn clock.Instant // when that may go, while on the slope; guarded by room.mu
+}
+
+func newRoom(env *Env) *room {
+	return &room{env: env, small: queue{head: make(chan struct{}, 1)}, large: queue{head: make(chan struct{}, 1)}}
+}
+
+func (r *room) queueFor(bytes int64) *queue {
+	if bytes > largeBytes {
+		return &r.large
+	}
+	return &r.small
 }
 
 func (r *room) charge(bytes int64) {
@@ -61,16 +80,20 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	left := min(memtableShares*share-r.used.Load(), r.env.MemtableBytes-r.env.used.Load())
+	q := r.queueFor(bytes)
+	if q == &r.large {
+		left -= min(share, r.env.MemtableBytes/8) / 2
+	}
 	if left <= 0 {
 		return roomPoll
 	}
 	if left < share {
 		// Timers are coarse, so turns are taken in small bursts.
 		now := r.env.Clock.Now()
-		if wait := r.nextTurn.Sub(now); wait > roomPoll/4 {
+		if wait := q.nextTurn.Sub(now); wait > roomPoll/4 {
 			return min(wait, roomPoll)
 		}
-		r.nextTurn = max(r.nextTurn, now).Add(time.Duration(float64(slopeHorizon) * min(1, float64(bytes)/float64(left))))
+		q.nextTurn = max(q.nextTurn, now).Add(time.Duration(float64(slopeHorizon) * min(1, float64(bytes)/float64(left))))
 	}
 	r.chargeLocked(bytes)
 	return 0
@@ -79,12 +102,13 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 // reserve waits until checkpoints have left room for a commit.
 func (d *DB) reserve(ctx context.Context, bytes int64) error {
 	d.env.relieve()
-	if len(d.room.queue) == 0 && d.room.tryReserve(bytes, d.opts.CheckpointBytes) == 0 {
+	head := d.room.queueFor(bytes).head
+	if len(head) == 0 && d.room.tryReserve(bytes, d.opts.CheckpointBytes) == 0 {
 		return nil
 	}
 	select {
-	case d.room.queue <- struct{}{}:
-		defer func() { <-d.room.queue }()
+	case head <- struct{}{}:
+		defer func() { <-head }()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

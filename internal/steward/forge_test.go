@@ -74,7 +74,7 @@ func (f *forger) commit() base.Commit {
 }
 
 func (f *forger) checkpoint(changes kv.Batch, archives ...base.ArchiveRef) {
-	in := checkpoint.Input{Commit: f.last, Changes: changes, Archives: archives}
+	in := checkpoint.Input{Commit: f.last, Changes: changes, Log: checkpoint.Log{Archives: archives}.Ready}
 	in.Sizes.Workers, in.Sizes.ReleasePages = runtime.GOMAXPROCS(0), math.MaxInt32
 	var err error
 	f.state, err = checkpoint.Write(f.ctx, f.pages, f.newID, f.state, in)
