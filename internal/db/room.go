@@ -15,7 +15,8 @@ const (
 	memtableShares = 4
 	// On the slope, commits may use up the room that is left in this long. So
 	// the rate falls smoothly to whatever checkpoints can sustain.
-	slopeHorizon = time.Second
+	// A load's slope is steeper, as room that it leaves makes its checkpoints smaller.
+	slopeHorizon, largeSlopeHorizon = time.Second, time.Second / 4
 	// roomPoll is how often a commit looks again when there is no room at all.
 	roomPoll = 20 * time.Millisecond
 	// Commits that cost more than largeBytes wait apart, and leave half a share
@@ -80,9 +81,9 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	left := min(memtableShares*share-r.used.Load(), r.env.MemtableBytes-r.env.used.Load())
-	q := r.queueFor(bytes)
+	q, horizon := r.queueFor(bytes), slopeHorizon
 	if q == &r.large {
-		left -= min(share, r.env.MemtableBytes/8) / 2
+		left, horizon = left-min(share, r.env.MemtableBytes/8)/2, largeSlopeHorizon
 	}
 	if left <= 0 {
 		return roomPoll
@@ -93,7 +94,7 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 		if wait := q.nextTurn.Sub(now); wait > roomPoll/4 {
 			return min(wait, roomPoll)
 		}
-		q.nextTurn = max(q.nextTurn, now).Add(time.Duration(float64(slopeHorizon) * min(1, float64(bytes)/float64(left))))
+		q.nextTurn = max(q.nextTurn, now).Add(time.Duration(float64(horizon) * min(1, float64(bytes)/float64(left))))
 	}
 	r.chargeLocked(bytes)
 	return 0
