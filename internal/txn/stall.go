@@ -26,6 +26,9 @@ type watch struct {
 	timer   *time.Timer
 }
 
+// Stalls returns how often the transaction has waited for the store.
+func (t *Txn) Stalls() int64 { return t.stalls.Load() }
+
 func (t *Txn) watch(ctx context.Context) *watch {
 	w := &watch{Context: ctx, t: t}
 	w.observed = base.WithStallObserver(w, w)
@@ -64,6 +67,7 @@ func (w *watch) StallBegan() {
 	if w.stalls++; w.stalls > 1 {
 		return
 	}
+	w.t.stalls.Add(1)
 	if w.yielded = w.t.locks != nil && !w.t.stubborn.Load(); w.yielded {
 		w.t.locks.Stall()
 	}

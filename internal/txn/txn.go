@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -127,6 +128,7 @@ type Txn struct {
 	writes   writeSet
 	uploads  []*upload
 
+	stalls    atomic.Int64
 	stopwatch stopwatch
 	schedule
 }

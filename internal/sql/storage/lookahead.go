@@ -3,16 +3,17 @@ package storage
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // maxAheadBytes bounds the rows that wait their turn while their pages are loaded.
 const maxAheadBytes = 4 << 20
 
 // lookAhead yields the rows of an INSERT or a LOAD DATA. Each has its unique keys
-// checked in turn, so once one has been slow it loads the pages for those to come.
+// checked in turn, so once one has waited for the store it loads the pages for those to come.
 type lookAhead struct {
 	sql.Node
 	table   *table
@@ -32,8 +33,9 @@ func (l lookAhead) BuildRowIter(ctx *sql.Context, builder sql.NodeExecBuilder, r
 type lookAheadIter struct {
 	sql.RowIter
 	lookAhead
-	ahead     []earlyRow
-	yieldedAt time.Time
+	ahead  []earlyRow
+	tx     *txn.Txn // nil before the first row
+	stalls int64    // of tx, when the last row was yielded
 }
 
 // earlyRow is a row that was read before its turn, with the warnings that reading it gave.
@@ -44,7 +46,11 @@ type earlyRow struct {
 }
 
 func (it *lookAheadIter) Next(ctx *sql.Context) (r sql.Row, err error) {
-	if len(it.ahead) == 0 && !it.yieldedAt.IsZero() && time.Since(it.yieldedAt) > slowRead {
+	if it.tx == nil {
+		if it.tx, err = it.table.db.txn(ctx); err != nil {
+			return nil, err
+		}
+	} else if len(it.ahead) == 0 && it.tx.Stalls() > it.stalls {
 		it.readAhead(ctx)
 		if err := it.prefetch(ctx); err != nil {
 			return nil, err
@@ -57,7 +63,7 @@ func (it *lookAheadIter) Next(ctx *sql.Context) (r sql.Row, err error) {
 		r, err, it.ahead = next.row, next.err, it.ahead[1:]
 		giveWarnings(ctx, next.warnings)
 	}
-	it.yieldedAt = time.Now()
+	it.stalls = it.tx.Stalls()
 	return r, err
 }
 
