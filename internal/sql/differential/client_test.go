@@ -19,9 +19,10 @@ import (
 
 // client is one way to have the statements run.
 type client struct {
-	name     string // also that of its database, unless it is MariaDB
-	bare     bool   // it avoids indexes
-	prepares bool
+	name      string // also that of its database, unless it is MariaDB
+	bare      bool   // it avoids indexes
+	prepares  bool
+	unrounded bool // it does not round numbers
 
 	pool     *sql.DB
 	conn     *sql.Conn
@@ -118,7 +119,7 @@ func (c *client) send(ctx context.Context, s statement) (_ string, err error) {
 		if err != nil {
 			return "", err
 		}
-		return readRows(rows, s.ordered)
+		return c.readRows(rows, s.ordered)
 	}
 	result, err := exec()
 	if err != nil || !s.isWrite || s.uncounted {
@@ -128,7 +129,7 @@ func (c *client) send(ctx context.Context, s statement) (_ string, err error) {
 	return fmt.Sprint(n, " affected"), err
 }
 
-func readRows(rows *sql.Rows, ordered bool) (string, error) {
+func (c *client) readRows(rows *sql.Rows, ordered bool) (string, error) {
 	defer rows.Close()
 	columns, err := rows.ColumnTypes()
 	var lines []string
@@ -140,7 +141,9 @@ func readRows(rows *sql.Rows, ordered bool) (string, error) {
 		err = rows.Scan(targets...)
 		fields := make([]string, len(values))
 		for i, v := range values {
-			fields[i] = canonical(v, columns[i].DatabaseTypeName())
+			if fields[i] = canonical(v, columns[i].DatabaseTypeName()); c.unrounded && v.Valid {
+				fields[i] = strconv.Quote(v.String)
+			}
 		}
 		lines = append(lines, "("+strings.Join(fields, " ")+")")
 	}

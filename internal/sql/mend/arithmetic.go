@@ -3,15 +3,12 @@ package mend
 import (
 	"math"
 	"math/big"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // integerArithmetic is +, - or * that fails on overflow. go-mysql-server's wraps
@@ -23,14 +20,7 @@ type integerArithmetic struct {
 
 func mendArithmetic(ctx *sql.Context, a *expression.Arithmetic) (sql.Expression, error) {
 	l, r := a.LeftChild.Type(ctx), a.RightChild.Type(ctx)
-	_, addsInterval := a.RightChild.(*expression.Interval)
 	switch {
-	case addsInterval:
-		return mendDateArithmetic(ctx, a), nil
-	case types.IsTime(l) && types.IsInteger(r), types.IsInteger(l) && types.IsTime(r):
-		if _, isInterval := a.LeftChild.(*expression.Interval); !isInterval {
-			return mapChildren(ctx, a, 0, asNumber)
-		}
 	case types.IsFloat(a.Type(ctx)):
 		return floatArithmetic{a}, nil
 	case !types.IsInteger(l) || !types.IsInteger(r) || !types.IsInteger(a.Type(ctx)):
@@ -112,27 +102,4 @@ func evalInteger(ctx *sql.Context, e sql.Expression, row sql.Row, into *big.Int)
 		into.SetInt64(v.(int64))
 	}
 	return true, err
-}
-
-// mendInterval keeps the fraction of a second, which + and - would drop.
-func mendInterval(ctx *sql.Context, a *expression.Arithmetic) (sql.Expression, error) {
-	moment, span := a.LeftChild, a.RightChild
-	if _, ok := moment.(*expression.Interval); ok {
-		moment, span = span, moment
-	}
-	interval, isInterval := span.(*expression.Interval)
-	if !isInterval {
-		return spansAsNumbers(ctx, a)
-	}
-	if timespan.Is(moment.Type(ctx)) {
-		return mendSpanInterval(ctx, a)
-	}
-	interval = exactInterval(ctx, interval)
-	switch t, isMoment := moment.Type(ctx).(sql.DatetimeType); {
-	case !strings.Contains(interval.Unit, "MICROSECOND") && (!isMoment || t.Precision() == 0):
-		return nil, nil
-	case a.Op == "-":
-		return function.NewDateSub(ctx, moment, interval)
-	}
-	return function.NewDateAdd(ctx, moment, interval)
 }

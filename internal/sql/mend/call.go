@@ -2,9 +2,7 @@ package mend
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -38,7 +36,13 @@ func (c *call) Children() []sql.Expression {
 }
 
 func (c *call) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	e, err := withArguments(ctx, c.Expression, slices.Clone(children))
+	children = slices.Clone(children)
+	for i, old := range c.Children() {
+		if isHexadecimal(children[i]) && !isHexadecimal(old) { // the planner has worked out a binary string
+			children[i] = itself{children[i]}
+		}
+	}
+	e, err := withArguments(ctx, c.Expression, children)
 	return &call{e, c.result, c.eval}, err
 }
 
@@ -58,8 +62,8 @@ func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
 func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) { return c.evaluate(ctx, row, false) }
 
 func (c *call) evaluate(ctx *sql.Context, row sql.Row, takesNull bool) (any, error) {
-	a := &arguments{ctx: ctx, library: c.Expression, result: c.result}
-	for _, e := range c.Children() {
+	a := &arguments{ctx: ctx, library: c.Expression, result: c.result, operands: c.Children()}
+	for _, e := range a.operands {
 		v, err := e.Eval(ctx, row)
 		if err == nil {
 			v, err = sql.UnwrapAny(ctx, v)
@@ -90,12 +94,13 @@ func (c lenientCall) WithChildren(ctx *sql.Context, children ...sql.Expression) 
 
 // arguments are those of one call. They keep the first error in converting them.
 type arguments struct {
-	ctx     *sql.Context
-	library sql.Expression
-	result  sql.Type
-	values  []any
-	types   []sql.Type
-	err     error
+	ctx      *sql.Context
+	library  sql.Expression
+	result   sql.Type
+	operands []sql.Expression
+	values   []any
+	types    []sql.Type
+	err      error
 }
 
 func (a *arguments) check(err error) { a.err = cmp.Or(a.err, err) }
@@ -106,39 +111,10 @@ func (a *arguments) text(i int) string {
 	return text
 }
 
-// float reads as much of a string as is a number.
-func (a *arguments) float(i int) float64 {
-	v, err := asDocument(a.ctx, a.values[i])
-	a.check(err)
-	v, _, _ = types.Float64.Convert(a.ctx, v)
-	f, _ := v.(float64)
-	return f
-}
-
-// count returns a length or a position, or otherwise if the call has no such argument.
-func (a *arguments) count(i, otherwise int) int {
-	if i >= len(a.values) {
-		return otherwise
-	}
-	whole := math.Round
-	if types.IsText(a.types[i]) {
-		whole = math.Trunc
-	} else if types.IsFloat(a.types[i]) {
-		whole = math.RoundToEven
-	}
-	return int(max(min(whole(a.float(i)), math.MaxInt32), -math.MaxInt32))
-}
-
 func (a *arguments) decimal(i int) *apd.Decimal {
 	d, err := types.InternalDecimalType.ConvertToDecimal(a.values[i])
 	a.check(err)
 	return cmp.Or(d, new(apd.Decimal))
-}
-
-func (a *arguments) date(i int) (time.Time, bool) {
-	v, _, err := types.DatetimeMaxPrecision.Convert(a.ctx, a.values[i])
-	t, ok := v.(time.Time)
-	return t, ok && err == nil && !t.Equal(types.ZeroTime)
 }
 
 // unmended returns go-mysql-server's answer.

@@ -1,14 +1,16 @@
 package mend
 
 import (
+	"cmp"
 	"math"
+	"math/big"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -22,6 +24,10 @@ func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 		return keepIntegers(ctx, c)
 	case timespan.Is(to):
 		return mendSpanCast(c), nil
+	case types.IsTime(to):
+		return &call{c, castMomentType(c, to), toMoment}, nil
+	case types.IsText(to) && types.IsBinaryType(to) && needsPrinting(from):
+		return &call{c, to, func(a *arguments) any { return a.text(0) }}, nil
 	case types.IsTextOnly(to):
 		return mapChildren(ctx, c, 0, asText)
 	case types.IsDecimal(to) && castLength.MatchString(c.String()):
@@ -31,33 +37,36 @@ func mendCast(ctx *sql.Context, c *expression.Convert) (sql.Expression, error) {
 		return &call{c, to, castToDecimal(precision, scale)}, nil
 	case to == types.Int64 && from == types.Uint64:
 		return &call{c, to, func(a *arguments) any { return int64(a.exact(0).Num().Uint64()) }}, nil
+	case to == types.Uint64 && types.IsDecimal(from):
+		return &call{c, to, func(a *arguments) any {
+			if n := a.whole(0); n.Sign() > 0 {
+				a.values[0], a.types[0] = decimalOf(new(big.Rat).SetInt(n), 0), types.InternalDecimalType
+				return a.unmended()
+			}
+			return a.bits(0)
+		}}, nil
 	case types.IsInteger(to) && types.IsFloat(from):
 		return &call{c, to, func(a *arguments) any {
 			a.values[0], a.types[0] = math.RoundToEven(a.float(0)), types.Float64
 			return a.unmended()
 		}}, nil
+	case types.IsFloat(to) && types.IsText(from):
+		return mapChildren(ctx, c, 0, asNumeric)
 	case types.IsNumber(to):
-		return mapChildren(ctx, c, 0, asNumber)
+		mended, err := mendOperands(ctx, c)
+		if mended == nil || err != nil {
+			return nil, err
+		}
+		again, err := mendCast(ctx, mended.(*expression.Convert))
+		return cmp.Or(again, mended), err
 	}
 	return nil, nil
 }
 
-// asNumber has a date read as its digits, as in 20200131.
-func asNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
-	t := e.Type(ctx)
-	if !types.IsTime(t) {
-		return spanAsNumber(ctx, e)
+// castMomentType returns the type of a cast to a date. One to DATETIME that the planner has made keeps every digit.
+func castMomentType(c *expression.Convert, to sql.Type) sql.Type {
+	if m := castDigits.FindStringSubmatch(c.String()); m != nil && !types.IsDateType(to) {
+		return types.MustCreateDatetimeType(sqltypes.Datetime, atoi(m[1]))
 	}
-	layout, result := "20060102150405", sql.Type(types.Int64)
-	if types.IsDateType(t) {
-		layout = "20060102"
-	} else if digits := precisionOf(t); digits > 0 {
-		layout, result = layout+"."+strings.Repeat("0", digits), decimalType(digits)
-	}
-	return &call{&converted{e, t}, result, func(a *arguments) any {
-		if t, ok := a.date(0); ok {
-			return a.convert(t.Format(layout))
-		}
-		return a.convert(0)
-	}}
+	return to
 }

@@ -39,7 +39,9 @@ func blend(ctx *sql.Context, candidates []sql.Expression) sql.Type {
 		return spanType(ctx, known...)
 	case every(types.IsTime):
 		return slices.MaxFunc(all, func(a, b sql.Type) int { return precisionOf(a) - precisionOf(b) })
-	case slices.ContainsFunc(all, func(t sql.Type) bool { return types.IsTextOnly(t) || hasMembers(t) }) && !slices.ContainsFunc(all, types.IsBinaryType):
+	case slices.ContainsFunc(all, func(t sql.Type) bool {
+		return types.IsTextOnly(t) || hasMembers(t) || types.IsTime(t) || timespan.Is(t)
+	}) && !slices.ContainsFunc(all, types.IsBinaryType):
 		if text := commonText(ctx, known); text != nil {
 			return text
 		}
@@ -71,7 +73,7 @@ func mendChoice(ctx *sql.Context, e sql.Expression, first int) (sql.Expression, 
 // mendIf also takes a document for the number that it holds.
 func mendIf(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) {
 	operands := slices.Clone(e.Children())
-	if !types.IsJSON(operands[0].Type(ctx)) {
+	if t := operands[0].Type(ctx); !types.IsJSON(t) && !types.IsText(t) {
 		return mendChoice(ctx, e, 1)
 	}
 	operands[0] = asFloat(ctx, operands[0])
@@ -145,7 +147,14 @@ func (a *arguments) widened(i int) any {
 
 // mendCase gives the results of a CASE their text, if any of them is text, and decimals their scale.
 func mendCase(ctx *sql.Context, c *expression.Case) sql.Expression {
-	if c.Expr != nil && types.IsJSON(c.Expr.Type(ctx)) {
+	if c.Expr == nil && slices.ContainsFunc(c.Branches, func(b expression.CaseBranch) bool { return types.IsTextOnly(b.Cond.Type(ctx)) }) {
+		branches := slices.Clone(c.Branches)
+		for i, b := range branches {
+			branches[i].Cond = asCondition(ctx, b.Cond)
+		}
+		c = expression.NewCase(nil, branches, c.Else)
+		return cmp.Or(mendCase(ctx, c), sql.Expression(c))
+	} else if c.Expr != nil && types.IsJSON(c.Expr.Type(ctx)) {
 		c = withDocumentKeys(ctx, c)
 		return cmp.Or(mendCase(ctx, c), sql.Expression(c))
 	}

@@ -105,7 +105,7 @@ func unixTimestamp(a *arguments) any {
 	clock, ok := a.values[0].(time.Time) // as it is, for it may tell which of two instants it stands for
 	if !ok {
 		if clock, ok = a.date(0); !ok {
-			return a.unmended()
+			return a.convert(0)
 		}
 	}
 	instant := zone.Of(a.ctx).Instant(clock)
@@ -127,8 +127,7 @@ func fromUnixTime(a *arguments) any {
 	if len(a.values) == 1 {
 		return clock
 	}
-	a.values[0], a.types[0], a.library = clock, types.DatetimeMaxPrecision, function.NewDateFormat(a.ctx, nil, nil)
-	return a.unmended()
+	return formatMoment(a.text(1), clock.UTC(), clock.Sub(clock.Truncate(day)))
 }
 
 func convertZone(a *arguments) any {

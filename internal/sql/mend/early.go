@@ -66,7 +66,7 @@ func mendEarly(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	e, _, err := transform.Expr(ctx, c.Children()[0], func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		switch e.(type) {
 		case *expression.Arithmetic:
-			return mender(mendSpanInterval).expression(ctx, e)
+			return mender(mendInterval).expression(ctx, e)
 		case *function.Now:
 			return mender(mendNow).expression(ctx, e)
 		}

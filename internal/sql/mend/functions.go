@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Functions returns go-mysql-server's functions, mended. The rules would come too late
@@ -27,7 +28,7 @@ func Functions() (all []sql.Function) {
 type mendedFunction struct{ sql.Function }
 
 func (f mendedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-	e, err := f.Function.NewInstance(ctx, args)
+	e, err := f.Function.NewInstance(ctx, beforeConstructing(ctx, f.FunctionName(), args))
 	if err != nil {
 		return e, err
 	}
@@ -40,6 +41,17 @@ func (f mendedFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sq
 		return mended, err
 	}
 	return e, nil
+}
+
+// beforeConstructing converts the arguments that a function would drop, or panic at, as soon as it saw them.
+func beforeConstructing(ctx *sql.Context, name string, args []sql.Expression) []sql.Expression {
+	switch {
+	case (name == "week" || name == "yearweek") && len(args) == 2 && !types.IsInteger(args[1].Type(ctx)):
+		return []sql.Expression{args[0], reading(args[1], types.Int64, func(a *arguments) any { return int64(a.bits(0)) })}
+	case name == "unix_timestamp" && len(args) == 1 && types.IsBinaryType(args[0].Type(ctx)):
+		return []sql.Expression{reading(args[0], types.LongText, func(a *arguments) any { return a.text(0) })}
+	}
+	return args
 }
 
 // mendFunction is a mender.
@@ -60,6 +72,8 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		return mendCase(ctx, e), nil
 	case *expression.Convert:
 		return mendCast(ctx, e)
+	case *function.Quote: // which does not tell its name
+		return mendByName(ctx, "quote", e)
 	case sql.FunctionExpression:
 		return mendByName(ctx, strings.ToLower(e.FunctionName()), e)
 	}
@@ -68,9 +82,13 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 
 func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression, error) {
 	if slices.Contains([]string{"abs", "round", "floor", "ceil", "truncate", "sign"}, name) {
-		if numeric, _ := spansAsNumbers(ctx, e); numeric != nil {
-			e = numeric
-			return cmp.Or(recompute(ctx, name, e), e), nil
+		operands := slices.Clone(e.Children())
+		if operands[0] = asNumeric(ctx, operands[0]); !operands[0].Type(ctx).Equals(e.Children()[0].Type(ctx)) {
+			numeric, err := e.WithChildren(ctx, operands...)
+			if err != nil {
+				return nil, err
+			}
+			return cmp.Or(recompute(ctx, name, numeric), numeric), nil
 		}
 	}
 	if mended := recompute(ctx, name, e); mended != nil {
@@ -93,16 +111,23 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 		return keepIntegers(ctx, e)
 	case "nullif":
 		return nullIf{e}, nil
-	case "quote":
-		mended, err := mapChildren(ctx, e, 0, asText)
-		return quote{cmp.Or(mended, e)}, err
 	case "concat", "concat_ws":
 		return mendJoining(ctx, e, 0)
-	case "length", "char_length", "bit_length", "upper", "lower", "ltrim", "rtrim", "substring_index",
-		"md5", "sha1", "sha2", "crc32", "to_base64", "ascii", "ord", "regexp_like", "regexp_replace", "regexp_substr", "regexp_instr":
+	case "length", "char_length", "character_length", "bit_length", "upper", "lower", "ltrim", "rtrim",
+		"md5", "sha1", "to_base64", "ord", "regexp_like", "regexp_replace", "regexp_substr", "regexp_instr":
 		return mapChildren(ctx, e, 0, asText)
-	case "hex", "json_array", "json_object", "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
+	case "hex":
 		return mapChildren(ctx, e, 0, asTextOrNumber)
+	case "json_object":
+		isKey := false
+		return mapChildren(ctx, e, 0, func(ctx *sql.Context, e sql.Expression) sql.Expression {
+			if isKey = !isKey; isKey {
+				return asText(ctx, e)
+			}
+			return asMember(ctx, e)
+		})
+	case "json_array", "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
+		return mapChildren(ctx, e, 0, asMember)
 	}
 	return nil, nil
 }

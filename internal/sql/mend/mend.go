@@ -90,16 +90,21 @@ func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) 
 	switch e := e.(type) {
 	case shielded:
 		return e.Expression, nil
-	case *expression.Div, *expression.IntDiv, *expression.Mod, *expression.UnaryMinus, *expression.BitOp:
-		if mended, err := spansAsNumbers(ctx, e); mended != nil || err != nil {
+	case *expression.Div, *expression.IntDiv, *expression.Mod, *expression.UnaryMinus, *expression.And, *expression.Or, *expression.Xor, *expression.IsTrue:
+		if mended, err := mendOperands(ctx, e); mended != nil || err != nil {
 			return mended, err
 		}
+	case *expression.BitOp:
+		return mendBitOp(ctx, e)
 	case *expression.SetField:
 		return mendSpanAssignment(ctx, e), nil
 	case *function.Now:
 		return mendNow(ctx, e)
 	case *expression.Arithmetic:
-		return mendInterval(ctx, e)
+		if mended, err := mendInterval(ctx, e); mended != nil || err != nil {
+			return mended, err
+		}
+		return mendOperands(ctx, e)
 	case *expression.Equals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual, *expression.Between:
 		return mendComparison(ctx, e)
@@ -113,6 +118,7 @@ func beforePlanning(ctx *sql.Context, e sql.Expression) (sql.Expression, error) 
 		if in, ok := e.Child.(*plan.InSubquery); ok {
 			return negate(mendInSubquery(ctx, in, true)), nil
 		}
+		return mendOperands(ctx, e)
 	case *aggregation.CountDistinct:
 		return mendCountDistinct(e), nil
 	case *plan.ExistsSubquery:
@@ -152,6 +158,8 @@ func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		}
 	case *expression.UnaryMinus:
 		return mendNegation(ctx, e), nil
+	case *expression.Mod:
+		return mendRemainder(ctx, e), nil
 	case *expression.IntDiv:
 		return mendIntegerDivision(ctx, e), nil
 	case *aggregation.GroupConcat:
@@ -221,6 +229,10 @@ func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIden
 				return mended, transform.NewTree, nil
 			}
 		case *plan.Filter:
+			if types.IsText(n.Expression.Type(ctx)) {
+				mended, err := n.WithExpressions(ctx, asCondition(ctx, n.Expression))
+				return mended, transform.NewTree, err
+			}
 			if mended, sameFilter, err := mendSetOpFilter(ctx, n); err != nil || !sameFilter {
 				return mended, transform.NewTree, err
 			}

@@ -1,15 +1,20 @@
 package mend
 
 import (
+	"fmt"
 	"math"
 	"math/big"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 func isExact(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) }
@@ -71,18 +76,18 @@ func mendNumberFunction(ctx *sql.Context, name string, e sql.Expression) sql.Exp
 		return &call{e, e.Type(ctx), within64Bits}
 	case name == "abs" && types.IsSigned(t):
 		return &call{e, types.Int64, absolute}
-	case name == "power":
-		return &call{e, e.Type(ctx), finite(func(a *arguments) float64 { return math.Pow(a.float(0), a.float(1)) })}
-	case name == "exp":
-		return &call{e, e.Type(ctx), finite(func(a *arguments) float64 { return math.Exp(a.float(0)) })}
-	case name == "format" && (types.IsFloat(t) || types.IsTextOnly(t)):
-		return &call{e, e.Type(ctx), formatFloat}
-	case name == "round" && (types.IsFloat(t) || types.IsTextOnly(t)):
-		return &call{e, types.Float64, roundFloat}
-	case (name == "round" || name == "truncate") && (types.IsDecimal(t) || t == types.Uint64):
-		return mendRounding(ctx, e, scaleOf(t))
-	case name == "format" && isExact(t) && len(e.Children()) == 2:
+	case name == "round" && types.IsFloat(t):
+		return &call{e, types.Float64, func(a *arguments) any { return roundFloat(a.float(0), a.count(1, 0), math.RoundToEven) }}
+	case name == "truncate" && types.IsFloat(t):
+		return &call{e, types.Float64, func(a *arguments) any { return roundFloat(a.float(0), a.count(1, 0), math.Trunc) }}
+	case (name == "round" || name == "truncate") && isExact(t):
+		return mendRounding(ctx, e, name == "round")
+	case name == "rand":
+		return mendRand(ctx, e)
+	case name == "format":
 		return &call{e, e.Type(ctx), format}
+	case slices.Contains(floatFunctions, name):
+		return &call{e, types.Float64, inDoubles(name)}
 	}
 	return nil
 }
@@ -104,33 +109,46 @@ func toInteger(direction int) func(*arguments) any {
 	}
 }
 
-func roundFloat(a *arguments) any {
-	f, digits := a.float(0), a.count(1, 0)
+func roundFloat(f float64, digits int, whole func(float64) float64) float64 {
 	switch unit := math.Pow10(max(digits, -digits)); {
 	case digits < 0 && math.IsInf(unit, 0):
 		return 0.0
 	case digits < 0:
-		return math.RoundToEven(f/unit) * unit
+		return whole(f/unit) * unit
 	case math.IsInf(unit, 0) || math.IsInf(f*unit, 0):
 		return f
 	default:
-		return math.RoundToEven(f*unit) / unit
+		return whole(f*unit) / unit
 	}
 }
 
 // mendRounding drops from the type the digits that ROUND or TRUNCATE drops from the value.
-func mendRounding(ctx *sql.Context, e sql.Expression, scale int) sql.Expression {
-	digits := 0
+func mendRounding(ctx *sql.Context, e sql.Expression, rounds bool) sql.Expression {
+	t, digits := e.Children()[0].Type(ctx), 0
+	scale := scaleOf(t)
 	if operands := e.Children(); len(operands) > 1 {
 		if digits = scale; isFixed(operands[1]) {
 			v, _ := operands[1].Eval(ctx, nil) // any error will recur
-			digits = (&arguments{ctx: ctx, values: []any{v}, types: []sql.Type{operands[1].Type(ctx)}}).count(0, 0)
+			digits = (&arguments{ctx: ctx, operands: operands[1:], values: []any{v}, types: []sql.Type{operands[1].Type(ctx)}}).count(0, 0)
 		}
 	}
-	return &call{e, decimalType(min(scale, digits)), func(a *arguments) any {
-		a.values[0], a.types[0] = a.decimal(0), types.InternalDecimalType
-		a.values[0] = a.unmended()
-		return decimalOf(ratOf(a.decimal(0)), scaleOf(a.result))
+	result := decimalType(min(scale, digits))
+	if types.IsInteger(t) && t != types.Uint64 {
+		result = types.Int64
+	}
+	return &call{e, result, func(a *arguments) any {
+		const most = 2 * types.DecimalTypeMaxPrecision
+		unit, _ := new(big.Rat).SetString("1e" + strconv.Itoa(-max(min(a.count(1, 0), most), -most)))
+		r := a.exact(0)
+		if r.Quo(r, unit); rounds {
+			r.SetString(r.FloatString(0))
+		} else {
+			r.SetInt(new(big.Int).Quo(r.Num(), r.Denom()))
+		}
+		if r.Mul(r, unit); result == types.Int64 {
+			return a.integer(r.Num())
+		}
+		return decimalOf(r, scaleOf(result))
 	}}
 }
 
@@ -143,31 +161,41 @@ func isFixed(e sql.Expression) bool {
 	return false
 }
 
-// formatFloat rounds as ROUND does, and reads as much of a string as is a number.
-func formatFloat(a *arguments) any {
-	if a.count(1, 0) < 0 {
-		a.values[1], a.types[1] = int64(0), types.Int64
-	}
-	a.values[0], a.types[0] = roundFloat(a), types.Float64
-	return a.unmended()
-}
-
 // asFloat has an aggregate read as much of a string as is a number, and not count it as 0.
 func asFloat(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if distinct, ok := e.(*expression.DistinctExpression); ok {
 		return expression.NewDistinctExpression(asFloat(ctx, distinct.Child))
-	} else if t := e.Type(ctx); !types.IsTextOnly(t) && !types.IsJSON(t) {
+	} else if t := e.Type(ctx); !types.IsText(t) && !types.IsJSON(t) {
 		return e
 	}
-	return &call{&converted{e, e.Type(ctx)}, types.Float64, func(a *arguments) any { return a.float(0) }}
+	return reading(e, types.Float64, func(a *arguments) any { return a.float(0) })
 }
 
-// format is FORMAT without a detour through floating point.
+// format is FORMAT. go-mysql-server's gives 0 for what has over 18 digits, so it is asked only for the locale's marks.
 func format(a *arguments) any {
-	text := decimalOf(ratOf(a.decimal(0)), min(max(a.count(1, 0), 0), types.DecimalTypeMaxScale)).Text('f')
-	whole, _, _ := strings.Cut(text, ".")
-	for i := len(whole) - 3; i > strings.Count(whole, "-"); i -= 3 {
-		text = text[:i] + "," + text[i:]
+	digits, number := min(max(a.count(1, 0), 0), types.DecimalTypeMaxScale), a.exact(0)
+	if t := a.types[0]; types.IsFloat(t) || types.IsText(t) {
+		a.values[0], a.types[0] = roundFloat(a.float(0), digits, math.RoundToEven), types.Float64
+		number = a.exact(0)
 	}
-	return text
+	text, separator, point := decimalOf(number, digits).Text('f'), ",", "."
+	if len(a.values) > 2 {
+		a.values[0], a.types[0], a.values[1], a.types[1] = 1234567.5, types.Float64, int64(1), types.Int64
+		marks := inThousands.FindStringSubmatch(fmt.Sprint(a.unmended()))
+		if marks == nil {
+			a.check(sqlerr.Unsupported.New("FORMAT does not support the locale %.20s", a.text(2)))
+			return nil
+		}
+		separator, point = marks[1], marks[2]
+	}
+	whole, fraction, _ := strings.Cut(text, ".")
+	for i := len(whole) - 3; i > strings.Count(text, "-"); i -= 3 {
+		whole = whole[:i] + separator + whole[i:]
+	}
+	if digits == 0 {
+		return whole
+	}
+	return whole + point + fraction
 }
+
+var inThousands = regexp.MustCompile(`^1(\D*)234\D*567(\D)5$`)

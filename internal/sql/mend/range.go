@@ -1,10 +1,13 @@
 package mend
 
 import (
+	"cmp"
 	"math"
 	"math/big"
+	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -26,10 +29,14 @@ func (a *arguments) integer(n *big.Int) any {
 }
 
 func (a *arguments) exact(i int) *big.Rat {
-	if !isExact(a.types[i]) {
-		a.values[i] = a.float(i)
+	v := a.number(i)
+	if _, isText := v.(string); isText || types.IsFloat(a.types[i]) {
+		r, _ := new(big.Rat).SetString(strconv.FormatFloat(a.float(i), 'e', -1, 64))
+		return cmp.Or(r, new(big.Rat))
 	}
-	return ratOf(a.decimal(i))
+	d, err := types.InternalDecimalType.ConvertToDecimal(v)
+	a.check(err)
+	return ratOf(cmp.Or(d, new(apd.Decimal)))
 }
 
 // mendIntegerDivision is DIV. go-mysql-server's takes -1000 DIV 200 for unsigned, and rounds a string down.
@@ -62,17 +69,6 @@ func mendNegation(ctx *sql.Context, e *expression.UnaryMinus) sql.Expression {
 
 func absolute(a *arguments) any { return a.integer(new(big.Int).Abs(a.exact(0).Num())) }
 
-// finite is for a function that would give infinity, or what is not a number.
-func finite(compute func(*arguments) float64) func(*arguments) any {
-	return func(a *arguments) any {
-		if f := compute(a); math.IsInf(f, 0) || math.IsNaN(f) {
-			a.check(errOverflow(types.Float64, a.library))
-			return nil
-		}
-		return a.unmended()
-	}
-}
-
 // within64Bits is for FLOOR or CEIL of a float, to which go-mysql-server gives an integer's type.
 func within64Bits(a *arguments) any {
 	if math.Abs(a.float(0)) >= 1<<63 {
@@ -85,13 +81,15 @@ func within64Bits(a *arguments) any {
 // gives 0. That also keeps the fraction if the scale is 0.
 func castToDecimal(precision, scale int) func(*arguments) any {
 	return func(a *arguments) any {
-		if !isNumeric(a.types[0]) {
+		if math.Abs(a.float(0)) > 1e66 {
+			a.values[0], a.types[0] = math.Copysign(1e66, a.float(0)), types.Float64
+		} else if a.values[0] = a.number(0); types.IsText(a.types[0]) {
 			unbounded := expression.NewConvert(expression.NewLiteral(a.values[0], a.types[0]), expression.ConvertToDecimal)
 			if a.values[0], a.err = unbounded.Eval(a.ctx, nil); a.values[0] == nil {
 				return nil
 			}
 		}
-		d := decimalOf(ratOf(a.decimal(0)), scale)
+		d := decimalOf(a.exact(0), scale)
 		if d.NumDigits() > int64(precision) {
 			a.ctx.Warn(mysql.ERWarnDataOutOfRange, "Out of range value for '%.200s'", a.library)
 			d.Coeff.SetString(strings.Repeat("9", precision), 10)

@@ -2,7 +2,6 @@ package mend
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -66,7 +65,9 @@ func spellSpans(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 		literal, isLiteral := e.(*expression.Literal)
 		switch t := e.Type(ctx); {
 		case numeric:
-			operands[i], spelled = spanAsNumber(ctx, e), true
+			if spelled = true; timespan.Is(t) {
+				operands[i] = asNumber(ctx, e)
+			}
 		case isLiteral && !types.IsTime(t):
 			if span, err := timespan.Parse(ctx, literal.Val); err == nil {
 				operands[i], spelled = expression.NewLiteral(types.Timespan(span.Microseconds()), types.Time), true
@@ -78,24 +79,12 @@ func spellSpans(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 	return spelled
 }
 
-// spanAsNumber has a TIME read as its digits, as in 103000. go-mysql-server would read 0.
-func spanAsNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if !timespan.Is(e.Type(ctx)) {
-		return e
-	}
-	t := sql.Type(types.Int64)
-	if digits, _ := digitsOf(ctx, e); digits > 0 {
-		t = decimalType(digits)
-	}
-	return &call{&converted{e, e.Type(ctx)}, t, func(a *arguments) any { return a.convert(strings.ReplaceAll(a.text(0), ":", "")) }}
-}
-
-// spansAsNumbers does that to the operands of e, and returns nil if none is a TIME.
+// spansAsNumbers has the operands of e read as their digits, as in 103000. It returns nil if none is a TIME.
 func spansAsNumbers(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	if !slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return timespan.Is(e.Type(ctx)) }) {
 		return nil, nil
 	}
-	return mapChildren(ctx, e, 0, spanAsNumber)
+	return mapChildren(ctx, e, 0, asNumber)
 }
 
 // castDigits matches the end of a cast to TIME(n), which only its text tells.
@@ -110,78 +99,18 @@ func mendSpanCast(c *expression.Convert) sql.Expression {
 }
 
 func toSpan(a *arguments) any {
-	if span, ok := a.anySpan(0); ok {
+	if span, ok := a.span(0); ok {
 		return a.clamp(span)
 	}
 	return nil
 }
 
-// anySpan reads an argument of any type as a TIME. It warns of one that is none.
-func (a *arguments) anySpan(i int) (time.Duration, bool) {
-	span, err := timespan.Parse(a.ctx, a.values[i])
-	if err != nil {
-		a.ctx.Warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%.100s'", a.text(i))
-	}
-	return a.bound(span), err == nil
-}
-
 // clamp returns the nearest value of the result's type.
-func (a *arguments) clamp(span time.Duration) any { return a.convert(a.bound(span)) }
-
-func (a *arguments) bound(span time.Duration) time.Duration {
+func (a *arguments) clamp(span time.Duration) any {
 	if span.Abs() > timespan.Max {
 		a.ctx.Warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%v'", span)
 	}
-	return max(min(span, timespan.Max), -timespan.Max)
-}
-
-// formatSpan is TIME_FORMAT, whose hours may be more than a day's.
-func formatSpan(a *arguments) any {
-	span, ok := a.anySpan(0)
-	if !ok {
-		return nil
-	}
-	hours := int(span.Abs() / time.Hour)
-	a.values[0], a.types[0] = types.Timespan((span.Abs() % (24 * time.Hour)).Microseconds()), types.Time
-	a.values[1], a.types[1] = strings.NewReplacer("%%", "%%", "%H", fmt.Sprintf("%02d", hours), "%k", strconv.Itoa(hours),
-		"%l", strconv.Itoa((hours+11)%12+1), "%T", fmt.Sprintf("%02d:%%i:%%s", hours)).Replace(a.text(1)), types.LongText
-	text, ok := a.unmended().(string)
-	if !ok {
-		return nil
-	} else if span < 0 {
-		return "-" + text
-	}
-	return text
-}
-
-// extractFromSpan is EXTRACT, which gives a TIME's sign to whatever it takes from it.
-func extractFromSpan(a *arguments) any {
-	span, ok := a.span(1)
-	unit := strings.ToUpper(a.text(0))
-	from, to, isRange := strings.Cut(unit, "_")
-	if !isRange {
-		to = from
-	}
-	if !ok || !strings.Contains(" HOUR MINUTE SECOND MICROSECOND ", " "+to+" ") {
-		return a.unmended()
-	}
-	var n int64
-	began := from == "DAY"
-	for _, part := range []struct {
-		name         string
-		value, scale time.Duration
-	}{
-		{"HOUR", span / time.Hour, 1}, {"MINUTE", span / time.Minute % 60, 100},
-		{"SECOND", span / time.Second % 60, 100}, {"MICROSECOND", span / time.Microsecond % 1e6, 1e6},
-	} {
-		if began = began || part.name == from; began {
-			n = n*int64(part.scale) + int64(part.value)
-		}
-		if part.name == to {
-			break
-		}
-	}
-	return n
+	return a.convert(max(min(span, timespan.Max), -timespan.Max))
 }
 
 // spanFunctions are those that go-mysql-server lacks.
@@ -209,21 +138,20 @@ func sumType(ctx *sql.Context, args ...sql.Expression) sql.Type {
 }
 
 func addSpan(a *arguments, sign time.Duration) any {
-	hasDate := func(i int) bool { return types.IsTime(a.types[i]) || strings.LastIndex(a.text(i), "-") > 0 }
-	span, ok := a.anySpan(1)
-	if !ok || hasDate(1) {
+	span, ok := a.span(1)
+	if !ok || a.hasDate(1) {
 		return nil
 	}
-	if hasDate(0) {
+	if a.hasDate(0) {
 		moment, ok := a.date(0)
 		if moment = moment.Add(sign * span); !ok || moment.Year() < 1 || moment.Year() > 9999 {
 			return nil
 		} else if !types.IsText(a.result) {
 			return moment
 		}
-		return strings.TrimSuffix(moment.Format("2006-01-02 15:04:05.000000"), ".000000")
+		return momentText(moment)
 	}
-	start, ok := a.anySpan(0)
+	start, ok := a.span(0)
 	if !ok {
 		return nil
 	} else if !types.IsText(a.result) {
@@ -251,7 +179,7 @@ func makeDate(a *arguments) any {
 	if year < 0 || day < 1 {
 		return nil
 	} else if year < 100 {
-		year = 1970 + (year+30)%100
+		year = fullYear(year)
 	}
 	if date := time.Date(year, 1, day, 0, 0, 0, 0, time.UTC); date.Year() <= 9999 {
 		return date

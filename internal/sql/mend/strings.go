@@ -22,12 +22,34 @@ var stringFunctions = map[string]func(*arguments) any{
 	"reverse":   func(a *arguments) any { s := a.chars(0); slices.Reverse(s); return a.join(s) },
 	"replace":   replace,
 	"trim":      trim,
+
+	"substring_index": substringIndex,
 }
 
 func mendStringFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expression {
 	switch eval := stringFunctions[name]; {
 	case eval != nil:
-		return &call{e, stringType(ctx, e.Children()[0]), eval}
+		texts := []sql.Expression{e.Children()[0]}
+		if name == "insert" || name == "lpad" || name == "rpad" {
+			texts = append(texts, e.Children()[len(e.Children())-1])
+		}
+		return &call{e, stringType(ctx, texts...), eval}
+	case encodings[name] != nil:
+		return &call{e, e.Type(ctx), encodings[name]}
+	case name == "hex" && isNumeric(e.Children()[0].Type(ctx)):
+		return &call{e, e.Type(ctx), hexOfNumber}
+	case name == "char":
+		return mendChar(ctx, e)
+	case name == "quote":
+		return lenientCall{&call{e, stringType(ctx, e.Children()[0]), quote}}
+	case name == "elt":
+		return lenientCall{&call{e, stringType(ctx, e.Children()[1:]...), elt}}
+	case name == "make_set":
+		return lenientCall{&call{e, stringType(ctx, e.Children()[1:]...), makeSet}}
+	case name == "field" && slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return isNumeric(e.Type(ctx)) }):
+		return lenientCall{&call{e, e.Type(ctx), fieldOfNumbers}}
+	case name == "find_in_set" && !types.IsSet(e.Children()[1].Type(ctx)):
+		return &call{e, e.Type(ctx), finder(ctx, e)}
 	case name == "locate":
 		return &call{e, e.Type(ctx), locator(ctx, e, 1, 0)}
 	case name == "instr":
@@ -36,11 +58,15 @@ func mendStringFunction(ctx *sql.Context, name string, e sql.Expression) sql.Exp
 	return nil
 }
 
-// stringType returns the type of a string that is made from e.
-func stringType(ctx *sql.Context, e sql.Expression) sql.Type {
-	if types.IsBinaryType(e.Type(ctx)) && !types.IsJSON(e.Type(ctx)) {
+// stringType returns the type of a string that is made from these.
+func stringType(ctx *sql.Context, from ...sql.Expression) sql.Type {
+	isBytes := func(e sql.Expression) bool {
+		t := e.Type(ctx)
+		return types.IsBinaryType(t) && !types.IsJSON(t) || types.IsBit(t)
+	}
+	if slices.ContainsFunc(from, isBytes) {
 		return types.LongBlob
-	} else if text, ok := e.Type(ctx).(sql.TypeWithCollation); ok {
+	} else if text, ok := from[0].Type(ctx).(sql.TypeWithCollation); ok {
 		return types.CreateLongText(text.Collation())
 	}
 	return types.LongText
@@ -138,22 +164,66 @@ func trim(a *arguments) any {
 	return s
 }
 
-// locator searches one argument for another, in their collation.
-func locator(ctx *sql.Context, e sql.Expression, whole, part int) func(*arguments) any {
+func substringIndex(a *arguments) any {
+	s, delimiter, n := a.text(0), a.text(1), a.count(2, 0)
+	if delimiter == "" || n == 0 {
+		return ""
+	}
+	start, end := len(s), 0
+	for ; n > 0; n-- {
+		i := strings.Index(s[end:], delimiter)
+		if i < 0 {
+			return s
+		} else if end += i + len(delimiter); n == 1 {
+			return s[:end-len(delimiter)]
+		}
+	}
+	for ; n < 0; n++ {
+		if start = strings.LastIndex(s[:start], delimiter); start < 0 {
+			return s
+		}
+	}
+	return s[start+len(delimiter):]
+}
+
+// matching returns how the first two arguments of e are split, and compared in their collation.
+func matching(ctx *sql.Context, e sql.Expression) (binary bool, equal func(x, y []rune) bool) {
 	operands := []sql.Expression{asText(ctx, e.Children()[0]), asText(ctx, e.Children()[1])}
-	binary := slices.ContainsFunc(operands, func(e sql.Expression) bool { return stringType(ctx, e) == types.LongBlob })
+	binary = stringType(ctx, operands...) == types.LongBlob
 	weight := func(r rune) int32 { return r }
 	if text, ok := commonText(ctx, operands).(sql.StringType); ok && !binary {
 		weight = text.Collation().Sorter()
 	}
+	return binary, func(x, y []rune) bool {
+		return slices.EqualFunc(x, y, func(x, y rune) bool { return weight(x) == weight(y) })
+	}
+}
+
+// locator searches one argument for another.
+func locator(ctx *sql.Context, e sql.Expression, whole, part int) func(*arguments) any {
+	binary, equal := matching(ctx, e)
 	return func(a *arguments) any {
 		s, wanted, found := split(a.text(whole), binary), split(a.text(part), binary), 0
 		for i := a.count(2, 1) - 1; i >= 0 && i+len(wanted) <= len(s) && found == 0; i++ {
-			if slices.EqualFunc(s[i:i+len(wanted)], wanted, func(x, y rune) bool { return weight(x) == weight(y) }) {
+			if equal(s[i:i+len(wanted)], wanted) {
 				found = i + 1
 			}
 		}
 		return a.convert(found)
+	}
+}
+
+// finder is FIND_IN_SET.
+func finder(ctx *sql.Context, e sql.Expression) func(*arguments) any {
+	binary, equal := matching(ctx, e)
+	return func(a *arguments) any {
+		wanted, list, position := split(a.text(0), binary), a.text(1), 0
+		for member := range strings.SplitSeq(list, ",") {
+			if position++; list != "" && equal(split(member, binary), wanted) {
+				return a.convert(position)
+			}
+		}
+		return a.convert(0)
 	}
 }
 
@@ -162,28 +232,4 @@ func (a *arguments) convert(v any) any {
 	v, _, err := a.result.Convert(a.ctx, v)
 	a.check(err)
 	return v
-}
-
-// quote is QUOTE, which gives the word for a NULL.
-type quote struct{ sql.Expression }
-
-// FunctionName has storage fetch a large argument. It is not "quote", which would be mended again.
-func (quote) FunctionName() string { return "mended quote" }
-func (quote) Description() string  { return "quote" }
-
-func (q quote) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	e, err := q.Expression.WithChildren(ctx, children...)
-	return quote{e}, err
-}
-
-func (q quote) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return sql.GetCoercibility(ctx, q.Expression)
-}
-
-func (q quote) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	v, err := q.Expression.Eval(ctx, row)
-	if v == nil && err == nil {
-		return "NULL", nil
-	}
-	return v, err
 }

@@ -2,6 +2,7 @@ package mend
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -57,12 +58,24 @@ func mendNode(node sqlparser.SQLNode) {
 	case *sqlparser.ComparisonExpr:
 		node.Left, node.Right = shield(node.Left), shield(node.Right)
 	case *sqlparser.ConvertExpr:
+		if to := strings.ToLower(node.Type.Type); to == "char" || to == "binary" {
+			node.Expr = bitsAsBytes(node.Expr)
+		}
 		mendCastSyntax(node)
+	case *sqlparser.TrimExpr:
+		node.Str = bitsAsBytes(node.Str)
 	case *sqlparser.Select:
 		hastenIntervals(node.SelectExprs)
 	case *sqlparser.FuncExpr:
 		if !isEarly(node) {
 			hastenIntervals(node.Exprs)
+		}
+		if !node.IsAggregate() && node.Over == nil && !slices.Contains([]string{"if", "ifnull", "nullif", "coalesce", "greatest", "least"}, node.Name.Lowered()) {
+			for _, argument := range node.Exprs {
+				if argument, ok := argument.(*sqlparser.AliasedExpr); ok {
+					argument.Expr = bitsAsBytes(argument.Expr)
+				}
+			}
 		}
 	case *sqlparser.AliasedTableExpr:
 		if derived, ok := node.Expr.(*sqlparser.Subquery); ok {
@@ -102,7 +115,20 @@ func mendCastSyntax(cast *sqlparser.ConvertExpr) {
 		to.Length = sqlparser.NewIntVal([]byte("10"))
 	case strings.EqualFold(to.Type, "char") && to.Length != nil: // the length would be in bytes, or ignored
 		cast.Expr, to.Length = callSyntax("left", cast.Expr, to.Length), nil
+	case strings.EqualFold(to.Type, "binary") && to.Length != nil: // the planner would drop a cast of what is binary already
+		bytes := &sqlparser.ConvertExpr{Name: "cast", Expr: cast.Expr, Type: &sqlparser.ConvertType{Type: to.Type}}
+		cast.Expr, to.Length = callSyntax("rpad", bytes, to.Length, sqlparser.NewHexNum([]byte("0x00"))), nil
 	}
+}
+
+// bitsAsBytes spells b'1000001' as 0x41, which is a string or a number as need be. The planner takes the first for a number.
+func bitsAsBytes(e sqlparser.Expr) sqlparser.Expr {
+	if literal, ok := e.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.BitVal && len(literal.Val) <= 64 {
+		if n, err := strconv.ParseUint(string(literal.Val), 2, 64); err == nil {
+			return sqlparser.NewHexNum(fmt.Appendf(nil, "0x%0*X", (len(literal.Val)+7)/8*2, n))
+		}
+	}
+	return e
 }
 
 // signed keeps the planner from calling 200 unsigned, and so what is divided by it.

@@ -23,8 +23,10 @@ func Encode(ctx *sql.Context, t sql.Type, v any) (sqltypes.Value, error) {
 	switch text := value.Raw(); {
 	case t == types.Time: // its digits are not known
 		value = sqltypes.MakeTrusted(value.Type(), bytes.TrimSuffix(text, []byte(".000000")))
-	case (value.Type() == sqltypes.Date || value.Type() == sqltypes.Datetime) && bytes.IndexByte(text, '-') == 3: // the year 999
-		value = sqltypes.MakeTrusted(value.Type(), append([]byte("0"), text...))
+	case (value.Type() == sqltypes.Date || value.Type() == sqltypes.Datetime) && bytes.IndexByte(text, '-') < len("0999"):
+		value = sqltypes.MakeTrusted(value.Type(), append([]byte("0000")[max(bytes.IndexByte(text, '-'), 0):], text...))
+	case value.Type() == sqltypes.Decimal && len(text) > 1 && text[0] == '-' && len(bytes.Trim(text[1:], "0.")) == 0:
+		value = sqltypes.MakeTrusted(value.Type(), text[1:])
 	case value.IsFloat() && bytes.ContainsRune(text, 'e'):
 		value = sqltypes.MakeTrusted(value.Type(), []byte(plainFloat(string(text))))
 	}
@@ -45,8 +47,13 @@ func textOf(ctx *sql.Context, t sql.Type, v any) (string, error) {
 		value, err := Encode(ctx, t, v)
 		return value.ToString(), err
 	}
-	if raw, ok := v.([]byte); ok {
-		return string(raw), nil
+	switch v := v.(type) {
+	case []byte:
+		return string(v), nil
+	case time.Time: // whose year may need leading zeros
+		if !v.Equal(types.ZeroTime) {
+			return momentText(v), nil
+		}
 	}
 	text, _, err := types.ConvertToCollatedString(ctx, v, t)
 	return text, err
@@ -54,15 +61,23 @@ func textOf(ctx *sql.Context, t sql.Type, v any) (string, error) {
 
 func needsPrinting(t sql.Type) bool {
 	_, isVariable := t.(sql.SystemVariableType)
-	return !isVariable && (types.IsTime(t) && precisionOf(t) != 0 || timespan.Is(t) || types.IsFloat(t) || hasMembers(t))
+	return !isVariable && (types.IsTime(t) && precisionOf(t) != 0 || timespan.Is(t) || types.IsFloat(t) || types.IsBit(t) || hasMembers(t))
 }
 
 // asTextOrNumber is for a function that tells the two apart.
 func asTextOrNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if types.IsFloat(e.Type(ctx)) {
+	if t := e.Type(ctx); types.IsFloat(t) || types.IsBit(t) {
 		return e
 	}
 	return asText(ctx, e)
+}
+
+// asMember is for a value on its way into a document, where a DATETIME always has six digits.
+func asMember(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if t := e.Type(ctx); types.IsTime(t) && !types.IsDateType(t) {
+		return e
+	}
+	return asTextOrNumber(ctx, e)
 }
 
 // asText returns e as a string, if go-mysql-server would make the wrong one of it.
@@ -71,7 +86,9 @@ func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if !needsPrinting(t) {
 		return e
 	}
-	if members, ok := t.(sql.TypeWithCollation); ok {
+	if types.IsBit(t) {
+		return reading(e, types.LongBlob, func(a *arguments) any { return a.text(0) })
+	} else if members, ok := t.(sql.TypeWithCollation); ok {
 		return &converted{e, types.CreateLongText(members.Collation())}
 	}
 	return &converted{e, types.LongText}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -61,6 +62,14 @@ func textBytes(v any) float64 {
 }
 
 func number(ctx context.Context, v any) float64 {
+	switch value := v.(type) {
+	case time.Time, types.Timespan: // it is read as its digits
+		return 1e14
+	case []byte: // and this as text, unless it is a hexadecimal literal
+		if n := number(ctx, string(value)); n > 0 && len(value) > 3 {
+			return n
+		}
+	}
 	converted, _, _ := types.Float64.Convert(ctx, v)
 	n, _ := converted.(float64)
 	return max(0, n)
