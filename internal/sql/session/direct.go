@@ -2,8 +2,6 @@ package session
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -19,15 +17,12 @@ type directPlan struct {
 
 // compile returns nil if a reusable plan needs iterators.
 func (s *Session) compile(ctx *sql.Context, node sql.Node) *directPlan {
-	p := &directPlan{run: storage.Compile(ctx, node), schema: types.OkResultSchema}
-	if p.run == nil || s.settings.selectLimit < 1 {
+	run := storage.Compile(node)
+	if run == nil || s.settings.selectLimit < 1 {
 		return nil
 	}
-	if plan.GetQueryType(ctx, node) == plan.QueryTypeSelect {
-		p.schema = node.Schema(ctx)
-	}
-	p.fields = fieldsOf(ctx, p.schema)
-	return p
+	schema := node.Schema(ctx)
+	return &directPlan{run, schema, fieldsOf(ctx, schema)}
 }
 
 func (p *directPlan) answer(ctx *sql.Context, out *output) error {

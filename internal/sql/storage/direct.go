@@ -9,16 +9,20 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/rowexec"
 )
 
-// Direct runs a plan that reads at most one row, and returns that row or nil.
+// Direct runs a plan that reads or writes at most one row. It returns that row, nil,
+// or the OkResult of a write.
 //
 // For such a plan go-mysql-server spends more on building, walking and closing
-// iterators than on the row. A Direct has the same expressions and cursor,
+// iterators than on the row. A Direct has the same expressions, cursor and Write,
 // and calls them in the order that the iterators would.
 type Direct func(*sql.Context) (sql.Row, error)
 
-// Compile returns nil unless n is a SELECT that finds its row by the whole of a unique key.
-// The plan must have no subquery, nor any expression that keeps state.
-func Compile(_ *sql.Context, n sql.Node) Direct {
+// Compile returns nil unless n is an INSERT of one row, or finds its row by the whole of
+// a unique key. The plan must have no subquery, nor any expression that keeps state.
+func Compile(n sql.Node) Direct {
+	if w, ok := n.(*Write); ok {
+		return compileWrite(w)
+	}
 	find := compileFind(n)
 	if find == nil {
 		return nil
@@ -27,16 +31,58 @@ func Compile(_ *sql.Context, n sql.Node) Direct {
 		r, err := find(ctx)
 		info := ctx.GetLastQueryInfo()
 		info.RowCount.Store(-1)
-		info.FoundRows.Store(int64(count(r != nil)))
+		if info.FoundRows.Store(0); r != nil {
+			info.FoundRows.Store(1)
+		}
 		return r, err
 	}
 }
+
+func compileWrite(w *Write) Direct {
+	find := compileFind(w.source)
+	if find == nil || len(w.returning) > 0 {
+		return nil
+	}
+	return func(ctx *sql.Context) (sql.Row, error) {
+		run, err := w.BuildRowIter(ctx, find, nil)
+		if err != nil {
+			return nil, err
+		}
+		return onlyRow(ctx, run)
+	}
+}
+
+// Build stands in for go-mysql-server's builder, given the node that find was compiled from.
+func (find Direct) Build(*sql.Context, sql.Node, sql.Row) (sql.RowIter, error) {
+	return &directIter{find}, nil
+}
+
+type directIter struct{ find Direct }
+
+func (it *directIter) Next(ctx *sql.Context) (r sql.Row, err error) {
+	if it.find != nil {
+		r, err = it.find(ctx)
+	}
+	if it.find = nil; r == nil && err == nil {
+		err = io.EOF
+	}
+	return r, err
+}
+
+func (*directIter) Close(*sql.Context) error { return nil }
 
 // compileFind is for the nodes that yield a statement's row.
 func compileFind(n sql.Node) Direct {
 	switch n := n.(type) {
 	case *plan.IndexedTableAccess:
 		return compileSearch(n)
+	case *plan.Values:
+		if len(n.ExpressionTuples) == 1 {
+			return func(ctx *sql.Context) (sql.Row, error) {
+				tuple := n.ExpressionTuples[0]
+				return rowexec.ProjectRow(ctx, tuple, make(sql.Row, len(tuple)))
+			}
+		}
 	case *plan.Filter:
 		return compileFind(n.Child).then(func(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 			if holds, err := sql.EvaluateCondition(ctx, n.Expression, r); err != nil || !sql.IsTrue(holds) {
@@ -94,11 +140,4 @@ func onlyRow(ctx *sql.Context, rows sql.RowIter) (sql.Row, error) {
 		return nil, err
 	}
 	return r, nil
-}
-
-func count(one bool) int {
-	if one {
-		return 1
-	}
-	return 0
 }
