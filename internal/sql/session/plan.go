@@ -130,6 +130,9 @@ func (s *Session) build(ctx *sql.Context, plan queryPlan) (sql.Schema, sql.RowIt
 }
 
 func (s *Session) describe(ctx *sql.Context, st *statement.Statement, out *output) (err error) {
+	if st.Plan == nil {
+		st.Plan = ranOnce{} // it is being prepared, so its first plan is worth keeping
+	}
 	var node sql.Node
 	if cached, ok := st.Plan.(*cachedPlan); ok && cached.node != nil && cached.holds(ctx, s) {
 		node = cached.node

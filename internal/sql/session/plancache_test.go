@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 
-func newSession(t *testing.T, e *session.Engine, database string) *session.Session {
+func newSession(t testing.TB, e *session.Engine, database string) *session.Session {
 	s := e.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{})
 	t.Cleanup(s.Close)
 	for _, query := range []string{
