@@ -56,3 +56,10 @@ first case. An account that would go below zero stops the checkpoint with a dama
 - Packs of a checkpoint that failed are in no account. They are orphans, for the sweep of ended epochs.
 - A blob whose row is overwritten by a value with no blob dies only when that write [leaves its delta page](delta-pages.md#draining).
 - `Check` holds a map entry for each pack and blob, so its memory does grow with the database.
+
+## Checking indexes without looking them up
+`varve check` once took 6.5 minutes over a million rows and two indexes, at 50-200 ms a request. It looked up each row's
+entries, 1,024 at a time, and waited for every batch. Running batches side by side would still read an index that is larger
+than the cache many times over. So it now sums a hash of the entries that the rows should have, and of those that a scan of
+the index finds, and looks entries up only to name the wrong ones. That slow store was not kept. On another, with a million
+photos, two indexes and 0.5 GB in all, a check took 86 s before and 40 s after, side by side on a busy machine.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
@@ -37,7 +38,7 @@ type Report struct {
 
 const (
 	maxProblems = 100
-	verifyBatch = 1024
+	verifyBatch = 1 << 15
 )
 
 // Verify checks that every row can be read and is under its own key, that each
@@ -60,11 +61,10 @@ func Verify(ctx context.Context, view View, blobs BlobSource) (Report, error) {
 
 type verifier struct {
 	Report
-	ctx     *sql.Context
-	view    View
-	blobs   BlobSource
-	owned   map[catalog.ID]bool
-	pending []indexEntry // to be looked up
+	ctx   *sql.Context
+	view  View
+	blobs BlobSource
+	owned map[catalog.ID]bool
 }
 
 func (v *verifier) problem(format string, args ...any) {
@@ -108,30 +108,78 @@ func (v *verifier) checkEntry(key []byte, stored kv.Value) error {
 	return v.checkTable(e.layout)
 }
 
-// checkTable finds each row's entries. If there are no more entries than rows, there are no others.
+// tally sums up entries, in any order.
+type tally struct {
+	entries int64
+	sum     uint64
+}
+
+func (t *tally) add(key []byte, value kv.Value) {
+	t.entries++
+	t.sum += xxh3.HashSeed(value, xxh3.Hash(key))
+}
+
+// checkTable compares a tally of each index with one of the entries that the rows should
+// have. That takes only scans, where looking each entry up would wait for the store each time.
 func (v *verifier) checkTable(l *layout) error {
-	before := v.Rows
+	before, want := v.Rows, make([]tally, len(l.secondaries))
 	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(key []byte, value kv.Value) error {
-		if err := v.checkRow(l, key, value); err != nil {
+		entries, err := v.checkRow(l, key, value)
+		if v.Rows++; err != nil {
 			v.problem("table %s, row %x: %v", l.def.Name, key, err)
 		}
-		if v.Rows++; len(v.pending) < verifyBatch {
-			return nil
+		for i, e := range entries {
+			want[i].add(e.Key, e.Value)
 		}
-		return v.lookUpPending()
+		return nil
 	})
-	if err == nil {
-		err = v.lookUpPending()
-	}
-	for _, ix := range l.secondaries {
-		if err == nil {
-			err = v.countEntries(ix, v.Rows-before)
-		}
+	for i := 0; i < len(want) && err == nil; i++ {
+		err = v.checkIndex(l, i, v.Rows-before, want[i])
 	}
 	return err
 }
 
-func (v *verifier) checkRow(l *layout, key []byte, value kv.Value) error {
+func (v *verifier) checkIndex(l *layout, i int, rows int64, want tally) error {
+	ix, found := l.secondaries[i], tally{}
+	err := each(v.view.Scan(v.ctx, ix.span(), kv.Ascending), func(key []byte, value kv.Value) error {
+		found.add(key, value)
+		return nil
+	})
+	if v.Entries += found.entries; err != nil || found == want {
+		return err
+	}
+	if found.entries != rows {
+		v.problem("table %s, index %s: %d entries for %d rows", ix.Table(), ix.ID(), found.entries, rows)
+	} else {
+		v.problem("table %s, index %s: its entries are not those of the rows", ix.Table(), ix.ID())
+	}
+	return v.nameWrongEntries(l, i)
+}
+
+// nameWrongEntries looks up each row's entry in one index.
+func (v *verifier) nameWrongEntries(l *layout, i int) error {
+	var pending []indexEntry
+	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(key []byte, value kv.Value) error {
+		if len(v.Problems) == maxProblems {
+			return errStop
+		}
+		if entries, err := v.checkRow(l, key, value); err == nil { // or else it has been reported
+			pending = append(pending, entries[i])
+		}
+		if len(pending) < verifyBatch {
+			return nil
+		}
+		defer func() { pending = pending[:0] }()
+		return v.lookUp(pending)
+	})
+	if err != nil {
+		return err
+	}
+	return v.lookUp(pending)
+}
+
+// checkRow returns the entries that a row should have, one for each secondary index.
+func (v *verifier) checkRow(l *layout, key []byte, value kv.Value) (entries []indexEntry, _ error) {
 	r, err := decode(v.ctx, l.whole, value, v.blobs)
 	if err == nil && l.indexVirtual {
 		err = l.generate(v.ctx, r, onlyVirtual)
@@ -140,52 +188,39 @@ func (v *verifier) checkRow(l *layout, key []byte, value kv.Value) error {
 		err = l.checkNulls(r, false)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if own, _, err := l.primary.key(v.ctx, r, 0); err != nil {
-		return err
+		return nil, err
 	} else if !l.keyless() && !bytes.Equal(key, own) {
-		return fmt.Errorf("its key should be %x", own)
+		return nil, fmt.Errorf("its key should be %x", own)
 	}
 	for _, ix := range l.secondaries {
 		e, err := ix.entry(v.ctx, r, key)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		v.pending = append(v.pending, e)
+		entries = append(entries, e)
 	}
-	return nil
+	return entries, nil
 }
 
-func (v *verifier) lookUpPending() error {
-	keys := make([][]byte, len(v.pending))
-	for i, e := range v.pending {
+func (v *verifier) lookUp(entries []indexEntry) error {
+	keys := make([][]byte, len(entries))
+	for i, e := range entries {
 		keys[i] = e.Key
 	}
 	if err := v.view.Prefetch(v.ctx, keys); err != nil {
 		return err
 	}
-	for _, e := range v.pending {
+	for _, e := range entries {
 		if found, err := v.view.Get(v.ctx, e.Key); err != nil {
 			return err
 		} else if !bytes.Equal(found, e.Value) {
 			v.problem("table %s, index %s: entry %x is %x and should be %x", e.index.Table(), e.index.ID(), e.Key, found, e.Value)
 		}
 	}
-	v.pending = v.pending[:0]
 	return nil
-}
-
-func (v *verifier) countEntries(ix *index, rows int64) error {
-	var entries int64
-	err := each(v.view.Scan(v.ctx, ix.span(), kv.Ascending), func([]byte, kv.Value) error {
-		entries++
-		return nil
-	})
-	if v.Entries += entries; err == nil && entries != rows {
-		v.problem("table %s, index %s: %d entries for %d rows", ix.Table(), ix.ID(), entries, rows)
-	}
-	return err
 }
 
 // checkOwners reads one key for each ID in span.
