@@ -106,7 +106,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 	}
 	ctx = storage.Planning(ctx, st.AST)
 	if err == nil {
-		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
+		node, err = s.engine.analyzer.Analyze(ctx, withoutDual(ctx, node), nil, flags)
 	}
 	if err == nil && st.Rows != nil && !storage.Supply(node, st.Rows) {
 		err = errNeedsAllRows

@@ -54,6 +54,7 @@ func TestPointStatementsArePlannedOnce(t *testing.T) {
 		"select * from parent where name = 'P#' for update",
 		"select id from child where parent = #",
 		"update parent set n = n + 1 where id = #",
+		"update parent set name = concat(name, 'x#') where id = #",
 		"delete from child where id = #",
 	} {
 		before := e.Stats().Plans
@@ -65,6 +66,15 @@ func TestPointStatementsArePlannedOnce(t *testing.T) {
 		if plans := e.Stats().Plans - before; plans > 2 {
 			t.Errorf("%s was planned %d times", query, plans)
 		}
+	}
+}
+
+// Planning it once made three sessions, with a copy of every variable in each.
+func TestSelectWithoutFromIsCheap(t *testing.T) {
+	s := newSession(t, sqltest.NewEngine(t), "d")
+	session := testing.AllocsPerRun(10, func() { sql.NewEmptyContext() })
+	if allocations := testing.AllocsPerRun(10, func() { reply(s, "select last_commit_time(), 1") }); allocations > session {
+		t.Errorf("it made %v allocations, and a session makes %v", allocations, session)
 	}
 }
 
@@ -89,6 +99,9 @@ func TestCachedPlansAnswerLikeFreshOnes(t *testing.T) {
 		"update parent set price = price + # where name = $",
 		"update parent set id = id + # where id = #",
 		"update child set note = $ where parent = #",
+		"update child set note = concat(note, $, #) where id = #",
+		"update parent set name = concat($, price + #), n = concat(#, #) where id = #",
+		"update keyless set b = concat(b, $) where a = #",
 		"update keyless set a = a + # where a = #",
 		"delete from parent where id = #",
 		"delete from child where parent = #",

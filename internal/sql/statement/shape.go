@@ -83,9 +83,14 @@ func isPlain(e sqlparser.Expr) bool {
 	case *sqlparser.BinaryExpr:
 		return (e.Operator == sqlparser.PlusStr || e.Operator == sqlparser.MinusStr) && isPlain(e.Left) && isPlain(e.Right)
 	case *sqlparser.FuncExpr:
-		return e.Name.EqualString("now") && all(e.Exprs, isPrecision)
+		return e.Name.EqualString("now") && all(e.Exprs, isPrecision) || e.Name.EqualString("concat") && all(e.Exprs, isPlainArgument)
 	}
 	return isColumn(e)
+}
+
+func isPlainArgument(e sqlparser.SelectExpr) bool {
+	aliased, ok := e.(*sqlparser.AliasedExpr)
+	return ok && isPlain(aliased.Expr)
 }
 
 // isPrecision is false for a placeholder, as the planner needs the value.
