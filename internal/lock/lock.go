@@ -73,6 +73,9 @@ type Request struct {
 	// Patience ends a Soft request's wait, with ErrTimeout, once any one owner
 	// in its way has held on for that long. A queue that moves is waited out.
 	Patience time.Duration
+
+	// Tangled, if it is not nil, is called before a wait for an owner who is itself waiting.
+	Tangled func()
 }
 
 // serves reports whether a lock granted for r would do for other.
@@ -156,6 +159,9 @@ func (o *Owner) Acquire(ctx context.Context, r Request) error {
 	o.allocate()
 	w, err := o.table.enqueue(claim{Request: r, owner: o})
 	if w != nil {
+		if w.tangled && r.Tangled != nil {
+			r.Tangled()
+		}
 		began := time.Now()
 		err = o.table.await(ctx, w)
 		o.waited += time.Since(began)

@@ -14,6 +14,7 @@ type waiter struct {
 	entry    *entry // nil once it has left the queue
 	outcome  error  // set as it leaves
 	done     chan struct{}
+	tangled  bool   // as it began to wait, so did an owner in its way
 	searched uint64 // the last deadlock search that came this way
 }
 
@@ -33,6 +34,9 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 	w.entry.queue = append(w.entry.queue, w)
 	if w.jumps {
 		w.entry.jumpers = append(w.entry.jumpers, w)
+	}
+	if h := t.holdInWayLocked(&c); h != nil {
+		w.tangled = h.owner.waiting != nil
 	}
 	w.owner.waiting = w
 	t.stats.Waits++

@@ -22,9 +22,10 @@ type Manager struct {
 	marks    atomic.Uint64 // how often Mark has been called
 	quiet    atomic.Pointer[quietSpell]
 
-	locks   lock.Table
-	heat    heat
-	uploads uploadPool
+	locks     lock.Table
+	heat      heat
+	admission admission
+	uploads   uploadPool
 
 	begun, ended, commits, restarts atomic.Uint64
 	waits                           waitCounters
@@ -35,6 +36,7 @@ func NewManager(d *db.DB) *Manager {
 	m := &Manager{db: d}
 	m.history.init(historyBytes)
 	m.uploads.init()
+	m.admission.commits = &m.commits
 	return m
 }
 
@@ -64,12 +66,16 @@ type Stats struct {
 	Begun, Ended uint64
 	Commits      uint64 // appended to the log
 	Restarts     uint64
+	HeldBack     uint64 // transactions that had to wait to be admitted
 	Locks        lock.Stats
 }
 
 // Stats returns the current counts.
 func (m *Manager) Stats() Stats {
-	return Stats{Ended: m.ended.Load(), Begun: m.begun.Load(), Commits: m.commits.Load(), Restarts: m.restarts.Load(), Locks: m.locks.Stats()}
+	return Stats{
+		Ended: m.ended.Load(), Begun: m.begun.Load(), Commits: m.commits.Load(), Restarts: m.restarts.Load(),
+		HeldBack: m.admission.waited(), Locks: m.locks.Stats(),
+	}
 }
 
 // Begin starts a transaction. It takes no snapshot until its first read.

@@ -146,6 +146,11 @@ func (t *Txn) start(ctx context.Context) error {
 		}
 		return err
 	}
+	if t.needsAdmission() && t.locks.Count() == 0 {
+		if err := t.awaitAdmission(ctx); err != nil {
+			return err
+		}
+	}
 	if err := t.lockOutline(ctx); err != nil {
 		return err
 	}

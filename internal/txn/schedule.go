@@ -28,6 +28,9 @@ type schedule struct {
 	stubborn   atomic.Bool // keeps its locks through a stall
 	guesses    []guess
 
+	admitted bool // it has waited for a ticket, which it does only once
+	ticket   ticket
+
 	// An optimistic transaction puts off its implicit locks until Commit.
 	optimistic bool
 	optimism   *optimism // that allowed it, if it has ever been optimistic
@@ -164,8 +167,12 @@ func (t *Txn) acquireOrDefer(ctx context.Context, r lock.Request) error {
 }
 
 func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
-	r.Timeout = t.opts.LockTimeout
-	err := t.locks.Acquire(ctx, r)
+	r.Timeout, r.Tangled = t.opts.LockTimeout, func() { t.complain(tangleTrouble) }
+	acquire := t.locks.Acquire
+	if t.locks.Count() == 0 && !r.NoWait {
+		acquire = t.acquireFirst
+	}
+	err := acquire(ctx, r)
 	if !errors.Is(err, ErrDeadlock) {
 		return err
 	}
@@ -199,6 +206,10 @@ func (t *Txn) lockDeferred(ctx context.Context) error {
 func (t *Txn) unschedule(appended bool) {
 	t.locks.Release(lock.Firm)
 	failed := !appended && (t.restarts > 0 || t.stale() && (t.Wrote() || t.requests > 0))
+	if failed {
+		t.complain(failureTrouble)
+	}
+	t.m.admission.leave(t.ticket)
 	if t.optimism != nil {
 		// One that was rolled back before its replay has shown nothing.
 		t.optimism.learn(appended && t.restarts > 0, !appended && t.restarts > 0)

@@ -9,9 +9,10 @@
 // as if it ran at its snapshot. The whole of that argument is in history.go,
 // lastwrite.go, readset.go, spanset.go, read.go, recall.go, quiet.go, scan.go and commit.go.
 //
-// The rest (schedule.go, heat.go, optimism.go, load.go, escalate.go, package lock)
-// only puts transactions in an order in which validation will pass. A mistake there
-// costs time, never a right answer, and so it is free to guess, and to take locks away.
+// The rest (schedule.go, heat.go, optimism.go, admission.go, load.go, escalate.go,
+// package lock) only puts transactions in an order in which validation will pass. A
+// mistake there costs time, never a right answer, and so it is free to guess, and to
+// take locks away.
 package txn
 
 import (

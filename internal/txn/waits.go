@@ -13,7 +13,7 @@ import (
 type Cause int
 
 const (
-	ForLocks        Cause = iota // in any statement, or in Commit
+	ForLocks        Cause = iota // or to be admitted; in any statement, or in Commit
 	ForUploads                   // of its large values
 	ForBackpressure              // room in memory and in the log, and the upload of a large record
 	ForLog                       // its place in the log, and then the store
@@ -88,7 +88,7 @@ func (t *Txn) countCommit(err error) {
 		counters.notCommitted.Add(1)
 	default:
 		t.stopwatch.lap(ForLog)
-		t.stopwatch.causes[ForLocks] = t.locks.Waited()
+		t.stopwatch.causes[ForLocks] += t.locks.Waited()
 		var total time.Duration
 		for cause, wait := range t.stopwatch.causes {
 			if total += wait; wait > 0 {

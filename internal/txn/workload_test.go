@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -89,6 +90,8 @@ type statement func(context.Context, *Txn) (uint64, error)
 type sale struct {
 	statements []statement
 	roundTrip  time.Duration
+	dawdles    float64       // the share of statements that come up to 100 ms late
+	cores      chan struct{} // nil if there is no limit
 	rng        *rand.Rand
 	stalls     bool
 	browses    bool
@@ -160,6 +163,9 @@ func (s *sale) attempt(ctx context.Context, t *Txn) error {
 		if next == sent { // or else it is a replay
 			sent++
 			time.Sleep(s.roundTrip/2 + time.Duration(s.rng.ExpFloat64()*float64(s.roundTrip/2)))
+			if s.dawdles > 0 && next > 0 && s.rng.Float64() < s.dawdles {
+				time.Sleep(time.Duration(s.rng.Int64N(int64(100 * ms))))
+			}
 		}
 		var result uint64
 		var err error
@@ -173,9 +179,11 @@ func (s *sale) attempt(ctx context.Context, t *Txn) error {
 		} else {
 			t.Refresh()
 			result, err = s.statements[next](ctx, t)
-			time.Sleep(statementTime)
+			s.compute()
 		}
 		switch {
+		case errors.Is(err, ErrDeadlock) && t.restarts == 0:
+			return ErrConflict
 		case Restartable(err):
 			t.Restart()
 			next = -1
@@ -187,6 +195,14 @@ func (s *sale) attempt(ctx context.Context, t *Txn) error {
 			return ErrConflict
 		}
 	}
+}
+
+func (s *sale) compute() {
+	if s.cores != nil {
+		s.cores <- struct{}{}
+		defer func() { <-s.cores }()
+	}
+	time.Sleep(statementTime)
 }
 
 func (s *sale) run(ctx context.Context, m *Manager) error {
@@ -238,6 +254,9 @@ func (wl workload) run(w *world, seed uint64, length time.Duration) outcome {
 	wg.Wait()
 	checkBooks(w)
 	stats := w.Stats()
+	if stats.HeldBack > 0 {
+		w.Errorf("%d sales were held back, though they take their locks in one order", stats.HeldBack)
+	}
 	return outcome{
 		perSecond: float64(done) / length.Seconds(),
 		p50:       quantile(waits[false], 0.5), p99: quantile(waits[false], 0.99), stalledP99: quantile(waits[true], 0.99),

@@ -1,0 +1,203 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/lock"
+)
+
+// When too many transactions are open on too few rows, each holds a lock while it
+// waits for another, or reads what another is about to change. Nearly all are then
+// blocked or doomed, and more clients get fewer commits. No order of granting locks
+// can cure that: fewer must be open. So while trouble is common, a transaction waits
+// for a ticket before its first read, when it holds nothing and has seen nothing.
+// The number of tickets falls while the trouble lasts, and rises when it does not.
+
+const (
+	// Trouble is counted in units of which one for each commit is too many. Throughput
+	// peaks at about one tangle in four commits, or one failure for each.
+	tangleTrouble, failureTrouble = 4, 1
+	// Rationing starts after this much trouble, if there were under half as many commits meanwhile.
+	troubleToStart = 128
+
+	minTickets, firstTickets = 2, 32
+	// A round, after which the number of tickets is revised, lasts until each has come
+	// back or else for roundTime. It takes minRound of them to judge by.
+	minRound = 32
+	// A ticket lapses after between one and two of these. So a transaction that is left
+	// open, or waits for one that is, cannot keep others out.
+	roundTime = 100 * time.Millisecond
+	// Rationing ends when nobody has had to queue for this long.
+	calmTime = time.Second
+)
+
+// admission rations a database's open transactions. Mostly it is idle, and costs one atomic load.
+type admission struct {
+	commits   *atomic.Uint64
+	rationing atomic.Bool
+
+	mu      sync.Mutex
+	tickets int
+	queue   []chan ticket
+	waits   uint64
+
+	era      ticket // advances every roundTime
+	out      [2]int // tickets of this era, and of the last, that have not come back
+	lastWait time.Time
+
+	// The round so far.
+	trouble, returned int
+	commitsBefore     uint64
+	revised           bool // a round has ended in this era
+}
+
+// ticket is the era in which a transaction was admitted, or 0 if it needed none.
+type ticket uint64
+
+// note hears of trouble.
+func (a *admission) note(trouble int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.trouble += trouble; a.rationing.Load() || a.trouble < troubleToStart {
+		return
+	}
+	if trouble, commits := a.endRoundLocked(); trouble > 2*commits {
+		a.tickets, a.era, a.out, a.lastWait = firstTickets, a.era+2, [2]int{}, time.Now()
+		a.rationing.Store(true)
+		time.AfterFunc(roundTime, a.tick)
+	}
+}
+
+func (a *admission) endRoundLocked() (trouble, commits int) {
+	now := a.commits.Load()
+	trouble, commits = a.trouble, int(now-a.commitsBefore)
+	a.trouble, a.returned, a.commitsBefore = 0, 0, now
+	return trouble, commits
+}
+
+func (a *admission) tick() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.queue) > 0 {
+		a.lastWait = time.Now()
+	} else if time.Since(a.lastWait) >= calmTime {
+		a.rationing.Store(false)
+		return
+	}
+	if !a.revised {
+		a.reviseLocked()
+	}
+	a.era, a.out, a.revised = a.era+1, [2]int{0, a.out[0]}, false
+	a.admitLocked()
+	time.AfterFunc(roundTime, a.tick)
+}
+
+func (a *admission) reviseLocked() {
+	if trouble, commits := a.endRoundLocked(); trouble > commits {
+		a.tickets = max(a.tickets-1-a.tickets/8, minTickets)
+	} else if len(a.queue) > 0 {
+		a.tickets += 1 + a.tickets/8
+	}
+	a.revised = true
+}
+
+func (a *admission) admitLocked() {
+	for len(a.queue) > 0 && a.out[0]+a.out[1] < a.tickets {
+		a.out[0]++
+		a.queue[0] <- a.era
+		a.queue = a.queue[1:]
+	}
+}
+
+// enter waits for a ticket. If ctx ends first, it returns none.
+func (a *admission) enter(ctx context.Context) ticket {
+	turn := make(chan ticket, 1)
+	a.mu.Lock()
+	if !a.rationing.Load() {
+		a.mu.Unlock()
+		return 0
+	}
+	a.queue = append(a.queue, turn)
+	if a.admitLocked(); len(a.queue) > 0 {
+		a.waits, a.lastWait = a.waits+1, time.Now()
+	}
+	a.mu.Unlock()
+	select {
+	case t := <-turn:
+		return t
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := slices.Index(a.queue, turn); i >= 0 {
+		a.queue = slices.Delete(a.queue, i, i+1)
+		return 0
+	}
+	return <-turn
+}
+
+// leave takes a ticket back.
+func (a *admission) leave(t ticket) {
+	if t == 0 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if age := a.era - t; age < ticket(len(a.out)) {
+		a.out[age]--
+	}
+	if a.returned++; a.rationing.Load() && a.returned >= max(a.tickets, minRound) {
+		a.reviseLocked()
+	}
+	a.admitLocked()
+}
+
+func (a *admission) waited() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.waits
+}
+
+// needsAdmission is false for a OneShot transaction, which is too brief to matter, and
+// may be a part of another's statement.
+func (t *Txn) needsAdmission() bool {
+	return t.m.admission.rationing.Load() && !t.opts.OneShot && !t.admitted && t.restarts == 0
+}
+
+// awaitAdmission waits for a ticket, or else for LockTimeout. The transaction holds no lock.
+func (t *Txn) awaitAdmission(ctx context.Context) error {
+	patience, began := ctx, time.Now()
+	if t.opts.LockTimeout > 0 {
+		var cancel context.CancelFunc
+		patience, cancel = context.WithTimeout(ctx, t.opts.LockTimeout)
+		defer cancel()
+	}
+	t.ticket, t.admitted = t.m.admission.enter(patience), true
+	t.stopwatch.causes[ForLocks] += time.Since(began)
+	return ctx.Err()
+}
+
+// acquireFirst waits for a transaction's first lock. If rationing has begun meanwhile, it
+// hands the lock on and waits for a ticket. Otherwise the whole of the rush that
+// started the trouble, which is in these queues, would have to thrash its way out.
+func (t *Txn) acquireFirst(ctx context.Context, r lock.Request) error {
+	if err := t.locks.Acquire(ctx, r); err != nil || !t.needsAdmission() {
+		return err
+	}
+	t.locks.Release(lock.Firm)
+	if err := t.awaitAdmission(ctx); err != nil {
+		return err
+	}
+	return t.locks.Acquire(ctx, r)
+}
+
+// complain tells admission of trouble that it could have prevented.
+func (t *Txn) complain(trouble int) {
+	if !t.opts.OneShot {
+		t.m.admission.note(trouble)
+	}
+}
