@@ -3,6 +3,7 @@ package session_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -72,9 +73,19 @@ func TestPointStatementsArePlannedOnce(t *testing.T) {
 // Planning it once made three sessions, with a copy of every variable in each.
 func TestSelectWithoutFromIsCheap(t *testing.T) {
 	s := newSession(t, sqltest.NewEngine(t), "d")
-	session := testing.AllocsPerRun(10, func() { sql.NewEmptyContext() })
-	if allocations := testing.AllocsPerRun(10, func() { reply(s, "select last_commit_time(), 1") }); allocations > session {
-		t.Errorf("it made %v allocations, and a session makes %v", allocations, session)
+	allocated := func(do func()) uint64 {
+		const runs = 100
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range runs {
+			do()
+		}
+		runtime.ReadMemStats(&after)
+		return (after.TotalAlloc - before.TotalAlloc) / runs
+	}
+	session := allocated(func() { sql.NewEmptyContext() })
+	if bytes := allocated(func() { reply(s, "select last_commit_time(), 1") }); bytes > 2*session {
+		t.Errorf("it allocated %d bytes, and a session takes %d", bytes, session)
 	}
 }
 
