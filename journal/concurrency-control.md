@@ -144,3 +144,14 @@ Through `varve dev` and go-sql-driver, closed loop, one 5 s run each, counters c
 - After 256 lock requests a transaction keeps its locks through a stall. After 65,536 locks it takes
   no more, and past 4 MiB its read set is coarsened. If it then conflicts, it runs again holding
   shared locks on the outline of what it read, and writers there wait.
+- Transactions that take several hot rows in any order would thrash. [Admission](admission.md) keeps few enough open.
+
+## A hot counter, read from far away
+A client that reads a counter and then updates it must have the row from its read to its COMMIT, or else fail. With four
+round trips of 1 ms in between, the survey's single row takes 238 commits/s. The hottest photo has 6.5% of sales, so 3,000/s
+is held (p99 154 ms), and 5,000/s is not: 4,351/s over 30 s, with p99 8 s as its queue takes every connection. With the
+read and the update last in the transaction there are two round trips: 477/s on one row, and 5,000/s with p99 157 ms.
+
+Only one of those round trips is inherent. The next reader could be shown the new value as soon as the UPDATE arrives, but
+that is a write which may yet be rolled back, and one slow client would then fail all who came after it. We have not built
+that. The cures are the client's: `n = n + 1`, the hot row last, or a procedure.
