@@ -41,15 +41,14 @@ waits for that, so a fault in either direction looks like silence. The same seed
 
 Neither lost data nor gave a wrong answer. No run has shown either.
 
-## Not fixed: a collapse under contention
+## A collapse under contention
 
 The first load kept the same 2,000 accounts and about 300 lists in use at any rate, and wrote two to four of them
 in each transaction, in any order. At 1,500 a second it was fine until the first failover. The rush of about a
 thousand clients that followed never cleared: p99 stayed at 5 to 10 s. Offered 5,000 a second by 3,200 clients
 with no faults, the database committed under 400 a second, with waits of 30 s, while single-row writes to other
-rows took their usual 200 ms. That looks like chains of transactions that hold one lock and wait for another,
-which is how two-phase locking thrashes, but it was not traced. Every answer was right. Limiting how many
-transactions may hold locks while they wait would be the thing to try.
+rows took their usual 200 ms. Every answer was right. It was the thrashing of two-phase locking, and
+[admission](admission.md) now prevents it.
 
 The check needs commits, so its keys now grow with the rate. `--crowded` keeps to as few as before.
 
@@ -74,7 +73,13 @@ not an exit; a store that answers and refuses still ends it at once. Test: `serv
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on
 planning the upserts and range scans, which miss the plan cache, and a fifth of all of it on the session that
 go-mysql-server's `IsDualTable` makes for each call. With most appends sent as an `UPDATE`, and an `INSERT` if need
-be, it took about 3,000. The full rate has not been reached on this machine.
+be, it took about 3,000.
+
+The limit is the server, not the checker: at about 2,300 commits a second the owner used 10.5 cores, the clients 2.5, and
+each other node 1.2. So a machine of four cores cannot take 5,000. The calls of `IsDualTable` came from
+`SELECT LAST_COMMIT_TIME()`, and any `SELECT 1` paid the same. Such a statement now takes 48 µs rather than 333, and an
+`UPDATE` that uses `CONCAT` keeps its plan. On a quiet machine the owner went from 5.0-5.8 ms of processor for each commit
+to 2.8-3.0, and from 2,100-3,200 commits a second to 3,300-4,000. The full rate has been reached only for seconds at a time.
 
 ## Faults in the check
 
@@ -95,8 +100,8 @@ On an overloaded machine the random load missed a planted bug now and then, or f
 runs left CI. Longer runs would only have improved the odds. Instead each bug now has a drill, which stages its
 situation one step at a time, and then checks that it came about: the commit that was not heard of is in its list; the
 burst had more commits than its writes of the log could have had first and last ones. A take that misses is played
-again, and still judged. At a load average of 100, all seven were caught, each within 12 s of the cluster's start. Most
-of the cost is compiling six programs.
+again, and still judged. At a load average of 100, all seven were caught, each within 12 s of the cluster's start. So were 28 of 28 with
+six clusters at once on two shared cores. Most of the cost is compiling six programs.
 
 The first `zombie-commits` missed seven takes in eight. It wanted to see the zombie write to the log after the cut
 had healed, and the cut was a black hole, whose requests were probably counted as they began to hang. With

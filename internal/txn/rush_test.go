@@ -85,7 +85,7 @@ var rushes = []rush{
 	{name: "20 reads, then 1 of 200", rows: 200, reads: 20, writes: 1},
 }
 
-// With no limit on open transactions, these commit 3 and 12 a second.
+// With no limit on open transactions, these commit under 30 a second.
 func TestARushDoesNotCollapse(t *testing.T) {
 	for _, c := range []struct {
 		rush
