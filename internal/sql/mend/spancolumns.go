@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -17,6 +18,10 @@ func mendColumns(ddl *sqlparser.DDL) {
 	if ddl.TableSpec != nil {
 		for _, column := range ddl.TableSpec.Columns {
 			hideDigits(&column.Type)
+			spellOut(&column.Type)
+		}
+		if ddl.ColumnAction == sqlparser.ChangeStr && len(ddl.TableSpec.Constraints) > 0 { // or its CHECK would be left out
+			ddl.ConstraintAction = sqlparser.AddStr
 		}
 	}
 	if ddl.ProcedureSpec != nil {
@@ -28,6 +33,14 @@ func mendColumns(ddl *sqlparser.DDL) {
 				hideDigits(&declare.Variables.VarType)
 			}
 		})
+	}
+}
+
+// spellOut says what ZEROFILL and BINARY imply.
+func spellOut(t *sqlparser.ColumnType) {
+	t.Unsigned = t.Unsigned || t.Zerofill
+	if t.BinaryCollate && t.Charset == "" && t.Collate == "" {
+		t.BinaryCollate, t.Collate = false, sql.Collation_utf8mb4_bin.Name()
 	}
 }
 
@@ -45,7 +58,8 @@ func declaredSpan(t sqlparser.ColumnType) timespan.Type {
 	return timespan.Of(int(t.Scale.Val[0] - '0'))
 }
 
-// Columns gives the TIME columns that a statement declares their digits. Its plan has yet to be analysed.
+// Columns gives the TIME columns that a statement declares their digits, and notes the bounds of numbers in their Extra.
+// Its plan has yet to be analysed.
 func Columns(ctx *sql.Context, ast sqlparser.Statement, n sql.Node) {
 	var clauses []*sqlparser.DDL
 	switch ast := ast.(type) {
@@ -59,11 +73,20 @@ func Columns(ctx *sql.Context, ast sqlparser.Statement, n sql.Node) {
 			continue
 		}
 		for _, declared := range ddl.TableSpec.Columns {
-			if strings.EqualFold(declared.Type.Type, "time") {
-				setDigits(ctx, n, declared)
-			}
+			setDigits(ctx, n, declared)
 		}
 	}
+}
+
+// boundsOf returns what a declaration says of a number and its type does not, such as "(5,2) unsigned".
+func boundsOf(t sql.Type, declared sqlparser.ColumnType) (bounds string) {
+	if types.IsFloat(t) && declared.Length != nil && declared.Scale != nil {
+		bounds = "(" + string(declared.Length.Val) + "," + string(declared.Scale.Val) + ")"
+	}
+	if (types.IsFloat(t) || types.IsDecimal(t)) && bool(declared.Unsigned) {
+		bounds += " unsigned"
+	}
+	return bounds
 }
 
 func setDigits(ctx *sql.Context, n sql.Node, declared *sqlparser.ColumnDefinition) {
@@ -80,8 +103,12 @@ func setDigits(ctx *sql.Context, n sql.Node, declared *sqlparser.ColumnDefinitio
 			columns = sql.Schema{n.NewColumn()}
 		}
 		for _, c := range columns {
-			if declared.Name.EqualString(c.Name) && timespan.Is(c.Type) {
+			if !declared.Name.EqualString(c.Name) {
+				continue
+			} else if timespan.Is(c.Type) && strings.EqualFold(declared.Type.Type, "time") {
 				c.Type = declaredSpan(declared.Type)
+			} else if bounds := boundsOf(c.Type, declared.Type); bounds != "" && !strings.HasSuffix(c.Extra, "]") {
+				c.Extra += "[" + bounds + "]"
 			}
 		}
 		return true

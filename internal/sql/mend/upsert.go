@@ -2,7 +2,6 @@ package mend
 
 import (
 	"context"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -95,16 +94,4 @@ func Upsert(ctx *sql.Context, n sql.Node) (err error) {
 	}
 	insert.OnDupExprs = plan.NewUpdateExprs(all, len(insert.OnDupExprs.ExplicitUpdateExprs()))
 	return err
-}
-
-// HideUpserts lets a CREATE TRIGGER be checked, though the planner finds neither NEW nor a variable
-// in ON DUPLICATE KEY UPDATE. Only its text is stored.
-func HideUpserts(ast sqlparser.Statement) {
-	if ddl, ok := ast.(*sqlparser.DDL); ok && ddl.TriggerSpec != nil {
-		walkFields(reflect.ValueOf(ddl), func(node sqlparser.SQLNode) {
-			if insert, ok := node.(*sqlparser.Insert); ok {
-				insert.OnDup = nil
-			}
-		})
-	}
 }

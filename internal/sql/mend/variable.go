@@ -2,6 +2,8 @@ package mend
 
 import (
 	"context"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -30,8 +32,44 @@ func Binding(ctx *sql.Context, ast sqlparser.Statement) *sql.Context {
 	return ctx
 }
 
+// SimplifyRoutine lets a trigger or a procedure be checked as it is made. The planner knows few of the conditions
+// of handlers, and finds neither NEW nor a variable in ON DUPLICATE KEY UPDATE. Only the text is stored.
+func SimplifyRoutine(ast sqlparser.Statement) {
+	if ddl, ok := ast.(*sqlparser.DDL); !ok || ddl.TriggerSpec == nil && ddl.ProcedureSpec == nil {
+		return
+	}
+	walkFields(reflect.ValueOf(ast), func(node sqlparser.SQLNode) {
+		switch node := node.(type) {
+		case *sqlparser.Insert:
+			node.OnDup = nil
+		case *sqlparser.BeginEndBlock:
+			simplifyHandlers(node)
+		}
+	})
+}
+
+// simplifyHandlers leaves one that runs the statements of all, as the planner allows no two alike.
+func simplifyHandlers(block *sqlparser.BeginEndBlock) {
+	var all *sqlparser.BeginEndBlock
+	block.Statements = slices.DeleteFunc(block.Statements, func(st sqlparser.Statement) bool {
+		declare, ok := st.(*sqlparser.Declare)
+		if !ok || declare.Handler == nil {
+			return false
+		} else if all != nil {
+			all.Statements = append(all.Statements, declare.Handler.Statement)
+			return true
+		}
+		all = &sqlparser.BeginEndBlock{Statements: sqlparser.Statements{declare.Handler.Statement}}
+		declare.Handler.Statement = all
+		declare.Handler.ConditionValues = []sqlparser.DeclareHandlerCondition{{ValueType: sqlparser.DeclareHandlerCondition_SqlException}}
+		return false
+	})
+}
+
 func seal(ctx context.Context, ast sqlparser.Statement) {
-	if ddl, ok := ast.(*sqlparser.DDL); ok && ddl.ProcedureSpec != nil && ctx.Value(defining{}) == nil {
+	if ctx.Value(defining{}) != nil {
+		SimplifyRoutine(ast)
+	} else if ddl, ok := ast.(*sqlparser.DDL); ok && ddl.ProcedureSpec != nil {
 		ddl.ProcedureSpec.Body = sealed{ddl.ProcedureSpec.Body, *ddl.ProcedureSpec}
 	}
 }

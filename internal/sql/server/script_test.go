@@ -133,3 +133,10 @@ func TestChecksBesideAVirtualColumnAreDumped(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestBoundsOfNumbersAreDumped(t *testing.T) {
+	c := newRig(t, server.Config{}).dial("root@/d").must("create table s (a double(5,2) unsigned not null, b decimal(4,1) unsigned)")
+	if got := c.run("show create table s"); !strings.Contains(got, "`a` double(5,2) unsigned NOT NULL,") || !strings.Contains(got, "`b` decimal(4,1) unsigned") {
+		t.Error(got)
+	}
+}

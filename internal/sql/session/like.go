@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // refuseLossyCopy refuses a CREATE TABLE ... LIKE that would leave something out. The planner
@@ -49,4 +50,15 @@ func hasMoreThanColumns(ctx *sql.Context, table sql.Table) (bool, error) {
 	}
 	indexes, err := t.GetIndexes(ctx)
 	return slices.ContainsFunc(indexes, func(index sql.Index) bool { return index.ID() != "PRIMARY" }), err
+}
+
+// refuseInvisible only warns a dump, which turns strict mode off.
+func (s *Session) refuseInvisible(ctx *sql.Context, st *statement.Statement) error {
+	if st.Kind != statement.Define || !st.HidesColumn(s.ParserOptions()) {
+		return nil
+	} else if sql.LoadSqlMode(ctx).Strict() {
+		return sqlerr.Unsupported.New("INVISIBLE columns are not supported")
+	}
+	ctx.Warn(sqlerr.Unsupported.Number, "INVISIBLE columns are not supported, so the column is visible")
+	return nil
 }

@@ -97,12 +97,12 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		binder.SetBindingsWithExpr(bindings)
 	}
 	mend.Syntax(st.AST)
-	mend.HideUpserts(st.AST)
+	mend.SimplifyRoutine(st.AST)
 	honourRealAsFloat(ctx, st.AST)
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
 	if err = cmp.Or(err, refusal); err == nil {
 		mend.Columns(ctx, st.AST, node)
-		err = cmp.Or(s.refuseLossyCopy(ctx, st.AST), mend.Upsert(ctx, node))
+		err = cmp.Or(s.refuseLossyCopy(ctx, st.AST), s.refuseInvisible(ctx, st), mend.Upsert(ctx, node))
 	}
 	ctx = storage.Planning(ctx, st.AST)
 	if err == nil {

@@ -157,7 +157,7 @@ func isHarmless(text string) bool {
 	has := func(word string) bool { return strings.Contains(text, word) }
 	tangles := len(text) >= shortestTangle && (has("with") || strings.Count(text, "between")+strings.Count(text, "nullif")+strings.Count(text, "exists") > 4)
 	tangles = tangles || len(text) >= shortestTangle/2 && strings.Count(text, "select") > 2
-	return !tangles && !has("binary") && !slices.ContainsFunc(spatialWords, has)
+	return !tangles && !has("binary") && !has("partition") && !slices.ContainsFunc(spatialWords, has)
 }
 
 var spatialWords = []string{"geom", "point", "linestring", "polygon"}
@@ -185,6 +185,8 @@ func (m *measure) descend(node sqlparser.SQLNode, depth int) (weight int, err er
 	}
 	if depth > maxTreeDepth {
 		return 0, errTooDeep
+	} else if err := refusePartitions(node); err != nil {
+		return 0, err
 	}
 	heaviest := 0
 	list, _ := node.(sqlparser.SelectExprs)

@@ -197,7 +197,8 @@ func (t *table) ModifyColumn(ctx *sql.Context, name string, column *sql.Column, 
 
 // retype arranges for a column's values to be converted, unless they can stay as they are.
 func (c *change) retype(old catalog.Column, now *catalog.Column) error {
-	if now.Type.Holds(old.Type) {
+	bounds := boundsOf(now.Extra)
+	if now.Type.Holds(old.Type) && (bounds.text == "" || bounds == boundsOf(old.Extra)) {
 		return nil
 	}
 	from := c.from.schema[c.from.def.ColumnWithID(old.ID)].Type
@@ -214,7 +215,13 @@ func (c *change) retype(old catalog.Column, now *catalog.Column) error {
 	}
 	name := now.Name
 	now.Fill = nil
-	c.convert(old.ID, func(ctx *sql.Context, _ sql.Row, v any) (any, error) { return convertValue(ctx, name, v, from, to) })
+	c.convert(old.ID, func(ctx *sql.Context, _ sql.Row, v any) (any, error) {
+		v, err := convertValue(ctx, name, v, from, to)
+		if err != nil {
+			return nil, err
+		}
+		return bounds.enforce(v, to)
+	})
 	return nil
 }
 
@@ -240,15 +247,13 @@ func convertValue(ctx *sql.Context, column string, v any, from, to sql.Type) (_ 
 			return nil, err
 		}
 	}
-	switch converted, inRange, err := convertRounding(ctx, v, to); {
+	switch converted, err := convertExactly(ctx, v, to); {
 	case types.ErrConvertingToEnum.Is(err):
 		return nil, types.ErrDataTruncatedForColumn.New(column)
 	case sql.ErrNotMatchingSRID.Is(err):
 		return nil, sql.ErrNotMatchingSRIDWithColName.New(column, err)
 	case sql.ErrTruncatedIncorrect.Is(err):
 		return nil, sql.ErrInvalidValue.New(v, to)
-	case err == nil && inRange != sql.InRange:
-		return nil, sql.ErrValueOutOfRange.New(v, to)
 	case err == nil:
 		return converted, checkCharacters(ctx, column, to, converted)
 	default:

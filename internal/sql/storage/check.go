@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -94,19 +95,24 @@ func (l *layout) checkOf(column string) string {
 	return ""
 }
 
-// buildShowCreate adds those checks to a table's description, and so to its dumps.
+// buildShowCreate adds those checks, and the bounds of numbers, to a table's description, and so to its dumps.
 func (x executor) buildShowCreate(ctx *sql.Context, n *plan.ShowCreateTable, r sql.Row) (sql.RowIter, error) {
 	resolved, ok := n.Child.(*plan.ResolvedTable)
-	if !ok || len(n.Checks()) > 0 {
+	if !ok || ctx.Value(describing{}) != nil {
 		return nil, nil
 	}
 	t, ok := sql.GetUnderlyingTable(resolved.Table).(*table)
-	if !ok || len(t.Table.Checks) == 0 {
+	if !ok {
 		return nil, nil
 	}
-	var checks sql.CheckConstraints
-	for _, c := range t.Table.Checks { // an unresolved column prints as its name
-		checks = append(checks, &sql.CheckConstraint{Name: c.Name, Expr: expression.NewUnresolvedColumn(c.Expression), Enforced: c.Enforced})
+	checks := n.Checks()
+	if len(checks) == 0 {
+		for _, c := range t.Table.Checks { // an unresolved column prints as its name
+			checks = append(checks, &sql.CheckConstraint{Name: c.Name, Expr: expression.NewUnresolvedColumn(c.Expression), Enforced: c.Enforced})
+		}
 	}
-	return x.base.Build(ctx, n.WithChecks(checks), r)
+	rows, err := x.base.Build(ctx.WithContext(context.WithValue(ctx.Context, describing{}, true)), n.WithChecks(checks), r)
+	return boundedIter{rows, t.layout}, err
 }
+
+type describing struct{}

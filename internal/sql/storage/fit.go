@@ -32,14 +32,28 @@ func (e *edit) fit(ctx *sql.Context, column int, v any, origin sql.Expression) (
 	}
 	converted, err := convertExactly(ctx, v, c.Type)
 	if err == nil {
-		return converted, nil
+		return e.bound(ctx, column, converted)
 	} else if !e.run.ignore || types.IsJSON(c.Type) || ctx.Err() != nil {
 		return nil, misfit(ctx, c, e.run.number, v, err)
 	}
 	if v, err = sql.UnwrapAny(ctx, v); err != nil {
 		return nil, err
 	}
-	return approximate(ctx, c, v), nil
+	return e.bound(ctx, column, approximate(ctx, c, v))
+}
+
+func (e *edit) bound(ctx *sql.Context, column int, v any) (any, error) {
+	b, ok := e.table.layout.bounds[column]
+	if !ok {
+		return v, nil
+	}
+	bounded, err := b.enforce(v, e.schema()[column].Type)
+	if err != nil && e.run.ignore {
+		ctx.Warn(mysql.ERWarnDataOutOfRange, "%v", err)
+		bounded, _ = b.apply(v)
+		return bounded, nil
+	}
+	return bounded, err
 }
 
 // recast does what takes more than the value and the column's type.

@@ -30,7 +30,8 @@ type layout struct {
 	secondaries  []*index
 	listed       []sql.Index // as go-mysql-server sees them
 	guardKey     []byte
-	narrow       []int // the columns that cannot hold every character
+	bounds       map[int]bounds // by column, for those that have any
+	narrow       []int          // the columns that cannot hold every character
 	hasTimestamp bool
 	stale        bool // see isStale
 	auto         int  // the ordinal of the AUTO_INCREMENT column, or -1
@@ -78,6 +79,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 }
 
 func (l *layout) addColumns() (err error) {
+	l.bounds = map[int]bounds{}
 	columns := make([]row.Column, len(l.def.Columns))
 	for i, c := range l.def.Columns {
 		typ, err := c.Type.SQL()
@@ -85,6 +87,9 @@ func (l *layout) addColumns() (err error) {
 			return fmt.Errorf("column %s: %w", c.Name, err)
 		}
 		l.hasTimestamp = l.hasTimestamp || types.IsTimestampType(typ)
+		if b := boundsOf(c.Extra); b.text != "" {
+			l.bounds[i] = b
+		}
 		if isNarrow(typ) {
 			l.narrow = append(l.narrow, i)
 		}

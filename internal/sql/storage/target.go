@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -40,6 +41,7 @@ func newTarget(ctx *sql.Context, t sql.Table) (_ *target, err error) {
 	keys, _ := t.(*plan.ForeignKeyHandler)
 	if keys != nil {
 		t = keys.Table
+		compareExactly(keys.Editor)
 	}
 	ours, ok := sql.GetUnderlyingTable(t).(*table)
 	if !ok {
@@ -48,6 +50,33 @@ func newTarget(ctx *sql.Context, t sql.Table) (_ *target, err error) {
 	made := &target{table: ours, keys: keys, generates: slices.ContainsFunc(ours.layout.schema, isGenerated)}
 	made.triggers, err = ours.triggers(ctx)
 	return made, err
+}
+
+// compareExactly has a change from 'a' to 'A' cascade, though the two are equal in their collation.
+func compareExactly(keys *plan.ForeignKeyEditor) {
+	keys.Schema = slices.Clone(keys.Schema)
+	changed := false
+	for i, c := range keys.Schema {
+		_, done := c.Type.(exactString) // keys may form a circle
+		if text, ok := c.Type.(sql.StringType); ok && !done {
+			keys.Schema[i], changed = new(*c), true
+			keys.Schema[i].Type = exactString{text}
+		}
+	}
+	if changed {
+		for _, action := range keys.RefActions {
+			compareExactly(action.Editor)
+		}
+	}
+}
+
+type exactString struct{ sql.StringType }
+
+func (exactString) Compare(ctx context.Context, a, b any) (int, error) {
+	if row.Same(ctx, a, b) {
+		return 0, nil
+	}
+	return 1, nil
 }
 
 func isGenerated(c *sql.Column) bool { return c.Generated != nil }

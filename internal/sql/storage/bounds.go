@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// bounds are what DOUBLE(5,2) and DECIMAL UNSIGNED say, and go-mysql-server's types cannot.
+// They are kept as they were written, in brackets at the end of a column's Extra: see mend.Columns.
+type bounds struct {
+	text           string
+	digits, places int
+	unsigned       bool
+}
+
+var boundsText = regexp.MustCompile(`\[((?:\((\d+),(\d+)\))?( unsigned)?)\]$`)
+
+func boundsOf(extra string) (b bounds) {
+	if !strings.HasSuffix(extra, "]") {
+		return b
+	}
+	if m := boundsText.FindStringSubmatch(extra); m != nil {
+		b.text, b.unsigned = m[1], m[4] != ""
+		b.digits, _ = strconv.Atoi(m[2])
+		b.places, _ = strconv.Atoi(m[3])
+	}
+	return b
+}
+
+// apply returns the nearest value that is within the bounds, and whether that took no more than rounding.
+func (b bounds) apply(v any) (_ any, fits bool) {
+	switch n := v.(type) {
+	case *apd.Decimal:
+		if b.unsigned && n.Sign() < 0 {
+			return apd.New(0, n.Exponent), false
+		}
+	case float32:
+		f, fits := b.applyToFloat(float64(n))
+		return float32(f), fits
+	case float64:
+		return b.applyToFloat(n)
+	}
+	return v, true
+}
+
+func (b bounds) applyToFloat(f float64) (_ float64, fits bool) {
+	if b.unsigned && f < 0 {
+		return 0, false
+	} else if b.digits == 0 {
+		return f, true
+	}
+	scale, whole := math.Pow10(b.places), math.Floor(f)
+	f = whole + math.RoundToEven((f-whole)*scale)/scale
+	most := math.Pow10(b.digits-b.places) - 1/scale
+	return max(min(f, most), -most), math.Abs(f) <= most
+}
+
+func (b bounds) enforce(v any, t sql.Type) (any, error) {
+	nearest, fits := b.apply(v)
+	if !fits {
+		return nil, sql.ErrValueOutOfRange.New(v, t.String()+b.text)
+	}
+	return nearest, nil
+}
+
+// boundedIter adds the bounds to the text of SHOW CREATE TABLE.
+type boundedIter struct {
+	sql.RowIter
+	layout *layout
+}
+
+func (it boundedIter) Next(ctx *sql.Context) (sql.Row, error) {
+	r, err := it.RowIter.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i, b := range it.layout.bounds {
+		c := it.layout.schema[i]
+		declared := "\n  " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(c.Name) + " " + c.Type.String()
+		r[1] = strings.Replace(r[1].(string), declared, declared+b.text, 1)
+	}
+	return r, nil
+}
