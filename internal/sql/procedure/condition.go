@@ -29,7 +29,10 @@ var (
 const warningClass, notFoundClass = "01", "02"
 
 // warning is a condition after which a procedure goes on, unless a handler says otherwise.
-type warning struct{ error }
+type warning struct {
+	error
+	given bool // the client has it already
+}
 
 // unhandled is an error for which handlers have been sought already.
 type unhandled struct{ error }
@@ -63,12 +66,16 @@ func (c *call) handle(s *scope, raised error) error {
 			return jump{block: s}
 		}
 	}
-	if _, mild := raised.(warning); mild {
-		c.ctx.Warn(condition.Num, "%s", condition.Message)
+	if w, mild := raised.(warning); mild {
+		if !w.given {
+			c.ctx.Warn(condition.Num, "%s", condition.Message)
+		}
 		return nil
 	}
 	return unhandled{err}
 }
+
+func (s *scope) hasHandlers() bool { return s != nil && (len(s.handlers) > 0 || s.outer.hasHandlers()) }
 
 // handlerOf prefers one that names the condition to one that names its class.
 func (s *scope) handlerOf(condition *mysql.SQLError) (general *sqlparser.DeclareHandler) {
@@ -136,7 +143,7 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) er
 		}
 	}
 	if strings.HasPrefix(code.State, warningClass) {
-		return warning{code.New("%s", message)}
+		return warning{error: code.New("%s", message)}
 	}
 	return code.New("%s", message)
 }

@@ -112,12 +112,17 @@ func (c *call) evaluate(s *scope, e sqlparser.Expr) (any, sql.Type, error) {
 
 // execute runs a statement that is none of the procedure's own business.
 func (c *call) execute(s *scope, statement sqlparser.Statement) error {
+	earlier := c.ctx.WarningCount()
 	r, err := c.query(s, statement)
 	if len(r.Schema) == 0 { // such as COMMIT's
 		r = plainOK()
 	}
 	if err == nil && (r.hasRows() || !c.result.hasRows()) {
 		c.result = r
+	}
+	if err == nil && c.ctx.WarningCount() > earlier && s.hasHandlers() {
+		latest := c.ctx.Warnings()[0]
+		return warning{error: sqlerr.Code{Number: latest.Code, State: warningClass + "000"}.New("%s", latest.Message), given: true}
 	}
 	return err
 }
@@ -139,7 +144,11 @@ func (c *call) set(s *scope, set *sqlparser.Set) error {
 }
 
 func (c *call) assign(s *scope, e sqlparser.Expr, targets ...*variable) error {
+	earlier := int(c.ctx.WarningCount())
 	v, t, err := c.evaluate(s, e)
+	if err == nil && int(c.ctx.WarningCount()) > earlier {
+		err = mend.StrictError(c.ctx, earlier)
+	}
 	for i := 0; i < len(targets) && err == nil; i++ {
 		err = targets[i].set(c.ctx, v, t)
 	}
@@ -160,7 +169,7 @@ func (c *call) selectInto(s *scope, query sqlparser.Statement, into *sqlparser.I
 	case len(r.Rows) > 1:
 		return sql.ErrMoreThanOneRow.New()
 	case len(r.Rows) == 0:
-		return warning{errNoData}
+		return warning{error: errNoData}
 	default:
 		return c.store(s, names, r.Schema, r.Rows[0])
 	}
