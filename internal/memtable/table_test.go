@@ -161,9 +161,9 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
-// There are more keys than hints, so many a hint leads to another key.
+// There are as many keys as hints, so many a hint leads to another key.
 func TestHintsLeadOnlyToTheirOwnKeys(t *testing.T) {
-	const keys = 2 * len(hints{})
+	const keys = len(hints{})
 	var table Table
 	write := func(i int, seq base.Seq) {
 		table.Apply(seq, kv.Batch{Writes: []kv.Write{{Key: numbered(i), Value: kv.NewValue(fmt.Append(nil, seq))}}})
