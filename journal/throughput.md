@@ -53,7 +53,7 @@ among them.
 
 **What is left** is CPU: 16 cores at 680-700 µs a commit give 23,000. The profile is flat: allocation 20%
 (45 KB a sale, no site over 5%), system calls 15%, replays 7%, and the rest mostly go-mysql-server building
-and closing iterators. When the host steals time the rate falls by more than was stolen, as a holder loses its CPU.
+and closing iterators ([since avoided](direct-plans.md)). When the host steals time the rate falls by more than was stolen, as a holder loses its CPU.
 
 ## Bulk loads
 A goroutine dump had blamed the lock table's mutex. Taking a load's locks 128 at a time emptied that queue, and
