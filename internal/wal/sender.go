@@ -122,7 +122,7 @@ func (s *sender) add(entries []*Entry) {
 		s.pipe.add(g, false)
 		return
 	}
-	if g.Body = bodyOf(entries); s.pipe.fits(g) {
+	if g.Body = bodyOf(nil, entries); s.pipe.fits(g) {
 		s.pipe.add(g, false)
 		return
 	}
@@ -132,7 +132,8 @@ func (s *sender) add(entries []*Entry) {
 	s.requests.Go(func() { s.spill(g, body) })
 }
 
-func bodyOf(entries []*Entry) []byte {
+// bodyOf returns the body of the entries' group, and may use buf for it.
+func bodyOf(buf []byte, entries []*Entry) []byte {
 	if body := entries[0].body; body != nil {
 		return body
 	}
@@ -144,7 +145,7 @@ func bodyOf(entries []*Entry) []byte {
 	for _, e := range entries {
 		payloads = codec.AppendBytes(payloads, e.payload)
 	}
-	return codec.Compress(nil, payloads)
+	return codec.Compress(buf, payloads)
 }
 
 // spill uploads a backlog. Its records have their place in the log, so it may

@@ -131,7 +131,7 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 
 	var err error
 	if stage {
-		body := bodyOf([]*Entry{e})
+		body := bodyOf(make([]byte, 0, len(payload)*2/3), []*Entry{e}) // grown bit by bit, it would be copied five times
 		if e = w.admitAlone(body); e != nil {
 			return e, nil
 		}
@@ -152,7 +152,7 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 
 // admitAlone returns nil unless a group's body can be carried as the whole backlog.
 func (w *Writer) admitAlone(body []byte) *Entry {
-	e := &Entry{body: body, backlogBytes: int64(max(len(body), minEntryBytes))}
+	e := &Entry{backlogBytes: int64(max(len(body), minEntryBytes))}
 	if len(body) > maxLoneBytes || !w.backlog.TryAcquire(e.backlogBytes) {
 		return nil
 	}
@@ -160,6 +160,7 @@ func (w *Writer) admitAlone(body []byte) *Entry {
 		w.backlog.Release(e.backlogBytes)
 		return nil
 	}
+	e.body = slices.Clone(body) // without its spare room, as it is kept until it is archived
 	return e
 }
 
