@@ -77,6 +77,7 @@ The simulation of history found these; none lost data.
   The test of five retentions in `make test` does not see this leak when it is put back. The one of 48 in `make seasons`
   does: 2.9 times the live objects, against 0.90 to 1.07 times for any of its measures in four runs without it.
   Its first form let each successor draw new sizes of page and pack, which alone moved the totals threefold and failed one run in two.
+  Its limit of 1.1 is near the noise: seed 17 gave 1.10, and over 80 retentions the mean of eight rose by 8% and fell again.
 - **The rest of that growth** was log segments that landed after their slots had been trimmed. The sweep takes them.
 - **A clock that jumps.** The first guard let the horizon move from the first commit at three times real time.
   That purged a young dropped database at once, and an idle one saved up credit. Now the guard is on the time

@@ -47,6 +47,9 @@ the secret gives mutual TLS with nothing to configure, in less code.
 - Ten thousand forwarded clients used up a node's 20,000 file descriptors. It could then not call the
   system database's owner, and stalled for 30 s. The last 5% are now kept back: 9,488 clients got in, and
   the rest an error at once.
+- Sharing a connection let tenants at each other twice. Each stream could put its whole window in the one queue, ahead of
+  everybody's commits; frames of over 4 KiB now take turns for 512 KiB of it. And an owner counted visits without regard to
+  whose they were, so a user on two nodes could take them all; it now shares them as it does its own connections.
 - "Every node has heard" cannot mean every node in etcd, since one that is cut off from etcd still serves
   logins. Waiting out the cache's age after each failover of the system database would have been safe, but
   makes a `GRANT` take 30 s. So a node is listed in the system database before it first reads it.
