@@ -11,7 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -44,8 +44,8 @@ type adoption struct {
 }
 
 type parting struct {
-	Held     bool
-	Manifest []byte // the last that the owner created, if it had the database open
+	Held bool
+	db.Parting
 }
 
 func (c *Cluster) serveMoves() {
@@ -77,7 +77,7 @@ func (c *Cluster) leaveTo(ctx context.Context, heir peer.ID, id base.DatabaseID)
 	manager := c.Opened(id)
 	c.Release(id)
 	if err = c.Released(ctx, id); manager != nil {
-		f.Manifest = manager.DB().Manifest().Encode()
+		f.Parting = manager.DB().Parting()
 	}
 	return f, err
 }
@@ -130,22 +130,18 @@ func (c *Cluster) checkFit() error {
 	return nil
 }
 
-// askToLeave has a database's owner close it, and returns its last manifest if it
-// tells. With no owner named, the caller has seen to that.
-func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (*manifest.Manifest, error) {
+// askToLeave has a database's owner close it. With no owner named, the caller has seen to that.
+func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (none db.Parting, _ error) {
 	if owner == "" {
-		return nil, nil
+		return none, nil
 	}
 	if owner != c.self {
 		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, peer.ErrNoAnswer) {
-			if last, err := manifest.Decode(f.Manifest); err == nil {
-				return last, nil
-			}
-			return nil, nil
+			return f.Parting, nil
 		}
 	}
 	c.dropHint(id)
-	return nil, c.askClaimant(ctx, id, c.Directory.Assignment(id))
+	return none, c.askClaimant(ctx, id, c.Directory.Assignment(id))
 }
 
 // Drain returns when a node has no database left, or with draining false, has it take them again.

@@ -9,7 +9,6 @@ import (
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -41,7 +40,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	}
 	invitation, invited := c.hint(id)
 	old := c.Directory.Assignment(id)
-	var last *manifest.Manifest
+	var last db.Parting
 	var err error
 	switch {
 	case invited:

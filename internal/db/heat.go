@@ -67,32 +67,6 @@ func (d *DB) heatLoop() {
 	}
 }
 
-// PrepareHandover spares the next owner some waiting, while this one still serves.
-// It brings the heat map up to date, and leaves Close little log to archive.
-func (d *DB) PrepareHandover(ctx context.Context) error {
-	// A checkpoint that ended just before Close would replace the pages that the next owner has loaded.
-	if d.room.used.Load() > d.opts.CheckpointBytes/2 {
-		if err := d.Checkpoint(ctx); err != nil {
-			return err
-		}
-	}
-	if !d.warm.Load() {
-		return nil // its own predecessor's map is still the best
-	}
-	done := make(chan error, 1)
-	for requests := d.handovers; ; requests = nil {
-		select {
-		case requests <- done:
-		case err := <-done:
-			return err
-		case <-d.ctx.Done():
-			return context.Cause(d.ctx)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
 // saveHeat stores a map of the keys whose pages are cached, if it has changed.
 func (d *DB) saveHeat() error {
 	ctx := objstore.WithPriority(d.ctx, objstore.PriorityBackground)

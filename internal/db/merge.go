@@ -22,9 +22,10 @@ const (
 
 // merger is the state of merging the log into archives.
 type merger struct {
-	turn      chan struct{} // held for the whole of a merge
-	raised    bell          // the floor has risen
-	releasing atomic.Bool   // Close is about to write the last manifest
+	turn      chan struct{}               // held for the whole of a merge
+	raised    bell                        // the floor has risen
+	releasing atomic.Bool                 // Close is about to write the last manifest
+	last      atomic.Pointer[[]wal.Group] // what it archived for that
 
 	mu sync.Mutex
 	// spills are the archived groups whose bodies are blobs, until a checkpoint
@@ -122,6 +123,9 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 	})
 	if err != nil {
 		return err
+	}
+	if d.merger.releasing.Load() && len(groups) > 0 {
+		d.merger.last.Store(&groups)
 	}
 	d.writer.Merged(len(groups))
 	d.merger.noteSpills(groups)

@@ -27,6 +27,7 @@ type replica struct {
 	log   wal.Log
 	pages *pack.Store
 	room  *room
+	given []byte // an archive, perhaps, from a Parting
 
 	checkpoint base.Commit
 	groups     []wal.Group
@@ -65,7 +66,7 @@ func (r *replica) catchUp(ctx context.Context, m *manifest.Manifest) error {
 	for i, ref := range m.Archives {
 		if ref.Last.Seq > r.held().Seq {
 			group.Go(func() (err error) {
-				archives[i], err = r.log.ReadArchive(groupCtx, ref)
+				archives[i], err = r.readArchive(groupCtx, ref)
 				return err
 			})
 		}

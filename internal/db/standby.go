@@ -70,19 +70,13 @@ func (s *Standby) Warm(ctx context.Context) error {
 	}
 }
 
-// Promote ends the standby and opens its database, as Open would. The caller may
-// know of a later manifest than the standby, such as the last owner's release.
-// That saves a round trip, and like any other it is only where the claim starts.
-func (s *Standby) Promote(ctx context.Context, known *manifest.Manifest) (*DB, error) {
+// Promote ends the standby and opens its database, as Open would. The zero Parting will do.
+func (s *Standby) Promote(ctx context.Context, p Parting) (*DB, error) {
 	s.stop()
 	s.workers.Wait()
-	m := s.newest
-	if known != nil && known.DB == m.DB && known.Number > m.Number {
-		m = known
-	}
 	r := s.replica
-	s.replica = nil
-	return open(ctx, r, m, s.opts)
+	s.replica, r.given = nil, p.Archive
+	return open(ctx, r, p.after(s.newest), s.opts)
 }
 
 // Close ends the standby. After Promote it does nothing.

@@ -2,12 +2,12 @@ package db_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/simstore"
 )
 
@@ -18,15 +18,15 @@ func (w *world) follow(env *db.Env, opts db.Options) *db.Standby {
 	return s
 }
 
-func (w *world) promote(s *db.Standby, known *manifest.Manifest) *db.DB {
-	d, err := s.Promote(w.Context(), known)
+func (w *world) promote(s *db.Standby, p db.Parting) *db.DB {
+	d, err := s.Promote(w.Context(), p)
 	w.must(err)
 	w.Cleanup(d.Abort)
 	return d
 }
 
 func TestStandbyLosesNothingWhateverItMissed(t *testing.T) {
-	for _, how := range []string{"crash", "handover", "cut off", "two owners later"} {
+	for _, how := range []string{"crash", "handover", "damaged handover", "cut off", "two owners later"} {
 		t.Run(how, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				w.store.SetFaults(simstore.Hostile())
@@ -42,14 +42,19 @@ func TestStandbyLosesNothingWhateverItMissed(t *testing.T) {
 				}
 				w.commit(d, set("large", noise(1<<20)))
 				w.load(d, "l", 4000, 3*time.Millisecond, "value")
-				if how == "handover" {
+				if strings.HasSuffix(how, "handover") {
 					w.must(d.PrepareHandover(w.Context()))
+					w.commit(d, set("large", noise(100)))
 					w.must(d.Close(w.Context()))
 				}
 				d.Abort()
+				parting := d.Parting()
+				if how == "damaged handover" {
+					parting.Archive[len(parting.Archive)/2]++
+				}
 				w.store.SetOutage("standby", simstore.NoOutage)
 
-				d = w.promote(standby, d.Manifest())
+				d = w.promote(standby, parting)
 				w.must(d.Checkpoint(w.Context()))
 				if got, again := len(w.contents(d)), len(w.contents(w.open("d", opts))); got != 8001 || again != got {
 					w.Errorf("the standby has %d keys, and its successor %d", got, again)
@@ -104,7 +109,7 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 
 		start := time.Now()
 		w.must(d.Close(w.Context()))
-		d = w.promote(standby, nil)
+		d = w.promote(standby, db.Parting{})
 		if moved, took := time.Since(start), w.readRows(d); moved > time.Second || took > 0 {
 			w.Errorf("the move took %v, and reads after it %v", moved, took)
 		}

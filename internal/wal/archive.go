@@ -23,7 +23,7 @@ func (l Log) WriteArchive(ctx context.Context, id base.ObjectID, after base.Comm
 		}
 		after, spilled = g.Last(), spilled+g.Spill.Bytes
 	}
-	data := codec.End(appendGroups(archiveFormat.Begin(groupsBytes(groups...)), groups))
+	data := EncodeArchive(groups)
 	ref := base.ArchiveRef{ID: id, First: groups[0].commit(0), Last: after, Bytes: int64(len(data)), Sum: codec.Sum(data), SpilledBytes: spilled}
 	return ref, l.Store.Create(ctx, l.Lineage.Archive(id), data, nil)
 }
@@ -43,6 +43,11 @@ func (l Log) ReadArchive(ctx context.Context, ref base.ArchiveRef) (groups []Gro
 		return nil
 	})
 	return groups, err
+}
+
+// EncodeArchive returns the bytes that WriteArchive stores.
+func EncodeArchive(groups []Group) []byte {
+	return codec.End(appendGroups(archiveFormat.Begin(groupsBytes(groups...)), groups))
 }
 
 // DecodeArchive checks and decodes an archive. The result aliases data.
