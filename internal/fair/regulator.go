@@ -2,7 +2,7 @@ package fair
 
 import (
 	"context"
-	"runtime/metrics"
+	"runtime"
 	"time"
 )
 
@@ -13,6 +13,9 @@ import (
 // saturated while several tenants are active. Then whoever runs the most is held
 // to fewer statements at once, until they are not.
 const (
+	// Processors are saturated when a goroutine waits this long for one. To insist that
+	// none waited at all left a third of them idle when several tenants were busy.
+	tolerance = time.Millisecond
 	// Commits are acknowledged in bursts, so saturation must last to count.
 	sampleEvery     = 10 * time.Millisecond
 	samplesPerRound = 5
@@ -24,9 +27,6 @@ const (
 
 // Regulate shares the processors until ctx ends.
 func (s *Shares) Regulate(ctx context.Context) {
-	samples := []metrics.Sample{
-		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
-	}
 	r := regulator{shares: s}
 	for ctx.Err() == nil {
 		if !r.census() {
@@ -36,13 +36,19 @@ func (s *Shares) Regulate(ctx context.Context) {
 		saturated := 0
 		for range samplesPerRound {
 			time.Sleep(sampleEvery)
-			metrics.Read(samples)
-			if runnable := samples[0].Value.Uint64(); runnable > 0 && runnable+samples[1].Value.Uint64() > samples[2].Value.Uint64() {
+			if waitForProcessor() > tolerance {
 				saturated++
 			}
 		}
-		r.adjust(saturated, int64(samples[2].Value.Uint64()))
+		r.adjust(saturated, int64(runtime.GOMAXPROCS(0)))
 	}
+}
+
+// waitForProcessor times what a statement that had just arrived would wait.
+func waitForProcessor() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
 }
 
 type regulator struct {
@@ -76,7 +82,7 @@ func (r *regulator) census() (contended bool) {
 	return len(r.active) > 1
 }
 
-// adjust is told in how many of a round's samples a goroutine was waiting for a processor.
+// adjust is told in how many of a round's samples the processors were saturated.
 func (r *regulator) adjust(saturated int, processors int64) {
 	switch {
 	case saturated >= samplesPerRound-1:
