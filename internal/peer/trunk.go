@@ -25,8 +25,6 @@ const (
 	dataPiece   // number is its length
 	creditPiece // the other end may send number more bytes; the first answers an open
 	endPiece    // nothing follows; it is answered in kind
-	pingPiece   // in place of a stream it has the sender's clock
-	pongPiece   // which this returns
 
 	pieceHeaderBytes = 13
 	maxPieceBytes    = 32 << 10
@@ -51,11 +49,10 @@ type trunk struct {
 	queue   []byte      // pieces to be written; bounded by the streams' windows
 	linger  *time.Timer // nil at the end that was dialled
 	ended   bool
-	pace    pace
 }
 
 func newTrunk(conn *Conn) *trunk {
-	return &trunk{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}, pace: pace{start: time.Now()}}
+	return &trunk{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
 }
 
 // route names a trunk that this node has dialled, and dialling is that trunk in the making.
@@ -252,11 +249,7 @@ func (t *trunk) writeLoop() {
 		// at once, and the busier it is, the more each system call carries.
 		runtime.Gosched()
 		t.mu.Lock()
-		if now, due := t.pace.probe(); due {
-			t.queueLocked(now, pingPiece, 0, nil)
-		}
 		batch, t.queue = t.queue, batch[:0]
-		rest := t.pace.rest(len(batch))
 		t.mu.Unlock()
 		t.room.Release(t.largeBytes.Swap(0))
 		if _, err := t.conn.tls.Write(batch); err != nil {
@@ -265,7 +258,6 @@ func (t *trunk) writeLoop() {
 		if cap(batch) > keptQueueBytes {
 			batch = nil
 		}
-		time.Sleep(rest)
 	}
 }
 
@@ -289,10 +281,6 @@ func (t *trunk) readPiece(in *bufio.Reader, accept func(*Stream)) error {
 	case kind == openPiece && s == nil && accept != nil:
 		t.queueLocked(id, creditPiece, windowBytes, nil)
 		accept(t.addLocked(id, windowBytes))
-	case kind == pingPiece:
-		t.queueLocked(id, pongPiece, 0, nil)
-	case kind == pongPiece:
-		t.pace.observe(id)
 	case s == nil: // this end has closed it
 	case kind == dataPiece && s.arrived.Len()+number <= windowBytes:
 		s.arrived.Write(piece[pieceHeaderBytes:])
