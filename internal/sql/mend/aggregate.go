@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // quotientDigits is how many more fractional digits a mean has than its terms.
@@ -28,6 +30,12 @@ func mendAggregate(ctx *sql.Context, a sql.Aggregation) sql.Expression {
 		return mendTotal(ctx, a, 0)
 	case *aggregation.Avg:
 		return mendTotal(ctx, a, quotientDigits)
+	case *aggregation.BitAnd, *aggregation.BitOr, *aggregation.BitXor:
+		mended, _ := mapChildren(ctx, a, 0, asBits)
+		return mended
+	case *aggregation.JSONObjectAgg:
+		mended, _ := mendPairs(ctx, a)
+		return mended
 	case *aggregation.Min, *aggregation.Max:
 		return mendExtremeDocument(ctx, a)
 	case *aggregation.StdDevPop, *aggregation.StdDevSamp, *aggregation.VarPop, *aggregation.VarSamp:
@@ -37,13 +45,33 @@ func mendAggregate(ctx *sql.Context, a sql.Aggregation) sql.Expression {
 }
 
 func mendTotal(ctx *sql.Context, a sql.Aggregation, moreDigits int) sql.Expression {
-	if numeric, _ := spansAsNumbers(ctx, a); numeric != nil {
+	if numeric, _ := mapChildren(ctx, a, 0, asTerm); numeric != nil {
 		a = numeric.(sql.Aggregation)
 	}
 	if t := a.Children()[0].Type(ctx); isExact(t) {
 		return &aggregate{a, decimalType(scaleOf(t) + moreDigits), newTotal}
 	}
 	return inFloats(ctx, a)
+}
+
+// asTerm leaves strings to asFloat.
+func asTerm(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if t := e.Type(ctx); types.IsText(t) || types.IsJSON(t) {
+		return e
+	}
+	return asNumeric(ctx, e)
+}
+
+func asBits(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if t := e.Type(ctx); types.IsInteger(t) || t == types.Null {
+		return e
+	}
+	return reading(e, types.Uint64, func(a *arguments) any {
+		if _, isBytes := a.values[0].([]byte); isBytes && !IsHexadecimal(a.operands[0]) {
+			a.check(sqlerr.Unsupported.New("BIT_AND, BIT_OR and BIT_XOR are not supported on binary strings"))
+		}
+		return a.bits(0)
+	})
 }
 
 func inFloats(ctx *sql.Context, a sql.Aggregation) sql.Expression {

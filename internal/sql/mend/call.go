@@ -38,7 +38,7 @@ func (c *call) Children() []sql.Expression {
 func (c *call) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	children = slices.Clone(children)
 	for i, old := range c.Children() {
-		if isHexadecimal(children[i]) && !isHexadecimal(old) { // the planner has worked out a binary string
+		if IsHexadecimal(children[i]) && !IsHexadecimal(old) { // the planner has worked out a binary string
 			children[i] = itself{children[i]}
 		}
 	}
@@ -56,7 +56,11 @@ func withArguments(ctx *sql.Context, e sql.Expression, arguments []sql.Expressio
 }
 
 func (c *call) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
-	return sql.GetCoercibility(ctx, c.Expression)
+	collation, coercibility := sql.GetCoercibility(ctx, c.Expression)
+	if c.result == types.LongBlob {
+		collation = sql.Collation_binary
+	}
+	return collation, coercibility
 }
 
 func (c *call) Eval(ctx *sql.Context, row sql.Row) (any, error) { return c.evaluate(ctx, row, false) }

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -69,4 +70,27 @@ func castMomentType(c *expression.Convert, to sql.Type) sql.Type {
 		return types.MustCreateDatetimeType(sqltypes.Datetime, atoi(m[1]))
 	}
 	return to
+}
+
+// mendUsing is CONVERT ... USING. All text is held as UTF-8, but go-mysql-server's would give it the character set's own bytes.
+func mendUsing(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	using := e.(*expression.ConvertUsing)
+	encoder := using.TargetCharSet.Encoder()
+	if using.TargetCharSet == sql.CharacterSet_binary {
+		return &call{e, types.LongBlob, func(a *arguments) any { return a.text(0) }}, nil
+	} else if encoder == nil {
+		return nil, nil
+	}
+	const ofCast = 2
+	t, fromBytes := types.CreateLongText(using.TargetCharSet.DefaultCollation()), stringType(ctx, using.Child) == types.LongBlob
+	return collated{&call{e, t, func(a *arguments) any {
+		raw := []byte(a.text(0))
+		if !fromBytes {
+			raw = encoder.EncodeReplaceUnknown(raw)
+		}
+		if text, ok := encoder.Decode(raw); ok && utf8.Valid(text) {
+			return string(text)
+		}
+		return nil
+	}}, t, ofCast}, nil
 }

@@ -1,9 +1,9 @@
 package mend
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -86,6 +87,7 @@ func unify(ctx *sql.Context, operands []sql.Expression, ordering bool) []sql.Exp
 	spellMembers(ctx, operands, ordering)
 	spellBytes(ctx, operands)
 	spelled := spellSpans(ctx, operands)
+	spelled = spellNumbers(ctx, operands) || spelled
 	common := commonType(ctx, operands)
 	if common == nil && spelled {
 		return operands
@@ -257,23 +259,16 @@ func convertLiteral(ctx *sql.Context, l *expression.Literal, t sql.Type) sql.Exp
 	return expression.NewLiteral(v, t)
 }
 
-// spellDates reads 20200201, or a time with an offset, beside a date as MySQL does, and
+// spellDates reads 20200201, or any string, beside a date as MySQL does, and
 // a date beside any other number as a number. It reports whether it has changed an operand.
 func spellDates(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
-	if !slices.ContainsFunc(operands, func(e sql.Expression) bool { return types.IsTime(e.Type(ctx)) }) {
+	at := slices.IndexFunc(operands, func(e sql.Expression) bool { return types.IsTime(e.Type(ctx)) })
+	if at < 0 {
 		return false
 	}
 	for i, e := range operands {
-		if l, ok := e.(*expression.Literal); ok && types.IsInteger(l.Typ) {
-			for _, layout := range []string{"20060102", "20060102150405"} {
-				if t, err := time.Parse(layout, l.String()); err == nil {
-					operands[i], spelled = expression.NewLiteral(t, types.DatetimeMaxPrecision), true
-				}
-			}
-		} else if ok {
-			if t, ok := zone.Of(ctx).WithOffset(l.Val); ok {
-				operands[i], spelled = expression.NewLiteral(t, types.DatetimeMaxPrecision), true
-			}
+		if date := asDate(ctx, e, operands[at].Type(ctx)); date != nil {
+			operands[i], spelled = date, true
 		}
 	}
 	if slices.ContainsFunc(operands, func(e sql.Expression) bool { return isNumeric(e.Type(ctx)) }) { // as in made > 0
@@ -281,6 +276,61 @@ func spellDates(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 			operands[i] = asNumber(ctx, e)
 		}
 		return true
+	}
+	return spelled
+}
+
+// asDate returns nil to leave an operand as it is. A constant string must be a date, and any other that is none is the zero date.
+func asDate(ctx *sql.Context, e sql.Expression, beside sql.Type) sql.Expression {
+	l, isLiteral := e.(*expression.Literal)
+	switch t := e.Type(ctx); {
+	case isLiteral && types.IsInteger(t) && l.Val != nil:
+		a := &arguments{ctx: ctx, values: []any{l.Val}, types: []sql.Type{t}}
+		if date, timed, ok := a.moment(0); !ok || date.Equal(types.ZeroTime) {
+			return nil
+		} else if !timed && types.IsDateType(beside) {
+			return expression.NewLiteral(date, types.Date)
+		} else {
+			return expression.NewLiteral(date, types.DatetimeMaxPrecision)
+		}
+	case !types.IsText(t) || isConstant(e) && !isLiteral:
+		return nil
+	case isLiteral:
+		if date, ok := zone.Of(ctx).WithOffset(l.Val); ok {
+			return expression.NewLiteral(date, types.DatetimeMaxPrecision)
+		} else if _, _, err := types.DatetimeMaxPrecision.Convert(ctx, l.Val); err == nil {
+			return nil
+		} else if date, _, ok := parseMoment(strings.TrimSpace(fmt.Sprintf("%s", l.Val)), zone.Of(ctx)); ok {
+			return expression.NewLiteral(date, types.DatetimeMaxPrecision)
+		}
+	}
+	return reading(e, types.DatetimeMaxPrecision, func(a *arguments) any {
+		date, ok := a.anyDate(0)
+		if !ok && isLiteral {
+			a.check(sqlerr.Code{Number: 1525, State: "HY000"}.New("Incorrect DATE value: '%.100s'", a.text(0)))
+		} else if !ok {
+			return types.ZeroTime
+		}
+		return date
+	})
+}
+
+// spellNumbers reads a binary string beside a number as one, and 99 beside a YEAR as 1999.
+// It reports whether it has changed an operand.
+func spellNumbers(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
+	has := func(is func(sql.Type) bool) bool {
+		return slices.ContainsFunc(operands, func(e sql.Expression) bool { return is(e.Type(ctx)) })
+	}
+	numbers, years := has(isNumeric), has(types.IsYear)
+	for i, e := range operands {
+		l, isLiteral := e.(*expression.Literal)
+		if t := e.Type(ctx); numbers && types.IsText(t) && types.IsBinaryType(t) && (isLiteral || !isConstant(e)) {
+			operands[i], spelled = asNumeric(ctx, e), true
+		} else if years && isLiteral && exactNumber(l.Val) != nil {
+			if n, err := exactNumber(l.Val).Int64(); err == nil && n < 100 && (n > 0 || n == 0 && types.IsText(t) && l.Val != "0000") {
+				operands[i], spelled = expression.NewLiteral(int16(fullYear(int(n))), types.Int16), true
+			}
+		}
 	}
 	return spelled
 }

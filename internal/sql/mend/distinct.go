@@ -26,7 +26,9 @@ func appendKey(ctx *sql.Context, dst []byte, t sql.Type, v any) ([]byte, error) 
 		return append(dst, 0), err
 	}
 	dst = append(dst, 1)
-	if types.IsJSON(t) {
+	if text, ok := v.(string); ok && types.IsTime(t) {
+		v = compared(ctx, text)
+	} else if types.IsJSON(t) {
 		v, err = asDocument(ctx, v)
 		return document.AppendKey(dst, v), err
 	}

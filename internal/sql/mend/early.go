@@ -9,7 +9,7 @@ import (
 )
 
 // Some expressions must be mended as they are bound: the time of an AS OF, which is
-// evaluated at once, and a TIME plus an interval, whose readers would expect a DATETIME.
+// evaluated at once, and a sum with an interval or a CONVERT ... USING, whose readers would expect another type.
 // Only a function gets that chance, so Syntax puts them in a needless COALESCE(e, NULL).
 
 func early(e sqlparser.Expr) sqlparser.Expr {
@@ -30,20 +30,22 @@ func isEarly(f *sqlparser.FuncExpr) bool {
 	return ok
 }
 
-// hastenIntervals is for the columns of a query, or the arguments of a function.
-func hastenIntervals(list sqlparser.SelectExprs) {
+// hasten is for the columns of a query, or the arguments of a function.
+func hasten(list sqlparser.SelectExprs) {
 	for _, item := range list {
-		if item, ok := item.(*sqlparser.AliasedExpr); ok && addsInterval(item.Expr) {
+		if item, ok := item.(*sqlparser.AliasedExpr); ok && changesType(item.Expr) {
 			item.Expr = early(item.Expr)
 		}
 	}
 }
 
-func addsInterval(e sqlparser.Expr) (found bool) {
+func changesType(e sqlparser.Expr) (found bool) {
 	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		switch node := node.(type) {
 		case *sqlparser.FuncExpr, *sqlparser.Subquery:
 			return false, nil // they have lists of their own
+		case *sqlparser.ConvertUsingExpr:
+			found = true
 		case *sqlparser.BinaryExpr:
 			_, left := node.Left.(*sqlparser.IntervalExpr)
 			_, right := node.Right.(*sqlparser.IntervalExpr)
@@ -67,6 +69,8 @@ func mendEarly(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		switch e.(type) {
 		case *expression.Arithmetic:
 			return mender(mendInterval).expression(ctx, e)
+		case *expression.ConvertUsing:
+			return mender(mendUsing).expression(ctx, e)
 		case *function.Now:
 			return mender(mendNow).expression(ctx, e)
 		}

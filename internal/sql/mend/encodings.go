@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"math/bits"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // encodings turn one spelling of a value into another. They keep go-mysql-server's type.
@@ -41,11 +44,19 @@ var encodings = map[string]func(*arguments) any{
 		}
 		return nil
 	},
+	"inet6_ntoa":     printAddress,
+	"is_ipv4_compat": func(a *arguments) any { return isCompatible(a.text(0)) && types.IsBinaryType(a.types[0]) },
+	"is_uuid":        func(a *arguments) any { return uuidSpelling.MatchString(a.text(0)) },
+	"validate_password_strength": func(a *arguments) any {
+		a.check(sqlerr.Unsupported.New("VALIDATE_PASSWORD_STRENGTH is not supported"))
+		return nil
+	},
 	"is_ipv4": func(a *arguments) any { return parseAddress(a.text(0)).Is4() },
 	"is_ipv6": func(a *arguments) any { return parseAddress(a.text(0)).Is6() },
 
-	"crc32": func(a *arguments) any { return a.convert(crc32.ChecksumIEEE([]byte(a.text(0)))) },
-	"ascii": func(a *arguments) any { return a.convert((a.text(0) + "\x00")[0]) },
+	"crc32": func(a *arguments) any { return a.convert(crc32.ChecksumIEEE([]byte(a.raw(0)))) },
+	"ascii": func(a *arguments) any { return a.convert((a.raw(0) + "\x00")[0]) },
+	"ord":   ordinal,
 	"from_base64": func(a *arguments) any {
 		if raw, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(a.text(0)), "")); err == nil {
 			return raw
@@ -53,26 +64,45 @@ var encodings = map[string]func(*arguments) any{
 		return nil
 	},
 
-	"unhex": given("s"), "compress": given("s"), "sha2": given("si"), "inet6_ntoa": given("b"),
+	"unhex": given("s"), "md5": given("b"), "sha1": given("b"), "sha2": given("bi"), "to_base64": given("b"), "compress": given("b"),
 }
 
-// given is go-mysql-server's function, with each argument read as a string, bytes or an integer.
+// given is go-mysql-server's function, with each argument read as a string, as bytes or as an integer.
 func given(kinds string) func(*arguments) any {
 	return func(a *arguments) any {
 		for i := range a.values {
 			switch kinds[i] {
-			case 's', 'b':
-				if text := a.text(i); kinds[i] == 'b' || types.IsBinaryType(a.types[i]) || types.IsBit(a.types[i]) {
-					a.values[i], a.types[i] = []byte(text), types.LongBlob
-				} else {
-					a.values[i], a.types[i] = text, types.LongText
-				}
+			case 's':
+				a.values[i], a.types[i] = strings.ToValidUTF8(a.text(i), "?"), types.LongText
+			case 'b':
+				a.values[i], a.types[i] = []byte(a.raw(i)), types.LongBlob
 			default:
 				a.values[i], a.types[i] = int64(a.count(i, 0)), types.Int64
 			}
 		}
 		return a.unmended()
 	}
+}
+
+// raw returns an argument's bytes in its own character set.
+func (a *arguments) raw(i int) string {
+	if t, ok := a.types[i].(sql.TypeWithCollation); ok && !types.IsBinaryType(a.types[i]) {
+		if set := t.Collation().CharacterSet(); set != sql.CharacterSet_utf8mb4 && set.Encoder() != nil {
+			return string(set.Encoder().EncodeReplaceUnknown([]byte(a.text(i))))
+		}
+	}
+	return a.text(i)
+}
+
+// ordinal is ORD, the bytes of the first character as a number.
+func ordinal(a *arguments) any {
+	text := a.text(0)
+	_, width := utf8.DecodeRuneInString(text)
+	if types.IsBinaryType(a.types[0]) || types.IsBit(a.types[0]) {
+		width = min(width, 1)
+	}
+	a.values[0] = text[:width]
+	return a.convert(new(big.Int).SetBytes([]byte(a.raw(0))).Uint64())
 }
 
 // rebase is CONV. A negative base is that of a signed number.
@@ -82,7 +112,7 @@ func rebase(a *arguments, from, to int) any {
 		return nil
 	}
 	var n uint64
-	if types.IsBit(a.types[0]) || types.IsBinaryType(a.types[0]) && isHexadecimal(a.operands[0]) {
+	if types.IsBit(a.types[0]) || types.IsBinaryType(a.types[0]) && IsHexadecimal(a.operands[0]) {
 		n = a.bits(0)
 	} else {
 		n = parseInBase(strings.TrimSpace(text), from)
@@ -269,4 +299,27 @@ func parseAddress(text string) netip.Addr {
 		return address
 	}
 	return netip.Addr{}
+}
+
+var uuidSpelling = regexp.MustCompile(`(?i)^([0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}|\{[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}\})$`)
+
+// isCompatible reports whether raw is an IPv4 address after 96 zeros, and not :: or ::1.
+func isCompatible(raw string) bool {
+	return len(raw) == 16 && strings.Trim(raw[:12], "\x00") == "" && binary.BigEndian.Uint32([]byte(raw[12:])) > 1
+}
+
+// printAddress is INET6_NTOA, which leaves out even a single group of zeros.
+func printAddress(a *arguments) any {
+	raw := a.text(0)
+	address, ok := netip.AddrFromSlice([]byte(raw))
+	if !ok || !types.IsBinaryType(a.types[0]) {
+		return nil
+	} else if isCompatible(raw) && raw[12:14] != "\x00\x00" {
+		return "::" + netip.AddrFrom4([4]byte([]byte(raw[12:]))).String()
+	}
+	text := address.String()
+	if i := strings.Index(":"+text+":", ":0:"); i >= 0 && !strings.Contains(text, "::") {
+		return strings.TrimSuffix(text[:i], ":") + "::" + strings.TrimPrefix(text[i+1:], ":")
+	}
+	return text
 }

@@ -72,6 +72,8 @@ func mendFunction(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 		return mendCase(ctx, e), nil
 	case *expression.Convert:
 		return mendCast(ctx, e)
+	case *expression.ConvertUsing:
+		return mendUsing(ctx, e)
 	case *function.Quote: // which does not tell its name
 		return mendByName(ctx, "quote", e)
 	case sql.FunctionExpression:
@@ -113,23 +115,27 @@ func mendByName(ctx *sql.Context, name string, e sql.Expression) (sql.Expression
 		return nullIf{e}, nil
 	case "concat", "concat_ws":
 		return mendJoining(ctx, e, 0)
-	case "length", "char_length", "character_length", "bit_length", "upper", "lower", "ltrim", "rtrim",
-		"md5", "sha1", "to_base64", "ord", "regexp_like", "regexp_replace", "regexp_substr", "regexp_instr":
+	case "length", "char_length", "character_length", "bit_length", "upper", "lower", "ltrim", "rtrim":
 		return mapChildren(ctx, e, 0, asText)
 	case "hex":
 		return mapChildren(ctx, e, 0, asTextOrNumber)
 	case "json_object":
-		isKey := false
-		return mapChildren(ctx, e, 0, func(ctx *sql.Context, e sql.Expression) sql.Expression {
-			if isKey = !isKey; isKey {
-				return asText(ctx, e)
-			}
-			return asMember(ctx, e)
-		})
+		return mendPairs(ctx, e)
 	case "json_array", "json_set", "json_insert", "json_replace", "json_array_append", "json_array_insert":
 		return mapChildren(ctx, e, 0, asMember)
 	}
 	return nil, nil
+}
+
+// mendPairs is for a function that takes keys and values in turn.
+func mendPairs(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	isKey := false
+	return mapChildren(ctx, e, 0, func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		if isKey = !isKey; isKey {
+			return asText(ctx, e)
+		}
+		return asMember(ctx, e)
+	})
 }
 
 // recompute leaves alone a function that someone has wrapped, or it would go around

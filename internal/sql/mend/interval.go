@@ -161,10 +161,9 @@ func (s shift) eval(a *arguments) any {
 	return momentText(t)
 }
 
-const dateOverflow = 1441
-
 func (a *arguments) overflowed() any {
-	a.ctx.Warn(dateOverflow, "Datetime function: datetime field overflow")
+	const code = 1441
+	a.ctx.Warn(code, "Datetime function: datetime field overflow")
 	return nil
 }
 

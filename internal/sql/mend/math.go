@@ -53,7 +53,7 @@ func countBits(a *arguments) any {
 func mendBitOp(ctx *sql.Context, e *expression.BitOp) (sql.Expression, error) {
 	isBytes := func(e sql.Expression) bool { return types.IsText(e.Type(ctx)) && types.IsBinaryType(e.Type(ctx)) }
 	shifts := e.Op == "<<" || e.Op == ">>"
-	if l, r := e.LeftChild, e.RightChild; isBytes(l) && (shifts && !isHexadecimal(l) || !shifts && isBytes(r) && !(isHexadecimal(l) && isHexadecimal(r))) {
+	if l, r := e.LeftChild, e.RightChild; isBytes(l) && (shifts && !IsHexadecimal(l) || !shifts && isBytes(r) && !(IsHexadecimal(l) && IsHexadecimal(r))) {
 		return nil, sqlerr.Unsupported.New("The operator %s is not supported on binary strings", e.Op)
 	}
 	return &call{e, types.Uint64, func(a *arguments) any {

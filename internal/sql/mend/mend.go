@@ -80,6 +80,9 @@ func beforeSimplifying(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		return mendLike(ctx, e), nil
 	case expression.Comparer, *expression.Between:
 		if !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool { return isColumn(e) }) {
+			if operands := slices.Clone(e.Children()); spellDates(ctx, operands) || spellNumbers(ctx, operands) {
+				return e.WithChildren(ctx, operands...)
+			}
 			return padComparison(ctx, e)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -178,4 +179,12 @@ func parseSpan(text string) (time.Duration, bool) {
 		span = -span
 	}
 	return span, minutes < 60 && seconds < 60
+}
+
+// compared returns a string as it is compared with a date. One that is no date is the zero date.
+func compared(ctx *sql.Context, text string) time.Time {
+	if date, _, ok := parseMoment(strings.TrimSpace(text), zone.Of(ctx)); ok {
+		return date
+	}
+	return types.ZeroTime
 }

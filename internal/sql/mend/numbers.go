@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 func isExact(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) }
@@ -165,7 +166,7 @@ func isFixed(e sql.Expression) bool {
 func asFloat(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if distinct, ok := e.(*expression.DistinctExpression); ok {
 		return expression.NewDistinctExpression(asFloat(ctx, distinct.Child))
-	} else if t := e.Type(ctx); !types.IsText(t) && !types.IsJSON(t) {
+	} else if t := e.Type(ctx); !types.IsText(t) && !types.IsJSON(t) && !types.IsTime(t) && !timespan.Is(t) {
 		return e
 	}
 	return reading(e, types.Float64, func(a *arguments) any { return a.float(0) })

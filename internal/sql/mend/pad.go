@@ -136,8 +136,10 @@ func padCase(ctx *sql.Context, c *expression.Case) *expression.Case {
 	for _, b := range branches {
 		operands = append(operands, b.Cond)
 	}
-	if operands = padOperands(ctx, operands); operands == nil {
-		return c
+	if !spellDates(ctx, operands) && (types.IsYear(c.Expr.Type(ctx)) || !spellNumbers(ctx, operands)) {
+		if operands = padOperands(ctx, operands); operands == nil {
+			return c
+		}
 	}
 	for i := range branches {
 		branches[i].Cond = operands[i+1]

@@ -42,7 +42,7 @@ func (a *arguments) number(i int) any {
 		d.Negative = strings.HasPrefix(text, "-")
 		return d
 	case []byte:
-		if i >= len(a.operands) || !isHexadecimal(a.operands[i]) {
+		if i >= len(a.operands) || !IsHexadecimal(a.operands[i]) {
 			return strings.TrimSpace(string(v))
 		}
 		return new(big.Int).SetBytes(v[max(len(v)-8, 0):]).Uint64()
@@ -55,8 +55,11 @@ func (a *arguments) number(i int) any {
 	return v
 }
 
-// isHexadecimal goes by the text, as the literal may be wrapped.
-func isHexadecimal(e sql.Expression) bool {
+// IsHexadecimal reports whether e is a binary string whose bytes are a number. It also goes by the text, as the literal may be wrapped.
+func IsHexadecimal(e sql.Expression) bool {
+	if wrapper, ok := e.(*expression.Wrapper); ok && wrapper.Unwrap() != nil {
+		e = wrapper.Unwrap()
+	}
 	if l, ok := e.(*expression.Literal); ok {
 		_, isBytes := l.Val.([]byte)
 		return isBytes
@@ -147,7 +150,7 @@ func asNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
 				result = decimalType(digits)
 			}
 		}
-	case types.IsText(t) && types.IsBinaryType(t) && !isHexadecimal(e):
+	case types.IsText(t) && types.IsBinaryType(t) && !IsHexadecimal(e):
 		return asDouble(e)
 	default:
 		return e
@@ -158,7 +161,7 @@ func asNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
 // asNumeric returns e as an integer, a decimal or a float, whatever it is.
 func asNumeric(ctx *sql.Context, e sql.Expression) sql.Expression {
 	switch t := e.Type(ctx); {
-	case types.IsBit(t), types.IsYear(t), types.IsBinaryType(t) && isHexadecimal(e):
+	case types.IsBit(t), types.IsYear(t), types.IsBinaryType(t) && IsHexadecimal(e):
 		return reading(e, types.Uint64, func(a *arguments) any { return a.bits(0) })
 	case types.IsText(t), types.IsJSON(t), hasMembers(t):
 		return asDouble(e)

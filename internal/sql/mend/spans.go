@@ -79,14 +79,6 @@ func spellSpans(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 	return spelled
 }
 
-// spansAsNumbers has the operands of e read as their digits, as in 103000. It returns nil if none is a TIME.
-func spansAsNumbers(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
-	if !slices.ContainsFunc(e.Children(), func(e sql.Expression) bool { return timespan.Is(e.Type(ctx)) }) {
-		return nil, nil
-	}
-	return mapChildren(ctx, e, 0, asNumber)
-}
-
 // castDigits matches the end of a cast to TIME(n), which only its text tells.
 var castDigits = regexp.MustCompile(`\(([0-6])\)\)$`)
 

@@ -38,6 +38,19 @@ func mendStringFunction(ctx *sql.Context, name string, e sql.Expression) sql.Exp
 		return &call{e, e.Type(ctx), encodings[name]}
 	case name == "hex" && isNumeric(e.Children()[0].Type(ctx)):
 		return &call{e, e.Type(ctx), hexOfNumber}
+	case strings.HasPrefix(name, "regexp_"):
+		return mendRegexp(ctx, name, e)
+	case name == "concat" && stringType(ctx, e.Children()...) == types.LongBlob:
+		return &call{e, types.LongBlob, func(a *arguments) any { return joinTexts(a, 0, "") }}
+	case name == "concat_ws" && stringType(ctx, e.Children()...) == types.LongBlob:
+		return lenientCall{&call{e, types.LongBlob, func(a *arguments) any {
+			if a.values[0] == nil {
+				return nil
+			}
+			return joinTexts(a, 1, a.text(0))
+		}}}
+	case name == "charset", name == "collation":
+		return mendCollationName(ctx, e, name == "charset")
 	case name == "char":
 		return mendChar(ctx, e)
 	case name == "quote":
@@ -162,6 +175,29 @@ func trim(a *arguments) any {
 		s = s[:len(s)-len(unwanted)]
 	}
 	return s
+}
+
+func joinTexts(a *arguments, first int, separator string) string {
+	var texts []string
+	for i := first; i < len(a.values); i++ {
+		if a.values[i] != nil {
+			texts = append(texts, a.text(i))
+		}
+	}
+	return strings.Join(texts, separator)
+}
+
+// mendCollationName is for text that is made from numbers, which go-mysql-server calls binary.
+func mendCollationName(ctx *sql.Context, e sql.Expression, ofCharset bool) sql.Expression {
+	if collation, _ := sql.GetCoercibility(ctx, e.Children()[0]); collation != sql.Collation_binary || !types.IsTextOnly(e.Children()[0].Type(ctx)) {
+		return nil
+	}
+	return lenientCall{&call{e, e.Type(ctx), func(a *arguments) any {
+		if ofCharset {
+			return a.ctx.GetCollation().CharacterSet().Name()
+		}
+		return a.ctx.GetCollation().Name()
+	}}}
 }
 
 func substringIndex(a *arguments) any {

@@ -65,10 +65,10 @@ func mendNode(node sqlparser.SQLNode) {
 	case *sqlparser.TrimExpr:
 		node.Str = bitsAsBytes(node.Str)
 	case *sqlparser.Select:
-		hastenIntervals(node.SelectExprs)
+		hasten(node.SelectExprs)
 	case *sqlparser.FuncExpr:
 		if !isEarly(node) {
-			hastenIntervals(node.Exprs)
+			hasten(node.Exprs)
 		}
 		if !node.IsAggregate() && node.Over == nil && !slices.Contains([]string{"if", "ifnull", "nullif", "coalesce", "greatest", "least"}, node.Name.Lowered()) {
 			for _, argument := range node.Exprs {

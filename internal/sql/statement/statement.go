@@ -58,7 +58,7 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 	if err := checkTokenDepth(text, options); err != nil {
 		return nil, "", err
 	}
-	text, ast, end, err := parseQuotingNames(text, options)
+	text, ast, end, err := parseQuotingNames(withTypedLiterals(text, options), options)
 	share := false
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
 		var rewritten string

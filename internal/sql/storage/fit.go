@@ -70,6 +70,10 @@ func recast(ctx *sql.Context, v any, origin sql.Expression, to sql.Type) (any, e
 		if !types.IsJSON(to) {
 			return v, nil
 		}
+	case []byte:
+		if origin != nil && (types.IsInteger(to) || types.IsFloat(to) || types.IsDecimal(to)) && !mend.IsHexadecimal(origin) {
+			return string(value), nil
+		}
 	case int8, int16, int32, int64, uint8, uint32:
 		if types.IsNumber(to) {
 			return v, nil
