@@ -79,4 +79,5 @@ whose load average was 200 before and 45 after, so compare the trend with thread
 - Autocommit statements are neither counted nor held back.
 - An index build on rows that are being written is a tangle of its own, which tickets do not cure. After a conflict each
   batch locks up to 1,000 rows, one by one, and under `verify` a build then takes 4 to 27 s with thousands waiting. Locking
-  each batch all at once was no better: 31 s against 18, in one run of each on a busy machine.
+  each batch all at once was no better: 31 s against 18, in one run of each on a busy machine. Side by side on that
+  machine, `verify` got about 1,150 commits/s with its index builds taken out, and 720 with them.

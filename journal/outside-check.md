@@ -77,7 +77,8 @@ be, it took about 3,000.
 
 The limit is the server, not the checker: at about 2,300 commits a second the owner used 10.5 cores, the clients 2.5, and
 each other node 1.2. So a machine of four cores cannot take 5,000. The calls of `IsDualTable` came from
-`SELECT LAST_COMMIT_TIME()`, and any `SELECT 1` paid the same. Such a statement now takes 48 µs rather than 333, and an
+`SELECT LAST_COMMIT_TIME()`, and any `SELECT 1` paid the same. Such a statement now takes 48 µs (one with a `WHERE`, which
+still pays, took 333), and an
 `UPDATE` that uses `CONCAT` keeps its plan. On a quiet machine the owner went from 5.0-5.8 ms of processor for each commit
 to 2.8-3.0, and from 2,100-3,200 commits a second to 3,300-4,000. The full rate has been reached only for seconds at a time.
 
