@@ -57,7 +57,7 @@ func (sessionInUTC) GetSessionVariable(*sql.Context, string) (any, error) { retu
 func mendClockFunction(ctx *sql.Context, name string, e sql.Expression) sql.Expression {
 	switch name {
 	case "curdate", "current_date":
-		return unsteady{&call{e, e.Type(ctx), func(a *arguments) any { return a.now().Format(time.DateOnly) }}}
+		return unsteady{&call{e, types.Date, func(a *arguments) any { return a.now().Truncate(day).UTC() }}}
 	case "current_time":
 		t := timespan.Of(digitsAsked(e))
 		return unsteady{&call{e, t, func(a *arguments) any { return a.convert(a.now().Truncate(t.Unit())) }}}

@@ -21,6 +21,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // Semantics is stored with whatever keeps the results of expressions. A release raises it if any
@@ -170,6 +172,8 @@ func mendPlanned(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
 	case *expression.HashInTuple:
 		if types.IsTextOnly(e.Left().Type(ctx)) {
 			return mendTextList(ctx, e)
+		} else if t := e.Left().Type(ctx); timespan.Is(t) && t != types.Time { // the same, and they would be hashed as 0
+			return expression.NewHashInTuple(ctx, &converted{e.Left(), types.Time}, e.Right())
 		}
 		return mendTupleList(ctx, e, false), nil
 	case *expression.Not:

@@ -126,7 +126,7 @@ func roundFloat(f float64, digits int, whole func(float64) float64) float64 {
 // mendRounding drops from the type the digits that ROUND or TRUNCATE drops from the value.
 func mendRounding(ctx *sql.Context, e sql.Expression, rounds bool) sql.Expression {
 	t, digits := e.Children()[0].Type(ctx), 0
-	scale := scaleOf(t)
+	scale := placesOf(ctx, e.Children()[0])
 	if operands := e.Children(); len(operands) > 1 {
 		if digits = scale; isFixed(operands[1]) {
 			v, _ := operands[1].Eval(ctx, nil) // any error will recur

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
@@ -25,12 +26,19 @@ func Encode(ctx *sql.Context, t sql.Type, v any) (sqltypes.Value, error) {
 		value = sqltypes.MakeTrusted(value.Type(), bytes.TrimSuffix(text, []byte(".000000")))
 	case (value.Type() == sqltypes.Date || value.Type() == sqltypes.Datetime) && bytes.IndexByte(text, '-') < len("0999"):
 		value = sqltypes.MakeTrusted(value.Type(), append([]byte("0000")[max(bytes.IndexByte(text, '-'), 0):], text...))
-	case value.Type() == sqltypes.Decimal && len(text) > 1 && text[0] == '-' && len(bytes.Trim(text[1:], "0.")) == 0:
-		value = sqltypes.MakeTrusted(value.Type(), text[1:])
+	case value.Type() == sqltypes.Decimal:
+		value = sqltypes.MakeTrusted(value.Type(), withoutNegativeZero(text))
 	case value.IsFloat() && bytes.ContainsRune(text, 'e'):
 		value = sqltypes.MakeTrusted(value.Type(), []byte(plainFloat(string(text))))
 	}
 	return value, err
+}
+
+func withoutNegativeZero(decimal []byte) []byte {
+	if digits, negative := bytes.CutPrefix(decimal, []byte("-")); negative && len(bytes.Trim(digits, "0.")) == 0 {
+		return digits
+	}
+	return decimal
 }
 
 func plainFloat(text string) string {
@@ -66,7 +74,7 @@ func needsPrinting(t sql.Type) bool {
 
 // asTextOrNumber is for a function that tells the two apart.
 func asTextOrNumber(ctx *sql.Context, e sql.Expression) sql.Expression {
-	if t := e.Type(ctx); types.IsFloat(t) || types.IsBit(t) {
+	if t := e.Type(ctx); types.IsNumber(t) || types.IsBit(t) {
 		return e
 	}
 	return asText(ctx, e)
@@ -83,7 +91,9 @@ func asMember(ctx *sql.Context, e sql.Expression) sql.Expression {
 // asText returns e as a string, if go-mysql-server would make the wrong one of it.
 func asText(ctx *sql.Context, e sql.Expression) sql.Expression {
 	t := e.Type(ctx)
-	if !needsPrinting(t) {
+	if _, computed := e.(expression.ArithmeticOp); computed && types.IsDecimal(t) {
+		return reading(e, types.LongText, func(a *arguments) any { return string(withoutNegativeZero([]byte(a.text(0)))) })
+	} else if !needsPrinting(t) {
 		return e
 	}
 	if types.IsBit(t) {
