@@ -64,6 +64,11 @@ func (w *Write) Schema(ctx *sql.Context) sql.Schema {
 	if len(w.returning) == 0 {
 		return types.OkResultSchema
 	}
+	if n, ok := w.Node.(*plan.InsertInto); ok && n.IsReplace { // whose own is two whole rows, whatever it returns
+		insert := *n
+		insert.IsReplace = false
+		return insert.Schema(ctx)
+	}
 	return w.Node.Schema(ctx)
 }
 
