@@ -38,9 +38,12 @@ var (
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
 // outcome is all that a client can learn of a statement.
-func outcome(s *session.Session, query string) string {
+func outcome(t *testing.T, s *session.Session, query string) string {
 	result, err := s.Query(query)
 	if err != nil {
+		if sqlerr.Internal.Is(err) {
+			t.Errorf("%.100s...: %v", query, err)
+		}
 		return sqlerr.Translate(err).Error()
 	}
 	text := fmt.Sprintf("%q %v", result.Wire.Rows, []any{result.Wire.RowsAffected, result.Wire.InsertID, result.Wire.Info, s.GetLastQueryInfo().LastInsertId.Load()})
@@ -114,7 +117,7 @@ func TestLongInsertsAreTheSameWithoutTheParser(t *testing.T) {
 		// The comment leaves it all to the parser, and the blanks give errors the same positions.
 		verb, rest, _ := strings.Cut(insert, " ")
 		for _, pair := range [][2]string{{verb + "      " + rest, verb + " /**/ " + rest}, {"select *, @seen from t", "select *, @seen from t"}} {
-			if got, want := outcome(fast, pair[0]), outcome(plain, pair[1]); got != want {
+			if got, want := outcome(t, fast, pair[0]), outcome(t, plain, pair[1]); got != want {
 				t.Fatalf("seed %d: %q\n%s\n got: %s\nwant: %s", seed, setUp, insert, got, want)
 			}
 		}

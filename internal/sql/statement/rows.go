@@ -267,7 +267,11 @@ func (r *rowReader) value(ctx *sql.Context) (any, error) {
 		return planned(sqlparser.IntVal, text).Eval(ctx, nil)
 	case fraction:
 		if size, negative := strings.CutPrefix(text, "-"); negative {
-			return expression.NewUnaryMinus(planned(sqlparser.FloatVal, size)).Eval(ctx, nil)
+			v, err := expression.NewUnaryMinus(planned(sqlparser.FloatVal, size)).Eval(ctx, nil)
+			if v == 0.0 {
+				return 0.0, nil // VALUES has no negative zero
+			}
+			return v, err
 		}
 		return planned(sqlparser.FloatVal, text).Eval(ctx, nil)
 	case hexNumber:
