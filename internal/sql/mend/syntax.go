@@ -31,6 +31,8 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 	switch node := node.(type) {
 	case *sqlparser.Insert:
 		markProposals(node)
+	case *sqlparser.Update:
+		sqlparser.Walk(hideExtreme, node)
 	case sqlparser.Values:
 		return false, nil // there may be very many
 	case *sqlparser.Select:
@@ -89,6 +91,25 @@ func mendNode(node sqlparser.SQLNode) {
 	case *sqlparser.DDL:
 		mendColumns(node)
 	}
+}
+
+// hideExtreme is for the subqueries of an UPDATE. The planner would take the MIN or
+// MAX of a primary key from the end of its index, and then look for it in the wrong field.
+func hideExtreme(node sqlparser.SQLNode) (bool, error) {
+	query, ok := node.(*sqlparser.Select)
+	if !ok || query.Where != nil || len(query.SelectExprs) != 1 {
+		return true, nil
+	}
+	return true, sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if f, ok := node.(*sqlparser.FuncExpr); ok && len(f.Exprs) == 1 && (f.Name.EqualString("min") || f.Name.EqualString("max")) {
+			if argument, ok := f.Exprs[0].(*sqlparser.AliasedExpr); ok {
+				if column, ok := argument.Expr.(*sqlparser.ColName); ok {
+					argument.Expr = callSyntax("coalesce", column)
+				}
+			}
+		}
+		return true, nil
+	}, query.SelectExprs)
 }
 
 // nameColumns lets the columns of a derived table be selected by the names that it shows.

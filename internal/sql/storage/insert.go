@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"gopkg.in/src-d/go-errors.v1"
+
+	"github.com/varvedb/varve/internal/sql/row"
 )
 
 // insertion says how an INSERT makes a row of its table from one of its source.
@@ -223,7 +225,9 @@ func (in *insertion) write(ctx *sql.Context, e *edit, r, raw sql.Row, drawn bool
 		case existing != nil && in.upserts:
 			return e.upsert(ctx, existing, slices.Concat(existing, r, raw))
 		case existing != nil && in.replaces:
-			e.run.affected++
+			if !e.overwrites(ctx, existing, r) {
+				e.run.affected++
+			}
 			if err := e.delete(ctx, existing); err != nil {
 				return nil, err
 			}
@@ -231,6 +235,13 @@ func (in *insertion) write(ctx *sql.Context, e *edit, r, raw sql.Row, drawn bool
 			return nil, e.excuse(ctx, err)
 		}
 	}
+}
+
+// overwrites reports whether MySQL would replace a row in place with its like, which it counts once.
+func (e *edit) overwrites(ctx *sql.Context, existing, r sql.Row) bool {
+	seen := e.fires(sqlparser.BeforeStr, sqlparser.DeleteStr) || e.fires(sqlparser.AfterStr, sqlparser.DeleteStr) || len(e.table.Children) > 0
+	return !seen && !slices.ContainsFunc(e.table.layout.secondaries, (*index).IsUnique) &&
+		slices.EqualFunc(existing, r, func(a, b any) bool { return row.Same(ctx, a, b) })
 }
 
 // existingRow returns the row whose key was refused to another, or nil if that is not what err says.
