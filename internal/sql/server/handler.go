@@ -255,9 +255,7 @@ func (c *client) execute(st *statement.Statement, args []sqltypes.Value, send fu
 		c.file = nil
 	}
 	c.updateStatus()
-	if s.Released() {
-		c.socket.closeRead()
-	}
+	c.socket.released = s.Released()
 	switch {
 	case err == nil:
 		return true, send(&result.Wire)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -51,6 +52,7 @@ type socket struct {
 	client    *client
 	allowance int // bytes that it may still send before it has logged in
 	trusted   bool
+	released  bool // nothing more is to be read; closeRead alone would let in what has arrived by then
 	accepted  time.Time
 
 	reads, writes calls
@@ -60,7 +62,9 @@ type socket struct {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.trusted {
+	if s.released {
+		return 0, io.EOF
+	} else if s.trusted {
 		s.reads.count.Add(1)
 		defer s.reads.count.Add(1)
 		return s.Conn.Read(p)
