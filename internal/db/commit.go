@@ -23,6 +23,7 @@ type Prepared struct {
 	db    *DB
 	batch kv.Batch
 	cost  int64
+	space memtable.Space
 	entry *wal.Entry // nil once appended or discarded
 
 	appended sync.WaitGroup // done once commit and err are set
@@ -55,7 +56,7 @@ func (d *DB) Prepare(ctx context.Context, b kv.Batch) (*Prepared, error) {
 		p.giveBack(entry)
 		return nil, notCommitted(err)
 	}
-	p.entry = entry
+	p.entry, p.space = entry, memtable.NewSpace(b)
 	return p, nil
 }
 
@@ -130,20 +131,20 @@ func (d *DB) appendLocked(p *Prepared) (base.Commit, error) {
 	for _, u := range uploads {
 		u.used = true
 	}
-	d.applyLocked(commit, p.batch, p.cost)
+	d.applyLocked(commit, p)
 	return commit, nil
 }
 
 // applyLocked adds a commit, already charged to the room, to the active memtable.
-func (d *DB) applyLocked(commit base.Commit, b kv.Batch, cost int64) {
+func (d *DB) applyLocked(commit base.Commit, p *Prepared) {
 	if commit.Seq != d.last.Seq+1 {
 		panic(fmt.Sprintf("db: applying commit %d after %d", commit.Seq, d.last.Seq))
 	}
 	active := d.current.Load().layers.Load().active
-	active.Apply(commit.Seq, b)
+	active.ApplyIn(p.space, commit.Seq, p.batch)
 	d.last = commit
 	d.applied.Store(uint64(commit.Seq))
-	d.noteGrowthLocked(active, cost)
+	d.noteGrowthLocked(active, p.cost)
 }
 
 // noteGrowthLocked tells the checkpointer what the active memtable has come to.

@@ -3,6 +3,8 @@ package memtable
 import (
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/varvedb/varve/internal/kv"
 )
 
 // A table holds millions of small entries for a minute. As separate objects
@@ -18,6 +20,8 @@ const (
 	maxChunkBytes = wordBytes << offsetBits
 	maxChunks     = 1 << (32 - offsetBits)
 	minChunkBytes = 1 << 10
+	// Anything larger than maxSharedBytes has a chunk to itself.
+	maxSharedBytes = maxChunkBytes / 4
 )
 
 // arena has one writer and any number of readers. What is allocated never moves.
@@ -26,14 +30,63 @@ type arena struct {
 	bytes  atomic.Int64
 	open   int // the chunk being filled
 	used   int // bytes of it
+	lent   loan
+}
+
+// Space is memory for one large commit. New memory is slow to touch, and everyone
+// waits for an Apply, so the commit brings its own.
+type Space [][]byte
+
+// NewSpace returns Space for a commit, or none for a small one.
+func NewSpace(b kv.Batch) (s Space) {
+	cost := Cost(kv.Batch{Writes: b.Writes})
+	for _, w := range b.Writes {
+		if size := versionHeaderBytes + len(w.Value); size > maxSharedBytes {
+			cost -= int64(size)
+		}
+	}
+	// Each piece takes a chunk's number, and 256 MiB of them must leave plenty.
+	const minPieceBytes, pageBytes = 64 << 10, 4 << 10
+	for ; cost >= minPieceBytes; cost -= maxChunkBytes {
+		piece := make([]byte, min(cost, maxChunkBytes))
+		for i := 0; i < len(piece); i += pageBytes {
+			piece[i] = 0
+		}
+		s = append(s, piece)
+	}
+	return s
+}
+
+// loan is what is left of the Space of the commit that is being applied.
+type loan struct {
+	pieces Space
+	at     address // of free
+	free   []byte  // in a piece that has become a chunk
+}
+
+// borrow returns nil if the loan has no room for size bytes.
+func (a *arena) borrow(size int) (at address, b []byte) {
+	l := &a.lent
+	if size > len(l.free) {
+		if len(l.pieces) == 0 || size > len(l.pieces[0]) {
+			return 0, nil
+		}
+		*l = loan{l.pieces[1:], address(a.adopt(l.pieces[0]) << offsetBits), l.pieces[0]}
+	}
+	at, b = l.at, l.free[:size]
+	l.at, l.free = l.at+address(size/wordBytes), l.free[size:]
+	return at, b
 }
 
 // allocate returns size zeroed bytes, aligned to a word.
 func (a *arena) allocate(size int) (address, []byte) {
 	size = (size + wordBytes - 1) &^ (wordBytes - 1)
-	if size > maxChunkBytes/4 {
+	if size > maxSharedBytes {
 		at := address(a.grow(size) << offsetBits)
 		return at, a.at(at)
+	}
+	if at, b := a.borrow(size); b != nil {
+		return at, b
 	}
 	if a.open == 0 || a.used+size > len((*a.chunks.Load())[a.open]) {
 		// Chunks grow with the table, so that a quiet database stays small.
@@ -44,7 +97,9 @@ func (a *arena) allocate(size int) (address, []byte) {
 	return at, a.at(at)[:size]
 }
 
-func (a *arena) grow(size int) (index int) {
+func (a *arena) grow(size int) (index int) { return a.adopt(make([]byte, size)) }
+
+func (a *arena) adopt(chunk []byte) (index int) {
 	chunks := [][]byte{nil}
 	if p := a.chunks.Load(); p != nil {
 		chunks = *p
@@ -52,9 +107,9 @@ func (a *arena) grow(size int) (index int) {
 	if len(chunks) == maxChunks {
 		panic("memtable: arena is full")
 	}
-	chunks = append(chunks, make([]byte, size))
+	chunks = append(chunks, chunk)
 	a.chunks.Store(&chunks)
-	a.bytes.Add(int64(size))
+	a.bytes.Add(int64(len(chunk)))
 	return len(chunks) - 1
 }
 

@@ -43,6 +43,13 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 	}
 }
 
+// ApplyIn is Apply for a commit that may have brought Space.
+func (t *Table) ApplyIn(space Space, seq base.Seq, b kv.Batch) {
+	t.list.arena.lent = loan{pieces: space}
+	t.Apply(seq, b)
+	t.list.arena.lent = loan{}
+}
+
 // Cost estimates how much applying b adds to Bytes.
 func Cost(b kv.Batch) int64 {
 	const perWrite = nodeHeaderBytes + versionHeaderBytes + 3*wordBytes
