@@ -61,3 +61,24 @@ Later, at 5,000 commits/s on five quiet machines, commits stopped for 3.7 s afte
 after a cut: see [the plot](../docs/performance.md#the-cluster). The slow recovery above turned out not to be planning. It
 was the hottest row losing its [optimism](concurrency-control.md) for ten seconds because a client had hung up. With that
 fixed, the backlog of a kill cleared in 4 s, not 16. The planned move was worse there than here, at 2-3 s.
+
+## A move in under a second
+Each step was added to the last, on five quiet machines at 5,000 commits/s with 3,000 connections. A pause is counted in tenths of a second
+without a commit, so the true one is up to 0.2 s longer than shown.
+
+| | pauses, s |
+|---|---|
+| before | 2-3 |
+| [trunks](trunks.md); the owner saves a heat map and archives its log first, and hands over its last manifest | 0.7 to 1.3, and 0.8 in seven of twelve |
+| those who waited are let in 100 µs apart | 0.5, 0.6, 0.7, 0.8, 1.7 |
+| the owner checkpoints first, if one will soon be due | 0.6, 0.7, 0.8, 0.8, 0.8, 0.9, 1.1 |
+| it hands over a copy of its last archive too | see [the figures](../docs/performance.md#the-cluster) |
+
+Let in at once, three thousand sessions plan their first statements in step, and none commits for 0.3 s. We take the 1.7 s to have
+been a checkpoint that ended after the heir had warmed, as the pause came after the database had opened; it has not recurred.
+
+What remains is four trips to the store in a row: the archive, the release, the claim and a commit. The heir's claim could itself end the
+owner's epoch, on the owner's word, which would leave two. We did not build that. Nothing that one node tells another can now make
+a takeover unsafe, and that is worth a quarter of a second. What the owner hands over is only a copy, which its checksum in the manifest vouches for.
+
+Before, a standby looked for a later manifest before it claimed. After a crash there seldom is one, so dropping that made every failover a trip shorter.

@@ -28,3 +28,20 @@ Rejected on paper:
 
 A statement is never stopped once it has begun, so a hundred scans of an hour each, begun at a quiet
 moment, still slow the node for that hour.
+
+## Too strict
+"Saturated" first meant that any goroutine was waiting for a processor. We had only tried that with one greedy tenant. With
+four, each was held to one statement at a time, and [a third of the node was idle](trunks.md#sixteen-nodes). Now the regulator yields,
+and times how long it waits to run again. One run of each, on quiet machines:
+
+| saturated means | 16 nodes of busy tenants, commits/s | a quiet tenant's sales beside a flood, p99 ms (263-272 alone) | its reads (1.9 alone) |
+|---|---|---|---|
+| any goroutine waits | 22,300 | 265 | 7 |
+| a wait of 0.5 ms | 44,300 | 299 | 15 |
+| **1 ms** | 47,300 | 301 | 19 |
+| 2 ms | 48,500 | 355 | 34 |
+| 8 ms | 53,000 | | |
+| never | 52,000 | | |
+
+The trade is real: Go looks at the network only every 10 ms unless a processor is idle, so a quiet tenant's quickest reads need
+waste. We chose twice the throughput over those 12 ms.

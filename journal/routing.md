@@ -24,7 +24,7 @@ Its profile is 43% scheduler and 27% system calls. On the owner, encrypting and 
 and encoding replies 0.5%. Each hop is two more wake-ups and four more system calls, on a virtual machine where those
 are dear.
 
-Each session has a connection of its own, which gives backpressure and isolation for nothing. Sharing
+At first each session had a connection of its own ([no longer](trunks.md)), which gives backpressure and isolation for nothing. Sharing
 connections might batch those calls at high rates, and was not tried. Nor is a link kept when a session
 moves on, so a connection that hops between tenants, or lives for one statement, pays a TLS handshake
 and a new session each time. Ten thousand clients that each connected and read a row took 1.2 ms of
