@@ -223,3 +223,17 @@ func TestSpilledLogCountsTowardsARestore(t *testing.T) {
 		}
 	})
 }
+
+func TestOneCopyTooManyIsRefused(t *testing.T) {
+	withSource(t, func(s *source) {
+		last := s.set(s.DB, "k", kv.NewValue(nil))
+		for range 256 {
+			_, err := s.Branch(s.t.Context(), base.NewDatabaseID())
+			s.ok(err)
+		}
+		if _, err := s.restore(last.Time); !errors.Is(err, base.ErrTooLarge) {
+			s.t.Errorf("the 257th copy got %v", err)
+		}
+		s.set(s.DB, "k", nil)
+	})
+}

@@ -24,6 +24,8 @@ func TestTranslate(t *testing.T) {
 		{errors.Join(base.ErrNotCommitted, txn.ErrLockTimeout), NotCommitted, true},
 		{errors.Join(base.ErrNoLease, context.DeadlineExceeded), NoLease, true},
 		{txn.ErrLockTimeout, LockTimeout, false},
+		{&base.DamageError{}, Code{50007, "HY000"}, false},
+		{base.ErrTooLarge, Code{50005, "54000"}, false},
 		{sql.NewWrappedInsertError(nil, fmt.Errorf("table t: %w", txn.ErrConflict)), Conflict, true},
 		{sql.ErrInvalidValue.Wrap(txn.ErrDeadlock), Conflict, true},
 		{sql.NewWrappedInsertError(nil, sql.NewUniqueKeyErr("1", true, nil)), Code{1062, "23000"}, false},
