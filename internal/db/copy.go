@@ -93,6 +93,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	last := base.ObjectID{Epoch: first.Epoch}
 	newID := func() base.ObjectID { last.Number++; return last }
 	sizes := d.hurriedSizes()
+	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
 		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes}
 		if state, err = checkpoint.Write(ctx, pages, newID, state, in); err == nil {

@@ -27,6 +27,8 @@ type Shape struct {
 	// Hurried lets several times as many wait, so that the new tree is ready sooner.
 	// If it is changed again, later Applys send them down a part at a time.
 	Hurried bool
+	// OpenLeafBytes raises the bound on leaves being rewritten at once, each for two round trips.
+	OpenLeafBytes int64
 	// Workers is how many cores an Apply may use. By default most are left to queries.
 	Workers int
 }
@@ -88,7 +90,7 @@ func newApplier(t Tree, w *pack.Writer, shape Shape) *applier {
 	workers := pack.NewGate(cmp.Or(shape.Workers, min(1+runtime.GOMAXPROCS(0)/4, 8)))
 	a := &applier{
 		Tree: t, shape: shape, reader: t.pages.NewReader(workers), writer: w,
-		workers: workers, leafBytes: semaphore.NewWeighted(maxOpenLeafBytes),
+		workers: workers, leafBytes: semaphore.NewWeighted(max(shape.OpenLeafBytes, maxOpenLeafBytes)),
 		open: []pack.Gate{nil, pack.NewGate(maxOpenTwigs)},
 	}
 	for len(a.open) <= t.root.Level {
