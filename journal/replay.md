@@ -32,3 +32,50 @@ overfull node, and is written just as before. A copy that is only read, as most 
 
 One small thing besides: each piece of log was copied out in its hash map's order, keys among values, so every
 comparison of a merge missed the processor's cache. With keys together and in order, merging fell from 36 CPU-seconds to 16.
+
+## Measurements
+The widest gap, 6 million commits and 2 GB of log, at 50-200 ms a request, on a node with nothing cached and the default
+memory. The time runs to the copy's first read and commit; then every row, sale and index entry is checked. The source's
+objects are forged as a writer at 5,000 commits/s would leave them, and the store is in the node's process, with no sockets.
+
+```
+go test -tags gms_pure_go ./internal/steward -run '^$' -bench Restore -benchtime 1x -timeout 1h \
+    -rows 50000000 -commits 6000000 -keep DIR
+```
+
+| 10 GB, in turn on a quiet machine of 32 cores | before | after |
+|---|---|---|
+| seconds | 102.9, 101.3, 100.9 | **16.6, 17.2, 17.2** |
+| commits a second | 58,000 to 59,000 | **348,000 to 362,000** |
+| CPU, µs a commit | 77, 64, 60 | 23, 26, 24 |
+| downloaded, uploaded | 8.5 GB, 7.5 GB | 2.7 GB, 2.7 GB |
+| GETs | 113,000 | 4,400 |
+| live heap at most, with a cache of 2.5 GB | 4.1 GB | 3.6 GB |
+| **and then, in the copy** | | |
+| GETs, side by side, for 10 cold rows | 2.0 | 3.9 |
+| uploaded for each of its first three checkpoints, log included | 211 to 215 MB | 284 to 303 MB |
+| the slowest of them, with its 75,000 commits; peak load allows 15 s | 5.2, 4.7, 4.5 s | 5.4, 5.6, 5.4 s |
+
+On a shared machine, and without the wider window below, the same restore took 17.5 to 33.5 s in six runs.
+
+**A small table is slower.** At 2 GB the gap brings 55 writes for each leaf, so they are rewritten after all. For that, a restore with
+memory to spare keeps up to 192 MB of leaves open. These ran in turn, but on a shared machine with a load of 40 to 120 on its 32 cores:
+
+| 2 GB | seconds | CPU, µs a commit | uploaded |
+|---|---|---|---|
+| before | 82.7, 69.1, 69.8 | 75 | 5.8 GB |
+| hurried | 59.3, 54.0, 45.5 | 46 | 3.4 GB |
+| and the wider window, which took up to 0.8 GB more heap | 50.1, 52.7, 37.5; later, 58.7 | 48 | 3.4 GB |
+
+So 200,000 a second is **not shown** at that size: the best was 160,000.
+
+`AS OF` hurries too, but its runs are of 30 MB. At 10 GB, once each on the shared machine, a million commits took 14.5 s against
+36.6, and the widest gap 120 s.
+
+## Left open
+- Nothing was measured beyond 10 GB, with less memory, or with few cores. On paper a larger table holds the writes a level
+  higher, and the dearest size is some hundreds of GB, where they overflow into about 100,000 of the lowest nodes.
+- A write that has a blob still goes straight down, and empties its node on the way. The workload has none.
+- The 2 GB that bounds a gap is of compressed log. Rows that compress tenfold make five times the work of these.
+- That bound did not see log that was spilled to blobs, which is nearly all of a load's: 3 MB counted as 111 bytes. It does
+  now, except in archives that an earlier version wrote.

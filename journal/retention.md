@@ -47,6 +47,8 @@ bytes a commit against 980. The gap was 9 million commits at first, and the long
 now 6 million: 102 s at the worst rate seen. That doubled the checkpoints kept at peak, since gaps grow by halves
 and end at 15 minutes, not 20. Nothing was measured beyond 10 GB, where a commit costs more pages.
 
+Both targets were met at 10 GB later, and compression was not the cause: see [replaying a gap](replay.md).
+
 ## Fourteen days, projected
 At 5,000 commits/s, with 130 bytes of archive for a commit ([the log](log.md)), 2.1 to 5.4 KB of pages
 ([delta pages](delta-pages.md)), and $0.023 a GB-month. Nobody has run this for 14 real days.
