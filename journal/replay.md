@@ -6,7 +6,7 @@ usable within two minutes. [The first figures](retention.md) were 59,000 to 161,
 
 They were also too kind. The benchmark's table had just been loaded, so every delta page had room, and a short replay
 only filled them. `BenchmarkRestore` now ages the table first, by as many commits as it replays. At 10 GB the widest gap
-then took **110 s** on a busy machine, and uploaded 7.6 GB. The gap brings 11 writes for each leaf, and a node
+then took **110 s** on a busy machine (171 s once, when the benchmark itself held too much memory), and uploaded 7.6 GB. The gap brings 11 writes for each leaf, and a node
 empties at about 12, so the restore read and rewrote most of the table.
 
 We had blamed compression, and it was 42% of the CPU. But only 5.5 cores were at work, of the 17 allowed. An Apply holds
@@ -56,7 +56,7 @@ go test -tags gms_pure_go ./internal/steward -run '^$' -bench Restore -benchtime
 | uploaded for each of its first three checkpoints, log included | 211 to 215 MB | 284 to 303 MB |
 | the slowest of them, with its 75,000 commits; peak load allows 15 s | 5.2, 4.7, 4.5 s | 5.4, 5.6, 5.4 s |
 
-On a shared machine, and without the wider window below, the same restore took 17.5 to 33.5 s in six runs.
+On a shared machine, and without the wider window below, the same restore took 17.5 to 33.5 s in five runs.
 
 **A small table is slower.** At 2 GB the gap brings 55 writes for each leaf, so they are rewritten after all. For that, a restore with
 memory to spare keeps up to 192 MB of leaves open. These ran in turn, but on a shared machine with a load of 40 to 120 on its 32 cores:
@@ -64,7 +64,7 @@ memory to spare keeps up to 192 MB of leaves open. These ran in turn, but on a s
 | 2 GB | seconds | CPU, µs a commit | uploaded |
 |---|---|---|---|
 | before | 82.7, 69.1, 69.8 | 75 | 5.8 GB |
-| hurried | 59.3, 54.0, 45.5 | 46 | 3.4 GB |
+| hurried | 59.3, 54.0, 45.5; earlier, 43.3 | 46 | 3.4 GB |
 | and the wider window, which took up to 0.8 GB more heap | 50.1, 52.7, 37.5; later, 58.7 | 48 | 3.4 GB |
 
 So 200,000 a second is **not shown** at that size: the best was 160,000.
