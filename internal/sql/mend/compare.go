@@ -307,7 +307,7 @@ func asDate(ctx *sql.Context, e sql.Expression, beside sql.Type) sql.Expression 
 	return reading(e, types.DatetimeMaxPrecision, func(a *arguments) any {
 		date, ok := a.anyDate(0)
 		if !ok && isLiteral {
-			a.check(sqlerr.Code{Number: 1525, State: "HY000"}.New("Incorrect DATE value: '%.100s'", a.text(0)))
+			a.check(sqlerr.WrongLiteral.New("Incorrect DATE value: '%.100s'", a.text(0)))
 		} else if !ok {
 			return types.ZeroTime
 		}

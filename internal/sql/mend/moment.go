@@ -181,6 +181,19 @@ func parseSpan(text string) (time.Duration, bool) {
 	return span, minutes < 60 && seconds < 60
 }
 
+// CheckLiteral refuses a literal such as DATE '2021-02-29'. Its kind is DATE, TIME or DATETIME.
+func CheckLiteral(kind, text string) error {
+	_, _, ok := parseMoment(strings.TrimSpace(text), nil)
+	if kind == "TIME" {
+		span, isSpan := parseSpan(strings.TrimSpace(text))
+		ok = isSpan && span.Abs() <= timespan.Max
+	}
+	if !ok {
+		return sqlerr.WrongLiteral.New("Incorrect %s value: '%.100s'", kind, text)
+	}
+	return nil
+}
+
 // compared returns a string as it is compared with a date. One that is no date is the zero date.
 func compared(ctx *sql.Context, text string) time.Time {
 	if date, _, ok := parseMoment(strings.TrimSpace(text), zone.Of(ctx)); ok {

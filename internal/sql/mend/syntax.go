@@ -19,7 +19,12 @@ import (
 // Syntax rewrites the parts of a statement that the planner would spoil before
 // any rule has run. It may be given one statement many times.
 func Syntax(ast sqlparser.Statement) {
-	switch ast.(type) {
+	switch ast := ast.(type) {
+	case *sqlparser.Select:
+		showBits(ast)
+		sqlparser.Walk(mendSyntax, ast)
+	case *sqlparser.Show:
+		foldFields(ast)
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
 		sqlparser.Walk(mendSyntax, ast)
 	case *sqlparser.DDL, *sqlparser.AlterTable:
@@ -150,6 +155,33 @@ func bitsAsBytes(e sqlparser.Expr) sqlparser.Expr {
 		}
 	}
 	return e
+}
+
+// showBits is for the outermost query, whose columns nothing reads as numbers.
+func showBits(query *sqlparser.Select) {
+	for _, item := range query.SelectExprs {
+		if item, ok := item.(*sqlparser.AliasedExpr); ok {
+			item.Expr = bitsAsBytes(item.Expr)
+		}
+	}
+}
+
+// foldFields has the condition of SHOW COLUMNS ignore the case of a column's name.
+func foldFields(show *sqlparser.Show) {
+	if !strings.EqualFold(show.Type, "columns") && !strings.EqualFold(show.Type, "fields") || show.ShowTablesOpt == nil || show.ShowTablesOpt.Filter == nil {
+		return
+	}
+	fold := func(e sqlparser.Expr) sqlparser.Expr {
+		if column, ok := e.(*sqlparser.ColName); ok && column.Name.EqualString("field") {
+			return &sqlparser.CollateExpr{Expr: e, Collation: "utf8mb4_0900_as_ci"}
+		}
+		return e
+	}
+	walkFields(reflect.ValueOf(show.ShowTablesOpt.Filter), func(node sqlparser.SQLNode) {
+		if c, ok := node.(*sqlparser.ComparisonExpr); ok {
+			c.Left, c.Right = fold(c.Left), fold(c.Right)
+		}
+	})
 }
 
 // signed keeps the planner from calling 200 unsigned, and so what is divided by it.

@@ -26,6 +26,8 @@ func Encode(ctx *sql.Context, t sql.Type, v any) (sqltypes.Value, error) {
 		value = sqltypes.MakeTrusted(value.Type(), bytes.TrimSuffix(text, []byte(".000000")))
 	case (value.Type() == sqltypes.Date || value.Type() == sqltypes.Datetime) && bytes.IndexByte(text, '-') < len("0999"):
 		value = sqltypes.MakeTrusted(value.Type(), append([]byte("0000")[max(bytes.IndexByte(text, '-'), 0):], text...))
+	case value.Type() == sqltypes.Year && string(text) == "0":
+		value = sqltypes.MakeTrusted(value.Type(), []byte("0000"))
 	case value.Type() == sqltypes.Decimal:
 		value = sqltypes.MakeTrusted(value.Type(), withoutNegativeZero(text))
 	case value.IsFloat() && bytes.ContainsRune(text, 'e'):
@@ -69,7 +71,7 @@ func textOf(ctx *sql.Context, t sql.Type, v any) (string, error) {
 
 func needsPrinting(t sql.Type) bool {
 	_, isVariable := t.(sql.SystemVariableType)
-	return !isVariable && (types.IsTime(t) && precisionOf(t) != 0 || timespan.Is(t) || types.IsFloat(t) || types.IsBit(t) || hasMembers(t))
+	return !isVariable && (types.IsTime(t) && precisionOf(t) != 0 || timespan.Is(t) || types.IsFloat(t) || types.IsBit(t) || types.IsYear(t) || hasMembers(t))
 }
 
 // asTextOrNumber is for a function that tells the two apart.

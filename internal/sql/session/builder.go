@@ -72,6 +72,9 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return nil, err
 		}
 	case *plan.CreateView:
+		if err := checkViewColumns(n); err != nil {
+			return nil, err
+		}
 		if err := s.freezeColumns(ctx, n); err != nil {
 			return nil, err
 		}

@@ -14,6 +14,18 @@ import (
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
+// checkViewColumns refuses two columns of one name, as only one of them could be selected.
+func checkViewColumns(n *plan.CreateView) error {
+	seen := map[string]bool{}
+	for _, name := range n.Definition.ColumnNames {
+		if seen[strings.ToLower(name)] {
+			return sql.ErrColumnExists.New(name)
+		}
+		seen[strings.ToLower(name)] = true
+	}
+	return nil
+}
+
 // freezeColumns writes out each * of a view that is about to be stored, as MySQL
 // does. Otherwise the view would show columns that were added to its tables later.
 func (s *Session) freezeColumns(ctx *sql.Context, n *plan.CreateView) error {

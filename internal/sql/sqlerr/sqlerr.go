@@ -60,6 +60,7 @@ var (
 	WrongValue         = Code{1292, "22007"}
 	UnknownTimeZone    = Code{1298, "HY000"}
 	DivisionByZero     = Code{1365, "22012"}
+	WrongLiteral       = Code{1525, "HY000"}
 	WrongString        = Code{1366, "HY000"}
 	TooManyParams      = Code{1390, "HY000"}
 	TooDeep            = Code{1436, "HY000"}

@@ -58,7 +58,8 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 	if err := checkTokenDepth(text, options); err != nil {
 		return nil, "", err
 	}
-	text, ast, end, err := parseQuotingNames(withTypedLiterals(text, options), options)
+	text, invalid := withTypedLiterals(text, options)
+	text, ast, end, err := parseQuotingNames(text, options)
 	share := false
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
 		var rewritten string
@@ -71,6 +72,11 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 	}
 	if 0 < end && end < len(text) {
 		text, rest = sql.RemoveSpaceAndDelimiter(text[:end], ';'), strings.TrimLeft(text[end:], separators)
+	}
+	if invalid != nil { // but perhaps in a later statement
+		if _, err := withTypedLiterals(text, options); err != nil {
+			return nil, "", err
+		}
 	}
 	spatial, err := checkTree(text, ast)
 	if err == nil {
