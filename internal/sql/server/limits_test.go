@@ -137,13 +137,18 @@ func TestTimeouts(t *testing.T) {
 
 func TestNobodyCanTakeEveryConnection(t *testing.T) {
 	r, root, _ := withTenant(t, server.Config{MaxConnections: 20})
-	var stranger net.Conn
-	for range 25 {
-		var err error
-		if stranger, err = net.Dial("tcp", r.addr); err != nil {
+	departures := make(chan error, 25)
+	for range cap(departures) {
+		stranger, err := net.Dial("tcp", r.addr)
+		if err != nil {
 			t.Fatal(err)
 		}
 		defer stranger.Close()
+		stranger.SetDeadline(time.Now().Add(patience))
+		go func() {
+			_, err := io.Copy(io.Discard, stranger)
+			departures <- err
+		}()
 	}
 	admitted := 0
 	for ; admitted < 30; admitted++ {
@@ -155,8 +160,9 @@ func TestNobodyCanTakeEveryConnection(t *testing.T) {
 	if _, err := r.tryDial("v@/"); err != nil || admitted < 10 {
 		t.Errorf("one tenant got %d connections, and then the next got %v", admitted, err)
 	}
-	stranger.SetDeadline(time.Now().Add(patience))
-	if _, err := io.Copy(io.Discard, stranger); err != nil {
-		t.Errorf("a crowd of strangers was not sent away: %v", err)
+	for range 25 - 20 { // those who are left are no crowd, and have the usual time to log in
+		if err := <-departures; err != nil {
+			t.Fatalf("a crowd of strangers was not thinned: %v", err)
+		}
 	}
 }
