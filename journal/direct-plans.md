@@ -7,7 +7,7 @@ was bound by CPU. We had called its profile flat. By function it is. By cause it
 | at the ceiling, of the node's CPU (three profiles of 4 s) | |
 |---|---|
 | system calls: a write and two reads for each statement | 16-19% |
-| `Txn.Get`, which a sale calls 17 times for 10 keys | 17-19% |
+| `Txn.Get`, which a sale calls 19 times for 10 keys | 17-19% |
 | building the iterators of a plan that is already cached | 12-13% |
 | replays, which repeat the last two | 8-9% |
 | spinning on the lock table's mutex and the commit mutex | 4-7% |
@@ -19,13 +19,13 @@ from each 28 s run, and the figures follow that more than the commit. The rates 
 
 ## What we did
 **Direct plans.** Each run of a cached plan went through our builder and the library's for every node, and
-had its tree walked five times more, to find what to count, close and dispose of. Now a plan that has at most one row is
+had its tree walked four or five times more, to find what to count, close and dispose of. Now a plan that has at most one row is
 turned, once, into a few closures (`storage/direct.go`). They call the same expressions, cursor and `Write` as the
 iterators do, so checks, triggers, foreign keys, generated columns and time zones have no second implementation. It
 serves text and prepared statements alike: an INSERT of one row, and a SELECT, UPDATE or DELETE by all of a unique key.
 
 Our first version did have a second implementation. It ran UPDATE and DELETE by following the library's iterators step by step,
-and kept its INSERT. It passed every test. But writes were being taken away from the library at the same time, for their
+and kept its INSERT. It passed the differential and conformance suites. But writes were being taken away from the library at the same time, for their
 wrong answers, and on top of those it shrank by half. We never committed it to main.
 
 `TestDirectPlansAnswerLikeIterators` runs random statements both ways, between changes of schema and settings. It compares
