@@ -55,6 +55,30 @@ These microbenchmarks are three or four runs each, in turn, on a **busy** machin
 | `BenchmarkNewSession`: allocations | 1,768, in 145 KB | 709, in 73 KB |
 | the same: µs | 359, 600, 472 | 250, 260, 249 |
 
+## The result
+Three runs of each commit, in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. The books balanced in every one.
+
+| | before (a29d21b) | after (90a0691) |
+|---|---|---|
+| **ceiling on 16 cores, commits/s** | 17,042, 19,910, 20,005 | **25,214, 26,466, 26,157** |
+| its CPU µs a commit | 839, 755, 739 | 556, 537, 552 |
+| its second second, while 6,000 sessions start | 8,189, 13,575, 16,977 | 28,819, 26,538, 26,553 |
+| at 5,000/s: p99 ms | 161, 157, 166 | 148, 156, 167 |
+| its CPU µs a commit | 945, 909, 934 | 724, 784, 794 |
+| point reads a second on 8 cores | 56,311, 60,207, 71,060 | 139,966, 148,300, 145,929 |
+| stolen by the host, s in each 50 s run | 80, 33, 5 | 49, 40, 16 |
+
+    CORES=0-15 scripts/bench --rate 0 --connections 6000 --duration 10s --warmup 6s
+    scripts/bench --photos 200000 --duration 6s --warmup 2s
+    CORES=0-7 scripts/bench --workload point-reads --rate 0 --connections 128 --photos 50000 --accounts 1000 --duration 2s --warmup 1s
+
+The target is met, by 1-6%, in runs that are short: single seconds fell as low as 19,000. The main job's p99 is the store's, and did not
+move beyond its spread.
+
+The gain is not all from this entry. Between the two commits writes also left the library's iterators, transactions got admission
+control, and a SELECT without FROM got cheaper. We did not measure them apart. Point reads gained more than we can explain by the iterators
+alone, and we did not profile them.
+
 ## Not built
 The gains here are estimates from profiles.
 
