@@ -67,7 +67,7 @@ behind a load. It gave 36 MB/s.
 
 That is near what this client can get. It has 64 statements of 180 KB in flight, and each waits for two trips to
 the store, so 50 MB/s would take no CPU at all. Larger statements, or transactions of several, have more in flight.
-We did not measure a dump's reload or LOAD DATA, which take the same path.
+We did not measure a dump's reload or LOAD DATA, which take the same path. [Later we did](bulk-loads.md), and much of what follows has changed.
 
 With 1 KB rows the limit is checkpoints: 51 of 64 sessions were waiting for room. It was 86 MB/s before huge pages
 and the table of last writes. Checkpoints of 120 MiB instead of 64 gave 127 MB/s. We left them, since a takeover
