@@ -3,6 +3,27 @@
 [The last attempt](throughput.md#bulk-loads) loaded 1 KB rows at about 100 MB/s and 180-byte rows at 33-38, against a
 target of 100. Nobody had timed a dump's reload or LOAD DATA, or looked at what a load does to other commits.
 
+| `scripts/bench --workload load`, on 32 idle cores | before, one run | after, three runs |
+|---|---|---|
+| 180-byte rows, MB/s | 34 | 42, 43, 42: **missed** |
+| the same with `--statement-size 1MB --photos 3000000` | 65 | 125, 136, 127 |
+| 1 KB rows, `--archive-rows 700000` | 103 | 143, 136, 146 |
+| p50 of 2,000 sales a second, while 1 KB rows are loaded into their database, ms | 313 | 103, 103, 101 |
+| their p99, ms | 2,988 | 168, 161, 179 |
+
+Each load lasted only 4-9 s, and the first 200 MB fit in memtables, so a long one will be somewhat slower. We did not
+run those sales without the load: other runs put their p99 near 155 ms, so a load still adds 5-25 ms.
+
+| `scripts/bench-reload 100000`: one connection, MB/s | before | after |
+|---|---|---|
+| a dump, statements of 1 MB | 1.5 | 2.8 |
+| a dump, statements of 16 MB | 4.5 | 9.4 |
+| LOAD DATA LOCAL | 4.0 | 9.9 |
+| INSERT ... SELECT | 8.7 | 12.0 |
+
+These four are from one run each, side by side on a busy machine, and vary by half. Each statement of a dump must be
+durable before the next is sent, so 1 MB statements cannot pass 8 MB/s.
+
 ## What a client has in flight
 The default load keeps 64 statements of 180 KB in flight, so 100 MB/s allows each 115 ms. One bare PUT takes 125.
 A paper model (50-200 ms a request, 90 MB/s a connection, 10 ms of CPU a statement) gives these MB/s:
