@@ -2,6 +2,7 @@ package mend
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -326,6 +327,8 @@ func spellNumbers(ctx *sql.Context, operands []sql.Expression) (spelled bool) {
 		l, isLiteral := e.(*expression.Literal)
 		if t := e.Type(ctx); numbers && types.IsText(t) && types.IsBinaryType(t) && (isLiteral || !isConstant(e)) {
 			operands[i], spelled = asNumeric(ctx, e), true
+		} else if isLiteral && IsHexadecimal(l) && has(types.IsBit) && len(l.Val.([]byte)) <= 8 {
+			operands[i], spelled = expression.NewLiteral(new(big.Int).SetBytes(l.Val.([]byte)).Uint64(), types.Uint64), true
 		} else if years && isLiteral && exactNumber(l.Val) != nil {
 			if n, err := exactNumber(l.Val).Int64(); err == nil && n < 100 && (n > 0 || n == 0 && types.IsText(t) && l.Val != "0000") {
 				operands[i], spelled = expression.NewLiteral(int16(fullYear(int(n))), types.Int16), true

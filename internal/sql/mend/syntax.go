@@ -36,10 +36,19 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 	switch node := node.(type) {
 	case *sqlparser.Insert:
 		markProposals(node)
+		if listed, ok := node.Rows.(*sqlparser.AliasedValues); ok {
+			for _, row := range listed.Values {
+				for i, e := range row {
+					row[i] = bitsAsBytes(e)
+				}
+			}
+		}
 	case *sqlparser.Update:
 		sqlparser.Walk(hideExtreme, node)
 	case sqlparser.Values:
 		return false, nil // there may be very many
+	case *sqlparser.AssignmentExpr:
+		node.Expr = bitsAsBytes(node.Expr)
 	case *sqlparser.Select:
 		separateAggregates(node)
 	case *sqlparser.BinaryExpr:
@@ -63,7 +72,7 @@ func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 func mendNode(node sqlparser.SQLNode) {
 	switch node := node.(type) {
 	case *sqlparser.ComparisonExpr:
-		node.Left, node.Right = shield(node.Left), shield(node.Right)
+		node.Left, node.Right = shield(bitsAsBytes(node.Left)), shield(bitsAsBytes(node.Right))
 	case *sqlparser.ConvertExpr:
 		if to := strings.ToLower(node.Type.Type); to == "char" || to == "binary" {
 			node.Expr = bitsAsBytes(node.Expr)
