@@ -95,7 +95,27 @@ func TestStatusPageInABrowser(t *testing.T) {
 
 	stop()
 	second.Pause()
-	awaitPage(t, first.HTTP, `<li class="">second (is down|did not answer)`)
+	awaitPage(t, freezeStatus(t, first.HTTP), `<li class="">second (is down|did not answer)`)
+}
+
+// freezeStatus returns a stand-in for a node, whose status stays what it is now. A
+// silent node is listed only until etcd drops it, and a browser may take longer to start.
+func freezeStatus(t *testing.T, node string) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+	request, status := httptest.NewRequest(http.MethodGet, "http://"+node+"/status.json", nil), httptest.NewRecorder()
+	request.SetBasicAuth("ops", "secret")
+	if proxy.ServeHTTP(status, request); status.Code != http.StatusOK {
+		t.Fatalf("status %d: %s", status.Code, status.Body)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/status.json" {
+			w.Write(status.Body.Bytes())
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
 }
 
 // awaitPage returns the page once it matches every pattern. Figures take a few seconds to gather.
