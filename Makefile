@@ -1,8 +1,9 @@
 # gms_pure_go keeps go-mysql-server free of cgo, so the binary is static.
 TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
+CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|LoadFromMariaDB)$$
 
-.PHONY: build dev bench test faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: build dev bench test clients faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -14,8 +15,17 @@ dev: build
 bench: build
 	scripts/bench $(FLAGS)
 
+# Two cores must do this in ten minutes, of which compiling takes half. So there is no DWARF, which
+# tracebacks do not need, and no vet, which lint runs. Much of the rest is waiting, which should
+# overlap with work: ./test goes first, and there is one job more than there are cores.
+test: export GOFLAGS += -gcflags=all=-dwarf=false
 test:
-	$(GO_TEST) ./...
+	$(GO_TEST) -vet=off -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)' \
+		./test $$(go list -tags $(TAGS) ./... | grep -v sql/conformance)
+
+# Other people's drivers and tools. Those that are missing are skipped.
+clients:
+	$(GO_TEST) -run '$(CLIENTS)' ./test
 
 # The store suite, also against an S3 server that this project did not write.
 conformance: bin/versitygw
@@ -24,7 +34,7 @@ conformance: bin/versitygw
 bin/versitygw:
 	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
-# go-mysql-server's own tests, as in `make test`, but showing how many pass.
+# go-mysql-server's own tests, and how many pass.
 enginetest:
 	cd internal/sql/conformance && $(GO_TEST)
 
