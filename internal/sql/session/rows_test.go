@@ -126,3 +126,12 @@ func TestLongInsertsAreTheSameWithoutTheParser(t *testing.T) {
 		t.Errorf("only %d of %d statements took the fast path", abridged, rounds)
 	}
 }
+
+func TestALongInsertTakesHexadecimalsAsNumbers(t *testing.T) {
+	s := newSession(t, sqltest.NewEngine(t), "d")
+	outcome(t, s, "create table t (a decimal(6,2))")
+	outcome(t, s, "insert into t values (0x31)"+strings.Repeat(", (0x31)", 200))
+	if got := outcome(t, s, "select distinct a from t"); !strings.Contains(got, "49.00") {
+		t.Errorf("0x31 was stored as %s", got)
+	}
+}

@@ -74,7 +74,7 @@ func recast(ctx *sql.Context, v any, origin sql.Expression, to sql.Type) (any, e
 	case []byte:
 		if origin != nil && (types.IsInteger(to) || types.IsFloat(to) || types.IsDecimal(to)) && !mend.IsHexadecimal(origin) {
 			return string(value), nil
-		} else if origin != nil && types.IsDecimal(to) && len(value) <= 8 {
+		} else if types.IsDecimal(to) && len(value) <= 8 {
 			return new(big.Int).SetBytes(value).Uint64(), nil
 		}
 	case int8, int16, int32, int64, uint8, uint32:
