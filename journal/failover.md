@@ -82,3 +82,7 @@ owner's epoch, on the owner's word, which would leave two. We did not build that
 a takeover unsafe, and that is worth a quarter of a second. What the owner hands over is only a copy, which its checksum in the manifest vouches for.
 
 Before, a standby looked for a later manifest before it claimed. After a crash there seldom is one, so dropping that made every failover a trip shorter.
+
+One move of the nine that we measured next took 42 s to warm, and then paused commits for 1.3 s. Preparing makes two merges in quick
+succession, and the second can delete slots that the standby has listed and not yet read. It waited out such a 404 for 20 s, which a test on
+virtual time shows. The standby now gives slots 3 s, since the archive has them anyway.

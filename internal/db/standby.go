@@ -13,9 +13,9 @@ import (
 
 const (
 	followEvery = time.Second
-	// followPatience bounds one look at the store. A standby that has fallen
-	// behind may be asking for slots that have since been deleted.
-	followPatience = 20 * time.Second
+	// followPatience bounds one look at the store, and slotPatience the reading of its
+	// slots. Those may have been deleted since they were listed, and are then in an archive.
+	followPatience, slotPatience = 20 * time.Second, 3 * time.Second
 )
 
 // Standby follows a database that another node writes, so that taking it over
@@ -127,8 +127,12 @@ func (s *Standby) follow(ctx context.Context) error {
 	if e.Number == s.epoch {
 		e.Floor = max(e.Floor, s.slot)
 	}
-	groups, slot, err := r.log.Follow(ctx, e, r.held())
-	if err != nil {
+	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	defer cancel()
+	groups, slot, err := r.log.Follow(reading, e, r.held())
+	if reading.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
 		return err
 	}
 	s.epoch, s.slot = e.Number, slot

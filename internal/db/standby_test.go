@@ -3,6 +3,7 @@ package db_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,6 +125,24 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 		time.Sleep(time.Hour)
 		if maps := len(w.stored("heat")); maps != 1 {
 			w.Errorf("%d heat maps are stored", maps)
+		}
+	})
+}
+
+// Merges in quick succession delete slots that a standby has listed, and has yet to read.
+func TestStandbyDoesNotWaitForSlotsThatHaveGone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.store.SetFaults(simstore.Typical())
+		opts := db.Options{MergeEvery: 300 * time.Millisecond}
+		d, standby := w.open("a", opts), w.follow(w.env("standby"), opts)
+		var loading sync.WaitGroup
+		defer loading.Wait()
+		loading.Go(func() { w.load(d, "k", 3000, 10*time.Millisecond, "value") })
+		for start := time.Now(); time.Since(start) < 30*time.Second; {
+			asked := time.Now()
+			if err := standby.Warm(w.Context()); err != nil || time.Since(asked) > 10*time.Second {
+				w.Fatalf("catching up took %v: %v", time.Since(asked), err)
+			}
 		}
 	})
 }
