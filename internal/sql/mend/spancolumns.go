@@ -19,6 +19,7 @@ func mendColumns(ddl *sqlparser.DDL) {
 		for _, column := range ddl.TableSpec.Columns {
 			hideDigits(&column.Type)
 			spellOut(&column.Type)
+			spellDefault(&column.Type)
 		}
 		if ddl.ColumnAction == sqlparser.ChangeStr && len(ddl.TableSpec.Constraints) > 0 { // or its CHECK would be left out
 			ddl.ConstraintAction = sqlparser.AddStr

@@ -166,6 +166,16 @@ func bitsAsBytes(e sqlparser.Expr) sqlparser.Expr {
 	return e
 }
 
+// spellDefault keeps the planner from reading DECIMAL DEFAULT 0x31 as the text '1'.
+func spellDefault(column *sqlparser.ColumnType) {
+	literal, ok := column.Default.(*sqlparser.SQLVal)
+	if ok && literal.Type == sqlparser.HexNum && slices.Contains([]string{"decimal", "numeric", "dec", "fixed"}, strings.ToLower(column.Type)) {
+		if n, err := strconv.ParseUint(string(literal.Val), 0, 64); err == nil {
+			column.Default = sqlparser.NewIntVal(strconv.AppendUint(nil, n, 10))
+		}
+	}
+}
+
 // showBits is for the outermost query, whose columns nothing reads as numbers.
 func showBits(query *sqlparser.Select) {
 	for _, item := range query.SelectExprs {

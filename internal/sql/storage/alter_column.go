@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -18,6 +19,9 @@ func describeColumn(ctx *sql.Context, t *catalog.Table, c *sql.Column) (catalog.
 	collation, err := catalog.ParseCollation(t.Collation)
 	if err != nil {
 		return catalog.Column{}, err
+	}
+	if misreadsBytes(ctx, c.Default, c.Type) || misreadsBytes(ctx, c.Generated, c.Type) {
+		return catalog.Column{}, sqlerr.Unsupported.New("The number in column '%s' cannot come from a binary string; use CAST", c.Name)
 	}
 	typ, err := catalog.TypeOf(c.Type, collation)
 	byDefault := expressionText(ctx, c.Default)
@@ -29,6 +33,15 @@ func describeColumn(ctx *sql.Context, t *catalog.Table, c *sql.Column) (catalog.
 		Default: byDefault, OnUpdate: expressionText(ctx, c.OnUpdate), Generated: expressionText(ctx, c.Generated),
 		Virtual: c.Virtual, Hidden: c.Hidden, ForIndex: c.HiddenSystem, Comment: c.Comment, Extra: c.Extra,
 	}, err
+}
+
+// misreadsBytes knows that go-mysql-server takes all bytes for a hexadecimal literal in an integer, and none in a DECIMAL.
+func misreadsBytes(ctx *sql.Context, e *sql.ColumnDefaultValue, to sql.Type) bool {
+	if e == nil || !e.Expr.Resolved() || !types.IsInteger(to) && !types.IsFloat(to) && !types.IsDecimal(to) {
+		return false
+	}
+	from := e.Expr.Type(ctx)
+	return types.IsText(from) && types.IsBinaryType(from) && mend.IsHexadecimal(e.Expr) == types.IsDecimal(to)
 }
 
 func insertColumn(ctx *sql.Context, t *catalog.Table, at int, column *sql.Column) error {
