@@ -1,6 +1,7 @@
 package db
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,12 +88,19 @@ func (d *DB) Window(retention time.Duration) (earliest, latest base.Timestamp) {
 	return max(d.chain.Current().Horizon, base.TimestampOf(now.Add(-retention))), latest
 }
 
-// CheckWindow returns a *history.RangeError for a time outside the Window.
+// CheckWindow returns a *history.RangeError for a time outside the Window. A node
+// whose clock has strayed cannot know that, and returns an error that invites a retry.
 func (d *DB) CheckWindow(at base.Timestamp, retention time.Duration) error {
-	if earliest, latest := d.Window(retention); at < earliest || at > latest {
-		return &history.RangeError{Asked: at, Earliest: earliest, Latest: latest}
+	_, before := d.env.CheckClock()
+	earliest, latest := d.Window(retention)
+	if earliest <= at && at <= latest {
+		return nil
 	}
-	return nil
+	_, after := d.env.CheckClock() // it may have jumped, or come back, in between
+	if strayed := cmp.Or(before, after); strayed != nil {
+		return notCommitted(strayed)
+	}
+	return &history.RangeError{Asked: at, Earliest: earliest, Latest: latest}
 }
 
 // routeTo finds the way to a past moment, and holds all that is on it until release.
