@@ -68,6 +68,19 @@ stayed down until the run ended, and the second until the script's next fault re
 node now waits for the store as it does for etcd. The price is that a mistyped endpoint is a warning in the log after 10 s,
 not an exit; a store that answers and refuses still ends it at once. Test: `serve` TestANodeThatStartsInAnOutageOutlastsIt.
 
+## History that had not expired
+With an owner's clock set an hour ahead, a restore or `AS OF` of a moment 27 s old got error 1210: outside retention, with a
+valid range an hour in the future. It happened 18 times, in six clusters of eight. Nothing had been deleted and no answer was
+wrong, but an operator would have concluded that the history was gone. The node knew that its clock had strayed, and was refusing
+commits for that reason; only the window was still worked out from it. It now gives 50001, as a commit does. With the same seeds and
+faults, 19 such requests met a strayed clock, and all got that. Test: `db` TestAStrayClockDoesNotSayThatHistoryHasExpired.
+
+These runs kept one or five minutes of history. With 14 days, a jump of an hour would have hidden only the oldest hour.
+
+**Seen in the logs, and not fixed.** Seven times in the two runs a node logged, as an `ERROR`, that a checkpoint had met a damaged
+object. Each time it had been replaced without knowing, as the writer of a dropped copy, which its successor had then collected.
+No client saw it, but the line is a false alarm: it should first ask whether it has been replaced.
+
 ## The load is dear
 
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on
@@ -80,7 +93,8 @@ each other node 1.2. So a machine of four cores cannot take 5,000. The calls of 
 `SELECT LAST_COMMIT_TIME()`, and any `SELECT 1` paid the same. Such a statement now takes 48 µs (one with a `WHERE`, which
 still pays, took 333), and an
 `UPDATE` that uses `CONCAT` keeps its plan. On a quiet machine the owner went from 5.0-5.8 ms of processor for each commit
-to 2.8-3.0, and from 2,100-3,200 commits a second to 3,300-4,000. The full rate has been reached only for seconds at a time.
+to 2.8-3.0, and from 2,100-3,200 commits a second to 3,300-4,000. There the full rate was reached only for seconds at a time.
+Owners with eight cores of their own, in the last runs, held it between faults.
 
 ## Faults in the check
 
