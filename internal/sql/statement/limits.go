@@ -27,7 +27,7 @@ var errTooDeep = sqlerr.TooDeep.New("the statement is nested too deeply")
 // of parentheses, the tokens since the last comma, and the set operations, which
 // nest across commas.
 func checkTokenDepth(text string, options sqlparser.ParserOptions) error {
-	if joinsTooManyStrings(text) {
+	if overflowsTokenizer(text) {
 		return errTooDeep
 	} else if len(text) <= 2*maxTokenDepth {
 		return nil
@@ -57,47 +57,6 @@ func checkTokenDepth(text string, options sqlparser.ParserOptions) error {
 	return nil
 }
 
-// joinsTooManyStrings looks for 'a' 'b' 'c'..., which even the tokenizer reads by
-// recursion. It cannot know which quotes open a string, so it tries them all.
-func joinsTooManyStrings(text string) bool {
-	const most = 10_000
-	if len(text) <= 3*most {
-		return false
-	}
-	// For each kind of quote, how many strings lead up to one of that kind which is
-	// open here, is open with an escape pending, or has just been closed; or zero.
-	var open, escaped, closed [2]int
-	spaced := 0 // a string has ended, and blanks have followed
-	for i := 0; i < len(text); i++ {
-		if closed == [2]int{} && escaped == [2]int{} && spaced == 0 {
-			skip := strings.IndexAny(text[i:], `'"\`)
-			if skip < 0 {
-				break
-			}
-			i += skip
-		}
-		c, wasClosed, wasSpaced := text[i], closed, spaced
-		if spaced = 0; c <= ' ' {
-			spaced = max(wasSpaced, closed[0], closed[1])
-		}
-		for kind, quote := range []byte(`'"`) {
-			inside, wasEscaped := open[kind], escaped[kind]
-			switch escaped[kind], closed[kind] = 0, 0; c {
-			case quote:
-				closed[kind], open[kind] = inside, max(wasEscaped, wasClosed[kind], 1+max(wasSpaced, wasClosed[1-kind]))
-			case '\\':
-				escaped[kind], open[kind] = inside, wasEscaped
-			default:
-				open[kind] = max(inside, wasEscaped)
-			}
-		}
-		if max(open[0], open[1]) > most {
-			return true
-		}
-	}
-	return false
-}
-
 // tokenBytes is about what a token comes to in a syntax tree and its plan.
 const tokenBytes = 160
 
@@ -105,7 +64,7 @@ const tokenBytes = 160
 // text takes, beyond a few copies of the text.
 func TreeBytes(text string, options sqlparser.ParserOptions) (bytes int64) {
 	const worthCounting = 64 << 10
-	if len(text) < worthCounting || joinsTooManyStrings(text) {
+	if len(text) < worthCounting || overflowsTokenizer(text) {
 		return int64(min(len(text), worthCounting)) * tokenBytes / 4
 	}
 	compound := false // it may have semicolons inside

@@ -31,13 +31,20 @@ func TestWhatIsTooDeep(t *testing.T) {
 		"select " + r("exists (select 1 from t where ", 40) + "1" + r(")", 40): true,
 		"select 1 a" + r(", (select a + a) b, (select b + b) a", 20):           true,
 		r("select a + a as a from (", 40) + "select 1 a" + r(") d", 40):        false,
+		"select " + r("not ", 3_000_000) + "1":                                 true,
+		"select 1 " + r("For\tNOT\x00", 1_500_000):                             true,
+		"select /*!50000 " + r("for\n", 3_000_000) + "*/":                      true,
+		"select 'a'" + r("\x00b\x00 ", 20_000):                                 true,
 		doubling + " select * from c30":                                        true,
 
 		"insert into t values " + r(`('', 'it''s', 'a "b" ', ' '), `, 20_000) + "(1)": false,
 		"select '" + r(`{"a": "b", "c": ""} `, 20_000) + "'":                          false,
 		"select '" + r(`a''b `, 20_000) + "'":                                         false,
+		"select '" + r("\x00", 100_000) + "'":                                         false,
+		"select '" + r("not for you ", 20_000) + "'":                                  false,
 		"select 1 where " + r("a between 1 and 2 or ", 1000) + "0":                    false,
 	} {
+		TreeBytes(text, sqlparser.ParserOptions{}) // a session calls this before the parser
 		if _, _, err := Parse(text, sqlparser.ParserOptions{}); refused != sqlerr.TooDeep.Is(err) || !refused && err != nil {
 			t.Errorf("%.60s: got %.100v", text, err)
 		}
