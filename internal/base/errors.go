@@ -31,6 +31,10 @@ var (
 	// ErrTooLarge means that a key, value or transaction is over its limit.
 	ErrTooLarge = errors.New("too large")
 
+	// ErrNewerFormat means that stored bytes pass their checksum, but were written by
+	// a newer build. They are not corrupt: the next step is to run that build.
+	ErrNewerFormat = errors.New("written by a newer version of Varve")
+
 	// ErrSnapshotExpired means that a reader was cut off because the state it
 	// was reading held too much memory for too long. It may start again.
 	ErrSnapshotExpired = errors.New("snapshot expired")
@@ -49,6 +53,14 @@ func (e *DamageError) Error() string {
 }
 
 func (e *DamageError) Unwrap() error { return e.Err }
+
+// Unreadable returns the error for an object that could not be decoded: a *DamageError, unless err is an ErrNewerFormat.
+func Unreadable(object string, offset int64, err error) error {
+	if errors.Is(err, ErrNewerFormat) {
+		return fmt.Errorf("object %s: %w", object, err)
+	}
+	return &DamageError{Object: object, Offset: offset, Err: err}
+}
 
 // Elsewhere reports that another node serves a database. Nothing has been done
 // here, so the same request can be sent there.

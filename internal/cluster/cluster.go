@@ -109,7 +109,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	close(c.joined)
-	if err := c.checkStore(ctx); err != nil {
+	if err := cmp.Or(c.checkStore(ctx), c.checkVersions(ctx)); err != nil {
 		c.Directory.Close()
 		c.Peers.Close()
 		return nil, err
@@ -118,6 +118,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.Node.Open = c.take
 	c.Node = node.New(cfg.Node)
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
+	c.System.Drive(env.Version)
 	c.herald = &system.Herald{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
 	c.serveTakeovers()
 	c.serveMoves()
@@ -153,6 +154,20 @@ func (c *Cluster) checkStore(ctx context.Context) error {
 	for _, id := range strangers {
 		if health, _ := c.Peers.Check(ctx, id); health != peer.Gone && health != peer.Refusing {
 			return fmt.Errorf("cannot join node %s: %w", id.Address(), ErrWrongStore)
+		}
+	}
+	return nil
+}
+
+// checkVersions refuses to go on beside a running node whose build has no cluster version in common with this one.
+func (c *Cluster) checkVersions(ctx context.Context) error {
+	for _, id := range c.sample(directory.MaxNodes, "") {
+		err := c.self.Versions().CheckPeer(id.Versions())
+		if err == nil {
+			continue
+		}
+		if health, _ := c.Peers.Check(ctx, id); health != peer.Gone && health != peer.Refusing {
+			return fmt.Errorf("cannot join node %s: %w", id.Address(), err)
 		}
 	}
 	return nil
@@ -216,7 +231,7 @@ func (c *Cluster) route(id base.DatabaseID) (at peer.ID) {
 	c.Directory.Read(func(v *placement.View) {
 		at = v.Databases[id].Owner
 		left := at == c.self && v.Nodes[c.self].Draining && c.Directory.Current()
-		if at == "" || left || c.Peers.Health(at).Down() {
+		if at == "" || left || c.Peers.Health(at).Down() || c.tooOld(at) {
 			at, _ = v.Place(id, c.judge(""))
 		}
 	})
@@ -227,7 +242,7 @@ func (c *Cluster) route(id base.DatabaseID) (at peer.ID) {
 func (c *Cluster) judge(except peer.ID) placement.Judge {
 	return func(id peer.ID) placement.Fitness {
 		switch health := c.Peers.Health(id); {
-		case id == except || health.Down():
+		case id == except || health.Down() || c.tooOld(id):
 			return placement.Unfit
 		case health == peer.CutOff:
 			return placement.Reluctant
@@ -235,6 +250,10 @@ func (c *Cluster) judge(except peer.ID) placement.Judge {
 		return placement.Fit
 	}
 }
+
+// tooOld reports whether a node's build cannot serve the store. One that was paused
+// through a finalisation becomes a member again when it wakes, but can run no statement.
+func (c *Cluster) tooOld(id peer.ID) bool { return !id.Supports(c.env.Version.Current()) }
 
 func (c *Cluster) hint(id base.DatabaseID) (hint, bool) {
 	c.mu.Lock()

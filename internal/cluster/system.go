@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 const (
@@ -46,6 +47,9 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 		return fmt.Errorf("%w: %w", base.ErrNotCommitted, err)
 	}
 	return c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
+		if !at.Supports(change.Needs()) {
+			return fmt.Errorf("%w: node %s has the system database, and supports only %v", version.ErrIncompatible, at.Address(), at.Versions())
+		}
 		var applied bool
 		if at == c.self {
 			applied, err = c.applySystem(ctx, c.self, change)

@@ -90,7 +90,7 @@ func (c *Cluster) askClaimant(ctx context.Context, id base.DatabaseID, old place
 		return c.solo.Admit(ctx, id)
 	}
 	switch holds, err := askHolds.Call(ctx, c.Peers, last, id); {
-	case err != nil:
+	case err != nil, c.tooOld(last):
 		return c.condemn(ctx, id, last)
 	case holds:
 		c.setHint(id, hint{node: last}, hintLife)
@@ -108,6 +108,7 @@ func (c *Cluster) condemn(ctx context.Context, id base.DatabaseID, owner peer.ID
 	health, _ := c.Peers.Check(ctx, owner)
 	_, member := c.Directory.Member(owner)
 	switch {
+	case c.tooOld(owner):
 	case !health.Down():
 		return elsewhere(id, owner)
 	case health == peer.Gone, !member && c.Directory.Current():

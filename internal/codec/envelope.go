@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/varvedb/varve/internal/base"
 )
 
 // ErrChecksum means that bytes do not match the checksum recorded for them.
@@ -69,7 +71,10 @@ func (f Format) Open(object []byte) ([]byte, error) {
 		return nil, ErrChecksum
 	case string(object[:magicBytes]) != f.Magic:
 		return nil, fmt.Errorf("is of kind %q, not %q", object[:magicBytes], f.Magic)
-	case object[magicBytes] > f.Version || object[magicBytes] < cmp.Or(f.Oldest, f.Version):
+	case object[magicBytes] > f.Version:
+		return nil, fmt.Errorf("%w: it has format %s version %d, and this build reads up to version %d",
+			base.ErrNewerFormat, f.Magic, object[magicBytes], f.Version)
+	case object[magicBytes] < cmp.Or(f.Oldest, f.Version):
 		return nil, fmt.Errorf("has format %s version %d, and this build reads version %d",
 			f.Magic, object[magicBytes], f.Version)
 	}

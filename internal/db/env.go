@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/objstore"
+	clusterversion "github.com/varvedb/varve/internal/version"
 )
 
 // EnvConfig is what all of a node's databases share. Store and Cache are required.
@@ -28,6 +29,8 @@ type EnvConfig struct {
 	// UploadBytes bounds the blobs on their way to the store.
 	UploadBytes int64
 	Logger      *slog.Logger
+	// Version says which formats may be written. If it is nil, all may.
+	Version *clusterversion.Gate
 }
 
 // Env shares a node's memory between its databases.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -98,7 +99,10 @@ func Decode(data []byte) (*Manifest, error) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	m := new(Manifest)
-	if err := decoder.Decode(m); err != nil {
+	err = decoder.Decode(m)
+	if err != nil && strings.Contains(err.Error(), "unknown field") { // encoding/json has no type for this error
+		return nil, fmt.Errorf("%w: %v", base.ErrNewerFormat, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return m, m.check()

@@ -51,6 +51,9 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 			if err == nil {
 				return got.data, nil
 			}
+			if errors.Is(err, base.ErrNewerFormat) { // its checksum was right, so it would be the same again
+				return nil, base.Unreadable(name, part.Offset, err)
+			}
 			c.count(countBadBodies, 1)
 			if badBodies++; badBodies == badBodyTries {
 				return nil, &base.DamageError{Object: name, Offset: part.Offset, Err: err}

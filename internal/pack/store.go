@@ -120,7 +120,7 @@ func (s *Store) Walk(ctx context.Context, id base.ObjectID, workers Gate, visit 
 
 // Damaged returns the error for a page that is not what it should be.
 func (s *Store) Damaged(ptr Pointer, err error) error {
-	return &base.DamageError{Object: s.lineage.Pack(ptr.Pack), Offset: int64(ptr.Offset), Err: err}
+	return base.Unreadable(s.lineage.Pack(ptr.Pack), int64(ptr.Offset), err)
 }
 
 // Retire notes pages that a checkpoint has replaced. They stay in memory until

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 )
@@ -72,6 +73,8 @@ func (p Page) open() error {
 	switch {
 	case len(p) < headerBytes:
 		return errors.New("page is truncated")
+	case p[0] > version:
+		return fmt.Errorf("%w: a page has version %d, and this build reads up to version %d", base.ErrNewerFormat, p[0], version)
 	case p[0] != version:
 		return fmt.Errorf("page has version %d, and this build reads version %d", p[0], version)
 	case p.Kind() >= Kinds || (p.Kind() == Interior) != (p.Level() > 0):

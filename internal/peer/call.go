@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // A Call that fails with neither of these was answered, with that error.
@@ -29,6 +30,7 @@ type answer[Out any] struct {
 var classes = map[string]error{
 	"not committed": base.ErrNotCommitted, "unknown outcome": base.ErrUnknownOutcome, "fenced": base.ErrFenced,
 	"no lease": base.ErrNoLease, "closed": base.ErrClosed, "deadline": context.DeadlineExceeded,
+	"incompatible": version.ErrIncompatible,
 }
 
 // Serve answers calls with serve, whose context ends if the caller gives up.

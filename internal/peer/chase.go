@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // ChaseLimit is how long a request waits for some node to serve its database.
@@ -24,7 +25,7 @@ func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) er
 			return nil
 		} else if elsewhere, ok := errors.AsType[*base.Elsewhere](err); ok {
 			at = ID(elsewhere.Node)
-		} else if errors.Is(err, ErrNotSent) {
+		} else if errors.Is(err, ErrNotSent) && !errors.Is(err, version.ErrIncompatible) {
 			at = n.cfg.Self
 		} else {
 			return err

@@ -17,22 +17,31 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/varvedb/varve/internal/version"
 )
 
 // greetLimit bounds the opening of a connection, which a stranger could hold up.
 const greetLimit = 10 * time.Second
 
-// ID names one run of one process: RANDOM@HOST:PORT.
+// ID names one run of one process: RANDOM@HOST:PORT, where RANDOM ends with the version.Range.Tag of its build.
 type ID string
 
 // NewID returns an ID for a process that listens on address.
-func NewID(address string) ID { return ID(rand.Text()[:12] + "@" + address) }
+func NewID(address string) ID { return ID(rand.Text()[:12] + version.Supported.Tag() + "@" + address) }
 
 // Address returns where the process listens, or "" if id is not an ID.
 func (id ID) Address() string {
 	_, address, _ := strings.Cut(string(id), "@")
 	return address
 }
+
+// Versions returns the cluster versions that the process's build supports.
+func (id ID) Versions() version.Range { return version.RangeOf(string(id)) }
+
+// Supports reports whether the process understands the messages of cluster version c.
+// Those may be sent to it before c is finalised, if they lead to nothing being stored.
+func (id ID) Supports(c version.Cluster) bool { return id.Versions().Latest >= c }
 
 // errReplaced means that another process now listens at a peer's address.
 var errReplaced = errors.New("it has been replaced by another process")
@@ -136,6 +145,9 @@ func (n *Network) serve(c *Conn) {
 // Dial connects to a peer's service. The connection is tethered. If the peer is
 // or falls silent, Dial fails without waiting for ctx.
 func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error) {
+	if err := n.cfg.Self.Versions().CheckPeer(to.Versions()); err != nil {
+		return nil, fmt.Errorf("node %s: %w", to.Address(), err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, greetLimit)
 	defer cancel()
 	heard, via := n.watch(to).heard()

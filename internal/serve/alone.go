@@ -26,6 +26,7 @@ func (p *Process) standAlone(cfg node.Config) {
 	self := p.reader()
 	store := system.NewAlone(p.node, cfg.Env.Clock, self)
 	p.host, p.system = p.node, system.NewCache(store, cfg.Env.Clock)
+	p.system.Drive(cfg.Env.Version)
 	p.onClose(func() {
 		p.system.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), system.FarewellLimit)

@@ -32,6 +32,7 @@ import (
 	"github.com/varvedb/varve/internal/status"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/version"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -181,7 +182,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	}
 	env := db.NewEnv(db.EnvConfig{
 		Store: p.store, Cache: p.cache, Owner: node.NewOwnerURL(advertise(p.HTTPAddr)),
-		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger,
+		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
 	})
 	if err := p.persist(ctx, func(ctx context.Context) error { return p.probeStore(ctx, env) }); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // MaxAge is the longest that a node acts on names and accounts that another
@@ -28,6 +29,7 @@ type Cache struct {
 	current atomic.Pointer[reading]
 	turn    chan struct{} // holds a token while a Read is under way
 	reads   atomic.Uint64 // how many Reads have begun
+	gate    *version.Gate // raised to the cluster version of each reading
 
 	closed     context.Context
 	close      context.CancelFunc
@@ -44,11 +46,14 @@ type reading struct {
 
 // NewCache returns a cache that is filled on first use.
 func NewCache(store Store, clock clock.Clock) *Cache {
-	c := &Cache{store: store, clock: clock, turn: make(chan struct{}, 1)}
+	c := &Cache{store: store, clock: clock, turn: make(chan struct{}, 1), gate: new(version.Gate)}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.current.Store(&reading{state: &State{}, asked: clock.Now().Add(-MaxAge)})
 	return c
 }
+
+// Drive has the cache keep gate at the cluster version that it reads. Call it before any other method.
+func (c *Cache) Drive(gate *version.Gate) { c.gate = gate }
 
 // Get returns a state that is less than MaxAge old.
 func (c *Cache) Get(ctx context.Context) (*State, error) {
@@ -107,6 +112,7 @@ func (c *Cache) Refresh(ctx context.Context) (*State, error) {
 	}
 	if state != nil {
 		next.state = state
+		c.gate.Raise(state.ClusterVersion())
 	}
 	c.current.Store(next)
 	return next.state, nil

@@ -65,6 +65,7 @@ func (h *Herald) Read(ctx context.Context, reader Reader, since Version) (*State
 func (h *Herald) Apply(ctx context.Context, change Change) error {
 	r, err := h.open(ctx)
 	if err == nil {
+		h.strikeOffOlder(ctx, r, change.Finalise)
 		err = r.local.Apply(ctx, change)
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // The first byte of a key says what it holds:
@@ -33,16 +34,15 @@ const (
 	settingsTag  = 's'
 	tombstoneTag = 't'
 
-	format     = 1
 	pieceBytes = 4 << 10
 )
 
 const timeout = 30 * time.Second
 
 type header struct {
-	Format   int     `json:"format"`
-	Version  Version `json:"version"`
-	Accounts Version `json:"accounts"`
+	Format   version.Cluster `json:"format"`
+	Version  Version         `json:"version"`
+	Accounts Version         `json:"accounts"`
 }
 
 // An Opener opens databases on this node.
@@ -73,6 +73,9 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 	return l.run(ctx, txn.Options{LockTimeout: timeout}, func(t *txn.Txn) error {
 		h, err := readHeader(ctx, t, txn.Access{Mode: txn.Update})
 		if err != nil {
+			return err
+		}
+		if err := applyVersion(ctx, t, &h, change.Finalise); err != nil {
 			return err
 		}
 		if err := applyNames(ctx, t, change); err != nil {
@@ -121,13 +124,13 @@ func (l Local) run(ctx context.Context, opts txn.Options, work func(*txn.Txn) er
 }
 
 func readHeader(ctx context.Context, t *txn.Txn, access txn.Access) (header, error) {
-	h := header{Format: format}
+	h := header{Format: version.Oldest}
 	value, err := t.Get(ctx, []byte{headerTag}, access)
 	if err == nil && value.Exists() {
 		err = json.Unmarshal(value.Data(), &h)
 	}
-	if err == nil && h.Format != format {
-		err = fmt.Errorf("format %d is not one that this version of Varve knows", h.Format)
+	if err == nil {
+		err = version.Supported.CheckStore(h.Format)
 	}
 	return h, err
 }
@@ -148,7 +151,10 @@ func Decode(it kv.Iterator) (*State, error) {
 		case headerTag:
 			var h header
 			err = json.Unmarshal(data, &h)
-			state.Version, state.Accounts.Version = h.Version, h.Accounts
+			if err == nil && h.Format > version.Latest {
+				return nil, version.Supported.CheckStore(h.Format)
+			}
+			state.Version, state.Accounts.Version, state.Finalised = h.Version, h.Accounts, h.Format
 		case nameTag:
 			var d Database
 			err = json.Unmarshal(data, &d)

@@ -11,10 +11,11 @@ import (
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // Reader names one run of a process that may have a copy of the State:
-// BERTH-START, and in a cluster then '@' and its address.
+// BERTH-START, the version.Range.Tag of its build, and in a cluster then '@' and its address.
 //
 // A berth is a listening port of one boot of one machine. Only one process can be
 // in it at a time, so a later one is proof that an earlier one has ended. Nothing
@@ -31,7 +32,7 @@ func NewReader(address string) Reader {
 	}
 	host, _ := os.Hostname() // machines that were cloned while running share the rest
 	berth := sha256.Sum256(fmt.Appendln(nil, boot, network, host, address))
-	return Reader(fmt.Sprintf("%x-%012x", berth[:6], clock.System{}.Now()>>12))
+	return Reader(fmt.Sprintf("%x-%012x%s", berth[:6], clock.System{}.Now()>>12, version.Supported.Tag()))
 }
 
 // supersedes reports whether r started in the berth of other, and later.
@@ -43,17 +44,22 @@ func (r Reader) supersedes(other Reader) bool {
 // readers returns those on the list, which is no part of the State or of its Version.
 func (l Local) readers(ctx context.Context) (listed []Reader, err error) {
 	err = l.run(ctx, txn.Options{ReadOnly: true}, func(t *txn.Txn) error {
-		it := t.Scan(ctx, kv.Prefix([]byte{readerTag}), kv.Ascending, txn.Access{})
-		defer it.Close()
-		for listed = nil; it.Next(); {
-			listed = append(listed, Reader(it.Key()[1:]))
-		}
-		return it.Err()
+		listed, err = scanReaders(ctx, t)
+		return err
 	})
 	return listed, err
 }
 
-// editReaders adds one to the list, unless that is "", and removes others.
+func scanReaders(ctx context.Context, t *txn.Txn) (listed []Reader, _ error) {
+	it := t.Scan(ctx, kv.Prefix([]byte{readerTag}), kv.Ascending, txn.Access{})
+	defer it.Close()
+	for it.Next() {
+		listed = append(listed, Reader(it.Key()[1:]))
+	}
+	return listed, it.Err()
+}
+
+// editReaders adds one to the list, unless that is "", and removes others. It fails if that one cannot serve the store.
 func (l Local) editReaders(ctx context.Context, add Reader, remove []Reader) error {
 	key := func(r Reader) []byte { return append([]byte{readerTag}, r...) }
 	return l.run(ctx, txn.Options{LockTimeout: timeout}, func(t *txn.Txn) error {
@@ -64,6 +70,9 @@ func (l Local) editReaders(ctx context.Context, add Reader, remove []Reader) err
 		}
 		if add == "" {
 			return nil
+		}
+		if err := checkReader(ctx, t, add); err != nil {
+			return err
 		}
 		return t.Put(ctx, key(add), kv.NewValue(nil))
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // Version counts the changes made to the system database. Zero is a new store.
@@ -69,6 +70,7 @@ type State struct {
 	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
 	Settings   map[base.DatabaseID]Settings `json:"settings"`
 	Accounts   Accounts                     `json:"accounts"`
+	Finalised  version.Cluster              `json:"finalised,omitempty"` // read it with ClusterVersion: release 0.1.0 sends none
 }
 
 // Fold returns the form in which database names are compared.
@@ -111,10 +113,14 @@ type Change struct {
 	Configure map[base.DatabaseID]Settings `json:"configure"`
 	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
 	Await     bool                         `json:"await"`    // see MustBeHeard
+	// Finalise raises the cluster version. Every listed reader must support it.
+	Finalise version.Cluster `json:"finalise,omitempty"`
 }
 
 // MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.
-func (c Change) MustBeHeard() bool { return c.Await || c.Accounts != nil || len(c.Unlink) > 0 }
+func (c Change) MustBeHeard() bool {
+	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0
+}
 
 // ErrStale means that a condition of a Change did not hold, so nothing changed.
 var ErrStale = errors.New("the system database has changed")

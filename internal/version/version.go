@@ -1,12 +1,39 @@
-// Package version says which build of Varve this is.
+// Package version says which build of Varve this is, and which stored formats and
+// messages between nodes a cluster may use.
+//
+// The technique is a cluster version with explicit finalisation, as in CockroachDB
+// and etcd. Each change of a format or protocol has a number, a Cluster. The store
+// records the highest that has been finalised, and until a change is finalised every
+// node behaves as the previous release does, so that nodes can be replaced one at a
+// time and put back.
+//
+// Invariants:
+//   - The store's cluster version never falls, and rises only when no node that is too
+//     old for it can still act on the store.
+//   - A node's Gate is never above the store's cluster version. It may be below it
+//     for a moment, so a Gate decides only what to write. Every build reads every
+//     format that it knows, whatever its Gate says.
 package version
 
 import "runtime/debug"
 
-// String returns the version that Go stamped on the program: a tag, or the time and hash of a commit.
+// Release is the release that this source is, or is on its way to becoming.
+const Release = "0.2.0"
+
+// released is set by the linker in the archives that scripts/release builds.
+var released string
+
+// String names this build: Release, and unless it is a release archive, the commit that it was built from.
 func String() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if released != "" {
+		return Release
 	}
-	return "(devel)"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Release + "-dev+" + setting.Value[:min(len(setting.Value), 7)]
+			}
+		}
+	}
+	return Release + "-dev"
 }

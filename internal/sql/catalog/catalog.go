@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 )
 
@@ -87,8 +88,10 @@ func Decode(v kv.Value, description any) error {
 		return nil
 	case len(data) < headerBytes:
 		return errors.New("catalog: truncated description")
-	case data[0] == 0 || data[0] > version:
-		return fmt.Errorf("catalog: description has version %d, and this release reads up to version %d", data[0], version)
+	case data[0] == 0:
+		return errors.New("catalog: description has version 0")
+	case data[0] > version:
+		return fmt.Errorf("catalog: %w: a description has version %d, and this release reads up to version %d", base.ErrNewerFormat, data[0], version)
 	default:
 		return json.Unmarshal(data[headerBytes:], description)
 	}

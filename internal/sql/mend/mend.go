@@ -25,10 +25,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
-// Semantics is stored with whatever keeps the results of expressions. A release raises it if any
-// expression may answer differently than in the last, whether by a change here or in go-mysql-server.
-const Semantics = 1
-
 // Install affects every analyzer that is made after it. The lists of rules that it
 // adds to are global, but no others also see simple writes and the bodies of triggers.
 var Install = sync.OnceFunc(func() {

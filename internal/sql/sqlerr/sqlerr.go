@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/history"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // Code is an error's number and SQLSTATE.
@@ -97,6 +98,7 @@ var engineErrors = []struct {
 }{
 	{base.ErrUnknownOutcome, UnknownOutcome, "The commit may or may not have happened; check before running it again"},
 	{base.ErrFenced, Replaced, "This node was replaced and nothing was committed; reconnect and retry"},
+	{version.ErrNotFinalised, Unsupported, "The upgrade of this cluster has not been finalised"},
 	{base.ErrTooLarge, TooLarge, "Over a size limit; nothing was changed"},
 	{txn.ErrDeadlock, Conflict, "Deadlock found when trying to get lock; try restarting transaction"},
 	{txn.ErrConflict, Conflict, "Another transaction changed what this one read; try restarting transaction"},

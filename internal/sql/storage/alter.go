@@ -66,8 +66,9 @@ func (t *table) alter(ctx *sql.Context, edit func(*change) error) error {
 func (c *change) apply(ctx *sql.Context) (err error) {
 	c.rewrite = c.rewrite || !slices.Equal(c.from.def.Indexes[0].Parts, c.to.Indexes[0].Parts)
 	if !c.midRename { // or nothing could be computed yet
-		c.rewrite = c.rewrite || c.from.stale && keepsAny(c.to)
-		markComputed(c.to)
+		expressions := c.db.expressionVersion()
+		c.rewrite = c.rewrite || isStale(c.from.def, expressions) && keepsAny(c.to)
+		markComputed(c.to, expressions)
 	}
 	b := &build{db: c.db, from: c.from}
 	for i := range c.to.Indexes {

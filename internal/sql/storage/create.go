@@ -48,7 +48,7 @@ func (d *Database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.
 			return err
 		}
 		choosePadding(t, &t.Indexes[0])
-		markComputed(t)
+		markComputed(t, d.expressionVersion())
 		if t.Indexes[0].ID, err = d.newID(ctx, tx); err == nil && t.AutoColumn() >= 0 {
 			t.Counter, err = d.newCounter(ctx, tx, 0)
 		}

@@ -51,7 +51,7 @@ func (e *editor) writer(ctx *sql.Context) (*writer, error) {
 	tx, t, err := e.table.open(ctx)
 	if err != nil {
 		return nil, err
-	} else if t.layout.stale {
+	} else if t.isStale() {
 		return nil, errStale(t.Table)
 	}
 	w := writer{db: t.db, tx: tx, layout: t.layout}

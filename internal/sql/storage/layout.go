@@ -33,8 +33,7 @@ type layout struct {
 	bounds       map[int]bounds // by column, for those that have any
 	narrow       []int          // the columns that cannot hold every character
 	hasTimestamp bool
-	stale        bool // see isStale
-	auto         int  // the ordinal of the AUTO_INCREMENT column, or -1
+	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
 
 	whole        *row.Decoder // every column
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
@@ -49,7 +48,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 	if len(def.Indexes) == 0 {
 		return nil, errors.New("table has no index to hold its rows")
 	}
-	l = &layout{def: def, database: database, stale: isStale(def), auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
+	l = &layout{def: def, database: database, auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
 	if l.collation, err = catalog.ParseCollation(def.Collation); err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (t *table) PartitionRows(ctx *sql.Context, part sql.Partition) (sql.RowIter
 		}
 		it.index = current
 	}
-	if t.layout.stale && t.readsComputed(it.index) {
+	if t.isStale() && t.readsComputed(it.index) {
 		return nil, errStale(t.Table)
 	}
 	// A locking read must lock the row itself, as that is what writers lock.

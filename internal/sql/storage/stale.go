@@ -8,12 +8,24 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // A stored generated column, or an index on a virtual one, keeps the answers of the release
 // that computed them. If this release's may differ the table is stale: nothing that was
 // computed is read, and no row is written, until an ALTER TABLE has computed it all again.
+//
+// Which answers count as this release's follows the cluster version, not the build. Until
+// an upgrade is finalised, tables are stamped with the previous release's expression version
+// and none becomes stale, so the previous release can still serve every one of them.
+
+// expressionVersion returns the stamp for values that are computed in d now.
+func (d *Database) expressionVersion() int {
+	if d.m == nil { // a stand-in, which has no rows
+		return version.Oldest.Expressions()
+	}
+	return d.m.DB().ClusterVersion().Expressions()
+}
 
 // keeps reports whether the values of a column are computed and then stored.
 func keeps(t *catalog.Table, c catalog.Column) bool {
@@ -25,13 +37,21 @@ func keepsAny(t *catalog.Table) bool {
 }
 
 // markComputed is for a table whose computed values will all be this release's.
-func markComputed(t *catalog.Table) {
-	if t.Semantics = 0; keepsAny(t) {
-		t.Semantics = mend.Semantics
+func markComputed(t *catalog.Table, expressions int) {
+	t.Semantics = 0
+	if keepsAny(t) {
+		t.Semantics = expressions
 	}
 }
 
-func isStale(t *catalog.Table) bool { return t.Semantics != mend.Semantics && keepsAny(t) }
+// isStale accepts a later stamp that this build knows, as another node may have heard of a finalisation first.
+func isStale(t *catalog.Table, expressions int) bool {
+	return (t.Semantics < expressions || t.Semantics > latestExpressions) && keepsAny(t)
+}
+
+var latestExpressions = version.Latest.Expressions()
+
+func (t *table) isStale() bool { return isStale(t.layout.def, t.db.expressionVersion()) }
 
 // readsComputed reports whether a scan depends on what was computed. A virtual column may be made from a stored one.
 func (t *table) readsComputed(ix *index) bool {

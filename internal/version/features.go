@@ -1,0 +1,51 @@
+package version
+
+// Cluster is a cluster version. Each one names a change of a stored format or of the
+// protocol between nodes, and includes all the changes before it.
+type Cluster int
+
+// To declare a change, add a constant just above end, and its entry in features. The
+// numbers are stored, so those of a published release are never reordered or removed.
+const (
+	// Initial is everything in release 0.1.0.
+	Initial Cluster = iota + 1
+	// StoredSettings keeps the cluster's retention, and read-only modes, in the system database.
+	StoredSettings
+
+	end
+)
+
+var features = [end]Feature{
+	Initial:        {Release: "0.1.0", Summary: "the first formats"},
+	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
+}
+
+// This build can serve a store at any cluster version from Oldest to Latest.
+const (
+	Oldest = Initial
+	Latest = end - 1
+)
+
+// Feature describes what one cluster version adds.
+type Feature struct {
+	Release string // the first that has it
+	Summary string // for "varve upgrade" to list
+	// ChangesExpressions means that some SQL expression may answer differently than
+	// before, so values that were computed and stored must be computed again.
+	ChangesExpressions bool
+}
+
+// Feature describes c, which must be at most Latest.
+func (c Cluster) Feature() Feature { return features[c] }
+
+// Expressions returns the expression version that tables are stamped with at cluster
+// version c, when they store generated columns or have indexes on expressions.
+func (c Cluster) Expressions() int {
+	expressions := 1
+	for _, f := range features[Initial : c+1] {
+		if f.ChangesExpressions {
+			expressions++
+		}
+	}
+	return expressions
+}

@@ -1,0 +1,64 @@
+package version
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// ErrIncompatible means that two builds, or a build and a store, cannot work together. Trying again does not help.
+var ErrIncompatible = errors.New("incompatible versions")
+
+// Range is the cluster versions at which one build can serve.
+type Range struct{ Oldest, Latest Cluster }
+
+// Supported is the Range of this build.
+var Supported = Range{Oldest, Latest}
+
+// A process's name holds its Range, as in "NAME.v1-3@ADDRESS". Names are already in
+// etcd, in every greeting, in claims and in the system database's list of readers, and
+// release 0.1.0 passes them on untouched. So a node knows what a peer supports before
+// it connects, and even when that peer is paused or dead.
+const tagPrefix = ".v"
+
+// Tag returns the suffix that puts r in the name of a process.
+func (r Range) Tag() string { return fmt.Sprintf("%s%d-%d", tagPrefix, r.Oldest, r.Latest) }
+
+// RangeOf returns the Range in the name of a process. Release 0.1.0 put none there.
+func RangeOf(process string) Range {
+	name, _, _ := strings.Cut(process, "@")
+	_, tag, _ := strings.Cut(name, tagPrefix)
+	from, to, _ := strings.Cut(tag, "-")
+	oldest, _ := strconv.Atoi(from)
+	latest, _ := strconv.Atoi(to)
+	return Range{max(Cluster(oldest), Initial), max(Cluster(latest), Initial)}
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Latest {
+		return fmt.Sprintf("cluster version %d", r.Latest)
+	}
+	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Latest)
+}
+
+// CheckStore returns an ErrIncompatible, for the operator of a node with this Range, unless it can serve a store at c.
+func (r Range) CheckStore(c Cluster) error {
+	switch {
+	case c > r.Latest:
+		return fmt.Errorf("%w: the store has been upgraded to cluster version %d, and this build of Varve supports only %v; "+
+			"the store is intact, but needs a newer build", ErrIncompatible, c, r)
+	case c < r.Oldest:
+		return fmt.Errorf("%w: the store is at cluster version %d, and this build of Varve supports only %v; "+
+			`run the release before this one first, and "varve upgrade --finalise" with it`, ErrIncompatible, c, r)
+	}
+	return nil
+}
+
+// CheckPeer returns an ErrIncompatible unless there is a cluster version at which both builds can serve.
+func (r Range) CheckPeer(peer Range) error {
+	if max(r.Oldest, peer.Oldest) > min(r.Latest, peer.Latest) {
+		return fmt.Errorf("%w: its build supports %v, and this one %v; upgrade one release at a time", ErrIncompatible, peer, r)
+	}
+	return nil
+}

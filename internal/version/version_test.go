@@ -1,0 +1,48 @@
+package version
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestEveryClusterVersionIsDescribed(t *testing.T) {
+	for c := Initial; c <= Latest; c++ {
+		if f := c.Feature(); f.Release == "" || f.Summary == "" {
+			t.Errorf("cluster version %d has no entry in features", c)
+		}
+	}
+	if got := Initial.Expressions(); got != 1 {
+		t.Errorf("release 0.1.0 stamps tables with expression version 1, not %d", got)
+	}
+}
+
+func TestAGateOnlyRises(t *testing.T) {
+	var g Gate
+	if g.Current() != Oldest || g.Active(Latest) {
+		t.Fatalf("a new gate is at %d", g.Current())
+	}
+	g.Raise(Latest)
+	g.Raise(Oldest)
+	if !g.Active(Latest) {
+		t.Fatalf("the gate fell to %d", g.Current())
+	}
+}
+
+func TestRangesInNames(t *testing.T) {
+	for name, want := range map[string]Range{
+		"0a1b-00ff@node.v3-4.example:7000":     {Initial, Initial},
+		"0a1b-00ff":                            {Initial, Initial},
+		"0a1b-00ff" + Range{2, 15}.Tag():       {2, 15},
+		"0a1b-00ff.v1-2@node.v3-4.example:700": {1, 2},
+	} {
+		if got := RangeOf(name); got != want {
+			t.Errorf("%s: %v, want %v", name, got, want)
+		}
+	}
+	r := Range{2, 4}
+	for c, fits := range map[Cluster]bool{1: false, 2: true, 4: true, 5: false} {
+		if errors.Is(r.CheckStore(c), ErrIncompatible) == fits || errors.Is(r.CheckPeer(Range{c, c}), ErrIncompatible) == fits {
+			t.Errorf("%v with cluster version %d: fits should be %t", r, c, fits)
+		}
+	}
+}
