@@ -1,0 +1,70 @@
+// Package expr holds typed scalar expressions, and evaluates them as MySQL does.
+//
+// A Builder makes each node from operands whose types are known, and settles there
+// and then the result's type, its collation, and every coercion of an operand.
+// Evaluation never has to guess a type from a value.
+//
+// Invariants:
+//   - A node is immutable and holds nothing of a session, so sessions share it.
+//     Whatever one execution must remember is kept in its Env.
+//   - Whether a node is built from a Param does not change its meaning. A builder
+//     that needs an operand's value asks Constant, which ties the plan to that value.
+//   - go-mysql-server's functions see only values, through one adapter.
+package expr
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// Expr is a scalar expression.
+//
+// Its values have the Go types in which go-mysql-server holds those of Type, but an
+// integer may be of any width. NULL is nil. A large string, blob or JSON value may be a
+// sql.AnyWrapper that has not been read from the store yet.
+type Expr interface {
+	Eval(env *Env) (any, error)
+	Type() sql.Type
+	// Nullable is false only if the value is never NULL.
+	Nullable() bool
+
+	// Children returns the operands. The caller must not modify the slice.
+	Children() []Expr
+	// WithChildren returns a copy with other operands of the same types.
+	WithChildren(children []Expr) Expr
+
+	// String prints the expression as SQL, for EXPLAIN and for error messages.
+	String() string
+}
+
+// ColumnID identifies a column of a table, or a computed value, within one statement.
+// Each mention of a table has IDs of its own. No column has the ID 0.
+type ColumnID int32
+
+// Env is the state of one execution of a statement. It is for one goroutine.
+type Env struct {
+	Ctx    *sql.Context
+	Params []any
+
+	// Columns holds the current value of every column, by ColumnID. An operator
+	// yields a row by writing its columns here, so a correlated subquery reads an
+	// outer column just as it reads its own.
+	Columns []any
+
+	// Executor runs subqueries. It is a plan.Executor, which this package cannot name.
+	Executor any
+
+	state map[any]any
+}
+
+// State returns what a node keeps during one execution. It is zero at first.
+func State[T any](env *Env, node any) *T {
+	if kept, ok := env.state[node]; ok {
+		return kept.(*T)
+	}
+	if env.state == nil {
+		env.state = map[any]any{}
+	}
+	fresh := new(T)
+	env.state[node] = fresh
+	return fresh
+}

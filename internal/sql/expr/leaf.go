@@ -1,0 +1,75 @@
+package expr
+
+import (
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// Column is a reference to a column.
+type Column struct {
+	ID   ColumnID
+	Name string // only for printing
+	T    sql.Type
+	// Null says that it may be NULL where this reference stands, which above an outer
+	// join is true even of a NOT NULL column.
+	Null bool
+	// Of is the expression that computes it, or nil for a column of a table. A builder
+	// looks there for what the type does not say, such as a collation's coercibility.
+	Of Expr
+}
+
+func (c *Column) Eval(env *Env) (any, error) { return env.Columns[c.ID], nil }
+func (c *Column) Type() sql.Type             { return c.T }
+func (c *Column) Nullable() bool             { return c.Null }
+func (c *Column) Children() []Expr           { return nil }
+func (c *Column) WithChildren([]Expr) Expr   { return c }
+func (c *Column) String() string             { return c.Name }
+
+// Literal is a constant.
+type Literal struct {
+	Value any
+	T     sql.Type
+}
+
+func (l *Literal) Eval(*Env) (any, error)   { return l.Value, nil }
+func (l *Literal) Type() sql.Type           { return l.T }
+func (l *Literal) Nullable() bool           { return l.Value == nil }
+func (l *Literal) Children() []Expr         { return nil }
+func (l *Literal) WithChildren([]Expr) Expr { return l }
+func (l *Literal) String() string           { return spell(l.Value, l.T) }
+
+// Param is a value that is constant during an execution, but may differ in the next: a
+// placeholder, a literal that was lifted out of the text, or a procedure's variable.
+type Param struct {
+	Index int // in Env.Params
+	T     sql.Type
+	Null  bool
+
+	// Sample is its value in the execution that the plan is being made for. Estimates
+	// may use it freely. Anything that decides an answer must call Constant.
+	Sample any
+	// Pinned says that the plan is right only for that value.
+	Pinned bool
+}
+
+func (p *Param) Eval(env *Env) (any, error) { return env.Params[p.Index], nil }
+func (p *Param) Type() sql.Type             { return p.T }
+func (p *Param) Nullable() bool             { return p.Null }
+func (p *Param) Children() []Expr           { return nil }
+func (p *Param) WithChildren([]Expr) Expr   { return p }
+func (p *Param) String() string             { return "?" + strconv.Itoa(p.Index+1) }
+
+// Constant returns the value of a Literal or a Param. It pins a Param, so that the plan
+// is not used for another value. Call it only while planning, and only where the value
+// decides a type or a meaning, as the digits of ROUND do.
+func Constant(e Expr) (value any, ok bool) {
+	switch e := e.(type) {
+	case *Literal:
+		return e.Value, true
+	case *Param:
+		e.Pinned = true
+		return e.Sample, true
+	}
+	return nil, false
+}

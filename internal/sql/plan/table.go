@@ -1,0 +1,139 @@
+package plan
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Table is one version of a stored table, or a virtual table such as those of
+// information_schema. Sessions share it, and it finds their transactions through the Env.
+type Table interface {
+	Schema() *Schema
+
+	// Read yields the rows on a scan's path. Before each call of yield it writes the scan's
+	// columns to env. It returns yield's error as it is. It sees none of the writes made during it.
+	Read(env *expr.Env, scan *Scan, yield func() error) error
+
+	// Prefetcher returns a way to warm the cache for many reads of a scan at once, or nil.
+	Prefetcher(env *expr.Env, scan *Scan) Prefetcher
+
+	// Statistics never fails. What cannot be learnt at once is guessed.
+	Statistics() Statistics
+}
+
+// Prefetcher gathers the keys that a scan would read under different outer rows. It adds
+// nothing to the transaction's read set and takes no lock, so no answer depends on it.
+type Prefetcher interface {
+	// Add notes the scan's ranges for the outer row that is now in the Env.
+	Add()
+	// Fetch loads what has been noted, in parallel.
+	Fetch() error
+}
+
+// Statistics estimates from the tree's interior pages and from small samples, never from a scan.
+type Statistics interface {
+	Rows(env *expr.Env) float64
+	// RowsIn estimates the rows in ranges whose bounds can be evaluated in env.
+	RowsIn(env *expr.Env, index *Index, ranges []Range) float64
+	// RowsPerKey estimates how many rows share one value of an index's first parts.
+	RowsPerKey(env *expr.Env, index *Index, parts int) float64
+	// RowsPerPage estimates how many of an index's entries one trip to the store brings.
+	RowsPerPage(env *expr.Env, index *Index) float64
+}
+
+// Schema describes a table to the binder and the optimiser.
+type Schema struct {
+	Database, Name string
+	Columns        []TableColumn
+	// Indexes begins with the one that holds the rows. That has no parts if there is no primary key.
+	Indexes []*Index
+}
+
+// TableColumn describes a column of a table.
+type TableColumn struct {
+	Name          string
+	Type          sql.Type
+	Nullable      bool
+	AutoIncrement bool
+	Hidden        bool   // * leaves it out
+	Internal      bool   // it exists for an index on an expression, and has no name that SQL can use
+	Generated     string // the SQL that computes it, if any does
+}
+
+// Index describes an index.
+type Index struct {
+	Name string
+	// Parts are the ordinals of the columns that a Range can constrain, in key order. For an
+	// index that is not unique they go on past the Declared ones, into the primary key.
+	Parts    []int
+	Declared int
+	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
+	// Exact says that a Read yields just the rows in its ranges, in the order of Parts. Otherwise,
+	// as with an index on a prefix, it may yield others too, and has no useful order.
+	Exact bool
+	// Covered lists the columns that can be had without reading the row.
+	Covered []int
+}
+
+// Scan reads a table.
+type Scan struct {
+	Table   Table
+	Alias   string
+	Columns []ScanColumn
+	// RowKey, unless it is 0, gets the []byte that identifies the row to a write.
+	RowKey expr.ColumnID
+	Access txn.Access // the lock that the client asked for, or that a write needs
+	Hints  []IndexHint
+
+	// Paths are read one after another, and a row that two of them reach is yielded once.
+	// With none, the whole table is read.
+	Paths []Path
+	// Ordered says that something relies on the order of its one path.
+	Ordered bool
+	// Demand is how many rows the plan expects to take, to guide reading ahead. 0 means all.
+	Demand int64
+}
+
+// ScanColumn puts a column of the table, by its ordinal, into a column of the statement.
+type ScanColumn struct {
+	ID      expr.ColumnID
+	Ordinal int
+}
+
+// IndexHint is USE, FORCE or IGNORE INDEX.
+type IndexHint struct {
+	Ignore, Force bool
+	Indexes       []*Index
+}
+
+// Path is the part of an index that a scan reads: the union of some ranges, in key order.
+type Path struct {
+	Index      *Index
+	Ranges     []Range // one with no constraint is the whole index
+	Descending bool
+}
+
+// Range gives values for an index's first parts, and then bounds for the next. Its
+// expressions read only parameters and outer columns, and are evaluated as a Read begins.
+type Range struct {
+	// Equal lists for each of the first parts the values that it may have.
+	Equal [][]Point
+	// A row must be within all the bounds. If there is any, it is not NULL in that part.
+	Low, High []Bound
+	// NotNull leaves out NULL in the next part, even if that has no bound.
+	NotNull bool
+}
+
+// Point is one value of a part. A NULL matches no row, unless MatchesNull is set, as for <=>.
+type Point struct {
+	Value       expr.Expr
+	MatchesNull bool
+}
+
+// Bound is one end of a range. If it is NULL, the range is empty.
+type Bound struct {
+	Value     expr.Expr
+	Inclusive bool
+}
