@@ -14,6 +14,7 @@ package expr
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // Expr is a scalar expression.
@@ -52,6 +53,9 @@ type Env struct {
 
 	// Executor runs subqueries. It is a plan.Executor, which this package cannot name.
 	Executor any
+
+	// OK is the reply to a write, once it has run.
+	OK types.OkResult
 
 	state map[any]any
 }

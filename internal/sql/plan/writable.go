@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
+)
+
+// Writable is a stored table.
+type Writable interface {
+	Table
+
+	// Default returns a column's default, in which column i has the ID i+1, or nil if it declares none.
+	Default(ctx *sql.Context, ordinal int) (expr.Expr, error)
+	// Triggers returns nil if the table has none.
+	Triggers(ctx *sql.Context) (Triggers, error)
+	// Referenced reports whether a foreign key refers to the table.
+	Referenced() bool
+
+	// Writer returns the table as one statement writes it, in the session's transaction.
+	Writer(env *expr.Env) (Writer, error)
+}
+
+// Writer changes rows, and keeps the table's indexes and constraints. A row has a value for every
+// column, with each TIMESTAMP in the session's time zone. A change that breaks a constraint is
+// undone with all its cascades. After any other error the caller must undo the statement.
+type Writer interface {
+	// Fetch locks the row with a RowKey and returns it as it is now. Its Values are nil
+	// if it has gone. Its virtual columns are computed only if they are asked for.
+	Fetch(key []byte, virtual bool) (StoredRow, error)
+
+	// Convert returns a value as a column stores it. If the value does not fit, it returns the nearest
+	// that does, and a misfit that names the row by its number.
+	Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error)
+	// Default returns the default of a column in a row, or false if it declares none.
+	Default(ordinal int, row sql.Row) (v any, from sql.Type, ok bool, err error)
+	// Stamp sets the columns that are ON UPDATE CURRENT_TIMESTAMP, other than those that are kept.
+	Stamp(row sql.Row, kept func(ordinal int) bool)
+	// Generate computes the generated columns. It goes on after a misfit, and returns the first.
+	Generate(row sql.Row, rowNumber int) (misfit, err error)
+	// Reserve takes count consecutive AUTO_INCREMENT numbers, all above a given one.
+	Reserve(count int, above uint64) (Numbers, error)
+
+	// Insert and Update return a *Duplicate if another row has one of the unique keys.
+	Insert(row sql.Row) error
+	Update(old StoredRow, row sql.Row) error
+	Delete(old StoredRow) error
+	// DeleteAll follows no foreign key. It returns how many rows there were.
+	DeleteAll() (int, error)
+	Truncate() error
+
+	// Stalls returns how often the transaction has waited for the store.
+	Stalls() int64
+	// Prefetch loads in parallel the pages that the unique keys and foreign keys of some changes will need.
+	Prefetch(changes []Change) error
+}
+
+// StoredRow is a row that a Writer has read.
+type StoredRow struct {
+	Key    []byte
+	Stored kv.Value
+	Values sql.Row
+}
+
+// Change is a row before and after a write. Either may be nil.
+type Change struct{ Old, New sql.Row }
+
+// Numbers is First, First+Step and so on, up to Last.
+type Numbers struct{ First, Step, Last uint64 }
+
+// Duplicate is the error of a row that has a unique key of another.
+type Duplicate struct {
+	Existing []byte // the other's RowKey
+	// Describe returns MySQL's error, which REPLACE and upserts seldom need.
+	Describe func() error
+}
+
+func (d *Duplicate) Error() string { return d.Describe().Error() }
+func (d *Duplicate) Unwrap() error { return d.Describe() }
+
+// Moment is when a trigger fires. Its Event is Insert, Update or Delete.
+type Moment struct {
+	After bool
+	Event WriteKind
+}
+
+// Triggers is the triggers of one table.
+type Triggers interface {
+	Has(at Moment) bool
+	// Fire runs those of one moment. They may change row, which like old may be nil.
+	Fire(ctx *sql.Context, at Moment, old, row sql.Row) error
+}
