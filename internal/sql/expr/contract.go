@@ -192,3 +192,11 @@ type Accumulator interface {
 
 // NewAccumulator returns the accumulator of an empty group.
 func (a *Aggregate) NewAccumulator() Accumulator { panic("todo") }
+
+// SystemVariable returns @@name. The scope is "session", "global" or "default".
+func (b *Builder) SystemVariable(name, scope string) (Expr, error)  { panic("todo") }
+func (b *Builder) UserVariable(name string) (Expr, error)           { panic("todo") }
+func (b *Builder) AssignVariable(name string, v Expr) (Expr, error) { panic("todo") }
+
+// Shape returns what Column.Of is for a column that holds the aggregate's result, or nil.
+func (a *Aggregate) Shape() Expr { panic("todo") }

@@ -42,6 +42,9 @@ type Statement struct {
 	Params     []*expr.Param
 	Privileges []Privilege
 
+	// Unshared says that the plan holds only for the execution that it was bound for.
+	Unshared bool
+
 	// CountsFoundRows is SQL_CALC_FOUND_ROWS. It is the Limit that is to go on counting.
 	CountsFoundRows *Limit
 

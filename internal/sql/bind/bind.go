@@ -1,0 +1,263 @@
+// Package bind turns a syntax tree into a plan that can run: name resolution and type checking.
+//
+// It resolves every name to a column's identity and settles every type, once, so nothing
+// after it matches by name. The plan that it makes is the plainest one, of nested loops and
+// full scans, and is the reference that the optimiser's plans are tested against.
+//
+// Invariants:
+//   - It never writes to the syntax tree, which sessions share.
+//   - It lists every privilege that the plan needs.
+//   - A view, a trigger or a procedure reaches no database but its own.
+//   - What it does not know it refuses. It never drops a clause.
+package bind
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Catalog finds what a statement names.
+type Catalog interface {
+	// Relation returns an error if there is no such table or view, or the account may not know of it.
+	Relation(ctx *sql.Context, name Name) (Relation, error)
+}
+
+// Name is a reference to a table or a view.
+type Name struct {
+	Database, Table string
+	AsOf            any // the value after AS OF, or nil for the present
+	// Within is the database of the stored code that has the reference, if any has. A table
+	// of information_schema then shows only that database.
+	Within string
+}
+
+// Relation is a table or a view.
+type Relation struct {
+	Table plan.Table
+	View  *View
+}
+
+// View is a stored query.
+type View struct {
+	Query   sqlparser.SelectStatement
+	Columns sqlparser.Columns // none, if they are named by the query
+}
+
+// Options is what a statement's meaning depends on, other than its text and the catalog.
+type Options struct {
+	Database string // the current one
+	// Confined says that the statement is part of a trigger or a procedure of Database.
+	Confined bool
+	Params   []*expr.Param
+	// Variable returns the variable of a procedure or a trigger that a name stands for, or nil.
+	Variable func(qualifier, name string) *expr.Param
+	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.
+	Star func(*sqlparser.StarExpr, []plan.Result)
+	// Builder makes the expressions. If it is nil, there are only the built-in functions.
+	Builder *expr.Builder
+}
+
+// These limits keep any statement from taking a node's stack, memory or time. The first
+// two are MySQL's.
+const (
+	maxNesting = 63      // of queries
+	maxTables  = 61      // in one FROM
+	maxDepth   = 10_000  // of expressions, through views too
+	maxColumns = 500_000 // in all, which views that each use the one before twice soon reach
+)
+
+// binder binds one statement. Its methods fail by panicking with a failure, which catch
+// recovers, since nearly every line would otherwise have an error to pass up.
+type binder struct {
+	ctx     *sql.Context
+	catalog Catalog
+	options Options
+	build   *expr.Builder
+	out     *plan.Statement
+
+	sources      []*source                // every mention of a table or a view
+	owners       map[expr.ColumnID]*block // of the columns that names have been resolved to
+	dependencies []dependency
+	aggregating  []*scope // those of the aggregates whose arguments are being bound
+	depth        int
+}
+
+type failure struct{ err error }
+
+func fail(err error) { panic(failure{err}) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		fail(err)
+	}
+	return v
+}
+
+func catch(err *error) {
+	switch r := recover().(type) {
+	case nil:
+	case failure:
+		*err = r.err
+	default:
+		panic(r)
+	}
+}
+
+func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, args...)) }
+
+func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *scope) {
+	b := &binder{ctx: ctx, catalog: catalog, options: options, build: options.Builder, owners: map[expr.ColumnID]*block{}}
+	b.out = &plan.Statement{Params: options.Params, Columns: 1}
+	if b.build == nil {
+		b.build = &expr.Builder{Ctx: ctx}
+	}
+	names := &namespace{database: options.Database, confined: options.Confined}
+	return b, &scope{namespace: names, block: &block{clause: inFieldList}}
+}
+
+// Statement binds a query or a write. The caller deals with a query's INTO.
+func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, options Options) (_ *plan.Statement, err error) {
+	defer catch(&err)
+	b, top := newBinder(ctx, catalog, options)
+	switch ast := ast.(type) {
+	case sqlparser.SelectStatement:
+		b.selectStatement(top, ast)
+	default:
+		refuse("This statement is not supported here: %.80s", sqlparser.String(ast))
+	}
+	for _, source := range b.sources {
+		if source.read || !source.written {
+			b.need(sql.PrivilegeType_Select, source.database, source.table)
+		}
+	}
+	return b.out, nil
+}
+
+func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
+	top.into = ast.GetInto()
+	rel := b.query(top, ast)
+	if ast.GetInto() == nil {
+		rel = b.shown(rel)
+	}
+	b.out.Root, b.out.Results = rel.node, resultsOf(rel.columns)
+	if countsFoundRows(ast) {
+		b.out.CountsFoundRows = rel.limit
+	}
+}
+
+func countsFoundRows(ast sqlparser.SelectStatement) bool {
+	for {
+		switch query := ast.(type) {
+		case *sqlparser.SetOp:
+			ast = query.Left
+		case *sqlparser.ParenSelect:
+			ast = query.Select
+		case *sqlparser.Select:
+			return query.QueryOpts.SQLCalcFoundRows
+		default:
+			return false
+		}
+	}
+}
+
+func resultsOf(columns []*column) []plan.Result {
+	results := make([]plan.Result, len(columns))
+	for i, c := range columns {
+		results[i] = plan.Result{Name: c.name, Value: c.Column, Table: c.table, Ordinal: c.ordinal}
+		if c.source != nil {
+			results[i].Alias = c.source.alias
+		}
+	}
+	return results
+}
+
+// TableExpression binds the text of a default, a generated column or a CHECK. The table's
+// column i has the ColumnID i+1.
+func TableExpression(ctx *sql.Context, schema *plan.Schema, text string) (_ expr.Expr, err error) {
+	ast, err := parseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	return TableSyntax(ctx, schema, ast)
+}
+
+// TableSyntax is TableExpression for what has been parsed.
+func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (_ expr.Expr, err error) {
+	defer catch(&err)
+	b, top := newBinder(ctx, nil, Options{Database: schema.Database, Confined: true})
+	table := &source{alias: schema.Name, database: schema.Database}
+	for i, c := range schema.Columns {
+		table.columns = append(table.columns, &column{Column: b.newColumn(c.Name, c.Type, true), name: c.Name, source: table, ordinal: i})
+	}
+	top.visible = tables{sources: []*source{table}, columns: table.columns}
+	top.storedWithTable = true
+	return b.scalar(top, ast), nil
+}
+
+// need records that the statement needs a privilege.
+func (b *binder) need(privilege sql.PrivilegeType, database, table string) {
+	p := plan.Privilege{Type: privilege, Database: database, Table: table}
+	if !slices.Contains(b.out.Privileges, p) {
+		b.out.Privileges = append(b.out.Privileges, p)
+	}
+}
+
+// newColumn returns a column that nothing defines yet.
+func (b *binder) newColumn(name string, t sql.Type, nullable bool) *expr.Column {
+	if b.out.Columns > maxColumns {
+		fail(sqlerr.TooDeep.New("The statement is too large, with its views written out"))
+	}
+	return &expr.Column{ID: b.out.NewColumn(), Name: name, T: t, Null: nullable}
+}
+
+// define returns a new column with e as its value, and adds that to a list for a Project.
+func (b *binder) define(list *[]plan.Assignment, name string, e expr.Expr) *expr.Column {
+	c := b.newColumn(name, e.Type(), e.Nullable())
+	c.Of = e
+	if same, ok := e.(*expr.Column); ok {
+		c.Of = same.Of
+	}
+	*list = append(*list, plan.Assignment{ID: c.ID, Value: e})
+	b.dependencies = append(b.dependencies, dependency{on: e, columns: []expr.ColumnID{c.ID}})
+	return c
+}
+
+// asColumn is define, unless e is a column already.
+func (b *binder) asColumn(list *[]plan.Assignment, name string, e expr.Expr) *expr.Column {
+	if c, ok := e.(*expr.Column); ok {
+		return c
+	}
+	return b.define(list, name, e)
+}
+
+func project(input plan.Node, computed []plan.Assignment) plan.Node {
+	if len(computed) == 0 {
+		return input
+	}
+	return &plan.Project{Input: input, Computed: computed}
+}
+
+// filter takes a condition that may be nil.
+func filter(input plan.Node, condition expr.Expr) plan.Node {
+	if condition == nil {
+		return input
+	}
+	return &plan.Filter{Input: input, Conditions: conjuncts(condition)}
+}
+
+func conjuncts(condition expr.Expr) (all []expr.Expr) {
+	and, ok := condition.(*expr.And)
+	if !ok {
+		return []expr.Expr{condition}
+	}
+	for _, operand := range and.Operands {
+		all = append(all, conjuncts(operand)...)
+	}
+	return all
+}

@@ -1,0 +1,202 @@
+package bind
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// cte is a common table expression. As in MySQL, it is bound only when something reads it.
+type cte struct {
+	ast       *sqlparser.CommonTableExpr
+	scope     *scope // that its query sees
+	recursive bool   // it is under WITH RECURSIVE
+
+	bound   *plan.CTE
+	columns []*column
+	binding bool // its query is being bound, so a reference is a recursive one
+	step    int  // the nesting of the recursive branch that may refer to it now, or 0
+}
+
+// with returns a scope that has the common table expressions of a clause, which may be
+// nil. What is bound in that scope must then be passed to its defineCTEs.
+func (b *binder) with(s *scope, ast *sqlparser.With) *scope {
+	if ast == nil {
+		return s
+	}
+	inside := s.inner(tables{})
+	for _, def := range ast.Ctes {
+		if slices.ContainsFunc(inside.ctes, func(c *cte) bool { return c.named(def.As.String()) }) {
+			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", def.As))
+		}
+		c := &cte{ast: def, scope: s.inner(tables{}), recursive: ast.Recursive}
+		c.scope.ctes = inside.ctes
+		if inside.ctes = append(slices.Clip(inside.ctes), c); ast.Recursive {
+			c.scope.ctes = inside.ctes
+		}
+	}
+	return inside
+}
+
+func (s *scope) defineCTEs(input plan.Node) plan.Node {
+	with := &plan.With{Input: input}
+	for _, c := range s.ctes {
+		if c.bound != nil {
+			with.CTEs = append(with.CTEs, c.bound)
+		}
+	}
+	if len(with.CTEs) == 0 {
+		return input
+	}
+	return with
+}
+
+func (c *cte) named(name string) bool { return strings.EqualFold(c.ast.As.String(), name) }
+
+func (s *scope) findCTE(table sqlparser.TableName) *cte {
+	for ; s != nil && table.DbQualifier.IsEmpty(); s = s.outer {
+		if i := slices.IndexFunc(s.ctes, func(c *cte) bool { return c.named(table.Name.String()) }); i >= 0 {
+			return s.ctes[i]
+		}
+	}
+	return nil
+}
+
+func (b *binder) readCTE(s *scope, c *cte, alias string) *source {
+	switch {
+	case c.binding && c.bound == nil:
+		fail(errNeedsSeed.New("Recursive Common Table Expression '%s' should be a UNION whose first queries are not recursive", c.ast.As))
+	case c.binding && c.step != s.block.nesting:
+		fail(errRecursiveTwice.New("In a recursive query block of Recursive Common Table Expression '%s', "+
+			"the recursive table must be referenced only once, and not in any subquery", c.ast.As))
+	case c.binding:
+		c.step = 0
+	case c.bound == nil:
+		b.bindCTE(c)
+	}
+	scan := &plan.CTEScan{CTE: c.bound, Alias: alias, LastRound: c.binding}
+	found := &source{alias: alias, node: scan}
+	for _, defined := range c.columns {
+		own := *defined
+		own.Column, own.source = b.newColumn(alias+"."+own.name, own.T, own.Null), found
+		scan.Columns, found.columns = append(scan.Columns, own.ID), append(found.columns, &own)
+		b.dependencies = append(b.dependencies,
+			dependency{on: own.Column, columns: []expr.ColumnID{defined.ID}}, dependency{on: defined.Column, columns: []expr.ColumnID{own.ID}})
+	}
+	return found
+}
+
+func (b *binder) bindCTE(c *cte) {
+	b.enter()
+	c.binding = true
+	query := c.ast.Expr.(*sqlparser.Subquery).Select
+	for inner, ok := query.(*sqlparser.ParenSelect); ok; inner, ok = query.(*sqlparser.ParenSelect) {
+		query = inner.Select
+	}
+	if union, ok := query.(*sqlparser.SetOp); ok && c.recursive && isUnion(union.Type) && c.isReadBy(union) {
+		b.bindRecursion(c, union)
+	} else if c.recursive && c.isReadBy(query) {
+		fail(errNeedsUnion.New("Recursive Common Table Expression '%s' should contain a UNION", c.ast.As))
+	} else {
+		c.seed(b.shown(b.query(c.scope, query)))
+	}
+	c.binding = false
+	b.depth--
+}
+
+func (c *cte) seed(rel relation) {
+	c.bound = &plan.CTE{Name: c.ast.As.String(), Seed: plan.Branch{Input: rel.node, Values: rel.values()}}
+	for i, name := range columnNames(rel, c.ast.Columns) {
+		own := *rel.columns[i]
+		own.name, own.hidden = name, false
+		c.columns, c.bound.Types = append(c.columns, &own), append(c.bound.Types, own.T)
+	}
+}
+
+// bindRecursion takes the columns' types from the queries that are not recursive.
+func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
+	queries, distinct := unionBranches(union)
+	first := slices.IndexFunc(queries, c.isReadBy)
+	if first == 0 {
+		fail(errNeedsSeed.New("Recursive Common Table Expression '%s' should have one or more non-recursive query blocks followed by one or more recursive ones", c.ast.As))
+	}
+	if len(union.OrderBy) > 0 || union.With != nil || first < distinct && distinct < len(queries) {
+		refuse("ORDER BY, WITH, and UNION ALL after a recursive UNION are not supported in a recursive common table expression")
+	}
+	seeds := make([]relation, first)
+	for i := range seeds {
+		seeds[i] = b.query(c.scope, queries[i])
+	}
+	c.seed(b.combine(plan.UnionAll, seeds, min(distinct, first)))
+	c.bound.Distinct = distinct > first
+	for i, own := range c.columns {
+		c.bound.Types[i] = widened(own.T)
+		c.bound.Seed.Values[i] = b.build.Cast(own.Column, c.bound.Types[i], own.name)
+		own.Column = b.newColumn(own.name, c.bound.Types[i], true)
+	}
+	for _, query := range queries[first:] {
+		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query))
+	}
+	_, c.bound.Limit = b.limit(c.scope, nil, union.Limit)
+}
+
+// widened leaves room for what later rounds make of a seed such as 1.
+func widened(t sql.Type) sql.Type {
+	if types.IsInteger(t) && t != types.Uint64 {
+		return types.Int64
+	} else if text, ok := t.(sql.StringType); ok && types.IsTextOnly(t) {
+		return types.CreateLongText(text.Collation())
+	}
+	return t
+}
+
+func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement) plan.Branch {
+	c.step = c.scope.block.nesting + 1
+	rel := b.query(c.scope, query)
+	switch {
+	case c.step != 0:
+		fail(errNeedsSeed.New("Recursive Common Table Expression '%s' should have its non-recursive query blocks first", c.ast.As))
+	case len(rel.columns) != len(c.columns):
+		fail(errUnequalBranches.New("The used SELECT statements have a different number of columns"))
+	case rel.from == nil || rel.from.block.isGrouped() || len(rel.from.block.windows) > 0:
+		fail(errRecursiveGroup.New("Recursive Common Table Expression '%s' can contain neither aggregation nor window functions in recursive query block", c.ast.As))
+	case rel.limit != nil || rel.from.block.ast.QueryOpts.Distinct:
+		refuse("LIMIT and DISTINCT are not supported in the recursive query of a common table expression; put them on its UNION")
+	}
+	plan.Walk(rel.node, func(n plan.Node) {
+		if join, ok := n.(*plan.Join); ok && (join.Kind != plan.InnerJoin && c.isScannedIn(join.Right) || join.Kind == plan.FullJoin && c.isScannedIn(join.Left)) {
+			fail(errRecursiveJoin.New("In a recursive query block of Recursive Common Table Expression '%s', the recursive table cannot be on the inner side of an outer join", c.ast.As))
+		}
+	})
+	step := plan.Branch{Input: rel.node}
+	for i, value := range rel.values() {
+		step.Values = append(step.Values, b.build.Cast(value, c.bound.Types[i], c.columns[i].name))
+	}
+	return step
+}
+
+func (c *cte) isScannedIn(root plan.Node) (found bool) {
+	plan.Walk(root, func(n plan.Node) {
+		scan, ok := n.(*plan.CTEScan)
+		found = found || ok && scan.CTE == c.bound
+	})
+	return found
+}
+
+// isReadBy reports whether a query names c as a table.
+func (c *cte) isReadBy(query sqlparser.SelectStatement) (found bool) {
+	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if aliased, ok := node.(*sqlparser.AliasedTableExpr); ok {
+			table, ok := aliased.Expr.(sqlparser.TableName)
+			found = found || ok && table.DbQualifier.IsEmpty() && c.named(table.Name.String())
+		}
+		return !found, nil
+	}, query)
+	return found
+}

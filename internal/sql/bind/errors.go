@@ -1,0 +1,46 @@
+package bind
+
+import "github.com/varvedb/varve/internal/sql/sqlerr"
+
+func code(number int, state string) sqlerr.Code { return sqlerr.Code{Number: number, State: state} }
+
+// These are MySQL's codes for mistakes in a query.
+var (
+	errOtherDatabase    = code(1044, "42000")
+	errNoDatabase       = code(1046, "3D000")
+	errUnknownTable     = code(1051, "42S02")
+	errAmbiguous        = code(1052, "23000")
+	errUnknownColumn    = code(1054, "42S22")
+	errNotGrouped       = code(1055, "42000")
+	errCannotGroup      = code(1056, "42000")
+	errDuplicateColumn  = code(1060, "42S21")
+	errDuplicateAlias   = code(1066, "42000")
+	errNoTables         = code(1096, "HY000")
+	errMisplacedGroup   = code(1111, "HY000")
+	errTooManyTables    = code(1116, "HY000")
+	errRowWidth         = code(1136, "21S01")
+	errMixedGroup       = code(1140, "42000")
+	errUnknownIndex     = code(1176, "42000")
+	errUnequalBranches  = code(1222, "21000")
+	errOperandColumns   = code(1241, "21000")
+	errForwardReference = code(1247, "42S22")
+	errNeedsAlias       = code(1248, "42000")
+	errColumnList       = code(1353, "HY000")
+	errViewRecursion    = code(1462, "HY000")
+	errTooNested        = code(1473, "HY000")
+	errArgumentCount    = code(1582, "42000")
+	errUnknownLocked    = code(3568, "HY000")
+	errNeedsUnion       = code(3573, "HY000")
+	errNeedsSeed        = code(3574, "HY000")
+	errRecursiveGroup   = code(3575, "HY000")
+	errRecursiveJoin    = code(3576, "HY000")
+	errRecursiveTwice   = code(3577, "HY000")
+	errUnknownWindow    = code(3579, "HY000")
+	errWindowCycle      = code(3580, "HY000")
+	errWindowInherits   = code(3581, "HY000")
+	errWindowFrame      = code(3586, "HY000")
+	errRangeOrder       = code(3587, "HY000")
+	errDuplicateWindow  = code(3591, "HY000")
+	errMisplacedWindow  = code(3593, "HY000")
+	errNotGroupingKey   = code(3602, "HY000")
+)

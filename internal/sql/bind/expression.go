@@ -1,0 +1,206 @@
+package bind
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+)
+
+// scalar binds an expression that has one value.
+func (b *binder) scalar(s *scope, ast sqlparser.Expr) expr.Expr {
+	b.enter()
+	e := b.scoped(s, ast)
+	if e == nil {
+		e = must(translator{build: b.build, operand: func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }}.translate(ast))
+	}
+	b.depth--
+	return e
+}
+
+func (b *binder) enter() {
+	if b.depth++; b.depth > maxDepth {
+		fail(sqlerr.TooDeep.New("The statement is nested more than %d deep", maxDepth))
+	}
+}
+
+// scoped binds the expressions whose meaning depends on the scope. For others it returns nil.
+func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
+	if s.intercept != nil {
+		if e := s.intercept(s, ast); e != nil {
+			return e
+		}
+	}
+	switch ast := ast.(type) {
+	case readyExpr:
+		return ast.bound
+	case *sqlparser.ParenExpr:
+		return b.scalar(s, ast.Expr)
+	case *sqlparser.ColName:
+		if v, ok := variableOf(ast); ok {
+			return b.variable(s, v)
+		}
+		return b.resolve(s, ast)
+	case statement.Variable:
+		return b.variable(s, ast)
+	case statement.Assign:
+		return b.assignVariable(s, ast)
+	case *sqlparser.SQLVal:
+		if ast.Type == sqlparser.ValArg {
+			return b.placeholder(s, ast)
+		}
+	case sqlparser.ValTuple:
+		if len(ast) != 1 {
+			fail(operandColumns(1))
+		}
+		return b.scalar(s, ast[0])
+	case *sqlparser.Subquery:
+		rel := b.subquery(s, ast)
+		if len(rel.columns) != 1 {
+			fail(operandColumns(1))
+		}
+		return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: nullable(rel.columns[0].Column)}
+	case *sqlparser.ExistsExpr:
+		return &plan.Subquery{Kind: plan.Exists, Plan: b.subquery(s, ast.Subquery).node}
+	case *sqlparser.ComparisonExpr:
+		return b.rowComparison(s, ast)
+	case *sqlparser.FuncExpr:
+		return b.groupFunction(s, ast)
+	case *sqlparser.GroupConcatExpr:
+		return b.aggregate(s, "group_concat", ast.Exprs, ast.Distinct != "", ast)
+	case *sqlparser.Default, *sqlparser.ValuesFuncExpr, statement.Quantified, statement.Rollup:
+		refuse("%s is not supported here", sqlparser.String(ast))
+	}
+	return nil
+}
+
+func nullable(c *expr.Column) *expr.Column {
+	c = new(*c)
+	c.Null = true
+	return c
+}
+
+// subquery binds a query in an expression. Every column that it returns is one of its plan's outputs.
+func (b *binder) subquery(s *scope, ast *sqlparser.Subquery) relation {
+	if s.storedWithTable {
+		refuse("A subquery is not supported in a default, a generated column or a check")
+	}
+	rel := b.query(s, ast.Select)
+	outputs := plan.SetOf(rel.node.Outputs()...)
+	var computed []plan.Assignment
+	for _, c := range rel.columns {
+		if !outputs.Has(c.ID) {
+			c.Column = b.define(&computed, c.Name, c.Column)
+		}
+	}
+	rel.node = project(rel.node, computed)
+	return rel
+}
+
+// groupFunction binds the functions that see more than one row. For others it returns nil.
+func (b *binder) groupFunction(s *scope, ast *sqlparser.FuncExpr) expr.Expr {
+	name := strings.ToLower(ast.Name.String())
+	_, needsWindow := windowFunctions[name]
+	switch {
+	case !ast.Qualifier.IsEmpty():
+	case ast.Over != nil:
+		return b.windowCall(s, name, ast)
+	case needsWindow:
+		fail(sqlerr.Syntax.New("%s needs an OVER clause", name))
+	case name == "grouping":
+		return b.groupingFunction(s, ast.Exprs)
+	case name == "any_value" && len(ast.Exprs) == 1:
+		e := b.arguments(s, ast.Exprs)[0]
+		s.block.anyValue = s.block.anyValue.Union(plan.Reads(e))
+		return e
+	case expr.IsAggregate(name):
+		return b.aggregate(s, name, ast.Exprs, ast.Distinct, nil)
+	}
+	return nil
+}
+
+func (b *binder) arguments(s *scope, list sqlparser.SelectExprs) []expr.Expr {
+	args := make([]expr.Expr, len(list))
+	for i, arg := range list {
+		aliased, ok := arg.(*sqlparser.AliasedExpr)
+		if !ok {
+			fail(sqlerr.Syntax.New("%s is not allowed as an argument", sqlparser.String(arg)))
+		}
+		args[i] = b.scalar(s, aliased.Expr)
+	}
+	return args
+}
+
+func (b *binder) placeholder(s *scope, ast *sqlparser.SQLVal) expr.Expr {
+	n, err := strconv.Atoi(strings.TrimPrefix(string(ast.Val), ":v"))
+	if err != nil || n < 1 || n > len(b.options.Params) || len(s.views) > 0 {
+		fail(sqlerr.Syntax.New("A placeholder is allowed only in a prepared statement"))
+	}
+	return b.options.Params[n-1]
+}
+
+// readyExpr is syntax for an expression that has been bound, so that the binder can write a formula around one.
+type readyExpr struct {
+	*sqlparser.NullVal
+	bound expr.Expr
+}
+
+func ready(e expr.Expr) sqlparser.Expr { return readyExpr{bound: e} }
+
+func (b *binder) arithmetic(operator string, left, right expr.Expr) expr.Expr {
+	return b.scalar(&scope{}, &sqlparser.BinaryExpr{Left: ready(left), Operator: operator, Right: ready(right)})
+}
+
+// variableOf recognises a variable, which the parser takes for a column.
+func variableOf(name *sqlparser.ColName) (v statement.Variable, ok bool) {
+	text, ok := strings.CutPrefix(spell(name), "@")
+	if !ok {
+		return v, false
+	}
+	if text, ok = strings.CutPrefix(text, "@"); ok {
+		v.System = "default"
+		scope, rest, _ := strings.Cut(strings.ToLower(text), ".")
+		if slices.Contains([]string{"session", "local", "global"}, scope) {
+			v.System, text = strings.Replace(scope, "local", "session", 1), rest
+		}
+	}
+	v.Name = strings.Trim(text, "`\"'")
+	return v, true
+}
+
+func (b *binder) variable(s *scope, v statement.Variable) expr.Expr {
+	if s.storedWithTable {
+		refuse("A variable is not supported in a default, a generated column or a check")
+	}
+	if v.System != "" {
+		return must(b.build.SystemVariable(v.Name, v.System))
+	}
+	b.out.Unshared = true // its type is that of the value that it has in this session
+	return must(b.build.UserVariable(v.Name))
+}
+
+func (b *binder) assignVariable(s *scope, ast statement.Assign) expr.Expr {
+	if s.storedWithTable {
+		refuse("A variable is not supported in a default, a generated column or a check")
+	}
+	return must(b.build.AssignVariable(ast.Name, b.scalar(s, ast.Expr)))
+}
+
+func parseExpression(text string) (sqlparser.Expr, error) {
+	st, err := statement.ParseOne("SELECT ("+text+")", sqlparser.ParserOptions{})
+	if err != nil {
+		return nil, err
+	}
+	if query, ok := st.AST.(*sqlparser.Select); ok && len(query.SelectExprs) == 1 {
+		if selected, ok := query.SelectExprs[0].(*sqlparser.AliasedExpr); ok {
+			return selected.Expr, nil
+		}
+	}
+	return nil, sqlerr.Syntax.New("This is not an expression: %.80s", text)
+}

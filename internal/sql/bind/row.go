@@ -1,0 +1,204 @@
+package bind
+
+import (
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/statement"
+)
+
+// operand is one side of a comparison: a value, or a row of operands.
+type operand struct {
+	value  expr.Expr
+	fields []operand
+}
+
+func operandColumns(n int) error {
+	return errOperandColumns.New("Operand should contain %d column(s)", n)
+}
+
+var comparisons = map[string]expr.Op{
+	sqlparser.EqualStr: expr.Equal, sqlparser.NotEqualStr: expr.NotEqual, sqlparser.NullSafeEqualStr: expr.NullSafeEqual,
+	sqlparser.LessThanStr: expr.Less, sqlparser.LessEqualStr: expr.LessOrEqual,
+	sqlparser.GreaterThanStr: expr.Greater, sqlparser.GreaterEqualStr: expr.GreaterOrEqual,
+}
+
+// rowComparison binds a comparison or an IN that has a row or a subquery on either side.
+// For any other it returns nil.
+func (b *binder) rowComparison(s *scope, ast *sqlparser.ComparisonExpr) expr.Expr {
+	op, compares := comparisons[ast.Operator]
+	in := ast.Operator == sqlparser.InStr || ast.Operator == sqlparser.NotInStr
+	if !in && !compares || !mayBeRow(ast.Left) && !mayBeRow(ast.Right) || in && !mayBeRow(ast.Left) && listedSubquery(ast.Right) == nil {
+		return nil
+	}
+	var rows []*plan.Subquery // those that are rows, inside which the comparison must be made
+	var result expr.Expr
+	left := b.operand(s, ast.Left, &rows)
+	switch right, quantified := ast.Right.(statement.Quantified); {
+	case in && listedSubquery(ast.Right) != nil:
+		result = b.quantify(s, expr.Equal, left, listedSubquery(ast.Right), false)
+	case in:
+		result = b.inList(s, left, ast.Right.(sqlparser.ValTuple), &rows)
+	case quantified:
+		result = b.quantify(s, op, left, right.Subquery, right.All)
+	default:
+		result = b.compare(op, left, b.operand(s, ast.Right, &rows))
+	}
+	for _, row := range rows {
+		row.Value, result = result, row
+	}
+	if ast.Operator == sqlparser.NotInStr {
+		return expr.Negate(must(expr.Condition(result)))
+	}
+	return result
+}
+
+func mayBeRow(ast sqlparser.Expr) bool {
+	switch unwrap(ast).(type) {
+	case sqlparser.ValTuple, *sqlparser.Subquery, statement.Quantified:
+		return true
+	}
+	return false
+}
+
+// listedSubquery returns the subquery after IN, however many parentheses are around it, or nil.
+func listedSubquery(ast sqlparser.Expr) *sqlparser.Subquery {
+	if list, ok := ast.(sqlparser.ValTuple); ok && len(list) == 1 {
+		ast = unwrap(list[0])
+	}
+	subquery, _ := ast.(*sqlparser.Subquery)
+	return subquery
+}
+
+func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (o operand) {
+	switch ast := unwrap(ast).(type) {
+	case sqlparser.ValTuple:
+		b.enter()
+		for _, field := range ast {
+			o.fields = append(o.fields, b.operand(s, field, rows))
+		}
+		b.depth--
+		return o
+	case *sqlparser.Subquery:
+		rel := b.subquery(s, ast)
+		subquery := &plan.Subquery{Kind: plan.Scalar, Plan: rel.node}
+		for _, c := range rel.columns {
+			c.Column = nullable(c.Column)
+		}
+		if len(rel.columns) == 1 {
+			subquery.Value = rel.columns[0].Column
+			return operand{value: subquery}
+		}
+		*rows = append(*rows, subquery)
+		return rowOf(rel)
+	}
+	return operand{value: b.scalar(s, ast)}
+}
+
+func rowOf(rel relation) (o operand) {
+	if len(rel.columns) == 1 {
+		return operand{value: rel.columns[0].Column}
+	}
+	for _, c := range rel.columns {
+		o.fields = append(o.fields, operand{value: c.Column})
+	}
+	return o
+}
+
+// quantify binds left op ANY (subquery), or ALL, which holds unless some row fails it.
+func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Subquery, all bool) expr.Expr {
+	rel := b.shown(b.subquery(s, ast))
+	if !all {
+		return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: b.compare(op, left, rowOf(rel))}
+	}
+	var fails expr.Expr
+	if op == expr.NotEqual { // so that it is NOT IN, which the optimiser knows
+		fails = b.compare(expr.Equal, left, rowOf(rel))
+	} else {
+		fails = expr.Negate(b.compare(op, left, rowOf(rel)))
+	}
+	return expr.Negate(&plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: fails})
+}
+
+func (b *binder) inList(s *scope, left operand, list sqlparser.ValTuple, rows *[]*plan.Subquery) expr.Expr {
+	each := make([]expr.Expr, len(list))
+	for i, ast := range list {
+		if left.value != nil {
+			each[i] = b.scalar(s, ast)
+		} else {
+			each[i] = b.compare(expr.Equal, left, b.operand(s, ast, rows))
+			if i == 1 {
+				b.again(left)
+			}
+		}
+	}
+	if left.value != nil {
+		return must(b.build.In(left.value, each))
+	}
+	return expr.AnyOf(each...)
+}
+
+// compare writes a comparison of rows out as comparisons of their fields.
+func (b *binder) compare(op expr.Op, left, right operand) expr.Expr {
+	if len(left.fields) != len(right.fields) {
+		fail(operandColumns(max(len(left.fields), 1)))
+	}
+	if left.value != nil {
+		return must(b.build.Compare(op, left.value, right.value))
+	}
+	switch op {
+	case expr.Equal, expr.NullSafeEqual, expr.NotEqual:
+		each := make([]expr.Expr, len(left.fields))
+		for i := range each {
+			each[i] = b.compare(op, left.fields[i], right.fields[i])
+		}
+		if op == expr.NotEqual {
+			return expr.AnyOf(each...)
+		}
+		return expr.AllOf(each...)
+	}
+	// (a, b) < (x, y) is a < x OR a = x AND b < y.
+	strict := expr.Less
+	if op == expr.Greater || op == expr.GreaterOrEqual {
+		strict = expr.Greater
+	}
+	pairs := flatten(left, right, nil)
+	if len(pairs) > maxOrderedFields {
+		refuse("Rows of more than %d values can be compared only for equality", maxOrderedFields)
+	}
+	result := b.compare(op, pairs[len(pairs)-1][0], pairs[len(pairs)-1][1])
+	for i := len(pairs) - 2; i >= 0; i-- {
+		l, r := pairs[i][0], pairs[i][1]
+		tied := b.compare(expr.Equal, b.again(l), b.again(r))
+		result = expr.AnyOf(b.compare(strict, l, r), expr.AllOf(tied, result))
+	}
+	return result
+}
+
+const maxOrderedFields = 1000
+
+func flatten(left, right operand, pairs [][2]operand) [][2]operand {
+	if len(left.fields) != len(right.fields) {
+		fail(operandColumns(max(len(left.fields), 1)))
+	}
+	if left.value != nil {
+		return append(pairs, [2]operand{left, right})
+	}
+	for i := range left.fields {
+		pairs = flatten(left.fields[i], right.fields[i], pairs)
+	}
+	return pairs
+}
+
+// again returns a field of a row for a second use. The optimiser rewrites a subquery in
+// place, so one may stand only once in a plan.
+func (b *binder) again(o operand) operand {
+	if o.value != nil && (expr.Contains(o.value, isSubquery) || expr.Volatile(o.value)) {
+		refuse("A subquery, or a function such as RAND(), is not supported in a row that is compared for order or with a list; compare the values one by one")
+	}
+	for _, field := range o.fields {
+		b.again(field)
+	}
+	return o
+}
