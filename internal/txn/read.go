@@ -12,10 +12,15 @@ import (
 
 // Get returns the value of key, or nil if it is absent.
 func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, error) {
+	return t.getOver(ctx, &t.writes, key, access)
+}
+
+// getOver is Get with the given writes laid over the snapshot.
+func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	if t.opts.ReadOnly {
 		return t.fetch(ctx, key)
 	}
-	value, err := t.get(ctx, key, access)
+	value, err := t.get(ctx, writes, key, access)
 	if err != nil {
 		if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
 			err = nil
@@ -25,8 +30,8 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 	return value, nil
 }
 
-func (t *Txn) get(ctx context.Context, key []byte, access Access) (kv.Value, error) {
-	if value, ok := t.writes.get(key); ok {
+func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
+	if value, ok := writes.get(key); ok {
 		if access.Explicit && access.Mode != Plain {
 			return value, t.lock(ctx, kv.Point(key), access)
 		}

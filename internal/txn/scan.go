@@ -12,9 +12,34 @@ import (
 // Scan returns the keys of span. It reads and locks only as far as it is
 // consumed, and sees the transaction's own writes as they are now, not later ones.
 func (t *Txn) Scan(ctx context.Context, span kv.Span, dir kv.Direction, access Access) kv.Iterator {
+	frozen := t.Freeze()
+	return frozen.Scan(ctx, span, dir, access)
+}
+
+// Frozen reads through a transaction, but sees none of the writes made since Freeze. A statement
+// that writes as it reads uses one, so as not to meet a row again that it has moved.
+type Frozen struct {
+	t       *Txn
+	writes  writeSet
+	attempt int
+}
+
+// Freeze returns a view of the transaction as it is now. It costs nothing to drop.
+func (t *Txn) Freeze() Frozen { return Frozen{t, t.writes.freeze(), t.restarts} }
+
+// Get is like Txn.Get.
+func (f *Frozen) Get(ctx context.Context, key []byte, access Access) (kv.Value, error) {
+	if f.attempt != f.t.restarts {
+		return nil, ErrEnded
+	}
+	return f.t.getOver(ctx, &f.writes, key, access)
+}
+
+// Scan is like Txn.Scan.
+func (f *Frozen) Scan(ctx context.Context, span kv.Span, dir kv.Direction, access Access) kv.Iterator {
 	return &scan{
-		t: t, ctx: ctx, dir: dir, access: access, attempt: t.restarts,
-		writes: t.writes.freeze(), rest: span.Clone(), done: span.Empty(),
+		t: f.t, ctx: ctx, dir: dir, access: access, attempt: f.attempt,
+		writes: f.writes, rest: span.Clone(), done: span.Empty(),
 	}
 }
 

@@ -23,6 +23,12 @@ type Table interface {
 	Statistics() Statistics
 }
 
+// Preparer is a Table that can do ahead of time the work that all reads of a scan have in common.
+type Preparer interface {
+	// Prepare returns Read for a scan that will not change any more. Sessions share the result.
+	Prepare(scan *Scan) func(env *expr.Env, yield func() error) error
+}
+
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds
 // nothing to the transaction's read set and takes no lock, so no answer depends on it.
 type Prefetcher interface {

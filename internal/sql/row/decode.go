@@ -13,9 +13,10 @@ import (
 
 // Decoder reads some of a row's columns, and spends nothing on the others.
 type Decoder struct {
-	width int
-	slots []slot // by ColumnID
-	fills []byte
+	width     int
+	slots     []slot // by ColumnID
+	fills     []byte
+	positions []int32 // of the columns that are not skipped
 }
 
 // slot says where a column's value goes. Its kind is unknown if it is not wanted.
@@ -39,6 +40,7 @@ func (f *Format) Decoder(ordinals []int) *Decoder {
 			d.slots = append(d.slots, slot{})
 		}
 		d.slots[c.ID] = slot{c.kind, int32(position)}
+		d.positions = append(d.positions, int32(position))
 		d.fills = append(d.fills, c.Fill...)
 	}
 	return d
@@ -47,12 +49,23 @@ func (f *Format) Decoder(ordinals []int) *Decoder {
 // Decode reads fields. A value that is in one of refs is not fetched until it is used.
 func (d *Decoder) Decode(ctx context.Context, data []byte, refs []base.BlobRef, blobs Blobs) (sql.Row, error) {
 	r := make(sql.Row, d.width)
-	for _, fields := range [...][]byte{d.fills, data} {
-		if err := d.decodeInto(ctx, r, fields, refs, blobs); err != nil {
-			return nil, fmt.Errorf("malformed row: %w", err)
-		}
+	if err := d.DecodeInto(ctx, r, data, refs, blobs); err != nil {
+		return nil, err
 	}
 	return r, nil
+}
+
+// DecodeInto is Decode for a row that exists. It leaves the skipped positions as they are.
+func (d *Decoder) DecodeInto(ctx context.Context, r sql.Row, data []byte, refs []base.BlobRef, blobs Blobs) error {
+	for _, position := range d.positions {
+		r[position] = nil
+	}
+	for _, fields := range [...][]byte{d.fills, data} {
+		if err := d.decodeFields(ctx, r, fields, refs, blobs); err != nil {
+			return fmt.Errorf("malformed row: %w", err)
+		}
+	}
+	return nil
 }
 
 // SetInteger puts into r a value that came from a key, if the column is wanted.
@@ -75,7 +88,7 @@ func (d *Decoder) slot(id uint64) slot {
 
 var errWrongWire = errors.New("a field does not suit its column's type")
 
-func (d *Decoder) decodeInto(ctx context.Context, r sql.Row, fields []byte, refs []base.BlobRef, blobs Blobs) (err error) {
+func (d *Decoder) decodeFields(ctx context.Context, r sql.Row, fields []byte, refs []base.BlobRef, blobs Blobs) (err error) {
 	in := codec.NewReader(fields)
 	for in.Len() > 0 && err == nil {
 		tag := in.Uvarint()

@@ -1,6 +1,7 @@
 package sortkey
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/cockroachdb/apd/v3"
@@ -37,6 +38,20 @@ func (c Codec) Locate(ctx context.Context, v any, prefix int) (below, above []by
 	}
 	part, err := c.Append(ctx, nil, v, prefix)
 	return part, kv.PrefixEnd(part), err
+}
+
+// AppendEqual appends the part of the value that equals v, or returns false if the column
+// can have none. It is a short way to what Locate gives, for a codec that is not Loose.
+func (c Codec) AppendEqual(ctx context.Context, dst []byte, v any) (_ []byte, ok bool, err error) {
+	if c.family == integers {
+		if key, ok := appendAnyInt(dst, v); ok {
+			return key, true, nil
+		}
+	} else if s, ok := v.(string); ok && c.family == texts {
+		return c.appendString(dst, s, 0), true, nil
+	}
+	below, above, err := c.Locate(ctx, v, 0)
+	return append(dst, below...), err == nil && !bytes.Equal(below, above), err
 }
 
 // coerce converts v to the codec's family without narrowing it to the column's

@@ -18,6 +18,7 @@ type entry struct {
 	key    []byte
 	stored kv.Value
 	layout *layout // nil unless the entry has a table
+	shared *Table  // the same, and only in the entries that a Database has cached
 }
 
 var noEntry = &entry{}
@@ -42,10 +43,14 @@ func (d *Database) cachedEntry(key []byte, stored kv.Value) (*entry, error) {
 		return cached.(*entry), nil
 	}
 	e, err := decodeEntry(d.name, key, stored)
-	if err == nil {
-		d.entries.Store(string(key), e)
+	if err != nil {
+		return nil, err
 	}
-	return e, err
+	if e.layout != nil {
+		e.shared = &Table{db: d, entry: e}
+	}
+	d.entries.Store(string(key), e)
+	return e, nil
 }
 
 func decodeEntry(database string, key []byte, stored kv.Value) (*entry, error) {

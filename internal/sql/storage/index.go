@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -33,6 +34,10 @@ type index struct {
 	table  *layout
 	prefix []byte
 	parts  []part
+
+	planned    *plan.Index
+	keyParts   []keyPart // all that a search can constrain: see describe
+	statistics indexStatistics
 
 	carried []int // the ordinals of the fields
 	covered []int // the ordinals of all columns that an entry holds
@@ -178,17 +183,25 @@ func (ix *index) pointsTo(key []byte, value kv.Value, rowKey []byte) bool {
 
 // decodeEntry returns a row's covered columns.
 func (ix *index) decodeEntry(ctx *sql.Context, d *row.Decoder, key []byte, value kv.Value) (sql.Row, error) {
-	locator, fields, err := ix.splitEntry(key, value)
+	r, err := d.Decode(ctx, nil, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	r, err := d.Decode(ctx, fields, nil, nil)
+	return r, ix.decodeEntryInto(ctx, d, r, key, value)
+}
+
+// decodeEntryInto reads a row's covered columns into r.
+func (ix *index) decodeEntryInto(ctx *sql.Context, d *row.Decoder, r sql.Row, key []byte, value kv.Value) error {
+	locator, fields, err := ix.splitEntry(key, value)
+	if err == nil {
+		err = d.DecodeInto(ctx, r, fields, nil, nil)
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	ix.decodeKey(d, r, key[len(ix.prefix):])
 	ix.table.primary.decodeKey(d, r, locator)
-	return r, nil
+	return nil
 }
 
 func (ix *index) decodeKey(d *row.Decoder, r sql.Row, rest []byte) {

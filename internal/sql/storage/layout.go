@@ -14,6 +14,8 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -25,6 +27,9 @@ type layout struct {
 	schema    sql.Schema // go-mysql-server modifies the schemas that it is given, so it gets copies
 	collation sql.CollationID
 	format    *row.Format
+
+	planned   *plan.Schema                // as the binder and the optimiser see it
+	generated atomic.Pointer[[]expr.Expr] // see generatedExprs
 
 	primary      *index
 	secondaries  []*index
@@ -67,6 +72,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 		}
 	}
 	l.addDecoders()
+	l.describe()
 	for _, ix := range l.secondaries {
 		l.listed = append(l.listed, ix)
 	}

@@ -132,6 +132,12 @@ func (z *Zone) Instants(clock time.Time) (first, last time.Time, shown bool) {
 	return skip.UTC(), skip.UTC(), false
 }
 
+// NextChange returns when the clocks are next set forward or back, after an instant.
+func (z *Zone) NextChange(instant time.Time) time.Time {
+	_, end := instant.In(z.location).ZoneBounds()
+	return end.UTC()
+}
+
 // Instant returns the one instant that a reading stands for. Of two, that is the
 // first, unless Show gave the reading for the second or the second is now.
 func (z *Zone) Instant(clock time.Time) time.Time {

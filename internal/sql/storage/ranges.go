@@ -1,0 +1,285 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// This file turns a plan's ranges into spans of keys. Each range becomes a set of encoded
+// values for each part, and the cross product of those sets is spelled out as far as it can be.
+
+// maxProductSpans bounds a cross product. The parts that do not fit are checked on each key instead.
+const maxProductSpans = 4096
+
+// partRange holds the encoded values of one part from low up to but not including high.
+type partRange struct {
+	low, high []byte
+	single    bool // low is a value, and the only one inside
+}
+
+// partSet is a union of ranges, in order and apart.
+type partSet []partRange
+
+var (
+	belowNull, aboveNull, aboveAll = []byte(sortkey.BelowNull), []byte(sortkey.AboveNull), []byte(sortkey.AboveAll)
+
+	onlyNull = partRange{belowNull, aboveNull, true}
+	notNull  = partSet{{low: aboveNull, high: aboveAll}}
+)
+
+func (s partSet) contains(encoded []byte) bool {
+	i := sort.Search(len(s), func(i int) bool { return bytes.Compare(encoded, s[i].high) < 0 })
+	return i < len(s) && bytes.Compare(s[i].low, encoded) <= 0
+}
+
+func (s partSet) intersect(other partSet) (both partSet) {
+	for _, a := range s {
+		for _, b := range other {
+			if bytes.Compare(b.low, a.low) < 0 {
+				b.low = a.low
+			}
+			if bytes.Compare(b.high, a.high) > 0 {
+				b.high = a.high
+			}
+			if bytes.Compare(b.low, b.high) < 0 {
+				both = append(both, b)
+			}
+		}
+	}
+	return both
+}
+
+// equalTo appends the range of the keys that may hold a stored value, if any can.
+func (p *keyPart) equalTo(ctx *sql.Context, set partSet, v any) (partSet, error) {
+	below, above, err := p.stored.Locate(ctx, v, p.prefix)
+	if err != nil || bytes.Equal(below, above) {
+		return set, err
+	}
+	return append(set, partRange{below, above, !p.stored.Loose()}), nil
+}
+
+// beyond returns the keys of the stored values above v, or below it if it is an upper bound.
+func (p *keyPart) beyond(ctx *sql.Context, v any, upper, inclusive bool) (partRange, error) {
+	below, above, err := p.stored.Locate(ctx, v, p.prefix)
+	if !inclusive && p.prefix == 0 && !p.stored.Loose() { // or others may share v's key
+		below, above = above, below
+	}
+	if upper {
+		return partRange{low: aboveNull, high: above}, err
+	}
+	return partRange{low: below, high: aboveAll}, err
+}
+
+// instants returns when the session's clocks first and last read v. It returns
+// false if v needs no conversion, or is beyond every TIMESTAMP in every zone.
+func (p *keyPart) instants(ctx *sql.Context, z *zone.Zone, v any) (first, last time.Time, shown, ok bool) {
+	if !p.zoned || z == nil {
+		return first, last, false, false
+	}
+	reading, ok := v.(time.Time)
+	if !ok {
+		v, _, _ = types.DatetimeMaxPrecision.Convert(ctx, v)
+		reading, ok = v.(time.Time)
+	}
+	first, last, shown = z.Instants(reading)
+	return first, last, shown, ok && reading.Year() >= 1969 && reading.Year() <= 2038
+}
+
+func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point) (partSet, error) {
+	set := make(partSet, 0, len(points))
+	for _, point := range points {
+		v, err := point.Value.Eval(env)
+		switch first, last, shown, zoned := p.instants(env.Ctx, z, v); {
+		case err != nil:
+		case v == nil && point.MatchesNull:
+			set = append(set, onlyNull)
+		case !zoned:
+			set, err = p.equalTo(env.Ctx, set, v)
+		case shown:
+			set, _ = p.equalTo(env.Ctx, set, first) // a time cannot fail
+			set, _ = p.equalTo(env.Ctx, set, last)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(set, func(a, b partRange) int { return bytes.Compare(a.low, b.low) })
+	return slices.CompactFunc(set, func(a, b partRange) bool { return bytes.Equal(a.low, b.low) }), nil
+}
+
+func (p *keyPart) bound(env *expr.Env, z *zone.Zone, b plan.Bound, upper bool) (partSet, error) {
+	v, err := b.Value.Eval(env)
+	if err != nil || v == nil {
+		return nil, err
+	}
+	first, last, shown, zoned := p.instants(env.Ctx, z, v)
+	if zoned {
+		v = first
+	}
+	if zoned && !shown { // the clocks skipped it, and so read later at that instant
+		b.Inclusive = !upper
+	}
+	early, err := p.beyond(env.Ctx, v, upper, b.Inclusive)
+	if !zoned || first.Equal(last) {
+		return partSet{early}, err
+	}
+	// The clocks were set back, and passed the bound once before that and once after.
+	late, _ := p.beyond(env.Ctx, last, upper, b.Inclusive)
+	change, _, _ := p.stored.Locate(env.Ctx, z.NextChange(first), 0)
+	if upper {
+		late.low = change
+	} else {
+		early.high = change
+	}
+	return partSet{early, late}, err
+}
+
+func (p *keyPart) between(env *expr.Env, z *zone.Zone, r *plan.Range) (partSet, error) {
+	set := notNull
+	for side, bounds := range [...][]plan.Bound{r.Low, r.High} {
+		for _, b := range bounds {
+			within, err := p.bound(env, z, b, side == 1)
+			if err != nil {
+				return nil, err
+			}
+			set = set.intersect(within)
+		}
+	}
+	return set, nil
+}
+
+// keyFilter has a set for each of an index's first keyParts, or nil for one that repeats another.
+type keyFilter []partSet
+
+func (f keyFilter) passes(parts []byte) bool {
+	for _, set := range f {
+		var encoded []byte
+		encoded, parts = sortkey.Cut(parts)
+		if set != nil && !set.contains(encoded) {
+			return false
+		}
+	}
+	return true
+}
+
+// filterOf evaluates a range. It returns false if nothing can be in it.
+func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, err error) {
+	z, wanted := ix.table.zone(env.Ctx), len(r.Equal)
+	if r.NotNull || len(r.Low)+len(r.High) > 0 {
+		wanted++
+	}
+	f = make(keyFilter, 0, len(ix.keyParts))
+	for given := 0; given < wanted; given++ {
+		for ix.keyParts[len(f)].repeats >= 0 {
+			f = append(f, nil)
+		}
+		var set partSet
+		if p := &ix.keyParts[len(f)]; given < len(r.Equal) {
+			set, err = p.points(env, z, r.Equal[given])
+		} else {
+			set, err = p.between(env, z, r)
+		}
+		if err != nil || len(set) == 0 {
+			return nil, false, err
+		}
+		f = append(f, set)
+	}
+	return f, true, nil
+}
+
+// indexSpan is one stretch of an index to read.
+type indexSpan struct {
+	kv.Span
+	point bool // only the key at Start can be in it
+	// Unless it is exact, not all in the span is wanted: only what passes one of the filters.
+	exact   bool
+	filters []keyFilter
+}
+
+func (ix *index) wants(s *indexSpan, key []byte) bool {
+	return s.exact || slices.ContainsFunc(s.filters, func(f keyFilter) bool { return f.passes(key[len(ix.prefix):]) })
+}
+
+// appendSpans appends spans that hold all the keys which pass f and begin with
+// the parts in key. The cross product of those has so many members, and is to stay within a budget.
+func (ix *index) appendSpans(spans []indexSpan, f keyFilter, key []byte, parts [][]byte, product, budget int) []indexSpan {
+	at := len(parts)
+	if at == len(f) {
+		isNull := func(part []byte) bool { return bytes.Equal(part, belowNull) }
+		if ix.planned.Unique && at == len(ix.parts) && !slices.ContainsFunc(parts, isNull) {
+			return append(spans, indexSpan{Span: kv.Point(key), point: true, exact: true})
+		}
+		return append(spans, indexSpan{Span: kv.Prefix(key), exact: true})
+	}
+	set := f[at]
+	if set == nil {
+		set = partSet{{low: parts[ix.keyParts[at].repeats], single: true}}
+	}
+	if product > 1 && len(set) > 1 && product*len(set) > budget {
+		return append(spans, indexSpan{Span: kv.Prefix(key)})
+	}
+	for _, r := range set {
+		start := slices.Concat(key, r.low)
+		if r.single {
+			spans = ix.appendSpans(spans, f, start, append(parts, r.low), product*len(set), budget)
+			continue
+		}
+		spans = append(spans, indexSpan{Span: kv.Span{Start: start, End: slices.Concat(key, r.high)}, exact: at+1 == len(f)})
+	}
+	return spans
+}
+
+// spansOf evaluates ranges, and returns the stretches of the index that hold them, in order and apart.
+func (ix *index) spansOf(env *expr.Env, ranges []plan.Range) (spans []indexSpan, err error) {
+	var parts [8][]byte
+	for i := range ranges {
+		f, ok, err := ix.filterOf(env, &ranges[i])
+		if err != nil {
+			return nil, err
+		}
+		if !ok {
+			continue
+		}
+		from, filters := len(spans), []keyFilter{f}
+		spans = ix.appendSpans(spans, f, ix.prefix, parts[:0], 1, max(maxProductSpans/len(ranges), 1))
+		for j := from; j < len(spans); j++ {
+			spans[j].filters = filters
+		}
+	}
+	if len(ranges) > 1 {
+		spans = mergeSpans(spans)
+	}
+	return spans, nil
+}
+
+func mergeSpans(spans []indexSpan) []indexSpan {
+	slices.SortFunc(spans, func(a, b indexSpan) int { return bytes.Compare(a.Start, b.Start) })
+	merged := spans[:0]
+	for _, s := range spans {
+		if len(merged) == 0 || !merged[len(merged)-1].Overlaps(s.Span) {
+			merged = append(merged, s)
+			continue
+		}
+		last := &merged[len(merged)-1]
+		last.Span, last.point = last.Hull(s.Span), last.point && s.point
+		last.filters, last.exact = append(last.filters, s.filters...), last.exact && s.exact
+	}
+	return merged
+}
+
+// holds reports whether a read of the spans would come to a key.
+func (ix *index) holds(spans []indexSpan, key []byte) bool {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].EndsAfter(key) })
+	return i < len(spans) && spans[i].Contains(key) && ix.wants(&spans[i], key)
+}

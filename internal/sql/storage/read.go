@@ -1,0 +1,245 @@
+package storage
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// reader is a plan.Scan made ready to run. Sessions share it.
+type reader struct {
+	table *Table
+	scan  *plan.Scan
+	paths []accessPath
+
+	decoder *row.Decoder       // of the stored columns, straight into expr.Env.Columns
+	zoned   []expr.ColumnID    // those that are TIMESTAMPs
+	copies  [][2]expr.ColumnID // to and from, for a column that is asked for twice
+	virtual []plan.ScanColumn
+	recipe  atomic.Pointer[virtualRecipe] // made on first use, as binding needs a context
+
+	readsComputed bool // see stale.go
+}
+
+type accessPath struct {
+	plan.Path
+	index     *index
+	needsRows bool // each entry leads to a row that must be read as well
+	point     bool // the path is one whole unique key
+}
+
+func (p *accessPath) direction() kv.Direction {
+	if p.Descending {
+		return kv.Descending
+	}
+	return kv.Ascending
+}
+
+// Read implements plan.Table.
+func (t *Table) Read(env *expr.Env, scan *plan.Scan, yield func() error) error {
+	return t.newReader(scan).read(env, yield)
+}
+
+// Prepare implements plan.Preparer.
+func (t *Table) Prepare(scan *plan.Scan) func(*expr.Env, func() error) error {
+	return t.newReader(scan).read
+}
+
+func (t *Table) newReader(scan *plan.Scan) *reader {
+	l := t.layout
+	r := &reader{table: t, scan: scan, paths: l.accessPaths(scan)}
+	var ordinals []int // by ColumnID
+	for _, c := range scan.Columns {
+		column := l.schema[c.Ordinal]
+		r.readsComputed = r.readsComputed || column.Generated != nil && slices.ContainsFunc(l.schema, isStored)
+		switch earlier := slices.Index(ordinals, c.Ordinal); {
+		case column.Virtual:
+			r.virtual = append(r.virtual, c)
+		case earlier >= 0:
+			r.copies = append(r.copies, [2]expr.ColumnID{c.ID, expr.ColumnID(earlier)})
+		default:
+			for len(ordinals) <= int(c.ID) {
+				ordinals = append(ordinals, row.Skip)
+			}
+			ordinals[c.ID] = c.Ordinal
+			if types.IsTimestampType(column.Type) {
+				r.zoned = append(r.zoned, c.ID)
+			}
+		}
+	}
+	r.decoder = l.format.Decoder(ordinals)
+	for _, path := range r.paths {
+		isGenerated := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
+		r.readsComputed = r.readsComputed || slices.ContainsFunc(path.index.parts, isGenerated)
+	}
+	return r
+}
+
+func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
+	if len(scan.Paths) == 0 {
+		return []accessPath{{Path: plan.Path{Ranges: make([]plan.Range, 1)}, index: l.primary}}
+	}
+	for i, path := range scan.Paths {
+		ix := l.indexOf(path.Index)
+		uncovered := func(c plan.ScanColumn) bool { return !slices.Contains(ix.covered, c.Ordinal) }
+		// A locking read must lock the row itself, as that is what writers lock.
+		// A later path needs the row in order to tell whether an earlier one has yielded it.
+		needsRows := !ix.isPrimary() && (i > 0 || scan.Access.Mode != txn.Plain || slices.ContainsFunc(scan.Columns, uncovered))
+		paths = append(paths, accessPath{path, ix, needsRows, len(scan.Paths) == 1 && ix.isOneKey(path.Ranges)})
+	}
+	return paths
+}
+
+func (ix *index) isOneKey(ranges []plan.Range) bool {
+	return ix.planned.Unique && !ix.coarse() && len(ranges) == 1 && len(ranges[0].Equal) == len(ix.parts) &&
+		!slices.ContainsFunc(ranges[0].Equal, func(points []plan.Point) bool { return len(points) != 1 || points[0].MatchesNull }) &&
+		!slices.ContainsFunc(ix.keyParts, func(p keyPart) bool { return p.zoned })
+}
+
+func (r *reader) read(env *expr.Env, yield func() error) error {
+	t := r.table
+	tx, err := t.open(env.Ctx)
+	if err != nil {
+		return err
+	}
+	if r.readsComputed && isStale(t.Table, t.db.expressionVersion()) {
+		return errStale(t.Table)
+	}
+	if r.paths[0].point {
+		return r.readPoint(env, tx, &r.paths[0], yield)
+	}
+	var few [2][]indexSpan
+	spans := few[:0]
+	for _, path := range r.paths {
+		ofPath, err := path.index.spansOf(env, path.Ranges)
+		if err != nil {
+			return err
+		}
+		spans = append(spans, ofPath)
+	}
+	view := tx.Freeze()
+	for i := range r.paths {
+		w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.scan.Access, window: firstPrefetchRows(r.scan)}
+		err := w.run(spans[i], func(f found) error {
+			if seen, err := r.reached(env.Ctx, tx, spans[:i], f); err != nil || seen {
+				return err
+			}
+			return r.emit(env, tx, &r.paths[i], f, yield)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// found is a row or, from a covering index, its entry.
+type found struct {
+	key   []byte
+	value kv.Value
+}
+
+// readPoint is the way that most statements take, so it allocates little but the key.
+func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield func() error) error {
+	ix, ctx := path.index, env.Ctx
+	key := append(make([]byte, 0, len(ix.prefix)+10*len(ix.parts)), ix.prefix...)
+	for i, points := range path.Ranges[0].Equal {
+		v, err := points[0].Value.Eval(env)
+		if err != nil {
+			return err
+		}
+		var possible bool
+		key, possible, err = ix.parts[i].AppendEqual(ctx, key, v)
+		if !possible {
+			return err
+		}
+	}
+	value, err := tx.Get(ctx, key, r.scan.Access)
+	if err == nil && value.Exists() && path.needsRows {
+		key, err = ix.rowKey(key, value)
+		if err == nil {
+			value, err = tx.Get(ctx, key, r.scan.Access)
+		}
+	}
+	if err != nil || !value.Exists() {
+		return err
+	}
+	return r.emit(env, tx, path, found{key, value}, yield)
+}
+
+// reached reports whether a row is in the spans of the first paths. Working that out
+// from the row takes no memory, as a set of the keys yielded so far would.
+func (r *reader) reached(ctx *sql.Context, tx *txn.Txn, spans [][]indexSpan, f found) (bool, error) {
+	var indexed sql.Row
+	for i := range spans {
+		ix, key := r.paths[i].index, f.key
+		if !ix.isPrimary() {
+			var err error
+			if indexed == nil {
+				indexed, err = ix.table.decodeIndexed(ctx, f.value, tx)
+			}
+			if err != nil {
+				return false, err
+			}
+			entry, err := ix.entry(ctx, indexed, f.key)
+			if err != nil {
+				return false, err
+			}
+			key = entry.Key
+		}
+		if ix.holds(spans[i], key) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// emit writes the scan's columns to env, and yields.
+func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yield func() error) (err error) {
+	if ix := path.index; ix.isPrimary() || path.needsRows {
+		data, refs := f.value.Split()
+		err = r.decoder.DecodeInto(env.Ctx, env.Columns, data, refs, tx)
+	} else {
+		err = ix.decodeEntryInto(env.Ctx, r.decoder, env.Columns, f.key, f.value)
+		if err == nil && r.scan.RowKey != 0 {
+			f.key, err = ix.rowKey(f.key, f.value)
+		}
+	}
+	if err == nil && r.virtual != nil {
+		err = r.computeVirtual(env, tx, f.value)
+	}
+	if err != nil {
+		return err
+	}
+	if r.zoned != nil {
+		r.showInZone(env)
+	}
+	for _, pair := range r.copies {
+		env.Columns[pair[0]] = env.Columns[pair[1]]
+	}
+	if r.scan.RowKey != 0 {
+		if !path.point { // the key may be part of a page, which a buffered row must not pin
+			f.key = slices.Clone(f.key)
+		}
+		env.Columns[r.scan.RowKey] = f.key
+	}
+	return yield()
+}
+
+func (r *reader) showInZone(env *expr.Env) {
+	z := r.table.layout.zone(env.Ctx)
+	for _, id := range r.zoned {
+		if instant, ok := env.Columns[id].(time.Time); ok && z != nil {
+			env.Columns[id] = z.Show(instant)
+		}
+	}
+}

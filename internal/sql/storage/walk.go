@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// indexWalk reads some spans of an index, and the rows that their entries lead to.
+//
+// The tree reads ahead within one span. For scattered keys, the walk prefetches: but only
+// once one of its own reads has waited for the store, so that with a warm cache it costs nothing.
+type indexWalk struct {
+	*accessPath
+	ctx    *sql.Context
+	tx     *txn.Txn
+	view   txn.Frozen
+	access txn.Access
+
+	rest  []indexSpan // in the order of reading, from the current one on
+	steps int
+
+	window int   // how many rows to prefetch next
+	ahead  int   // how many of those that were last prefetched are still to come
+	cold   bool  // that prefetch waited for the store
+	stalls int64 // of tx, when the walk last went on
+}
+
+// run visits the rows, or the entries if those are all that the path needs.
+func (w *indexWalk) run(spans []indexSpan, visit func(found) error) error {
+	if w.Descending {
+		spans = slices.Clone(spans)
+		slices.Reverse(spans)
+	}
+	w.stalls = w.tx.Stalls()
+	for w.rest = spans; len(w.rest) > 0; w.rest = w.rest[1:] {
+		if err := w.readSpan(&w.rest[0], visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
+	if err := w.readAhead(nil); err != nil {
+		return err
+	}
+	if s.point {
+		value, err := w.view.Get(w.ctx, s.Start, w.access)
+		if err != nil || !value.Exists() {
+			return err
+		}
+		return w.step(found{s.Start, value}, visit)
+	}
+	it := w.view.Scan(w.ctx, s.Span, w.direction(), w.access)
+	defer it.Close()
+	for it.Next() {
+		if err := w.step(found{it.Key(), it.Value()}, visit); err != nil {
+			return err
+		}
+	}
+	return it.Err()
+}
+
+func (w *indexWalk) step(f found, visit func(found) error) (err error) {
+	const stepsBetweenChecks = 64
+	w.steps++
+	if w.steps%stepsBetweenChecks == 0 && w.ctx.Err() != nil {
+		return w.ctx.Err()
+	}
+	if !w.index.wants(&w.rest[0], f.key) {
+		return nil
+	}
+	if w.needsRows {
+		f, err = w.follow(f)
+		if err != nil || !f.value.Exists() { // which it does not if it was skipped as locked
+			return err
+		}
+	}
+	before := w.tx.Stalls()
+	err = visit(f)
+	w.stalls += w.tx.Stalls() - before // those are not the walk's own
+	return err
+}
+
+func (w *indexWalk) follow(entry found) (found, error) {
+	key, err := w.index.rowKey(entry.key, entry.value)
+	if err == nil {
+		err = w.readAhead(entry.key)
+	}
+	if err != nil {
+		return found{}, err
+	}
+	value, err := w.view.Get(w.ctx, key, w.access)
+	return found{key, value}, err
+}
+
+// readAhead is called before each span, and before the row of each entry, with that entry's key.
+func (w *indexWalk) readAhead(from []byte) error {
+	if from != nil || !w.needsRows {
+		w.ahead--
+	}
+	if w.tx.Stalls() == w.stalls && (w.ahead >= 0 || !w.cold) {
+		return nil
+	}
+	spans := slices.Clone(w.rest[:min(w.window, len(w.rest))])
+	if first := &spans[0]; from != nil && w.Descending {
+		first.End = kv.Successor(from)
+	} else if from != nil {
+		first.Start = from
+	}
+	before := w.tx.Stalls()
+	err := w.prefetch(w.ctx, w.tx, spans, max(w.window/len(spans), min(w.window, prefetchRowsPerSpan)))
+	w.stalls = w.tx.Stalls()
+	w.cold, w.ahead, w.window = w.stalls > before, w.window-1, min(prefetchGrowth*w.window, maxPrefetchRows)
+	return err
+}
+
+// eachMatch visits the rows whose first parts in the index equal some values, which are given
+// as they are stored. A NULL equals nothing. It returns visit's error, unless that is errStop.
+func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
+	f := make(keyFilter, len(values))
+	for i, v := range values {
+		var err error
+		f[i], err = ix.keyParts[i].equalTo(ctx, nil, v)
+		if len(f[i]) == 0 {
+			return err
+		}
+	}
+	spans := ix.appendSpans(nil, f, ix.prefix, nil, 1, 1)
+	spans[0].filters = []keyFilter{f}
+	w := indexWalk{accessPath: &accessPath{index: ix, needsRows: !ix.isPrimary()}, ctx: ctx, tx: tx, view: tx.Freeze(), access: access, window: 1}
+	err := w.run(spans, func(row found) error {
+		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
+			return err
+		}
+		return visit(row.key, row.value)
+	})
+	if err == errStop {
+		return nil
+	}
+	return err
+}
+
+// hasValues checks a row that a search for the values has led to.
+func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, values []any) (bool, error) {
+	if !ix.coarse() {
+		return true, nil
+	}
+	r, err := ix.table.decodeIndexed(ctx, stored, tx)
+	if err != nil {
+		return false, err
+	}
+	for i, v := range values {
+		p := ix.parts[i]
+		wanted, possible, err := p.AppendEqual(ctx, nil, v)
+		if !possible {
+			return false, err
+		}
+		if got, err := p.Append(ctx, nil, r[p.ordinal], 0); err != nil || !bytes.Equal(got, wanted) {
+			return false, err
+		}
+	}
+	return true, nil
+}
