@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
@@ -25,7 +24,7 @@ func (l *layout) generatedExprs(ctx *sql.Context) ([]expr.Expr, error) {
 		if c.Generated == "" {
 			continue
 		}
-		e, err := bind.TableExpression(ctx, l.planned, c.Generated)
+		e, err := tableExpression(ctx, l.planned, c.Generated)
 		if err != nil {
 			return nil, err
 		}
@@ -111,3 +110,6 @@ func (r *reader) computeVirtual(env *expr.Env, tx *txn.Txn, stored kv.Value) (er
 	}
 	return err
 }
+
+// TEMPORARY: this becomes bind.TableExpression.
+func tableExpression(*sql.Context, *plan.Schema, string) (expr.Expr, error) { panic("todo") }
