@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -83,6 +85,19 @@ type Index struct {
 	Covered []int
 }
 
+// FindsOneForEachKey reports whether each combination of a range's values is a whole unique key.
+func (index *Index) FindsOneForEachKey(r Range) bool {
+	if !index.Unique || index.Declared == 0 || len(r.Equal) < index.Declared {
+		return false
+	}
+	return !slices.ContainsFunc(r.Equal, func(points []Point) bool { return points[0].MatchesNull })
+}
+
+// FindsOne reports whether at most one row has the values of a range.
+func (index *Index) FindsOne(r Range) bool {
+	return index.FindsOneForEachKey(r) && !slices.ContainsFunc(r.Equal, func(points []Point) bool { return len(points) > 1 })
+}
+
 // Scan reads a table.
 type Scan struct {
 	Table   Table
@@ -100,6 +115,17 @@ type Scan struct {
 	Ordered bool
 	// Demand is how many rows the plan expects to take, to guide reading ahead. 0 means all.
 	Demand int64
+	// Considered lists the indexes that could have narrowed it, for EXPLAIN.
+	Considered []*Index
+}
+
+// Constrained reports whether the scan reads less than a whole index.
+func (n *Scan) Constrained() bool {
+	if len(n.Paths) == 0 {
+		return false
+	}
+	r := n.Paths[0].Ranges[0]
+	return len(r.Equal)+len(r.Low)+len(r.High) > 0 || r.NotNull
 }
 
 // ScanColumn puts a column of the table, by its ordinal, into a column of the statement.

@@ -1,0 +1,332 @@
+package optimize
+
+import (
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// estimator guesses numbers of rows, and remembers the facts that its guesses rest on.
+type estimator struct {
+	tables  map[plan.Table]*tableFacts
+	origins map[expr.ColumnID]origin
+
+	facts []fact
+	// contested says that other facts could have led to another plan.
+	contested bool
+}
+
+// origin is the column of a table that a column of the statement is read from.
+type origin struct {
+	table   *tableFacts
+	ordinal int
+}
+
+// fact is a number that the plan was chosen for, and the way to measure it again.
+type fact struct {
+	was     float64
+	measure func(*expr.Env) float64
+}
+
+// tableFacts asks a table's statistics each question once, and only when the answer is needed.
+type tableFacts struct {
+	o       *optimizer
+	table   plan.Table
+	answers map[question]float64
+}
+
+type question struct {
+	about       string
+	index       *plan.Index
+	count       int
+	first, last expr.Expr
+}
+
+func (o *optimizer) noteTables() {
+	o.tables, o.origins = map[plan.Table]*tableFacts{}, map[expr.ColumnID]origin{}
+	plan.Walk(o.st.Root, func(n plan.Node) {
+		scan, ok := n.(*plan.Scan)
+		if !ok {
+			return
+		}
+		if o.tables[scan.Table] == nil {
+			o.tables[scan.Table] = &tableFacts{o: o, table: scan.Table, answers: map[question]float64{}}
+		}
+		for _, c := range scan.Columns {
+			o.origins[c.ID] = origin{o.tables[scan.Table], c.Ordinal}
+		}
+	})
+}
+
+// ask returns at least 1. If the answer is watched, the plan is outdated when that changes greatly.
+func (t *tableFacts) ask(q question, watched bool, measure func(*expr.Env) float64) float64 {
+	answer, known := t.answers[q]
+	if !known {
+		quietly(t.o.env, func() { answer = max(measure(t.o.env), 1) })
+		t.answers[q] = answer
+		if watched {
+			t.o.facts = append(t.o.facts, fact{answer, measure})
+		}
+	}
+	return answer
+}
+
+func (t *tableFacts) rows() float64 {
+	table := t.table
+	return t.ask(question{about: "rows"}, true, func(env *expr.Env) float64 { return table.Statistics().Rows(env) })
+}
+
+func (t *tableFacts) rowsPerPage(index *plan.Index) float64 {
+	return t.ask(question{about: "page", index: index}, false, func(env *expr.Env) float64 {
+		return t.table.Statistics().RowsPerPage(env, index)
+	})
+}
+
+func (t *tableFacts) rowsPerKey(index *plan.Index, parts int) float64 {
+	if parts == 0 {
+		return t.rows()
+	}
+	if index.Unique && parts >= index.Declared {
+		return 1
+	}
+	return t.ask(question{about: "key", index: index, count: parts}, false, func(env *expr.Env) float64 {
+		return t.table.Statistics().RowsPerKey(env, index, parts)
+	})
+}
+
+// keysIn counts the places in an index at which the reading of some ranges starts.
+func keysIn(ranges ...plan.Range) (keys float64) {
+	for _, r := range ranges {
+		combinations := 1.0
+		for _, points := range r.Equal {
+			combinations *= float64(len(points))
+		}
+		keys += combinations
+	}
+	return keys
+}
+
+// sampledKeys bounds the ranges, and the values of one list, that the statistics are asked about.
+const sampledKeys = 8
+
+func sample[T any](all []T) []T {
+	some := make([]T, min(len(all), sampledKeys))
+	for i := range some {
+		some[i] = all[i*len(all)/len(some)]
+	}
+	return some
+}
+
+// rowsIn estimates the rows in some ranges. If their values are not known yet, it takes those to be typical.
+func (t *tableFacts) rowsIn(index *plan.Index, ranges []plan.Range) float64 {
+	if every(ranges, index.FindsOneForEachKey) {
+		return keysIn(ranges...)
+	}
+	some := sample(ranges)
+	for i, r := range some {
+		some[i].Equal = nil
+		for _, points := range r.Equal {
+			some[i].Equal = append(some[i].Equal, sample(points))
+		}
+	}
+	scale := keysIn(ranges...) / keysIn(some...)
+
+	values := (&plan.Scan{Paths: []plan.Path{{Ranges: some}}}).Exprs()
+	if !every(values, func(e *expr.Expr) bool { return isConstant(*e) }) {
+		var rows float64
+		for _, r := range some {
+			rows += keysIn(r) * max(t.rowsPerKey(index, len(r.Equal))*boundsSelectivity(r), 1)
+		}
+		return min(rows*scale, t.rows())
+	}
+	q := question{about: "range", index: index, count: len(values)}
+	if len(values) > 0 {
+		q.first, q.last = *values[0], *values[len(values)-1]
+	}
+	table := t.table
+	rows := t.ask(q, true, func(env *expr.Env) float64 { return table.Statistics().RowsIn(env, index, some) })
+	return min(rows*scale, t.rows())
+}
+
+// These are the fractions of rows that meet a condition about which nothing is known.
+const (
+	equalSelectivity   = 0.1
+	boundSelectivity   = 1.0 / 3
+	betweenSelectivity = 0.1
+	unknownSelectivity = 0.5
+)
+
+func boundsSelectivity(r plan.Range) float64 {
+	switch {
+	case len(r.Low) > 0 && len(r.High) > 0:
+		return betweenSelectivity
+	case len(r.Low) > 0 || len(r.High) > 0:
+		return boundSelectivity
+	}
+	return 1
+}
+
+// selectivity guesses the fraction of rows that meet all of some conditions.
+func (e *estimator) selectivity(conditions ...expr.Expr) float64 {
+	fraction := 1.0
+	for _, c := range conditions {
+		fraction *= e.selectivityOf(c)
+	}
+	return fraction
+}
+
+func (e *estimator) selectivityOf(c expr.Expr) float64 {
+	switch c := c.(type) {
+	case *expr.And:
+		return e.selectivity(c.Operands...)
+	case *expr.Or:
+		missed := 1.0
+		for _, operand := range c.Operands {
+			missed *= 1 - e.selectivityOf(operand)
+		}
+		return 1 - missed
+	case *expr.Not:
+		return max(1-e.selectivityOf(c.Operand), equalSelectivity)
+	case *expr.Comparison:
+		switch c.Op {
+		case expr.Equal, expr.NullSafeEqual:
+			return e.equalitySelectivity(c.Left, c.Right)
+		case expr.NotEqual:
+			return 1 - equalSelectivity
+		}
+		return boundSelectivity
+	case *expr.InList:
+		return min(float64(len(c.List))*e.equalitySelectivity(c.Operand, nil), unknownSelectivity)
+	case *expr.Between, *expr.Like:
+		return betweenSelectivity
+	}
+	// IS NULL is among these: applications ask it of columns such as deleted_at, where it is mostly true.
+	return unknownSelectivity
+}
+
+// equalitySelectivity assumes that the side with fewer distinct values has only values of the other.
+func (e *estimator) equalitySelectivity(left, right expr.Expr) float64 {
+	if distinct := max(e.distinctValues(left), e.distinctValues(right)); distinct > 0 {
+		return 1 / distinct
+	}
+	if a, b := e.originOf(left).table, e.originOf(right).table; a != nil && b != nil && a != b {
+		return min(1/min(a.rows(), b.rows()), equalSelectivity)
+	}
+	return equalSelectivity
+}
+
+func (e *estimator) originOf(value expr.Expr) origin {
+	if c, ok := value.(*expr.Column); ok {
+		return e.origins[c.ID]
+	}
+	return origin{}
+}
+
+// distinctValues estimates how many values a column has in its whole table. It is 0 unless an index begins with the column.
+func (e *estimator) distinctValues(value expr.Expr) float64 {
+	from := e.originOf(value)
+	if from.table == nil {
+		return 0
+	}
+	for _, index := range from.table.table.Schema().Indexes {
+		if len(index.Parts) > 0 && index.Parts[0] == from.ordinal {
+			return max(from.table.rows()/from.table.rowsPerKey(index, 1), 1)
+		}
+	}
+	return 0
+}
+
+// groups estimates how many distinct values some keys have among the rows that meet some conditions.
+func (e *estimator) groups(keys []*expr.Column, rows float64, conditions []expr.Expr) float64 {
+	groups := 1.0
+	for _, key := range keys {
+		if slices.ContainsFunc(conditions, func(c expr.Expr) bool { return equates(c, key.ID) }) {
+			continue
+		}
+		if distinct := e.distinctValues(key); distinct > 0 {
+			groups *= distinct
+		} else {
+			groups *= max(math.Sqrt(rows), 1/equalSelectivity)
+		}
+	}
+	return min(groups, rows)
+}
+
+func equates(c expr.Expr, id expr.ColumnID) bool {
+	comparison, ok := c.(*expr.Comparison)
+	return ok && comparison.Op == expr.Equal && slices.ContainsFunc(c.Children(), func(side expr.Expr) bool {
+		column, ok := side.(*expr.Column)
+		return ok && column.ID == id
+	})
+}
+
+// sampleOf returns the value of a LIMIT's count or offset in the execution that is being planned.
+func (o *optimizer) sampleOf(e expr.Expr) float64 {
+	if e == nil || !isConstant(e) {
+		return 0
+	}
+	measure := func(env *expr.Env) float64 {
+		v, _ := e.Eval(env) // an error is for the execution to report
+		return asNumber(v)
+	}
+	value := measure(o.env)
+	if !o.limits[e] {
+		o.limits[e] = true
+		o.facts = append(o.facts, fact{value, measure})
+	}
+	return value
+}
+
+func asNumber(v any) float64 {
+	switch v := reflect.ValueOf(v); {
+	case v.CanInt():
+		return float64(v.Int())
+	case v.CanUint():
+		return float64(v.Uint())
+	}
+	return 0
+}
+
+// quietly evaluates something for the planner's own sake, and takes back the warnings that it raises. It reports whether there were any.
+func quietly(env *expr.Env, evaluate func()) (warned bool) {
+	session := env.Ctx.Session
+	before := int(session.WarningCount())
+	evaluate()
+	if int(session.WarningCount()) == before {
+		return false
+	}
+	newestFirst := session.Warnings()
+	session.ClearWarnings()
+	for _, warning := range slices.Backward(newestFirst[len(newestFirst)-min(before, len(newestFirst)):]) {
+		session.Warn(warning)
+	}
+	return true
+}
+
+// A plan is outdated when one of its facts has changed by outdatingFactor. Numbers below
+// negligibleRows count as that, since no plan is slow for so few.
+const (
+	outdatingFactor = 8
+	negligibleRows  = 25
+	maxFactsWatched = 24
+)
+
+// outdated returns the statement's Outdated. It is nil for a plan that had no rival, as that of a point read has not.
+func (e *estimator) outdated() func(*expr.Env) bool {
+	if !e.contested || len(e.facts) == 0 {
+		return nil
+	}
+	facts := slices.Clone(e.facts[:min(len(e.facts), maxFactsWatched)])
+	return func(env *expr.Env) (outdated bool) {
+		quietly(env, func() {
+			outdated = slices.ContainsFunc(facts, func(f fact) bool {
+				was, now := max(f.was, negligibleRows), max(f.measure(env), negligibleRows)
+				return now > was*outdatingFactor || was > now*outdatingFactor
+			})
+		})
+		return outdated
+	}
+}

@@ -1,0 +1,255 @@
+package optimize
+
+import (
+	"slices"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// This file turns conditions into ranges of an index. It relies on the promise of package expr that
+// a compared column is bare only if its index can be searched for the other side's value.
+
+// term is what one condition says about one column of a table or, if it has arms, an OR of conjunctions of terms.
+type term struct {
+	condition expr.Expr
+
+	ordinal   int
+	points    []plan.Point
+	low, high []plan.Bound
+	notNull   bool
+	// exact says that a range made from the term has just the rows that meet its condition.
+	exact bool
+	// subquery says that a value has one. That may stand in only one place, so the term can
+	// be used just once, and only where it replaces its condition.
+	subquery bool
+
+	arms [][]*term
+}
+
+// fixes reports whether all the rows that meet the term have the same value in a column.
+func (t *term) fixes(ordinal int) bool { return len(t.points) == 1 && t.ordinal == ordinal }
+
+// termsOf returns what conditions say about the columns of a scan.
+func termsOf(scan *plan.Scan, conditions []expr.Expr) []*term {
+	return (&termParser{scan: scan, own: outputsOf(scan)}).all(conditions, 0)
+}
+
+type termParser struct {
+	scan *plan.Scan
+	own  plan.ColumnSet
+}
+
+// maxOrDepth bounds the nesting of the ORs that make ranges. A comparison of rows has one level for each column.
+const maxOrDepth = 8
+
+func (p *termParser) all(conditions []expr.Expr, depth int) (terms []*term) {
+	for _, c := range conditions {
+		for _, t := range p.parse(c, depth) {
+			if t != nil && (!t.subquery || t.exact && depth == 0) {
+				t.condition = c
+				terms = append(terms, t)
+			}
+		}
+	}
+	return terms
+}
+
+var mirrored = map[expr.Op]expr.Op{
+	expr.Less: expr.Greater, expr.LessOrEqual: expr.GreaterOrEqual, expr.Greater: expr.Less, expr.GreaterOrEqual: expr.LessOrEqual,
+	expr.Equal: expr.Equal, expr.NotEqual: expr.NotEqual, expr.NullSafeEqual: expr.NullSafeEqual,
+}
+
+// parse returns the terms of one condition, of which any may be nil.
+func (p *termParser) parse(c expr.Expr, depth int) []*term {
+	switch c := c.(type) {
+	case *expr.Comparison:
+		return []*term{p.comparison(c.Left, c.Op, c.Right), p.comparison(c.Right, mirrored[c.Op], c.Left)}
+	case *expr.Between:
+		return p.between(c)
+	case *expr.InList:
+		t := p.on(c.Operand, c.List...)
+		for i := 0; t != nil && i < len(c.List); i++ {
+			t.points = append(t.points, plan.Point{Value: c.List[i]})
+		}
+		return []*term{t}
+	case *expr.Like:
+		return []*term{p.like(c)}
+	case *expr.IsNull:
+		if t := p.on(c.Operand); t != nil {
+			t.points, t.exact = []plan.Point{{Value: &expr.Literal{T: c.Operand.Type()}, MatchesNull: true}}, false
+			return []*term{t}
+		}
+	case *expr.Not:
+		if test, ok := c.Operand.(*expr.IsNull); ok {
+			if t := p.on(test.Operand); t != nil && p.scan.Table.Schema().Columns[t.ordinal].Nullable {
+				t.notNull, t.exact = true, false
+				return []*term{t}
+			}
+		}
+	case *expr.Or:
+		return []*term{p.or(c, depth)}
+	}
+	return nil
+}
+
+// on starts a term, or returns nil unless operand is a column of the scan and the values are known before it starts.
+func (p *termParser) on(operand expr.Expr, values ...expr.Expr) *term {
+	column, ok := operand.(*expr.Column)
+	if !ok {
+		return nil
+	}
+	i := slices.IndexFunc(p.scan.Columns, func(c plan.ScanColumn) bool { return c.ID == column.ID })
+	if i < 0 {
+		return nil
+	}
+	t := &term{ordinal: p.scan.Columns[i].Ordinal, exact: true}
+	for _, v := range values {
+		if !is[*expr.Param](v) && (expr.Volatile(v) || plan.Reads(v).Meets(p.own)) {
+			return nil
+		}
+		t.subquery = t.subquery || hasSubquery(v)
+		t.exact = t.exact && (isExactNumber(column.T) && isExactNumber(v.Type()) || interchangeable(column.T, v.Type()))
+	}
+	return t
+}
+
+func (p *termParser) comparison(operand expr.Expr, op expr.Op, value expr.Expr) *term {
+	t := p.on(operand, value)
+	if t == nil {
+		return nil
+	}
+	switch op {
+	case expr.Equal, expr.NullSafeEqual:
+		t.points = []plan.Point{{Value: value, MatchesNull: op == expr.NullSafeEqual}}
+	case expr.Less, expr.LessOrEqual:
+		t.high = []plan.Bound{{Value: value, Inclusive: op == expr.LessOrEqual}}
+	case expr.Greater, expr.GreaterOrEqual:
+		t.low = []plan.Bound{{Value: value, Inclusive: op == expr.GreaterOrEqual}}
+	case expr.NotEqual:
+		if !isConstant(value) {
+			return nil
+		}
+		return &term{arms: [][]*term{{p.comparison(operand, expr.Less, value)}, {p.comparison(operand, expr.Greater, value)}}}
+	}
+	return t
+}
+
+func (p *termParser) between(c *expr.Between) []*term {
+	if t := p.on(c.Operand, c.Low, c.High); t != nil {
+		t.low, t.high = []plan.Bound{{Value: c.Low, Inclusive: true}}, []plan.Bound{{Value: c.High, Inclusive: true}}
+		return []*term{t}
+	}
+	// This is ? BETWEEN first AND last, in which each column has half of the condition.
+	halves := []*term{p.comparison(c.Low, expr.LessOrEqual, c.Operand), p.comparison(c.High, expr.GreaterOrEqual, c.Operand)}
+	if !interchangeable(c.Low.Type(), c.High.Type()) {
+		return nil
+	}
+	halves = slices.DeleteFunc(halves, func(t *term) bool { return t == nil || !t.exact })
+	for _, t := range halves {
+		t.exact = false
+	}
+	return halves
+}
+
+func (p *termParser) like(c *expr.Like) *term {
+	t := p.on(c.Operand, c.Pattern)
+	if t == nil {
+		return nil
+	}
+	low, high, ok := c.Bounds()
+	if !ok {
+		return nil
+	}
+	t.low, t.high, t.exact = []plan.Bound{{Value: low, Inclusive: true}}, []plan.Bound{{Value: high, Inclusive: true}}, false
+	return t
+}
+
+func (p *termParser) or(c *expr.Or, depth int) *term {
+	if depth == maxOrDepth || len(c.Operands) == 0 {
+		return nil
+	}
+	t := &term{}
+	for _, operand := range c.Operands {
+		arm := p.all(conjuncts(operand), depth+1)
+		if len(arm) == 0 {
+			return nil
+		}
+		t.arms = append(t.arms, arm)
+	}
+	return t
+}
+
+// maxCombinations bounds the keys that several lists make between them. One list may be of any length.
+const maxCombinations = 10_000
+
+// rangeOf returns the narrowest range that the terms allow, leaving ORs aside, and the terms that it uses.
+func rangeOf(index *plan.Index, terms []*term) (r plan.Range, used []*term) {
+	combinations := 1
+	for _, part := range index.Parts {
+		var fewest *term
+		var bounds []*term
+		for _, t := range terms {
+			switch {
+			case t.arms != nil || t.ordinal != part || t.subquery && !index.Exact:
+			case t.points == nil:
+				bounds = append(bounds, t)
+			case fewest == nil || betterPoints(t, fewest):
+				fewest = t
+			}
+		}
+		if fewest == nil || min(combinations, len(fewest.points)) > 1 && combinations*len(fewest.points) > maxCombinations {
+			for _, t := range bounds {
+				r.Low, r.High, r.NotNull = append(r.Low, t.low...), append(r.High, t.high...), r.NotNull || t.notNull
+			}
+			return r, append(used, bounds...)
+		}
+		combinations *= len(fewest.points)
+		r.Equal, used = append(r.Equal, fewest.points), append(used, fewest)
+	}
+	return r, used
+}
+
+// betterPoints prefers fewer values, and then a constant, for which the statistics can be asked.
+func betterPoints(a, b *term) bool {
+	if len(a.points) != len(b.points) {
+		return len(a.points) < len(b.points)
+	}
+	return isConstant(a.points[0].Value) && !isConstant(b.points[0].Value)
+}
+
+// maxOrsTried bounds how many of a conjunction's ORs are tried for one index.
+const maxOrsTried = 3
+
+// rangesOfOr returns a range or more for each arm of an OR, within what the terms around it say.
+// It returns nil unless every arm narrows its range.
+func rangesOfOr(index *plan.Index, arms [][]*term, around []*term) (ranges []plan.Range, used []*term) {
+	around, _ = partition(around, func(t *term) bool {
+		return t.arms == nil && !t.subquery && slices.Contains(index.Parts, t.ordinal) && len(t.points)*len(arms) <= max(maxCombinations, len(arms))
+	})
+	for i, arm := range arms {
+		ofArm, usedByArm := rangesOfArm(index, arm, around)
+		if ofArm == nil {
+			return nil, nil
+		}
+		ranges = append(ranges, ofArm...)
+		if i == 0 {
+			used, _ = partition(usedByArm, func(t *term) bool { return slices.Contains(around, t) })
+		}
+	}
+	return ranges, used
+}
+
+func rangesOfArm(index *plan.Index, arm, around []*term) ([]plan.Range, []*term) {
+	all := slices.Concat(arm, around)
+	if i := slices.IndexFunc(arm, func(t *term) bool { return t.arms != nil }); i >= 0 {
+		if ranges, used := rangesOfOr(index, arm[i].arms, all); ranges != nil {
+			return ranges, used
+		}
+	}
+	r, used := rangeOf(index, all)
+	if !slices.ContainsFunc(used, func(t *term) bool { return slices.Contains(arm, t) }) {
+		return nil, nil
+	}
+	return []plan.Range{r}, used
+}
