@@ -47,11 +47,18 @@ groups:
           summary: "{{ $labels.instance }} is out of touch with etcd"
 
       - alert: VarveClockSkew
-        expr: abs(varve_clock_skew_seconds) > 15
+        expr: varve_clock_corrected == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the store's; at a minute it refuses commits"
+          summary: "The clock of {{ $labels.instance }} has strayed, and it goes by the store's"
+
+      - alert: VarveClockDisputed
+        expr: varve_clock_disputed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot tell whether its clock or the store's is right, and refuses commits"
 
   - name: varve-speed
     rules:

@@ -1,5 +1,10 @@
-// Package clock tells the two kinds of time that correctness depends on, so
-// that tests can skew them. Timers that only pace work use package time.
+// Package clock tells the two kinds of time that correctness depends on: the time of day,
+// which stamps commits, and monotonic time, which measures leases. Timers that only pace
+// work use package time.
+//
+// A machine's time of day may be wrong by any amount, so a node reads it through Checked,
+// which holds it to within MaxError of the store's. The monotonic clock is trusted to
+// count pauses, and to run no more than a twentieth fast or slow.
 package clock
 
 import (

@@ -151,12 +151,22 @@ func (c *Cluster) Drain(ctx context.Context, node peer.ID, draining bool) error 
 }
 
 // Leave hands this node's databases to others, as far as that can be done soon.
-func (c *Cluster) Leave() {
+func (c *Cluster) Leave() { c.leave(leavingWarmLimit) }
+
+func (c *Cluster) leave(warmLimit time.Duration) {
 	ctx, cancel := context.WithTimeout(c.running, leavingLimit)
 	defer cancel()
-	if err := c.drain(ctx, leavingWarmLimit); err != nil && !errors.Is(err, errNoHeir) {
+	if err := c.drain(ctx, warmLimit); err != nil && !errors.Is(err, errNoHeir) {
 		c.log.Warn("not every database was handed over", "err", err)
 	}
+}
+
+// StandDown hands this node's databases to others at once, since it cannot commit. The node
+// takes none until resume is called, nor afterwards if an operator had drained it.
+func (c *Cluster) StandDown() (resume func()) {
+	self, _ := c.Directory.Member(c.self)
+	c.leave(time.Millisecond)
+	return func() { c.setDraining(self.Draining) }
 }
 
 func (c *Cluster) setDraining(draining bool) {

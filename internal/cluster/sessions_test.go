@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/serve"
 )
 
@@ -62,23 +61,6 @@ func TestNothingIsCommittedToADatabaseThatHasLostItsName(t *testing.T) {
 		c.expect("error 50001", "commit")
 		c.expect("(10)", "select v from t")
 	}
-}
-
-// strayed is the store as a node sees it whose clock is a month behind.
-type strayed struct{ objstore.Bucket }
-
-func (strayed) ClockSkew() (time.Duration, bool) { return -30 * 24 * time.Hour, true }
-
-// The drop would be dated a month ago, so the others would purge the database at once.
-func TestANodeWithAWrongClockDropsNothing(t *testing.T) {
-	r := newRig(t, nil)
-	r.dial("a", "root@/").must("call varve.branch('d', 'e')")
-	r.edit = func(cfg *serve.Config) { cfg.Bucket = strayed{cfg.Bucket} }
-	if err := r.start("late", "secret"); err != nil {
-		t.Fatal(err)
-	}
-	c := r.dial("late", "root@/")
-	c.expect("error 50001", "call varve.replace_database('e', 'd')")
 }
 
 func TestAMoveEndsOnlyTransactionsThatHaveUsedTheDatabase(t *testing.T) {

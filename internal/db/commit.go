@@ -3,7 +3,6 @@ package db
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
@@ -25,10 +24,6 @@ type Prepared struct {
 	cost  int64
 	space memtable.Space
 	entry *wal.Entry // nil once appended or discarded
-
-	appended sync.WaitGroup // done once commit and err are set
-	commit   base.Commit
-	err      error
 }
 
 func notCommitted(err error) error { return fmt.Errorf("%w: %w", base.ErrNotCommitted, err) }
@@ -37,9 +32,6 @@ func notCommitted(err error) error { return fmt.Errorf("%w: %w", base.ErrNotComm
 // be modified afterwards. Every error is a base.ErrNotCommitted.
 func (d *DB) Prepare(ctx context.Context, b kv.Batch) (*Prepared, error) {
 	if err := b.Check(); err != nil {
-		return nil, notCommitted(err)
-	}
-	if _, err := d.env.CheckClock(); err != nil {
 		return nil, notCommitted(err)
 	}
 	payload := b.Encode()
@@ -57,6 +49,10 @@ func (d *DB) Prepare(ctx context.Context, b kv.Batch) (*Prepared, error) {
 		return nil, notCommitted(err)
 	}
 	p.entry, p.space = entry, memtable.NewSpace(b)
+	if err := d.env.syncClock(ctx); err != nil { // last, since the other waits may be long
+		p.Discard()
+		return nil, notCommitted(err)
+	}
 	return p, nil
 }
 
@@ -81,44 +77,11 @@ func (p *Prepared) giveBack(entry *wal.Entry) {
 // error is a base.ErrNotCommitted.
 func (d *DB) Append(p *Prepared) (base.Commit, error) {
 	defer p.Discard()
-	if leads := d.line.join(p); leads {
-		d.mu.Lock()
-		group := d.line.take()
-		for _, p := range group {
-			p.commit, p.err = d.appendLocked(p)
-		}
-		d.mu.Unlock()
-		for _, p := range group {
-			p.appended.Done()
-		}
+	if err := d.env.checkClockIsFresh(); err != nil {
+		return base.Commit{}, notCommitted(err)
 	}
-	p.appended.Wait()
-	return p.commit, p.err
-}
-
-// line is the batches waiting to be appended. The first appends them all. If each
-// took the mutex in turn, a backlog would clear at the pace of waking goroutines.
-type line struct {
-	mu      sync.Mutex
-	waiting []*Prepared
-}
-
-func (l *line) join(p *Prepared) (first bool) {
-	p.appended.Add(1)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting = append(l.waiting, p)
-	return len(l.waiting) == 1
-}
-
-func (l *line) take() (group []*Prepared) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	group, l.waiting = l.waiting, nil
-	return group
-}
-
-func (d *DB) appendLocked(p *Prepared) (base.Commit, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	uploads, err := d.uploadsInLocked(p.batch)
 	if err != nil {
 		return base.Commit{}, notCommitted(err)

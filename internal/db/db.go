@@ -88,7 +88,6 @@ type DB struct {
 	applied atomic.Uint64 // the last Seq wholly in a memtable
 	current atomic.Pointer[version]
 	room    *room
-	line    line
 
 	// mu puts commits in order. It is never held across I/O.
 	mu        sync.Mutex

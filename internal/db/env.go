@@ -19,6 +19,7 @@ import (
 type EnvConfig struct {
 	Store *objstore.Client
 	Cache *cache.Cache
+	// Clock defaults to the one that Store checks.
 	Clock clock.Clock
 	// Owner is this node's address. It goes in claims, so that another node can
 	// ask before it takes a database over.
@@ -51,7 +52,7 @@ type Env struct {
 
 // NewEnv returns an Env with no database open.
 func NewEnv(cfg EnvConfig) *Env {
-	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
+	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, cfg.Store.Clock())
 	cfg.MemtableBytes = cmp.Or(cfg.MemtableBytes, 1<<30)
 	cfg.UploadBytes = cmp.Or(cfg.UploadBytes, 512<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))

@@ -3,34 +3,17 @@ package db
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/history"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/manifest"
 )
-
-// MaxClockSkew is how far a node's time of day may be from the store's. Commit
-// times never go back, so one from a clock that is far ahead would spoil all later ones.
-const MaxClockSkew = time.Minute
-
-// ErrClockSkew means that this node's time of day cannot be believed.
-var ErrClockSkew = errors.New("this node's clock is wrong")
-
-// CheckClock returns ErrClockSkew if the store says that our clock has strayed,
-// and otherwise whether the store has said anything.
-func (e *Env) CheckClock() (vouched bool, _ error) {
-	skew, known := e.Store.ClockSkew()
-	if known && skew.Abs() > MaxClockSkew {
-		return false, fmt.Errorf("%w: it differs from the store's by %v", ErrClockSkew, skew.Round(time.Second))
-	}
-	return known, nil
-}
 
 // visitors are those who are reading the past in this process.
 type visitors struct {
@@ -88,17 +71,24 @@ func (d *DB) Window(retention time.Duration) (earliest, latest base.Timestamp) {
 	return max(d.chain.Current().Horizon, base.TimestampOf(now.Add(-retention))), latest
 }
 
-// CheckWindow returns a *history.RangeError for a time outside the Window. A node
-// whose clock has strayed cannot know that, and returns an error that invites a retry.
+// CheckWindow returns a *history.RangeError for a time outside the Window. A node whose
+// time of day is disputed cannot know that, and returns an error that invites a retry.
+//
+// A clock that the store vouches for may still be a little behind the asker's. So a time
+// that is up to clock.MaxError ahead passes, and whoever reads it waits until it has come.
 func (d *DB) CheckWindow(at base.Timestamp, retention time.Duration) error {
-	_, before := d.env.CheckClock()
+	vouched, before := d.env.CheckClock()
 	earliest, latest := d.Window(retention)
-	if earliest <= at && at <= latest {
+	limit := latest
+	if vouched {
+		limit = base.TimestampOf(latest.Time().Add(clock.MaxError))
+	}
+	if earliest <= at && at <= limit {
 		return nil
 	}
 	_, after := d.env.CheckClock() // it may have jumped, or come back, in between
-	if strayed := cmp.Or(before, after); strayed != nil {
-		return notCommitted(strayed)
+	if disputed := cmp.Or(before, after); disputed != nil {
+		return notCommitted(disputed)
 	}
 	return &history.RangeError{Asked: at, Earliest: earliest, Latest: latest}
 }
@@ -131,24 +121,32 @@ func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Dura
 // settle archives a commit stamped at or after a time, and makes an empty one if
 // need be. Commit times rise strictly, across takeovers too, so no writer can
 // then add to what was committed by that time, whatever its clock says.
-func (d *DB) settle(ctx context.Context, at base.Timestamp) (err error) {
+func (d *DB) settle(ctx context.Context, at base.Timestamp) error {
 	if d.chain.Current().Archived.Time >= at {
 		return nil
 	}
-	last := d.Last()
-	if last.Time >= at {
-		err = d.WaitDurable(ctx, last.Seq)
-	} else {
-		last, err = d.Commit(ctx, kv.Batch{})
-	}
-	if err != nil {
+	if err := d.commitPast(ctx, at); err != nil {
 		// It changes nothing, so its own outcome is of no interest to the caller.
 		return fmt.Errorf("%w: closing the log up to %v: %v", base.ErrNotCommitted, at, err)
 	}
-	if last.Time < at {
-		return fmt.Errorf("%w: it has gone back to before %v", ErrClockSkew, at)
-	}
 	return d.detach(ctx, func() error { return d.merge(nil) })
+}
+
+// commitPast returns when a commit stamped at or after a time is durable.
+func (d *DB) commitPast(ctx context.Context, at base.Timestamp) error {
+	const tries = 3 // a checked clock steps back a little when it learns better
+	for try := 0; d.Last().Time < at; try++ {
+		if try == tries {
+			return fmt.Errorf("%w: the clock has gone back", ErrClockSkew)
+		}
+		if err := d.env.awaitTime(ctx, at); err != nil {
+			return err
+		}
+		if _, err := d.Commit(ctx, kv.Batch{}); err != nil {
+			return err
+		}
+	}
+	return d.WaitDurable(ctx, d.Last().Seq)
 }
 
 // detach does work that only the database's end may interrupt, such as creating

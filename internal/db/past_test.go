@@ -104,31 +104,6 @@ func TestRestoreClosesThePast(t *testing.T) {
 	})
 }
 
-// skewed is a store that says how far our clock is from its own.
-type skewed struct {
-	objstore.Bucket
-	by time.Duration
-}
-
-func (s *skewed) ClockSkew() (time.Duration, bool) { return s.by, true }
-
-func TestAStrayClockDoesNotSayThatHistoryHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := &skewed{Bucket: simstore.NewMemory()}
-		s := &source{t: t, DB: dbtest.OpenIn(t, dbtest.NewEnv(t, store), base.NewDatabaseID(), db.Options{})}
-		at := s.set(s.DB, "k", kv.NewValue(nil)).Time
-		time.Sleep(2 * fortnight)
-		store.by = 2 * fortnight // so by the store's clock no time has passed
-		if _, err := s.restore(at); !errors.Is(err, db.ErrClockSkew) || !errors.Is(err, base.ErrNotCommitted) {
-			t.Errorf("with a clock that had jumped, a restore gave %v", err)
-		}
-		store.by = 0
-		if _, err := s.restore(at); !errors.As(err, new(*history.RangeError)) {
-			t.Errorf("with a true clock, it gave %v", err)
-		}
-	})
-}
-
 func TestWritesToACopyAreDurableAndItsOwn(t *testing.T) {
 	withSource(t, func(s *source) {
 		old := kv.NewValue([]byte("old"))

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/wal"
@@ -131,12 +132,12 @@ func (e *examination) race(ctx context.Context) (_ string, err error) {
 }
 
 func (e *examination) clock(context.Context) (string, error) {
-	skew, known := e.client.ClockSkew()
-	if !known {
+	status := e.client.Clock().Status()
+	if status.State == clock.Unchecked {
 		return "the store does not tell its time, so nothing will catch a wrong clock", nil
 	}
 	_, err := db.NewEnv(db.EnvConfig{Store: e.client}).CheckClock()
-	return fmt.Sprintf("within %v of the store's", skew.Abs().Truncate(time.Second)+time.Second), err
+	return fmt.Sprintf("within %v of the store's", status.Skew.Abs().Truncate(time.Second)+time.Second), err
 }
 
 func (e *examination) delete(ctx context.Context) (string, error) {

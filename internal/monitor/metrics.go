@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cache"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -105,13 +106,15 @@ func (s Series) store(stats objstore.Stats) {
 
 func (s Series) storeHealth(store *objstore.Client) {
 	stats := store.Stats()
-	skew, _ := store.ClockSkew()
+	status := store.Clock().Status()
 	s.Counter("store_retries_total", "Requests that were sent again after a failure.", float64(stats.Retries))
 	s.Counter("store_hedges_total", "Requests that were sent again because the first was slow.", float64(stats.Hedges))
 	s.Counter("store_timeouts_total", "Requests that got no answer in time.", float64(stats.Timeouts))
 	s.Counter("store_bad_bodies_total", "Reads that were cut short, or failed their checksum.", float64(stats.BadBodies))
 	s.Gauge("store_silence_seconds", "How long the store has been asked without answering anything.", store.Silence().Seconds())
-	s.Gauge("clock_skew_seconds", "This machine's time of day minus the store's, or 0 if that is unknown.", skew.Seconds())
+	s.Gauge("clock_skew_seconds", "This machine's time of day minus the store's, or 0 if that is unknown.", status.Skew.Seconds())
+	s.Flag("clock_corrected", "Whether the node goes by the store's time of day, because the machine's has strayed.", status.State == clock.Corrected)
+	s.Flag("clock_disputed", "Whether the node refuses commits, because it cannot tell if its clock or the store's is wrong.", status.State == clock.Disputed)
 }
 
 func (s Series) cache(usage cache.Usage, traffic cache.Traffic) {

@@ -42,7 +42,8 @@ func (n *Node) ServeClaims(mux *http.ServeMux) {
 	mux.HandleFunc("GET /claims/{owner}/{id}", func(w http.ResponseWriter, r *http.Request) {
 		var id base.DatabaseID
 		mine := r.PathValue("owner") == path.Base(n.cfg.Env.Owner) && id.UnmarshalText([]byte(r.PathValue("id"))) == nil
-		if mine && n.Serves(r.Context(), id) {
+		_, disputed := n.cfg.Env.CheckClock() // then it commits nothing, and another had better take over
+		if mine && disputed == nil && n.Serves(r.Context(), id) {
 			w.WriteHeader(http.StatusNoContent)
 		} else {
 			http.NotFound(w, r)
@@ -75,6 +76,9 @@ func (s *Solo) Admit(ctx context.Context, id base.DatabaseID) error {
 	claim, err := db.LastOwner(ctx, s.Env, id)
 	if err != nil || claim.Released || claim.Owner == "" || claim.Owner == s.Env.Owner {
 		return err
+	}
+	if _, err := s.Env.CheckClock(); err != nil {
+		return fmt.Errorf("%w: %w", base.ErrNotCommitted, err) // it could commit nothing, so it had better not take over
 	}
 	if claimantServes(ctx, claim.Owner, id) && !s.outranks(ctx, id) {
 		return fmt.Errorf("%w: %s serves it", base.ErrFenced, hostOf(claim.Owner))

@@ -27,7 +27,7 @@ var (
 )
 
 // Bucket makes one request for each call, and never retries. It is safe for
-// concurrent use.
+// concurrent use. If a reply tells the store's time of day, the Bucket calls ReportDate.
 type Bucket interface {
 	// Create stores data under name if no object has that name. The caller
 	// must not modify data afterwards.
@@ -41,12 +41,6 @@ type Bucket interface {
 	List(ctx context.Context, prefix, after string, limit int) ([]Entry, error)
 	// Delete removes up to MaxBatch objects. A missing one is not an error.
 	Delete(ctx context.Context, names []string) error
-}
-
-// SkewReporter is a Bucket that hears the store's time of day.
-type SkewReporter interface {
-	// ClockSkew returns this machine's time minus the store's, if known.
-	ClockSkew() (time.Duration, bool)
 }
 
 // MaxBatch is the most names that one request lists or deletes.

@@ -1,18 +1,23 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/clock"
 )
 
 // Config configures a Client. The zero Config is ready to use.
 type Config struct {
 	// Seed makes the jitter of retries repeatable. Zero picks one at random.
 	Seed uint64
+	// Clock is the machine's, which the Client checks against the store's. The default is clock.System.
+	Clock clock.Clock
 }
 
 // Client turns a Bucket's single, unreliable requests into calls that end with
@@ -22,6 +27,8 @@ type Client struct {
 	bucket       Bucket
 	scheduler    *scheduler
 	silence      *silence
+	clock        *clock.Checked
+	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
 }
 
@@ -31,7 +38,10 @@ func NewClient(b Bucket, cfg Config) *Client {
 		cfg.Seed = rand.Uint64()
 	}
 	root := newTenant()
-	return &Client{bucket: b, scheduler: newScheduler(cfg.Seed), silence: &silence{start: time.Now()}, tenant: root, root: root}
+	return &Client{
+		bucket: b, scheduler: newScheduler(cfg.Seed), silence: &silence{start: time.Now()}, tenant: root, root: root,
+		clock: clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
+	}
 }
 
 // For returns a view that has its own Stats, takes turns with other tenants when
@@ -85,13 +95,4 @@ func (c *Client) Delete(ctx context.Context, names []string) error {
 		group.Go(func() error { return r.describe(c.persist(ctx, r).err) })
 	}
 	return group.Wait()
-}
-
-// ClockSkew returns this machine's time of day minus the store's, or false if
-// the store has not told its time.
-func (c *Client) ClockSkew() (time.Duration, bool) {
-	if b, ok := c.bucket.(SkewReporter); ok {
-		return b.ClockSkew()
-	}
-	return 0, false
 }

@@ -117,7 +117,7 @@ func (c *Client) probeLitter(ctx context.Context) (names []string) {
 	for _, e := range entries {
 		stamp, _, _ := strings.Cut(strings.TrimPrefix(e.Name, probePrefix), "-")
 		seconds, err := strconv.ParseInt(stamp, 10, 64)
-		if err == nil && time.Since(time.Unix(seconds, 0)) > probeLitterAge {
+		if err == nil && c.clock.Wall().Sub(time.Unix(seconds, 0)) > probeLitterAge {
 			names = append(names, e.Name)
 		}
 	}

@@ -194,7 +194,7 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 		c.count(countBytesWritten, r.bytes)
 	}
 	c.silence.asked()
-	got := r.call(ctx)
+	got := r.call(c.awaitingDate(ctx))
 	if got.answered() {
 		c.silence.answered()
 	}

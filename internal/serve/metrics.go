@@ -41,7 +41,7 @@ func (p *Process) databaseNames() map[base.DatabaseID]string {
 func (p *Process) collect(out chan<- prometheus.Metric) {
 	s, ready := monitor.NewSeries(out), p.ready.Load()
 	p.monitor.Collect(s)
-	s.Flag("ready", "Whether the node takes clients.", ready)
+	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
 	s.Gauge("open_databases", "Databases open on this node, the system database included.", float64(p.node.Len()))
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))

@@ -61,6 +61,7 @@ type Config struct {
 	MaxPerDatabase int
 	IdleAfter      time.Duration
 	Cluster        ClusterConfig
+	Clock          clock.Clock // the machine's, unless a test gives another
 	Logger         *slog.Logger
 }
 
@@ -89,6 +90,8 @@ type Process struct {
 	ready     atomic.Bool
 	displaced atomic.Bool // it is in no cluster, and another node says that it has the system database
 	closers   []func()
+
+	clockWanted chan struct{} // a statement has found the clock due for a check
 }
 
 type host interface {
@@ -100,7 +103,7 @@ type host interface {
 // that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
-	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{})}
+	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	if err := p.start(ctx); err != nil {
 		p.Close()
@@ -156,6 +159,7 @@ func (p *Process) start(ctx context.Context) error {
 		p.cluster.Serve()
 		p.onClose(p.cluster.Leave) // while it can still forward its own clients
 	}
+	p.startClockWatch()
 	p.started.Store(true)
 	p.ready.Store(true)
 	p.cfg.Logger.Info("serving", "mysql", p.MySQLAddr.String(), "http", p.HTTPAddr.String())
@@ -241,8 +245,11 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 	}
 }
 
-// passing are the errors of a store that is out, or of a system database that another node has or had.
-var passing = []error{context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome}
+// passing are the errors of a store that is out, of a system database that another node
+// has or had, or of a clock that has yet to be set.
+var passing = []error{
+	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
+}
 
 // probeStore tests the store, gives it a system database if it is new, and learns which store it is.
 func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
@@ -250,6 +257,9 @@ func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
 	defer cancel()
 	if err := p.store.Probe(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
+	}
+	if _, err := env.CheckClock(); err != nil {
+		return err
 	}
 	ctx, cancel = context.WithTimeout(ctx, createLimit)
 	defer cancel()
@@ -299,7 +309,7 @@ func (p *Process) startSharing(memory memoryShares) *fair.Shares {
 func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err error) {
 	cfg := p.cfg
 	p.engine = session.NewEngine(session.Config{
-		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares),
+		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 	})
 	p.onClose(p.engine.Close)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/status"
@@ -56,8 +55,8 @@ func (p *Process) report() status.Report {
 	if silence := p.store.Silence(); silence > silenceWarning {
 		warn("the store has not answered for %v", silence.Round(time.Second))
 	}
-	if skew, _ := p.store.ClockSkew(); skew.Abs() > db.MaxClockSkew/4 {
-		warn("its clock is %v from the store's; at %v it will refuse commits", skew.Abs().Round(time.Second), db.MaxClockSkew)
+	if warning := clockWarning(p.store.Clock().Status()); warning != "" {
+		warn("%s", warning)
 	}
 	return r
 }

@@ -38,9 +38,9 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 		}
 	}
 	mux.Handle("GET /healthz", probe(p.started.Load))
-	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() }))
+	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() && !p.clockDisputed() }))
 	mux.HandleFunc("GET /readyz/{database}", func(w http.ResponseWriter, r *http.Request) {
-		probe(func() bool { return p.ready.Load() && p.isHomeOf(r.PathValue("database")) })(w, r)
+		probe(func() bool { return p.ready.Load() && !p.clockDisputed() && p.isHomeOf(r.PathValue("database")) })(w, r)
 	})
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: headerLimit, IdleTimeout: 5 * time.Minute,

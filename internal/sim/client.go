@@ -60,7 +60,7 @@ func (c *client) operate(ctx context.Context) error {
 
 // excuses are the errors that faults and contention can explain.
 var excuses = []error{
-	context.Canceled, context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrSnapshotExpired,
+	context.Canceled, context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrSnapshotExpired, db.ErrClockSkew,
 	txn.ErrConflict, txn.ErrDeadlock, txn.ErrLockTimeout, txn.ErrLocked,
 }
 
@@ -102,6 +102,7 @@ func (c *client) endRead(o *op, err error) {
 // endCommit records the answer to a request to commit.
 func (c *client) endCommit(o *op, commit base.Commit, err error) {
 	o.commit = commit
+	c.world.checkCommitTime(o)
 	no, maybe := errors.Is(err, base.ErrNotCommitted) || txn.Restartable(err), errors.Is(err, base.ErrUnknownOutcome)
 	switch {
 	case err == nil:

@@ -76,6 +76,7 @@ func (in *instance) takeOver() bool {
 	defer close(in.opened)
 	w, t := in.world, in.tenant
 	w.tell("%s opens %s with lease %v and window %d", in.name, t.name, in.opts.Lease, in.opts.Window)
+	in.setClock()
 	opened, err := in.openOrPromote()
 	switch {
 	case err == nil:

@@ -25,6 +25,7 @@ type plan struct {
 	// enough for the log to spill.
 	blobs, large float64
 	disks        bool
+	clocks       clocks
 
 	faults   int
 	faultGap time.Duration // the longest
@@ -42,6 +43,7 @@ func drawPlan(d dice) plan {
 		disks:         d.chance(0.1),
 		faults:        4 + d.IntN(12),
 		faultGap:      oneOf(d, time.Second, 4*time.Second, 8*time.Second),
+		clocks:        oneOf(d, unchecked, unchecked, checked, checked, right),
 	}
 }
 

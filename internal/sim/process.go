@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -28,7 +29,8 @@ type process struct {
 	world *world
 	name  string
 	disk  string // its node's cache directory, if it has one
-	clock *badClock
+	clock machineClock
+	rate  float64 // of its monotonic time
 	env   *db.Env
 	store objstore.Bucket
 	// sendsLate lets out the requests that were given up during a pause, as if
@@ -87,7 +89,11 @@ func (w *world) process(node int) *process {
 
 func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
-	p := &process{world: w, name: name, disk: disk, clock: drawClock(d), store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
+	machine, rate := w.plan.clocks.draw(d)
+	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
+	if w.plan.clocks != unchecked {
+		p.store = simstore.Dated{Bucket: p.store, Now: time.Now}
+	}
 	p.ctx, p.kill = context.WithCancel(context.Background())
 	pages, err := cache.New(cache.Config{
 		MemoryBytes: oneOf[int64](d, 16<<10, 4<<20), Dir: disk, DiskBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
@@ -96,7 +102,7 @@ func (w *world) start(name, disk string) *process {
 		panic(err)
 	}
 	p.env = db.NewEnv(db.EnvConfig{
-		Store: objstore.NewClient(p, objstore.Config{Seed: d.Uint64()}), Cache: pages, Clock: p.clock, Owner: name,
+		Store: objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock}), Cache: pages, Owner: name,
 		MemtableBytes: oneOf[int64](d, 256<<10, 64<<20), UploadBytes: oneOf[int64](d, 8<<10, 64<<20),
 		Logger: slog.New(slog.NewTextHandler(complaints{p}, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
@@ -173,7 +179,7 @@ func (p *process) pass(request string, after bool) {
 func (p *process) silence(at time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Duration(p.clock.rate * float64(at.Sub(p.heard)))
+	return time.Duration(p.rate * float64(at.Sub(p.heard)))
 }
 
 func (p *process) request(ctx context.Context, kind string, send func(context.Context) error) error {

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/collect"
-	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/system"
 )
 
@@ -87,7 +87,7 @@ func (s *Steward) tendSystem(ctx context.Context, w *ward, p collect.Policy) (co
 		longest = max(longest, settings.Retention)
 	}
 	outlived := func(now base.Timestamp) []system.Former {
-		horizon := base.TimestampOf(now.Time().Add(-longest - 2*db.MaxClockSkew))
+		horizon := base.TimestampOf(now.Time().Add(-longest - 2*clock.MaxUnexplained))
 		return slices.DeleteFunc(slices.Clone(state.Formers), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
 	}
 	if err != nil || len(outlived(s.now())) == 0 {

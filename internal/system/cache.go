@@ -55,6 +55,9 @@ func NewCache(store Store, clock clock.Clock) *Cache {
 // Drive has the cache keep gate at the cluster version that it reads. Call it before any other method.
 func (c *Cache) Drive(gate *version.Gate) { c.gate = gate }
 
+// Now returns the time of day by which this node dates its changes.
+func (c *Cache) Now() time.Time { return c.clock.Wall() }
+
 // Get returns a state that is less than MaxAge old.
 func (c *Cache) Get(ctx context.Context) (*State, error) {
 	if c.closed.Err() != nil {

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -25,7 +24,6 @@ import (
 type bucket struct {
 	location
 	client *sdk.Client
-	clock  *storeClock
 }
 
 // Create leaves the body out of the signature, which would take SHA-256 over
@@ -156,5 +154,3 @@ func (b *bucket) Delete(ctx context.Context, names []string) error {
 	}
 	return nil
 }
-
-func (b *bucket) ClockSkew() (time.Duration, bool) { return b.clock.skew() }

@@ -46,7 +46,7 @@ func Open(ctx context.Context, rawURL string) (objstore.Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading the AWS configuration: %w", err)
 	}
-	b := &bucket{location: loc, clock: &storeClock{next: cfg.HTTPClient}}
+	b := &bucket{location: loc}
 	b.client = sdk.NewFromConfig(cfg, b.configure)
 	if provider := b.client.Options().Credentials; provider != nil {
 		if _, err := provider.Retrieve(ctx); err != nil {
@@ -71,7 +71,7 @@ func (b *bucket) configure(o *sdk.Options) {
 	if !isAmazon(o.BaseEndpoint) && aws.IsCredentialsProvider(o.Credentials, (*ec2rolecreds.Provider)(nil)) {
 		o.Credentials = nil
 	}
-	o.HTTPClient = b.clock
+	o.HTTPClient = dateReporter{next: o.HTTPClient}
 	o.Logger = logging.Nop{}
 	// Retrying is the Client's job, and TryCreate promises a single PUT.
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0

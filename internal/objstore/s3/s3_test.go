@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/s3"
 )
@@ -214,12 +215,30 @@ func TestClockSkew(t *testing.T) {
 		w.Header().Set("Date", time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat))
 		w.WriteHeader(http.StatusNotFound)
 	}), objstore.Config{})
-	if _, ok := c.ClockSkew(); ok {
+	if c.Clock().Status().State != clock.Unchecked {
 		t.Error("the skew is known before any reply")
 	}
 	_, _ = c.Peek(t.Context(), "x", objstore.Range{}, nil)
-	if skew, ok := c.ClockSkew(); !ok || (skew-time.Hour).Abs() > 2*time.Second {
-		t.Errorf("skew %v, %v", skew, ok)
+	if status := c.Clock().Status(); status.State != clock.Disputed || (status.Skew-time.Hour).Abs() > 2*time.Second {
+		t.Errorf("the clock is %+v", status)
+	}
+}
+
+// Amazon refuses a request that was signed with a time 15 minutes from its own.
+func TestRequestsAreSignedWithTheStoresTime(t *testing.T) {
+	b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().Add(5 * time.Hour)
+		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		if signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); now.Sub(signed).Abs() > 15*time.Minute {
+			w.WriteHeader(http.StatusForbidden)
+			io.WriteString(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>")
+		}
+	})
+	if err := b.Create(t.Context(), "x", nil); err == nil || errors.Is(err, objstore.ErrRejected) {
+		t.Errorf("the first try gave %v", err)
+	}
+	if err := b.Create(t.Context(), "x", nil); err != nil {
+		t.Errorf("the second try gave %v", err)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/tree"
@@ -60,6 +61,9 @@ func (w *world) boot() *machine {
 	w.booted++
 	m := &machine{world: w, name: fmt.Sprint("node", w.booted), Clock: clock.Runtime(), frozen: make(chan struct{}), thawed: make(chan struct{})}
 	m.Bucket, m.freeze = w.store.Bucket(m.name), sync.OnceFunc(func() { close(m.frozen) })
+	if w.storeTellsTime {
+		m.Bucket = simstore.Dated{Bucket: m.Bucket, Now: time.Now}
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.skew.Store(int64(w.between(-maxSkew, maxSkew)))
 
@@ -69,8 +73,11 @@ func (w *world) boot() *machine {
 	}
 	// A large cache is quicker, but hides the loss of what it holds from all but the audits.
 	m.env = newEnv(m, oneOf[int64](dice, 32<<10, 4<<20, 4<<20, 4<<20), db.EnvConfig{
-		Clock: m, Owner: m.name, MemtableBytes: oneOf[int64](dice, 256<<10, 8<<20), Logger: slog.New(alarm{m}),
+		Owner: m.name, MemtableBytes: oneOf[int64](dice, 256<<10, 8<<20), Logger: slog.New(alarm{m}),
 	})
+	if w.storeTellsTime { // a node hears it in probing the store, before it does anything else
+		m.env.Store.List(m.ctx, "probe/", "", 1)
+	}
 	m.node = node.New(node.Config{Env: m.env, Admit: m.admit, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
 		Window: 4, MergeEvery: oneOf(dice, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](dice, 16<<10, 0),
 		Sizes: checkpoint.Sizes{
@@ -78,7 +85,7 @@ func (w *world) boot() *machine {
 			PackBytes: oneOf(dice, 1<<10, 4<<10), ReleasePages: oneOf(dice, 4, 0),
 		},
 	}})
-	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m)
+	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m.env.Clock)
 	m.steward = steward.Start(steward.Config{Env: m.env, Host: m.node, System: m.system, Retention: w.retention})
 	return m
 }
@@ -88,7 +95,8 @@ func newEnv(bucket objstore.Bucket, cacheBytes int64, cfg db.EnvConfig) *db.Env 
 	if err != nil {
 		panic(err)
 	}
-	cfg.Store, cfg.Cache = objstore.NewClient(bucket, objstore.Config{}), pages
+	machine, _ := bucket.(clock.Clock) // an auditor has the true time
+	cfg.Store, cfg.Cache = objstore.NewClient(bucket, objstore.Config{Clock: machine}), pages
 	return db.NewEnv(cfg)
 }
 
@@ -122,11 +130,6 @@ func (m *machine) stop() {
 }
 
 func (m *machine) Wall() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
-
-// ClockSkew implements objstore.SkewReporter.
-func (m *machine) ClockSkew() (time.Duration, bool) {
-	return time.Duration(m.skew.Load()), m.world.storeTellsTime
-}
 
 var errDead = errors.New("the machine is dead")
 

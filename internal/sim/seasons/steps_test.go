@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/steward"
@@ -305,7 +306,7 @@ func (w *world) write(t *tenant, h *held) {
 // window's edge, now, or any other.
 func (w *world) moment(t *tenant) base.Timestamp {
 	earliest := max(w.edge(), t.versions[0].since)
-	latest := base.TimestampOf(w.replaceIfFrozen().Wall())
+	latest := base.TimestampOf(w.replaceIfFrozen().env.Clock.Wall())
 	if latest < earliest {
 		return earliest // a copy's last commit, stamped by a faster clock
 	}
@@ -478,10 +479,12 @@ func (w *world) jumpClock(t *tenant) {
 	sound := m.skew.Swap(int64(10 * w.retention))
 	if w.storeTellsTime {
 		w.on(t, "write with a wrong clock to", func(ctx context.Context, _ *machine, d *db.DB) error {
-			if _, err := d.Commit(ctx, kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
-				return fmt.Errorf("%w: a commit gave %v", errWrong, err)
+			began := time.Now()
+			commit, err := d.Commit(ctx, kv.Batch{})
+			if at := commit.Time.Time(); err == nil && (began.Sub(at) > clock.MaxError || time.Until(at) > clock.MaxError) {
+				return fmt.Errorf("%w: a commit at %v has the time %v", errWrong, began, commit.Time)
 			}
-			return nil
+			return err
 		})
 	}
 	// Expiry may run three times too fast, and a step more. What one jump has gained, the next starts from.

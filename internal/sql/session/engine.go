@@ -47,7 +47,9 @@ type Config struct {
 	// Shares divides the node between its tenants. If it is nil, none has any limit.
 	Shares  *fair.Shares
 	Cluster Cluster
-	Logger  *slog.Logger
+	// Now gives the time of day at the start of a statement. The default is the machine's.
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // Engine is what a node's sessions share.
@@ -65,6 +67,7 @@ type Engine struct {
 	memory       *sql.MemoryManager
 	replayBudget *semaphore.Weighted
 	workMemory   *workmem.Pool
+	now          func() time.Time
 	retention    time.Duration
 	moments      past.Cache
 
@@ -89,6 +92,7 @@ func NewEngine(cfg Config) *Engine {
 	defineVariables()
 	e := &Engine{
 		retention:    cfg.Retention,
+		now:          cfg.Now,
 		log:          cfg.Logger,
 		system:       cfg.System,
 		commands:     cfg.Commands,
@@ -98,6 +102,9 @@ func NewEngine(cfg Config) *Engine {
 		memory:       sql.NewMemoryManager(sql.ProcessMemory),
 		replayBudget: semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:   workmem.NewPool(cfg.WorkBytes),
+	}
+	if e.now == nil {
+		e.now = sql.Now
 	}
 	e.functions = e.defineFunctions()
 

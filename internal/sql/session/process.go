@@ -87,7 +87,7 @@ func (p *process) enter(req *request, database string) context.Context {
 	if p.running.Err() != nil {
 		p.running, p.interrupt = context.WithCancelCause(p.life)
 	}
-	p.statement, p.database, p.since = req.statement, database, req.time
+	p.statement, p.database, p.since = req.statement, database, time.Now()
 	return p.running
 }
 

@@ -190,7 +190,7 @@ func (s *Session) Use(name string) error {
 }
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
-	req.time = sql.Now()
+	req.time = s.engine.now()
 	ctx := s.process.enter(req, s.GetCurrentDatabase())
 	defer func() { s.process.leave(s.GetCurrentDatabase()) }()
 

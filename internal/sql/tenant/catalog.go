@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -226,7 +225,7 @@ func (c *Catalog) Drop(ctx context.Context, name string) error {
 		if !ok {
 			return system.Change{}, sql.ErrDatabaseNotFound.New(name)
 		}
-		dead := system.Dropping(entry, time.Now())
+		dead := system.Dropping(entry, c.system.Now())
 		return system.Change{Unlink: []system.Database{entry}, Bury: []system.Tombstone{dead}}, nil
 	})
 	if sql.ErrDatabaseNotFound.Is(err) { // this may be a retry, which promises as much as the first try

@@ -1,0 +1,67 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/varvedb/varve/internal/clock"
+)
+
+const (
+	// clockName is never created. Its 404 is the cheapest reply that bears a date.
+	clockName = probePrefix + "clock"
+	// syncTries is how many replies SyncClock waits for. If none of them renews the
+	// estimate, the old one must do for syncGrace: a slow store must not stop commits.
+	syncTries = 3
+	syncGrace = 30 * time.Second
+)
+
+// Clock returns this node's clock, which every dated reply of the store helps to check.
+func (c *Client) Clock() *clock.Checked { return c.clock }
+
+// SyncClock makes sure that the estimate of the store's time stays fresh for d more, which
+// must be under ten seconds. It asks the store only if no recent reply has seen to that.
+func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
+	if c.clock.FreshFor() > d {
+		return nil
+	}
+	select {
+	case c.syncTurn <- struct{}{}:
+		defer func() { <-c.syncTurn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for try := 0; c.clock.FreshFor() <= d; try++ {
+		if try == syncTries {
+			c.clock.Extend(syncGrace)
+			return nil
+		}
+		// A rejection, too, is a reply with a date.
+		_, err := c.Peek(WithPriority(ctx, PriorityLog), clockName, Range{}, nil)
+		if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) {
+			return err
+		}
+	}
+	return nil
+}
+
+type sentKey struct{}
+
+// sent is when a request was handed to the Bucket, and by which clock.
+type sent struct {
+	clock *clock.Checked
+	at    clock.Instant
+}
+
+func (c *Client) awaitingDate(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sentKey{}, sent{c.clock, c.clock.Now()})
+}
+
+// ReportDate is for a Bucket to call, with a request's context, when the reply tells the
+// store's time of day. The date may have been rounded down to a second.
+func ReportDate(ctx context.Context, date time.Time) {
+	if s, ok := ctx.Value(sentKey{}).(sent); ok {
+		s.clock.Observe(date, s.at)
+	}
+}
