@@ -33,6 +33,7 @@ type serveOptions struct {
 	cluster                clusterOptions
 	logLevel               slog.Level
 	logFormat              string
+	clockFile              string
 }
 
 func newServeCommand() *cobra.Command {
@@ -82,6 +83,8 @@ not wait for their leases.`,
 	options.cluster.addFlags(flags)
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.logFormat, "log-format", "text", "`format` of the log, on standard error: text or json")
+	flags.StringVar(&options.clockFile, "clock-file", "", "for fault tests: `file` that says how wrong the node's clock is")
+	flags.Lookup("clock-file").Hidden = true
 	return cmd
 }
 
@@ -109,6 +112,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	}
 	if cfg.Bucket, err = openStore(ctx, options.store); err != nil {
 		return err
+	}
+	if options.clockFile != "" {
+		cfg.Clock = followClockFile(ctx, options.clockFile)
 	}
 	store, _, _ := strings.Cut(options.store, "?") // an endpoint's URL could hold a password
 	cfg.Logger.Info("starting", "version", version.String(), "store", store, "memory", (*byteSize)(&cfg.MemoryBytes).String())

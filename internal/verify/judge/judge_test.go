@@ -70,6 +70,26 @@ var stories = []struct {
 	tell   func(*story)
 	broken []string
 }{
+	{"a restore is judged by the clients' clock, though the commit times bear it out", func(s *story) {
+		s.Began = time.Unix(0, 0)
+		s.pay(10, 11, 60e6, 1)
+		s.restore(45e6, 0, saw(1))
+	}, []string{"exact restore", "orderly commit times"}},
+	{"and must lack what began after its instant", func(s *story) {
+		s.Began = time.Unix(0, 0)
+		s.write(40, 41, OK, 1)
+		s.restore(30e6, 0, saw(1, 1))
+	}, []string{"exact restore"}},
+	{"a wrong clock may shift a commit by two seconds", func(s *story) {
+		s.Began, s.OneClock, s.Faults = time.Unix(0, 0), true, []Fault{{WrongClock: true, Start: seconds(5), End: seconds(9)}}
+		s.pay(10, 11, 12.9e6, 1)
+		s.restore(12.8e6, 0, saw(1))
+	}, nil},
+	{"but a right one may not", func(s *story) {
+		s.Began, s.OneClock = time.Unix(0, 0), true
+		s.pay(10, 11, 12.9e6, 1)
+		s.restore(12.8e6, 0, saw(1))
+	}, []string{"exact restore", "orderly commit times"}},
 	{"a commit in doubt may land late, or never", func(s *story) {
 		s.write(0, 1, Unknown, 1)
 		s.op(2, 3, OK, saw(1))

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 
 	"github.com/varvedb/varve/internal/verify/record"
 )
@@ -134,13 +133,10 @@ func (j *judge) checkOrder() {
 }
 
 func (j *judge) checkStamp(op *record.Op, before record.Stamp) {
-	const slack = time.Second // for the time of day being adjusted
 	if op.Stamp < before {
 		j.breach(orderlyTimes, "%s has the time %v, but follows a commit at %v", op, op.Stamp, before)
 	}
-	if at := time.UnixMicro(int64(op.Stamp)).Sub(j.Began); j.OneClock && (at < op.Start-slack || at > op.End+slack) {
-		j.breach(orderlyTimes, "%s has the time %v, which is at %.3fs", op, op.Stamp, at.Seconds())
-	}
+	j.checkStampByClients(op)
 }
 
 // onCycle returns a node on a cycle. Each node that still waits does so for

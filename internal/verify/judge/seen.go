@@ -62,6 +62,7 @@ func (j *judge) checkCopy(op *record.Op) (has map[place]bool) {
 				continue
 			}
 			writer, present := &j.Ops[at], i < int(read.Len)
+			j.checkCopyByClients(op, writer, present)
 			if writer.Stamp == 0 {
 				has[at] = present
 			} else if present != (writer.Stamp <= op.Seen.Until) {

@@ -89,7 +89,7 @@ func (c *Cluster) addNode(etcdAddress string) (err error) {
 	if n.Address, err = rig.FreeAddress(); err != nil {
 		return err
 	}
-	flags := append([]string{"--listen", n.Address}, c.cfg.NodeFlags...)
+	flags := append([]string{"--listen", n.Address, "--clock-file", c.clockFile(n)}, c.cfg.NodeFlags...)
 	if !c.cfg.Solo {
 		peerAddress, err1 := rig.FreeAddress()
 		advertised, err2 := c.proxy(&n.peers, peerAddress)

@@ -26,6 +26,7 @@ var drills = []drill{
 	{"unheard-commit", (*take).unheardCommit},
 	{"zombie-reads", (*take).zombieReads},
 	{"zombie-commits", (*take).zombieCommits},
+	{"jumping-clock", (*take).jumpingClock},
 }
 
 // Drills lists the drills.

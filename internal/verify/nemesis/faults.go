@@ -40,6 +40,7 @@ var faults = []fault{
 	{name: "cut-etcd", needs: aCluster, strike: func(b *blow) { b.cutSomehow(&b.hit().etcd) }},
 	{name: "isolate", needs: aCluster, strike: (*blow).isolate},
 	{name: "bad-disk", needs: nodes, strike: (*blow).spoilDisk},
+	{name: "wrong-clock", needs: nodes, strike: (*blow).wrongClock},
 	{name: "move", needs: aCluster, strike: (*blow).move},
 	{name: "lose-etcd", needs: aCluster, strike: (*blow).loseEtcd},
 	{name: "destroy-all", needs: nodes, strike: (*blow).destroyAll, total: true},

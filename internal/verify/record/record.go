@@ -31,7 +31,8 @@ type Header struct {
 	Patience time.Duration // how long service may take to come back
 	// EveryNode says that each node should serve, rather than just one of them.
 	EveryNode bool
-	// OneClock says that the nodes read the same time of day as the clients.
+	// OneClock says that the nodes read the same time of day as the clients, except in a
+	// fault that says otherwise.
 	OneClock bool
 }
 
@@ -155,6 +156,8 @@ type Fault struct {
 	Outage bool `json:",omitzero"`
 	// Weather says that the store was merely unreliable.
 	Weather bool `json:",omitzero"`
+	// WrongClock says that a node's clock was wrong.
+	WrongClock bool `json:",omitzero"`
 }
 
 // Alarm is trouble that was seen other than by a client, such as a crash.
