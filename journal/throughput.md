@@ -49,7 +49,9 @@ mutexes in a turn, and each time it parked it went to the back of a run queue. P
 of microseconds first. It did nothing until the sections were short.
 
 We expected group commit to be the cure. It lost, probably because it parks every follower, the hot row's holder
-among them.
+among them. A remnant stayed in `db`, where the first of the waiting batches appended them all. It had raised commits
+straight to `db` from 50,000 to 87,000 a second, but `txn` appends under a mutex of its own, so no transaction was ever
+batched: of 120,000 groups, none was larger than one. It has been removed. Segments of the log do carry many commits each.
 
 **What is left** is CPU: 16 cores at 680-700 µs a commit give 23,000. The profile is flat: allocation 20%
 (45 KB a sale, no site over 5%), system calls 15%, replays 7%, and the rest mostly go-mysql-server building
