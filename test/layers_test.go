@@ -14,7 +14,7 @@ var layers = []struct{ what, packages string }{
 	{"tests of the whole", "verify sim"},
 	{"tools", "bench check doctor inspect rig"},
 	{"one node's wiring", "serve"},
-	{"the status page", "status"},
+	{"the status page, and upgrades", "status upgrade"},
 	{"SQL", "sql"},
 	{"many nodes", "cluster"},
 	{"many databases", "node steward monitor"},

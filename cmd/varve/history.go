@@ -103,15 +103,27 @@ names, so they do not move with it.`,
 
 func newRetainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "retain DB DURATION",
+		Use:   "retain {DB | --default} DURATION",
 		Short: "Set how long a database's history is kept",
 		Long: `Set how far back a database can be restored, and so how long it is kept after a drop. "default"
-goes back to the nodes' --retention. What a shorter retention lets go cannot be brought back.`,
+goes back to the store's default, which --default sets. Both are kept in the store, so no node's
+flag changes them. What a shorter retention lets go cannot be brought back.`,
 		Example: `  varve retain shop 30d
-  varve retain shop default`,
-		Args: cobra.ExactArgs(2),
+  varve retain shop default
+  varve retain --default 14d`,
+	}
+	isDefault := cmd.Flags().Bool("default", false, "set the retention of every database that has none of its own")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *isDefault {
+			return cobra.ExactArgs(1)(cmd, args)
+		}
+		return cobra.ExactArgs(2)(cmd, args)
 	}
 	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
+		if len(args) == 1 {
+			_, err := admin.call(cmd.Context(), "set_default_retention", args[0])
+			return map[string]string{"default_retention": args[0]}, "the default retention is " + args[0], err
+		}
 		_, err := admin.call(cmd.Context(), "set_retention", args[0], args[1])
 		return map[string]string{"name": args[0], "retention": args[1]}, "the retention of " + args[0] + " is " + args[1], err
 	})

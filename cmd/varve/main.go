@@ -83,7 +83,7 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD.`,
 		}
 	}
 	group("Run", newDevCommand(), newServeCommand())
-	group("Operate", newStatusCommand(), newMoveCommand(), newDrainCommand(), newPaceCommand())
+	group("Operate", newStatusCommand(), newMoveCommand(), newDrainCommand(), newPaceCommand(), newUpgradeCommand())
 	group("Go back in time", newHistoryCommand(), newRestoreCommand(), newBranchCommand(), newUndropCommand(), newRenameCommand(), newRetainCommand())
 	group("Examine a store, with no node", newDoctorCommand(), newCheckCommand(), newInspectCommand())
 	group("Test and measure", newBenchCommand(), newVerifyCommand(), newSoakCommand(), newSimstoreCommand(), newEtcdCommand())
@@ -93,9 +93,10 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD.`,
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "version", Short: "Print the version", Example: "  varve version", Args: cobra.NoArgs,
+		Use: "version", Short: "Print the version, and which stores this build can serve", Example: "  varve version", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
 			fmt.Fprintln(cmd.OutOrStdout(), "varve version", version.String())
+			fmt.Fprintln(cmd.OutOrStdout(), "serves stores at", version.Supported)
 		},
 	}
 }

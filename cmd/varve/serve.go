@@ -72,7 +72,7 @@ not wait for their leases.`,
 	flags.Var((*byteSize)(&options.MemoryBytes), "memory", "memory to stay within, caches included")
 	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, and so how long a failover waits")
 	options.Retention = system.DefaultRetention
-	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back a database can be restored, unless \"varve retain\" has set its own")
+	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")

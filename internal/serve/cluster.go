@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // ClusterConfig makes a node one of a cluster, if it has Etcd.Endpoints.
@@ -76,7 +77,7 @@ func (p *Process) status() cluster.Status {
 	if p.cluster != nil {
 		return p.cluster.Status()
 	}
-	const self = "alone"
+	self := peer.ID("alone" + version.Supported.Tag())
 	address := advertise(p.MySQLAddr)
 	s := cluster.Status{Databases: map[base.DatabaseID]placement.Assignment{}}
 	for _, id := range p.node.Held() {

@@ -18,14 +18,15 @@ func historyCommands(s *steward.Steward) map[string]session.Command {
 	h := historian{s}
 	copied := []string{"name", "id", "last_commit", "last_commit_time"}
 	return map[string]session.Command{
-		"restore":          {Args: 3, Columns: copied, Run: coded(h.restore)},
-		"restore_progress": {Args: 3, Columns: []string{"done", "total"}, Run: coded(h.progress)},
-		"branch":           {Args: 2, Columns: copied, Run: coded(h.branch)},
-		"undrop":           {Args: 2, Columns: []string{"name", "id"}, Run: coded(h.undrop)},
-		"rename_database":  {Args: 2, Run: coded(h.rename(false))},
-		"replace_database": {Args: 2, Run: coded(h.rename(true))},
-		"set_retention":    {Args: 2, Run: coded(h.setRetention)},
-		"history":          {Args: 1, Columns: []string{"name", "id", "state", "retention", "earliest", "latest"}, Run: coded(h.windows)},
+		"restore":               {Args: 3, Columns: copied, Run: coded(h.restore)},
+		"restore_progress":      {Args: 3, Columns: []string{"done", "total"}, Run: coded(h.progress)},
+		"branch":                {Args: 2, Columns: copied, Run: coded(h.branch)},
+		"undrop":                {Args: 2, Columns: []string{"name", "id"}, Run: coded(h.undrop)},
+		"rename_database":       {Args: 2, Run: coded(h.rename(false))},
+		"replace_database":      {Args: 2, Run: coded(h.rename(true))},
+		"set_retention":         {Args: 2, Run: coded(h.setRetention)},
+		"set_default_retention": {Args: 1, Run: coded(h.setDefaultRetention)},
+		"history":               {Args: 1, Columns: []string{"name", "id", "state", "retention", "earliest", "latest"}, Run: coded(h.windows)},
 	}
 }
 
@@ -117,6 +118,14 @@ func (h historian) setRetention(ctx context.Context, args []string) ([][]string,
 		return nil, err
 	}
 	return nil, h.SetRetention(ctx, args[0], retention)
+}
+
+func (h historian) setDefaultRetention(ctx context.Context, args []string) ([][]string, error) {
+	retention, err := steward.ParseRetention(args[0])
+	if err != nil {
+		return nil, err
+	}
+	return nil, h.SetClusterRetention(ctx, retention)
 }
 
 func (h historian) windows(ctx context.Context, args []string) (rows [][]string, _ error) {

@@ -51,7 +51,7 @@ type Config struct {
 	CacheBytes   int64
 	MemoryBytes  int64
 	Options      db.Options
-	Retention    time.Duration // of databases that have none of their own
+	Retention    time.Duration // the default to record in a new store
 
 	RootPassword   string // for a new store
 	TLS            *tls.Config
@@ -283,7 +283,10 @@ func (p *Process) openSystem(ctx context.Context) error {
 			return err
 		}
 	}
-	return account.Bootstrap(ctx, p.system, p.cfg.RootPassword)
+	if err := account.Bootstrap(ctx, p.system, p.cfg.RootPassword); err != nil {
+		return err
+	}
+	return p.recordRetention(ctx)
 }
 
 func (p *Process) checkRootPassword(accounts system.Accounts) error {

@@ -41,6 +41,7 @@ func (p *Process) ask(ctx context.Context, node peer.ID) (status.Report, error) 
 
 func (p *Process) report() status.Report {
 	r := status.Report{Report: p.monitor.Report(), Version: version.String(), CachedBytes: map[base.DatabaseID]int64{}}
+	r.RetentionFlag = p.steward.Retention
 	if p.ready.Load() {
 		r.Connections = p.server.Connections()
 	}

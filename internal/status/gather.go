@@ -32,10 +32,12 @@ const (
 // Report is what a node says of itself.
 type Report struct {
 	monitor.Report
-	Version     string
-	Connections int
-	CachedBytes map[base.DatabaseID]int64
-	Warnings    []string
+	Version string
+	// RetentionFlag is its --retention, which counts only until the store has a default.
+	RetentionFlag time.Duration
+	Connections   int
+	CachedBytes   map[base.DatabaseID]int64
+	Warnings      []string
 }
 
 // Sources are where a Gatherer finds things out.
@@ -68,6 +70,7 @@ func (g *Gatherer) Gather(ctx context.Context) Status {
 func (g *Gatherer) gather(ctx context.Context) Status {
 	members, state := g.Cluster(), g.System.Last()
 	s := Status{Time: time.Now().UTC(), Warnings: []string{}, StepSeconds: monitor.Step.Seconds()}
+	s.describeStore(state)
 	var reader sync.WaitGroup
 	reader.Go(func() { s.Windows = g.windows.get(ctx, state.Version, g.Windows) })
 	reports := g.askAll(ctx, members)
@@ -87,6 +90,7 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		d := all[name]
 		s.addDatabase(d, cmp.Or(state.Settings[d.ID].Pace, g.Pace), members, reports)
+		s.Databases[len(s.Databases)-1].ReadOnly = state.Settings[d.ID].ReadOnly
 	}
 	return s
 }
@@ -121,7 +125,7 @@ func (s *Status) warn(format string, args ...any) {
 func (s *Status) addNode(n cluster.NodeStatus, r Report, answered bool) {
 	node := Node{
 		Name: n.Name, State: n.State, MySQL: n.MySQL, Peer: n.ID.Address(), Databases: n.Databases, Load: n.Load,
-		CacheBytes: n.CacheBytes, Version: r.Version, Connections: r.Connections, Figures: currentFigures(r.Timeline),
+		CacheBytes: n.CacheBytes, Version: buildOf(n.ID, r), Connections: r.Connections, Figures: currentFigures(r.Timeline),
 	}
 	for _, bytes := range r.CachedBytes {
 		node.CachedBytes += bytes

@@ -16,6 +16,7 @@ import (
 type Status struct {
 	Time     time.Time `json:"time"`
 	Warnings []string  `json:"warnings"`
+	Store    Store     `json:"store"`
 	Figures
 	// Timeline has a point for every StepSeconds up to Time. Only the page is sent it.
 	Timeline    []Figures  `json:"timeline,omitempty"`
@@ -63,6 +64,7 @@ type Database struct {
 	Load        int64  `json:"load"`
 	CachedBytes int64  `json:"cached_bytes"`
 	Pace        int    `json:"pace"`
+	ReadOnly    bool   `json:"read_only,omitempty"`
 	Figures
 	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
 	Rates                []int   `json:"rates,omitempty"` // commits a second in each step of the last minute

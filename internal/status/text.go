@@ -19,10 +19,10 @@ func (s Status) String() string {
 	var text strings.Builder
 	s.writeSummary(&text)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nNODE\tSTATE\tMYSQL\tDATABASES\tCLIENTS\tCOMMITS/S\tP50\tP99\t$/MONTH\tCACHED")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tVERSION\tMYSQL\tDATABASES\tCLIENTS\tCOMMITS/S\tP50\tP99\t$/MONTH\tCACHED")
 	for _, n := range s.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s of %s\n",
-			n.Name, n.State, cmp.Or(n.MySQL, "-"), n.Databases, n.Connections, n.cells(), size(n.CachedBytes), size(n.CacheBytes))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s of %s\n",
+			n.Name, n.State, cmp.Or(n.Version, "-"), cmp.Or(n.MySQL, "-"), n.Databases, n.Connections, n.cells(), size(n.CachedBytes), size(n.CacheBytes))
 	}
 	table.Flush()
 
@@ -34,7 +34,7 @@ func (s Status) String() string {
 	fmt.Fprintln(table, "\nDATABASE\tSTATE\tOWNER\tSTANDBY\tCOMMITS/S\tP50\tP99\t$/MONTH\tPACE\tCACHED\tRESTORABLE FROM")
 	for _, d := range s.Databases {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n",
-			d.Name, d.State, cmp.Or(d.Owner, "-"), cmp.Or(d.Standby, "-"), d.cells(), d.Pace, size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"))
+			d.Name, d.stateAndMode(), cmp.Or(d.Owner, "-"), cmp.Or(d.Standby, "-"), d.cells(), d.Pace, size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"))
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
@@ -55,6 +55,7 @@ func (s Status) writeSummary(out io.Writer) {
 			amount(s.CommitsPerSecond), s.P50Millis, s.P99Millis, strings.Join(causes, ", "))
 	}
 	fmt.Fprintf(out, "Cost     $%s a month for requests, at the last minute's rate and S3's prices\n", amount(s.DollarsPerMonth))
+	s.Store.write(out)
 }
 
 func (f Figures) cells() string {

@@ -89,8 +89,10 @@ func (s *Steward) copy(ctx context.Context, source string, at base.Timestamp, as
 
 	made := Copy{Database: system.Database{Name: as, ID: base.NewDatabaseID()}}
 	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
+	settings := state.Settings[from.ID]
+	settings.ReadOnly = false // a copy is made to be written
 	err = s.System.Apply(ctx, system.Change{
-		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: state.Settings[from.ID]},
+		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
 	})
 	if err == nil {
 		made.Last, err = fill(d, made.ID, retention)

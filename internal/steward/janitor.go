@@ -93,7 +93,7 @@ func (s *Steward) patrol(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		every = roundEvery(s.Retention)
+		every = roundEvery(state.ClusterRetention(s.Retention))
 		for id := range state.Settings {
 			every = min(every, roundEvery(state.Retention(id, s.Retention)))
 		}

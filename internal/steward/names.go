@@ -82,7 +82,8 @@ func (s *Steward) Rename(ctx context.Context, from, to string, replace bool) err
 // database can be restored to that time.
 func (s *Steward) tendSystem(ctx context.Context, w *ward, p collect.Policy) (collect.Report, error) {
 	r, err := s.tend(ctx, w, p)
-	state, longest := s.System.Last(), s.Retention
+	state := s.System.Last()
+	longest := state.ClusterRetention(s.Retention)
 	for _, settings := range state.Settings {
 		longest = max(longest, settings.Retention)
 	}

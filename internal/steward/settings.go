@@ -58,11 +58,8 @@ func (s *Steward) configure(ctx context.Context, name string, edit func(*system.
 			Expect:    map[base.DatabaseID]system.Settings{d.ID: state.Settings[d.ID]},
 			Configure: map[base.DatabaseID]system.Settings{d.ID: settings},
 		}
-		// Touching the tombstone fails a janitor that is about to expire it under the old retention.
 		for _, t := range state.DroppedAs(d.ID.String()) {
-			change.Exhume = append(change.Exhume, t)
-			t.Dropped++
-			change.Bury = append(change.Bury, t)
+			touch(&change, t)
 		}
 		return change, err
 	})

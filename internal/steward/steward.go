@@ -52,7 +52,7 @@ type Config struct {
 	Env       *db.Env
 	Host      Host
 	System    *system.Cache
-	Retention time.Duration // of databases that have none of their own
+	Retention time.Duration // the node's flag: see system.State.ClusterRetention
 	// Placed, if it is not nil, reports whether a database falls to this node. The
 	// janitor leaves the others alone, so that not every node reads them all.
 	Placed func(base.DatabaseID) bool
@@ -82,7 +82,7 @@ func CheckRetention(retention time.Duration) error {
 }
 
 // SetRetention gives a database, or a dropped one, a retention of its own, or
-// with zero the node's. A longer one does not bring back what has expired.
+// with zero the default. A longer one does not bring back what has expired.
 func (s *Steward) SetRetention(ctx context.Context, name string, retention time.Duration) error {
 	if err := CheckRetention(cmp.Or(retention, s.Retention)); err != nil {
 		return err

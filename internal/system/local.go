@@ -19,6 +19,7 @@ import (
 // The first byte of a key says what it holds:
 //
 //	'a' | piece uint32   a piece of Accounts.Data
+//	'c'                  ClusterSettings, as JSON
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
 //	'h'                  header, as JSON
 //	'n' | folded name    Database, as JSON
@@ -27,6 +28,7 @@ import (
 //	't' | id             Tombstone, as JSON
 const (
 	accountsTag  = 'a'
+	clusterTag   = 'c'
 	formerTag    = 'f'
 	headerTag    = 'h'
 	nameTag      = 'n'
@@ -78,7 +80,13 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 		if err := applyVersion(ctx, t, &h, change.Finalise); err != nil {
 			return err
 		}
+		if err := h.Format.Require(change.Needs(), "This change"); err != nil {
+			return err
+		}
 		if err := applyNames(ctx, t, change); err != nil {
+			return err
+		}
+		if err := applyCluster(ctx, t, change.Cluster); err != nil {
 			return err
 		}
 		if change.Accounts != nil {
@@ -144,6 +152,8 @@ func Decode(it kv.Iterator) (*State, error) {
 		switch data := it.Value().Data(); it.Key()[0] {
 		case accountsTag:
 			state.Accounts.Data = append(state.Accounts.Data, data...)
+		case clusterTag:
+			err = json.Unmarshal(data, &state.Cluster)
 		case formerTag:
 			var f Former
 			err = json.Unmarshal(data, &f)

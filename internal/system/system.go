@@ -3,7 +3,6 @@
 package system
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -50,10 +49,11 @@ const (
 	Erased Stage = "erased"
 )
 
-// Settings are one database's own. A zero field leaves the choice to the node.
+// Settings are one database's own. A zero field leaves the choice to the cluster or the node.
 type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
-	Pace      int           `json:"pace,omitempty"` // the most log requests a second
+	Pace      int           `json:"pace,omitempty"`     // the most log requests a second
+	ReadOnly  bool          `json:"readOnly,omitempty"` // needs version.StoredSettings
 }
 
 // Accounts holds every account and grant, in a form that only SQL understands.
@@ -69,6 +69,7 @@ type State struct {
 	Tombstones []Tombstone                  `json:"tombstones"`
 	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
 	Settings   map[base.DatabaseID]Settings `json:"settings"`
+	Cluster    ClusterSettings              `json:"cluster,omitzero"`
 	Accounts   Accounts                     `json:"accounts"`
 	Finalised  version.Cluster              `json:"finalised,omitempty"` // read it with ClusterVersion: release 0.1.0 sends none
 }
@@ -80,14 +81,6 @@ func Fold(name string) string { return strings.ToLower(name) }
 func (s *State) Lookup(name string) (Database, bool) {
 	d, ok := s.Databases[Fold(name)]
 	return d, ok
-}
-
-// DefaultRetention applies unless the database or the node has another.
-const DefaultRetention = 14 * 24 * time.Hour
-
-// Retention returns how long a database's history is kept, given the node's setting or zero.
-func (s *State) Retention(id base.DatabaseID, node time.Duration) time.Duration {
-	return cmp.Or(s.Settings[id].Retention, node, DefaultRetention)
 }
 
 // Name is what the system database is called in commands. No other database may be.
@@ -111,6 +104,7 @@ type Change struct {
 	Record    []Former                     `json:"record"` // each turn must be free
 	Expect    map[base.DatabaseID]Settings `json:"expect"` // each must have just those settings
 	Configure map[base.DatabaseID]Settings `json:"configure"`
+	Cluster   *ClusterChange               `json:"cluster,omitempty"`
 	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
 	Await     bool                         `json:"await"`    // see MustBeHeard
 	// Finalise raises the cluster version. Every listed reader must support it.
@@ -119,7 +113,7 @@ type Change struct {
 
 // MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.
 func (c Change) MustBeHeard() bool {
-	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0
+	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes()
 }
 
 // ErrStale means that a condition of a Change did not hold, so nothing changed.

@@ -29,9 +29,21 @@ func (s *State) ClusterVersion() version.Cluster { return max(s.Finalised, versi
 // Active reports whether c has been finalised.
 func (s *State) Active(c version.Cluster) bool { return s.ClusterVersion() >= c }
 
-// Needs returns the cluster version that the owner of the system database must support. An
-// older one would ignore the fields that it does not know, and report success.
-func (c Change) Needs() version.Cluster { return max(c.Finalise, version.Initial) }
+// Needs returns the cluster version that the store must be at once the change is made. The
+// owner of the system database must support it, or it would ignore the fields that it does
+// not know, and report success.
+func (c Change) Needs() version.Cluster {
+	needs := max(c.Finalise, version.Initial)
+	if c.Cluster.changes() {
+		needs = max(needs, version.StoredSettings)
+	}
+	for _, settings := range c.Configure {
+		if settings.ReadOnly {
+			needs = max(needs, version.StoredSettings)
+		}
+	}
+	return needs
+}
 
 // Versions returns the cluster versions that a reader's build supports.
 func (r Reader) Versions() version.Range { return version.RangeOf(string(r)) }

@@ -7,7 +7,7 @@ import (
 )
 
 // ErrNotFinalised refuses a request that needs a cluster version that is not active yet.
-var ErrNotFinalised = errors.New(`it is off until "varve upgrade --finalise" has been run`)
+var ErrNotFinalised = errors.New(`it is off until "varve upgrade" has been run`)
 
 // Gate holds the highest cluster version that a node knows to be finalised. The zero
 // Gate is at Oldest. A nil Gate is at Latest, for tests and tools that have no cluster.

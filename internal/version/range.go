@@ -50,7 +50,7 @@ func (r Range) CheckStore(c Cluster) error {
 			"the store is intact, but needs a newer build", ErrIncompatible, c, r)
 	case c < r.Oldest:
 		return fmt.Errorf("%w: the store is at cluster version %d, and this build of Varve supports only %v; "+
-			`run the release before this one first, and "varve upgrade --finalise" with it`, ErrIncompatible, c, r)
+			`run the release before this one first, and "varve upgrade" with it`, ErrIncompatible, c, r)
 	}
 	return nil
 }

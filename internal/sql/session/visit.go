@@ -44,11 +44,7 @@ func (e *Engine) servePeers() {
 		return s
 	})
 	fetchOutline.Serve(e.cluster.Peers, func(ctx context.Context, _ peer.ID, entry system.Database) (*storage.Outline, error) {
-		d, err := e.catalog.OpenEntry(ctx, entry)
-		if err != nil {
-			return nil, err
-		}
-		return d.Outline(ctx)
+		return e.outlineHere(ctx, entry)
 	})
 }
 

@@ -62,9 +62,13 @@ func (t *table) readsComputed(ix *index) bool {
 	})
 }
 
+// rebuildStatement returns an ALTER TABLE that changes nothing but what is stale.
+func rebuildStatement(t *catalog.Table) string {
+	return fmt.Sprintf("ALTER TABLE %s COMMENT '%s'", quoteName(t.Name), strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(t.Comment))
+}
+
 func errStale(t *catalog.Table) error {
-	rebuild := fmt.Sprintf("ALTER TABLE %s COMMENT '%s'", sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(t.Name), strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(t.Comment))
-	return errUnsupported("the generated columns or expression indexes of table %s as another release computed them; rebuild it with %s", t.Name, rebuild)
+	return errUnsupported("the generated columns or expression indexes of table %s as another release computed them; rebuild it with %s", t.Name, rebuildStatement(t))
 }
 
 func isStored(c *sql.Column) bool { return c.Generated != nil && !c.Virtual }

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/spf13/cobra"
+
+	"github.com/varvedb/varve/internal/upgrade"
+)
+
+func newUpgradeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Finalise an upgrade, once every node runs the new build",
+		Long: `Turn on the stored formats and features of the build that the nodes now run. Until then the store
+stays as the previous release wrote it, and any node can be rolled back. Afterwards none can.
+
+It first lists what would be affected: tables whose stored generated columns or expression indexes
+must be computed again, and stored expressions that the new build does not accept. If there are any,
+it goes on only with --yes, and then rebuilds those tables one at a time. Each refuses writes, and
+reads of what it had computed, until its turn is over. Run it again to resume.
+
+It refuses while a node of an older build may be running. See docs/upgrading.md.`,
+		Example: `  varve upgrade --dry-run
+  varve upgrade`,
+		Args: cobra.NoArgs,
+	}
+	dryRun := cmd.Flags().Bool("dry-run", false, "only list what would change")
+	yes := cmd.Flags().Bool("yes", false, "go on although tables or stored expressions are affected")
+	return adminCommand(cmd, func(admin adminOptions, _ []string) (any, string, error) {
+		ctx, progress := cmd.Context(), cmd.ErrOrStderr()
+		report, err := admin.planUpgrade(ctx)
+		if err != nil || *dryRun {
+			return report, report.String(), err
+		}
+		fmt.Fprintln(progress, report)
+		if report.From < report.To && len(report.OlderNodes) == 0 && report.affectsAnything() && !*yes {
+			return nil, "", advise(errors.New("nothing has been changed, as tables or stored expressions would be affected"),
+				"To go on all the same, add --yes.")
+		}
+		if err := admin.finalise(ctx, &report, progress); err != nil {
+			return nil, "", err
+		}
+		return report, fmt.Sprintf("the store is at cluster version %d", report.To), nil
+	})
+}
+
+// upgradeReport is a node's plan, and what came of trying its stored expressions.
+type upgradeReport struct {
+	upgrade.Plan
+	Refused   []string `json:"refused_expressions"`
+	Finalised bool     `json:"finalised"`
+}
+
+func (r upgradeReport) staleTables() (count int) {
+	for _, d := range r.Databases {
+		count += len(d.Stale)
+	}
+	return count
+}
+
+func (r upgradeReport) affectsAnything() bool { return r.staleTables()+len(r.Refused) > 0 }
+
+func (r upgradeReport) String() string {
+	var text strings.Builder
+	list := func(title string, items []string) {
+		if len(items) > 0 {
+			fmt.Fprintf(&text, "%s:\n  %s\n", title, strings.Join(items, "\n  "))
+		}
+	}
+	fmt.Fprintf(&text, "The store is at cluster version %d, and this node's build supports up to %d.\n", r.From, r.To)
+	list("Finalising turns on", r.Changes)
+	list("These nodes run an older build, and must be replaced first", r.OlderNodes)
+	var stale []string
+	for _, d := range r.Databases {
+		for _, t := range d.Stale {
+			stale = append(stale, fmt.Sprintf("%s.%s, about %d rows: %s", d.Name, t.Name, t.Rows, strings.Join(t.Expressions, ", ")))
+		}
+	}
+	list("These tables store the results of expressions, and must be rebuilt", stale)
+	list("These stored expressions are not accepted", r.Refused)
+	if !r.affectsAnything() {
+		text.WriteString("No table or stored expression is affected.")
+	}
+	return strings.TrimSpace(text.String())
+}
+
+func (o adminOptions) planUpgrade(ctx context.Context) (report upgradeReport, _ error) {
+	rows, err := o.call(ctx, "upgrade_plan")
+	if err == nil {
+		err = json.Unmarshal([]byte(rows[0]["json"]), &report.Plan)
+	}
+	if err != nil {
+		return report, err
+	}
+	report.Finalised = report.From >= report.To
+	err = o.inEachDatabase(ctx, report.Databases, func(conn *sql.Conn, d upgrade.Database) error {
+		for _, e := range d.Expressions {
+			prepared, err := conn.PrepareContext(ctx, e.Query)
+			if answer, ok := errors.AsType[*mysql.MySQLError](err); ok && classify(err).status != exitUnavailable {
+				report.Refused = append(report.Refused, fmt.Sprintf("%s: %s: %s", d.Name, e.What, answer.Message))
+				continue
+			} else if err != nil {
+				return err
+			}
+			prepared.Close()
+		}
+		return nil
+	})
+	return report, err
+}
+
+// finalise also rebuilds the stale tables, and so resumes a run that was cut short.
+func (o adminOptions) finalise(ctx context.Context, report *upgradeReport, progress io.Writer) error {
+	// It is asked for even if it is done already: a run that was cut short may not have waited for every node to hear.
+	if _, err := o.call(ctx, "finalise_upgrade"); err != nil {
+		return err
+	}
+	report.Finalised = true
+	current, err := o.planUpgrade(ctx) // tables may have been made since the first plan
+	if err != nil {
+		return advise(err, `The upgrade is finalised. Run "varve upgrade" again to rebuild any table that needs it.`)
+	}
+	var failed []error
+	err = o.inEachDatabase(ctx, current.Databases, func(conn *sql.Conn, d upgrade.Database) error {
+		for _, t := range d.Stale {
+			fmt.Fprintf(progress, "rebuilding %s.%s\n", d.Name, t.Name)
+			if _, err := conn.ExecContext(ctx, t.Rebuild); err != nil {
+				failed = append(failed, fmt.Errorf("rebuilding %s.%s: %v", d.Name, t.Name, err))
+			}
+		}
+		return ctx.Err()
+	})
+	if err := errors.Join(append(failed, err)...); err != nil {
+		return advise(err, `The upgrade is finalised. Put that right, and run "varve upgrade" again to rebuild the rest.`)
+	}
+	return nil
+}
+
+// inEachDatabase calls work with a connection whose current database is each in turn.
+func (o adminOptions) inEachDatabase(ctx context.Context, databases []upgrade.Database, work func(*sql.Conn, upgrade.Database) error) error {
+	pool, err := o.connect()
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	conn, err := pool.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for _, d := range databases {
+		_, err := conn.ExecContext(ctx, "USE `"+strings.ReplaceAll(d.Name, "`", "``")+"`")
+		if err == nil {
+			err = work(conn, d)
+		}
+		if err != nil {
+			return fmt.Errorf("database %s: %w", d.Name, err)
+		}
+	}
+	return nil
+}

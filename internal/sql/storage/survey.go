@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
+)
+
+// Survey is what an upgrade must know of one database's schema.
+type Survey struct {
+	Stale       []StaleTable
+	Expressions []StoredExpression
+}
+
+// StaleTable is a table whose computed values must be computed again.
+type StaleTable struct {
+	Name        string
+	Rows        uint64   // an estimate
+	Expressions []string // whose results it stores
+	Rebuild     string   // the statement that does it, in the table's database
+}
+
+// StoredExpression is SQL text in the schema, which each release parses anew.
+type StoredExpression struct {
+	What  string // such as "CHECK positive of table stock"
+	Query string // can be prepared, in its database, if and only if the text is understood
+}
+
+// Survey lists the stored expressions, and the tables that are stale at an expression version.
+func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
+	err := o.scan(catalog.Entries, func(key []byte, stored kv.Value) error {
+		var e catalog.Entry
+		if err := catalog.Decode(stored, &e); err != nil {
+			return fmt.Errorf("description %q: %w", key, err)
+		}
+		if e.View != nil {
+			survey.Expressions = append(survey.Expressions, StoredExpression{"view " + e.View.Name, "SELECT * FROM " + quoteName(e.View.Name)})
+		}
+		if e.Table != nil {
+			survey.Expressions = append(survey.Expressions, storedExpressions(e.Table)...)
+		}
+		if e.Table != nil && isStale(e.Table, expressions) {
+			survey.Stale = append(survey.Stale, describeStale(e.Table, o.Tables[e.Table.Name].Rows))
+		}
+		return nil
+	})
+	return survey, err
+}
+
+func describeStale(t *catalog.Table, rows uint64) StaleTable {
+	stale := StaleTable{Name: t.Name, Rows: rows, Rebuild: rebuildStatement(t)}
+	for _, c := range t.Columns {
+		if keeps(t, c) {
+			stale.Expressions = append(stale.Expressions, c.Generated)
+		}
+	}
+	return stale
+}
+
+func storedExpressions(t *catalog.Table) (all []StoredExpression) {
+	add := func(kind, name, text string) {
+		if text != "" {
+			all = append(all, StoredExpression{
+				What:  fmt.Sprintf("%s %s of table %s", kind, name, t.Name),
+				Query: fmt.Sprintf("SELECT %s FROM %s", text, quoteName(t.Name)),
+			})
+		}
+	}
+	for _, c := range t.Columns {
+		add("generated column", c.Name, c.Generated)
+		// A default that is not in parentheses is a constant or the current time.
+		if len(c.Default) > 0 && c.Default[0] == '(' {
+			add("default of column", c.Name, c.Default)
+		}
+	}
+	for _, check := range t.Checks {
+		add("CHECK", check.Name, check.Expression)
+	}
+	return all
+}
+
+func quoteName(name string) string { return sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(name) }
