@@ -130,6 +130,9 @@ func (c *Cache) Update(ctx context.Context, decide func(*State) (Change, error))
 			return err
 		}
 		change, err := decide(state)
+		if err == nil {
+			err = applyGuard(ctx, state, &change)
+		}
 		if err != nil {
 			return err
 		}

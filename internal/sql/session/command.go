@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // commandSchema is the name under which commands are called: CALL varve.move(...).
@@ -47,7 +48,7 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(ctx, args)
+	rows, err := command.Run(system.WithGuard(ctx, s.allowCommand), args)
 	if err != nil {
 		return nil, err
 	}

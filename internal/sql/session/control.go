@@ -24,6 +24,10 @@ func (s *Session) control(ctx *sql.Context, st *statement.Statement) error {
 		return s.end(ctx, ast)
 	case *sqlparser.Set:
 		return s.setNextTransaction(ast)
+	case *statement.SetReadOnly:
+		return s.setReadOnly(ctx, ast)
+	case *statement.AlterReadOnly:
+		return s.alterReadOnly(ctx, ast)
 	case *sqlparser.LockTables:
 		return s.lockTables(ctx, ast)
 	case *sqlparser.UnlockTables:

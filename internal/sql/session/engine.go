@@ -90,6 +90,7 @@ type Stats struct {
 // NewEngine returns an engine. The caller closes cfg.System and cfg.Host after it.
 func NewEngine(cfg Config) *Engine {
 	defineVariables()
+	shownSystem.Store(cfg.System)
 	e := &Engine{
 		retention:    cfg.Retention,
 		now:          cfg.Now,

@@ -90,6 +90,8 @@ func (s *Session) staysHome(req *request) bool {
 	switch ast := req.statement.AST.(type) {
 	case *sqlparser.Kill:
 		return true
+	case *statement.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
+		return true
 	case *statement.Begin:
 		return !bound && !ast.Snapshot
 	case *statement.End, *sqlparser.Use:
@@ -188,7 +190,7 @@ func (s *Session) mayCommit(req *request) bool {
 		return false
 	}
 	switch ast := st.AST.(type) {
-	case *sqlparser.Call:
+	case *sqlparser.Call, *statement.AlterReadOnly:
 		return true
 	case *statement.End:
 		return ast.Keep && wrote

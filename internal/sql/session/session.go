@@ -252,6 +252,10 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		s.GetLastQueryInfo().RowCount.Store(0)
 		return &Result{}, nil
 	}
+	ctx, err := s.guardSystem(ctx, req.statement)
+	if err != nil {
+		return nil, err
+	}
 	return s.transact(ctx, req, stream)
 }
 

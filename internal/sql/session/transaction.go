@@ -61,6 +61,9 @@ func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 			return visit.Txn, nil
 		}
 	}
+	if err := s.checkStatement(d); err != nil {
+		return nil, err
+	}
 	if tx.home != nil {
 		if tx.home.database == d {
 			return tx.home.Txn, nil
@@ -231,6 +234,9 @@ func (s *Session) tryCommit() error {
 	}
 	if s.tx.home.Wrote() {
 		if err := s.engine.catalog.Confirm(s.process.life, s.tx.home.database); err != nil {
+			return err
+		}
+		if err := s.checkWritable(s.tx.home.database); err != nil {
 			return err
 		}
 	}

@@ -58,6 +58,7 @@ var defineVariables = sync.OnceFunc(func() {
 		panic(err)
 	}
 	guardVariables()
+	defineReadOnlyVariables()
 	stockVariables = sql.NewBaseSession().GetAllSessionVariables()
 	maps.DeleteFunc(stockVariables, func(name string, _ any) bool {
 		v, _, _ := sql.SystemVariables.GetGlobal(name)
@@ -135,6 +136,10 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 		return s.settings.sqlMode, nil
 	} else if name == sql.DisableMergeJoin && ctx != s.template && zone.Changes(s.settings.location) {
 		return int8(1), nil // an index on a TIMESTAMP is not in the order of such clocks
+	}
+	if isReadOnlyVariable(name) {
+		_, value, _ := sql.SystemVariables.GetGlobal(name)
+		return value, nil
 	}
 	return s.BaseSession.GetSessionVariable(ctx, name)
 }

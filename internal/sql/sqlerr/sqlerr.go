@@ -49,13 +49,16 @@ var (
 	TableDenied        = Code{1142, "42000"}
 	PacketTooLarge     = Code{1153, "08S01"}
 	UnsafeUpdate       = Code{1175, "HY000"}
+	ActiveTransaction  = Code{1192, "HY000"}
 	DatabaseBusy       = Code{1203, "42000"}
 	LockTimeout        = Code{1205, "HY000"}
 	WrongArguments     = Code{1210, "HY000"}
 	Conflict           = Code{1213, "40001"}
 	NeedsPrivilege     = Code{1227, "42000"}
+	WrongSetting       = Code{1231, "42000"}
 	Unsupported        = Code{1235, "42000"}
 	NoFileAccess       = Code{1290, "HY000"}
+	ReadOnlyServer     = Code{1290, "HY000"}
 	ResultTooLarge     = Code{1301, "HY000"}
 	Interrupted        = Code{1317, "70100"}
 	WrongValue         = Code{1292, "22007"}
@@ -79,6 +82,7 @@ var (
 	OutOfMemory        = Code{3170, "HY000"}
 	NeedsTLS           = Code{3159, "HY000"}
 	Locked             = Code{3572, "HY000"}
+	ReadOnlyDatabase   = Code{3989, "HY000"}
 )
 
 // New returns an error with this code.

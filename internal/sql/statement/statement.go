@@ -62,6 +62,9 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 	text, ast, end, err := parseQuotingNames(text, options)
 	share := false
 	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
+		if s, rest := parseAlterReadOnly(text, options); s != nil {
+			return s, rest, nil
+		}
 		var rewritten string
 		if rewritten, share = rewriteForShare(text, options); rewritten == text {
 			return nil, "", sql.ErrSyntaxError.New(err.Error())
@@ -77,6 +80,11 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 		if _, err := withTypedLiterals(text, options); err != nil {
 			return nil, "", err
 		}
+	}
+	if set, err := setReadOnlyFrom(ast); err != nil {
+		return nil, "", err
+	} else if set != nil {
+		return &Statement{Text: text, AST: set, Kind: Control}, rest, nil
 	}
 	spatial, err := checkTree(text, ast)
 	if err == nil {
