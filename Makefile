@@ -3,7 +3,7 @@ TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|LoadFromMariaDB)$$
 
-.PHONY: build dev bench test clients faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: build release upgrade dev bench test clients faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -42,6 +42,14 @@ enginetest:
 DURATION ?= 3m
 faults:
 	$(GO_TEST) -count=1 -timeout 0 ./test -run TestRandomFaults -v -faults $(DURATION) $(if $(SEED),-seed $(SEED))
+
+# A cluster of the previous release rolls to this build under load, back, and forward again: see docs/upgrading.md.
+upgrade:
+	$(GO_TEST) -count=1 -timeout 30m ./test -run '^TestUpgrade' -previous $$(scripts/build-previous)
+
+# Archives for Linux on amd64 and arm64, in bin/release.
+release:
+	scripts/release
 
 # Every promise, checked from outside: see docs/promises.md. FLAGS go to varve verify.
 verify: build

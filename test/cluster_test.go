@@ -33,6 +33,7 @@ type cluster struct {
 	etcd    *rig.Etcd
 	etcdAt  string
 	members map[string]*member
+	flags   []string // for each node, besides the usual
 	// sales waits until sales are being acknowledged, once there is load.
 	sales func()
 }
@@ -46,6 +47,13 @@ type member struct {
 var names = []string{"node1", "node2", "node3"}
 
 func startCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.start(names...)
+	return c
+}
+
+// newCluster starts the store and etcd, but no node.
+func newCluster(t *testing.T) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, rig: rigtest.Start(t, roughStore...), etcdAt: rigtest.FreeAddress(t), members: map[string]*member{}}
 	for _, name := range names {
@@ -53,7 +61,6 @@ func startCluster(t *testing.T) *cluster {
 		m.inbound, c.members[name] = peertest.NewWire(t, m.peer), m
 	}
 	c.startEtcd()
-	c.start(names...)
 	return c
 }
 
@@ -89,7 +96,7 @@ func (c *cluster) start(names ...string) {
 	for _, name := range names {
 		m := c.members[name]
 		group.Go(func() (err error) {
-			m.Node, err = c.rig.StartNode(c.t.Context(), name, append(c.etcd.Join(name),
+			m.Node, err = c.rig.StartNode(c.t.Context(), name, append(slices.Concat(c.etcd.Join(name), c.flags),
 				"--memory", "1GiB", "--listen", m.mysql, "--peer-listen", m.peer, "--peer-advertise", m.inbound.Address)...)
 			return err
 		})

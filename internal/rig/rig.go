@@ -32,6 +32,7 @@ type Rig struct {
 
 	mu      sync.Mutex
 	started []*Process
+	builds  map[string]string // see UseBuild
 }
 
 // Start runs a store with the varve program at binary. Data and logs go in dir,
@@ -40,7 +41,7 @@ func Start(ctx context.Context, binary, dir string, storeFlags ...string) (r *Ri
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	r = &Rig{binary: binary, dir: dir, secret: cmp.Or(os.Getenv("VARVE_CLUSTER_SECRET"), rand.Text())}
+	r = &Rig{binary: binary, dir: dir, builds: map[string]string{}, secret: cmp.Or(os.Getenv("VARVE_CLUSTER_SECRET"), rand.Text())}
 	args := append([]string{"simstore", "--listen", "127.0.0.1:0", "--dir", r.Path("store")}, storeFlags...)
 	if r.Store, err = r.StartProcess(ctx, "store", storeReady, args...); err != nil {
 		return nil, err
@@ -53,10 +54,20 @@ func Start(ctx context.Context, binary, dir string, storeFlags ...string) (r *Ri
 // Path returns the place of a file in the rig's directory.
 func (r *Rig) Path(name string) string { return filepath.Join(r.dir, name) }
 
+// UseBuild has later runs under a name use another build of the program, or with "" the rig's own.
+func (r *Rig) UseBuild(name, binary string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.builds[name] = binary
+}
+
 // Command prepares a run of the program. The store will know it by name, which
 // is how an outage picks its victim.
 func (r *Rig) Command(name string, args ...string) *exec.Cmd {
-	cmd := exec.Command(r.binary, args...)
+	r.mu.Lock()
+	binary := cmp.Or(r.builds[name], r.binary)
+	r.mu.Unlock()
+	cmd := exec.Command(binary, args...)
 	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+name, "AWS_SECRET_ACCESS_KEY=dev", "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
 		"VARVE_CLUSTER_SECRET="+r.secret)
 	return cmd

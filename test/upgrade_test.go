@@ -1,0 +1,184 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+var previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
+
+// thisBuild stands for the program under test, where *previous might be given.
+const thisBuild = ""
+
+// startPreviousRelease starts a cluster of the previous release, on a store that it makes.
+func startPreviousRelease(t *testing.T) *cluster {
+	if *previous == "" {
+		t.Skip("run by make upgrade")
+	}
+	c := newCluster(t)
+	c.flags = []string{"--retention", "1m"} // so that both builds collect garbage
+	for _, name := range names {
+		c.rig.UseBuild(name, *previous)
+	}
+	c.start(names...)
+	return c
+}
+
+// replace follows docs/upgrading.md for one node.
+func (c *cluster) replace(name, build string, clients *tellers) {
+	c.t.Helper()
+	c.t.Logf("replacing %s with %q", name, build)
+	_, err := c.varve(name, "drain", name)
+	c.must(err)
+	back := clients.avoid(name)
+	c.members[name].Stop()
+	c.rig.UseBuild(name, build)
+	c.start(name)
+	back()
+	c.owners()
+}
+
+func (c *cluster) expectFailure(wanted string, args ...string) {
+	c.t.Helper()
+	if out, err := c.varve(names[0], args...); err == nil || !strings.Contains(string(out), wanted) {
+		c.t.Errorf("varve %v should have failed with %q, but: %v\n%s", args, wanted, err, out)
+	}
+}
+
+func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
+	c := startPreviousRelease(t)
+	clients, schemas := startTellers(c), &keptSchemas{cluster: c}
+	var servers []string
+	for _, name := range names {
+		servers = append(servers, c.members[name].mysql)
+	}
+	underLoad(t, servers, func(awaitSales func()) {
+		settle := func() {
+			clients.spread()
+			awaitSales()
+			clients.awaitProgress()
+			schemas.addAndCheck()
+		}
+		roll := func(build string, names ...string) {
+			for _, name := range names {
+				c.replace(name, build, clients)
+				settle()
+			}
+		}
+		settle()
+		roll(thisBuild, names[:2]...)
+		c.expectFailure(names[2], "upgrade", "--yes")
+		roll(thisBuild, names[2])
+		c.expectNewFeaturesOff()
+
+		roll(*previous, names...)
+		c.checkStoreWith(*previous)
+
+		roll(thisBuild, names...)
+		out, err := c.varve(names[0], "upgrade", "--yes")
+		c.must(err)
+		if strings.Contains(string(out), "not accepted") {
+			t.Errorf("this build refuses what the previous release stored:\n%s", out)
+		}
+		settle()
+		c.expectPreviousReleaseRefused()
+		settle()
+	})
+	clients.stopAndAudit()
+	c.checkStoreWith(thisBuild)
+}
+
+// expectNewFeaturesOff is for a cluster whose nodes all run this build, but which is not finalised.
+func (c *cluster) expectNewFeaturesOff() {
+	c.t.Helper()
+	_, err := c.varve(names[0], "upgrade", "--dry-run")
+	c.must(err)
+	c.expectFailure("varve upgrade", "retain", "--default", "1h")
+	for _, statement := range []string{"SET GLOBAL read_only = ON", "ALTER DATABASE " + tellerDatabase(names[0]) + " READ ONLY = 1"} {
+		if _, err := rigtest.Connect(c.t, c.members[names[0]].mysql, "").Exec(statement); !hasCode(err, sqlerr.Unsupported) {
+			c.t.Errorf("%s, before finalising: %v", statement, err)
+		}
+	}
+}
+
+func (c *cluster) checkStoreWith(build string) {
+	c.t.Helper()
+	c.rig.UseBuild("check", build)
+	for _, name := range names {
+		if out, err := c.rig.Command("check", "check", tellerDatabase(name), "--store", c.rig.StoreURL).CombinedOutput(); err != nil {
+			c.t.Errorf("varve check, of build %q: %v\n%s", build, err, out)
+		}
+	}
+}
+
+// expectPreviousReleaseRefused starts one more node, which must end at once and say why.
+func (c *cluster) expectPreviousReleaseRefused() {
+	c.t.Helper()
+	c.rig.UseBuild("late", *previous)
+	_, err := c.rig.StartNode(c.t.Context(), "late", append(c.etcd.Join("late"), "--memory", "1GiB")...)
+	if err == nil || !strings.Contains(err.Error(), "the store has been upgraded") {
+		c.t.Errorf("a node of the previous release joined a finalised cluster, with %v", err)
+	}
+}
+
+// A node that is paused is no member, but may wake at any time with the databases that it had.
+func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
+	c := startPreviousRelease(t)
+	clients := startTellers(c)
+	c.replace(names[0], thisBuild, clients)
+	c.replace(names[1], thisBuild, clients)
+	clients.spread()
+	clients.stopAndAudit()
+
+	old, root := c.members[names[2]], rigtest.Connect(t, c.members[names[0]].mysql, "")
+	table := tellerDatabase(old.Name) + ".entries"
+	stale := rigtest.Connect(t, old.mysql, "")
+	before := queryText(t, stale, "SELECT COUNT(*) FROM "+table)
+	execute(t, stale, "CREATE USER reader") // so that its copy of the system database is fresh
+	old.Pause()
+	paused := time.Now()
+	c.await("the upgrade is finalised", func() bool {
+		_, err := c.varve(names[0], "upgrade", "--yes")
+		return err == nil
+	})
+	if took := time.Since(paused); took < 25*time.Second {
+		t.Errorf("the upgrade was finalised after %v, while the paused node could still act", took)
+	}
+	old.Resume()
+
+	if _, err := stale.Exec("DELETE FROM " + table); err == nil {
+		t.Error("the older node ran a statement on a finalised store")
+	}
+	for i := range 10 { // it is a member again, but must be given nothing
+		execute(t, root, fmt.Sprintf("CREATE DATABASE new%d; CREATE TABLE new%[1]d.t (id INT PRIMARY KEY)", i))
+	}
+	if after := queryText(t, root, "SELECT COUNT(*) FROM "+table); after != before {
+		t.Errorf("its database had %s rows, and now has %s", before, after)
+	}
+}
+
+func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
+	if *previous == "" {
+		t.Skip("run by make upgrade")
+	}
+	t.Parallel()
+	r := rigtest.Start(t)
+	node := rigtest.StartNode(t, r, "node")
+	execute(t, rigtest.Connect(t, node.MySQL, ""), "CREATE DATABASE shop; CREATE TABLE shop.t (id INT PRIMARY KEY); INSERT INTO shop.t VALUES (1)")
+	node.Stop()
+
+	r.UseBuild("old", *previous)
+	_, err := r.StartNode(t.Context(), "old", "--memory", "1GiB")
+	if err == nil || !strings.Contains(err.Error(), "version of Varve") || strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the previous release started on a new store, with %v", err)
+	}
+	if got := queryText(t, rigtest.Connect(t, rigtest.StartNode(t, r, "node").MySQL, ""), "SELECT id FROM shop.t"); got != "1" {
+		t.Errorf("afterwards the store has %q", got)
+	}
+}
