@@ -1,0 +1,49 @@
+# Upgrades
+
+**The problem.** The documented rolling upgrade, tried from a build a few hours older, was an outage. A method had been
+renamed from `/1` to `/2`; the older node hung up on the name that it did not know, the caller took that for a node that
+was still starting, and tried again for 30 s. The newer build also wrote manifests of version 2, which the older called
+damaged. Whatever we built had to work against release 0.1.0, which cannot be changed.
+
+**The technique** is CockroachDB's and etcd's: a cluster version, and new formats off until it is finalised. These were the choices,
+and they were argued, not measured.
+
+*Where the cluster version lives.*
+
+| option | why not, or why |
+|---|---|
+| etcd | It may be wiped, and a node that serves alone has none. |
+| An object of its own | 0.1.0 would never look at it, and would serve a finalised store. |
+| Each database's manifest | Thousands of writes to finalise, no single moment, and 0.1.0 calls an unknown field damage. |
+| **The `format` field of the system database's header** | 0.1.0 already refuses any but 1, with a message that says "version". Nodes already cache that database, and a change can wait until all have heard. |
+
+So the system database's own objects have to stay in the old formats, or 0.1.0 would fail before it reached the header.
+
+*How peers learn each other's versions.* A field in the greeting tells nothing of a node that is paused, and that is the
+one that matters. A field in etcd's entry goes with the lease. So the range is part of the process's **name**. Names are
+already in etcd, in greetings, in claims and in the list of the system database's readers, and 0.1.0 stores and passes them on
+without parsing them. No message changed, and a check costs no round trip.
+
+*When it is safe to finalise.* "Every member is new" is not enough: a paused node is no member. But no node runs a
+statement without a copy of the system database that is under 30 s old, and it is on the list of readers before it reads one, a
+rule that was made for [REVOKE](revocation.md). The finalising transaction reads that list, and the transaction that joins it
+reads the version, so one of the two always sees the other. An older node that wakes later is refused its next copy. It does
+become a member again, so placement treats it as unfit.
+
+*One number for each change, not for each release.* A store that was finalised by yesterday's development build is then
+not mistaken for one that has today's formats.
+
+*Stored answers.* A table is stamped with the version of the expressions that computed it, and one with another stamp is
+[refused](procedures.md). Had the stamp followed the build, the first upgraded node would have refused every such table, and
+a rollback every table made since. It follows the cluster version. The cost is that both evaluators write one table until
+the upgrade is finalised; the alternative was to keep the old evaluator for a release. Finalising then rebuilds the table.
+
+# Read-only modes, and the default retention
+
+Both are rows of the system database, as a flag or a variable of one node is exactly what went wrong: one node's
+`--retention` could expire history for good, and `read_only` was accepted and ignored.
+
+A check at commit is not quite enough for "nothing commits once the statement has returned". A transaction can pass it
+and then wait for an upload, a lock or the log. So once every node has heard, the log of each database is marked, as for a
+[rename](names.md): open transactions conflict and are checked again, and the mark is durable only after every commit before it. For
+the cluster that opens every database. Marking only those that seem to be open would be cheaper, but would let a listing decide.
