@@ -20,13 +20,13 @@ import "runtime/debug"
 // Release is the release that this source is, or is on its way to becoming.
 const Release = "0.2.0"
 
-// released is set by the linker in the archives that scripts/release builds.
-var released string
+// archived is the name that scripts/release has the linker give to a build.
+var archived string
 
 // String names this build: Release, and unless it is a release archive, the commit that it was built from.
 func String() string {
-	if released != "" {
-		return Release
+	if archived != "" {
+		return archived
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
