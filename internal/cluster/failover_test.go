@@ -18,14 +18,14 @@ func TestAnOwnerThatNobodyCanReach(t *testing.T) {
 	open := r.dial("a", "root@/d").must("begin", "insert into t values (2, 0)")
 	committing := r.dial("a", "root@/d").must("begin", "insert into t values (3, 0)")
 	writing, reading := r.dial("c", "root@/d").must("select * from t"), r.dial("c", "root@/d").must("select * from t")
-	local := r.dial("b", "root@/d")
+	local, idle := r.dial("b", "root@/d"), r.dial("c", "root@/d").must("select * from t")
 
 	r.nodes["b"].inbound.Cut()
 	outcomes := map[string]<-chan string{
 		"error 50001": open.start("insert into t values (4, 0)"),
 		"error 50002": committing.start("commit"),
-		"(10)":        reading.start("select v from t where id = 1"),
 	}
+	read := reading.start("select v from t where id = 1")
 	if got := writing.run("insert into t values (5, 0)"); got != "error 50002" {
 		t.Errorf("an autocommit write: %s", got)
 	}
@@ -34,6 +34,11 @@ func TestAnOwnerThatNobodyCanReach(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
+	if got := <-read; got != "error 50001" {
+		t.Errorf("a read that may have been running on the lost node: %s", got)
+	}
+	reading.expect("(10)", "select v from t where id = 1")
+	idle.expect("(10)", "select v from t where id = 1") // it had sent nothing, so it notices nothing
 	// Nothing was sent again, and the old owner's own clients follow the database.
 	heir := r.owner("a", "d")
 	for range 10 {

@@ -43,7 +43,7 @@ func (s *Session) route(ctx context.Context, req *request, stream func(*Result) 
 		bound := s.away.flags.Has(remote.Bound)
 		s.away.stale = !bound
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
-			return nil, s.loseLink(err, false, true) // the client takes its transaction for ended
+			return nil, s.loseLink(err, lostRequest{}) // the client takes its transaction for ended
 		}
 		return result, err
 	}
@@ -137,8 +137,9 @@ func (s *Session) comeHome() {
 
 func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	mayCommit := s.mayCommit(req)
-	if mayCommit && s.away.link.Broken() {
-		return nil, s.loseLink(errors.New("its connection has closed"), false, false)
+	// A session that has state on the other node tries a doubtful link, since that may recover.
+	if (mayCommit || !s.away.flags.Has(remote.Bound|remote.Locking)) && s.away.link.Broken() {
+		return nil, s.loseLink(errors.New("its connection has closed"), lostRequest{})
 	}
 	order := remote.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
 	if s.away.stale {
@@ -163,7 +164,7 @@ func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result
 		err = s.adopt(&reply.State)
 	}
 	if err != nil {
-		return nil, s.loseLink(err, mayCommit && !errors.Is(err, peer.ErrNotSent), involved)
+		return nil, s.loseLink(err, lostRequest{mayHaveStarted: involved || !errors.Is(err, peer.ErrNotSent), mayCommit: mayCommit})
 	}
 	s.away.flags, s.away.stale, req.Progress = reply.State.Flags, false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
@@ -205,23 +206,21 @@ func (s *Session) mayCommit(req *request) bool {
 	return st.Kind == statement.Define || st.Kind == statement.Account || st.Kind == statement.Write && alone
 }
 
-// loseLink returns what to do about a statement that will never be answered. It
-// is sent again only if that cannot be told from sending it for the first time.
-func (s *Session) loseLink(cause error, inDoubt, involved bool) error {
-	flags, node := s.away.flags, s.away.link.Peer()
+// loseLink returns what to do about a request that will never be answered. The caller
+// says what it knows of the request, and loseLink adds what it knows of the session.
+func (s *Session) loseLink(cause error, lost lostRequest) error {
+	flags, node := s.away.flags, s.away.link.Peer().Address()
 	s.comeHome()
 	if flags.Has(remote.Locking) {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
-	outcome := base.ErrNotCommitted
-	switch {
-	case inDoubt:
-		outcome = base.ErrUnknownOutcome
-	case !flags.Has(remote.Bound) && !involved && s.process.life.Err() == nil:
-		return fmt.Errorf("%w: %v", peer.ErrNotSent, cause)
+	lost.inTransaction, lost.sessionEnded = flags.Has(remote.Bound), s.process.life.Err() != nil
+	outcome := lost.outcome()
+	if outcome == peer.ErrNotSent {
+		return fmt.Errorf("%w: %v", outcome, cause)
 	}
 	s.abort()
-	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node.Address(), cause)
+	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node, cause)
 }
 
 // runHere runs a request on this node. It returns a bare *base.Elsewhere only if
