@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/etcd"
+	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/serve"
 )
 
@@ -24,6 +25,7 @@ const (
 type clusterOptions struct {
 	serve.ClusterConfig
 	etcdCA, etcdCert, etcdKey string
+	allowWeakSecret           bool
 }
 
 func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
@@ -32,6 +34,7 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.PeerAddress, "peer-advertise", "", "`address` at which they find it (default: that of --peer-listen)")
 	flags.StringVar(&o.Name, "name", "", "`name` of this node, the same after a restart (default: its peer address)")
 	flags.DurationVar(&o.Patience, "patience", cluster.DefaultPatience, "how long a node, or the store, may be silent before a failover")
+	flags.BoolVar(&o.allowWeakSecret, "allow-weak-secret", false, "join a cluster whose secret is too short, until it can be stopped to change that")
 	flags.StringVar(&o.Etcd.Prefix, "etcd-prefix", "/varve", "`prefix` of the cluster's keys; each store needs its own")
 	flags.StringVar(&o.Etcd.User, "etcd-user", "", "`user` to log in to etcd as, with $"+etcdPasswordVariable)
 	flags.StringVar(&o.etcdCA, "etcd-ca", "", "PEM `file` of the authorities that sign etcd's certificate")
@@ -42,11 +45,14 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 func (o clusterOptions) load() (cfg serve.ClusterConfig, err error) {
 	cfg = o.ClusterConfig
 	cfg.Secret, cfg.Etcd.Password = os.Getenv(clusterSecretVariable), os.Getenv(etcdPasswordVariable)
-	switch {
+	switch weakness := peer.CheckSecret(cfg.Secret); {
 	case len(cfg.Etcd.Endpoints) == 0:
 		return cfg, nil
 	case cfg.Secret == "":
 		return cfg, usageError("--etcd needs " + clusterSecretVariable + ", the same long random text on every node")
+	case weakness != nil && !o.allowWeakSecret:
+		return cfg, usageError("%s is too weak: %v. Make one with: openssl rand -hex 24. To join a cluster that already has this one, give --allow-weak-secret",
+			clusterSecretVariable, weakness)
 	case cfg.Patience <= 0:
 		return cfg, usageError("--patience must be positive")
 	case o.etcdCA == "" && o.etcdCert == "" && o.etcdKey == "":

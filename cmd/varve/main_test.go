@@ -35,6 +35,7 @@ func TestExitStatusAndNextStep(t *testing.T) {
 		t.Errorf("with no password: status %d\n%s", status, stderr)
 	}
 	t.Setenv(rootPasswordVariable, "secret")
+	t.Setenv(clusterSecretVariable, "x")
 
 	for _, c := range []struct {
 		line   string
@@ -51,6 +52,8 @@ func TestExitStatusAndNextStep(t *testing.T) {
 		{"restore shop --to yesterday --as x", exitUsage, "not a time such as"},
 		{"pace shop 1", exitUsage, "between 2 and 200"},
 		{"serve", exitUsage, "varve dev"},
+		{"serve --store bucket --etcd http://etcd:2379", exitUsage, "too weak"},
+		{"serve --store bucket --etcd http://etcd:2379 --allow-weak-secret", exitUsage, "s3://BUCKET/PREFIX"},
 		{"serve --store bucket", exitUsage, "s3://BUCKET/PREFIX"},
 		{"serve --store file://x --retention soon", exitUsage, "72h or 14d"},
 		{"history shop", exitFailed, `"varve history" lists`},

@@ -8,7 +8,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"math/big"
+	"slices"
 )
 
 // ErrWrongSecret means that the other end does not have this node's secret.
@@ -22,6 +24,17 @@ const stretchRounds = 200_000
 // and accepts only a peer that signs the handshake with it. So there are no
 // certificates to issue, renew or check.
 type Key struct{ tls *tls.Config }
+
+// CheckSecret refuses a secret that could plainly be guessed. Anybody who can connect to a node
+// can test guesses offline. No check can prove that a secret is random.
+func CheckSecret(secret string) error {
+	const minBytes, minDistinctBytes = 16, 8
+	distinct := slices.Compact(slices.Sorted(slices.Values([]byte(secret))))
+	if len(secret) < minBytes || len(distinct) < minDistinctBytes {
+		return fmt.Errorf("it needs at least %d characters, of which %d differ", minBytes, minDistinctBytes)
+	}
+	return nil
+}
 
 // NewKey is slow on purpose.
 func NewKey(secret string) (*Key, error) {
