@@ -59,5 +59,6 @@ func (p *Process) collect(out chan<- prometheus.Metric) {
 	s.Counter("restarts_total", "Times that a transaction was run again after a conflict.", float64(sql.Restarts))
 	s.Counter("conflicts_total", "Conflicts and deadlocks that clients were told of.", float64(sql.Conflicts))
 	s.Counter("plans_total", "Statements that were planned, having no cached plan.", float64(sql.Plans))
+	s.Counter("login_failures_total", "Logins to SQL or to the status page that were refused for their name or password.", float64(p.logins.Failures()))
 	s.Gauge("connections", "Clients connected.", float64(p.server.Connections()))
 }

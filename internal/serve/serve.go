@@ -79,6 +79,7 @@ type Process struct {
 	steward *steward.Steward
 	engine  *session.Engine
 	server  *server.Server
+	logins  *account.Throttle // for MySQL clients and the status page alike
 
 	storeID    string // the nonce of the system database's first manifest
 	cacheBytes int64  // what the larger of its caches can hold
@@ -105,6 +106,7 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
 	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
+	p.logins = account.NewThrottle(p.cfg.Logger)
 	if err := p.start(ctx); err != nil {
 		p.Close()
 		return nil, err
@@ -321,7 +323,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.onClose(stop)
 	p.server, err = server.Start(listener, server.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
-		PacketBytes: shares.packets, MaxConnections: cfg.MaxConnections, Logger: cfg.Logger,
+		PacketBytes: shares.packets, MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
 	})
 	if err == nil {
 		p.onClose(p.server.Close)

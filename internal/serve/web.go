@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -73,6 +74,8 @@ func (p *Process) addAdminPages(mux *http.ServeMux) {
 	})
 }
 
+var errNotAdmin = errors.New("not the login of an account that has the SUPER privilege")
+
 // admit answers a request itself, unless it is from an account that has the SUPER privilege.
 func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
 	if p.cfg.RequireTLS && r.TLS == nil {
@@ -97,11 +100,15 @@ func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
 	}
 	// No password will do only on this machine, and not for a foreign site whose name has been pointed at it.
 	local := isLoopback(login.Host) && isLoopback((&url.URL{Host: r.Host}).Hostname())
-	if (login.Password != "" || local) && account.IsAdmin(p.engine.Grants(), login) {
-		return true
+	verify := func() error {
+		if (login.Password != "" || local) && account.IsAdmin(p.engine.Grants(), login) {
+			return nil
+		}
+		return errNotAdmin
 	}
-	if given {
-		p.cfg.Logger.Warn("refused a login to the status page", "user", login.User, "from", login.Host)
+	// A browser first asks with no login at all, which is no guess.
+	if !given && verify() == nil || given && p.logins.Attempt(r.Context(), login.User, login.Host, verify) == nil {
+		return true
 	}
 	w.Header().Set("WWW-Authenticate", `Basic realm="Varve", charset="UTF-8"`)
 	http.Error(w, "Log in as root, or as another account that has the SUPER privilege.", http.StatusUnauthorized)

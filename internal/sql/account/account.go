@@ -32,9 +32,9 @@ func Load(tables *mysql_db.MySQLDb, accounts system.Accounts) error {
 	return nil
 }
 
-// Change makes durable what edit does to the tables, unless it fails. If another
-// change gets in first, edit runs again on a fresh copy.
-func Change(ctx context.Context, cache *system.Cache, edit func(*mysql_db.MySQLDb) error) error {
+// change makes durable what edit does to the tables, unless it fails or makes them grow
+// beyond maxBytes. If another change gets in first, edit runs again on a fresh copy.
+func change(ctx context.Context, cache *system.Cache, maxBytes int, edit func(*mysql_db.MySQLDb) error) error {
 	return cache.Update(ctx, func(state *system.State) (system.Change, error) {
 		scratch, err := copyOf(state.Accounts)
 		if err != nil {
@@ -47,7 +47,15 @@ func Change(ctx context.Context, cache *system.Cache, edit func(*mysql_db.MySQLD
 		}
 		editor := scratch.Editor()
 		defer editor.Close()
-		return system.Change{Accounts: next}, scratch.Persist(nil, editor)
+		if err := scratch.Persist(nil, editor); err != nil {
+			return system.Change{}, err
+		}
+		// The encoding's padding varies, so a change that adds nothing may still add a few bytes.
+		const paddingBytes = 64
+		if len(next.Data) > max(maxBytes, len(state.Accounts.Data)+paddingBytes) {
+			return system.Change{}, tooLarge(fmt.Sprintf("%d MiB for all accounts and grants", maxBytes>>20))
+		}
+		return system.Change{Accounts: next}, nil
 	})
 }
 
@@ -70,7 +78,7 @@ func Bootstrap(ctx context.Context, cache *system.Cache, password string) error 
 	if err != nil || state.Accounts.Version > 0 {
 		return err
 	}
-	return Change(ctx, cache, func(tables *mysql_db.MySQLDb) error {
+	return change(ctx, cache, maxBytesByAdmins, func(tables *mysql_db.MySQLDb) error {
 		editor := tables.Editor()
 		defer editor.Close()
 		tables.AddSuperUser(editor, Root, "%", password) // unless another node just has

@@ -56,7 +56,7 @@ func (c *client) changeUser(command []byte) error {
 
 // authenticate asks for a password afresh, as the library has forgotten the salt of the first login.
 func (c *client) authenticate(user string) (mysql.Getter, error) {
-	for _, method := range c.server.cfg.Engine.Grants().AuthMethods() {
+	for _, method := range c.server.auth.AuthMethods() {
 		if method.Name() != mysql.MysqlNativePassword || !method.HandleUser(c.conn, user) {
 			continue
 		}

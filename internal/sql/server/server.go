@@ -15,6 +15,7 @@ import (
 	vitesslog "github.com/dolthub/vitess/go/vt/log"
 
 	"github.com/varvedb/varve/internal/fair"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 )
 
@@ -31,13 +32,16 @@ type Config struct {
 	// all connections. One more packet, of any legal size, may be on top of it.
 	PacketBytes    int64
 	MaxConnections int
-	Logger         *slog.Logger
+	// Logins slows the guessing of passwords. If it is nil, the server makes its own.
+	Logins *account.Throttle
+	Logger *slog.Logger
 }
 
 // Server serves the clients of one listener.
 type Server struct {
 	cfg      Config
 	listener *mysql.Listener
+	auth     authServer
 	budget   *budget
 	// places are for clients that have logged in. Strangers take none, or anybody
 	// who can reach the port could lock everybody out.
@@ -63,9 +67,13 @@ var quietProtocolLog = sync.OnceFunc(func() {
 func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	quietProtocolLog()
 	s := &Server{cfg: cfg, budget: newBudget(cfg.PacketBytes), places: fair.NewPlaces(cfg.MaxConnections)}
+	if cfg.Logins == nil {
+		cfg.Logins = account.NewThrottle(cfg.Logger)
+	}
+	s.auth = newAuthServer(cfg.Engine.Grants(), cfg.Logins)
 	s.listener, err = mysql.NewListenerWithConfig(mysql.ListenerConfig{
 		Listener:           acceptor{listener, s},
-		AuthServer:         cfg.Engine.Grants(),
+		AuthServer:         s.auth,
 		Handler:            handler{s},
 		ConnReadBufferSize: bufferBytes,
 	})

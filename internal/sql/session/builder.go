@@ -7,9 +7,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/rowexec"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -154,12 +152,5 @@ func (s *Session) changeAccounts(ctx *sql.Context, n sql.Databaser) (sql.RowIter
 		return nil, errInTrigger
 	}
 	s.run.irreversible = true
-	return affected(0), account.Change(ctx, s.engine.system, func(scratch *mysql_db.MySQLDb) error {
-		node, err := n.WithDatabase(scratch)
-		if err == nil {
-			// These nodes do their work when they are built.
-			_, err = rowexec.NewBuilder(nil, sql.EngineOverrides{}).Build(ctx, node, nil)
-		}
-		return err
-	})
+	return affected(0), account.Execute(ctx, s.engine.system, s.run.statement.AST, n, s.holds(ctx, sql.PrivilegeType_CreateUser))
 }

@@ -52,10 +52,6 @@ func (s *Session) permit(ctx *sql.Context, node sql.Node) error {
 			}
 			s.run.irreversible = true
 		}
-	case *plan.CreateUser:
-		if n.Locked { // it would be ignored
-			return sqlerr.Unsupported.New("ACCOUNT LOCK is not supported")
-		}
 	case *plan.Grant:
 		return s.requireEverywhere(ctx, n, n.PrivilegeLevel)
 	case *plan.Revoke:

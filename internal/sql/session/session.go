@@ -235,6 +235,9 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
+	if err := refuseIgnoredClauses(req.statement); err != nil {
+		return nil, err
+	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
 	if _, ends := req.statement.AST.(*statement.End); !ends {
 		if err := s.engine.Sync(ctx); err != nil {

@@ -46,6 +46,7 @@ var (
 	NotOwner           = Code{1095, "HY000"}
 	BadDatabaseName    = Code{1102, "42000"}
 	Failed             = Code{1105, "HY000"}
+	NoSuchGrant        = Code{1141, "42000"}
 	TableDenied        = Code{1142, "42000"}
 	PacketTooLarge     = Code{1153, "08S01"}
 	UnsafeUpdate       = Code{1175, "HY000"}
@@ -67,12 +68,17 @@ var (
 	WrongLiteral       = Code{1525, "HY000"}
 	WrongString        = Code{1366, "HY000"}
 	TooManyParams      = Code{1390, "HY000"}
+	NoSuchAccount      = Code{1396, "HY000"}
 	TooDeep            = Code{1436, "HY000"}
 	TooManyPrepared    = Code{1461, "42000"}
+	NameTooLong        = Code{1470, "HY000"}
+	UnknownPlugin      = Code{1524, "HY000"}
 	InTransaction      = Code{1568, "25001"}
 	Overflow           = Code{1690, "22003"}
 	ReadOnly           = Code{1792, "25006"}
 	Internal           = Code{1815, "HY000"}
+	BadPassword        = Code{1819, "HY000"}
+	BadPasswordHash    = Code{1827, "HY000"}
 	TimedOut           = Code{3024, "HY000"}
 	BadLockName        = Code{3057, "42000"}
 	BadPath            = Code{3143, "42000"}
