@@ -11,10 +11,10 @@ import (
 func TestASessionOutlastsMoves(t *testing.T) {
 	r := newRig(t, nil)
 	admin, c := r.dial("a", "root@/"), r.dial("a", "root@/d")
-	c.must("insert into t (v) values (20)", "set sql_mode = 'ANSI_QUOTES', innodb_lock_wait_timeout = 7, names latin1",
+	c.must("insert into t (v) values (20)", "set sql_mode = 'ANSI_QUOTES', innodb_lock_wait_timeout = 7",
 		`select v, v / 4, 'é', x'00ff', null, cast('{"a": 1}' as json), timestamp('2020-01-02 03:04:05'), 1e0
 			into @v, @d, @s, @b, @n, @j, @t, @f from t where id = 1`,
-		`prepare p from 'select "v" from t where id = ? for share'`, "prepare gone from 'select 1'", "deallocate prepare gone", "set @one = 1")
+		`prepare p from 'select "v" from t where id = ? for share'`, "prepare gone from 'select 1'", "deallocate prepare gone", "set @one = 1, names latin1")
 	prepared, err := c.PrepareContext(t.Context(), `select "v" from t where id = ?`)
 	if err != nil {
 		t.Fatal(err)

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/setting"
 )
 
 // drainLimit is how long running statements get to finish at shutdown.
@@ -80,6 +81,8 @@ func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	setting.Report("max_connections", int64(cfg.MaxConnections))
+	setting.Report("require_secure_transport", cfg.RequireTLS)
 	s.listener.ServerVersion, s.listener.TLSConfig = session.Version, cfg.TLS
 
 	var running context.Context

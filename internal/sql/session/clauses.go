@@ -1,6 +1,10 @@
 package session
 
 import (
+	"strings"
+	"time"
+	"unicode/utf8"
+
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
@@ -17,4 +21,37 @@ func refuseIgnoredClauses(st *statement.Statement) error {
 		return sqlerr.Unsupported.New("FLUSH TABLES WITH READ LOCK is not supported; for a consistent dump, use --single-transaction")
 	}
 	return nil
+}
+
+// isReadAsUTF8 reports whether text in a character set means the same when it is taken for UTF-8.
+func isReadAsUTF8(characterSet any) bool {
+	name, _ := characterSet.(string)
+	name = strings.ToLower(name)
+	return name == "" || name == "binary" || strings.HasPrefix(name, "utf8")
+}
+
+// refuseOtherEncodings is @@character_set_client. Statements are always read as UTF-8, so one in
+// another encoding is run only if it is all ASCII. Refusing the variable instead would break
+// dumps, which set it to latin1 around each trigger and view that such a client made.
+func (s *Session) refuseOtherEncodings(req *request) error {
+	if !s.settings.asciiOnly {
+		return nil
+	}
+	misread := strings.ContainsFunc(req.statement.Text, func(r rune) bool { return r >= utf8.RuneSelf })
+	for _, arg := range req.args { // one that is not valid UTF-8 is taken for bytes
+		misread = misread || utf8.Valid(arg.Raw()) && utf8.RuneCount(arg.Raw()) < arg.Len()
+	}
+	if misread {
+		return sqlerr.Unsupported.New("Text that is not ASCII must be sent as UTF-8; use SET NAMES utf8mb4")
+	}
+	return nil
+}
+
+// lockTimeout returns how long the running statement may wait for a lock. A change of
+// schema also keeps to @@lock_wait_timeout, which migration tools lower.
+func (s *Session) lockTimeout() time.Duration {
+	if st := s.run.statement; st != nil && st.Kind == statement.Define {
+		return s.settings.schemaLockTimeout
+	}
+	return s.settings.lockTimeout
 }

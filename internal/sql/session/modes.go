@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -9,44 +8,26 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/setting"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// go-mysql-server accepts every setting that MySQL has, and acts on few. Those that
-// would change an answer are honoured here, or refused.
+// go-mysql-server accepts every sql_mode that MySQL has, and acts on few. Those that would
+// change an answer are honoured here, or refused. Package setting classifies the other variables.
 
 var refusedModes = []string{
 	sql.NoBackslashEscapes, sql.HighNotPrecedence, sql.NoUnsignedSubtraction, sql.PadCharToFullLength, sql.TimeTruncateFractional,
 }
 
-// fixedVariables may be given only their default, or one of the values that mean the same.
-var fixedVariables = map[string][]string{
-	"block_encryption_mode":           nil,
-	"completion_type":                 nil,
-	"default_collation_for_utf8mb4":   {"utf8mb4_0900_ai_ci"},
-	"default_week_format":             nil,
-	"div_precision_increment":         nil,
-	"explicit_defaults_for_timestamp": nil,
-	"insert_id":                       nil,
-	"last_insert_id":                  nil,
-	"lc_time_names":                   {"en_us", "0"},
-	"rand_seed1":                      nil,
-	"resultset_metadata":              nil,
-	"sql_auto_is_null":                nil,
-	"sql_require_primary_key":         nil,
-	"timestamp":                       nil,
-}
-
 // guardVariables covers SET GLOBAL too.
 func guardVariables() {
-	guard := func(name string, check func(v *sql.MysqlSystemVariable, value any) error) {
-		found, _, _ := sql.SystemVariables.GetGlobal(name)
-		v := found.(*sql.MysqlSystemVariable)
-		v.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error { return check(v, to.Val) }
-	}
-	guard("sql_mode", checkModes)
-	for name := range fixedVariables {
-		guard(name, checkFixed)
+	setting.Install()
+	setting.Report("activate_all_roles_on_login", int8(1))
+	setting.Report("automatic_sp_privileges", int8(0))
+	found, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
+	mode := found.(*sql.MysqlSystemVariable)
+	mode.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error {
+		return checkModes(mode, to.Val)
 	}
 }
 
@@ -58,14 +39,6 @@ func checkModes(v *sql.MysqlSystemVariable, value any) error {
 		}
 	}
 	return err
-}
-
-func checkFixed(v *sql.MysqlSystemVariable, value any) error {
-	text := fmt.Sprint(value)
-	if strings.EqualFold(text, fmt.Sprint(v.Default)) || slices.Contains(fixedVariables[v.Name], strings.ToLower(text)) {
-		return nil
-	}
-	return sqlerr.Unsupported.New("Changing %s is not supported", v.Name)
 }
 
 // honourRealAsFloat rewrites the columns that a statement declares.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -235,7 +236,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
-	if err := refuseIgnoredClauses(req.statement); err != nil {
+	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.refuseOtherEncodings(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.

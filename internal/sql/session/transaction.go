@@ -97,7 +97,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		ReadOnly:     s.tx.readOnly,
 		OneShot:      !s.tx.open,
 		Wary:         s.replayFailed,
-		LockTimeout:  s.settings.lockTimeout,
+		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
 		Stalls:       s.seat,
 		Afford:       s.onWrites,

@@ -79,6 +79,8 @@ type settings struct {
 	autocommit, readOnly, durableReads bool
 	safeUpdates                        bool
 	lockTimeout, storeTimeout          time.Duration
+	schemaLockTimeout                  time.Duration
+	asciiOnly                          bool // the client has said that it sends some encoding other than UTF-8
 	selectLimit                        int64
 	sqlMode                            any
 	parser                             sqlparser.ParserOptions
@@ -112,6 +114,8 @@ func (s *Session) loadSettings() {
 		sqlMode:      get(sql.SqlModeSessionVar),
 	}
 	s.settings.autoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
+	s.settings.schemaLockTimeout = min(s.settings.lockTimeout, seconds("lock_wait_timeout"))
+	s.settings.asciiOnly = !isReadAsUTF8(get("character_set_client"))
 	s.settings.location, _ = zone.Parse(get(timeZoneVariable).(string))
 	s.run.zone = nil
 	s.settings.textType = types.CreateLongText(s.GetCollation())
