@@ -10,6 +10,7 @@ var table = []group{
 		character_set_connection character_set_results character_set_server collation_connection collation_server
 		foreign_key_checks group_concat_max_len local_infile lock_warnings server_id show_external_procedures
 		strict_mysql_compatibility`},
+	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
 	{honoured, "unless it is UTF-8 or binary, the session refuses text that is not ASCII", `character_set_client`},
 
@@ -60,7 +61,7 @@ var table = []group{
 		block_encryption_mode check_constraint_checks completion_type default_collation_for_utf8mb4 default_week_format
 		div_precision_increment explicit_defaults_for_timestamp insert_id last_insert_id lc_time_names new rand_seed1
 		resultset_metadata sql_auto_is_null sql_if_exists sql_require_primary_key timestamp`},
-	{refused, "it would be ignored", `read_only super_read_only debug_sync init_connect offline_mode`},
+	{refused, "it would be ignored", `debug_sync init_connect offline_mode`},
 	{refused, "it is fixed", `max_allowed_packet`},
 	{refused, "no such limit is enforced; max_execution_time is", `
 		max_join_size max_points_in_geometry parser_max_mem_size regexp_stack_limit regexp_time_limit`},
