@@ -155,6 +155,10 @@ func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
 	if _, err := stale.Exec("DELETE FROM " + table); err == nil {
 		t.Error("the older node ran a statement on a finalised store")
 	}
+	c.await("the status warns of the older node", func() bool {
+		out, _ := c.varve(names[0], "status")
+		return strings.Contains(string(out), old.Name+" runs a build that is too old")
+	})
 	for i := range 10 { // it is a member again, but must be given nothing
 		execute(t, root, fmt.Sprintf("CREATE DATABASE new%d; CREATE TABLE new%[1]d.t (id INT PRIMARY KEY)", i))
 	}

@@ -16,6 +16,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/version"
@@ -60,7 +61,8 @@ type Config struct {
 type Network struct {
 	cfg      Config
 	connect  func(ctx context.Context, address string) (net.Conn, error)
-	services sync.Map // name to func(context.Context, *Conn)
+	services sync.Map    // name to func(context.Context, *Conn)
+	complete atomic.Bool // see Complete
 	changed  chan struct{}
 
 	closed  context.Context
@@ -109,6 +111,13 @@ func (n *Network) Handle(service string, serve func(context.Context, *Conn)) {
 	n.services.Store(service, serve)
 }
 
+// Complete says that every service has been added. A caller who asks for another
+// is then told so, and does not wait for this node to finish starting.
+func (n *Network) Complete() { n.complete.Store(true) }
+
+// noSuchService is the answer to such a greeting, in place of this node's ID.
+const noSuchService ID = "no such service"
+
 func (n *Network) accept(listener net.Listener) {
 	for {
 		socket, err := listener.Accept()
@@ -130,8 +139,12 @@ func (n *Network) serve(c *Conn) {
 	if c.ReceiveJSON(&hello) != nil {
 		return
 	}
+	complete := n.complete.Load()
 	serve, known := n.services.Load(hello.Service)
-	if hello.To == n.cfg.Self && !known { // this node is still starting
+	if hello.To == n.cfg.Self && !known {
+		if complete {
+			c.SendJSON(noSuchService)
+		}
 		return
 	}
 	if c.SendJSON(n.cfg.Self) != nil || hello.To != n.cfg.Self {
@@ -180,6 +193,8 @@ func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, 
 	}
 	if !stop() {
 		err = errors.New("no answer")
+	} else if err == nil && c.Peer == noSuchService {
+		err = fmt.Errorf("%w: its build, which supports %v, has no service %q", version.ErrIncompatible, to.Versions(), service)
 	} else if err == nil && c.Peer != to {
 		err = errReplaced
 	}

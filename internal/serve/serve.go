@@ -158,6 +158,7 @@ func (p *Process) start(ctx context.Context) error {
 		return err
 	}
 	if p.cluster != nil {
+		p.cluster.Peers.Complete()
 		p.cluster.Serve()
 		p.onClose(p.cluster.Leave) // while it can still forward its own clients
 	}

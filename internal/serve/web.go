@@ -39,7 +39,7 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 		}
 	}
 	mux.Handle("GET /healthz", probe(p.started.Load))
-	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() && !p.clockDisputed() }))
+	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() && !p.system.ShutOut() && !p.clockDisputed() }))
 	mux.HandleFunc("GET /readyz/{database}", func(w http.ResponseWriter, r *http.Request) {
 		probe(func() bool { return p.ready.Load() && !p.clockDisputed() && p.isHomeOf(r.PathValue("database")) })(w, r)
 	})

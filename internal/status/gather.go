@@ -141,6 +141,9 @@ func (s *Status) addNode(n cluster.NodeStatus, r Report, answered bool) {
 	case n.State == "no etcd":
 		s.warn("%s is out of touch with etcd", n.Name)
 	}
+	if n.State != "down" && !n.ID.Supports(s.Store.ClusterVersion) {
+		s.warn("%s runs a build that is too old for the store, and can serve nobody: stop it", n.Name)
+	}
 	for _, warning := range r.Warnings {
 		s.warn("%s: %s", n.Name, warning)
 	}

@@ -30,6 +30,7 @@ type Cache struct {
 	turn    chan struct{} // holds a token while a Read is under way
 	reads   atomic.Uint64 // how many Reads have begun
 	gate    *version.Gate // raised to the cluster version of each reading
+	shutOut atomic.Bool   // see ShutOut
 
 	closed     context.Context
 	close      context.CancelFunc
@@ -78,6 +79,9 @@ func (c *Cache) Get(ctx context.Context) (*State, error) {
 	return r.state, nil
 }
 
+// ShutOut reports whether the last reading failed because this build cannot work with the store, or with its owner.
+func (c *Cache) ShutOut() bool { return c.shutOut.Load() }
+
 // Last returns the newest state that has been read, however old. It never waits.
 func (c *Cache) Last() *State { return c.current.Load().state }
 
@@ -110,6 +114,7 @@ func (c *Cache) Refresh(ctx context.Context) (*State, error) {
 	}
 	next := &reading{state: last.state, asked: c.clock.Now(), number: c.reads.Add(1)}
 	state, err := c.store.Read(ctx, last.state.Version)
+	c.shutOut.Store(errors.Is(err, version.ErrIncompatible))
 	if err != nil {
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func (l Log) Records(ctx context.Context, g Group) ([]Record, error) {
 
 // Damaged describes a record that passed its object's checksum but makes no sense.
 func (l Log) Damaged(seq base.Seq, err error) error {
-	return &base.DamageError{Object: fmt.Sprintf("%v/log record %d", l.Lineage.DB, seq), Err: err}
+	return base.Unreadable(fmt.Sprintf("%v/log record %d", l.Lineage.DB, seq), 0, err)
 }
 
 // Decode returns the records in the group's body, wherever that was stored.

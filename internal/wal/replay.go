@@ -94,7 +94,7 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 }
 
 func (l Log) damagedSlot(s *Segment, err error) error {
-	return &base.DamageError{Object: l.slotName(s.Epoch, s.Slot), Err: err}
+	return base.Unreadable(l.slotName(s.Epoch, s.Slot), 0, err)
 }
 
 // replayAhead is how many groups are fetched and decompressed ahead of the one being applied.
