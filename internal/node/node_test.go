@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/db/dbtest"
 	"github.com/varvedb/varve/internal/kv"
@@ -158,4 +159,29 @@ func TestOpenAfterReleaseGivesTheNextTenure(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Such a node commits nothing, so it neither holds on to a database nor takes one over.
+func TestANodeThatCannotTellTheTimeMakesWay(t *testing.T) {
+	bucket, mux := simstore.NewMemory(), http.NewServeMux()
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	storeClock := clock.NewFaulty(clock.System{})
+	a, env := newNode(t, simstore.Dated{Bucket: bucket, Now: storeClock.Wall}, node.NewOwnerURL(server.Listener.Addr().String()))
+	a.ServeClaims(mux)
+	b, _ := newNode(t, bucket, "http://127.0.0.1:1/claims/b")
+	if err := write(t, a); err != nil {
+		t.Fatal(err)
+	}
+	storeClock.Set(time.Hour, 0)
+	for err := error(nil); err == nil; _, err = env.CheckClock() {
+		env.Store.List(t.Context(), "probe/", "", 1)
+		time.Sleep(50 * time.Millisecond)
+	}
+	if err := write(t, b); err != nil {
+		t.Fatalf("the other node could not take over: %v", err)
+	}
+	if err := (&node.Solo{Env: env}).Admit(t.Context(), id); !errors.Is(err, db.ErrClockSkew) {
+		t.Errorf("asked to take the database back, it gave %v", err)
+	}
 }
