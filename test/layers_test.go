@@ -31,7 +31,7 @@ var layers = []struct{ what, packages string }{
 	{"the simulated store", "simstore"},
 	{"keys, stores and the network", "kv objstore peer"},
 	{"bytes and names", "codec layout"},
-	{"basics", "base clock fair meter spin version"},
+	{"basics", "base clock fair invariants meter spin version"},
 }
 
 // libraries says which packages alone may know of each large dependency.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/tree"
@@ -50,7 +51,12 @@ func (l Ledger) Next(ctx context.Context, w *pack.Writer, shape tree.Shape, e En
 	if err := writeCarry(w, packChanges(append(w.Flush(), e.Moved.Packs...), own.Freed), &u.next.Ledger); err != nil {
 		return Checkpoint{}, nil, err
 	}
-	return u.next, append(freed, own.Freed...), nil
+	freed = append(freed, own.Freed...)
+	if invariants.Enabled {
+		invariants.Must("ledger", u.checkRows())
+		invariants.Must("ledger", checkFreed(u.next, freed))
+	}
+	return u.next, freed, nil
 }
 
 // update gathers the rows that one checkpoint changes. It reads only the old

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/wal"
@@ -61,6 +62,9 @@ func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous 
 		}
 		e.Number = claim.Epoch
 		claim.Epochs = append(claim.Epochs, e)
+		if invariants.Enabled {
+			invariants.Must("manifest", claim.checkFollows(previous))
+		}
 
 		if previous, err = create(ctx, store, c, claim); err == nil && previous == nil {
 			chain := &Chain{store: store, clock: c, turn: make(chan struct{}, 1)}
@@ -98,6 +102,10 @@ func (c *Chain) Update(ctx context.Context, edit func(*Manifest)) error {
 	next.Number++
 	edit(next)
 	data := stamp(next, c.clock)
+	if invariants.Enabled {
+		invariants.Must("manifest", next.checkFollows(c.Current()))
+		invariants.Must("manifest", checkEncoding(data))
+	}
 	for {
 		winner, err := put(ctx, c.store, next, data)
 		if winner != nil {

@@ -29,8 +29,10 @@ const nodeHeaderBytes = 8
 
 func (n node) newest() *atomic.Uint32 { return link(n) }
 
+func (n node) height() int { return int(binary.LittleEndian.Uint16(n[6:])) }
+
 func (n node) key() []byte {
-	start := nodeHeaderBytes + wordBytes*int(binary.LittleEndian.Uint16(n[6:]))
+	start := nodeHeaderBytes + wordBytes*n.height()
 	end := start + int(binary.LittleEndian.Uint16(n[4:]))
 	return n[start:end:end]
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/kv"
 )
 
@@ -40,6 +41,9 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 		if w.Value.HasBlobs() {
 			t.blobs = append(t.blobs, w.Value.Blobs()...)
 		}
+	}
+	if invariants.Enabled {
+		invariants.Must("memtable", t.checkApplied(seq, b))
 	}
 }
 
@@ -125,6 +129,9 @@ func (t *Table) clearsUpTo(seq base.Seq) (spans []kv.Span) {
 // Changes returns the effect of all the table's commits as one batch, and every
 // blob that any of them mentioned. Nothing may be applied afterwards.
 func (t *Table) Changes() (kv.Batch, []base.BlobRef) {
+	if invariants.Enabled {
+		invariants.Must("memtable", t.list.check())
+	}
 	b := kv.Batch{Clears: t.clearsUpTo(math.MaxUint64)}
 	for it := (&iterator{table: t, seq: math.MaxUint64, dir: kv.Ascending}); it.Next(); {
 		b.Writes = append(b.Writes, kv.Write{Key: it.Key(), Value: it.Value()})

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/page"
@@ -132,6 +133,9 @@ func (a *applier) write(ctx context.Context, level int, slots []slot) ([]kv.Writ
 			parent = append(parent, kv.Write{Key: bytes.Clone(separator(level, s.key, parts, j))})
 		}
 	}
+	if invariants.Enabled {
+		invariants.Must("tree", checkSeparators(parent, drafts))
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cap(a.workers))
 	for run := range slices.Chunk(drafts, pagesPerRun) {
@@ -169,6 +173,9 @@ func (a *applier) writePages(kind page.Kind, level int, drafts []draft) ([]Root,
 	for i, d := range drafts {
 		pages[i].Page, pages[i].Block = page.Encode(kind, level, d.entries, d.trailer)
 		pages[i].Heat, roots[i] = d.heat, summarize(pages[i].Page)
+		if invariants.Enabled {
+			invariants.Must("tree", d.checkBlock(pages[i].Block))
+		}
 	}
 	a.workers.Leave()
 	ptrs, err := a.writer.Append(pages)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/kv"
 )
 
@@ -90,6 +91,9 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint) (base.
 	defer m.commitMu.Unlock()
 	if !t.valid() || t.marks != m.marks.Load() {
 		return base.Commit{}, ErrConflict
+	}
+	if invariants.Enabled {
+		invariants.Must("txn", t.reads.checkCurrent(m.history.load()))
 	}
 	defer m.renewSpellLocked(m.breakSpellLocked(&changes))
 	commit, err := m.db.Append(prepared)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/invariants"
 )
 
 const (
@@ -190,6 +191,10 @@ func (p *pipeline) newFlight(now clock.Instant) *flight {
 	}
 	p.flights = append(p.flights, f)
 	p.nextSlot, p.sent = f.slot+1, f.last
+	if invariants.Enabled {
+		invariants.Must("wal", p.check())
+		invariants.Must("wal", s.checkEncoding(f.data))
+	}
 	return f
 }
 
@@ -225,6 +230,9 @@ func (p *pipeline) advance(f *flight) (durable []Group) {
 	}
 	durable = slices.Clone(p.groups[:n])
 	p.groups = slices.Delete(p.groups, 0, n)
+	if invariants.Enabled {
+		invariants.Must("wal", p.check())
+	}
 	return durable
 }
 

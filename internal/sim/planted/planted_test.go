@@ -5,6 +5,7 @@
 //	sim REGEXP           the simulation must report a failure that matches
 //	seasons REGEXP       so must the simulation of history
 //	test PACKAGE NAME    this test must fail
+//	invariant PACKAGE OF the package's tests must trip an expensive check of package OF
 //	drill RULE: NAME     varve verify must find this rule broken, in this drill
 //	verify RULE: FLAGS   and under random load, with these flags
 //	file PATH            in this file, replace the - lines with the + lines
@@ -48,6 +49,7 @@ type catcher struct {
 	dir, verb string
 	args      []string
 	evidence  *regexp.Regexp // in the output; a build that fails is no catch
+	checked   bool           // it wants the expensive checks, which would get to some bugs before the tests under trial
 	byChance  bool           // it is a verify line
 }
 
@@ -93,7 +95,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func (c catcher) catch(t *testing.T, internal, overlay string) {
-	args := append([]string{c.verb, "-tags=gms_pure_go,invariants", "-overlay", overlay}, c.args...)
+	tags := "-tags=gms_pure_go"
+	if c.checked {
+		tags += ",invariants"
+	}
+	args := append([]string{c.verb, tags, "-overlay", overlay}, c.args...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	cmd.Dir = filepath.Join(internal, c.dir)
 	out, err := cmd.CombinedOutput()
@@ -119,6 +125,11 @@ func parse(t *testing.T, path string) (b bug) {
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
 			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+test+` `))
+		case verb == "invariant":
+			pkg, of, _ := strings.Cut(rest, " ")
+			c := failingTest(pkg, "Test.*", of+`: invariant broken.*`)
+			c.checked = true
+			b.catchers = append(b.catchers, c)
 		case verb == "verify":
 			rule, flags, _ := strings.Cut(rest, ": ")
 			c := brokenRule(t, rule, strings.Fields(flags)...)
