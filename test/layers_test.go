@@ -14,7 +14,7 @@ var layers = []struct{ what, packages string }{
 	{"tests of the whole", "verify sim"},
 	{"tools", "bench check doctor inspect rig"},
 	{"one node's wiring", "serve"},
-	{"the status page", "status"},
+	{"the status page, and upgrades", "status upgrade"},
 	{"SQL", "sql"},
 	{"many nodes", "cluster"},
 	{"many databases", "node steward monitor"},
@@ -31,7 +31,7 @@ var layers = []struct{ what, packages string }{
 	{"the simulated store", "simstore"},
 	{"keys, stores and the network", "kv objstore peer"},
 	{"bytes and names", "codec layout"},
-	{"basics", "base clock fair meter spin version"},
+	{"basics", "base clock fair invariants meter spin version"},
 }
 
 // libraries says which packages alone may know of each large dependency.

@@ -33,6 +33,7 @@ type serveOptions struct {
 	cluster                clusterOptions
 	logLevel               slog.Level
 	logFormat              string
+	clockFile              string
 }
 
 func newServeCommand() *cobra.Command {
@@ -71,7 +72,7 @@ not wait for their leases.`,
 	flags.Var((*byteSize)(&options.MemoryBytes), "memory", "memory to stay within, caches included")
 	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, and so how long a failover waits")
 	options.Retention = system.DefaultRetention
-	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back a database can be restored, unless \"varve retain\" has set its own")
+	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")
@@ -82,6 +83,8 @@ not wait for their leases.`,
 	options.cluster.addFlags(flags)
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.logFormat, "log-format", "text", "`format` of the log, on standard error: text or json")
+	flags.StringVar(&options.clockFile, "clock-file", "", "for fault tests: `file` that says how wrong the node's clock is")
+	flags.Lookup("clock-file").Hidden = true
 	return cmd
 }
 
@@ -109,6 +112,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	}
 	if cfg.Bucket, err = openStore(ctx, options.store); err != nil {
 		return err
+	}
+	if options.clockFile != "" {
+		cfg.Clock = followClockFile(ctx, options.clockFile)
 	}
 	store, _, _ := strings.Cut(options.store, "?") // an endpoint's URL could hold a password
 	cfg.Logger.Info("starting", "version", version.String(), "store", store, "memory", (*byteSize)(&cfg.MemoryBytes).String())

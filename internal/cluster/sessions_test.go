@@ -5,17 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/serve"
 )
 
 func TestASessionOutlastsMoves(t *testing.T) {
 	r := newRig(t, nil)
 	admin, c := r.dial("a", "root@/"), r.dial("a", "root@/d")
-	c.must("insert into t (v) values (20)", "set sql_mode = 'ANSI_QUOTES', innodb_lock_wait_timeout = 7, names latin1",
+	c.must("insert into t (v) values (20)", "set sql_mode = 'ANSI_QUOTES', innodb_lock_wait_timeout = 7",
 		`select v, v / 4, 'é', x'00ff', null, cast('{"a": 1}' as json), timestamp('2020-01-02 03:04:05'), 1e0
 			into @v, @d, @s, @b, @n, @j, @t, @f from t where id = 1`,
-		`prepare p from 'select "v" from t where id = ? for share'`, "prepare gone from 'select 1'", "deallocate prepare gone", "set @one = 1")
+		`prepare p from 'select "v" from t where id = ? for share'`, "prepare gone from 'select 1'", "deallocate prepare gone", "set @one = 1, names latin1")
 	prepared, err := c.PrepareContext(t.Context(), `select "v" from t where id = ?`)
 	if err != nil {
 		t.Fatal(err)
@@ -62,23 +61,6 @@ func TestNothingIsCommittedToADatabaseThatHasLostItsName(t *testing.T) {
 		c.expect("error 50001", "commit")
 		c.expect("(10)", "select v from t")
 	}
-}
-
-// strayed is the store as a node sees it whose clock is a month behind.
-type strayed struct{ objstore.Bucket }
-
-func (strayed) ClockSkew() (time.Duration, bool) { return -30 * 24 * time.Hour, true }
-
-// The drop would be dated a month ago, so the others would purge the database at once.
-func TestANodeWithAWrongClockDropsNothing(t *testing.T) {
-	r := newRig(t, nil)
-	r.dial("a", "root@/").must("call varve.branch('d', 'e')")
-	r.edit = func(cfg *serve.Config) { cfg.Bucket = strayed{cfg.Bucket} }
-	if err := r.start("late", "secret"); err != nil {
-		t.Fatal(err)
-	}
-	c := r.dial("late", "root@/")
-	c.expect("error 50001", "call varve.replace_database('e', 'd')")
 }
 
 func TestAMoveEndsOnlyTransactionsThatHaveUsedTheDatabase(t *testing.T) {

@@ -51,7 +51,7 @@ type Config struct {
 	CacheBytes   int64
 	MemoryBytes  int64
 	Options      db.Options
-	Retention    time.Duration // of databases that have none of their own
+	Retention    time.Duration // the default to record in a new store
 
 	RootPassword   string // for a new store
 	TLS            *tls.Config
@@ -61,6 +61,7 @@ type Config struct {
 	MaxPerDatabase int
 	IdleAfter      time.Duration
 	Cluster        ClusterConfig
+	Clock          clock.Clock // the machine's, unless a test gives another
 	Logger         *slog.Logger
 }
 
@@ -78,6 +79,7 @@ type Process struct {
 	steward *steward.Steward
 	engine  *session.Engine
 	server  *server.Server
+	logins  *account.Throttle // for MySQL clients and the status page alike
 
 	storeID    string // the nonce of the system database's first manifest
 	cacheBytes int64  // what the larger of its caches can hold
@@ -89,6 +91,8 @@ type Process struct {
 	ready     atomic.Bool
 	displaced atomic.Bool // it is in no cluster, and another node says that it has the system database
 	closers   []func()
+
+	clockWanted chan struct{} // a statement has found the clock due for a check
 }
 
 type host interface {
@@ -100,8 +104,9 @@ type host interface {
 // that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
-	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{})}
+	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
+	p.logins = account.NewThrottle(p.cfg.Logger)
 	if err := p.start(ctx); err != nil {
 		p.Close()
 		return nil, err
@@ -153,9 +158,11 @@ func (p *Process) start(ctx context.Context) error {
 		return err
 	}
 	if p.cluster != nil {
+		p.cluster.Peers.Complete()
 		p.cluster.Serve()
 		p.onClose(p.cluster.Leave) // while it can still forward its own clients
 	}
+	p.startClockWatch()
 	p.started.Store(true)
 	p.ready.Store(true)
 	p.cfg.Logger.Info("serving", "mysql", p.MySQLAddr.String(), "http", p.HTTPAddr.String())
@@ -241,8 +248,11 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 	}
 }
 
-// passing are the errors of a store that is out, or of a system database that another node has or had.
-var passing = []error{context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome}
+// passing are the errors of a store that is out, of a system database that another node
+// has or had, or of a clock that has yet to be set.
+var passing = []error{
+	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
+}
 
 // probeStore tests the store, gives it a system database if it is new, and learns which store it is.
 func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
@@ -250,6 +260,9 @@ func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
 	defer cancel()
 	if err := p.store.Probe(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
+	}
+	if _, err := env.CheckClock(); err != nil {
+		return err
 	}
 	ctx, cancel = context.WithTimeout(ctx, createLimit)
 	defer cancel()
@@ -273,7 +286,10 @@ func (p *Process) openSystem(ctx context.Context) error {
 			return err
 		}
 	}
-	return account.Bootstrap(ctx, p.system, p.cfg.RootPassword)
+	if err := account.Bootstrap(ctx, p.system, p.cfg.RootPassword); err != nil {
+		return err
+	}
+	return p.recordRetention(ctx)
 }
 
 func (p *Process) checkRootPassword(accounts system.Accounts) error {
@@ -299,7 +315,7 @@ func (p *Process) startSharing(memory memoryShares) *fair.Shares {
 func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err error) {
 	cfg := p.cfg
 	p.engine = session.NewEngine(session.Config{
-		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares),
+		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 	})
 	p.onClose(p.engine.Close)
@@ -308,7 +324,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.onClose(stop)
 	p.server, err = server.Start(listener, server.Config{
 		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
-		PacketBytes: shares.packets, MaxConnections: cfg.MaxConnections, Logger: cfg.Logger,
+		PacketBytes: shares.packets, MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
 	})
 	if err == nil {
 		p.onClose(p.server.Close)

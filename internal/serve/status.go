@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/status"
@@ -42,6 +41,7 @@ func (p *Process) ask(ctx context.Context, node peer.ID) (status.Report, error) 
 
 func (p *Process) report() status.Report {
 	r := status.Report{Report: p.monitor.Report(), Version: version.String(), CachedBytes: map[base.DatabaseID]int64{}}
+	r.RetentionFlag = p.steward.Retention
 	if p.ready.Load() {
 		r.Connections = p.server.Connections()
 	}
@@ -56,8 +56,8 @@ func (p *Process) report() status.Report {
 	if silence := p.store.Silence(); silence > silenceWarning {
 		warn("the store has not answered for %v", silence.Round(time.Second))
 	}
-	if skew, _ := p.store.ClockSkew(); skew.Abs() > db.MaxClockSkew/4 {
-		warn("its clock is %v from the store's; at %v it will refuse commits", skew.Abs().Round(time.Second), db.MaxClockSkew)
+	if warning := clockWarning(p.store.Clock().Status()); warning != "" {
+		warn("%s", warning)
 	}
 	return r
 }

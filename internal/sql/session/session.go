@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -190,7 +191,7 @@ func (s *Session) Use(name string) error {
 }
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
-	req.time = sql.Now()
+	req.time = s.engine.now()
 	ctx := s.process.enter(req, s.GetCurrentDatabase())
 	defer func() { s.process.leave(s.GetCurrentDatabase()) }()
 
@@ -235,6 +236,9 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
+	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.refuseOtherEncodings(req)); err != nil {
+		return nil, err
+	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
 	if _, ends := req.statement.AST.(*statement.End); !ends {
 		if err := s.engine.Sync(ctx); err != nil {
@@ -251,6 +255,10 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		}
 		s.GetLastQueryInfo().RowCount.Store(0)
 		return &Result{}, nil
+	}
+	ctx, err := s.guardSystem(ctx, req.statement)
+	if err != nil {
+		return nil, err
 	}
 	return s.transact(ctx, req, stream)
 }

@@ -46,16 +46,20 @@ var (
 	NotOwner           = Code{1095, "HY000"}
 	BadDatabaseName    = Code{1102, "42000"}
 	Failed             = Code{1105, "HY000"}
+	NoSuchGrant        = Code{1141, "42000"}
 	TableDenied        = Code{1142, "42000"}
 	PacketTooLarge     = Code{1153, "08S01"}
 	UnsafeUpdate       = Code{1175, "HY000"}
+	ActiveTransaction  = Code{1192, "HY000"}
 	DatabaseBusy       = Code{1203, "42000"}
 	LockTimeout        = Code{1205, "HY000"}
 	WrongArguments     = Code{1210, "HY000"}
 	Conflict           = Code{1213, "40001"}
 	NeedsPrivilege     = Code{1227, "42000"}
+	WrongSetting       = Code{1231, "42000"}
 	Unsupported        = Code{1235, "42000"}
 	NoFileAccess       = Code{1290, "HY000"}
+	ReadOnlyServer     = Code{1290, "HY000"}
 	ResultTooLarge     = Code{1301, "HY000"}
 	Interrupted        = Code{1317, "70100"}
 	WrongValue         = Code{1292, "22007"}
@@ -64,12 +68,17 @@ var (
 	WrongLiteral       = Code{1525, "HY000"}
 	WrongString        = Code{1366, "HY000"}
 	TooManyParams      = Code{1390, "HY000"}
+	NoSuchAccount      = Code{1396, "HY000"}
 	TooDeep            = Code{1436, "HY000"}
 	TooManyPrepared    = Code{1461, "42000"}
+	NameTooLong        = Code{1470, "HY000"}
+	UnknownPlugin      = Code{1524, "HY000"}
 	InTransaction      = Code{1568, "25001"}
 	Overflow           = Code{1690, "22003"}
 	ReadOnly           = Code{1792, "25006"}
 	Internal           = Code{1815, "HY000"}
+	BadPassword        = Code{1819, "HY000"}
+	BadPasswordHash    = Code{1827, "HY000"}
 	TimedOut           = Code{3024, "HY000"}
 	BadLockName        = Code{3057, "42000"}
 	BadPath            = Code{3143, "42000"}
@@ -79,6 +88,7 @@ var (
 	OutOfMemory        = Code{3170, "HY000"}
 	NeedsTLS           = Code{3159, "HY000"}
 	Locked             = Code{3572, "HY000"}
+	ReadOnlyDatabase   = Code{3989, "HY000"}
 )
 
 // New returns an error with this code.
