@@ -33,10 +33,8 @@ type Writer interface {
 	// Convert returns a value as a column stores it. If the value does not fit, it returns the nearest
 	// that does, and a misfit that names the row by its number.
 	Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error)
-	// Default returns the default of a column in a row, or false if it declares none.
-	Default(ordinal int, row sql.Row) (v any, from sql.Type, ok bool, err error)
-	// Stamp sets the columns that are ON UPDATE CURRENT_TIMESTAMP, other than those that are kept.
-	Stamp(row sql.Row, kept func(ordinal int) bool)
+	// Stamp sets the columns that are ON UPDATE CURRENT_TIMESTAMP, unless they have changed or were assigned to.
+	Stamp(old, row sql.Row, assigned []Set)
 	// Generate computes the generated columns. It goes on after a misfit, and returns the first.
 	Generate(row sql.Row, rowNumber int) (misfit, err error)
 	// Reserve takes count consecutive AUTO_INCREMENT numbers, all above a given one.

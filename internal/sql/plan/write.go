@@ -58,6 +58,8 @@ type Target struct {
 	Key expr.Expr
 	// Set has the assignments of UPDATE, or of ON DUPLICATE KEY UPDATE.
 	Set []Set
+	// Defaults has, by ordinal, those that the table declares. They read no columns but Row's.
+	Defaults []expr.Expr
 
 	// Row holds the row that is being made, changed or deleted, and Proposed the one that an
 	// upsert could not insert. Each is the ID of the first column, which the others follow, or 0.

@@ -95,16 +95,25 @@ func (s Series) After(n, limit uint64) (uint64, bool) {
 	return n + gap, n < limit && gap <= limit-n
 }
 
+// Last returns the last of count numbers that begin with first, or of as many as there are up to limit.
+func (s Series) Last(first, count, limit uint64) uint64 {
+	step := max(s.Step, 1)
+	return first + min(count-1, (limit-first)/step)*step
+}
+
 // Next returns a new number of a series, or false if there is none left up to limit.
-func (c *Counter) Next(of Series, limit uint64) (uint64, bool) {
+func (c *Counter) Next(of Series, limit uint64) (uint64, bool) { return c.Reserve(of, 1, limit) }
+
+// Reserve is Next, and also takes the numbers of the series that follow: up to Series.Last(first, count, limit).
+func (c *Counter) Reserve(of Series, count, limit uint64) (first uint64, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n, ok := of.After(c.last, limit)
+	first, ok = of.After(c.last, limit)
 	if !ok {
 		return 0, false
 	}
-	c.last = n
-	return n, true
+	c.last = of.Last(first, count, limit)
+	return first, true
 }
 
 // Pass makes Next return only numbers above n, until a restart.

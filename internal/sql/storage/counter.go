@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -117,6 +118,26 @@ func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 		}
 		return counterLimit(typ), nil
 	})
+}
+
+// Reserve returns the same numbers when the statement is replayed, since the client has seen them.
+func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
+	if err := w.join(); err != nil {
+		return plan.Numbers{}, err
+	}
+	series, limit := session(w.ctx).AutoIncrement(), counterLimit(w.schema[w.auto].Type)
+	if above > 0 {
+		w.counter.Pass(above)
+	}
+	// A replay that wants more numbers than the first run reserved must not be given its draw.
+	const countShift = 40
+	first, err := session(w.ctx).Draw(uint64(w.def.Counter.ID)^uint64(count)<<countShift, func() (uint64, error) {
+		if first, ok := w.counter.Reserve(series, uint64(count), limit); ok {
+			return first, nil
+		}
+		return limit, nil // as in MySQL, a counter that has run out repeats its last value, for the key to refuse
+	})
+	return plan.Numbers{First: first, Step: max(series.Step, 1), Last: series.Last(first, uint64(count), limit)}, err
 }
 
 func (t *table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return counterSetter{t} }

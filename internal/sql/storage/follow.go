@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -84,7 +85,7 @@ func (b *build) follow(ctx *sql.Context, tx *txn.Txn, old, now storedRow) error 
 			changed = append(changed, e)
 		}
 	}
-	if err = addEntries(ctx, tx, changed, old.key, r); sql.ErrUniqueKeyViolation.Is(err) {
+	if err = addEntries(ctx, tx, changed, old.key, r); sqlerr.Duplicate.Is(err) {
 		return b.spoil(ctx, tx, err)
 	}
 	return err
@@ -125,7 +126,7 @@ func addEntries(ctx *sql.Context, tx *txn.Txn, entries []indexEntry, rowKey []by
 				return err
 			}
 			if current.Exists() && (rowKey == nil || !e.index.pointsTo(e.Key, current, rowKey)) {
-				return e.index.duplicate(ctx, r, nil)
+				return e.index.duplicate(ctx, r)
 			}
 		}
 		if err := tx.Put(ctx, e.Key, e.Value); err != nil {

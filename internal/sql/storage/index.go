@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,10 +14,12 @@ import (
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
@@ -214,20 +217,39 @@ func (ix *index) decodeKey(d *row.Decoder, r sql.Row, rest []byte) {
 	}
 }
 
-// duplicate returns the error for a row that collides with an existing one.
-func (ix *index) duplicate(ctx *sql.Context, r, existing sql.Row) error {
+// duplicate returns MySQL's error for a row, as it is stored, that collides with another.
+func (ix *index) duplicate(ctx *sql.Context, r sql.Row) error {
+	if z := ix.table.zone(ctx); z != nil {
+		r = r.Copy()
+		show(z, ix.table.schema, r)
+	}
 	values := make([]string, len(ix.parts))
 	for i, p := range ix.parts {
-		v := r[p.ordinal]
-		switch v.(type) {
-		case sql.AnyWrapper:
-			v = "..."
-		case []byte:
-			v = fmt.Sprintf("%s", v)
-		}
-		values[i] = fmt.Sprintf("%.200s", fmt.Sprint(v))
+		values[i] = quoteKeyPart(ctx, r[p.ordinal], ix.table.schema[p.ordinal].Type, p.prefix)
 	}
-	return sql.NewUniqueKeyErr("["+strings.Join(values, ",")+"]", ix.isPrimary(), existing)
+	return sqlerr.Duplicate.New("Duplicate entry '%.64s' for key '%s.%s'", strings.Join(values, "-"), ix.table.def.Name, ix.def.Name)
+}
+
+// quoteKeyPart reads no large value from the store.
+func quoteKeyPart(ctx *sql.Context, v any, t sql.Type, prefix int) string {
+	const longest = 64
+	if _, large := v.(sql.AnyWrapper); large {
+		return "..."
+	}
+	text, _ := expr.Text(&expr.Env{Ctx: ctx}, v, t)
+	length := min(cmp.Or(prefix, longest), longest)
+	if !types.IsBinaryType(t) && !types.IsBit(t) {
+		return fmt.Sprintf("%.*s", length, text)
+	}
+	var quoted []byte
+	for _, b := range []byte(text[:min(len(text), length)]) {
+		if ' ' <= b && b <= '~' {
+			quoted = append(quoted, b)
+		} else {
+			quoted = fmt.Appendf(quoted, `\x%02X`, b)
+		}
+	}
+	return string(quoted)
 }
 
 var _ sql.OrderedIndex = (*index)(nil)

@@ -14,9 +14,9 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -28,17 +28,18 @@ type layout struct {
 	collation sql.CollationID
 	format    *row.Format
 
-	planned   *plan.Schema                // as the binder and the optimiser see it
-	generated atomic.Pointer[[]expr.Expr] // see generatedExprs
+	planned *plan.Schema // as the binder and the optimiser see it
+	bound   atomic.Pointer[rules]
 
-	primary      *index
-	secondaries  []*index
-	listed       []sql.Index // as go-mysql-server sees them
-	guardKey     []byte
-	bounds       map[int]bounds // by column, for those that have any
-	narrow       []int          // the columns that cannot hold every character
-	hasTimestamp bool
-	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
+	primary                          *index
+	secondaries                      []*index
+	listed                           []sql.Index // as go-mysql-server sees them
+	guardKey                         []byte
+	bounds                           map[int]bounds // by column, for those that have any
+	narrow                           []int          // the columns that cannot hold every character
+	hasTimestamp                     bool
+	generatedColumns, virtualColumns []int
+	auto                             int // the ordinal of the AUTO_INCREMENT column, or -1
 
 	whole        *row.Decoder // every column
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
@@ -94,6 +95,12 @@ func (l *layout) addColumns() (err error) {
 		l.hasTimestamp = l.hasTimestamp || types.IsTimestampType(typ)
 		if b := boundsOf(c.Extra); b.text != "" {
 			l.bounds[i] = b
+		}
+		if c.Generated != "" {
+			l.generatedColumns = append(l.generatedColumns, i)
+		}
+		if c.Virtual {
+			l.virtualColumns = append(l.virtualColumns, i)
 		}
 		if isNarrow(typ) {
 			l.narrow = append(l.narrow, i)
@@ -182,7 +189,7 @@ func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, bl
 func (l *layout) checkNulls(r sql.Row, virtualToo bool) error {
 	for i, c := range l.schema {
 		if r[i] == nil && !c.Nullable && (virtualToo || !c.Virtual) {
-			return sql.ErrInsertIntoNonNullableProvidedNull.New(c.Name)
+			return sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
@@ -55,6 +56,41 @@ func parseTriggers(ctx *sql.Context, definitions []sql.TriggerDefinition) (all [
 		all = slices.Insert(all, at, &Trigger{ddl.TriggerSpec, def.CreateStatement, ddl.Table.Name.String()})
 	}
 	return all, nil
+}
+
+// tableTriggers implements plan.Triggers.
+type tableTriggers struct {
+	table    *Table
+	byMoment map[plan.Moment][]*Trigger
+}
+
+var triggerEvents = map[string]plan.WriteKind{sqlparser.InsertStr: plan.Insert, sqlparser.UpdateStr: plan.Update, sqlparser.DeleteStr: plan.Delete}
+
+// Triggers implements plan.Writable. They are good for as long as the SchemaVersion is.
+func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
+	list, err := t.db.loadTriggers(ctx)
+	own := &tableTriggers{t, map[plan.Moment][]*Trigger{}}
+	for _, trigger := range list.parsed {
+		if strings.EqualFold(trigger.table, t.Table.Name) {
+			at := plan.Moment{After: trigger.Time == sqlparser.AfterStr, Event: triggerEvents[trigger.Event]}
+			own.byMoment[at] = append(own.byMoment[at], trigger)
+		}
+	}
+	if len(own.byMoment) == 0 {
+		return nil, err
+	}
+	return own, err
+}
+
+func (t *tableTriggers) Has(at plan.Moment) bool { return len(t.byMoment[at]) > 0 }
+
+func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, row sql.Row) error {
+	for _, trigger := range t.byMoment[at] {
+		if err := session(ctx).Fire(ctx, t.table.db, trigger, t.table.layout.schema, old, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *table) triggers(ctx *sql.Context) (own []*Trigger, _ error) {

@@ -73,5 +73,5 @@ func (w *writer) claimAgainst(ctx *sql.Context, ix *index, r sql.Row, ownKey []b
 			return err
 		}
 	}
-	return w.duplicate(ctx, ix, r, found.value)
+	return w.duplicate(ctx, ix, r, found.key)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -132,7 +133,7 @@ func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte
 	}
 	taken, err := w.tx.Get(ctx, key, forWrite)
 	if err == nil && taken.Exists() {
-		err = w.duplicate(ctx, w.primary, r, taken)
+		err = w.duplicate(ctx, w.primary, r, key)
 	} else if err == nil {
 		err = w.claimPadded(ctx, w.primary, r, old.key)
 	}
@@ -188,23 +189,10 @@ func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row, ownKey []byte)
 	if err != nil {
 		return err
 	}
-	existing, err := w.tx.Get(ctx, key, forWrite)
-	if err != nil {
-		return err
-	}
-	return w.duplicate(ctx, e.index, r, existing)
+	return w.duplicate(ctx, e.index, r, key)
 }
 
-// duplicate's error holds the existing row, for REPLACE and upserts to work on.
-func (w *writer) duplicate(ctx *sql.Context, ix *index, r sql.Row, stored kv.Value) error {
-	z := w.zone(ctx)
-	existing, err := w.decodeWhole(ctx, z, stored, w.tx)
-	if err != nil {
-		return err
-	}
-	if z != nil {
-		r = r.Copy()
-		show(z, w.schema, r)
-	}
-	return ix.duplicate(ctx, r, existing)
+// duplicate returns the error for a row, as it is stored, that has a unique key of the one at existing.
+func (w *writer) duplicate(ctx *sql.Context, ix *index, r sql.Row, existing []byte) error {
+	return &plan.Duplicate{Existing: existing, Describe: func() error { return ix.duplicate(ctx, r) }}
 }

@@ -1,0 +1,353 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Foreign keys are enforced row by row, as in InnoDB. The search for a parent or for children
+// is an ordinary read of the transaction, gaps included, so validation keeps a parent from
+// being deleted while another transaction adds a child. It takes no lock: a parent that many
+// rows refer to would otherwise make them all queue.
+
+// maxCascadeDepth is InnoDB's limit. It counts the statement's own row.
+const maxCascadeDepth = 15
+
+// foreignKeys are those of one table that its writer enforces.
+type foreignKeys struct {
+	parents, children []*reference
+}
+
+// reference is a foreign key, seen from one of its two tables.
+type reference struct {
+	*catalog.ForeignKey
+	own []int // the ordinals of its columns in this table
+
+	// The other table is looked up on first use, and is nil if it does not exist.
+	resolved bool
+	other    *Table
+	theirs   []int
+	index    *index       // of the other table, which begins with those columns
+	order    []int        // for each of the index's first parts, its position in own and theirs
+	writer   *tableWriter // of the other table, once a cascade has changed it
+}
+
+// cascade is a change that is being passed on to its children.
+type cascade struct {
+	table   *Table
+	updates bool
+	depth   int
+	cause   *cascade
+}
+
+func (w *tableWriter) findForeignKeys() {
+	if len(w.def.ForeignKeys) == 0 && len(w.table.Children) == 0 {
+		return
+	}
+	if checks, _ := w.ctx.GetSessionVariable(w.ctx, "foreign_key_checks"); checks == int8(0) {
+		return
+	}
+	for i, fk := range w.def.ForeignKeys {
+		w.parents = append(w.parents, &reference{ForeignKey: &w.def.ForeignKeys[i], own: w.ordinalsOf(fk.Columns)})
+	}
+	for i, fk := range w.table.Children {
+		if own := w.ordinalsOf(fk.ParentColumns); own != nil { // the key may be older than this table
+			w.children = append(w.children, &reference{ForeignKey: &w.table.Children[i], own: own})
+		}
+	}
+}
+
+// ordinalsOf returns nil unless the table has all the columns.
+func (l *layout) ordinalsOf(names []string) []int {
+	ordinals := make([]int, len(names))
+	for i, name := range names {
+		if ordinals[i] = l.def.ColumnNamed(name); ordinals[i] < 0 {
+			return nil
+		}
+	}
+	return ordinals
+}
+
+func (ref *reference) isSelfReference() bool { return strings.EqualFold(ref.Table, ref.Parent) }
+
+// resolve finds the other table, and an index of it to search.
+func (w *tableWriter) resolve(ref *reference, toParent bool) error {
+	if ref.resolved {
+		return nil
+	}
+	name, columns := ref.Table, ref.Columns
+	if toParent {
+		name, columns = ref.Parent, ref.ParentColumns
+	}
+	other, err := w.db.Table(w.ctx, name)
+	if err != nil {
+		return err
+	}
+	if other != nil {
+		ref.theirs = other.layout.ordinalsOf(columns)
+	}
+	if ref.theirs != nil {
+		ref.other = other
+		ref.index, ref.order = other.layout.indexOn(ref.theirs)
+		if ref.index == nil {
+			return sqlerr.MissingIndex.New("Missing index for constraint '%s' in table '%s'", ref.Name, name)
+		}
+	}
+	ref.resolved = true
+	return nil
+}
+
+// indexOn returns an index whose first parts are some columns, in any order.
+func (l *layout) indexOn(ordinals []int) (_ *index, order []int) {
+	for _, planned := range l.planned.Indexes {
+		ix := l.indexOf(planned)
+		order = order[:0]
+		for _, p := range ix.keyParts[:min(len(ordinals), len(ix.keyParts))] {
+			if at := slices.Index(ordinals, p.ordinal); at >= 0 && !slices.Contains(order, at) {
+				order = append(order, at)
+			}
+		}
+		if len(order) == len(ordinals) {
+			return ix, order
+		}
+	}
+	return nil, nil
+}
+
+// applies reports whether r has a whole key, which the row that it replaces or becomes, if any, has not.
+// A change from 'a' to 'A' counts, though the two may be equal in their collation.
+func (ref *reference) applies(ctx *sql.Context, r, other sql.Row) bool {
+	if r == nil || slices.ContainsFunc(ref.own, func(i int) bool { return r[i] == nil }) {
+		return false
+	}
+	return other == nil || slices.ContainsFunc(ref.own, func(i int) bool { return !row.Same(ctx, r[i], other[i]) })
+}
+
+// searchValues returns the key that r has, as the other table's index holds it.
+func (w *tableWriter) searchValues(ref *reference, r sql.Row) []any {
+	values := make([]any, len(ref.order))
+	for i, at := range ref.order {
+		values[i] = r[ref.own[at]]
+		t, isTime := values[i].(time.Time)
+		if isTime && t.Year() > 0 && types.IsTimestampType(w.schema[ref.own[at]].Type) {
+			values[i] = w.zone.Instant(t)
+		}
+	}
+	return values
+}
+
+// hasMatch reports whether the other table has a row with r's key.
+func (w *tableWriter) hasMatch(ref *reference, r sql.Row) (found bool, err error) {
+	if ref.other == nil {
+		return false, nil
+	}
+	err = ref.index.eachMatch(w.ctx, w.tx, w.searchValues(ref, r), txn.Access{}, func([]byte, kv.Value) error {
+		found = true
+		return errStop
+	})
+	return found, err
+}
+
+// checkParents is for a row that has been written in place of before, which is nil if it is new.
+func (w *tableWriter) checkParents(before, r sql.Row) error {
+	for _, ref := range w.parents {
+		if !ref.applies(w.ctx, r, before) {
+			continue
+		}
+		if err := w.resolve(ref, true); err != nil {
+			return err
+		}
+		found, err := w.hasMatch(ref, r)
+		if err != nil {
+			return err
+		} else if !found {
+			return sqlerr.NoParent.New("Cannot add or update a child row: a foreign key constraint fails (%s)", ref.describe(w.database))
+		}
+	}
+	return nil
+}
+
+// consequences selects foreign keys by what they do to the children of a row that changes.
+type consequences uint8
+
+const (
+	restrictions consequences = 1 << iota // RESTRICT and NO ACTION
+	actions                               // CASCADE and SET NULL
+)
+
+const (
+	cascadeAction = string(sql.ForeignKeyReferentialAction_Cascade)
+	setNullAction = string(sql.ForeignKeyReferentialAction_SetNull)
+)
+
+// action returns "" for a restriction. As in InnoDB, that is also what becomes of an action that would
+// update a table which an update further up has changed, so no cascade of updates goes in a circle.
+func (ref *reference) action(change *cascade) string {
+	action := ref.OnDelete
+	if change.updates {
+		action = ref.OnUpdate
+	}
+	if action != cascadeAction && action != setNullAction {
+		return ""
+	}
+	for c := change; c != nil && (change.updates || action == setNullAction); c = c.cause {
+		if c.updates && strings.EqualFold(c.table.Table.Name, ref.Table) {
+			return ""
+		}
+	}
+	return action
+}
+
+// followChildren deals with the rows that refer to old, which is to become r or, if that is nil, to be deleted.
+func (w *tableWriter) followChildren(old, r sql.Row, cause *cascade, wanted consequences) error {
+	if len(w.children) == 0 {
+		return nil
+	}
+	change := &cascade{table: w.table, updates: r != nil, depth: 1, cause: cause}
+	if cause != nil {
+		change.depth = cause.depth + 1
+	}
+	for _, ref := range w.children {
+		action, is := ref.action(change), actions
+		if action == "" {
+			is = restrictions
+		}
+		if wanted&is == 0 || !ref.applies(w.ctx, old, r) {
+			continue
+		}
+		err := w.resolve(ref, false)
+		if err == nil && action == "" {
+			err = w.restrict(ref, old)
+		} else if err == nil && ref.other != nil {
+			err = ref.index.eachMatch(w.ctx, w.tx, w.searchValues(ref, old), txn.Access{}, func(key []byte, _ kv.Value) error {
+				return w.changeChild(ref, action, key, old, r, change)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *tableWriter) restrict(ref *reference, old sql.Row) error {
+	found, err := w.hasMatch(ref, old)
+	if err == nil && found {
+		return ref.errHasChildren(w.database)
+	}
+	return err
+}
+
+// refuseOwnChild comes before a row is deleted. InnoDB finds one that refers to itself among its children.
+func (w *tableWriter) refuseOwnChild(old sql.Row) error {
+	for _, ref := range w.children {
+		if !ref.isSelfReference() || ref.action(&cascade{}) != "" || !ref.applies(w.ctx, old, nil) {
+			continue
+		}
+		if err := w.resolve(ref, false); err != nil {
+			return err
+		}
+		if err := w.restrict(ref, old); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeChild fires no trigger, and leaves ON UPDATE CURRENT_TIMESTAMP alone, as in MySQL.
+func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old, r sql.Row, change *cascade) (err error) {
+	if ref.writer == nil {
+		if ref.writer, err = ref.other.newWriter(w.env); err != nil {
+			return err
+		}
+	}
+	child, err := ref.writer.Fetch(key, false)
+	if err != nil || child.Values == nil || slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i] == nil }) {
+		return err // an earlier child's own cascade has come to it
+	}
+	if change.depth >= maxCascadeDepth {
+		return sqlerr.CascadeTooDeep.New("Foreign key cascade delete/update exceeds max depth of %d.", maxCascadeDepth)
+	}
+	if r == nil && action == cascadeAction {
+		return ref.writer.remove(child, change)
+	}
+	values := slices.Clone(child.Values)
+	for at, i := range ref.theirs {
+		var misfit error
+		if values[i] = nil; action == cascadeAction {
+			values[i], misfit, err = ref.writer.Convert(i, r[ref.own[at]], w.schema[ref.own[at]].Type, 1)
+		}
+		if err != nil {
+			return err
+		} else if misfit != nil || values[i] == nil && !ref.writer.schema[i].Nullable {
+			return ref.errHasChildren(w.database)
+		}
+	}
+	if misfit, err := ref.writer.Generate(values, 1); err != nil || misfit != nil {
+		return cmp.Or(err, misfit)
+	}
+	return ref.writer.update(child, values, change)
+}
+
+// appendForeignKeys adds where the searches for some changes' parents and children will begin.
+func (w *tableWriter) appendForeignKeys(keys [][]byte, changes []plan.Change) ([][]byte, error) {
+	for i, ref := range slices.Concat(w.parents, w.children) {
+		toParent := i < len(w.parents)
+		for _, change := range changes {
+			r, other := change.Old, change.New
+			if toParent {
+				r, other = other, r
+			}
+			if !ref.applies(w.ctx, r, other) {
+				continue
+			}
+			err := w.resolve(ref, toParent)
+			if sqlerr.MissingIndex.Is(err) || err == nil && ref.other == nil {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			keys = append(keys, ref.index.startOf(w.ctx, w.searchValues(ref, r)))
+		}
+	}
+	return keys, nil
+}
+
+// startOf returns a key near the first entry whose first parts have some values.
+func (ix *index) startOf(ctx *sql.Context, values []any) []byte {
+	key := slices.Clone(ix.prefix)
+	for i, v := range values {
+		below, _, _ := ix.keyParts[i].stored.Locate(ctx, v, ix.keyParts[i].prefix)
+		key = append(key, below...)
+	}
+	return key
+}
+
+func (ref *reference) errHasChildren(database string) error {
+	return sqlerr.HasChildren.New("Cannot delete or update a parent row: a foreign key constraint fails (%s)", ref.describe(database))
+}
+
+// describe words the key as MySQL's errors do. ORMs take its name and columns from there.
+func (ref *reference) describe(database string) string {
+	text := fmt.Sprintf("`%s`.`%s`, CONSTRAINT `%s` FOREIGN KEY (`%s`) REFERENCES `%s` (`%s`)",
+		database, ref.Table, ref.Name, strings.Join(ref.Columns, "`, `"), ref.Parent, strings.Join(ref.ParentColumns, "`, `"))
+	for _, on := range [][2]string{{"DELETE", ref.OnDelete}, {"UPDATE", ref.OnUpdate}} {
+		if on[1] == cascadeAction || on[1] == setNullAction {
+			text += " ON " + on[0] + " " + on[1]
+		}
+	}
+	return text
+}

@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// rules are the expressions that a table declares, in which its column i has the ColumnID i+1.
+// They are bound once for each version of the table, and shared by reads, writes and builds.
+type rules struct {
+	defaults, generated []expr.Expr // by ordinal; nil for a column that has none
+	violations          []expr.Expr // the negation of each check, or nil if it is not enforced
+}
+
+func (l *layout) rules(ctx *sql.Context) (*rules, error) {
+	if bound := l.bound.Load(); bound != nil {
+		return bound, nil
+	}
+	var failure error
+	var neutral *sql.Context
+	bindText := func(text string) expr.Expr {
+		if text == "" || failure != nil {
+			return nil
+		} else if neutral == nil {
+			neutral = neutralContext(ctx)
+		}
+		var e expr.Expr
+		e, failure = bind.TableExpression(neutral, l.planned, text)
+		return e
+	}
+	bound := &rules{}
+	for i, c := range l.def.Columns {
+		declared := bindText(c.Default)
+		bound.defaults = append(bound.defaults, l.convertedDefault(neutral, i, declared))
+		bound.generated = append(bound.generated, bindText(c.Generated))
+	}
+	for _, check := range l.def.Checks {
+		var condition expr.Expr
+		if check.Enforced {
+			condition = bindText(check.Expression)
+		}
+		if condition != nil {
+			condition, failure = violation(condition)
+		}
+		bound.violations = append(bound.violations, condition)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	l.bound.Store(bound)
+	return bound, nil
+}
+
+func violation(check expr.Expr) (expr.Expr, error) {
+	condition, err := expr.Condition(check)
+	if err != nil {
+		return nil, err
+	}
+	return expr.Negate(condition), nil
+}
+
+// neutralContext has the stock settings. What a table computes must not depend on who first used it.
+func neutralContext(ctx *sql.Context) *sql.Context {
+	neutral := sql.NewContext(ctx.Context)
+	neutral.SetSessionVariable(neutral, sql.SqlModeSessionVar, sql.DefaultSqlMode)
+	neutral.SetSessionVariable(neutral, "collation_connection", catalog.DefaultCollation.Name())
+	return neutral
+}
+
+// Default implements plan.Writable.
+func (t *Table) Default(ctx *sql.Context, ordinal int) (expr.Expr, error) {
+	bound, err := t.layout.rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return bound.defaults[ordinal], nil
+}
+
+// convertedDefault gives a constant default its column's type, so that no row has to.
+func (l *layout) convertedDefault(ctx *sql.Context, ordinal int, e expr.Expr) expr.Expr {
+	literal, ok := e.(*expr.Literal)
+	if !ok {
+		return e
+	}
+	v, misfit, err := l.convert(&expr.Env{Ctx: ctx}, ordinal, literal.Value, literal.T, 1)
+	if misfit != nil || err != nil {
+		return e // it is for each row to fail or to warn
+	}
+	converted := &expr.Literal{Value: v, T: l.schema[ordinal].Type}
+	if types.IsTimestampType(converted.T) && strings.HasPrefix(l.def.Columns[ordinal].Default, "'") {
+		return instant{converted}
+	}
+	return converted
+}
+
+// instant is a constant TIMESTAMP, which is stored in UTC and shown in the session's time zone.
+type instant struct{ *expr.Literal }
+
+func (i instant) WithChildren([]expr.Expr) expr.Expr { return i }
+
+func (i instant) Eval(env *expr.Env) (any, error) {
+	if z := zone.Of(env.Ctx); z != nil {
+		return z.Show(i.Value.(time.Time)), nil
+	}
+	return i.Value, nil
+}
+
+// convert is plan.Writer's Convert.
+func (l *layout) convert(env *expr.Env, ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
+	if v == nil {
+		return nil, nil, nil
+	}
+	c := l.schema[ordinal]
+	if v, err = expr.Store(env, v, from, c.Type); err != nil {
+		nearest, ok := errors.AsType[*expr.Misfit](err)
+		if !ok {
+			return nil, nil, err
+		}
+		misfit = nearest.At(c.Name, rowNumber)
+	}
+	if b, ok := l.bounds[ordinal]; ok {
+		var fits bool
+		if v, fits = b.apply(v); !fits && misfit == nil {
+			misfit = sqlerr.OutOfRange.New("Out of range value for column '%s' at row %d", c.Name, rowNumber)
+		}
+	}
+	return v, misfit, nil
+}
+
+// enter has env show a row to the table's own expressions, and returns the columns to put back afterwards.
+func enter(env *expr.Env, r sql.Row) (outer []any) {
+	outer, env.Columns = env.Columns, slices.Concat([]any{nil}, r)
+	return outer
+}
+
+func leave(env *expr.Env, outer []any) { env.Columns = outer }
+
+// generateIn computes, in place and in the given order, some generated columns of a whole row.
+// A value that does not fit becomes the nearest that does, and the first such is reported.
+func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber int) (firstMisfit, err error) {
+	bound, err := l.rules(env.Ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave(env, enter(env, r))
+	for _, i := range ordinals {
+		v, err := bound.generated[i].Eval(env)
+		if err != nil {
+			return nil, err
+		}
+		v, misfit, err := l.convert(env, i, v, bound.generated[i].Type(), rowNumber)
+		if err != nil {
+			return nil, err
+		}
+		r[i], env.Columns[i+1], firstMisfit = v, v, cmp.Or(firstMisfit, misfit)
+	}
+	return firstMisfit, nil
+}
+
+// evalChecksIn fails if a check is false of a row that has its generated columns.
+func (l *layout) evalChecksIn(env *expr.Env, r sql.Row) error {
+	bound, err := l.rules(env.Ctx)
+	if err != nil {
+		return err
+	}
+	defer leave(env, enter(env, r))
+	for i, check := range bound.violations {
+		if check == nil {
+			continue
+		}
+		violated, err := expr.Holds(env, check)
+		if err != nil {
+			return err
+		} else if violated {
+			return sqlerr.CheckFailed.New("Check constraint '%s' is violated.", l.def.Checks[i].Name)
+		}
+	}
+	return nil
+}

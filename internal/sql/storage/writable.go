@@ -1,0 +1,271 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+var _ plan.Writable = (*Table)(nil)
+
+// Referenced implements plan.Writable.
+func (t *Table) Referenced() bool { return len(t.Children) > 0 }
+
+// tableWriter is a table as one statement writes it. It adds a table's constraints to a writer's keys.
+type tableWriter struct {
+	writer
+	table  *Table
+	env    *expr.Env
+	ctx    *sql.Context
+	zone   *zone.Zone
+	joined bool // the writer has its builds and its counter
+
+	foreignKeys
+}
+
+// Writer implements plan.Writable.
+func (t *Table) Writer(env *expr.Env) (plan.Writer, error) { return t.newWriter(env) }
+
+func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
+	tx, err := t.open(env.Ctx)
+	if err != nil {
+		return nil, err
+	}
+	if isStale(t.Table, t.db.expressionVersion()) {
+		return nil, errStale(t.Table)
+	}
+	w := &tableWriter{writer: writer{db: t.db, tx: tx, layout: t.layout}, table: t, env: env, ctx: env.Ctx, zone: t.layout.zone(env.Ctx)}
+	w.findForeignKeys()
+	return w, nil
+}
+
+// join precedes the first change. A statement that changes nothing does not hold up an ALTER TABLE.
+func (w *tableWriter) join() (err error) {
+	if w.joined {
+		return nil
+	}
+	w.builds, err = w.db.joinBuilds(w.ctx, w.tx, w.layout)
+	if err == nil && w.auto >= 0 {
+		w.counter, err = w.db.counter(w.ctx, w.def.Counter)
+	}
+	w.joined = err == nil
+	return err
+}
+
+func (w *tableWriter) Stalls() int64 { return w.tx.Stalls() }
+
+func (w *tableWriter) Fetch(key []byte, virtual bool) (plan.StoredRow, error) {
+	stored, err := w.tx.Get(w.ctx, key, forWrite)
+	if err != nil || !stored.Exists() {
+		return plan.StoredRow{}, err
+	}
+	values, err := decode(w.ctx, w.whole, stored, w.tx)
+	if err != nil {
+		return plan.StoredRow{}, err
+	}
+	if w.zone != nil {
+		show(w.zone, w.schema, values)
+	}
+	if virtual && len(w.virtualColumns) > 0 {
+		_, err = w.generateIn(w.env, values, w.virtualColumns, 0)
+	}
+	return plan.StoredRow{Key: key, Stored: stored, Values: values}, err
+}
+
+func (w *tableWriter) Convert(ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
+	return w.convert(w.env, ordinal, v, from, rowNumber)
+}
+
+func (w *tableWriter) Generate(r sql.Row, rowNumber int) (misfit, err error) {
+	if len(w.generatedColumns) == 0 {
+		return nil, nil
+	}
+	return w.generateIn(w.env, r, w.generatedColumns, rowNumber)
+}
+
+func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
+	for i, c := range w.schema {
+		if c.OnUpdate == nil || !row.Same(w.ctx, old[i], r[i]) || slices.ContainsFunc(assigned, func(s plan.Set) bool { return s.Ordinal == i }) {
+			continue
+		}
+		now := w.ctx.QueryTime().UTC().Truncate(timespan.Of(c.Type.(sql.DatetimeType).Precision()).Unit())
+		if z := zone.Of(w.ctx); z != nil {
+			now = z.Show(now)
+		}
+		r[i] = now
+	}
+}
+
+// check fails if a row may not take the place of before, which is nil for a new one.
+func (w *tableWriter) check(before, r sql.Row) error {
+	if err := w.checkNulls(r, true); err != nil {
+		return err
+	}
+	if len(w.def.Checks) > 0 {
+		if err := w.evalChecksIn(w.env, r); err != nil {
+			return err
+		}
+	}
+	if err := w.checkCharacters(w.ctx, before, r); err != nil {
+		return err
+	}
+	return w.join()
+}
+
+func (w *tableWriter) Insert(r sql.Row) error {
+	if err := w.check(nil, r); err != nil {
+		return err
+	}
+	if len(w.parents) == 0 {
+		return w.put(w.ctx, storedRow{}, r, nil)
+	}
+	return w.atomically(func() error {
+		if err := w.put(w.ctx, storedRow{}, r, nil); err != nil {
+			return err
+		}
+		return w.checkParents(nil, r) // only now, as a row may be its own parent
+	})
+}
+
+func (w *tableWriter) Update(old plan.StoredRow, r sql.Row) error {
+	if len(w.parents) == 0 && len(w.children) == 0 {
+		return w.update(old, r, nil)
+	}
+	return w.atomically(func() error { return w.update(old, r, nil) })
+}
+
+func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) error {
+	if err := w.check(old.Values, r); err != nil {
+		return err
+	}
+	if err := w.followChildren(old.Values, r, cause, restrictions); err != nil {
+		return err
+	}
+	if err := w.put(w.ctx, storedRow{old.Key, old.Stored}, r, old.Stored.Blobs()); err != nil {
+		return err
+	}
+	if err := w.followChildren(old.Values, r, cause, actions); err != nil {
+		return err
+	}
+	return w.checkParents(old.Values, r)
+}
+
+func (w *tableWriter) Delete(old plan.StoredRow) error {
+	if len(w.children) == 0 {
+		return w.remove(old, nil)
+	}
+	return w.atomically(func() error { return w.remove(old, nil) })
+}
+
+func (w *tableWriter) remove(old plan.StoredRow, cause *cascade) error {
+	if err := w.join(); err != nil {
+		return err
+	}
+	if err := w.refuseOwnChild(old.Values); err != nil {
+		return err
+	}
+	if err := w.delete(w.ctx, storedRow{old.Key, old.Stored}); err != nil {
+		return err
+	}
+	return w.followChildren(old.Values, nil, cause, restrictions|actions)
+}
+
+// atomically undoes a change that fails, with its cascades, since IGNORE lets the statement go on.
+func (w *tableWriter) atomically(change func() error) error {
+	start := w.tx.Savepoint()
+	err := change()
+	if err != nil && !sqlerr.EndsTransaction(err) {
+		w.tx.RollbackTo(start)
+	}
+	return err
+}
+
+// DeleteAll clears ranges of keys, so its cost to the transaction does not grow with the table.
+func (w *tableWriter) DeleteAll() (removed int, err error) {
+	if err := w.tx.Lock(w.ctx, w.primary.span(), forWrite); err != nil {
+		return 0, err
+	}
+	err = each(w.tx.Scan(w.ctx, w.primary.span(), kv.Ascending, forWrite), func([]byte, kv.Value) error {
+		removed++
+		return w.ctx.Err()
+	})
+	if err != nil {
+		return 0, err
+	}
+	return removed, w.clear()
+}
+
+func (w *tableWriter) clear() error {
+	if err := w.join(); err != nil {
+		return err
+	}
+	for _, ix := range w.def.Indexes {
+		if err := w.tx.Clear(w.ctx, kv.Prefix(ix.ID.DataPrefix())); err != nil {
+			return err
+		}
+	}
+	for _, b := range w.builds {
+		if err := b.spoil(w.ctx, w.tx, errSchemaChanged); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Truncate reads no row, and starts AUTO_INCREMENT again.
+func (w *tableWriter) Truncate() error {
+	for _, child := range w.children {
+		if !child.isSelfReference() {
+			return sqlerr.CannotTruncate.New("Cannot truncate a table referenced in a foreign key constraint (`%s`.`%s`, CONSTRAINT `%s`)",
+				w.database, child.Table, child.Name)
+		}
+	}
+	if err := w.clear(); err != nil || w.auto < 0 {
+		return err
+	}
+	return newTable(w.db, w.table.entry).alter(w.ctx, func(c *change) (err error) {
+		c.to.Counter, err = c.db.newCounter(w.ctx, c.tx, 0)
+		return err
+	})
+}
+
+// Prefetch passes over a row that has no valid key. The write itself will say what is wrong with it.
+func (w *tableWriter) Prefetch(changes []plan.Change) error {
+	var keys [][]byte
+	for _, change := range changes {
+		if change.New != nil {
+			keys = w.appendUniqueKeys(keys, change)
+		}
+	}
+	keys, err := w.appendForeignKeys(keys, changes)
+	if err != nil {
+		return err
+	}
+	return w.tx.Prefetch(w.ctx, keys)
+}
+
+func (w *tableWriter) appendUniqueKeys(keys [][]byte, change plan.Change) [][]byte {
+	r, err := w.conform(w.ctx, change.New)
+	if err != nil {
+		return keys
+	}
+	for _, planned := range w.planned.Indexes {
+		ix := w.indexOf(planned)
+		if !planned.Unique || change.Old != nil && !ix.differs(w.ctx, change.Old, change.New) {
+			continue
+		}
+		key, hasNull, err := ix.key(w.ctx, r, 0)
+		if err == nil && !hasNull {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
