@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // Catalog finds what a statement names.
@@ -59,6 +60,8 @@ type Options struct {
 	Variable func(qualifier, name string) *expr.Param
 	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.
 	Star func(*sqlparser.StarExpr, []plan.Result)
+	// Rows has all the rows of an abridged INSERT.
+	Rows *statement.Rows
 	// Builder makes the expressions. If it is nil, there are only the built-in functions.
 	Builder *expr.Builder
 }
@@ -121,13 +124,23 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 	return b, &scope{namespace: names, block: &block{clause: inFieldList}}
 }
 
-// Statement binds a query or a write. The caller deals with a query's INTO.
+// Statement binds a query, a write or a TRUNCATE. The caller deals with a query's INTO.
 func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, options Options) (_ *plan.Statement, err error) {
 	defer catch(&err)
 	b, top := newBinder(ctx, catalog, options)
 	switch ast := ast.(type) {
 	case sqlparser.SelectStatement:
 		b.selectStatement(top, ast)
+	case *sqlparser.Insert:
+		b.insert(top, ast)
+	case *sqlparser.Update:
+		b.update(top, ast)
+	case *sqlparser.Delete:
+		b.delete(top, ast)
+	case *sqlparser.Load:
+		b.load(top, ast)
+	case *sqlparser.DDL:
+		b.truncate(top, ast)
 	default:
 		refuse("This statement is not supported here: %.80s", sqlparser.String(ast))
 	}

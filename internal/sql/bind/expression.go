@@ -74,7 +74,9 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		return b.groupFunction(s, ast)
 	case *sqlparser.GroupConcatExpr:
 		return b.aggregate(s, "group_concat", ast.Exprs, ast.Distinct != "", ast)
-	case *sqlparser.Default, *sqlparser.ValuesFuncExpr, statement.Quantified, statement.Rollup:
+	case *sqlparser.Default:
+		return b.defaultOf(s, ast)
+	case *sqlparser.ValuesFuncExpr, statement.Quantified, statement.Rollup:
 		refuse("%s is not supported here", sqlparser.String(ast))
 	}
 	return nil

@@ -3,6 +3,7 @@ package statement
 import (
 	"cmp"
 	"io"
+	"iter"
 	"math"
 	"strconv"
 	"strings"
@@ -32,8 +33,8 @@ const (
 
 // Rows is all the rows of an abridged statement, as text that is known to be well formed.
 type Rows struct {
-	text  string
-	width int
+	text         string
+	width, count int
 }
 
 // Abridge is Parse for a long INSERT or REPLACE of literals, and returns nil for
@@ -112,7 +113,7 @@ func (r *Rows) survey(c *cursor) bool {
 			return false
 		}
 	}
-	r.width = cmp.Or(r.width, width)
+	r.width, r.count = cmp.Or(r.width, width), r.count+1
 	return width == r.width && c.skip(')')
 }
 
@@ -223,6 +224,53 @@ func (c *cursor) quoted() (kind literalKind, text string) {
 		}
 		kind = escapedString
 	}
+}
+
+// Literal is one value in Rows. A string has been unescaped, and a number has its sign.
+type Literal struct {
+	Null bool
+	Type sqlparser.ValType
+	Text string
+}
+
+// Len returns the number of rows.
+func (r *Rows) Len() int { return r.count }
+
+// Width returns the number of values in a row.
+func (r *Rows) Width() int { return r.width }
+
+// All yields each row in the same slice.
+func (r *Rows) All() iter.Seq[[]Literal] {
+	return func(yield func([]Literal) bool) {
+		c, row := cursor{text: r.text}, make([]Literal, r.width)
+		for c.skip('(') {
+			for i := range row {
+				row[i] = literalOf(c.literal())
+				c.skip(',')
+			}
+			if !yield(row) {
+				return
+			}
+			c.skip(')')
+			c.skip(',')
+		}
+	}
+}
+
+func literalOf(kind literalKind, text string) Literal {
+	switch kind {
+	case null:
+		return Literal{Null: true}
+	case wholeNumber:
+		return Literal{Type: sqlparser.IntVal, Text: text}
+	case fraction:
+		return Literal{Type: sqlparser.FloatVal, Text: text}
+	case hexNumber:
+		return Literal{Type: sqlparser.HexNum, Text: text}
+	case escapedString:
+		text = unescape(text)
+	}
+	return Literal{Type: sqlparser.StrVal, Text: text}
 }
 
 // Read yields the values that the planner would have made of the rows.

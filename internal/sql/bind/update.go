@@ -1,0 +1,102 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// forWrite queues a write behind others of the rows that it finds.
+var forWrite = txn.Access{Mode: txn.Update}
+
+func (b *binder) update(top *scope, ast *sqlparser.Update) {
+	outer := b.with(top, ast.With)
+	node, visible := b.from(outer, ast.TableExprs, tables{})
+	w := &plan.Write{Kind: plan.Update, Ignore: ast.Ignore != ""}
+	targets := map[*source]*target{}
+	for _, assignment := range ast.Exprs {
+		c := columnNamed(visible, assignment.Name)
+		if c.source == nil {
+			fail(errAmbiguous.New("Column '%s' in field list is ambiguous", c.name))
+		}
+		t := targets[c.source]
+		if t == nil {
+			t = b.target(c.source, plan.Update, sql.PrivilegeType_Update)
+			targets[c.source] = t
+		}
+		b.set(outer.inner(t.within(visible)), w, t, c.ordinal, assignment.Expr)
+	}
+	for _, found := range visible.sources {
+		if found.scan != nil && !found.past {
+			found.scan.Access = forWrite
+		}
+		if t := targets[found]; t != nil {
+			b.findRows(w, t)
+		}
+	}
+	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
+	b.finishWrite(outer, w)
+}
+
+// within returns the tables that the target's assignments see: its own row as they have
+// left it so far, and the others as they were before the statement.
+func (t *target) within(all tables) tables {
+	seen := tables{sources: slices.Clone(all.sources), columns: slices.Clone(all.columns)}
+	seen.sources[slices.Index(all.sources, t.found)] = t.row
+	for i, c := range all.columns {
+		if c.source == t.found {
+			seen.columns[i] = t.row.columns[slices.Index(t.found.columns, c)]
+		}
+	}
+	return seen
+}
+
+// findRows adds a target whose rows are those that its scan finds.
+func (b *binder) findRows(w *plan.Write, t *target) {
+	key := b.newColumn(t.Alias+".<key>", types.LongBlob, true)
+	t.found.scan.RowKey, t.found.scan.Access, t.Key = key.ID, forWrite, key
+	w.Targets = append(w.Targets, t.Target)
+}
+
+func (b *binder) chooseRows(s *scope, node plan.Node, where *sqlparser.Where, order sqlparser.OrderBy, limit *sqlparser.Limit) plan.Node {
+	node = b.where(s, node, where)
+	s.block.clause = inOrderBy
+	node, _ = b.limit(s, sorted(node, b.sortKeys(s, order)), limit)
+	return node
+}
+
+func (b *binder) finishWrite(s *scope, w *plan.Write) { b.out.Root = s.defineCTEs(w) }
+
+func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
+	outer := b.with(top, ast.With)
+	node, visible := b.from(outer, ast.TableExprs, tables{})
+	w := &plan.Write{Kind: plan.Delete}
+	doomed := visible.sources
+	if len(ast.Targets) > 0 {
+		doomed = deleteTargets(visible, ast.Targets)
+	}
+	for _, found := range doomed {
+		b.findRows(w, b.target(found, plan.Delete, sql.PrivilegeType_Delete))
+	}
+	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
+	b.finishWrite(outer, w)
+}
+
+func deleteTargets(visible tables, names sqlparser.TableNames) (doomed []*source) {
+	for _, name := range names {
+		i := slices.IndexFunc(visible.sources, func(s *source) bool { return s.names(name) })
+		switch {
+		case i < 0:
+			fail(errUnknownTarget.New("Unknown table '%s' in MULTI DELETE", name.Name))
+		case slices.Contains(doomed, visible.sources[i]):
+			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", name.Name))
+		}
+		doomed = append(doomed, visible.sources[i])
+	}
+	return doomed
+}
