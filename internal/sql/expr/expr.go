@@ -56,6 +56,8 @@ type Env struct {
 
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult
+	// FoundRows is the count that SQL_CALC_FOUND_ROWS asked for, and Examined that of the rows which scans have yielded.
+	FoundRows, Examined int64
 
 	state map[any]any
 }

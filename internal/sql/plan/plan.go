@@ -17,6 +17,8 @@
 package plan
 
 import (
+	"time"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -59,6 +61,14 @@ type Statement struct {
 func (s *Statement) NewColumn() expr.ColumnID {
 	s.Columns = max(s.Columns, 1) + 1
 	return expr.ColumnID(s.Columns - 1)
+}
+
+// Measurement is what a node did in an execution, for EXPLAIN ANALYZE. Each figure is a sum over
+// the node's runs. Times and trips include those of its inputs, but not of the nodes above it.
+type Measurement struct {
+	Runs, Rows   int64
+	Trips        int64         // waits for the store
+	First, Total time.Duration // until the first row, and until the end
 }
 
 // Result is one column of a result.

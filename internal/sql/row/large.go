@@ -34,6 +34,7 @@ type Meter interface {
 // large stands for a value in a blob until its bytes are asked for.
 type large struct {
 	ref   base.BlobRef
+	blobs Blobs
 	fetch func(context.Context) ([]byte, error)
 
 	// An expression often asks several times in a row. The bytes are held
@@ -42,7 +43,7 @@ type large struct {
 }
 
 func (k kind) fromBlob(ref base.BlobRef, blobs Blobs) any {
-	l := &large{ref: ref, fetch: blobs.BlobReader(ref)}
+	l := &large{ref: ref, blobs: blobs, fetch: blobs.BlobReader(ref)}
 	switch k {
 	case kindString:
 		return largeString{l}

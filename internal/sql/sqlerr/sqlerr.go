@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/history"
+	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/version"
@@ -118,6 +119,8 @@ var engineErrors = []struct {
 	{txn.ErrReadOnly, ReadOnly, "Cannot execute statement in a READ ONLY transaction"},
 	{fair.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
 	{workmem.ErrExhausted, OutOfMemory, "Out of memory; the statement changed nothing. Make it handle fewer rows or smaller values at once"},
+	{spill.ErrFull, OutOfResources, "The statement changed nothing. Make it sort or group fewer rows at once, or raise --spill-size"},
+	{spill.ErrFailed, OutOfResources, "The node's disk failed the statement, which changed nothing; safe to retry"},
 	{base.ErrClosed, NotCommitted, "Not committed; safe to retry"},
 	{base.ErrSnapshotExpired, NotCommitted, "Not committed; safe to retry"},
 	{context.Canceled, Interrupted, "Query execution was interrupted"},

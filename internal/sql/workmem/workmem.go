@@ -122,6 +122,24 @@ func (a *Account) Hold(ctx context.Context, bytes int64) error {
 	return err
 }
 
+// TryHold is Hold for a statement that can spill instead. It never waits, and leaves
+// half the budget to other sessions.
+func (a *Account) TryHold(bytes int64) bool {
+	a.held += bytes
+	if a.need() <= a.pool.bytes/2 && a.coverIf(a.pool.tryAcquire) == nil {
+		return true
+	}
+	a.held -= bytes
+	return false
+}
+
+func (p *Pool) tryAcquire(bytes int64) error {
+	if !p.room.TryAcquire(bytes) {
+		return ErrExhausted
+	}
+	return nil
+}
+
 // Release undoes a Hold. The pool sees it only at Rest.
 func (a *Account) Release(bytes int64) { a.held = max(0, a.held-bytes) }
 
@@ -170,6 +188,10 @@ func (a *Account) need() int64 {
 }
 
 func (a *Account) cover(ctx context.Context) error {
+	return a.coverIf(func(bytes int64) error { return a.acquire(ctx, bytes) })
+}
+
+func (a *Account) coverIf(acquire func(bytes int64) error) error {
 	p, need, charged := a.pool, a.need(), a.charged.Load()
 	if need <= charged {
 		return nil
@@ -177,7 +199,7 @@ func (a *Account) cover(ctx context.Context) error {
 		return ErrExhausted
 	}
 	more := min(need+stepBytes, p.bytes) - charged
-	if err := a.acquire(ctx, more); err != nil {
+	if err := acquire(more); err != nil {
 		return err
 	}
 	if a.charged.Add(more); charged == 0 {

@@ -1,0 +1,133 @@
+package exec
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+type compiler struct {
+	statement *plan.Statement
+	options   Options
+	program   *Program
+	ctes      map[*plan.CTE]*cte
+	err       error // the first
+
+	// These describe where the node that is being compiled stands.
+	repeated bool // it may run many times
+	limited  bool // a Limit may take only its first few rows
+}
+
+func (c *compiler) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *compiler) newSlot() int {
+	c.program.slots++
+	return c.program.slots - 1
+}
+
+// compile returns the operator of a node. Of its outputs, only those in above are read once it has yielded.
+func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
+	defer func(repeated, limited bool) { c.repeated, c.limited = repeated, limited }(c.repeated, c.limited)
+	if with, ok := n.(*plan.With); ok {
+		c.declare(with)
+	}
+	below := above
+	for _, e := range n.Exprs() {
+		below = below.Union(plan.Reads(*e))
+		plan.EachSubquery(*e, c.subquery)
+	}
+	op := c.build(n, above, below)
+	if c.options.Measured != nil {
+		c.options.Measured[n] = new(plan.Measurement)
+		return measured(op, c.options.Measured[n])
+	}
+	return op
+}
+
+// build is also given below, which adds the columns that the node's own expressions read.
+func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
+	switch n := n.(type) {
+	case *plan.Scan:
+		return scan(n)
+	case *plan.Values:
+		return values(n)
+	case *plan.JSONTable:
+		return c.jsonTable(n)
+	case *plan.Filter:
+		return filter(n, c.compile(n.Input, below))
+	case *plan.Project:
+		return project(n, c.compile(n.Input, below))
+	case *plan.Limit:
+		return c.limit(n, below)
+	case *plan.Join:
+		return c.join(n, above, below)
+	case *plan.Prefetch:
+		return c.prefetch(n, above)
+	case *plan.Sort:
+		return c.sort(n, above, below)
+	case *plan.Distinct:
+		return c.distinct(n, above)
+	case *plan.Group:
+		return c.group(n, above, below)
+	case *plan.Window:
+		return c.window(n, above, below)
+	case *plan.SetOp:
+		return c.setOp(n)
+	case *plan.With:
+		return c.with(n, above)
+	case *plan.CTEScan:
+		return c.cteScan(n)
+	case *plan.Materialize:
+		return c.materialize(n.Input, above, 0)
+	}
+	c.fail(fmt.Errorf("exec: no operator for %T", n))
+	return nil
+}
+
+// compileWhole compiles an input that is read to its end before anything is yielded.
+func (c *compiler) compileWhole(n plan.Node, above plan.ColumnSet) operator {
+	c.limited = false
+	return c.compile(n, above)
+}
+
+// outputsIn lists those of a node's outputs that are in a set.
+func outputsIn(n plan.Node, set plan.ColumnSet) columns {
+	return slices.DeleteFunc(n.Outputs(), func(id expr.ColumnID) bool { return !set.Has(id) })
+}
+
+func readsOf(exprs []expr.Expr) (set plan.ColumnSet) {
+	for _, e := range exprs {
+		set = set.Union(plan.Reads(e))
+	}
+	return set
+}
+
+func measured(op operator, m *plan.Measurement) operator {
+	return func(x *execution, yield func() error) error {
+		m.Runs++
+		earlier, rows := m.Total, m.Rows
+		since, trips := time.Now(), x.trips()
+		pause := func() {
+			m.Total += time.Since(since)
+			m.Trips += x.trips() - trips
+			if m.Rows == rows {
+				m.First += m.Total - earlier
+			}
+		}
+		defer pause()
+		return op(x, func() error {
+			pause()
+			m.Rows++
+			err := yield()
+			since, trips = time.Now(), x.trips()
+			return err
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package exec
+
+import (
+	"sort"
+)
+
+// keyedRows finds rows by their keys. It is a hash table if they fit in memory. Otherwise they
+// are sorted into pages, and a search reads one or two: so it pays to search in the order of the keys.
+type keyedRows struct {
+	sorter *sorter // takes the rows, and keeps them unless they spill
+	heads  map[string]int32
+	next   []int32 // the row after each that has the same key, or -1
+
+	onDisk    *Rows    // each row ends with its key
+	firstKeys []string // of each page, cut short
+	firstRows []int
+	cursor    cursor
+}
+
+// maxFirstKeyBytes keeps the index of pages small, however long the keys are.
+const maxFirstKeyBytes = 256
+
+func newKeyedRows(x *execution, width int) *keyedRows { return &keyedRows{sorter: newSorter(x, width)} }
+
+// add keeps copies of a key and a row. It must not follow seal.
+func (k *keyedRows) add(key []byte, row []any) error { return k.sorter.add(key, row) }
+
+func (k *keyedRows) seal() error {
+	s := k.sorter
+	if s.runs == nil {
+		fits, err := s.memory.tryAdd(int64(len(s.entries)) * hashEntryBytes)
+		if fits && err == nil {
+			k.hash()
+		}
+		if fits || err != nil {
+			return err
+		}
+	}
+	defer s.close()
+	k.onDisk = newRows(s.memory.x, s.width+1)
+	k.cursor.rows = k.onDisk
+	return s.each(func(key []byte, row []any) error {
+		if k.onDisk.count == k.onDisk.open.first {
+			first := string(key[:min(len(key), maxFirstKeyBytes)])
+			if err := k.onDisk.memory.add(cellBytes + int64(len(first))); err != nil {
+				return err
+			}
+			k.firstKeys, k.firstRows = append(k.firstKeys, first), append(k.firstRows, k.onDisk.count)
+		}
+		return k.onDisk.Add(append(row, string(key)))
+	})
+}
+
+func (k *keyedRows) hash() {
+	entries := k.sorter.entries
+	k.heads, k.next = make(map[string]int32, len(entries)), make([]int32, len(entries))
+	for i := len(entries) - 1; i >= 0; i-- {
+		next, ok := k.heads[entries[i].key]
+		if !ok {
+			next = -1
+		}
+		k.heads[entries[i].key], k.next[i] = int32(i), next
+	}
+}
+
+func (k *keyedRows) count() int {
+	if k.onDisk != nil {
+		return k.onDisk.count
+	}
+	return len(k.next)
+}
+
+// at returns the row at a position below count.
+func (k *keyedRows) at(i int) ([]any, error) {
+	if k.onDisk != nil {
+		return k.cursor.at(i)
+	}
+	return k.sorter.row(k.sorter.entries[i]), k.sorter.memory.x.step()
+}
+
+// first returns the position of the first row with a key, or -1.
+func (k *keyedRows) first(key []byte) (_ int, err error) {
+	if k.onDisk == nil {
+		if i, ok := k.heads[string(key)]; ok {
+			return int(i), nil
+		}
+		return -1, nil
+	}
+	short := string(key[:min(len(key), maxFirstKeyBytes)])
+	start, end := 0, k.count()
+	if before := sort.SearchStrings(k.firstKeys, short) - 1; before >= 0 {
+		start = k.firstRows[before]
+	}
+	if after := sort.Search(len(k.firstKeys), func(i int) bool { return k.firstKeys[i] > short }); after < len(k.firstKeys) {
+		end = k.firstRows[after]
+	}
+	i := start + sort.Search(end-start, func(i int) bool {
+		row, failed := k.cursor.at(start + i)
+		if failed != nil {
+			err = failed
+		}
+		return err != nil || row[len(row)-1].(string) >= string(key)
+	})
+	if err != nil {
+		return -1, err
+	}
+	return k.ifKeyIs(i, key)
+}
+
+// following returns the position of the next row with the key that row i has, or -1.
+func (k *keyedRows) following(i int, key []byte) (int, error) {
+	if k.onDisk == nil {
+		return int(k.next[i]), nil
+	}
+	return k.ifKeyIs(i+1, key)
+}
+
+func (k *keyedRows) ifKeyIs(i int, key []byte) (int, error) {
+	if i == k.count() {
+		return -1, nil
+	}
+	row, err := k.cursor.at(i)
+	if err != nil || row[len(row)-1].(string) != string(key) {
+		return -1, err
+	}
+	return i, nil
+}
+
+// close does nothing to a nil table.
+func (k *keyedRows) close() {
+	if k != nil {
+		k.sorter.close()
+		k.onDisk.Close()
+	}
+}

@@ -1,0 +1,111 @@
+package exec
+
+import (
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// A trip to the store takes as long for hundreds of pages as for one. So a batch
+// begins large, unless a LIMIT may want few rows.
+const (
+	firstBatchRows   = 512
+	limitedBatchRows = 32
+	batchGrowth      = 8
+	maxBatchRows     = 4096
+	maxBatchBytes    = 4 << 20
+)
+
+// prefetch is batched key access. It passes rows straight on until one of them has waited for
+// the store, and does so again after a batch that was all in the cache.
+func (c *compiler) prefetch(n *plan.Prefetch, above plan.ColumnSet) operator {
+	for _, scan := range n.Scans {
+		above = above.Union(plan.OuterColumns(scan))
+	}
+	input, kept, size := c.compile(n.Input, above), outputsIn(n.Input, above), firstBatchRows
+	if c.limited {
+		size = limitedBatchRows
+	}
+	if !mayReadAhead(n, c.limited) {
+		return input
+	}
+	return func(x *execution, yield func() error) error {
+		b := &batch{Prefetch: n, x: x, yield: yield, kept: kept, size: size, memory: charge{x: x}}
+		defer b.memory.release()
+		if err := input(x, b.add); err != nil {
+			return err
+		}
+		return b.flush()
+	}
+}
+
+// mayReadAhead reports whether nobody can tell that the input is read, and the ranges evaluated, before their turn.
+func mayReadAhead(n *plan.Prefetch, limited bool) bool {
+	may := !plan.Volatile(n.Input)
+	for _, scan := range n.Scans {
+		may = may && !plan.Volatile(scan)
+	}
+	plan.Walk(n.Input, func(n plan.Node) {
+		if scan, ok := n.(*plan.Scan); ok && scan.Access.Explicit && limited {
+			may = false
+		}
+	})
+	return may
+}
+
+type batch struct {
+	*plan.Prefetch
+	x     *execution
+	yield func() error
+	kept  columns
+
+	cold        bool
+	prefetchers []plan.Prefetcher
+	size, rows  int
+	values      []any
+	memory      charge
+}
+
+func (b *batch) add() error {
+	if !b.cold {
+		before := b.x.trips()
+		err := b.yield()
+		b.cold = b.x.trips() > before
+		return err
+	}
+	for i := 0; b.rows == 0 && i < len(b.Scans); i++ {
+		if p := b.Scans[i].Table.Prefetcher(b.x.Env, b.Scans[i]); p != nil {
+			b.prefetchers = append(b.prefetchers, p)
+		}
+	}
+	for _, p := range b.prefetchers {
+		p.Add()
+	}
+	b.values = b.kept.save(b.x, b.values)
+	b.rows++
+	if err := b.memory.add(rowBytes(b.values[len(b.values)-len(b.kept):])); err != nil {
+		return err
+	}
+	if b.rows < b.size && b.memory.used < maxBatchBytes {
+		return nil
+	}
+	return b.flush()
+}
+
+// flush ends with the input's last row, which leaves that row's columns as the input left them.
+func (b *batch) flush() error {
+	before := b.x.trips()
+	for _, p := range b.prefetchers {
+		if err := p.Fetch(); err != nil {
+			return err
+		}
+	}
+	for i := range b.rows {
+		b.kept.restore(b.x, b.values[i*len(b.kept):])
+		if err := b.yield(); err != nil {
+			return err
+		}
+	}
+	clear(b.values)
+	b.cold, b.size = b.x.trips() > before, min(batchGrowth*b.size, maxBatchRows)
+	b.prefetchers, b.rows, b.values, b.memory.used = nil, 0, b.values[:0], 0
+	return nil
+}

@@ -1,0 +1,148 @@
+package exec
+
+import (
+	"math"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// This file has the operators that keep no rows.
+
+func scan(n *plan.Scan) operator {
+	read := func(env *expr.Env, yield func() error) error { return n.Table.Read(env, n, yield) }
+	if table, ok := n.Table.(plan.Preparer); ok {
+		read = table.Prepare(n)
+	}
+	return func(x *execution, yield func() error) error {
+		return read(x.Env, func() error {
+			x.Examined++
+			if err := x.step(); err != nil {
+				return err
+			}
+			return yield()
+		})
+	}
+}
+
+func assign(x *execution, ids columns, values []expr.Expr) (err error) {
+	for i := 0; i < len(ids) && err == nil; i++ {
+		x.Columns[ids[i]], err = values[i].Eval(x.Env)
+	}
+	return err
+}
+
+func values(n *plan.Values) operator {
+	return func(x *execution, yield func() error) error {
+		for _, row := range n.Rows {
+			if err := x.step(); err != nil {
+				return err
+			}
+			if err := assign(x, n.Columns, row); err != nil {
+				return err
+			}
+			if err := yield(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func filter(n *plan.Filter, input operator) operator {
+	if len(n.Conditions) == 0 {
+		return input
+	}
+	return func(x *execution, yield func() error) error {
+		return input(x, func() error {
+			if holds, err := allHold(x, n.Conditions); err != nil || !holds {
+				return err
+			}
+			return yield()
+		})
+	}
+}
+
+func project(n *plan.Project, input operator) operator {
+	return func(x *execution, yield func() error) error {
+		return input(x, func() error {
+			for _, c := range n.Computed {
+				v, err := c.Value.Eval(x.Env)
+				if err != nil {
+					return err
+				}
+				x.Columns[c.ID] = v
+			}
+			return yield()
+		})
+	}
+}
+
+// maxCount is more rows than there can be, and leaves room to add a few such counts.
+const maxCount = math.MaxInt64 >> 3
+
+// countOf returns the argument of a clause or a function, which must be a number of rows.
+func countOf(x *execution, v any, of string) (int64, error) {
+	if n, ok := v.(int64); ok && n >= 0 {
+		return min(n, maxCount), nil
+	}
+	n, inRange, err := types.Uint64.Convert(x.Ctx, v)
+	if err != nil || n == nil || inRange != sql.InRange {
+		return 0, sqlerr.WrongArguments.New("Incorrect arguments to %s", of)
+	}
+	return int64(min(n.(uint64), maxCount)), nil
+}
+
+func evalCount(x *execution, e expr.Expr, of string) (int64, error) {
+	if e == nil {
+		return 0, nil
+	}
+	v, err := e.Eval(x.Env)
+	if err != nil {
+		return 0, err
+	}
+	return countOf(x, v, of)
+}
+
+// limitOf returns the position of the first row that a Limit passes, and of the one after its last.
+func limitOf(x *execution, n *plan.Limit) (start, end int64, err error) {
+	start, err = evalCount(x, n.Offset, "LIMIT")
+	if err != nil {
+		return 0, 0, err
+	}
+	count, err := evalCount(x, n.Count, "LIMIT")
+	return start, start + count, err
+}
+
+func (c *compiler) limit(n *plan.Limit, below plan.ColumnSet) operator {
+	counts, enough := n == c.statement.CountsFoundRows, &stop{"LIMIT"}
+	c.limited = !counts
+	input := c.compile(n.Input, below)
+	return func(x *execution, yield func() error) error {
+		start, end, err := limitOf(x, n)
+		if err != nil || start == end && !counts {
+			return err
+		}
+		var seen int64
+		err = input(x, func() error {
+			seen++
+			if start < seen && seen <= end {
+				if err := yield(); err != nil {
+					return err
+				}
+			}
+			if seen == end && !counts {
+				return enough
+			}
+			return nil
+		})
+		if counts {
+			x.FoundRows = seen
+		}
+		return enough.caught(err)
+	}
+}
