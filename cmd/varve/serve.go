@@ -37,7 +37,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{Config: serve.Config{CacheBytes: 200 << 30, MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
+	options := serveOptions{Config: serve.Config{CacheBytes: 200 << 30, SpillBytes: serve.DefaultSpillBytes, MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
 	cmd := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Serve a store's databases to MySQL clients",
@@ -69,6 +69,7 @@ not wait for their leases.`,
 	flags.StringVar(&options.HTTP, "http", "127.0.0.1:8306", "`address` of the status page, /metrics, /healthz and /readyz; other nodes ask there before they take over")
 	flags.StringVar(&options.CacheDir, "cache-dir", "", "`directory` of the disk cache (default none)")
 	flags.Var((*byteSize)(&options.CacheBytes), "cache-size", "most that the disk cache may take")
+	flags.Var((*byteSize)(&options.SpillBytes), "spill-size", "most that the temporary files of sorts and joins may take under --cache-dir; one database gets half")
 	flags.Var((*byteSize)(&options.MemoryBytes), "memory", "memory to stay within, caches included")
 	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, and so how long a failover waits")
 	options.Retention = system.DefaultRetention

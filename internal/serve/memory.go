@@ -1,14 +1,18 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/varvedb/varve/internal/sql/spill"
 )
 
 // MinMemoryBytes is the least that a node can be given.
@@ -32,6 +36,17 @@ func divideMemory(cfg Config) (memoryShares, error) {
 	}
 	percent := bytes / 100
 	return memoryShares{pages: 30 * percent, memtables: 12 * percent, uploads: 6 * percent, packets: 3 * percent, replay: 3 * percent, work: 20 * percent}, nil
+}
+
+// DefaultSpillBytes bounds the temporary files of a node's statements.
+const DefaultSpillBytes = 64 << 30
+
+// openSpill returns nil for a node that has no disk.
+func openSpill(cfg Config) *spill.Dir {
+	if cfg.CacheDir == "" {
+		return nil
+	}
+	return spill.Open(filepath.Join(cfg.CacheDir, "spill"), cmp.Or(cfg.SpillBytes, DefaultSpillBytes))
 }
 
 // TuneRuntime fits the garbage collector to --memory, unless GOMEMLIMIT or GOGC

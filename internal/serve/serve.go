@@ -49,6 +49,7 @@ type Config struct {
 	Listen, HTTP string
 	CacheDir     string
 	CacheBytes   int64
+	SpillBytes   int64 // under CacheDir too, beside the cache
 	MemoryBytes  int64
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
@@ -317,6 +318,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
+		Spill: openSpill(cfg),
 	})
 	p.onClose(p.engine.Close)
 	watching, stop := context.WithCancel(context.Background())

@@ -79,16 +79,15 @@ func anyRow(rows operator, condition expr.Expr) subquery {
 			if condition != nil {
 				v, err = condition.Eval(x.Env)
 			}
-			switch {
-			case err != nil:
-				return err
-			case v == nil:
+			if v == nil || err != nil {
 				result = nil
-			case sql.IsTrue(v):
-				result = isTrue
-				return decided
+				return err
 			}
-			return nil
+			if holds, err := sql.ConvertToBool(x.Ctx, v); err != nil || !holds {
+				return err
+			}
+			result = isTrue
+			return decided
 		})
 		return result, decided.caught(err)
 	}

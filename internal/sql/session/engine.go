@@ -25,6 +25,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -42,6 +43,8 @@ type Config struct {
 	ReplayBytes int64
 	// WorkBytes bounds, over all sessions, what statements hold and what sessions keep.
 	WorkBytes int64
+	// Spill is where statements put what outgrows their share of that. If it is nil, they fail instead.
+	Spill *spill.Dir
 	// Commands are the procedures of the schema "varve", by lower-case name.
 	Commands map[string]Command
 	// Shares divides the node between its tenants. If it is nil, none has any limit.
@@ -54,22 +57,24 @@ type Config struct {
 
 // Engine is what a node's sessions share.
 type Engine struct {
-	log          *slog.Logger
-	system       *system.Cache
-	catalog      *tenant.Catalog
-	analyzer     *analyzer.Analyzer
-	functions    map[string]sql.Function
-	commands     map[string]Command
-	cluster      Cluster
-	host         *remote.Host // nil outside a cluster
-	shares       *fair.Shares
-	namedLocks   namedLocks
-	memory       *sql.MemoryManager
-	replayBudget *semaphore.Weighted
-	workMemory   *workmem.Pool
-	now          func() time.Time
-	retention    time.Duration
-	moments      past.Cache
+	log           *slog.Logger
+	system        *system.Cache
+	catalog       *tenant.Catalog
+	analyzer      *analyzer.Analyzer
+	functions     map[string]sql.Function
+	commands      map[string]Command
+	cluster       Cluster
+	host          *remote.Host // nil outside a cluster
+	shares        *fair.Shares
+	namedLocks    namedLocks
+	memory        *sql.MemoryManager
+	replayBudget  *semaphore.Weighted
+	workMemory    *workmem.Pool
+	now           func() time.Time
+	spill         *spill.Dir
+	operatorBytes atomic.Int64
+	retention     time.Duration
+	moments       past.Cache
 
 	sessions sync.Map // ID to *Session. Statements never touch it.
 	lastID   atomic.Uint32
@@ -107,6 +112,8 @@ func NewEngine(cfg Config) *Engine {
 	if e.now == nil {
 		e.now = sql.Now
 	}
+	e.spill = cfg.Spill
+	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
 	e.functions = e.defineFunctions()
 
 	mend.Install()

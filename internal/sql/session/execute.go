@@ -156,7 +156,7 @@ func (s *Session) withhold(err error) error {
 func isFleeting(err error) bool {
 	switch sqlerr.Translate(err).Num {
 	case sqlerr.Interrupted.Number, sqlerr.LockTimeout.Number, sqlerr.Locked.Number, sqlerr.Internal.Number,
-		sqlerr.OutOfMemory.Number:
+		sqlerr.OutOfMemory.Number, sqlerr.OutOfResources.Number:
 		return true
 	}
 	return false

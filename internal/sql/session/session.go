@@ -44,6 +44,7 @@ type Session struct {
 	process  process
 	memory   *workmem.Account
 	kept     kept
+	reads    readObserver
 	// onWrites is affordWrites, bound once and not for each transaction.
 	onWrites func(context.Context, int64) error
 
@@ -86,6 +87,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 		heldLocks:   map[lockName]int32{},
 	}
 	s.process.start(client)
+	s.reads.Seat = s.seat
 	s.memory, s.onWrites = e.workMemory.NewAccount(s.evict), s.affordWrites
 	s.template = sql.NewContext(s.process.life,
 		sql.WithSession(s),

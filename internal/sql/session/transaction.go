@@ -99,7 +99,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		Wary:         s.replayFailed,
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
-		Stalls:       s.seat,
+		Stalls:       &s.reads,
 		Afford:       s.onWrites,
 	})
 	return &leg{Txn: t, database: d, origin: t.Savepoint()}

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/txn"
@@ -77,6 +78,7 @@ const WorkBytes = 256 << 20
 func newEngine(t testing.TB, host tenant.Host, cache *system.Cache, cluster session.Cluster) *session.Engine {
 	engine := session.NewEngine(session.Config{
 		Host: host, System: cache, Cluster: cluster, ReplayBytes: 16 << 20, WorkBytes: WorkBytes,
+		Spill:  spill.Open(t.TempDir(), 16*WorkBytes),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	t.Cleanup(engine.Close)
