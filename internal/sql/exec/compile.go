@@ -86,6 +86,8 @@ func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 		return c.cteScan(n)
 	case *plan.Materialize:
 		return c.materialize(n.Input, above, 0)
+	case *plan.Write:
+		return c.write(n, below)
 	}
 	c.fail(fmt.Errorf("exec: no operator for %T", n))
 	return nil

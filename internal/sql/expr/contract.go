@@ -200,3 +200,6 @@ func (b *Builder) AssignVariable(name string, v Expr) (Expr, error) { panic("tod
 
 // Shape returns what Column.Of is for a column that holds the aggregate's result, or nil.
 func (a *Aggregate) Shape() Expr { panic("todo") }
+
+// StrictError returns the error that a strict write must fail with.
+func StrictError(env *Env) error { panic("todo") }

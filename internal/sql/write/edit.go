@@ -1,0 +1,160 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// edit is a target during one run.
+type edit struct {
+	*target
+	run  *run
+	rows plan.Writer
+	seen map[string]bool // the keys that a join has found so far
+}
+
+// show lets expressions read a row.
+func (e *edit) show(first expr.ColumnID, values sql.Row) { copy(e.run.env.Columns[first:], values) }
+
+// assign evaluates an expression into a column, where later expressions see it.
+func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) error {
+	v, err := value.Eval(e.run.env)
+	if err != nil {
+		return err
+	}
+	return e.put(values, ordinal, v, value.Type(), number)
+}
+
+func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {
+	v, misfit, err := e.rows.Convert(ordinal, v, from, number)
+	if err != nil {
+		return err
+	}
+	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, v
+	return e.run.tolerate(misfit)
+}
+
+// fillWithoutDefault is for a NOT NULL column that is to have its default, and declares none.
+func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
+	c := e.columns[ordinal]
+	if types.IsEnum(c.Type) {
+		values[ordinal] = uint16(1)
+		return nil
+	}
+	values[ordinal] = zeroOf(e.run.ctx, c.Type)
+	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
+}
+
+// fillNulls refuses a NULL where none may be, or puts the type's zero there. Outside strict mode MySQL
+// still refuses it in an INSERT of one row.
+func (e *edit) fillNulls(values sql.Row) error {
+	for i := range e.columns {
+		c := &e.columns[i]
+		if values[i] != nil || c.Nullable || c.Generated != "" {
+			continue
+		}
+		err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
+		if !e.run.lenient() || e.run.singleRow && !e.run.Ignore {
+			return err
+		}
+		e.run.warn(err)
+		values[i] = zeroOf(e.run.ctx, c.Type)
+	}
+	return nil
+}
+
+func zeroOf(ctx *sql.Context, t sql.Type) any {
+	switch {
+	case types.IsEnum(t):
+		return uint16(0)
+	case types.IsTime(t):
+		return types.ZeroTime
+	}
+	v, _, _ := t.Convert(ctx, t.Zero())
+	return v
+}
+
+func (e *edit) generate(values sql.Row) error {
+	misfit, err := e.rows.Generate(values, e.run.applying)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(e.run.judgeWarnings(), e.run.tolerate(misfit))
+}
+
+func (e *edit) fires(after bool, event plan.WriteKind) bool {
+	return e.Triggers != nil && e.Triggers.Has(plan.Moment{After: after, Event: event})
+}
+
+// fireBefore lets triggers see the generated columns of a row, and change the others.
+func (e *edit) fireBefore(event plan.WriteKind, old, values sql.Row) error {
+	if !e.fires(false, event) {
+		return nil
+	} else if values == nil {
+		return e.fire(plan.Moment{Event: event}, old, nil)
+	}
+	if err := e.run.judgeWarnings(); err != nil {
+		return err
+	}
+	// A trigger may yet mend a row whose columns cannot be generated. If it does not, this fails again later.
+	if _, err := e.rows.Generate(values, e.run.applying); err != nil && !isOfRow(err) {
+		return err
+	}
+	e.run.takeJudged()
+	given := slices.Clone(values)
+	if err := e.fire(plan.Moment{Event: event}, old, values); err != nil {
+		return err
+	}
+	for i, v := range values {
+		if !row.Same(e.run.ctx, given[i], v) {
+			if err := e.put(values, i, v, e.columns[i].Type, e.run.applying); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *edit) fireAfter(event plan.WriteKind, old, values sql.Row) error {
+	if !e.fires(true, event) {
+		return nil
+	}
+	return e.fire(plan.Moment{After: true, Event: event}, old, values)
+}
+
+// fire first fails a write that has met a bad value. The triggers' own warnings are no reason to fail.
+func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
+	r := e.run
+	if err := r.judgeWarnings(); err != nil {
+		return err
+	}
+	inUse := slices.Concat(tablesInUse(r.ctx), r.Targets)
+	err := e.Triggers.Fire(r.ctx.WithContext(context.WithValue(r.ctx.Context, inUseKey{}, inUse)), at, old, values)
+	r.keepWarnings(r.takeWarnings())
+	return err
+}
+
+type inUseKey struct{}
+
+// tablesInUse returns the targets of the statements whose triggers are running.
+func tablesInUse(ctx *sql.Context) []*plan.Target {
+	targets, _ := ctx.Value(inUseKey{}).([]*plan.Target)
+	return targets
+}
+
+func refuseReentry(ctx *sql.Context, table plan.Table) error {
+	if slices.ContainsFunc(tablesInUse(ctx), func(t *plan.Target) bool { return sameTable(t.Table, table) }) {
+		return sqlerr.TableInUse.New("Can't update table '%s' in stored function/trigger because it is already used "+
+			"by statement which invoked this stored function/trigger.", table.Schema().Name)
+	}
+	return nil
+}

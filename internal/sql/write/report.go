@@ -1,0 +1,72 @@
+package write
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// counts is what has become of the rows so far.
+type counts struct {
+	records  int // that the input has given
+	applying int // the number of the one that is being applied
+
+	inserted, deleted int
+	matched, changed  int // by an UPDATE or an upsert
+
+	insertID  uint64
+	generated bool // insertID is the first AUTO_INCREMENT number that was drawn and stored
+}
+
+// info is the text in the reply to a write. Some drivers parse it.
+type info struct {
+	format  string
+	numbers [4]int
+	n       int
+}
+
+func newInfo(format string, numbers ...int) *info {
+	i := &info{format: format}
+	i.n = copy(i.numbers[:], numbers)
+	return i
+}
+
+func (i *info) String() string {
+	return fmt.Sprintf(i.format, []any{i.numbers[0], i.numbers[1], i.numbers[2], i.numbers[3]}[:i.n]...)
+}
+
+// report sets the reply, and what ROW_COUNT() and its kin will return.
+func (r *run) report() {
+	last := r.ctx.GetLastQueryInfo()
+	touched := r.changed
+	if r.ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0 {
+		touched = r.matched
+	}
+	ok := types.OkResult{RowsAffected: uint64(r.inserted + r.deleted + r.changed + touched), InsertID: r.insertID}
+	skipped := r.records - r.inserted - r.changed
+	switch {
+	case r.Kind == plan.Update:
+		last.FoundRows.Store(int64(r.matched))
+		ok.RowsAffected = uint64(touched)
+		ok.Info = newInfo("Rows matched: %d  Changed: %d  Warnings: %d", r.matched, r.changed, r.warned)
+	case r.Kind == plan.Delete, r.Kind == plan.Truncate, r.singleRow:
+	case r.File != nil:
+		ok.Info = newInfo("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", r.records, r.deleted, skipped, r.warned)
+	case r.Ignore:
+		ok.Info = newInfo(recordsInfo, r.records, skipped, r.warned)
+	default:
+		ok.Info = newInfo(recordsInfo, r.records, r.deleted+touched, r.warned)
+	}
+	if r.generated {
+		last.LastInsertId.Store(int64(r.insertID))
+	} else if r.SetsInsertID && r.matched > 0 {
+		ok.InsertID = uint64(last.LastInsertId.Load())
+	}
+	last.RowCount.Store(int64(ok.RowsAffected))
+	r.env.OK = ok
+}
+
+const recordsInfo = "Records: %d  Duplicates: %d  Warnings: %d"

@@ -1,0 +1,181 @@
+package write
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+)
+
+// prepareFound is the first stage for one row of the input of an UPDATE or a DELETE.
+func (r *run) prepareFound() error {
+	r.records++
+	for i := range r.edits {
+		e := &r.edits[i]
+		key, err := e.unseenKey()
+		if err != nil {
+			return err
+		} else if key == nil {
+			continue
+		}
+		p := pending{target: i, number: r.records}
+		if p.old, err = e.rows.Fetch(key, e.readsVirtual); err != nil {
+			return err
+		} else if p.old.Values == nil {
+			continue // a cascade has deleted it
+		}
+		if r.Kind == plan.Update {
+			if p.row, err = e.assignAll(p.old.Values, p.number); err != nil {
+				return err
+			}
+		}
+		if err := r.push(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unseenKey returns nil if an outer join has no row of the target, or if that row has had its turn.
+func (e *edit) unseenKey() ([]byte, error) {
+	r := e.run
+	found, err := e.Key.Eval(r.env)
+	key, _ := found.([]byte)
+	if key == nil || !r.repeatsRows {
+		return key, err
+	} else if e.seen[string(key)] {
+		return nil, nil
+	}
+	const entryBytes = 48
+	if err := r.memory.Hold(entryBytes + int64(len(key))); err != nil {
+		return nil, err
+	}
+	if e.seen == nil {
+		e.seen = map[string]bool{}
+	}
+	e.seen[string(key)], r.seenBytes = true, r.seenBytes+entryBytes+int64(len(key))
+	return key, nil
+}
+
+// assignAll returns old with the assignments made from left to right. Each sees those before it.
+func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
+	values = slices.Clone(old)
+	e.show(e.Row, old)
+	for _, set := range e.Set {
+		switch c := &e.columns[set.Ordinal]; {
+		case set.Value != nil:
+			err = e.assign(values, set.Ordinal, set.Value, number)
+		case e.Defaults[set.Ordinal] != nil:
+			err = e.assign(values, set.Ordinal, e.Defaults[set.Ordinal], number)
+		case c.Nullable:
+			values[set.Ordinal] = nil
+		case c.AutoIncrement:
+			values[set.Ordinal] = zeroOf(e.run.ctx, c.Type)
+		default:
+			err = e.fillWithoutDefault(values, set.Ordinal)
+		}
+		if err != nil {
+			return nil, err
+		}
+		e.run.env.Columns[int(e.Row)+set.Ordinal] = values[set.Ordinal]
+	}
+	return values, nil
+}
+
+// refresh reads a row again, which a trigger, a cascade or another mention of its table may have changed.
+// What the statement has not changed in values, which may be nil, follows. It reports whether the row still exists.
+func (e *edit) refresh(old *plan.StoredRow, values sql.Row) (bool, error) {
+	now, err := e.rows.Fetch(old.Key, e.readsVirtual)
+	if err != nil || now.Values == nil || bytes.Equal(now.Stored, old.Stored) {
+		return now.Values != nil, err
+	}
+	for i := range values {
+		if !e.assigns(i) && row.Same(e.run.ctx, values[i], old.Values[i]) {
+			values[i] = now.Values[i]
+		}
+	}
+	*old = now
+	return true, nil
+}
+
+func (t *target) assigns(ordinal int) bool {
+	return slices.ContainsFunc(t.Set, func(set plan.Set) bool { return set.Ordinal == ordinal })
+}
+
+func (e *edit) applyUpdate(p *pending) error {
+	if p.queued {
+		if exists, err := e.refresh(&p.old, p.row); !exists {
+			return err
+		}
+	}
+	_, err := e.update(p.old, p.row)
+	return err
+}
+
+// update replaces old with values, which it completes. It reports whether that was a change, and was made.
+func (e *edit) update(old plan.StoredRow, values sql.Row) (changed bool, err error) {
+	r := e.run
+	r.matched++
+	if e.fires(false, plan.Update) {
+		if err := e.fireBefore(plan.Update, old.Values, values); err != nil {
+			return false, err
+		}
+		if exists, err := e.refresh(&old, values); !exists {
+			return false, err
+		}
+	}
+	if err := e.fillNulls(values); err != nil {
+		return false, err
+	}
+	if !e.differ(old.Values, values) {
+		copy(values, old.Values)
+		return false, e.fireAfter(plan.Update, old.Values, values)
+	}
+	e.rows.Stamp(old.Values, values, e.Set)
+	if err := e.generate(values); err != nil {
+		return false, err
+	}
+	if err := e.rows.Update(old, values); err != nil {
+		return false, r.skip(err)
+	}
+	r.changed++
+	return true, e.fireAfter(plan.Update, old.Values, values)
+}
+
+// differ compares exactly, so that a change from 'a' to 'A' is one.
+func (e *edit) differ(a, b sql.Row) bool {
+	for i := range e.columns {
+		if e.columns[i].Generated == "" && !row.Same(e.run.ctx, a[i], b[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *edit) applyDelete(p *pending) error {
+	if p.queued {
+		if exists, err := e.refresh(&p.old, nil); !exists {
+			return err
+		}
+	}
+	return e.delete(p.old)
+}
+
+func (e *edit) delete(old plan.StoredRow) error {
+	if e.fires(false, plan.Delete) {
+		if err := e.fireBefore(plan.Delete, old.Values, nil); err != nil {
+			return err
+		}
+		if exists, err := e.refresh(&old, nil); !exists {
+			return err
+		}
+	}
+	if err := e.rows.Delete(old); err != nil {
+		return e.run.skip(err)
+	}
+	e.run.deleted++
+	return e.fireAfter(plan.Delete, old.Values, nil)
+}

@@ -1,0 +1,94 @@
+package write
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Warnings are taken out of the session as they come, kept in the order of their rows
+// whenever those were prepared, and put back when the statement ends.
+
+// maxWarnings is the most that the protocol can count.
+const maxWarnings = math.MaxUint16
+
+type warnings struct {
+	kept   []*sql.Warning // oldest first
+	warned int            // how many this statement has given
+}
+
+// takeWarnings removes the session's warnings, and returns them oldest first.
+func (r *run) takeWarnings() []*sql.Warning {
+	if r.ctx.WarningCount() == 0 {
+		return nil
+	}
+	taken := r.ctx.Session.Warnings()
+	r.ctx.Session.ClearWarnings()
+	slices.Reverse(taken)
+	return taken
+}
+
+func (r *run) keepWarnings(all []*sql.Warning) {
+	r.warned += len(all)
+	r.kept = append(r.kept, all[:min(len(all), max(0, maxWarnings-len(r.kept)))]...)
+}
+
+// setAsideWarnings keeps those of a procedure's earlier statements.
+func (r *run) setAsideWarnings() { r.kept = r.takeWarnings() }
+
+func (r *run) restoreWarnings() {
+	r.keepWarnings(r.takeWarnings())
+	for _, w := range r.kept {
+		r.ctx.Session.Warn(w)
+	}
+}
+
+// takeJudged is takeWarnings, but fails a strict write that an expression has warned of a bad value.
+func (r *run) takeJudged() ([]*sql.Warning, error) {
+	err := expr.StrictError(r.env)
+	if r.Ignore {
+		err = nil
+	}
+	return r.takeWarnings(), err
+}
+
+func (r *run) judgeWarnings() error {
+	taken, err := r.takeJudged()
+	if err == nil {
+		r.keepWarnings(taken)
+	}
+	return err
+}
+
+// lenient reports whether a bad value is replaced with the nearest good one.
+func (r *run) lenient() bool { return r.Ignore || !sql.LoadSqlMode(r.ctx).Strict() }
+
+func (r *run) warn(err error) {
+	described := sqlerr.Translate(err)
+	r.ctx.Warn(described.Num, "%s", described.Message)
+}
+
+// tolerate makes a warning of an error about a value, unless the write is strict.
+func (r *run) tolerate(misfit error) error {
+	if misfit == nil || !r.lenient() {
+		return misfit
+	}
+	r.warn(misfit)
+	return nil
+}
+
+// ignorable are the errors for which IGNORE passes over a row.
+var ignorable = []sqlerr.Code{sqlerr.NotNull, sqlerr.Duplicate, sqlerr.HasChildren, sqlerr.NoParent, sqlerr.CheckFailed}
+
+// skip makes a warning of a broken constraint, if the statement says IGNORE.
+func (r *run) skip(err error) error {
+	if r.Ignore && slices.ContainsFunc(ignorable, func(c sqlerr.Code) bool { return c.Is(err) }) {
+		r.warn(err)
+		return nil
+	}
+	return err
+}

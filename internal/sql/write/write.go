@@ -1,0 +1,218 @@
+// Package write runs INSERT, REPLACE, UPDATE, DELETE and LOAD DATA, row by row and in
+// MySQL's order of events. Keys, indexes and constraints are left to a plan.Writer.
+//
+// Each row passes through two stages. It is prepared: its values are computed and converted.
+// Then it is applied: BEFORE triggers, AUTO_INCREMENT, NOT NULL, generated columns, the
+// write itself, AFTER triggers. A queue lies between the two, and is usually empty.
+//
+// Invariants:
+//   - A statement never reads its own changes (the Halloween problem). If it could, every
+//     row is prepared before any is applied.
+//   - Rows are also queued after a wait for the store, so that their pages can be prefetched.
+//     That depends on the cache, so it must change no result, no error and no warning.
+//   - A statement that fails is undone by the session, not here.
+package write
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// Input runs the input of a plan.Write.
+type Input func(env *expr.Env, yield func() error) error
+
+// Memory is a session's share of the node's working memory.
+type Memory interface {
+	Hold(bytes int64) error
+	Release(bytes int64)
+	RowBytes(row []any) int64
+}
+
+// Program is a plan.Write that is ready to run. It is immutable, so sessions share it.
+type Program struct {
+	*plan.Write
+	input   Input
+	targets []target
+
+	readsFirst  bool // every row is prepared before any is applied
+	readsAhead  bool // preparing a row early changes nothing
+	repeatsRows bool // a join may find one row many times
+	wholeTable  bool // it is a DELETE of every row, and nothing needs to see them
+
+	insertion
+}
+
+type target struct {
+	*plan.Target
+	columns      []plan.TableColumn
+	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
+	readsVirtual bool
+}
+
+// Compile takes the node after it has been optimised. The input is nil if the node has none.
+func Compile(n *plan.Write, input Input) *Program {
+	p := &Program{Write: n, input: input}
+	var read plan.ColumnSet
+	for _, e := range n.Exprs() {
+		read = read.Union(plan.Reads(*e))
+	}
+	for _, t := range n.Targets {
+		p.targets = append(p.targets, newTarget(t, read))
+	}
+	scans, scansTarget := p.countScans()
+	first := p.targets[0]
+	switch n.Kind {
+	case plan.Insert, plan.Replace:
+		p.insertion = newInsertion(n, first)
+		cascades := first.Table.Referenced() && (n.Kind == plan.Replace || first.Proposed != 0)
+		p.readsFirst = scansTarget || scans > 0 && (first.Triggers != nil || cascades)
+	default:
+		p.readsFirst, p.repeatsRows = scans > 1, scans > 1
+		scan, bare := n.Input.(*plan.Scan)
+		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced()
+	}
+	p.readsAhead = first.Triggers == nil || p.ignoresTriggers()
+	return p
+}
+
+func newTarget(t *plan.Target, read plan.ColumnSet) target {
+	columns := t.Table.Schema().Columns
+	made := target{Target: t, columns: columns, readsVirtual: t.Triggers != nil}
+	made.auto = slices.IndexFunc(columns, func(c plan.TableColumn) bool { return c.AutoIncrement })
+	for i, c := range columns {
+		if c.Generated != "" && t.Row != 0 && read.Has(t.Row+expr.ColumnID(i)) {
+			made.readsVirtual = true
+		}
+	}
+	return made
+}
+
+// countScans takes a CTE, whose definition is out of sight, for a scan of any table.
+func (p *Program) countScans() (scans int, scansTarget bool) {
+	plan.Walk(p.Write, func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Scan:
+			scans++
+			scansTarget = scansTarget || sameTable(n.Table, p.Targets[0].Table)
+		case *plan.CTEScan:
+			scans, scansTarget = scans+1, true
+		case *plan.Join: // which may run one scan many times
+			scans++
+		}
+	})
+	return scans, scansTarget
+}
+
+func sameTable(a, b plan.Table) bool {
+	return a.Schema().Name == b.Schema().Name && a.Schema().Database == b.Schema().Database
+}
+
+func readsAll(scan *plan.Scan) bool {
+	return !slices.ContainsFunc(scan.Paths, func(path plan.Path) bool {
+		return !slices.ContainsFunc(path.Ranges, func(r plan.Range) bool {
+			return len(r.Equal)+len(r.Low)+len(r.High) == 0 && !r.NotNull
+		})
+	})
+}
+
+// ignoresTriggers reports whether nothing that a trigger does can change how a row is prepared.
+func (p *Program) ignoresTriggers() bool {
+	if p.input != nil || slices.ContainsFunc(p.Fields, func(f plan.Field) bool { return f.Variable != "" }) {
+		return false
+	}
+	varies := func(e expr.Expr) bool { return e != nil && !expr.Deterministic(e) }
+	return !slices.ContainsFunc(p.Rows, func(row []expr.Expr) bool { return slices.ContainsFunc(row, varies) }) &&
+		!slices.ContainsFunc(p.Targets[0].Defaults, func(e expr.Expr) bool { return e != nil && expr.Volatile(e) })
+}
+
+// run is one execution of a Program.
+type run struct {
+	*Program
+	env    *expr.Env
+	ctx    *sql.Context
+	memory Memory
+	yield  func() error
+	edits  []edit // one for each target
+	single [1]edit
+
+	queue
+	warnings
+	counts
+	numbering
+}
+
+// Run writes, and calls yield for each row of RETURNING.
+func (p *Program) Run(env *expr.Env, memory Memory, yield func() error) error {
+	r := &run{Program: p, env: env, ctx: env.Ctx, memory: memory, yield: yield}
+	r.edits = r.single[:0]
+	for i := range p.targets {
+		t := &p.targets[i]
+		if err := refuseReentry(r.ctx, t.Table); err != nil {
+			return err
+		}
+		writer, err := t.Table.Writer(env)
+		if err != nil {
+			return err
+		}
+		r.edits = append(r.edits, edit{target: t, run: r, rows: writer})
+	}
+	r.setAsideWarnings()
+	defer r.restoreWarnings()
+	defer r.releaseMemory()
+
+	err := r.finishQueue(r.prepareAll())
+	if err == nil {
+		r.report()
+	}
+	return err
+}
+
+func (r *run) prepareAll() (err error) {
+	switch {
+	case r.Kind == plan.Truncate:
+		return r.edits[0].rows.Truncate()
+	case r.wholeTable:
+		r.deleted, err = r.edits[0].rows.DeleteAll()
+		return err
+	case r.Kind == plan.Update, r.Kind == plan.Delete:
+		return r.input(r.env, r.prepareFound)
+	case r.File != nil:
+		return r.readFile()
+	case r.Literals != nil:
+		return r.Literals.Each(r.ctx, func(values []any, types []sql.Type) error { return r.prepareNew(values, types, nil) })
+	case r.input != nil:
+		return r.input(r.env, func() error { return r.prepareNew(nil, nil, r.Rows[0]) })
+	}
+	for _, values := range r.Rows {
+		if err := r.prepareNew(nil, nil, values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply is the second stage of a row.
+func (r *run) apply(p *pending) (err error) {
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	r.applying = p.number
+	r.keepWarnings(p.warnings)
+	e := &r.edits[p.target]
+	switch r.Kind {
+	case plan.Update:
+		err = e.applyUpdate(p)
+	case plan.Delete:
+		err = e.applyDelete(p)
+	default:
+		err = e.applyInsert(p)
+	}
+	if err != nil {
+		return err
+	}
+	return r.judgeWarnings()
+}
