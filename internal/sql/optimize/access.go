@@ -39,7 +39,7 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 	}
 	a.applyHints()
 	if point, ok := a.uniquePoint(); ok {
-		c := a.choose(point, 1, goal{}, nil)
+		c := a.choose(point, 1, goal{}, []route{point})
 		c.single = true
 		return c, true
 	}

@@ -86,12 +86,6 @@ func (o *optimizer) mergeRenames() {
 // findRenames maps each column that is a copy of another to that other.
 func (o *optimizer) findRenames() map[expr.ColumnID]*expr.Column {
 	originals := map[expr.ColumnID]*expr.Column{}
-	var rolledUp plan.ColumnSet // a total makes these NULL, but not their copies
-	plan.Walk(o.st.Root, func(n plan.Node) {
-		if group, ok := n.(*plan.Group); ok && group.Rollup != 0 {
-			rolledUp = rolledUp.Union(idsOf(group.Keys))
-		}
-	})
 	plan.Walk(o.st.Root, func(n plan.Node) {
 		project, ok := n.(*plan.Project)
 		if !ok {
@@ -100,7 +94,7 @@ func (o *optimizer) findRenames() map[expr.ColumnID]*expr.Column {
 		// An outer join makes the copy of an outer column NULL, but not the outer column.
 		own := outputsOf(project)
 		for _, a := range project.Computed {
-			if c, ok := a.Value.(*expr.Column); ok && own.Has(c.ID) && !rolledUp.Has(c.ID) && !rolledUp.Has(a.ID) {
+			if c, ok := a.Value.(*expr.Column); ok && own.Has(c.ID) && !o.rolledUp.Has(c.ID) && !o.rolledUp.Has(a.ID) {
 				originals[a.ID] = c
 			}
 		}

@@ -83,6 +83,8 @@ type optimizer struct {
 	st      *plan.Statement
 	skipped []string
 
+	// rolledUp has the keys of groups WITH ROLLUP. A total makes those NULL, but not their copies.
+	rolledUp plan.ColumnSet
 	// nullIsFalse has the subqueries that stand where only TRUE counts, as at the top of a WHERE.
 	nullIsFalse map[*plan.Subquery]bool
 	// aggregatesOnly has the groups whose input's columns are not read above them.
@@ -106,6 +108,11 @@ func Statement(env *expr.Env, st *plan.Statement, skip ...string) error {
 		aggregatesOnly: map[*plan.Group]bool{},
 	}
 	st.Estimates = map[plan.Node]float64{}
+	plan.Walk(st.Root, func(n plan.Node) {
+		if group, ok := n.(*plan.Group); ok && group.Rollup != 0 {
+			o.rolledUp = o.rolledUp.Union(idsOf(group.Keys))
+		}
+	})
 	for _, pass := range Passes {
 		if pass.run != nil && o.may(pass.Name) {
 			pass.run(o)

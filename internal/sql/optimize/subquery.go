@@ -11,22 +11,22 @@ import (
 // so that the search can place them among the other joins, hash them, or start from them.
 func (o *optimizer) unnestSubqueries() {
 	eachSlot(&o.st.Root, func(slot *plan.Node) {
-		if join, ok := (*slot).(*plan.Join); ok && join.Kind == plan.InnerJoin && slices.ContainsFunc(join.On, isUnnestable) {
+		if join, ok := (*slot).(*plan.Join); ok && join.Kind == plan.InnerJoin && slices.ContainsFunc(join.On, o.isUnnestable) {
 			var tests []expr.Expr
-			tests, join.On = partition(join.On, isUnnestable)
+			tests, join.On = partition(join.On, o.isUnnestable)
 			*slot = withFilter(join, tests)
 		}
 		filter, ok := (*slot).(*plan.Filter)
 		if !ok || slices.ContainsFunc(filter.Conditions, expr.Volatile) {
 			return
 		}
-		tests, others := partition(filter.Conditions, isUnnestable)
+		tests, others := partition(filter.Conditions, o.isUnnestable)
 		if len(tests) == 0 || len(tests) > maxUnits {
 			return
 		}
 		*slot = withFilter(filter.Input, others)
 		for _, test := range tests {
-			s, kind := asSemiJoin(test)
+			s, kind := o.asSemiJoin(test)
 			join := &plan.Join{Kind: kind, Left: *slot, Right: withoutDecoration(s.Plan)}
 			join.On = liftCorrelated(&join.Right, outputsOf(join.Left))
 			if s.Value != nil {
@@ -37,26 +37,31 @@ func (o *optimizer) unnestSubqueries() {
 	})
 }
 
-func isUnnestable(c expr.Expr) bool {
-	s, _ := asSemiJoin(c)
+func (o *optimizer) isUnnestable(c expr.Expr) bool {
+	s, _ := o.asSemiJoin(c)
 	return s != nil
 }
 
 // asSemiJoin returns the subquery of a condition that a join can stand for, or nil.
-func asSemiJoin(c expr.Expr) (*plan.Subquery, plan.JoinKind) {
+func (o *optimizer) asSemiJoin(c expr.Expr) (*plan.Subquery, plan.JoinKind) {
 	kind := plan.SemiJoin
 	if not, ok := c.(*expr.Not); ok {
 		c, kind = not.Operand, plan.AntiJoin
 	}
 	s, ok := c.(*plan.Subquery)
 	// NOT IN rejects a row whose comparison is NULL, where an anti-join would pass it.
-	if !ok || s.Kind == plan.Scalar || s.Volatile() || kind == plan.AntiJoin && s.Nullable() {
+	if !ok || s.Kind == plan.Scalar || s.Volatile() || kind == plan.AntiJoin && o.mayBeNull(s) {
 		return nil, 0
 	}
 	if s.Kind == plan.Exists {
 		s.Plan = withoutLimit(s.Plan)
 	}
 	return s, kind
+}
+
+// mayBeNull does not trust a column's word in a statement whose totals make NULLs of any column.
+func (o *optimizer) mayBeNull(s *plan.Subquery) bool {
+	return s.Nullable() || s.Kind == plan.Any && !o.rolledUp.Empty()
 }
 
 // withoutLimit drops the LIMIT 1 that applications put inside EXISTS.
@@ -127,7 +132,7 @@ func (o *optimizer) choicesFor(s *plan.Subquery) *subqueryChoices {
 		return c
 	}
 	c.whole = o.unordered(s.Plan, nil, 0)
-	if s.Kind == plan.Any && o.mayExplore(subqueryProbes) && !s.Volatile() && (o.nullIsFalse[s] || !s.Nullable()) {
+	if s.Kind == plan.Any && o.mayExplore(subqueryProbes) && !s.Volatile() && (o.nullIsFalse[s] || !o.mayBeNull(s)) {
 		probe := o.unordered(s.Plan, conjuncts(s.Value), 1)
 		c.probe = &probe
 	}
