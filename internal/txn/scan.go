@@ -72,7 +72,7 @@ func (s *scan) Next() bool {
 	for !s.done {
 		found, err := s.step()
 		if err != nil {
-			s.fail(s.t.report(err))
+			s.fail(err)
 		} else if found {
 			return true
 		}

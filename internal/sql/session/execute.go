@@ -167,7 +167,6 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if s.tx.home != nil {
 		s.tx.home.Refresh()
 	}
-	s.reads.failed.Store(nil)
 	start := s.tx.mark()
 	defer func() {
 		switch r := recover().(type) {
@@ -183,7 +182,6 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		} else if err != nil && ctx.Err() != nil && !sqlerr.EndsTransaction(err) {
 			err = ctx.Err() // go-mysql-server may have reworded it
 		}
-		err = s.reads.overrule(err)
 		if err != nil && !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start)
 		}

@@ -67,7 +67,7 @@ func (s *Session) runForProcedure(ctx *sql.Context, ast sqlparser.Statement) (pr
 
 func (s *Session) runNested(ctx *sql.Context, ast sqlparser.Statement, inTrigger bool) (procedure.Result, error) {
 	state := &s.run.procedures
-	unwindIf(cmp.Or(state.fatal, s.reads.failure(), ctx.Err()))
+	unwindIf(cmp.Or(state.fatal, ctx.Err()))
 	if state.depth >= maxProcedureDepth {
 		return procedure.Result{}, sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
 	}
@@ -133,9 +133,6 @@ func (s *Session) runInProcedure(ctx *sql.Context, st *statement.Statement, out 
 func (s *Session) crossBoundary(ctx context.Context, keep, explicit bool) (err error) {
 	if s.run.procedures.insideWrite || s.run.replaying {
 		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
-	}
-	if err := s.reads.failure(); err != nil {
-		return err
 	}
 	if err := s.tx.settleGuests(); err != nil {
 		return err

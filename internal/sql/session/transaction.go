@@ -100,7 +100,6 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
 		Stalls:       &s.reads,
-		Failures:     s,
 		Afford:       s.onWrites,
 	})
 	return &leg{Txn: t, database: d, origin: t.Savepoint()}
