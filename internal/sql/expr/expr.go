@@ -59,7 +59,10 @@ type Env struct {
 	// FoundRows is the count that SQL_CALC_FOUND_ROWS asked for, and Examined that of the rows which scans have yielded.
 	FoundRows, Examined int64
 
-	state map[any]any
+	state        map[any]any
+	waitingBytes int64 // of the large values that enclosing expressions hold
+	warnings     int   // how many have been given
+	badValue     error // see StrictError
 }
 
 // State returns what a node keeps during one execution. It is zero at first.

@@ -23,9 +23,9 @@ func formatJSON(ctx context.Context, doc sql.JSONWrapper) ([]byte, error) {
 	return text, err
 }
 
-// parseJSON reads a stored document. go-mysql-server's parser makes a float of
+// ParseJSON reads a stored document. go-mysql-server's parser makes a float of
 // every number, which would round an id that JSON_OBJECT had kept exact.
-func parseJSON(text []byte) (types.JSONDocument, error) {
+func ParseJSON(text []byte) (types.JSONDocument, error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	var v any
@@ -43,7 +43,7 @@ func KeepIntegers(v any) any {
 		text = []byte(s)
 	}
 	if needsCare(text) && json.Valid(text) {
-		if doc, err := parseJSON(text); err == nil {
+		if doc, err := ParseJSON(text); err == nil {
 			return doc
 		}
 	}

@@ -169,7 +169,7 @@ func (k kind) fromBytes(ctx context.Context, b []byte) (any, error) {
 		d.Coeff.SetBytes(b[n:])
 		return d, nil
 	case kindJSON:
-		return parseJSON(b)
+		return ParseJSON(b)
 	case kindGeometry:
 		return parseGeometry(ctx, b)
 	}

@@ -134,6 +134,6 @@ func (v largeJSON) ToInterface(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc, err := parseJSON(data)
+	doc, err := ParseJSON(data)
 	return doc.Val, err
 }

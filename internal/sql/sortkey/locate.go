@@ -3,6 +3,7 @@ package sortkey
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -20,7 +21,7 @@ func (c Codec) Locate(ctx context.Context, v any, prefix int) (below, above []by
 	if v, err = sql.UnwrapAny(ctx, v); err != nil {
 		return nil, nil, err
 	}
-	if c.family == integers && v != nil {
+	if v != nil && (c.family == integers || c.family == coded && c.typ != types.Time && isExactNumber(v)) {
 		if part, ok := appendAnyInt(make([]byte, 0, 9), v); ok {
 			return part, kv.PrefixEnd(part), nil
 		}
@@ -68,6 +69,9 @@ func (c Codec) coerce(ctx context.Context, v any) any {
 	case floats:
 		wide = types.Float64
 	case times:
+		if _, ok := v.(time.Time); ok { // which may lie just outside the range of dates
+			return v
+		}
 		wide = types.DatetimeMaxPrecision
 	case texts:
 		if s, ok := v.(string); ok {
@@ -80,6 +84,13 @@ func (c Codec) coerce(ctx context.Context, v any) any {
 		return nil
 	}
 	return converted
+}
+
+func isExactNumber(v any) bool {
+	var scratch [9]byte
+	_, isInteger := appendAnyInt(scratch[:0], v)
+	_, isDecimal := v.(*apd.Decimal)
+	return isInteger || isDecimal
 }
 
 func toDecimal(ctx context.Context, v any) *apd.Decimal {

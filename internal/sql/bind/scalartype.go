@@ -1,0 +1,85 @@
+package bind
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+func (t translator) using(e expr.Expr, charset string) (expr.Expr, error) {
+	collation, err := collationOfCharset(charset)
+	if err != nil {
+		return nil, err
+	}
+	return t.build.ConvertString(e, collation, -1)
+}
+
+// lengthOf reads the 10 of CHAR(10).
+func lengthOf(v *sqlparser.SQLVal, otherwise int) int {
+	if v == nil {
+		return otherwise
+	}
+	n, _ := strconv.ParseInt(string(v.Val), 10, 32) // the largest, if it is too large
+	return int(n)
+}
+
+func (t translator) cast(e expr.Expr, to *sqlparser.ConvertType) (_ expr.Expr, err error) {
+	name := strings.ToLower(to.Type)
+	if charset, isString := map[string]string{"binary": "binary", "nchar": "utf8mb3", "char": to.Charset}[name]; isString {
+		collation := sql.Collation_Unspecified
+		if charset = cmp.Or(map[string]string{"ascii": "latin1"}[strings.ToLower(charset)+to.Operator], charset); charset != "" {
+			if collation, err = collationOfCharset(charset); err != nil {
+				return nil, err
+			}
+		}
+		return t.build.ConvertString(e, collation, lengthOf(to.Length, -1))
+	}
+	declared := sqlparser.ColumnType{Type: name, Length: to.Length, Scale: to.Scale}
+	if name == "signed" || name == "unsigned" {
+		declared.Type, declared.Unsigned = "bigint", name == "unsigned"
+	}
+	target, err := DeclaredType(declared, sql.Collation_Default)
+	if err != nil {
+		return nil, err
+	}
+	return t.build.Convert(e, target), nil
+}
+
+// DeclaredType returns the type that a column or a variable is declared with. Text
+// that names neither a character set nor a collation has the given one.
+func DeclaredType(declared sqlparser.ColumnType, collation sql.CollationID) (sql.Type, error) {
+	length, scale := lengthOf(declared.Length, 0), lengthOf(declared.Scale, 0)
+	switch name := strings.ToLower(declared.Type); name {
+	case "time", "datetime", "timestamp":
+		if digits := max(length, scale); digits > timespan.MaxDigits {
+			return nil, expr.ErrTooPrecise.New("Too-big precision %d specified for %s. Maximum is 6.", digits, name)
+		} else if name == "time" {
+			return timespan.Of(digits), nil
+		}
+	case "decimal", "numeric", "dec", "fixed":
+		switch {
+		case scale > types.DecimalTypeMaxScale:
+			return nil, sqlerr.Code{Number: 1425, State: "42000"}.New("Too big scale %d specified. Maximum is 30.", scale)
+		case length > types.DecimalTypeMaxPrecision:
+			return nil, expr.ErrTooPrecise.New("Too-big precision %d specified for decimal. Maximum is 65.", length)
+		case scale > length:
+			return nil, sqlerr.Code{Number: 1427, State: "42000"}.New("For decimal(M,D), M must be >= D")
+		}
+	case "char", "character", "varchar", "char varying", "character varying", "tinytext", "text", "mediumtext", "longtext", "long", "long varchar", "enum", "set":
+		if collation = cmp.Or(collation, sql.Collation_Default); declared.Charset == "" && declared.Collate == "" {
+			if declared.Collate = collation.Name(); declared.BinaryCollate {
+				declared.Collate, declared.BinaryCollate = collation.CharacterSet().BinaryCollation().Name(), false
+			}
+		}
+	}
+	declared.Unsigned = declared.Unsigned || declared.Zerofill
+	return types.ColumnTypeToType(&declared)
+}

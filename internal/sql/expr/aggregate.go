@@ -1,0 +1,399 @@
+package expr
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Aggregate is an aggregate function with its arguments. The executor evaluates those,
+// applies DISTINCT and ORDER BY, and hands the values to an Accumulator.
+type Aggregate struct {
+	Name string // in lower case
+	Args []Expr // none for COUNT(*)
+	T    sql.Type
+	Null bool
+
+	Separator string // of GROUP_CONCAT
+}
+
+// Accumulator computes an aggregate over one group.
+type Accumulator interface {
+	// Add takes the arguments' values for one row, NULLs too. It does not keep the slice.
+	Add(env *Env, args []any) error
+	// Result may be asked for between calls of Add, as a window does.
+	Result(env *Env) (any, error)
+	// Bytes estimates the memory that it holds.
+	Bytes() int64
+}
+
+// aggregateFunction is a line in the table of aggregates.
+type aggregateFunction struct {
+	least, most int // arguments
+	// settle sets the type, and coerces the arguments.
+	settle func(*Builder, *Aggregate)
+	start  func(*Aggregate) Accumulator
+}
+
+var aggregates = map[string]aggregateFunction{
+	"count":          {0, math.MaxInt, settleCount, func(*Aggregate) Accumulator { return new(counter) }},
+	"sum":            {1, 1, settleTotal, newTotal},
+	"avg":            {1, 1, settleTotal, newTotal},
+	"min":            {1, 1, settleExtreme, newExtreme(-1)},
+	"max":            {1, 1, settleExtreme, newExtreme(1)},
+	"any_value":      {1, 1, settleExtreme, newExtreme(0)},
+	"bit_and":        {1, 1, settleBits, newBitFold("&", math.MaxUint64)},
+	"bit_or":         {1, 1, settleBits, newBitFold("|", 0)},
+	"bit_xor":        {1, 1, settleBits, newBitFold("^", 0)},
+	"std":            {1, 1, settleSpread, newSpread(0, true)},
+	"stddev":         {1, 1, settleSpread, newSpread(0, true)},
+	"stddev_pop":     {1, 1, settleSpread, newSpread(0, true)},
+	"stddev_samp":    {1, 1, settleSpread, newSpread(1, true)},
+	"variance":       {1, 1, settleSpread, newSpread(0, false)},
+	"var_pop":        {1, 1, settleSpread, newSpread(0, false)},
+	"var_samp":       {1, 1, settleSpread, newSpread(1, false)},
+	"group_concat":   {1, math.MaxInt, settleConcat, func(a *Aggregate) Accumulator { return &concatenation{of: a} }},
+	"json_arrayagg":  {1, 1, settleDocument, func(a *Aggregate) Accumulator { return &collection{of: a} }},
+	"json_objectagg": {2, 2, settleDocument, func(a *Aggregate) Accumulator { return &collection{of: a} }},
+}
+
+// IsAggregate reports whether a name, in lower case, is that of an aggregate function.
+func IsAggregate(name string) bool {
+	_, ok := aggregates[name]
+	return ok
+}
+
+// Aggregate returns an aggregate function, with its arguments coerced.
+func (b *Builder) Aggregate(name string, args []Expr) (*Aggregate, error) {
+	f, ok := aggregates[name]
+	if !ok {
+		return nil, errUnknownFunction.New("FUNCTION %.64s does not exist", name)
+	} else if len(args) < f.least || len(args) > f.most {
+		return nil, errArgumentCount.New("Incorrect parameter count in the call to native function '%s'", name)
+	} else if strings.HasPrefix(name, "bit_") && isBinaryString(args[0]) {
+		return nil, sqlerr.Unsupported.New("%s is not supported on binary strings; use CONV(HEX(...), 16, 10)", strings.ToUpper(name))
+	}
+	a := &Aggregate{Name: name, Args: slices.Clone(args), Null: true, Separator: ","}
+	f.settle(b, a)
+	return a, nil
+}
+
+// Shape returns what Column.Of is for a column that holds the aggregate's result, or nil.
+func (a *Aggregate) Shape() Expr {
+	if a.Name == "min" || a.Name == "max" {
+		return a.Args[0]
+	}
+	return nil
+}
+
+// NewAccumulator returns the accumulator of an empty group.
+func (a *Aggregate) NewAccumulator() Accumulator { return aggregates[a.Name].start(a) }
+
+func settleCount(_ *Builder, a *Aggregate) {
+	a.T, a.Null = types.Int64, false
+	for i, e := range a.Args {
+		a.Args[i] = Shown(e) // for DISTINCT
+	}
+}
+
+type counter int64
+
+func (c *counter) Add(_ *Env, args []any) error {
+	if !slices.ContainsFunc(args, isNil) {
+		*c++
+	}
+	return nil
+}
+
+func isNil(v any) bool { return v == nil }
+
+func (c *counter) Result(*Env) (any, error) { return int64(*c), nil }
+func (c *counter) Bytes() int64             { return cellBytes }
+
+func settleTotal(_ *Builder, a *Aggregate) {
+	const digitsOfCount = 22
+	term := numeric(a.Args[0])
+	switch t := term.Type(); {
+	case kindOf(t) == kindFloat:
+		a.T = types.Float64
+	case a.Name == "avg":
+		a.T = decimalType(wholeDigits(term), scaleOf(t)+quotientDigits, true)
+	default:
+		a.T = decimalType(wholeDigits(term)+digitsOfCount, scaleOf(t), hasHiddenPlaces(t))
+	}
+	a.Args[0] = term
+}
+
+// total is SUM or AVG. Exact terms give an exact result.
+type total struct {
+	of       *Aggregate
+	count    int64
+	integers integer // the part of the sum that has been cheap to add
+	exact    apd.Decimal
+	inexact  float64
+}
+
+func newTotal(a *Aggregate) Accumulator { return &total{of: a} }
+
+func (t *total) Add(env *Env, args []any) (err error) {
+	if args[0] == nil {
+		return nil
+	}
+	t.count++
+	if n, ok := toInteger(args[0]); ok {
+		if sum, fits := t.integers.plus(n); fits {
+			t.integers = sum
+			return nil
+		}
+	}
+	if term := (value{args[0], types.Null}); kindOf(t.of.T) == kindFloat {
+		t.inexact += term.float(env)
+	} else {
+		_, err = apd.BaseContext.Add(&t.exact, &t.exact, term.decimal(env))
+	}
+	return err
+}
+
+func (t *total) Result(*Env) (any, error) {
+	if t.count == 0 {
+		return nil, nil
+	} else if sum := t.inexact + t.integers.float(); math.IsInf(sum, 0) || math.IsNaN(sum) {
+		return nil, sqlerr.Overflow.New("DOUBLE value is out of range in '%s(%.200s)'", t.of.Name, t.of.Args[0])
+	} else if kindOf(t.of.T) == kindFloat && t.of.Name == "avg" {
+		return sum / float64(t.count), nil
+	} else if kindOf(t.of.T) == kindFloat {
+		return sum, nil
+	}
+	sum := t.integers.decimal()
+	_, err := apd.BaseContext.Add(sum, sum, &t.exact)
+	if t.of.Name == "avg" {
+		sum = divide(sum, apd.New(t.count, 0), quotientPlaces(max(scaleOf(t.of.Args[0].Type()), int(-sum.Exponent)), 0))
+	}
+	return rescale(sum, int(-sum.Exponent), halfAway), err
+}
+
+func (t *total) Bytes() int64 { return 4 * cellBytes }
+
+func settleExtreme(_ *Builder, a *Aggregate) {
+	if e := a.Args[0]; kindOf(e.Type()).hasMembers() && a.Name != "any_value" { // they go by their text here
+		a.Args[0] = coerce(e, stringType(collationOf(e.Type()), widthOf(e)))
+	} else if isHexadecimal(e.Type()) {
+		a.Args[0] = Shown(e)
+	}
+	a.T = a.Args[0].Type()
+}
+
+// extreme is MIN or MAX. With no direction, it keeps the first value.
+type extreme struct {
+	order     Order
+	direction int
+	best      any
+}
+
+func newExtreme(direction int) func(*Aggregate) Accumulator {
+	return func(a *Aggregate) Accumulator { return &extreme{order: OrderOf(a.T), direction: direction} }
+}
+
+func (e *extreme) Add(env *Env, args []any) error {
+	if args[0] == nil {
+		return nil
+	} else if e.best != nil {
+		if order, err := e.order.Compare(env, args[0], e.best); err != nil || order*e.direction <= 0 {
+			return err
+		}
+	}
+	e.best = args[0]
+	return nil
+}
+
+func (e *extreme) Result(*Env) (any, error) { return e.best, nil }
+func (e *extreme) Bytes() int64             { return cellBytes + ValueBytes(e.best) }
+
+func settleBits(_ *Builder, a *Aggregate) {
+	a.T, a.Null, a.Args[0] = types.Uint64, false, coerce(a.Args[0], types.Uint64)
+}
+
+type bitFold struct {
+	fold func(x, y uint64) uint64
+	bits uint64
+}
+
+func newBitFold(op string, empty uint64) func(*Aggregate) Accumulator {
+	return func(*Aggregate) Accumulator { return &bitFold{bitOperators[op], empty} }
+}
+
+func (b *bitFold) Add(_ *Env, args []any) error {
+	if n, ok := toInteger(args[0]); ok {
+		b.bits = b.fold(b.bits, n.bits())
+	}
+	return nil
+}
+
+func (b *bitFold) Result(*Env) (any, error) { return b.bits, nil }
+func (b *bitFold) Bytes() int64             { return cellBytes }
+
+func settleSpread(_ *Builder, a *Aggregate) { a.T, a.Args[0] = types.Float64, numeric(a.Args[0]) }
+
+// spread is a variance or a standard deviation, by Welford's method.
+type spread struct {
+	correction           float64 // 1 for a sample
+	root                 bool
+	count, mean, squares float64
+}
+
+func newSpread(correction float64, root bool) func(*Aggregate) Accumulator {
+	return func(*Aggregate) Accumulator { return &spread{correction: correction, root: root} }
+}
+
+func (s *spread) Add(env *Env, args []any) error {
+	if args[0] != nil {
+		x := value{args[0], types.Null}.float(env)
+		before := x - s.mean
+		s.count++
+		s.mean += before / s.count
+		s.squares += before * (x - s.mean)
+	}
+	return nil
+}
+
+func (s *spread) Result(*Env) (any, error) {
+	switch variance := s.squares / (s.count - s.correction); {
+	case s.count <= s.correction:
+		return nil, nil
+	case math.IsInf(variance, 0), math.IsNaN(variance):
+		return nil, sqlerr.Overflow.New("DOUBLE value is out of range in a variance")
+	case s.root:
+		return math.Sqrt(variance), nil
+	default:
+		return variance, nil
+	}
+}
+
+func (s *spread) Bytes() int64 { return 2 * cellBytes }
+
+func settleConcat(b *Builder, a *Aggregate) {
+	for i, e := range a.Args {
+		if a.Args[i] = Shown(e); kindOf(e.Type()) == kindBit {
+			a.Args[i] = numeric(e)
+		}
+	}
+	a.T = stringType(b.derive(a.Args...).collation, unbounded)
+}
+
+// concatenation is GROUP_CONCAT. It stops at group_concat_max_len.
+type concatenation struct {
+	of    *Aggregate
+	text  []byte
+	rows  int
+	limit int
+	cut   bool
+}
+
+func (c *concatenation) Add(env *Env, args []any) error {
+	if c.cut || slices.ContainsFunc(args, isNil) {
+		return nil
+	}
+	if c.rows++; c.rows > 1 {
+		c.append(c.of.Separator)
+	} else if setting, err := env.Ctx.GetSessionVariable(env.Ctx, "group_concat_max_len"); err != nil {
+		return err
+	} else {
+		c.limit = min(value{setting, types.Uint64}.count(nil), MaxValueBytes)
+	}
+	for i, v := range args {
+		text, err := Text(env, v, c.of.Args[i].Type())
+		if err == nil && len(c.text)+len(text) > cap(c.text) {
+			err = env.afford(2 * int64(min(len(c.text)+len(text), c.limit)))
+		}
+		if err != nil {
+			return err
+		}
+		c.append(text)
+	}
+	if c.cut {
+		env.warn(errCutByGroupConcat.Number, "Row %d was cut by GROUP_CONCAT()", c.rows)
+	}
+	return nil
+}
+
+func (c *concatenation) append(text string) {
+	switch room := c.limit - len(c.text); {
+	case c.cut:
+		return
+	case len(text) > room && kindOf(c.of.T) == kindBytes:
+		text, c.cut = text[:room], true
+	case len(text) > room:
+		text, c.cut = wholeCharacters(text, room), true
+	}
+	c.text = append(c.text, text...)
+}
+
+// Result shares the bytes so far, which a later Add only appends to.
+func (c *concatenation) Result(*Env) (any, error) {
+	if text := encodings.BytesToString(c.text); c.rows == 0 {
+		return nil, nil
+	} else if kindOf(c.of.T) == kindBytes {
+		return asBytes(text), nil
+	} else {
+		return text, nil
+	}
+}
+
+func (c *concatenation) Bytes() int64 { return 2*cellBytes + int64(cap(c.text)) }
+
+func settleDocument(_ *Builder, a *Aggregate) {
+	last := len(a.Args) - 1
+	a.T, a.Args[last] = types.JSON, apply(toMember, types.JSON, a.Args[last])
+}
+
+// collection is JSON_ARRAYAGG or JSON_OBJECTAGG.
+type collection struct {
+	of     *Aggregate
+	array  []any
+	object map[string]any
+	shared bool // the object is part of a result
+	bytes  int64
+}
+
+func (c *collection) Add(env *Env, args []any) error {
+	v, err := fetch(env, args[len(args)-1])
+	member, _ := v.(types.JSONDocument)
+	if err != nil {
+		return err
+	} else if depthOf(member.Val) >= maxDepth {
+		return errTooDeep
+	}
+	if c.bytes += ValueBytes(member); len(args) == 1 {
+		c.array = append(c.array, member.Val)
+		return nil
+	} else if args[0] == nil {
+		return errNullKey
+	}
+	key, err := Text(env, args[0], c.of.Args[0].Type())
+	if c.object == nil || c.shared {
+		previous := c.object
+		c.object, c.shared = make(map[string]any, len(previous)), false
+		maps.Copy(c.object, previous)
+	}
+	c.object[key], c.bytes = member.Val, c.bytes+ValueBytes(key)
+	return err
+}
+
+func (c *collection) Result(*Env) (any, error) {
+	if c.shared = true; c.object != nil {
+		return types.JSONDocument{Val: c.object}, nil
+	} else if c.array != nil {
+		return types.JSONDocument{Val: slices.Clip(c.array)}, nil
+	}
+	return nil, nil
+}
+
+func (c *collection) Bytes() int64 { return 2*cellBytes + c.bytes }

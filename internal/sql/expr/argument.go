@@ -1,0 +1,119 @@
+package expr
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// shortParam is the most bytes in a string whose parameter is a VARCHAR. Any other is a LONGTEXT.
+const shortParam = 255
+
+// Argument returns the value and the type of a parameter, which came through the protocol or was
+// lifted out of the text. Plans are keyed by these types, so there are few: a length is not part of one.
+func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
+	text := encodings.BytesToString(v.Raw())
+	switch t := v.Type(); {
+	case t == sqltypes.Null:
+		return nil, types.Null, nil
+	case sqltypes.IsFloat(t):
+		return parseFloat(text)
+	case sqltypes.IsIntegral(t), t == sqltypes.Decimal:
+		n, t, err := parseNumber(text)
+		if err == nil && kindOf(t) == kindDecimal {
+			t = decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t)) // the widest with its scale
+		}
+		return n, t, err
+	}
+	width := shortParam
+	if len(text) > shortParam {
+		width = unbounded
+	}
+	if collation := (&Builder{Ctx: ctx}).connection(); !v.IsBinary() && v.Type() != sqltypes.Bit && collation != sql.Collation_binary {
+		return strings.Clone(text), stringType(collation, width), nil
+	}
+	return asBytes(strings.Clone(text)), stringType(sql.Collation_binary, width), nil
+}
+
+var errIllegalValue = sqlerr.Code{Number: 1367, State: "22007"}
+
+func parseFloat(text string) (any, sql.Type, error) {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsInf(f, 0) || math.IsNaN(f) {
+		return nil, nil, errIllegalValue.New("Illegal double '%.100s' value found during parsing", text)
+	}
+	return f, types.Float64, nil
+}
+
+func parseNumber(text string) (any, sql.Type, error) {
+	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return n, types.Int64, nil
+	} else if n, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return n, types.Uint64, nil
+	} else if number, rest := cutNumber(text); number == "" || rest != "" || strings.ContainsAny(text, "eE") {
+		return parseFloat(text)
+	}
+	d := parseDecimal(text)
+	if magnitude(d) > workingDigits {
+		return parseFloat(text)
+	}
+	return d, decimalType(max(magnitude(d), 1), int(-d.Exponent), false), nil
+}
+
+// Number returns the literal for a number as SQL spells it: an integer, a decimal, or with an exponent a double.
+func Number(text string) (*Literal, error) {
+	v, t, err := parseNumber(text)
+	return &Literal{v, t}, err
+}
+
+// String returns a literal in the connection's collation.
+func (b *Builder) String(text string) *Literal { return stringLiteral(text, b.connection()) }
+
+func stringLiteral(text string, collation sql.CollationID) *Literal {
+	if collation == sql.Collation_binary {
+		return &Literal{asBytes(text), stringType(collation, len(text))}
+	}
+	return &Literal{text, stringType(collation, utf8.RuneCountInString(text))}
+}
+
+// Hexadecimal returns a literal such as x'41' or b'1000001'.
+func Hexadecimal(raw []byte) *Literal {
+	return &Literal{asBytes(string(raw)), hexadecimal{stringType(sql.Collation_binary, len(raw))}}
+}
+
+// Introduce returns _charset 'string': the bytes of a constant, taken for text in a collation.
+func (b *Builder) Introduce(e Expr, collation sql.CollationID) (Expr, error) {
+	if err := CheckCollation(collation); err != nil {
+		return nil, err
+	} else if !isConstant(e) || !isLeaf(e) || !kindOf(e.Type()).isString() {
+		return nil, sqlerr.Syntax.New("The name of a character set must be followed by a string")
+	}
+	charset := collation.CharacterSet()
+	decode := func(raw string) (string, error) {
+		text, ok := decodeFrom(charset, raw)
+		if !ok {
+			return "", sqlerr.Code{Number: mysql.ERInvalidCharacterString, State: "HY000"}.New("Invalid %s character string: '%.32X'", charset.Name(), raw)
+		}
+		return text, nil
+	}
+	if l, ok := e.(*Literal); ok {
+		text, err := decode(value{l.Value, l.T}.text())
+		return stringLiteral(text, collation), err
+	}
+	c := apply(&Function{Name: "introduce", Eval: func(a *Arguments) any {
+		text, err := decode(a.Text(0))
+		a.Fail(err)
+		return text
+	}}, stringType(collation, widthOf(e)), e).printedAs("_" + charset.Name() + " %s")
+	c.level = coercible
+	return c, nil
+}

@@ -1,0 +1,290 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Operator is an arithmetic operator, as it is written.
+type Operator string
+
+const (
+	Plus      Operator = "+"
+	Minus     Operator = "-"
+	Times     Operator = "*"
+	Divide    Operator = "/"
+	DivideInt Operator = "div"
+	Remainder Operator = "%"
+)
+
+// arithmetic is an operator on two numbers. It fails where its result is out of range.
+type arithmetic struct {
+	op          Operator
+	left, right Expr
+	in          kind // what it computes in: kindSigned for any integers, kindDecimal or kindFloat
+	t           sql.Type
+	null        bool
+}
+
+// numeric returns e as an integer, a decimal or a float, whatever it is.
+func numeric(e Expr) Expr {
+	t := e.Type()
+	switch k := kindOf(t); {
+	case k == kindSigned, k == kindUnsigned, k == kindDecimal, k == kindFloat:
+		return e
+	case isHexadecimal(t), k == kindBit && integerBits(t) == 64:
+		return coerce(e, types.Uint64)
+	case k.isInteger(), k.isTemporal() && scaleOf(t) == 0:
+		return coerce(e, types.Int64)
+	case k.isTemporal():
+		return coerce(e, decimalType(len("yyyymmddhhmmss"), scaleOf(t), false))
+	}
+	return coerce(e, types.Float64)
+}
+
+// Arithmetic returns left op right.
+func (b *Builder) Arithmetic(op Operator, left, right Expr) Expr {
+	left, right = numeric(left), numeric(right)
+	l, r := kindOf(left.Type()), kindOf(right.Type())
+	a := &arithmetic{op: op, left: left, right: right, in: kindSigned, t: types.Int64}
+	if l == kindUnsigned || r == kindUnsigned && op != Remainder {
+		a.t = types.Uint64
+	}
+	switch {
+	case l.isInteger() && r.isInteger() && op != Divide:
+	case op == DivideInt:
+		a.in = kindDecimal
+	case l == kindFloat || r == kindFloat:
+		a.in, a.t = kindFloat, types.Float64
+	default:
+		a.in, a.t = kindDecimal, decimalResult(op, left, right)
+	}
+	if a.in != kindSigned {
+		left, right = keepingFraction(left), keepingFraction(right)
+	}
+	return a.WithChildren([]Expr{left, right})
+}
+
+func decimalResult(op Operator, left, right Expr) sql.Type {
+	l, r := scaleOf(left.Type()), scaleOf(right.Type())
+	hidden := hasHiddenPlaces(left.Type()) || hasHiddenPlaces(right.Type())
+	switch op {
+	case Times:
+		return decimalType(wholeDigits(left)+wholeDigits(right), l+r, hidden)
+	case Divide:
+		return decimalType(wholeDigits(left)+r, l+quotientDigits, true)
+	case Remainder:
+		return decimalType(max(wholeDigits(left), wholeDigits(right)), max(l, r), hidden)
+	}
+	return decimalType(max(wholeDigits(left), wholeDigits(right))+1, max(l, r), hidden)
+}
+
+func (op Operator) divides() bool { return op == Divide || op == DivideInt || op == Remainder }
+
+func (a *arithmetic) Eval(env *Env) (any, error) {
+	left, err := a.left.Eval(env)
+	if err != nil {
+		return nil, err
+	}
+	right, err := a.right.Eval(env)
+	if err != nil || left == nil || right == nil {
+		return nil, err
+	}
+	x, y := value{left, types.Null}, value{right, types.Null}
+	if a.op.divides() && y.isZero() {
+		env.warn(sqlerr.DivisionByZero.Number, "Division by 0")
+		return nil, nil
+	}
+	var result any
+	var fits bool
+	switch a.in {
+	case kindFloat:
+		result, fits = a.ofFloats(x.float(env), y.float(env))
+	case kindDecimal:
+		result, fits = a.ofDecimals(x.decimal(env), y.decimal(env))
+	default:
+		n, _ := toInteger(left)
+		m, _ := toInteger(right)
+		result, fits = a.ofIntegers(n, m)
+	}
+	if !fits {
+		return nil, errOverflow(a.t, a)
+	}
+	return result, nil
+}
+
+func (x value) isZero() bool {
+	if d, ok := x.v.(*apd.Decimal); ok {
+		return d.IsZero()
+	}
+	return x.float(nil) == 0
+}
+
+func (a *arithmetic) ofIntegers(x, y integer) (_ any, fits bool) {
+	switch a.op {
+	case Plus:
+		x, fits = x.plus(y)
+	case Minus:
+		x, fits = x.plus(y.negated())
+	case Times:
+		x, fits = x.times(y)
+	case DivideInt:
+		x, fits = integer{abs: x.abs / y.abs}.withSign(x.negative != y.negative), true
+	default:
+		x, fits = integer{abs: x.abs % y.abs}.withSign(x.negative), true
+	}
+	if !fits {
+		return nil, false
+	}
+	return x.as(a.t.Type() == sqltypes.Uint64)
+}
+
+func (a *arithmetic) ofFloats(x, y float64) (_ any, fits bool) {
+	switch a.op {
+	case Plus:
+		x += y
+	case Minus:
+		x -= y
+	case Times:
+		x *= y
+	case Divide:
+		x /= y
+	default:
+		x = math.Mod(x, y)
+	}
+	return x, !math.IsInf(x, 0)
+}
+
+func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
+	result := new(apd.Decimal)
+	var err error
+	switch a.op {
+	case Plus:
+		_, err = apd.BaseContext.Add(result, x, y)
+	case Minus:
+		_, err = apd.BaseContext.Sub(result, x, y)
+	case Times:
+		_, err = apd.BaseContext.Mul(result, x, y)
+	case Divide:
+		result = divide(x, y, quotientPlaces(max(scaleOf(a.left.Type()), int(-x.Exponent)), max(scaleOf(a.right.Type()), int(-y.Exponent))))
+	case DivideInt:
+		if n, fits := wholeOf(divide(x, y, 0)); fits {
+			return n.as(a.t.Type() == sqltypes.Uint64)
+		}
+		return nil, false
+	default:
+		apd.BaseContext.Mul(result, divide(x, y, 0), y) // which is no larger than x
+		_, err = apd.BaseContext.Sub(result, x, result)
+	}
+	result = rescale(result, min(int(-result.Exponent), workingDigits), halfAway)
+	return result, err == nil && magnitude(result) <= workingDigits
+}
+
+func (a *arithmetic) Type() sql.Type   { return a.t }
+func (a *arithmetic) Nullable() bool   { return a.null }
+func (a *arithmetic) Children() []Expr { return []Expr{a.left, a.right} }
+func (a *arithmetic) String() string   { return fmt.Sprintf("(%s %s %s)", a.left, a.op, a.right) }
+
+func (a *arithmetic) WithChildren(children []Expr) Expr {
+	return &arithmetic{a.op, children[0], children[1], a.in, a.t, a.op.divides() || anyNullable(children)}
+}
+
+// Opposite returns -e.
+func (b *Builder) Opposite(e Expr) Expr {
+	e = numeric(e)
+	t := e.Type()
+	switch k := kindOf(t); {
+	case k == kindUnsigned && isConstant(e):
+		t = decimalType(wholeDigits(e), 0, false)
+	case k.isInteger():
+		t = types.Int64
+	case k == kindFloat:
+		t = types.Float64
+	}
+	return apply(negation, t, e).printedAs("-%s")
+}
+
+var negation = &Function{Name: "-", Eval: func(a *Arguments) any {
+	switch kindOf(a.call.t) {
+	case kindFloat:
+		return -a.Float(0)
+	case kindDecimal:
+		return new(apd.Decimal).Neg(a.decimal(0))
+	}
+	return a.integer(a.whole(0).negated(), true)
+}}
+
+var bitOperators = map[string]func(x, y uint64) uint64{
+	"&":  func(x, y uint64) uint64 { return x & y },
+	"|":  func(x, y uint64) uint64 { return x | y },
+	"^":  func(x, y uint64) uint64 { return x ^ y },
+	"<<": func(x, y uint64) uint64 { return x << y },
+	">>": func(x, y uint64) uint64 { return x >> y },
+	"~":  func(x, _ uint64) uint64 { return ^x },
+}
+
+// Bits applies one of the operators &, |, ^, << and >> to two operands, or ~ to one.
+func (b *Builder) Bits(op string, operands ...Expr) Expr {
+	format := "(%s " + op + " %s)"
+	if op == "~" {
+		format = "~%s"
+	}
+	data := operands
+	if op == "<<" || op == ">>" {
+		data = operands[:1]
+	}
+	if every(data, kindBytes.is) && slices.ContainsFunc(data, isBinaryString) {
+		f := &Function{Name: op, Size: times(1), Eval: func(a *Arguments) any { return bitsOfStrings(a, op) }}
+		return apply(f, stringType(sql.Collation_binary, widthOf(operands[0])), operands...).printedAs(format)
+	}
+	compute := bitOperators[op]
+	f := &Function{Name: op, Eval: func(a *Arguments) any {
+		if len(a.values) == 1 {
+			return compute(a.bits(0), 0)
+		}
+		return compute(a.bits(0), a.bits(1))
+	}}
+	return apply(f, types.Uint64, operands...).printedAs(format)
+}
+
+// isBinaryString reports whether a bit operator works on e's bytes, and not on a number.
+func isBinaryString(e Expr) bool { return kindOf(e.Type()) == kindBytes && !isHexadecimal(e.Type()) }
+
+var errUnequalBits = sqlerr.Code{Number: 3513, State: "HY000"}
+
+func bitsOfStrings(a *Arguments, op string) any {
+	x, y := a.Text(0), a.Text(len(a.values)-1)
+	result := make([]byte, len(x))
+	if op == "<<" || op == ">>" {
+		shift := int(min(a.bits(1), 8*uint64(len(x))))
+		if op == ">>" {
+			shift = -shift
+		}
+		at := func(i int) uint16 {
+			if i < 0 || i >= len(x) {
+				return 0
+			}
+			return uint16(x[i])
+		}
+		for i := range result {
+			from := i + shift>>3
+			result[i] = byte((at(from)<<8 | at(from+1)) << (shift & 7) >> 8)
+		}
+		return result
+	} else if len(x) != len(y) {
+		return a.Fail(errUnequalBits.New("Binary operands of bitwise operators must be of equal length"))
+	}
+	compute := bitOperators[op]
+	for i := range result {
+		result[i] = byte(compute(uint64(x[i]), uint64(y[i])))
+	}
+	return result
+}

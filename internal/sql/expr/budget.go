@@ -1,0 +1,103 @@
+package expr
+
+import (
+	"context"
+	"math"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Go cannot refuse an allocation, so whatever may allocate out of proportion to its operands
+// first says how much. The session's memory account then waits for room, or fails the statement.
+
+const (
+	// MaxValueBytes is the size of the largest string that an expression may make.
+	MaxValueBytes = 320 << 20
+
+	// smallBytes is not worth counting.
+	smallBytes = 32 << 10
+	// cellBytes is an interface, and the small value or header that it points to.
+	cellBytes = 32
+	// unaffordable is the size of what must not be kept at any price.
+	unaffordable = math.MaxInt64 >> 20
+	// maxStoredDepth is the deepest that an earlier release let a stored document be.
+	maxStoredDepth = 10_000
+)
+
+// Budget is a session that counts its memory. Expressions that are evaluated in the
+// background have none, and are held only to fixed limits.
+type Budget interface {
+	// Pass waits until there is room for one value that will soon be dropped.
+	Pass(ctx context.Context, bytes int64) error
+	// Afford waits until there is room for so many bytes at once, counting the largest such value.
+	Afford(ctx context.Context, bytes int64) error
+}
+
+// afford asks for room for a value, beside those that are waiting to be used.
+func (env *Env) afford(bytes int64) error {
+	if bytes < smallBytes {
+		return nil
+	} else if err := env.Ctx.Err(); err != nil {
+		return err
+	}
+	if env.waitingBytes+bytes > 3*MaxValueBytes {
+		return sqlerr.ResultTooLarge.New("The values in an expression could be larger than max_allowed_packet")
+	}
+	budget, ok := env.Ctx.Session.(Budget)
+	if !ok {
+		return nil
+	}
+	if err := budget.Pass(env.Ctx, min(bytes, MaxValueBytes)); err != nil {
+		return err
+	}
+	return budget.Afford(env.Ctx, env.waitingBytes+bytes)
+}
+
+// keep counts a value as waiting, and returns what to subtract from waitingBytes once it is dropped.
+func (env *Env) keep(v any) (bytes int64, err error) {
+	switch v.(type) {
+	case string, []byte, types.JSONDocument:
+		bytes = ValueBytes(v)
+	}
+	if bytes < smallBytes {
+		return 0, nil
+	} else if err := env.afford(bytes); err != nil {
+		return 0, err
+	}
+	env.waitingBytes += bytes
+	return bytes, nil
+}
+
+// ValueBytes estimates the memory that a value holds. One that is still in the store holds little.
+func ValueBytes(v any) (bytes int64) {
+	addValueBytes(&bytes, v, 0)
+	return bytes
+}
+
+// addValueBytes gives up early, as a document that shares its parts may be vast when spelled out.
+func addValueBytes(bytes *int64, v any, depth int) {
+	*bytes += cellBytes
+	if depth > maxStoredDepth || depth > 0 && *bytes > 4*MaxValueBytes {
+		*bytes = unaffordable
+		return
+	}
+	switch v := v.(type) {
+	case string:
+		*bytes += int64(len(v))
+	case []byte:
+		*bytes += int64(len(v))
+	case types.JSONDocument:
+		addValueBytes(bytes, v.Val, depth+1)
+	case []any:
+		for _, element := range v {
+			addValueBytes(bytes, element, depth+1)
+		}
+	case map[string]any:
+		for key, element := range v {
+			*bytes += cellBytes + int64(len(key))
+			addValueBytes(bytes, element, depth+1)
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// call applies a function to the values of its arguments.
+type call struct {
+	f       *Function
+	args    []Expr
+	letters string // of Function.Operands, one for each argument
+	t       sql.Type
+	null    bool
+
+	collation sql.CollationID // that the arguments marked S have in common
+	level     coercibility
+	format    string // how it is printed, if not as name(args)
+}
+
+// apply returns a call of a function that is not in the table, such as an operator or a coercion.
+func apply(f *Function, t sql.Type, args ...Expr) *call {
+	c := &call{f: f, t: t, collation: collationOf(t), level: implicit}
+	return c.WithChildren(args).(*call)
+}
+
+func (c *call) printedAs(format string) *call {
+	c.format = format
+	return c
+}
+
+func (c *call) name() string {
+	name, _, _ := strings.Cut(c.f.Name, " ")
+	return name
+}
+
+var spareArguments = sync.Pool{New: func() any { return new(Arguments) }}
+
+func (c *call) Eval(env *Env) (any, error) {
+	a := spareArguments.Get().(*Arguments)
+	a.Env, a.call = env, c
+	result := a.run()
+	err := a.err
+	env.waitingBytes -= a.keptBytes
+	clear(a.values)
+	*a = Arguments{values: a.values[:0]}
+	spareArguments.Put(a)
+	if err != nil {
+		return nil, err
+	}
+	if text, ok := result.(string); ok && kindOf(c.t) == kindBytes {
+		return asBytes(text), nil
+	}
+	return result, nil
+}
+
+func (a *Arguments) run() any {
+	f := a.call.f
+	for _, e := range a.call.args {
+		v, err := e.Eval(a.Env)
+		if err == nil && f.Traits&lazy == 0 {
+			v, err = fetch(a.Env, v)
+		}
+		if err != nil || v == nil && f.Traits&TakesNull == 0 {
+			return a.Fail(err)
+		}
+		bytes, err := a.Env.keep(v)
+		if err != nil {
+			return a.Fail(err)
+		}
+		a.values, a.keptBytes = append(a.values, v), a.keptBytes+bytes
+	}
+	if f.Size != nil && !a.reserve(f.Size(a)) {
+		return nil
+	}
+	return f.Eval(a)
+}
+
+func (c *call) Type() sql.Type             { return c.t }
+func (c *call) Nullable() bool             { return c.null }
+func (c *call) Children() []Expr           { return c.args }
+func (c *call) Volatile() bool             { return c.f.Traits&Varies != 0 }
+func (c *call) coercibility() coercibility { return c.level }
+
+func (c *call) WithChildren(children []Expr) Expr {
+	other := *c
+	other.args = children
+	other.null = c.f.Traits&MayBeNull != 0 || c.f.Traits&TakesNull == 0 && anyNullable(children)
+	return &other
+}
+
+func (c *call) String() string {
+	if c.format == "" {
+		return c.name() + "(" + spellAll(c.args, ", ") + ")"
+	}
+	args := make([]any, len(c.args))
+	for i, e := range c.args {
+		args[i] = e
+	}
+	return fmt.Sprintf(c.format, args...)
+}
+
+// Arguments are the values of one call. Their methods read them as what the function wants.
+type Arguments struct {
+	Env *Env
+
+	call      *call
+	values    []any
+	keptBytes int64
+	err       error
+}
+
+// Fail has the call fail, unless err is nil or it has failed already. It returns nil, for Eval to return.
+func (a *Arguments) Fail(err error) any {
+	if a.err == nil {
+		a.err = err
+	}
+	return nil
+}
+
+// Len returns how many arguments there are.
+func (a *Arguments) Len() int { return len(a.values) }
+
+func (a *Arguments) at(i int) value { return value{a.values[i], a.call.args[i].Type()} }
+
+// Text reads an argument as a string. That is its bytes, if the call's strings are binary.
+func (a *Arguments) Text(i int) string {
+	x := a.at(i)
+	if doc, ok := x.v.(types.JSONDocument); ok && !a.reserve(printedBytes(doc.Val, 0, false)) {
+		return ""
+	} else if a.call.collation == sql.Collation_binary && i < len(a.call.letters) && a.call.letters[i] == 'S' {
+		return a.raw(i)
+	}
+	return x.text()
+}
+
+// raw returns the bytes of an argument in its own character set.
+func (a *Arguments) raw(i int) string {
+	x := a.at(i)
+	if charset := collationOf(x.t).CharacterSet(); charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_binary {
+		if !a.reserve(charset.MaxLength() * a.size(i)) {
+			return ""
+		}
+	} else if kindOf(x.t) == kindJSON && !a.reserve(a.size(i)) {
+		return ""
+	}
+	return x.raw()
+}
+
+// Float reads an argument as a double.
+func (a *Arguments) Float(i int) float64 { return a.at(i).float(a.Env) }
+
+func (a *Arguments) decimal(i int) *apd.Decimal { return a.at(i).decimal(a.Env) }
+func (a *Arguments) bits(i int) uint64          { return a.at(i).bits(a.Env) }
+
+func (a *Arguments) whole(i int) integer {
+	n, _ := a.at(i).whole(a.Env)
+	return n
+}
+
+// count returns a length or a position, or otherwise if the call has no such argument.
+func (a *Arguments) count(i, otherwise int) int {
+	if i >= len(a.values) {
+		return otherwise
+	}
+	return a.at(i).count(a.Env)
+}
+
+func (x value) count(env *Env) int {
+	n, _ := x.whole(env)
+	n.abs = min(n.abs, math.MaxInt32)
+	return int(n.bits())
+}
+
+// integer returns n in the type of the result, or fails if it is out of that range.
+func (a *Arguments) integer(n integer, fits bool) any {
+	if v, ok := n.as(kindOf(a.call.t) == kindUnsigned); ok && fits {
+		return v
+	}
+	return a.Fail(errOverflow(a.call.t, a.call))
+}
+
+// size bounds the bytes of an argument's text.
+func (a *Arguments) size(i int) int64 {
+	const ofNumber = 100
+	if doc, ok := a.values[i].(types.JSONDocument); ok {
+		return printedBytes(doc.Val, 0, false)
+	} else if s, ok := asString(a.values[i]); ok {
+		return int64(len(s))
+	} else if k := kindOf(a.call.args[i].Type()); a.values[i] != nil && (k.hasMembers() || k == kindOpaque) {
+		return int64(len(a.at(i).text()))
+	}
+	return ofNumber
+}
+
+// reserve asks for room for a result. If it returns false, the call has failed.
+func (a *Arguments) reserve(bytes int64) bool {
+	if bytes > MaxValueBytes {
+		a.Fail(sqlerr.ResultTooLarge.New("Result of %s() could be larger than max_allowed_packet", a.call.name()))
+	} else if a.err == nil {
+		a.Fail(a.Env.afford(bytes))
+	}
+	return a.err == nil
+}
+
+// times is the Size of a function that allocates in proportion to its arguments.
+func times(factor float64) func(*Arguments) int64 {
+	return func(a *Arguments) (bytes int64) {
+		for i := range a.values {
+			bytes += a.size(i)
+		}
+		return int64(factor * float64(bytes))
+	}
+}

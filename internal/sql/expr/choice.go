@@ -1,0 +1,237 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// choice is CASE, IF, COALESCE or IFNULL. It evaluates only the result that it chooses.
+type choice struct {
+	// operands are candidates for the first that is not NULL, if it coalesces. Otherwise
+	// they are conditions and results in turn, and then the result for all other cases.
+	operands  []Expr
+	coalesces bool
+	t         sql.Type
+	level     coercibility
+}
+
+// Null is the literal NULL.
+var Null = &Literal{T: types.Null}
+
+// Case returns CASE subject WHEN tests[i] THEN results[i] ... The subject may be nil, and
+// there is one more result than tests if there is an ELSE.
+func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
+	if subject != nil {
+		return share(subject, func(subject Expr) (_ Expr, err error) {
+			tests = slices.Clone(tests)
+			for i := range tests {
+				if tests[i], err = b.Compare(Equal, subject, tests[i]); err != nil {
+					return nil, err
+				}
+			}
+			return b.Case(nil, tests, results)
+		})
+	}
+	if len(results) == len(tests) {
+		results = append(slices.Clip(results), Null)
+	}
+	c := b.choose(results)
+	results, c.operands = c.operands, nil
+	for i, test := range tests {
+		condition, err := Condition(test)
+		if err != nil {
+			return nil, err
+		}
+		c.operands = append(c.operands, condition, results[i])
+	}
+	c.operands = append(c.operands, results[len(tests)])
+	return c, nil
+}
+
+func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
+	c := b.choose(candidates)
+	c.coalesces = true
+	return c, nil
+}
+
+func (b *Builder) nullIf(args []Expr) (Expr, error) {
+	return share(args[0], func(first Expr) (Expr, error) {
+		return b.Case(first, args[1:], []Expr{Null, first})
+	})
+}
+
+func (b *Builder) choose(results []Expr) *choice {
+	t := b.commonType(results)
+	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level}
+}
+
+func (c *choice) Eval(env *Env) (any, error) {
+	last := len(c.operands) - 1
+	for i := 0; i < last; i++ {
+		v, err := c.operands[i].Eval(env)
+		switch {
+		case err != nil, c.coalesces && v != nil:
+			return v, err
+		case c.coalesces:
+		case isTrue(v):
+			return c.operands[i+1].Eval(env)
+		default:
+			i++
+		}
+	}
+	return c.operands[last].Eval(env)
+}
+
+func (c *choice) Nullable() bool {
+	if c.coalesces {
+		return !slices.ContainsFunc(c.operands, func(e Expr) bool { return !e.Nullable() })
+	}
+	for i := 1; i < len(c.operands); i += 2 {
+		if c.operands[i].Nullable() {
+			return true
+		}
+	}
+	return c.operands[len(c.operands)-1].Nullable()
+}
+
+func (c *choice) Type() sql.Type   { return c.t }
+func (c *choice) Children() []Expr { return c.operands }
+func (c *choice) WithChildren(children []Expr) Expr {
+	return &choice{children, c.coalesces, c.t, c.level}
+}
+func (c *choice) coercibility() coercibility { return c.level }
+
+func (c *choice) String() string {
+	if c.coalesces {
+		return "coalesce(" + spellAll(c.operands, ", ") + ")"
+	}
+	var text strings.Builder
+	last := len(c.operands) - 1
+	for i := 0; i < last; i += 2 {
+		fmt.Fprintf(&text, " when %s then %s", c.operands[i], c.operands[i+1])
+	}
+	return fmt.Sprintf("case%s else %s end", &text, c.operands[last])
+}
+
+// Unify converts expressions to the one type that a UNION of them has.
+func (b *Builder) Unify(all []Expr) ([]Expr, error) {
+	shown := make([]Expr, len(all))
+	for i, e := range all {
+		shown[i] = Shown(e)
+	}
+	t := b.commonType(shown)
+	for i, e := range shown {
+		if !e.Type().Equals(t) {
+			shown[i] = coerce(e, t)
+		}
+	}
+	return shown, nil
+}
+
+// convertAll returns expressions whose values are those of type t. They may keep types of their own.
+func convertAll(all []Expr, t sql.Type) []Expr {
+	converted := slices.Clone(all)
+	for i, e := range all {
+		own := e.Type()
+		switch k := kindOf(own); {
+		case k == kindNull:
+		case k != kindOf(t), k == kindFloat && own != t, k.hasMembers():
+			converted[i] = coerce(e, t)
+		}
+	}
+	return converted
+}
+
+// commonType returns the type of a result that may be any of the candidates.
+func (b *Builder) commonType(candidates []Expr) sql.Type {
+	known := slices.DeleteFunc(slices.Clone(candidates), func(e Expr) bool { return kindOf(e.Type()) == kindNull })
+	if len(known) == 0 {
+		return types.Null
+	}
+	first := known[0].Type()
+	var whole, scale, width int
+	hidden, alike, wide := false, true, false
+	for _, e := range known {
+		t := e.Type()
+		if kindOf(t).isExact() {
+			whole = max(whole, wholeDigits(e))
+		}
+		scale, width = max(scale, scaleOf(t)), max(width, widthOf(e))
+		hidden, alike = hidden || hasHiddenPlaces(t), alike && t.Equals(first)
+		wide = wide || kindOf(t) != kindSigned && integerBits(t) == 64
+	}
+	switch {
+	case alike && !hidden && !kindOf(first).hasMembers() && !isHexadecimal(first):
+		return first
+	case every(known, kind.isInteger) && !some(known, kindSigned.is):
+		return types.Uint64
+	case every(known, kind.isInteger) && !wide:
+		return types.Int64
+	case every(known, kind.isExact):
+		return decimalType(whole, scale, hidden)
+	case every(known, kind.isNumber):
+		return types.Float64
+	case every(known, kindSpan.is):
+		return timespan.Of(scale)
+	case every(known, kind.isTemporal):
+		return momentType(scale)
+	case every(known, kindOpaque.is) && types.IsGeometry(first):
+		return types.GeometryType{}
+	}
+	return stringType(b.derive(known...).collation, width)
+}
+
+// Shown returns e as a client sees it and a temporary table holds it. Inside an expression a
+// quotient has more places than its type says, and x'41' may be a number. This ends both.
+func Shown(e Expr) Expr {
+	switch t := e.Type(); {
+	case hasHiddenPlaces(t):
+		return coerce(e, decimalType(wholeDigits(e), scaleOf(t), false)).printedAs("%s")
+	case isHexadecimal(t):
+		return coerce(e, t.(hexadecimal).StringType).printedAs("%s")
+	}
+	return e
+}
+
+// extremeOf is GREATEST or LEAST.
+func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) {
+	return func(b *Builder, args []Expr) (Expr, error) {
+		t := b.commonType(args)
+		if some(args, kindJSON.is) {
+			t = stringType(b.derive(args...).collation, unbounded)
+		}
+		compared := t
+		// Strings beside a date are compared as dates, though the result is a string.
+		if kindOf(t).isString() && some(args, kind.hasDate) {
+			compared = types.DatetimeMaxPrecision
+		}
+		order := OrderOf(compared)
+		c := apply(&Function{Name: name, Eval: func(a *Arguments) any {
+			var best, bestKey any
+			for i := range a.values {
+				v := a.at(i).convert(a.Env, t)
+				key := v
+				if compared != t {
+					key = cmp.Or(a.at(i).convert(a.Env, compared), any(types.ZeroTime))
+				}
+				if i > 0 {
+					sign, err := order.Compare(a.Env, key, bestKey)
+					if a.Fail(err); sign*direction <= 0 {
+						continue
+					}
+				}
+				best, bestKey = v, key
+			}
+			return best
+		}}, t, args...)
+		c.level = b.derive(args...).level
+		return c, nil
+	}
+}

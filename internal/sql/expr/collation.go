@@ -1,0 +1,163 @@
+package expr
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// coercibility says how readily a string takes on another's collation. The least wins.
+type coercibility uint8
+
+const (
+	explicit    coercibility = iota // COLLATE
+	conflicting                     // made from strings of two collations, neither of which wins
+	implicit                        // a column or a variable
+	ofSystem                        // USER() and the like
+	coercible                       // a literal
+	ofNumber                        // a number or a date, where a string is wanted
+	ignorable                       // NULL
+)
+
+var coercibilityNames = [...]string{"EXPLICIT", "NONE", "IMPLICIT", "SYSCONST", "COERCIBLE", "NUMERIC", "IGNORABLE"}
+
+// derivation is the collation of an expression, and how firmly it has it.
+type derivation struct {
+	collation sql.CollationID
+	level     coercibility
+}
+
+// collationOf returns the binary collation for whatever is not text.
+func collationOf(t sql.Type) sql.CollationID {
+	if text, ok := t.(sql.TypeWithCollation); ok {
+		return text.Collation()
+	} else if kindOf(t) == kindJSON {
+		return sql.Collation_utf8mb4_bin
+	}
+	return sql.Collation_binary
+}
+
+func levelOf(e Expr) coercibility {
+	if k := kindOf(e.Type()); k == kindNull {
+		return ignorable
+	} else if k.isNumber() && k != kindBit || k.isTemporal() {
+		return ofNumber
+	}
+	switch e := e.(type) {
+	case *Literal:
+		if raw, ok := e.Value.([]byte); ok && !utf8.Valid(raw) {
+			return implicit // it cannot become text
+		}
+		return coercible
+	case *Param:
+		return coercible
+	case *Column:
+		if e.Of != nil && kindOf(e.Of.Type()).isString() {
+			return levelOf(e.Of)
+		}
+	case interface{ coercibility() coercibility }:
+		return e.coercibility()
+	case interface{ Result() Expr }:
+		return levelOf(e.Result())
+	}
+	return implicit
+}
+
+// connection returns the collation of a literal.
+func (b *Builder) connection() sql.CollationID {
+	if b.Ctx != nil && b.Ctx.Session != nil {
+		if collation := b.Ctx.GetCollation(); collation != sql.Collation_Unspecified && collation.Sorter() != nil {
+			return collation
+		}
+	}
+	return sql.Collation_Default
+}
+
+// derive returns the collation of a string that is made from all the expressions.
+func (b *Builder) derive(all ...Expr) derivation {
+	common := derivation{sql.Collation_Unspecified, ignorable}
+	for _, e := range all {
+		if level := levelOf(e); level < ofNumber {
+			common = b.prevailing(common, derivation{collationOf(e.Type()), level})
+		}
+	}
+	if common.level == ignorable {
+		return derivation{b.connection(), coercible}
+	}
+	return common
+}
+
+// prevailing applies MySQL's rules to two collations.
+func (b *Builder) prevailing(x, y derivation) derivation {
+	if x.level > y.level {
+		x, y = y, x
+	}
+	if x.level < y.level || x.collation == y.collation {
+		return x
+	}
+	rankOfX, rankOfY := b.tieBreak(x), b.tieBreak(y)
+	switch {
+	case x.level == explicit || rankOfX == rankOfY:
+		return derivation{x.collation.CharacterSet().BinaryCollation(), conflicting}
+	case rankOfX > rankOfY:
+		return x
+	}
+	return y
+}
+
+// tieBreak ranks bytes first, then the wider character set, then a _bin collation. MySQL stops
+// there. Here the connection's gives way too, since that is what a variable has.
+func (b *Builder) tieBreak(d derivation) int {
+	ranks := map[sql.CharacterSetID]int{
+		sql.CharacterSet_binary: 5, sql.CharacterSet_utf8mb4: 4, sql.CharacterSet_utf32: 3, sql.CharacterSet_utf16: 2,
+		sql.CharacterSet_utf8mb3: 1, sql.CharacterSet_ascii: -1,
+	}
+	rank := 4 * ranks[d.collation.CharacterSet()]
+	if strings.HasSuffix(d.collation.Name(), "_bin") {
+		rank += 2
+	}
+	if d.collation != b.connection() {
+		rank++
+	}
+	return rank
+}
+
+var errMixedCollations = sqlerr.Code{Number: 1267, State: "HY000"}
+
+// comparingCollation returns the collation in which strings are compared.
+func (b *Builder) comparingCollation(operation string, all ...Expr) (sql.CollationID, error) {
+	common := b.derive(all...)
+	if common.level != conflicting {
+		return common.collation, nil
+	}
+	var names []string
+	for _, e := range all[:min(len(all), 3)] {
+		names = append(names, fmt.Sprintf("(%s,%s)", collationOf(e.Type()).Name(), coercibilityNames[levelOf(e)]))
+	}
+	return 0, errMixedCollations.New("Illegal mix of collations %s for operation '%s'", strings.Join(names, " and "), operation)
+}
+
+// CheckCollation refuses a collation for which go-mysql-server has no weights or no encoding.
+func CheckCollation(collation sql.CollationID) error {
+	if collation.CharacterSet().Encoder() == nil || collation.Sorter() == nil {
+		return sqlerr.Unsupported.New("The collation %s is not supported; use one of utf8mb4", collation.Name())
+	}
+	return nil
+}
+
+// Collate returns e COLLATE collation.
+func (b *Builder) Collate(e Expr, collation sql.CollationID) (Expr, error) {
+	own := b.derive(e).collation.CharacterSet()
+	if err := CheckCollation(collation); err != nil {
+		return nil, err
+	} else if own != collation.CharacterSet() && levelOf(e) < ofNumber {
+		return nil, sql.ErrCollationInvalidForCharSet.New(collation.Name(), own.Name())
+	}
+	c := coerce(e, stringType(collation, widthOf(e)))
+	c.level, c.format = explicit, "(%s collate "+collation.Name()+")"
+	return c, nil
+}

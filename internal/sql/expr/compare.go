@@ -1,0 +1,101 @@
+package expr
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// Op is a comparison operator.
+type Op uint8
+
+const (
+	Equal Op = iota
+	NotEqual
+	Less
+	LessOrEqual
+	Greater
+	GreaterOrEqual
+	NullSafeEqual
+)
+
+func (op Op) String() string { return [...]string{"=", "<>", "<", "<=", ">", ">=", "<=>"}[op] }
+
+// Holds reports whether the operator is true of two values that compare in the given order.
+func (op Op) Holds(order int) bool {
+	switch op {
+	case NotEqual:
+		return order != 0
+	case Less:
+		return order < 0
+	case LessOrEqual:
+		return order <= 0
+	case Greater:
+		return order > 0
+	case GreaterOrEqual:
+		return order >= 0
+	}
+	return order == 0
+}
+
+// Comparison is Left Op Right. Order takes the values of either side.
+//
+// In this node, and in InList, Between and Like, an operand stays a bare *Column only if an
+// index on that column can be searched for the other side's value with sortkey.Codec.Locate,
+// and so finds exactly the rows for which the comparison holds (for Like, at least those).
+// Otherwise the column is wrapped in a coercion.
+type Comparison struct {
+	Op          Op
+	Left, Right Expr
+	Order       Order
+}
+
+// Compare returns a *Comparison.
+func (b *Builder) Compare(op Op, left, right Expr) (Expr, error) {
+	operands := []Expr{left, right}
+	order, err := b.align(op, operands)
+	if err != nil {
+		return nil, err
+	}
+	return &Comparison{op, steady(operands[0]), steady(operands[1]), order}, nil
+}
+
+func (c *Comparison) Eval(env *Env) (any, error) {
+	left, err := c.Left.Eval(env)
+	if err != nil || left == nil && c.Op != NullSafeEqual {
+		return nil, err
+	}
+	right, err := evalBeside(env, c.Right, left)
+	switch {
+	case err != nil, right == nil && c.Op != NullSafeEqual:
+		return nil, err
+	case left == nil || right == nil:
+		return truthOf(left == nil && right == nil), nil
+	}
+	order, err := c.Order.Compare(env, left, right)
+	return truthOf(c.Op.Holds(order)), err
+}
+
+// evalBeside evaluates e while another value waits for it.
+func evalBeside(env *Env, e Expr, waiting any) (any, error) {
+	bytes, err := env.keep(waiting)
+	if err != nil {
+		return nil, err
+	}
+	v, err := e.Eval(env)
+	env.waitingBytes -= bytes
+	return v, err
+}
+
+func (c *Comparison) Type() sql.Type   { return truthType }
+func (c *Comparison) Children() []Expr { return []Expr{c.Left, c.Right} }
+
+func (c *Comparison) Nullable() bool {
+	return c.Op != NullSafeEqual && (c.Left.Nullable() || c.Right.Nullable())
+}
+
+func (c *Comparison) WithChildren(children []Expr) Expr {
+	return &Comparison{c.Op, children[0], children[1], c.Order}
+}
+
+func (c *Comparison) String() string { return fmt.Sprintf("(%s %s %s)", c.Left, c.Op, c.Right) }

@@ -1,0 +1,320 @@
+package expr
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// digitsOf returns how many fractional digits of a second the expressions have at most. Those
+// of a constant string are as it is written, which pins a Param.
+func (b *Builder) digitsOf(all ...Expr) (digits int, known bool) {
+	for _, e := range all {
+		if k := kindOf(e.Type()); k.isTemporal() || k.isExact() || k == kindNull {
+			digits = max(digits, scaleOf(e.Type()))
+		} else if x, ok := b.fold(e); ok && k.isString() {
+			_, fraction, _ := strings.Cut(x.spelled(), ".")
+			digits = max(digits, countDigits(fraction))
+		} else {
+			return timespan.MaxDigits, false
+		}
+	}
+	return min(digits, timespan.MaxDigits), true
+}
+
+// spanOf is the Result of a TIME that has the digits of the arguments from first on.
+func spanOf(first int) Result {
+	return Result{"TIME", func(d *draft) sql.Type {
+		digits, _ := d.b.digitsOf(d.args[first:]...)
+		return timespan.Of(digits)
+	}}
+}
+
+// momentOf is the Result of a DATETIME that has the digits of the first n arguments.
+func momentOf(n int) Result {
+	return Result{"DATETIME", func(d *draft) sql.Type {
+		digits, _ := d.b.digitsOf(d.args[:min(n, len(d.args))]...)
+		return momentType(digits)
+	}}
+}
+
+var (
+	toDate = Returns(types.Date)
+	// formatted is the Result of a function whose second argument is a layout.
+	formatted = Result{"text", func(d *draft) sql.Type { return ReturnsText(widthOf(d.args[1]) * maxFieldBytes).settle(d) }}
+	spanSum   = Result{"that of the first, or text", func(d *draft) sql.Type {
+		if k := kindOf(d.args[0].Type()); k == kindSpan {
+			return spanOf(0).settle(d)
+		} else if k.hasDate() {
+			return momentOf(2).settle(d)
+		}
+		return ReturnsText(29).settle(d)
+	}}
+)
+
+// maxFieldBytes is the most that a byte of a layout becomes, as in %r.
+const maxFieldBytes = 6
+
+var dateFunctions = []*Function{
+	datePart("year", true), datePart("quarter", true), datePart("month", true), datePart("day dayofmonth", true),
+	datePart("dayofyear", false), datePart("dayofweek", false), datePart("weekday", false), datePart("weekofyear", false),
+	datePart("to_days", false), datePart("to_seconds", false),
+	spanPart("hour"), spanPart("minute"), spanPart("second"), spanPart("microsecond"), spanPart("time_to_sec"),
+	{"monthname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) any { return t.Month().String() })},
+	{"dayname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) any { return t.Weekday().String() })},
+	{"last_day", "d", toDate, MayBeNull, nil, ofDate(func(t time.Time) any { return lastDay(t) })},
+	{"week", "d[i", toInt64, MayBeNull, nil, func(a *Arguments) any { return week(a, false) }},
+	{"yearweek", "d[i", toInt64, MayBeNull, nil, func(a *Arguments) any { return week(a, true) }},
+	{"date", "d", toDate, MayBeNull, nil, toResultType},
+	{"time", "t", spanOf(0), MayBeNull, nil, toResultType},
+	{"timestamp datetime", "d[t", momentOf(2), MayBeNull, nil, timestamp},
+	{"from_days", "i", toDate, 0, nil, fromDays},
+	{"makedate", "ii", toDate, MayBeNull, nil, makeDate},
+	{"maketime", "iin", spanOf(2), MayBeNull, nil, makeTime},
+	{"sec_to_time", "n", spanOf(0), 0, nil, func(a *Arguments) any { return a.clamp(a.seconds(0)) }},
+	{"datediff", "dd", toInt64, MayBeNull, nil, dateDiff},
+	{"timediff", "tt", spanOf(0), MayBeNull, nil, timeDiff},
+	{"addtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) any { return addSpan(a, 1) }},
+	{"subtime", "tt", spanSum, MayBeNull, nil, func(a *Arguments) any { return addSpan(a, -1) }},
+	{Name: "adddate", Operands: "di", Traits: MayBeNull, Result: builtBy("that of the first, or text", func(b *Builder, args []Expr) (Expr, error) {
+		return b.AddInterval(args[0], args[1], "day", false)
+	})},
+	{Name: "subdate", Operands: "di", Traits: MayBeNull, Result: builtBy("that of the first, or text", func(b *Builder, args []Expr) (Expr, error) {
+		return b.AddInterval(args[0], args[1], "day", true)
+	})},
+	{"period_add", "ii", toInt64, 0, nil, func(a *Arguments) any {
+		months := a.period(0) + int64(a.count(1, 0))
+		return months/12*100 + months%12 + 1
+	}},
+	{"period_diff", "ii", toInt64, 0, nil, func(a *Arguments) any { return a.period(0) - a.period(1) }},
+	{"date_format", "ds", formatted, MayBeNull, times(2 * maxFieldBytes), formatDate},
+	{"time_format", "ts", formatted, MayBeNull, times(2 * maxFieldBytes), formatSpan},
+	{"str_to_date", "ss", Result{"DATE, TIME or DATETIME", parsedType}, MayBeNull, times(maxFieldBytes), parseDate},
+}
+
+// daysBefore1970 is TO_DAYS('1970-01-01').
+const daysBefore1970 = 719528
+
+var dateParts = map[string]func(time.Time) int{
+	"year":       time.Time.Year,
+	"quarter":    func(t time.Time) int { return int(t.Month()+2) / 3 },
+	"month":      func(t time.Time) int { return int(t.Month()) },
+	"week":       func(t time.Time) int { _, week := weekOf(t, 0); return week },
+	"day":        time.Time.Day,
+	"dayofyear":  time.Time.YearDay,
+	"dayofweek":  func(t time.Time) int { return int(t.Weekday()) + 1 },
+	"weekday":    func(t time.Time) int { return int(t.Weekday()+6) % 7 },
+	"weekofyear": func(t time.Time) int { _, week := t.ISOWeek(); return week },
+	"to_days":    func(t time.Time) int { return int(dayNumber(t)) },
+	"to_seconds": func(t time.Time) int { return int(t.Unix()) + daysBefore1970*86400 },
+}
+
+func ofDate(part func(time.Time) any) func(*Arguments) any {
+	return func(a *Arguments) any {
+		if t, ok := a.date(0); ok {
+			return part(t)
+		}
+		return nil
+	}
+}
+
+// datePart is NULL for the zero date, unless that has the part, which is then 0.
+func datePart(names string, inZeroDate bool) *Function {
+	part := dateParts[strings.Fields(names)[0]]
+	ofOthers := ofDate(func(t time.Time) any { return int64(part(t)) })
+	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) any {
+		if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
+			return int64(0)
+		}
+		return ofOthers(a)
+	}}
+}
+
+func spanPart(name string) *Function {
+	part := spanParts[name]
+	return &Function{name, "t", toInt64, MayBeNull, nil, func(a *Arguments) any {
+		if span, ok := a.span(0); ok {
+			return part(span)
+		}
+		return nil
+	}}
+}
+
+func (a *Arguments) date(i int) (time.Time, bool)     { return a.at(i).date(a.Env) }
+func (a *Arguments) anyDate(i int) (time.Time, bool)  { return a.at(i).anyDate(a.Env) }
+func (a *Arguments) span(i int) (time.Duration, bool) { return a.at(i).span(a.Env) }
+func (a *Arguments) hasDate(i int) bool               { return a.at(i).hasDate(a.Env) }
+
+// clamp returns the nearest TIME of the result's type.
+func (a *Arguments) clamp(span time.Duration) any {
+	if span.Abs() > timespan.Max {
+		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%s'", spanText(span, 0))
+	}
+	if kindOf(a.call.t) != kindSpan {
+		return value{spanValue(clampSpan(span)), types.Time}.text()
+	}
+	return spanValue(clampSpan(span.Round(timespan.Of(scaleOf(a.call.t)).Unit())))
+}
+
+// moment returns a date and a time in the result's type. As text, it has a fraction only if that is not 0.
+func (a *Arguments) moment(t time.Time) any {
+	if kindOf(a.call.t).hasDate() {
+		return roundMoment(t, a.call.t)
+	}
+	return strings.TrimSuffix(momentText(t, true, timespan.MaxDigits), ".000000")
+}
+
+func (a *Arguments) seconds(i int) time.Duration {
+	const ample = 1e8
+	return time.Duration(math.Round(max(min(a.Float(i), ample), -ample)*1e6)) * time.Microsecond
+}
+
+// period returns the months since the year 0 of a number such as 202401 or 2401.
+func (a *Arguments) period(i int) int64 {
+	n := a.count(i, 0)
+	year, month := n/100, n%100
+	if n <= 0 || month < 1 || month > 12 {
+		a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to %s", a.call.name()))
+	} else if year < 100 {
+		year = fullYear(year)
+	}
+	return int64(12*year + month - 1)
+}
+
+func timestamp(a *Arguments) any {
+	if len(a.values) == 1 {
+		return toResultType(a)
+	}
+	t, isDate := a.date(0)
+	if span, ok := a.span(1); isDate && ok && !a.hasDate(1) && inRange(t.Add(span)) {
+		return a.moment(t.Add(span))
+	}
+	return nil
+}
+
+// timeDiff is NULL unless both are dates with times, both dates alone, or both TIMEs.
+func timeDiff(a *Arguments) any {
+	if a.hasDate(0) != a.hasDate(1) || (kindOf(a.at(0).t) == kindDate) != (kindOf(a.at(1).t) == kindDate) {
+		return nil
+	} else if a.hasDate(0) {
+		const ample = 10_000 * time.Hour
+		return a.clamp(max(min(a.at(0).moment(a.Env).Sub(a.at(1).moment(a.Env).Time), ample), -ample))
+	}
+	to, toKnown := a.span(0)
+	from, fromKnown := a.span(1)
+	if !toKnown || !fromKnown {
+		return nil
+	}
+	return a.clamp(to - from)
+}
+
+func addSpan(a *Arguments, sign time.Duration) any {
+	span, ok := a.span(1)
+	switch {
+	case !ok || a.hasDate(1):
+	case a.hasDate(0):
+		if t, ok := a.date(0); ok && t.Add(sign*span).Year() > 0 && inRange(t.Add(sign*span)) {
+			return a.moment(t.Add(sign * span))
+		}
+	default:
+		if start, ok := a.span(0); ok {
+			return a.clamp(start + sign*span)
+		}
+	}
+	return nil
+}
+
+func week(a *Arguments, withYear bool) any {
+	t, ok := a.date(0)
+	mode := 0
+	if len(a.values) > 1 {
+		mode = int(a.bits(1) % 8)
+	}
+	if !ok {
+		return nil
+	} else if withYear {
+		year, n := weekOf(t, mode|2)
+		return int64(100*year + n)
+	}
+	_, n := weekOf(t, mode)
+	return int64(n)
+}
+
+var spanParts = map[string]func(time.Duration) int64{
+	"hour":        func(d time.Duration) int64 { return int64(d.Abs() / time.Hour) },
+	"minute":      func(d time.Duration) int64 { return int64(d.Abs() / time.Minute % 60) },
+	"second":      func(d time.Duration) int64 { return int64(d.Abs() / time.Second % 60) },
+	"microsecond": func(d time.Duration) int64 { return d.Abs().Microseconds() % 1e6 },
+	"time_to_sec": func(d time.Duration) int64 { return int64(d / time.Second) },
+}
+
+func dayNumber(t time.Time) int64 {
+	return t.Truncate(day).Unix()/int64(day/time.Second) + daysBefore1970
+}
+
+func lastDay(t time.Time) time.Time { return time.Date(t.Year(), t.Month()+1, 0, 0, 0, 0, 0, time.UTC) }
+
+func fromDays(a *Arguments) any {
+	if t := time.Date(1970, 1, 1+a.count(0, 0)-daysBefore1970, 0, 0, 0, 0, time.UTC); t.Year() > 0 && inRange(t) {
+		return t
+	}
+	return types.ZeroTime
+}
+
+func dateDiff(a *Arguments) any {
+	to, toKnown := a.date(0)
+	from, fromKnown := a.date(1)
+	if !toKnown || !fromKnown {
+		return nil
+	}
+	return dayNumber(to) - dayNumber(from)
+}
+
+// weekOf numbers weeks by the three bits of WEEK's mode.
+func weekOf(t time.Time, mode int) (year, week int) {
+	firstDay, spansYears, needsFourDays := time.Weekday(mode&1), mode&2 != 0, mode&1 != mode>>2&1
+	daysSinceFirstWeek := func(year int) int {
+		anchor := time.Date(year, 1, 7, 0, 0, 0, 0, time.UTC) // a day that is always in week 1
+		if needsFourDays {
+			anchor = anchor.AddDate(0, 0, -3)
+		}
+		return int(dayNumber(t)-dayNumber(anchor)) + int(anchor.Weekday()-firstDay+7)%7
+	}
+	if year = t.Year(); spansYears && daysSinceFirstWeek(year) < 0 {
+		year--
+	} else if spansYears && daysSinceFirstWeek(year+1) >= 0 {
+		year++
+	}
+	return year, (daysSinceFirstWeek(year) + 7) / 7
+}
+
+func makeTime(a *Arguments) any {
+	hours, minutes, seconds := a.count(0, 0), a.count(1, 0), a.seconds(2)
+	if minutes < 0 || minutes > 59 || seconds < 0 || seconds >= time.Minute {
+		return nil
+	}
+	span := time.Duration(min(max(hours, -hours), math.MaxInt16))*time.Hour + time.Duration(minutes)*time.Minute + seconds
+	if hours < 0 {
+		span = -span
+	}
+	return a.clamp(span)
+}
+
+func makeDate(a *Arguments) any {
+	year, day := a.count(0, 0), a.count(1, 0)
+	if year < 0 || day < 1 {
+		return nil
+	} else if year < 100 {
+		year = fullYear(year)
+	}
+	if date := time.Date(year, 1, day, 0, 0, 0, 0, time.UTC); date.Year() <= 9999 {
+		return date
+	}
+	return nil
+}

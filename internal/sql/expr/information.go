@@ -1,0 +1,62 @@
+package expr
+
+import (
+	"cmp"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+var ofSession = Result{"text", func(d *draft) sql.Type {
+	d.level = ofSystem
+	return stringType(sql.Collation_utf8mb3_general_ci, 288)
+}}
+
+var informationFunctions = []*Function{
+	borrowed("database schema", "", ofSession, ReadsSession),
+	borrowed("user session_user system_user", "", ofSession, ReadsSession),
+	borrowed("current_user", "", ofSession, ReadsSession),
+	borrowed("connection_id", "", Returns(types.Uint64), ReadsSession),
+	borrowed("found_rows", "", toInt64, ReadsSession),
+	borrowed("row_count", "", toInt64, ReadsSession),
+	borrowed("last_insert_uuid", "", ReturnsText(36), ReadsSession),
+	{Name: "last_insert_id", Operands: "[i", Traits: ReadsSession, Result: builtBy("BIGINT UNSIGNED", func(b *Builder, args []Expr) (Expr, error) {
+		return b.build([]*Function{getLastInsertID, setLastInsertID}[len(args)], args...)
+	})},
+	aboutType("charset", func(e Expr) any { return collationOf(e.Type()).CharacterSet().Name() }),
+	aboutType("collation", func(e Expr) any { return collationOf(e.Type()).Name() }),
+	aboutType("coercibility", func(e Expr) any { return int64(levelOf(e)) }),
+	aboutType("icu_version", func(Expr) any { return "73.1" }),
+	refused("load_file", sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")),
+	refused("validate_password_strength json_schema_valid json_schema_validation_report json_storage_free json_storage_size", nil),
+}
+
+var (
+	getLastInsertID = borrowed("last_insert_id", "", Returns(types.Uint64), ReadsSession)
+	setLastInsertID = borrowed("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies)
+)
+
+// aboutType is a function whose result is known once its argument has been bound.
+func aboutType(name string, describe func(Expr) any) *Function {
+	f := &Function{Name: name, Operands: "x", Traits: TakesNull, Result: builtBy("a constant", func(_ *Builder, args []Expr) (Expr, error) {
+		v := describe(append(args, Null)[0])
+		if text, ok := v.(string); ok {
+			return stringLiteral(text, sql.Collation_utf8mb3_general_ci), nil
+		}
+		return &Literal{v, types.Int64}, nil
+	})}
+	if name == "icu_version" {
+		f.Operands = ""
+	}
+	return f
+}
+
+// refused is for functions that MySQL has, so that nobody looks for a mistake in the name.
+func refused(names string, err error) *Function {
+	return &Function{Name: names, Operands: "[x*", Result: Result{"is refused", func(d *draft) sql.Type {
+		d.err = cmp.Or(err, error(sqlerr.Unsupported.New("This function is not supported; compute it in the application")))
+		return nil
+	}}}
+}

@@ -1,0 +1,231 @@
+package expr
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// unit is one that an interval may have. Its size is in months, or else in microseconds.
+type unit struct {
+	name   string
+	size   int64
+	months bool
+}
+
+// units has those that a compound such as DAY_SECOND spans next to each other.
+var units = []unit{
+	{"QUARTER", 3, true}, {"YEAR", 12, true}, {"MONTH", 1, true}, {"WEEK", 7 * 86400e6, false},
+	{"DAY", 86400e6, false}, {"HOUR", 3600e6, false}, {"MINUTE", 60e6, false}, {"SECOND", 1e6, false}, {"MICROSECOND", 1, false},
+}
+
+// unitsOf returns nil for a name that is none.
+func unitsOf(name string) []unit {
+	names := strings.Split(strings.TrimPrefix(strings.ToUpper(name), "SQL_TSI_"), "_")
+	first := slices.IndexFunc(units, func(u unit) bool { return u.name == names[0] })
+	last := slices.IndexFunc(units, func(u unit) bool { return u.name == names[len(names)-1] })
+	if first < 0 || last < first {
+		return nil
+	}
+	return units[first : last+1]
+}
+
+func (u unit) isOfDays() bool { return u.months || u.size >= day.Microseconds() }
+
+func errUnknownUnit(name string) error {
+	return sqlerr.Syntax.New("'%.64s' is not a unit of time", name)
+}
+
+// shift is the addition or the subtraction of an interval.
+type shift struct {
+	units []unit
+	back  bool
+}
+
+// AddInterval returns start + INTERVAL amount unit, or start minus that.
+func (b *Builder) AddInterval(start, amount Expr, unitName string, back bool) (Expr, error) {
+	s := shift{unitsOf(unitName), back}
+	if s.units == nil {
+		return nil, errUnknownUnit(unitName)
+	}
+	format := "(%s + interval %s "
+	if back {
+		format = "(%s - interval %s "
+	}
+	c := apply(&Function{Name: "date_add", Traits: MayBeNull, Eval: s.eval}, s.resultOf(b, start, amount), start, amount)
+	c.level = coercible
+	return c.printedAs(format + strings.ToLower(unitName) + ")"), nil
+}
+
+func (s shift) last() unit { return s.units[len(s.units)-1] }
+
+func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
+	k, digits := kindOf(start.Type()), scaleOf(start.Type())
+	if !k.isTemporal() {
+		return stringType(b.connection(), 29)
+	} else if s.last().name == "MICROSECOND" {
+		digits = timespan.MaxDigits
+	} else if len(s.units) == 1 && s.last().name == "SECOND" {
+		added, _ := b.digitsOf(amount)
+		if digits = max(digits, added); added > 0 && kindOf(amount.Type()).isString() {
+			digits = timespan.MaxDigits
+		}
+	}
+	if k == kindSpan {
+		return timespan.Of(digits)
+	} else if k == kindDate && s.last().isOfDays() {
+		return types.Date
+	}
+	return momentType(digits)
+}
+
+var digitRuns = regexp.MustCompile(`\d+`)
+
+// amount returns the interval in the months or microseconds that its units are counted in.
+func (s shift) amount(a *Arguments) (_ int64, fits bool) {
+	var total integer
+	switch last := s.last(); {
+	case len(s.units) > 1:
+		total, fits = s.compound(a.at(1).spelled())
+	case last.name == "SECOND":
+		seconds := new(apd.Decimal).Set(a.decimal(1))
+		seconds.Exponent += timespan.MaxDigits
+		total, fits = wholeOf(seconds)
+	default:
+		total, fits = a.whole(1).times(signed(last.size))
+	}
+	if s.back {
+		total = total.negated()
+	}
+	const tenThousandYears = 10_000 * 366 * 86400e6
+	return int64(total.bits()), fits && total.abs < tenThousandYears && (!s.last().months || total.abs < 1<<20)
+}
+
+// compound reads an interval such as '1:30'. The parts that are missing are the largest.
+func (s shift) compound(text string) (total integer, fits bool) {
+	parts := digitRuns.FindAllString(text, len(s.units)+1)
+	if len(parts) > len(s.units) {
+		return total, false
+	} else if n := len(parts) - 1; s.last().name == "MICROSECOND" && n >= 0 && len(parts[n]) < timespan.MaxDigits {
+		parts[n] = (parts[n] + "00000")[:timespan.MaxDigits]
+	}
+	for i, u := range s.units[len(s.units)-len(parts):] {
+		part, partFits := signed(int64(atoi(parts[i]))).times(signed(u.size))
+		if total, fits = total.plus(part); !fits || !partFits {
+			return total, false
+		}
+	}
+	return total.withSign(strings.HasPrefix(text, "-")), true
+}
+
+func (s shift) eval(a *Arguments) any {
+	amount, fits := s.amount(a)
+	if kindOf(a.call.t) == kindSpan {
+		span, ok := a.span(0)
+		if end := span.Microseconds() + amount; ok && fits && !s.last().months && max(end, -end) <= timespan.Max.Microseconds() {
+			return types.Timespan(end)
+		}
+		return a.overflowed()
+	}
+	t, ok := a.date(0)
+	if !ok {
+		return nil
+	} else if !fits {
+		return a.overflowed()
+	} else if s.last().months {
+		first := t.AddDate(0, int(amount), 1-t.Day())
+		t = first.AddDate(0, 0, min(t.Day(), lastDay(first).Day())-1)
+	} else {
+		t = time.UnixMicro(t.UnixMicro() + amount).UTC()
+	}
+	if !inRange(t) {
+		return a.overflowed()
+	} else if !kindOf(a.call.t).hasDate() && s.last().isOfDays() && !a.at(0).moment(a.Env).timed {
+		return momentText(t, false, 0)
+	}
+	return a.moment(t)
+}
+
+func (a *Arguments) overflowed() any {
+	a.Env.warn(errTimeOverflow.Number, "Datetime function: datetime field overflow")
+	return nil
+}
+
+// TimestampDiff returns how many whole units there are between two dates.
+func (b *Builder) TimestampDiff(unitName string, from, to Expr) (Expr, error) {
+	units := unitsOf(unitName)
+	if len(units) != 1 {
+		return nil, errUnknownUnit(unitName)
+	}
+	return apply(&Function{Name: "timestampdiff", Traits: MayBeNull, Eval: func(a *Arguments) any {
+		from, fromKnown := a.date(0)
+		to, toKnown := a.date(1)
+		switch {
+		case !fromKnown || !toKnown:
+			return nil
+		case !units[0].months:
+			return (to.UnixMicro() - from.UnixMicro()) / units[0].size
+		case to.Before(from):
+			return -wholeMonths(to, from) / units[0].size
+		}
+		return wholeMonths(from, to) / units[0].size
+	}}, types.Int64, from, to).printedAs("timestampdiff(" + strings.ToLower(units[0].name) + ", %s, %s)"), nil
+}
+
+func wholeMonths(from, to time.Time) int64 {
+	months := 12*(to.Year()-from.Year()) + int(to.Month()-from.Month())
+	if to.Day() < from.Day() || to.Day() == from.Day() && clockOf(to) < clockOf(from) {
+		months--
+	}
+	return int64(months)
+}
+
+// Extract returns EXTRACT(unit FROM e).
+func (b *Builder) Extract(unitName string, e Expr) (Expr, error) {
+	units := unitsOf(unitName)
+	if units == nil {
+		return nil, errUnknownUnit(unitName)
+	}
+	f := &Function{Name: "extract", Traits: MayBeNull, Eval: func(a *Arguments) any { return extractUnits(a, units) }}
+	return apply(f, types.Int64, e).printedAs("extract(" + strings.ToLower(unitName) + " from %s)"), nil
+}
+
+// extractUnits joins the digits of each unit, and gives them a TIME's sign.
+func extractUnits(a *Arguments, wanted []unit) any {
+	t, x := types.ZeroTime, a.at(0)
+	var span time.Duration
+	var ok bool
+	if wanted[len(wanted)-1].isOfDays() || a.hasDate(0) || x.moment(a.Env).ok && strings.Count(x.spelled(), "-") == 2 {
+		t, ok = a.anyDate(0)
+		span = clockOf(t)
+	} else {
+		span, ok = a.span(0)
+	}
+	if !ok {
+		return nil
+	}
+	var n int64
+	for _, u := range wanted {
+		name := strings.ToLower(u.name)
+		if n *= 100; name == "microsecond" {
+			n *= 1e4
+		}
+		if !u.isOfDays() {
+			n += spanParts[name](span)
+		} else if !isZeroDate(t) {
+			n += int64(dateParts[name](t))
+		}
+	}
+	if span < 0 {
+		return -n
+	}
+	return n
+}

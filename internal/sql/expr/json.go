@@ -1,0 +1,465 @@
+package expr
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+var (
+	toJSON   = Returns(types.JSON)
+	jsonText = Result{"text", func(*draft) sql.Type { return stringType(sql.Collation_utf8mb4_bin, unbounded) }}
+
+	// toMember makes a document of a value, and toDocument also parses a string.
+	toMember   = &Function{Name: "as_json", Eval: func(a *Arguments) any { return types.JSONDocument{Val: a.member(0)} }}
+	toDocument = &Function{Name: "cast_as_json", Eval: func(a *Arguments) any {
+		if _, isText := asString(a.values[0]); isText {
+			return types.JSONDocument{Val: a.document(0)}
+		}
+		return toMember.Eval(a)
+	}}
+)
+
+var jsonFunctions = []*Function{
+	{"json_array", "[x*", toJSON, TakesNull, nil, jsonArray},
+	{"json_object", "[sx**", toJSON, TakesNull, nil, jsonObject},
+	{"json_extract", "js*", toJSON, MayBeNull, nil, extract},
+	{"json_value", "j[ss", Result{"text, or the type that it names", settleValue}, MayBeNull, nil, scalarAt},
+	{"json_keys", "j[s", toJSON, MayBeNull, nil, jsonKeys},
+	{"json_length", "j[s", toInt64, MayBeNull, nil, jsonLength},
+	{"json_depth", "j", toInt64, 0, nil, func(a *Arguments) any { return levels(a.document(0)) }},
+	{"json_type", "j", jsonText, 0, nil, jsonType},
+	{"json_valid", "x", toInt64, truthValued, nil, jsonValid},
+	{"json_contains", "jj[s", toInt64, truthValued | MayBeNull, nil, contains},
+	{"json_contains_path", "jss*", toInt64, truthValued | TakesNull | MayBeNull, nil, containsPath},
+	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(document.Overlaps(a.document(0), a.document(1))) }},
+	{"json_search", "Sss[ss*", toJSON, TakesNull | MayBeNull, nil, search},
+	{"json_set", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Set)},
+	{"json_insert", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Insert)},
+	{"json_replace", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Replace)},
+	{"json_array_append", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.ArrayAppend)},
+	{"json_array_insert", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.ArrayInsert)},
+	{"json_remove", "js*", toJSON, 0, nil, remove},
+	{"json_merge_preserve json_merge", "jj*", toJSON, 0, nil, merge},
+	{"json_merge_patch", "jj*", toJSON, TakesNull | MayBeNull, nil, patch},
+	{"json_quote", "s", jsonText, 0, nil, jsonQuote},
+	{"json_unquote", "s", jsonText, 0, nil, unquote},
+	{"json_pretty", "j", jsonText, 0, nil, func(a *Arguments) any { return a.print(a.document(0), true) }},
+}
+
+var (
+	errInvalidArgument = sqlerr.Code{Number: 3141, State: "22032"}
+	errNotADocument    = sqlerr.Code{Number: 3146, State: "22032"}
+	errNotAString      = sqlerr.Code{Number: 3064, State: "HY000"}
+	errOneOrAll        = sqlerr.Code{Number: 3154, State: "42000"}
+)
+
+// document reads an argument as JSON.
+func (a *Arguments) document(i int) any {
+	if doc, ok := a.values[i].(types.JSONDocument); ok {
+		return doc.Val
+	}
+	text, ok := asString(a.values[i])
+	if !ok {
+		return a.Fail(errNotADocument.New("Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", i+1, a.call.name()))
+	}
+	doc, ok, err := parseDocument(a.Env, text)
+	if a.Fail(err); !ok {
+		return a.Fail(errInvalidArgument.New("Invalid JSON text in argument %d to function %s: '%.100s'", i+1, a.call.name(), text))
+	}
+	bytes, err := a.Env.keep(types.JSONDocument{Val: doc})
+	a.keptBytes += bytes
+	a.Fail(err)
+	return doc
+}
+
+func (a *Arguments) member(i int) any { return a.at(i).member(isCondition(a.call.args[i])) }
+
+// made returns a document that a function has made, unless it is too large or too deep.
+func (a *Arguments) made(doc any) any {
+	result := types.JSONDocument{Val: doc}
+	if bytes := ValueBytes(result); bytes >= unaffordable || bytes > MaxValueBytes && printedBytes(doc, 0, false) > MaxValueBytes {
+		a.reserve(unaffordable)
+	} else if depthOf(doc) > maxDepth {
+		a.Fail(errTooDeep)
+	} else {
+		a.Fail(a.Env.afford(bytes))
+	}
+	return result
+}
+
+func (a *Arguments) print(doc any, pretty bool) string {
+	bytes := printedBytes(doc, 0, pretty)
+	if !a.reserve(bytes) {
+		return ""
+	}
+	return encodings.BytesToString(appendJSON(make([]byte, 0, bytes), doc, 0, pretty))
+}
+
+// path parses an argument. A constant one is parsed once in an execution.
+func (a *Arguments) path(i int) document.Path {
+	type parsed struct {
+		text string
+		path document.Path
+	}
+	kept := State[parsed](a.Env, &a.call.args[i])
+	if text := a.Text(i); text != kept.text || text == "" {
+		path, err := document.ParsePath(text)
+		if err != nil {
+			a.Fail(err)
+			return nil
+		}
+		*kept = parsed{text, path}
+	}
+	return kept.path
+}
+
+// wantsAll reads the argument that is 'one' or 'all'.
+func (a *Arguments) wantsAll() bool {
+	all := strings.EqualFold(a.Text(1), "all")
+	if !all && !strings.EqualFold(a.Text(1), "one") {
+		a.Fail(errOneOrAll.New("The oneOrAll argument to %s may take these values: 'one' or 'all'.", a.call.name()))
+	}
+	return all
+}
+
+// find returns the parts of a document that a path leads to. One with a wildcard may visit them all.
+func (a *Arguments) find(doc any, path document.Path) []any {
+	if path.Plural() {
+		a.Fail(a.Env.afford(4 * ValueBytes(doc)))
+	}
+	if a.err != nil {
+		return nil
+	}
+	return path.Values(doc)
+}
+
+// gather returns what was found as one document, or NULL.
+func (a *Arguments) gather(found []any, plural bool) any {
+	if len(found) == 0 {
+		return nil
+	} else if plural {
+		return a.made(found)
+	}
+	return types.JSONDocument{Val: found[0]}
+}
+
+func jsonArray(a *Arguments) any {
+	array := make([]any, len(a.values))
+	for i := range array {
+		array[i] = a.member(i)
+	}
+	return a.made(array)
+}
+
+func jsonObject(a *Arguments) any {
+	object := make(map[string]any, len(a.values)/2)
+	for i := 0; i < len(a.values); i += 2 {
+		if a.values[i] == nil {
+			return a.Fail(errNullKey)
+		}
+		object[a.Text(i)] = a.member(i + 1)
+	}
+	return a.made(object)
+}
+
+func extract(a *Arguments) any {
+	doc, plural := a.document(0), len(a.values) > 2
+	var found []any
+	for i := 1; i < len(a.values) && a.reserve(cellBytes*int64(len(found))); i++ {
+		path := a.path(i)
+		found, plural = append(found, a.find(doc, path)...), plural || path.Plural()
+	}
+	return a.gather(found, plural)
+}
+
+// part returns the first argument, or what the second leads to in it.
+func (a *Arguments) part(path func(int) document.Path) (doc any, ok bool) {
+	if len(a.values) == 1 {
+		return a.document(0), true
+	}
+	doc, wanted := a.document(0), path(1)
+	found, ok := a.gather(a.find(doc, wanted), wanted.Plural()).(types.JSONDocument)
+	return found.Val, ok
+}
+
+func jsonKeys(a *Arguments) any {
+	doc, _ := a.part(a.singularPath)
+	object, ok := doc.(map[string]any)
+	if !ok {
+		return nil
+	}
+	keys := make([]any, 0, len(object))
+	for _, key := range sortedKeys(object) {
+		keys = append(keys, key)
+	}
+	return a.made(keys)
+}
+
+func jsonLength(a *Arguments) any {
+	doc, found := a.part(a.path)
+	if array, ok := doc.([]any); ok {
+		return int64(len(array))
+	} else if object, ok := doc.(map[string]any); ok {
+		return int64(len(object))
+	} else if found {
+		return int64(1)
+	}
+	return nil
+}
+
+// levels is JSON_DEPTH, in which a scalar and an empty array both count as one.
+func levels(doc any) (deepest int64) {
+	for part := range parts(doc) {
+		deepest = max(deepest, levels(part))
+	}
+	return deepest + 1
+}
+
+// settleValue reads the type of JSON_VALUE from a third argument, since the parser has no RETURNING.
+func settleValue(d *draft) sql.Type {
+	text := stringType(sql.Collation_utf8mb4_bin, 512)
+	if len(d.args) < 3 {
+		return text
+	}
+	named := map[string]sql.Type{
+		"char": text, "nchar": text, "binary": types.LongBlob, "signed": types.Int64, "unsigned": types.Uint64, "double": types.Float64, "real": types.Float64,
+		"float": types.Float32, "decimal": decimalType(10, 0, false), "date": types.Date, "datetime": types.Datetime, "time": timespan.Of(0), "year": types.Year, "json": types.JSON,
+	}
+	if name, ok := d.b.fold(d.args[2]); ok && named[strings.ToLower(name.text())] != nil {
+		return named[strings.ToLower(name.text())]
+	}
+	d.err = sqlerr.WrongArguments.New("The third argument of JSON_VALUE must name a type")
+	return nil
+}
+
+func scalarAt(a *Arguments) any {
+	found := []any{a.document(0)}
+	if len(a.values) > 1 {
+		found = a.find(found[0], a.path(1))
+	}
+	if len(found) != 1 || found[0] == nil {
+		return nil
+	} else if kindOf(a.call.t) == kindJSON {
+		return types.JSONDocument{Val: found[0]}
+	}
+	if v, err := Store(a.Env, a.unquoted(found[0]), types.LongText, a.call.t); err == nil {
+		return v
+	}
+	return nil
+}
+
+func (a *Arguments) unquoted(doc any) string {
+	if text, ok := doc.(string); ok {
+		return text
+	}
+	return a.print(doc, false)
+}
+
+func jsonType(a *Arguments) any {
+	// A document does not keep the type of what was cast to it, but the expression does.
+	if cast, ok := a.call.args[0].(*call); ok && cast.f == toDocument {
+		named := map[kind]string{kindDate: "DATE", kindMoment: "DATETIME", kindSpan: "TIME", kindDecimal: "DECIMAL", kindUnsigned: "UNSIGNED INTEGER"}
+		if name, ok := named[kindOf(cast.args[0].Type())]; ok {
+			return name
+		}
+	}
+	switch doc := a.document(0).(type) {
+	case nil:
+		return "NULL"
+	case bool:
+		return "BOOLEAN"
+	case string:
+		return "STRING"
+	case []any:
+		return "ARRAY"
+	case map[string]any:
+		return "OBJECT"
+	case uint64:
+		return "UNSIGNED INTEGER"
+	case *apd.Decimal:
+		if !row.IsWholeDouble(doc) {
+			return "DECIMAL"
+		}
+		return "DOUBLE"
+	case float64:
+		if doc != math.Trunc(doc) || math.Abs(doc) >= 1<<53 {
+			return "DOUBLE"
+		}
+	}
+	return "INTEGER"
+}
+
+func jsonValid(a *Arguments) any {
+	text, isText := asString(a.values[0])
+	return truthOf(kindOf(a.at(0).t) == kindJSON || isText && json.Valid(asBytes(text)))
+}
+
+func contains(a *Arguments) any {
+	target, candidate := []any{a.document(0)}, a.document(1)
+	if len(a.values) > 2 {
+		target = a.find(target[0], a.singularPath(2))
+	}
+	if len(target) == 0 {
+		return nil
+	}
+	return truthOf(document.Contains(target[0], candidate))
+}
+
+func containsPath(a *Arguments) any {
+	if a.values[0] == nil || a.values[1] == nil {
+		return nil
+	}
+	doc, all := a.document(0), a.wantsAll()
+	for i := 2; i < len(a.values); i++ {
+		if a.values[i] == nil {
+			return nil
+		} else if found := len(a.find(doc, a.path(i))) > 0; found != all {
+			return truthOf(found)
+		}
+	}
+	return truthOf(all)
+}
+
+// search is JSON_SEARCH(document, 'one' or 'all', pattern, escape, path...).
+func search(a *Arguments) any {
+	const escape, firstPath = 3, 4
+	for i, v := range a.values {
+		if v == nil && i != escape {
+			return nil
+		}
+	}
+	root, all, m := &document.Place{Value: a.document(0)}, a.wantsAll(), matcher{a.call.collation, `\`}
+	if len(a.values) > escape && a.values[escape] != nil && a.Text(escape) != "" {
+		if m.escape = a.Text(escape); utf8.RuneCountInString(m.escape) > 1 {
+			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))
+		}
+	}
+	if a.Fail(a.Env.afford(4 * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
+		return nil
+	}
+	var starts []*document.Place
+	for i := firstPath; i < len(a.values); i++ {
+		starts = append(starts, a.path(i).Find(root)...)
+	}
+	if len(a.values) <= firstPath {
+		starts = append(starts, root)
+	}
+	var found []any
+	var bytes int64
+	for _, place := range document.Within(starts) {
+		text, ok := place.Value.(string)
+		if ok {
+			var err error
+			ok, err = m.match(a.Env.Ctx, text, a.Text(2))
+			a.Fail(err)
+		}
+		if ok {
+			path := string(place.AppendPath(nil))
+			found, bytes = append(found, path), bytes+ValueBytes(path)
+		}
+		if ok && (!all || !a.reserve(bytes)) || a.err != nil {
+			break
+		}
+	}
+	return a.gather(found, len(found) > 1)
+}
+
+func jsonQuote(a *Arguments) any {
+	if !kindOf(a.at(0).t).isString() {
+		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_quote."))
+	}
+	return a.print(a.Text(0), false)
+}
+
+// unquote leaves alone what is not in quotes.
+func unquote(a *Arguments) any {
+	if k := kindOf(a.at(0).t); k == kindJSON {
+		return a.unquoted(a.document(0))
+	} else if !k.isString() {
+		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_unquote."))
+	} else if text := a.Text(0); len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
+		return text
+	}
+	a.values[0] = a.Text(0)
+	return a.document(0)
+}
+
+func (a *Arguments) singularPath(i int) document.Path {
+	path := a.path(i)
+	if path.Plural() {
+		a.Fail(sqlerr.PathIsPlural.New("In this situation, path expressions may not contain the * and ** tokens or an array range."))
+		return nil
+	}
+	return path
+}
+
+func merge(a *Arguments) any {
+	doc := a.document(0)
+	for i := 1; i < len(a.values); i++ {
+		doc = document.Merge(doc, a.document(i))
+	}
+	return a.made(doc)
+}
+
+// patch is NULL after a NULL, until a patch that is no object replaces everything.
+func patch(a *Arguments) any {
+	var doc any
+	known := false
+	for i, v := range a.values {
+		if v == nil {
+			known = false
+			continue
+		}
+		next := a.document(i)
+		if _, isObject := next.(map[string]any); i == 0 || !isObject {
+			doc, known = next, true
+		} else {
+			doc = document.Patch(doc, next)
+		}
+	}
+	if !known {
+		return nil
+	}
+	return a.made(doc)
+}
+
+func remove(a *Arguments) any {
+	doc := a.document(0)
+	for i := 1; i < len(a.values) && a.err == nil; i++ {
+		changed, err := document.Remove(doc, a.singularPath(i))
+		a.Fail(err)
+		doc = changed
+	}
+	return a.made(doc)
+}
+
+// changing makes a change for each pair of a path and a value.
+func changing(change document.Change) func(*Arguments) any {
+	return func(a *Arguments) any {
+		if a.values[0] == nil {
+			return nil
+		}
+		doc := a.document(0)
+		for i := 1; i+1 < len(a.values) && a.err == nil; i += 2 {
+			if a.values[i] == nil {
+				return nil
+			}
+			var err error
+			doc, err = change(doc, a.singularPath(i), a.member(i+1))
+			a.Fail(err)
+		}
+		return a.made(doc)
+	}
+}

@@ -1,0 +1,216 @@
+package expr
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// A document is held as nil, a bool, a string, a number, an []any or a map[string]any. A number
+// that is parsed is a float64, unless that would lose digits. Since a whole float64 so stands for
+// an integer, a double such as 1.0 is held as a decimal. Documents are immutable, and share parts.
+
+// maxDepth is how deep MySQL lets a document be.
+const maxDepth = 100
+
+var (
+	errTooDeep = sqlerr.Code{Number: 3157, State: "22032"}.New("The JSON document exceeds the maximum depth of %d", maxDepth)
+	errNullKey = sqlerr.Code{Number: 3158, State: "22032"}.New("JSON documents may not contain NULL member names")
+)
+
+// parsedBytes bounds the memory that parsing takes. Each value follows one of a few marks.
+func parsedBytes(text string) int64 {
+	count := func(mark string) int64 { return int64(strings.Count(text, mark)) }
+	return 3*int64(len(text)) + 4*cellBytes*(count(",")+count("[")+count(":")) + 12*cellBytes*count("{")
+}
+
+// parseDocument returns false if text is not JSON.
+func parseDocument(env *Env, text string) (doc any, ok bool, err error) {
+	if !json.Valid(asBytes(text)) {
+		return nil, false, nil
+	} else if err := env.afford(parsedBytes(text)); err != nil {
+		return nil, false, err
+	}
+	parsed, err := row.ParseJSON(asBytes(text))
+	if err == nil && depthOf(parsed.Val) > maxDepth {
+		err = errTooDeep
+	}
+	return parsed.Val, err == nil && isFinite(parsed.Val), err
+}
+
+// parts yields the elements of an array, or the members of an object in no order.
+func parts(doc any) iter.Seq[any] {
+	if object, ok := doc.(map[string]any); ok {
+		return maps.Values(object)
+	}
+	array, _ := doc.([]any)
+	return slices.Values(array)
+}
+
+// depthOf counts the arrays and objects that are nested.
+func depthOf(doc any) (depth int) {
+	switch doc.(type) {
+	case []any, map[string]any:
+		for part := range parts(doc) {
+			depth = max(depth, depthOf(part))
+		}
+		return depth + 1
+	}
+	return 0
+}
+
+func isFinite(doc any) bool {
+	switch doc := doc.(type) {
+	case float64:
+		return !math.IsInf(doc, 0)
+	case []any, map[string]any:
+		for part := range parts(doc) {
+			if !isFinite(part) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// member returns a value as a part of a document. A string is not parsed.
+func (x value) member(isCondition bool) any {
+	switch k := kindOf(x.t); {
+	case x.v == nil:
+		return nil
+	case isCondition:
+		return isTrue(x.v)
+	case k == kindFloat:
+		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1e15 {
+			return f
+		}
+		return rescale(x.decimal(nil), 1, halfAway)
+	case k == kindDecimal:
+		return rescale(x.decimal(nil), scaleOf(x.t), halfAway)
+	case k.isInteger():
+		n, _ := toInteger(x.v)
+		v, _ := n.as(!n.negative && n.abs > math.MaxInt64)
+		return v
+	case k == kindMoment:
+		return value{x.v, types.DatetimeMaxPrecision}.text()
+	}
+	if doc, ok := x.v.(types.JSONDocument); ok {
+		return doc.Val
+	}
+	return x.text()
+}
+
+// printedBytes bounds the text of a document that has so many others around it.
+func printedBytes(doc any, depth int, pretty bool) (bytes int64) {
+	if bytes = int64(len(", ")); pretty {
+		bytes += 2 * int64(1+2*depth) // its indentation, and that of its end
+	}
+	switch doc := doc.(type) {
+	case string:
+		bytes += int64(len(`""`) + len(doc))
+		for _, b := range asBytes(doc) {
+			if b < ' ' || b == '"' || b == '\\' {
+				bytes += int64(len(`u0000`))
+			}
+		}
+	case []any:
+		for i := 0; i < len(doc) && bytes <= MaxValueBytes; i++ {
+			bytes += printedBytes(doc[i], depth+1, pretty)
+		}
+	case map[string]any:
+		for key, member := range doc {
+			if bytes <= MaxValueBytes {
+				bytes += printedBytes(key, 0, false) + printedBytes(member, depth+1, pretty)
+			}
+		}
+	default:
+		var scratch [32]byte
+		bytes += int64(len(appendJSON(scratch[:0], doc, 0, false)))
+	}
+	return bytes + int64(len("[]"))
+}
+
+// sortedKeys returns an object's keys in MySQL's order, which is by length first.
+func sortedKeys(object map[string]any) []string {
+	return slices.SortedFunc(maps.Keys(object), func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+}
+
+// appendJSON prints a document as MySQL does.
+func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
+	switch doc := doc.(type) {
+	case nil:
+		return append(dst, "null"...)
+	case bool:
+		return strconv.AppendBool(dst, doc)
+	case string:
+		return appendQuoted(dst, doc)
+	case float64:
+		if doc == math.Trunc(doc) && math.Abs(doc) < 1<<53 {
+			return strconv.AppendInt(dst, int64(doc), 10)
+		}
+	case time.Time:
+		return appendQuoted(dst, momentText(doc, true, timespan.MaxDigits))
+	case []any:
+		return appendList(dst, "[]", len(doc), depth, pretty, func(dst []byte, i int) []byte {
+			return appendJSON(dst, doc[i], depth+1, pretty)
+		})
+	case map[string]any:
+		keys := sortedKeys(doc)
+		return appendList(dst, "{}", len(keys), depth, pretty, func(dst []byte, i int) []byte {
+			return appendJSON(append(appendQuoted(dst, keys[i]), ": "...), doc[keys[i]], depth+1, pretty)
+		})
+	}
+	return append(dst, value{doc, types.Null}.text()...)
+}
+
+func appendList(dst []byte, brackets string, n, depth int, pretty bool, appendPart func([]byte, int) []byte) []byte {
+	breakLine := func(depth int) {
+		dst = append(dst, '\n')
+		for range depth {
+			dst = append(dst, "  "...)
+		}
+	}
+	dst = append(dst, brackets[0])
+	for i := range n {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		if pretty {
+			breakLine(depth + 1)
+		} else if i > 0 {
+			dst = append(dst, ' ')
+		}
+		dst = appendPart(dst, i)
+	}
+	if pretty && n > 0 {
+		breakLine(depth)
+	}
+	return append(dst, brackets[1])
+}
+
+func appendQuoted(dst []byte, text string) []byte {
+	dst = append(dst, '"')
+	for _, b := range asBytes(text) {
+		if b >= ' ' && b != '"' && b != '\\' {
+			dst = append(dst, b)
+		} else if i := strings.IndexByte("\"\\\b\f\n\r\t", b); i >= 0 {
+			dst = append(dst, '\\', `"\bfnrt`[i])
+		} else {
+			dst = fmt.Appendf(dst, `\u%04x`, b)
+		}
+	}
+	return append(dst, '"')
+}

@@ -1,0 +1,135 @@
+package expr
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// This file is the one adapter to go-mysql-server's functions. They inspect the Go types of their
+// arguments and keep results, so each call gets a fresh instance, whose arguments are literals.
+
+var builtIns = sync.OnceValue(func() map[string]sql.Function {
+	byName := map[string]sql.Function{}
+	for _, f := range function.BuiltIns {
+		byName[f.FunctionName()] = f
+	}
+	return byName
+})
+
+// instantiate turns a panic into an error, as some of the functions index their arguments unchecked.
+func instantiate(ctx *sql.Context, name string, args []value, use func(sql.Expression) error) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = sqlerr.WrongArguments.New("Incorrect arguments to %s", name)
+		}
+	}()
+	literals := make([]sql.Expression, len(args))
+	for i, x := range args {
+		literals[i] = expression.NewLiteral(x.v, x.t)
+	}
+	instance, err := builtIns()[name].NewInstance(ctx, literals)
+	if err != nil {
+		return err
+	}
+	return use(instance)
+}
+
+// library returns what one of go-mysql-server's functions makes of some values.
+func (a *Arguments) library(name string, args ...value) (result any) {
+	a.Fail(instantiate(a.Env.Ctx, name, args, func(instance sql.Expression) (err error) {
+		result, err = instance.Eval(a.Env.Ctx, nil)
+		return err
+	}))
+	return result
+}
+
+// borrowed is a function that go-mysql-server computes. Its arguments are coerced as their letters say.
+func borrowed(names, operands string, result Result, traits Traits) *Function {
+	const expansion = 16 // a guess, for functions that parse what they are given
+	name := strings.Fields(names)[0]
+	if result.settle == nil {
+		result = Result{"its own", func(d *draft) sql.Type { return borrowedType(d, name) }}
+	}
+	return &Function{names, operands, result, traits | MayBeNull, times(expansion), func(a *Arguments) any {
+		args := make([]value, len(a.values))
+		for i := range args {
+			switch args[i] = a.at(i); a.call.letters[i] {
+			case 's':
+				args[i] = value{a.Text(i), types.LongText}
+			case 'i':
+				args[i] = value{int64(a.bits(i)), types.Int64}
+			}
+		}
+		v, err := fetch(a.Env, a.library(name, args...))
+		if holds, ok := v.(bool); ok {
+			v = truthOf(holds)
+		}
+		if a.Fail(err); v == nil {
+			return nil
+		}
+		return value{v, types.Null}.convert(a.Env, a.call.t)
+	}}
+}
+
+func borrowedType(d *draft, name string) (t sql.Type) {
+	args := make([]value, len(d.args))
+	for i, e := range d.args {
+		args[i].t = e.Type()
+	}
+	d.err = instantiate(d.b.Ctx, name, args, func(instance sql.Expression) error {
+		t = instance.Type(d.b.Ctx)
+		return nil
+	})
+	return t
+}
+
+// SpatialGuard is a session that may refuse spatial functions. go-mysql-server's trust the counts
+// in a geometry, and allocate as they say, so only an account that is trusted anyway may call them.
+type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
+
+func spatial(name string) *Function {
+	f := borrowed(name, "[x*", Result{}, 0)
+	eval := f.Eval
+	f.Eval = func(a *Arguments) any {
+		if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {
+			if err := guard.PermitSpatial(a.Env.Ctx); err != nil {
+				return a.Fail(err)
+			}
+		}
+		return eval(a)
+	}
+	return f
+}
+
+var libraryFunctions = sync.OnceValue(func() []*Function {
+	all := []*Function{
+		borrowed("get_format", "ss", ReturnsText(32), 0),
+		borrowed("uuid_to_bin", "s[i", returnsBytes(16), 0),
+		borrowed("bin_to_uuid", "x[i", ReturnsText(36), 0),
+		borrowed("uuid_short", "", Returns(types.Uint64), Varies),
+		borrowed("gtid_subtract", "ss", ReturnsText(unbounded), 0),
+		borrowed("is_binary", "x", toInt64, truthValued|TakesNull),
+		borrowed("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
+		borrowed("vec_distance_euclidean", "xx", toFloat64, 0),
+		borrowed("vec_distance_cosine", "xx", toFloat64, 0),
+		borrowed("distance", "xxs", toFloat64, 0),
+		borrowed("string_to_vector to_vector vec_fromtext", "s", Result{}, 0),
+		borrowed("vector_to_string from_vector vec_totext", "x", ReturnsText(unbounded), 0),
+	}
+	constructors := strings.Fields("point linestring polygon multipoint multilinestring multipolygon geometrycollection geomcollection")
+	for _, name := range slices.Sorted(maps.Keys(builtIns())) {
+		if strings.HasPrefix(name, "st_") || slices.Contains(constructors, name) {
+			all = append(all, spatial(name))
+		}
+	}
+	return all
+})

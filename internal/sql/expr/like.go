@@ -1,0 +1,237 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Like is Operand LIKE Pattern.
+type Like struct {
+	Operand, Pattern Expr
+	matcher          matcher
+}
+
+// Like returns a *Like. The escape is nil if there is no ESCAPE clause.
+func (b *Builder) Like(operand, pattern, escape Expr) (Expr, error) {
+	collation, err := b.comparingCollation("like", operand, pattern)
+	if err != nil {
+		return nil, err
+	}
+	m := matcher{collation, `\`}
+	if escape != nil && kindOf(escape.Type()) != kindNull {
+		x, ok := b.fold(escape)
+		if !ok || utf8.RuneCountInString(x.text()) > 1 {
+			return nil, sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE")
+		}
+		m.escape = x.text()
+	}
+	return &Like{inCollation(operand, collation), steady(inCollation(pattern, collation)), m}, nil
+}
+
+func (l *Like) Eval(env *Env) (any, error) {
+	v, err := l.Operand.Eval(env)
+	if err != nil || v == nil {
+		return nil, err
+	}
+	wanted, err := evalBeside(env, l.Pattern, v)
+	if err != nil || wanted == nil {
+		return nil, err
+	}
+	text, err := fetchString(env, v)
+	if err != nil {
+		return nil, err
+	}
+	pattern, err := fetchString(env, wanted)
+	if err != nil {
+		return nil, err
+	} else if l.matcher.collation != sql.Collation_binary && !utf8.ValidString(pattern) {
+		env.warn(mysql.ERInvalidCharacterString, "Invalid %s character string: '%.32X'", l.matcher.collation.CharacterSet().Name(), pattern)
+		return nil, nil
+	}
+	matches, err := l.matcher.match(env.Ctx, text, pattern)
+	return truthOf(matches), err
+}
+
+func (l *Like) Type() sql.Type                    { return truthType }
+func (l *Like) Nullable() bool                    { return true }
+func (l *Like) Children() []Expr                  { return []Expr{l.Operand, l.Pattern} }
+func (l *Like) WithChildren(children []Expr) Expr { return &Like{children[0], children[1], l.matcher} }
+func (l *Like) String() string                    { return fmt.Sprintf("(%s like %s)", l.Operand, l.Pattern) }
+
+// Bounds returns expressions for values between which, inclusively, all that match lie in
+// an index on Operand. Either is NULL only if Pattern is. They are false if there can be none.
+func (l *Like) Bounds() (low, high Expr, ok bool) {
+	if _, isColumn := l.Operand.(*Column); !isColumn {
+		return nil, nil, false
+	}
+	if literal, isLiteral := l.Pattern.(*Literal); isLiteral {
+		pattern, _ := asString(literal.Value)
+		if prefix, whole := l.matcher.prefix(pattern); len(prefix) == 0 && !whole {
+			return nil, nil, false
+		}
+	}
+	const maxKeyCharacters = 16 << 10
+	t, width := stringType(l.matcher.collation, unbounded), min(widthOf(l.Operand), maxKeyCharacters)
+	bound := func(name string, direction int) Expr {
+		return apply(&Function{Name: name, Eval: func(a *Arguments) any { return l.matcher.bound(a.Text(0), direction, width) }}, t, l.Pattern)
+	}
+	return bound("like_low", -1), bound("like_high", 1), true
+}
+
+// bound returns a string below or above all those of at most width characters that match.
+func (m matcher) bound(pattern string, direction, width int) string {
+	prefix, whole := m.prefix(pattern)
+	// Where trailing spaces do not count, 'b\t' is like 'b%' but below 'b'.
+	if whole || direction < 0 && !stringOrderOf(m.collation).pads {
+		return m.join(prefix)
+	}
+	for n := len(prefix); n > 0; n-- {
+		if next, ok := m.neighbour(prefix[n-1], direction); ok && direction > 0 {
+			return m.join(append(prefix[:n-1], next))
+		} else if ok {
+			return m.join(append(prefix[:n-1], next, '~'))
+		}
+	}
+	return m.join(prefix) + strings.Repeat(m.join([]rune{m.extreme(direction)}), width)
+}
+
+func (m matcher) join(characters []rune) string {
+	if m.collation != sql.Collation_binary {
+		return string(characters)
+	}
+	raw := make([]byte, len(characters))
+	for i, c := range characters {
+		raw[i] = byte(c)
+	}
+	return string(raw)
+}
+
+// neighbour returns a character that sorts a little before or after r, if it finds one.
+func (m matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
+	if m.collation == sql.Collation_binary {
+		return r + 1, r < math.MaxUint8
+	}
+	weigh := m.collation.Sorter()
+	own, least := int64(uint32(weigh(r))), int64(math.MaxInt64)
+	try := func(c rune) {
+		if distance := (int64(uint32(weigh(c))) - own) * int64(direction); utf8.ValidRune(c) && distance > 0 && distance < least {
+			nearest, least, ok = c, distance, true
+		}
+	}
+	for c := range rune(utf8.RuneSelf) {
+		try(c)
+	}
+	for c := max(r-4, 0); c <= r+4; c++ {
+		try(c)
+	}
+	return nearest, ok
+}
+
+var extremes sync.Map // by collation and direction
+
+// extreme returns the character that sorts first or last.
+func (m matcher) extreme(direction int) rune {
+	key := [2]int{int(m.collation), direction}
+	if m.collation == sql.Collation_binary {
+		return math.MaxUint8
+	} else if known, ok := extremes.Load(key); ok {
+		return known.(rune)
+	}
+	weigh := m.collation.Sorter()
+	best, weight := rune(0), uint32(weigh(0))
+	for c := range rune(unicode.MaxRune + 1) {
+		if w := uint32(weigh(c)); cmp.Compare(w, weight) == direction && utf8.ValidRune(c) {
+			best, weight = c, w
+		}
+	}
+	extremes.Store(key, best)
+	return best
+}
+
+// matcher matches patterns a character at a time, by their weights in a collation.
+type matcher struct {
+	collation sql.CollationID
+	escape    string
+}
+
+// cut splits s after its first character.
+func (m matcher) cut(s string) (first rune, rest string) {
+	if m.collation == sql.Collation_binary {
+		return rune(s[0]), s[1:]
+	}
+	first, size := utf8.DecodeRuneInString(s)
+	return first, s[size:]
+}
+
+const (
+	anyOne  rune = -1
+	anyMany rune = -2
+)
+
+// step is cut for a pattern. An escape at its end stands for itself.
+func (m matcher) step(pattern string) (first rune, rest string) {
+	if after, ok := strings.CutPrefix(pattern, m.escape); ok && m.escape != "" && after != "" && pattern[0] != '%' {
+		return m.cut(after)
+	}
+	switch first, rest = m.cut(pattern); first {
+	case '_':
+		return anyOne, rest
+	case '%':
+		return anyMany, rest
+	}
+	return first, rest
+}
+
+// match goes back only to the latest %: whatever an earlier one could take, so can that.
+func (m matcher) match(ctx *sql.Context, text, pattern string) (bool, error) {
+	weigh := m.collation.Sorter()
+	var retryText, retryPattern string
+	for steps := 1; text != ""; steps++ {
+		if steps%4096 == 0 && ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		if pattern != "" {
+			wanted, restOfPattern := m.step(pattern)
+			if wanted == anyMany {
+				if restOfPattern == "" {
+					return true, nil
+				}
+				pattern, retryText, retryPattern = restOfPattern, text, restOfPattern
+				continue
+			}
+			if r, rest := m.cut(text); wanted == anyOne || wanted == r || weigh(wanted) == weigh(r) {
+				text, pattern = rest, restOfPattern
+				continue
+			}
+		}
+		if retryText == "" {
+			return false, nil
+		}
+		_, retryText = m.cut(retryText)
+		text, pattern = retryText, retryPattern
+	}
+	return strings.TrimLeft(pattern, "%") == "", nil
+}
+
+// prefix returns the first characters of every match, and whether it has no others.
+func (m matcher) prefix(pattern string) (prefix []rune, whole bool) {
+	const enough = 256
+	for pattern != "" && len(prefix) < enough {
+		r, rest := m.step(pattern)
+		if r < 0 {
+			break
+		}
+		prefix, pattern = append(prefix, r), rest
+	}
+	return prefix, pattern == ""
+}

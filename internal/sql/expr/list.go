@@ -1,0 +1,191 @@
+package expr
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// hashedItems is the length from which a constant list is worth hashing.
+const hashedItems = 8
+
+// InList is Operand IN (List...).
+type InList struct {
+	Operand Expr
+	List    []Expr
+	Order   Order
+}
+
+// In returns operand IN (list...). That is an *InList, unless its items compare in different types.
+func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
+	operands := append([]Expr{operand}, list...)
+	if !comparesAlike(operands) {
+		return share(operand, func(operand Expr) (_ Expr, err error) {
+			tests := make([]Expr, len(list))
+			for i := 0; i < len(list) && err == nil; i++ {
+				tests[i], err = b.Compare(Equal, operand, list[i])
+			}
+			return &Or{tests}, err
+		})
+	}
+	order, err := b.align(Equal, operands)
+	if err != nil {
+		return nil, err
+	}
+	if len(list) < hashedItems {
+		for i, e := range operands {
+			operands[i] = steady(e)
+		}
+	}
+	return &InList{operands[0], operands[1:], order}, nil
+}
+
+// comparesAlike reports whether the first operand compares with each other as it does with all.
+func comparesAlike(operands []Expr) bool {
+	broad := func(in domain) domain {
+		return map[domain]domain{asDecimals: asIntegers, asMembers: asStrings, asStrings: asStrings, asFloats: asFloats, asDates: asDates, asSpans: asSpans, asDocuments: asDocuments}[in]
+	}
+	common := broad(domainOf(Equal, operands))
+	var seen [kindOpaque + 1]bool
+	for _, e := range operands[1:] {
+		k := kindOf(e.Type())
+		if k != kindNull && !seen[k] && broad(domainOf(Equal, []Expr{operands[0], e})) != common {
+			return false
+		}
+		seen[k] = true
+	}
+	return true
+}
+
+// hashedList is what an execution knows of a long list.
+type hashedList struct {
+	examined bool
+	keys     map[string]struct{} // nil unless all its items are constant
+	hasNull  bool
+	scratch  []byte
+}
+
+func (in *InList) Eval(env *Env) (any, error) {
+	v, err := in.Operand.Eval(env)
+	if err == nil {
+		v, err = fetch(env, v)
+	}
+	if err != nil || v == nil {
+		return nil, err
+	}
+	if len(in.List) >= hashedItems {
+		hashed := State[hashedList](env, in)
+		if err := hashed.fill(env, in); err != nil {
+			return nil, err
+		} else if hashed.keys != nil {
+			hashed.scratch, err = in.Order.AppendKey(env, hashed.scratch[:0], v)
+			_, found := hashed.keys[string(hashed.scratch)]
+			return membership(found, hashed.hasNull), err
+		}
+	}
+	hasNull := false
+	for _, e := range in.List {
+		item, err := evalBeside(env, e, v)
+		if err != nil {
+			return nil, err
+		} else if item == nil {
+			hasNull = true
+		} else if order, err := in.Order.Compare(env, v, item); err != nil || order == 0 {
+			return truthOf(true), err
+		}
+	}
+	return membership(false, hasNull), nil
+}
+
+func membership(found, hasNull bool) any {
+	if !found && hasNull {
+		return nil
+	}
+	return truthOf(found)
+}
+
+// fill hashes the list the first time, unless its items vary or their keys are too large to keep.
+func (h *hashedList) fill(env *Env, in *InList) error {
+	const mostBytes = 32 << 20
+	if h.examined {
+		return nil
+	}
+	h.examined = true
+	if slices.ContainsFunc(in.List, func(e Expr) bool { return !isConstant(e) }) {
+		return nil
+	}
+	keys, bytes := make(map[string]struct{}, len(in.List)), 0
+	for _, e := range in.List {
+		item, err := e.Eval(env)
+		if err == nil {
+			h.scratch, err = in.Order.AppendKey(env, h.scratch[:0], item)
+		}
+		if bytes += len(h.scratch); err != nil || bytes > mostBytes {
+			return err
+		}
+		keys[string(h.scratch)], h.hasNull = struct{}{}, h.hasNull || item == nil
+	}
+	h.keys = keys
+	env.waitingBytes += int64(bytes)
+	return env.afford(int64(bytes))
+}
+
+func (in *InList) Type() sql.Type   { return truthType }
+func (in *InList) Nullable() bool   { return in.Operand.Nullable() || anyNullable(in.List) }
+func (in *InList) Children() []Expr { return append([]Expr{in.Operand}, in.List...) }
+
+func (in *InList) WithChildren(children []Expr) Expr {
+	return &InList{children[0], children[1:], in.Order}
+}
+
+func (in *InList) String() string {
+	return fmt.Sprintf("(%s in (%s))", in.Operand, spellAll(in.List, ", "))
+}
+
+// Between is Operand BETWEEN Low AND High.
+type Between struct {
+	Operand, Low, High Expr
+	Order              Order
+}
+
+// Between returns a *Between.
+func (b *Builder) Between(operand, low, high Expr) (Expr, error) {
+	operands := []Expr{operand, low, high}
+	order, err := b.align(LessOrEqual, operands)
+	if err != nil {
+		return nil, err
+	}
+	return &Between{operands[0], steady(operands[1]), steady(operands[2]), order}, nil
+}
+
+func (b *Between) Eval(env *Env) (any, error) {
+	v, err := b.Operand.Eval(env)
+	if err != nil || v == nil {
+		return nil, err
+	}
+	var result any = truthOf(true)
+	for i, e := range [...]Expr{b.Low, b.High} {
+		bound, err := evalBeside(env, e, v)
+		if err != nil {
+			return nil, err
+		} else if bound == nil {
+			result = nil
+		} else if order, err := b.Order.Compare(env, v, bound); err != nil || i == 0 && order < 0 || i == 1 && order > 0 {
+			return truthOf(false), err
+		}
+	}
+	return result, nil
+}
+
+func (b *Between) Type() sql.Type   { return truthType }
+func (b *Between) Nullable() bool   { return anyNullable(b.Children()) }
+func (b *Between) Children() []Expr { return []Expr{b.Operand, b.Low, b.High} }
+
+func (b *Between) WithChildren(children []Expr) Expr {
+	return &Between{children[0], children[1], children[2], b.Order}
+}
+
+func (b *Between) String() string {
+	return fmt.Sprintf("(%s between %s and %s)", b.Operand, b.Low, b.High)
+}

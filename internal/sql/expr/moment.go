@@ -1,0 +1,252 @@
+package expr
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// This file reads a value of any type as a date or a TIME.
+
+const day = 24 * time.Hour
+
+var (
+	delimitedMoment = regexp.MustCompile(`^(\d{1,4})[[:punct:]]+(\d\d?)[[:punct:]]+(\d\d?)(?:(?:T|[[:punct:]\s]+)(\d\d?)(?:[[:punct:]]+(\d\d?)(?:[[:punct:]]+(\d\d?)(\.\d*)?([-+]\d\d:\d\d|Z)?)?)?)?(\D|$)`)
+	longMoment      = regexp.MustCompile(`^(\d{4})(\d\d)(\d\d)(?:T?(\d\d)(\d\d)(\d\d)(\.\d*)?())?(\D|$)`)
+	shortMoment     = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d?)(?:T?(\d\d?)(\d\d?)?(\d\d?)?(\.\d*)?())?(\D|$)`)
+
+	delimitedSpan = regexp.MustCompile(`^(-?)(?:(\d{1,9}) +(\d{1,9})(?::(\d+))?|(\d{1,18}):(\d+))(?::(\d+))?(\.\d*)?`)
+	compactSpan   = regexp.MustCompile(`^(-?)(\d{0,18})(\.\d*)?`)
+)
+
+// maxTimeText is as much of a string as is read for a date or a TIME.
+const maxTimeText = 128
+
+// reading is the outcome of reading a value as a date.
+type reading struct {
+	time.Time      // which may be the zero date
+	ok        bool // it is a date
+	timed     bool // it came with a time of day
+	trailing  bool // something else followed it
+}
+
+func isZeroDate(t time.Time) bool { return t.Year() < 0 }
+
+func clockOf(t time.Time) time.Duration { return t.Sub(t.Truncate(day)) }
+
+func (env *Env) now() time.Time { return zone.Of(env.Ctx).Clock(env.Ctx.QueryTime()) }
+
+// spelled returns the text of a value, without an exponent if it is a number.
+func (x value) spelled() (text string) {
+	if doc, ok := x.v.(types.JSONDocument); ok {
+		if inner, ok := doc.Val.(string); ok {
+			x.v = inner
+		}
+	}
+	if kindOf(x.t).isNumber() {
+		text = x.decimal(nil).Text('f')
+	} else {
+		text = strings.Trim(x.text(), blanks)
+	}
+	return text[:min(len(text), maxTimeText)]
+}
+
+func (x value) moment(env *Env) reading {
+	switch v := x.v.(type) {
+	case time.Time:
+		return reading{Time: v, ok: true, timed: kindOf(x.t) != kindDate}
+	case types.Timespan:
+		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
+	}
+	text := x.spelled()
+	if kindOf(x.t).isNumber() {
+		whole, _, _ := strings.Cut(text, ".")
+		widths := []int{len("yymmdd"), len("yyyymmdd"), len("yymmddhhmmss"), len("yyyymmddhhmmss")}
+		i := slices.IndexFunc(widths, func(width int) bool { return len(whole) <= width })
+		if i < 0 || whole[0] == '-' {
+			return reading{}
+		}
+		if text = strings.Repeat("0", widths[i]-len(whole)) + text; i < 2 {
+			text = text[:widths[i]]
+		}
+	}
+	return parseMoment(text, zone.Of(env.Ctx))
+}
+
+func parseMoment(text string, z *zone.Zone) reading {
+	if r, ok := parseUsualMoment(text); ok {
+		return r
+	}
+	var m []string
+	for _, form := range []*regexp.Regexp{longMoment, delimitedMoment, shortMoment} {
+		if m = form.FindStringSubmatch(text); m != nil {
+			break
+		}
+	}
+	if m == nil {
+		return reading{}
+	}
+	r := reading{Time: types.ZeroTime, ok: true, timed: m[4] != "", trailing: m[9] != ""}
+	if strings.Trim(strings.Join(m[1:8], ""), "0.") == "" {
+		return r
+	}
+	year := atoi(m[1])
+	if len(m[1]) == 2 {
+		year = fullYear(year)
+	}
+	r.Time, r.ok = civil(year, atoi(m[2]), atoi(m[3]), atoi(m[4]), atoi(m[5]), atoi(m[6]))
+	r.Time = r.Add(fractionOf(m[7]))
+	if m[8] != "" {
+		offset, _ := time.ParseDuration(strings.Replace(m[8], ":", "h", 1) + "m")
+		if r.Time = r.Add(-offset); z != nil {
+			r.Time = z.Show(r.Time)
+		}
+	}
+	r.ok = r.ok && inRange(r.Time)
+	return r
+}
+
+// parseUsualMoment spares the spellings that drivers send a regular expression.
+func parseUsualMoment(text string) (_ reading, ok bool) {
+	layout := time.DateTime
+	if len(text) == len(time.DateOnly) {
+		layout = time.DateOnly
+	} else if len(text) < len(layout) || len(text) > len(layout)+len(".000000") || strings.Contains(text, ",") {
+		return reading{}, false
+	}
+	t, err := time.Parse(layout, text)
+	return reading{Time: t, ok: true, timed: layout == time.DateTime}, err == nil
+}
+
+func (x value) warnOfDate(env *Env) {
+	env.warn(sqlerr.WrongValue.Number, "Incorrect datetime value: '%.128s'", x.text())
+}
+
+// anyDate is moment, with a warning if the value is no date.
+func (x value) anyDate(env *Env) (time.Time, bool) {
+	r := x.moment(env)
+	if !r.ok {
+		x.warnOfDate(env)
+	} else if r.trailing {
+		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect datetime value: '%.128s'", x.text())
+	}
+	return r.Time, r.ok
+}
+
+// date is anyDate, but does not take the zero date for one.
+func (x value) date(env *Env) (time.Time, bool) {
+	t, ok := x.anyDate(env)
+	if ok && isZeroDate(t) {
+		x.warnOfDate(env)
+		return t, false
+	}
+	return t.UTC(), ok
+}
+
+// hasDate reports whether a value that may be a TIME is a date instead. Text is one only if
+// it is long enough to have both a date and a time.
+func (x value) hasDate(env *Env) bool {
+	if k := kindOf(x.t); k.isTemporal() {
+		return k.hasDate()
+	}
+	whole, _, _ := strings.Cut(x.spelled(), ".")
+	if len(whole) < len("20101112131") || !strings.ContainsAny(whole, " T") && strings.ContainsAny(whole, ":-") {
+		return false
+	}
+	r := x.moment(env)
+	return r.ok && r.timed
+}
+
+// anySpan reads a value as a TIME, which may be out of range.
+func (x value) anySpan(env *Env) (span time.Duration, ok, trailing bool) {
+	if v, isSpan := x.v.(types.Timespan); isSpan {
+		return v.AsTimeDuration(), true, false
+	} else if x.hasDate(env) {
+		r := x.moment(env)
+		return clockOf(r.Time), true, r.trailing
+	}
+	return parseSpan(x.spelled())
+}
+
+// span is anySpan, with a warning and the nearest TIME if the value is not quite one.
+func (x value) span(env *Env) (time.Duration, bool) {
+	span, ok, trailing := x.anySpan(env)
+	if !ok || trailing || span.Abs() > timespan.Max {
+		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect time value: '%.128s'", x.text())
+	}
+	return clampSpan(span), ok
+}
+
+func clampSpan(span time.Duration) time.Duration { return max(min(span, timespan.Max), -timespan.Max) }
+
+func spanValue(span time.Duration) any { return types.Timespan(span.Microseconds()) }
+
+// parseSpan returns the nearest below, and false, if there are over 59 minutes or seconds.
+func parseSpan(text string) (span time.Duration, ok, trailing bool) {
+	var hours, minutes, seconds int
+	m := delimitedSpan.FindStringSubmatch(text)
+	if m != nil {
+		hours, minutes, seconds = 24*atoi(m[2])+atoi(m[3]+m[5]), atoi(m[4]+m[6]), atoi(m[7])
+	} else if m = compactSpan.FindStringSubmatch(text); m[2]+m[3] == "" || len(m[2]) > len("4294967295") {
+		return 0, false, false
+	} else {
+		n := atoi(m[2])
+		hours, minutes, seconds = n/10000, n/100%100, n%100
+	}
+	span = time.Duration(min(hours, 999)) * time.Hour
+	switch {
+	case minutes > 59:
+		span += time.Hour - time.Microsecond
+	case seconds > 59:
+		span += time.Duration(minutes+1)*time.Minute - time.Microsecond
+	default:
+		span, ok = span+time.Duration(minutes*60+seconds)*time.Second+fractionOf(m[len(m)-1]), true
+	}
+	if m[1] != "" {
+		span = -span
+	}
+	return span, ok, len(m[0]) < len(text)
+}
+
+// CheckLiteral refuses a literal such as DATE '2021-02-29'. Its kind is DATE, TIME or DATETIME.
+func CheckLiteral(kind, text string) error {
+	trimmed := value{text, types.LongText}.spelled()
+	r := parseMoment(trimmed, nil)
+	ok := r.ok && !r.trailing
+	if kind == "TIME" {
+		span, isSpan, trailing := parseSpan(trimmed)
+		ok = isSpan && !trailing && span.Abs() <= timespan.Max
+	}
+	if !ok {
+		return sqlerr.WrongLiteral.New("Incorrect %s value: '%.100s'", kind, text)
+	}
+	return nil
+}
+
+func atoi(digits string) int {
+	n, _ := strconv.Atoi(digits)
+	return n
+}
+
+// fractionOf rounds what follows a number of seconds, point included, to microseconds.
+func fractionOf(text string) time.Duration {
+	return (time.Duration(atoi((strings.TrimPrefix(text, ".") + "0000000")[:7])) * 100).Round(time.Microsecond)
+}
+
+func fullYear(twoDigits int) int { return 1970 + (twoDigits+30)%100 }
+
+// civil returns false where time.Date would carry over.
+func civil(year, month, date, hour, minute, second int) (time.Time, bool) {
+	t := time.Date(year, time.Month(month), date, hour, minute, second, 0, time.UTC)
+	return t, t.Month() == time.Month(month) && t.Day() == date && hour < 24 && minute < 60 && second < 60 && inRange(t)
+}
+
+func inRange(t time.Time) bool { return t.Year() >= 0 && t.Year() <= 9999 }

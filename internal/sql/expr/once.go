@@ -1,0 +1,129 @@
+package expr
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// once evaluates its operand at most once in an execution.
+type once struct {
+	operand Expr
+	// automatic says that this is only because the operand is constant, which a replacement may not be.
+	automatic bool
+}
+
+// Once returns an expression that evaluates e at most once in an execution.
+func Once(e Expr) Expr {
+	switch e.(type) {
+	case *Literal, *Param, *once:
+		return e
+	}
+	return &once{operand: e}
+}
+
+// steady saves computing e for each row, if it is constant.
+func steady(e Expr) Expr {
+	if _, done := e.(*once); done || isLeaf(e) || !isConstant(e) {
+		return e
+	}
+	return &once{e, true}
+}
+
+func isLeaf(e Expr) bool {
+	switch e.(type) {
+	case *Literal, *Param, *Column, *placeholder:
+		return true
+	}
+	return false
+}
+
+type remembered struct {
+	v     any
+	known bool
+}
+
+func (o *once) Eval(env *Env) (any, error) {
+	kept := State[remembered](env, o)
+	if !kept.known {
+		v, err := o.operand.Eval(env)
+		if err == nil {
+			_, err = env.keep(v)
+		}
+		if err != nil {
+			return nil, err
+		}
+		*kept = remembered{v, true}
+	}
+	return kept.v, nil
+}
+
+func (o *once) Type() sql.Type             { return o.operand.Type() }
+func (o *once) Nullable() bool             { return o.operand.Nullable() }
+func (o *once) Children() []Expr           { return []Expr{o.operand} }
+func (o *once) String() string             { return o.operand.String() }
+func (o *once) coercibility() coercibility { return levelOf(o.operand) }
+
+func (o *once) WithChildren(children []Expr) Expr {
+	if o.automatic {
+		return steady(children[0])
+	}
+	return Once(children[0])
+}
+
+// shared evaluates an operand that its body mentions several times, as CASE x WHEN does. To
+// repeat the operand instead would repeat its effects, and double the work at each level of nesting.
+type shared struct {
+	operand, body Expr
+	mention       *placeholder
+}
+
+// placeholder stands for the operand in the body.
+type placeholder struct {
+	t     sql.Type
+	level coercibility
+}
+
+func share(operand Expr, build func(operand Expr) (Expr, error)) (Expr, error) {
+	if isLeaf(operand) {
+		return build(operand)
+	}
+	mention := &placeholder{operand.Type(), levelOf(operand)}
+	body, err := build(mention)
+	if err != nil {
+		return nil, err
+	}
+	return &shared{operand, body, mention}, nil
+}
+
+func (s *shared) Eval(env *Env) (any, error) {
+	v, err := s.operand.Eval(env)
+	if err != nil {
+		return nil, err
+	}
+	current := State[any](env, s.mention)
+	*current = v
+	result, err := evalBeside(env, s.body, v)
+	*current = nil
+	return result, err
+}
+
+func (s *shared) Type() sql.Type   { return s.body.Type() }
+func (s *shared) Nullable() bool   { return s.body.Nullable() }
+func (s *shared) Children() []Expr { return []Expr{s.operand, s.body} }
+func (s *shared) WithChildren(children []Expr) Expr {
+	return &shared{children[0], children[1], s.mention}
+}
+func (s *shared) String() string             { return fmt.Sprintf("(%s where it = %s)", s.body, s.operand) }
+func (s *shared) coercibility() coercibility { return levelOf(s.body) }
+
+func (p *placeholder) Eval(env *Env) (any, error) { return *State[any](env, p), nil }
+func (p *placeholder) Type() sql.Type             { return p.t }
+func (p *placeholder) Nullable() bool             { return true }
+func (p *placeholder) Children() []Expr           { return nil }
+func (p *placeholder) WithChildren([]Expr) Expr   { return p }
+func (p *placeholder) String() string             { return "it" }
+func (p *placeholder) coercibility() coercibility { return p.level }
+
+// Volatile keeps a planner from evaluating a part of the body by itself, as if it were a constant.
+func (p *placeholder) Volatile() bool { return true }

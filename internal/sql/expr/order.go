@@ -1,0 +1,231 @@
+package expr
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Order compares values. Two values compare equal exactly when their keys are the same
+// bytes, and keys sort as the values do, with NULL first. No key is a prefix of another,
+// so the keys of several values can be joined, and inverted for a descending order.
+type Order interface {
+	// Compare takes no NULL.
+	Compare(env *Env, a, b any) (int, error)
+	AppendKey(env *Env, dst []byte, v any) ([]byte, error)
+}
+
+// OrderOf returns the order in which ORDER BY, GROUP BY and DISTINCT see values of a type.
+func OrderOf(t sql.Type) Order {
+	switch kindOf(t) {
+	case kindDecimal:
+		return decimalOrder{}
+	case kindFloat:
+		return floatOrder{}
+	case kindText, kindBytes, kindOpaque:
+		return stringOrderOf(collationOf(t))
+	case kindDate, kindMoment, kindSpan:
+		return timeOrder{}
+	case kindJSON:
+		return documentOrder{}
+	}
+	return integerOrder{}
+}
+
+// plainKeys encodes whatever is not a string. It goes by the Go type of the value.
+var plainKeys, _ = sortkey.For(types.Int64)
+
+func errMisordered(order Order, values ...any) error {
+	return sqlerr.Internal.New("%T cannot compare %#.40v", order, values)
+}
+
+// integerOrder takes integers of any width and sign.
+type integerOrder struct{}
+
+func (o integerOrder) Compare(_ *Env, a, b any) (int, error) {
+	x, isX := toInteger(a)
+	y, isY := toInteger(b)
+	if !isX || !isY {
+		return 0, errMisordered(o, a, b)
+	}
+	return x.compare(y), nil
+}
+
+func (o integerOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	if n, ok := toInteger(v); ok && !n.negative {
+		return sortkey.AppendUint(dst, n.abs), nil
+	} else if ok {
+		v = int64(n.bits())
+	} else if v != nil {
+		return nil, errMisordered(o, v)
+	}
+	return plainKeys.Append(env.Ctx, dst, v, 0)
+}
+
+// decimalOrder takes integers too.
+type decimalOrder struct{}
+
+func (decimalOrder) Compare(env *Env, a, b any) (int, error) {
+	if x, ok := toInteger(a); ok {
+		if y, ok := toInteger(b); ok {
+			return x.compare(y), nil
+		}
+	}
+	return value{a, types.Null}.decimal(env).Cmp(value{b, types.Null}.decimal(env)), nil
+}
+
+func (decimalOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	if v != nil {
+		v = value{v, types.Null}.decimal(env)
+	}
+	return plainKeys.Append(env.Ctx, dst, v, 0)
+}
+
+type floatOrder struct{}
+
+func (floatOrder) Compare(env *Env, a, b any) (int, error) {
+	return cmp.Compare(value{a, types.Null}.float(env), value{b, types.Null}.float(env)), nil
+}
+
+func (floatOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	if v != nil {
+		v = value{v, types.Null}.float(env)
+	}
+	return plainKeys.Append(env.Ctx, dst, v, 0)
+}
+
+// timeOrder takes either dates, with or without a time, or TIMEs.
+type timeOrder struct{}
+
+func microseconds(v any) (int64, bool) {
+	if t, ok := v.(time.Time); ok {
+		return t.UnixMicro(), true
+	}
+	span, ok := v.(types.Timespan)
+	return int64(span), ok
+}
+
+func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
+	x, isX := microseconds(a)
+	y, isY := microseconds(b)
+	if !isX || !isY {
+		return 0, errMisordered(o, a, b)
+	}
+	return cmp.Compare(x, y), nil
+}
+
+func (timeOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	return plainKeys.Append(env.Ctx, dst, v, 0)
+}
+
+// stringOrder is that of a collation. It agrees with the keys of an index.
+type stringOrder struct {
+	keys     sortkey.Codec
+	weigh    sql.CollationSorter
+	pads     bool
+	bytewise bool // the weights are in the order of the bytes
+}
+
+var stringOrders sync.Map // by collation
+
+func stringOrderOf(collation sql.CollationID) *stringOrder {
+	known, ok := stringOrders.Load(collation)
+	if !ok {
+		t := stringType(collation, unbounded)
+		o := &stringOrder{weigh: collation.Sorter(), pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
+		o.keys, _ = sortkey.For(t)
+		known, _ = stringOrders.LoadOrStore(collation, o)
+	}
+	return known.(*stringOrder)
+}
+
+func fetchString(env *Env, v any) (string, error) {
+	if s, ok := asString(v); ok {
+		return s, nil
+	}
+	return Text(env, v, types.LongBlob)
+}
+
+func (o *stringOrder) Compare(env *Env, a, b any) (int, error) {
+	x, err := fetchString(env, a)
+	if err != nil {
+		return 0, err
+	}
+	y, err := fetchString(env, b)
+	return o.compare(x, y), err
+}
+
+func (o *stringOrder) compare(x, y string) int {
+	if o.bytewise || x == y {
+		return strings.Compare(x, y)
+	}
+	same := 0 // what they share need not be weighed
+	for same < len(x) && same < len(y) && x[same] == y[same] && x[same] < utf8.RuneSelf {
+		same++
+	}
+	if x, y = x[same:], y[same:]; o.pads {
+		return o.keys.ComparePadded(x, y)
+	}
+	for x != "" && y != "" {
+		first, n := utf8.DecodeRuneInString(x)
+		second, m := utf8.DecodeRuneInString(y)
+		if first != second {
+			if order := cmp.Compare(uint32(o.weigh(first)), uint32(o.weigh(second))); order != 0 {
+				return order
+			}
+		}
+		x, y = x[n:], y[m:]
+	}
+	return cmp.Compare(len(x), len(y))
+}
+
+func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	if v == nil {
+		return append(dst, sortkey.BelowNull...), nil
+	}
+	text, err := fetchString(env, v)
+	if err == nil {
+		err = env.afford(3 * int64(len(text)))
+	}
+	if err != nil {
+		return nil, err
+	} else if _, ok := v.(string); !ok {
+		v = text
+	}
+	return o.keys.Append(env.Ctx, dst, v, 0)
+}
+
+type documentOrder struct{}
+
+func (o documentOrder) Compare(env *Env, a, b any) (int, error) {
+	x, err := o.AppendKey(env, nil, a)
+	if err != nil {
+		return 0, err
+	}
+	y, err := o.AppendKey(env, nil, b)
+	return bytes.Compare(x, y), err
+}
+
+func (o documentOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	v, err := fetch(env, v)
+	if err == nil {
+		err = env.afford(ValueBytes(v))
+	}
+	if err != nil || v == nil {
+		return append(dst, sortkey.BelowNull...), err
+	}
+	if doc, ok := v.(types.JSONDocument); ok {
+		v = doc.Val
+	}
+	return document.AppendKey(append(dst, sortkey.AboveNull...), v), nil
+}

@@ -1,0 +1,237 @@
+package expr
+
+import (
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Go's regexp does the matching, in linear time. Its classes are ASCII and its positions are
+// bytes, so patterns and positions are translated, and what it would match differently is refused.
+
+var regexpFunctions = []*Function{
+	{"regexp_like", "SS[s", compared, truthValued, nil, searching(2, (*searcher).like)},
+	{"regexp_instr", "SS[iiis", compared, 0, nil, searching(5, (*searcher).position)},
+	{"regexp_substr", "SS[iis", joined, MayBeNull, nil, searching(4, (*searcher).substring)},
+	{"regexp_replace", "SSs[iis", longText, 0, nil, searching(5, (*searcher).replace)},
+}
+
+const (
+	// These bound the memory and the time that a call takes, since Go's matcher cannot be interrupted.
+	maxPatternBytes = 64 << 10
+	maxOccurrence   = 1 << 20
+	maxRegexpSteps  = 1 << 33
+
+	// compiledBytes is the most that one byte of a pattern becomes, as in \w{1000}. Go stops at compiledLimit.
+	compiledBytes = 32 << 10
+	compiledLimit = 256 << 20
+)
+
+var errRegexpTimeout = sqlerr.Code{Number: 3699, State: "HY000"}
+
+// searching gives a function the searcher that it keeps for one execution.
+func searching(flagsAt int, eval func(*searcher, *Arguments) any) func(*Arguments) any {
+	return func(a *Arguments) any {
+		s := State[searcher](a.Env, a.call)
+		s.flagsAt, s.tests = flagsAt, a.call.f.Traits&truthValued != 0
+		s.ignoreCase = strings.HasSuffix(a.call.collation.Name(), "_ci")
+		return eval(s, a)
+	}
+}
+
+var (
+	errRegexp        = sqlerr.Code{Number: 3685, State: "HY000"}
+	errRegexpIndex   = sqlerr.Code{Number: 3686, State: "HY000"}
+	regexpToken      = regexp.MustCompile(`(?s)\\Q.*?(?:\\E|$)|\\[pPx]\{[^}]*\}|\\.|\[:[a-z]+:\]|\[\^?\]?|\(\?[a-z-]+|.`)
+	replacementToken = regexp.MustCompile(`(?s)\\.|\$\d?|[^\\$]+`)
+)
+
+// classes are as ICU has them, which MySQL uses.
+var classes = map[string]string{
+	`\w`: `\pL\pM\p{Nd}\p{Pc}`, `\d`: `\p{Nd}`, `\s`: `\t-\r\x85\pZ`,
+	"[:alpha:]": `\pL`, "[:alnum:]": `\pL\p{Nd}`, "[:digit:]": `\p{Nd}`, "[:upper:]": `\p{Lu}`, "[:lower:]": `\p{Ll}`, "[:punct:]": `\pP`,
+	"[:space:]": `\t-\r\x85\pZ`, "[:blank:]": `\t\p{Zs}`, "[:word:]": `\pL\pM\p{Nd}\p{Pc}`, "[:graph:]": `\pL\pM\pN\pP\pS`, "[:print:]": `\pL\pM\pN\pP\pS\p{Zs}`,
+}
+
+// searcher is one of the REGEXP functions, with the pattern that it last compiled.
+type searcher struct {
+	flagsAt    int // which argument has them, if the call has that many
+	ignoreCase bool
+	tests      bool // it tells only whether there is a match
+
+	source, flags string
+	compiled      *regexp.Regexp
+	steps         int64 // for each byte of a text, at most
+	looksBack     bool  // it has ^ or \b
+	asciiOnly     bool  // it has something that Go knows only for ASCII
+	seeksEnd      bool  // it has $, which ICU also finds before a last line break
+}
+
+func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
+	if s.compiled != nil && source == s.source && flags == s.flags {
+		return nil
+	}
+	*s = searcher{flagsAt: s.flagsAt, ignoreCase: s.ignoreCase, tests: s.tests, source: source, flags: flags}
+	if source == "" || len(source) > maxPatternBytes || strings.Trim(flags, "cimnu") != "" {
+		return errRegexp.New("Illegal argument to a regular expression")
+	}
+	if err := a.Env.afford(min(int64(len(source))*compiledBytes, compiledLimit)); err != nil {
+		return err
+	}
+	var pattern strings.Builder
+	if last := strings.LastIndexAny(flags, "ci"); last < 0 && s.ignoreCase || last >= 0 && flags[last] == 'i' {
+		pattern.WriteString("(?i)")
+	}
+	if strings.Contains(flags, "m") {
+		pattern.WriteString("(?m)")
+	}
+	inSet := false
+	for _, token := range regexpToken.FindAllString(source, -1) {
+		pattern.WriteString(s.translate(token, inSet))
+		inSet = inSet && token != "]" || !inSet && token[0] == '[' && classes[token] == ""
+	}
+	if s.compiled, err = regexp.Compile(pattern.String()); err != nil {
+		return errRegexp.New("The regular expression is invalid, or not supported: %.200s", err)
+	}
+	parsed, _ := syntax.Parse(pattern.String(), syntax.Perl)
+	s.steps = countSteps(parsed)
+	return nil
+}
+
+func (s *searcher) translate(token string, inSet bool) string {
+	opposite := classes[strings.ToLower(token)]
+	switch class := classes[token]; {
+	case class != "" && inSet:
+		return class
+	case class != "":
+		return "[" + class + "]"
+	case opposite != "" && !inSet:
+		return "[^" + opposite + "]"
+	case opposite != "":
+		s.asciiOnly = true
+	case inSet:
+	case token == `\b`, token == `\B`:
+		s.asciiOnly, s.looksBack = true, true
+	case token == "^", token == `\A`:
+		s.looksBack = true
+	case token == "$" && s.tests:
+		return `(?:$|\r?\n\z)`
+	case token == "$":
+		s.seeksEnd = !strings.Contains(s.flags, "m")
+	case token == "." && (strings.Contains(s.flags, "n") || strings.Contains(s.source, "(?s")):
+		return `(?s:.)`
+	case token == "." && !strings.Contains(s.flags, "u"):
+		return `[^\n-\r\x85\x{2028}\x{2029}]`
+	}
+	return token
+}
+
+// begin returns the text, split at the given position. It refuses what Go would match differently.
+func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bool) {
+	text, flags := a.Text(0), ""
+	if s.flagsAt < len(a.values) {
+		flags = a.Text(s.flagsAt)
+	}
+	length := utf8.RuneCountInString(text)
+	switch err := s.compile(a, a.Text(1), flags); {
+	case err != nil:
+		a.Fail(err)
+	case !utf8.ValidString(text):
+		a.Fail(errRegexp.New("A regular expression cannot search bytes that are not UTF-8"))
+	case s.steps*int64(len(text)) > maxRegexpSteps:
+		a.Fail(errRegexpTimeout.New("Timeout exceeded in regular expression match"))
+	case position < 1 || position > max(length, 1):
+		a.Fail(errRegexpIndex.New("Index out of bounds in regular expression search"))
+	case s.asciiOnly && length < len(text), s.looksBack && position > 1, s.seeksEnd && strings.HasSuffix(text, "\n"):
+		a.Fail(sqlerr.Unsupported.New(`Not supported in a regular expression: \b on text that is not ASCII, ^ or \b after a position, and where $ is before a last line break`))
+	case position == 1:
+		return "", text, true
+	default:
+		before = text[:offsetOf(text, position-1, false)]
+		return before, text[len(before):], true
+	}
+	return "", "", false
+}
+
+// occurrence returns where the nth match is, or nil.
+func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
+	if min(n, len(text))*(s.compiled.NumSubexp()+1) > maxOccurrence {
+		a.Fail(sqlerr.Unsupported.New("The occurrence of a regular expression is too large"))
+	} else if all := s.compiled.FindAllStringSubmatchIndex(text, max(n, 1)); len(all) >= max(n, 1) {
+		return all[len(all)-1]
+	}
+	return nil
+}
+
+func (s *searcher) like(a *Arguments) any {
+	if _, text, ok := s.begin(a, 1); ok && s.compiled.MatchString(text) {
+		return int64(1)
+	}
+	return int64(0)
+}
+
+func (s *searcher) position(a *Arguments) any {
+	before, text, ok := s.begin(a, a.count(2, 1))
+	if end := a.count(4, 0); end != 0 && end != 1 {
+		a.Fail(errRegexp.New("The return option of REGEXP_INSTR must be 0 or 1"))
+	} else if ok {
+		if match := s.occurrence(a, text, a.count(3, 1)); match != nil {
+			return int64(utf8.RuneCountInString(before) + utf8.RuneCountInString(text[:match[end]]) + 1)
+		}
+	}
+	return int64(0)
+}
+
+func (s *searcher) substring(a *Arguments) any {
+	if _, text, ok := s.begin(a, a.count(2, 1)); ok {
+		if match := s.occurrence(a, text, a.count(3, 1)); match != nil {
+			return detach(text[match[0]:match[1]], text)
+		}
+	}
+	return nil
+}
+
+func (s *searcher) replace(a *Arguments) any {
+	before, text, ok := s.begin(a, a.count(3, 1))
+	if !ok || text == "" || !a.reserve(4*a.size(2)) {
+		return before
+	}
+	groups := 0
+	template := replacementToken.ReplaceAllStringFunc(a.Text(2), func(token string) string {
+		if token[0] != '$' {
+			return strings.ReplaceAll(strings.TrimPrefix(token, `\`), "$", "$$")
+		} else if token == "$" || atoi(token[1:]) > s.compiled.NumSubexp() || s.compiled.NumSubexp() > 9 {
+			a.Fail(errRegexpIndex.New("The replacement names a group that is not there, or one of more than nine"))
+		}
+		groups++
+		return "${" + token[1:] + "}"
+	})
+	// Matches do not overlap, so each mention of a group copies the text at most once in all.
+	n, matches := a.count(4, 0), 1
+	if n == 0 && (len(text)+1)*len(template) > smallBytes {
+		s.compiled.ReplaceAllStringFunc(text, func(string) string { matches++; return "" })
+	}
+	if !a.reserve(int64(len(before) + len(text)*(1+groups) + matches*len(template))) {
+		return nil
+	} else if n == 0 {
+		return before + s.compiled.ReplaceAllString(text, template)
+	} else if match := s.occurrence(a, text, n); match != nil {
+		return before + text[:match[0]] + string(s.compiled.ExpandString(nil, template, text, match)) + text[match[1]:]
+	}
+	return before + text
+}
+
+// countSteps returns about how many instructions a pattern compiles to.
+func countSteps(re *syntax.Regexp) int64 {
+	steps := int64(1)
+	for _, sub := range re.Sub {
+		steps += countSteps(sub)
+	}
+	if re.Op == syntax.OpLiteral {
+		return int64(len(re.Rune))
+	}
+	return steps * int64(max(re.Min, re.Max, 1))
+}

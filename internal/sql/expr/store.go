@@ -1,0 +1,371 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+var (
+	errOutOfRange = sqlerr.Code{Number: 1264, State: "22003"}
+	errTruncated  = sqlerr.Code{Number: 1265, State: "01000"}
+	errTooLong    = sqlerr.Code{Number: 1406, State: "22001"}
+)
+
+// Misfit says why a value had to be changed in order to be stored.
+type Misfit struct {
+	code    sqlerr.Code
+	problem string
+}
+
+func (m *Misfit) Error() string { return m.problem }
+
+// At returns the MySQL error for a misfit in a column and a row, counted from 1.
+func (m *Misfit) At(column string, row int) error {
+	return m.code.New("%s for column '%s' at row %d", m.problem, column, row)
+}
+
+// Warn gives the warning that stands for that error with IGNORE, or outside strict mode.
+func (m *Misfit) Warn(env *Env, column string, row int) {
+	if m.code == errTooLong {
+		m = truncated
+	}
+	if env.warnings < maxWarnings {
+		env.warnings++
+		env.Ctx.Warn(m.code.Number, "%s for column '%s' at row %d", m.problem, column, row)
+	}
+}
+
+var (
+	outOfRange = &Misfit{errOutOfRange, "Out of range value"}
+	truncated  = &Misfit{errTruncated, "Data truncated"}
+	tooLong    = &Misfit{errTooLong, "Data too long"}
+)
+
+func incorrect(code sqlerr.Code, what string, x value) *Misfit {
+	return &Misfit{code, fmt.Sprintf("Incorrect %s value: '%.128s'", what, x.text())}
+}
+
+func unless(fits bool, misfit *Misfit) *Misfit {
+	if fits {
+		return nil
+	}
+	return misfit
+}
+
+// Store converts a value of one type for a column or a variable of another, by MySQL's rules of
+// assignment. If the value does not fit, it returns the nearest that does, together with a
+// *Misfit, and the caller decides between an error and a warning. A large value that needs no
+// conversion is not fetched.
+func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
+	if large, ok := v.(sql.AnyWrapper); v == nil || ok && fitsUnread(large, from, to) {
+		return v, nil
+	}
+	if v, err = fetch(env, v); err != nil {
+		return nil, err
+	}
+	x := value{v, from}
+	var misfit *Misfit
+	switch kindOf(to) {
+	case kindSigned, kindUnsigned:
+		v, misfit = x.storeInteger(to)
+	case kindDecimal:
+		v, misfit = x.storeDecimal(to.(sql.DecimalType))
+	case kindFloat:
+		v, misfit = x.storeFloat(to)
+	case kindYear:
+		v, misfit = x.storeYear(env)
+	case kindBit:
+		v, misfit = x.storeBit(to)
+	case kindText, kindBytes:
+		return x.storeString(env, to.(sql.StringType))
+	case kindEnum, kindSet:
+		v, misfit = x.storeMember(to)
+	case kindDate, kindMoment:
+		v, misfit = x.storeMoment(env, to)
+	case kindSpan:
+		v, misfit = x.storeSpan(env, to)
+	case kindJSON:
+		return x.storeDocument(env)
+	case kindOpaque:
+		v, _, err = to.Convert(env.Ctx, v)
+	}
+	if misfit != nil {
+		return v, misfit
+	}
+	return v, err
+}
+
+func fitsUnread(large sql.AnyWrapper, from, to sql.Type) bool {
+	if kindOf(from) != kindOf(to) {
+		return false
+	} else if kindOf(to) == kindJSON {
+		return true
+	}
+	charset := collationOf(to).CharacterSet()
+	return types.IsTextBlob(to) && large.MaxByteLength() <= to.(sql.StringType).MaxByteLength() &&
+		(charset == sql.CharacterSet_utf8mb4 || charset == collationOf(from).CharacterSet())
+}
+
+// storedNumber returns x as a number, and what is wrong with it if it is a string that is not quite one.
+func (x value) storedNumber(what string) (value, *Misfit) {
+	n := value{x.number(), types.Null}
+	text, isText := n.v.(string)
+	if !isText {
+		return n, nil
+	}
+	number, rest := cutNumber(text)
+	if n.v = number; number == "" {
+		return n, incorrect(sqlerr.WrongString, what, x)
+	}
+	return n, unless(rest == "", truncated)
+}
+
+func (x value) storedWhole() (n integer, fits bool, misfit *Misfit) {
+	if n, ok := toInteger(x.v); ok {
+		return n, true, nil
+	}
+	x, misfit = x.storedNumber("integer")
+	if _, isText := x.v.(string); isText {
+		x.v = x.decimal(nil)
+	}
+	n, fits = x.whole(nil)
+	return n, fits, misfit
+}
+
+func (x value) storeInteger(to sql.Type) (any, *Misfit) {
+	n, fits, misfit := x.storedWhole()
+	n, inRange := n.clamp(integerBits(to), kindOf(to) == kindUnsigned)
+	if !fits || !inRange {
+		misfit = outOfRange
+	}
+	switch b := n.bits(); to.Type() {
+	case sqltypes.Int8:
+		return int8(b), misfit
+	case sqltypes.Uint8:
+		return uint8(b), misfit
+	case sqltypes.Int16:
+		return int16(b), misfit
+	case sqltypes.Uint16:
+		return uint16(b), misfit
+	case sqltypes.Int24, sqltypes.Int32:
+		return int32(b), misfit
+	case sqltypes.Uint24, sqltypes.Uint32:
+		return uint32(b), misfit
+	case sqltypes.Int64:
+		return int64(b), misfit
+	}
+	return n.abs, misfit
+}
+
+func (x value) storeDecimal(to sql.DecimalType) (any, *Misfit) {
+	n, misfit := x.storedNumber("decimal")
+	if misfit == truncated {
+		misfit = incorrect(sqlerr.WrongString, "decimal", x)
+	}
+	d, fits := fitDecimal(n.decimal(nil), to)
+	return d, cmp.Or(unless(fits, outOfRange), misfit)
+}
+
+func (x value) storeFloat(to sql.Type) (any, *Misfit) {
+	n, misfit := x.storedNumber("double")
+	if text, ok := n.v.(string); ok && misfit == nil {
+		_, err := strconv.ParseFloat(text, 64)
+		misfit = unless(err == nil, outOfRange)
+	}
+	f := n.float(nil)
+	if to.Type() == sqltypes.Float64 {
+		return f, misfit
+	}
+	return float32(max(min(f, math.MaxFloat32), -math.MaxFloat32)), cmp.Or(unless(math.Abs(f) <= math.MaxFloat32, outOfRange), misfit)
+}
+
+func (x value) storeYear(env *Env) (any, *Misfit) {
+	if kindOf(x.t).isTemporal() {
+		x = value{max(x.moment(env).Year(), 0), types.Int64}
+	}
+	n, _, misfit := x.storedWhole()
+	text, isText := x.number().(string)
+	switch {
+	case misfit != nil && misfit != truncated, n.abs == 0 && (!isText || len(text) == len("0000")):
+		return int16(0), misfit
+	case !n.negative && n.abs < 100:
+		return int16(fullYear(int(n.abs))), misfit
+	case n.negative || n.abs < 1901 || n.abs > 2155:
+		return int16(0), outOfRange
+	}
+	return int16(n.abs), misfit
+}
+
+func (x value) storeBit(to sql.Type) (any, *Misfit) {
+	var n uint64
+	var fits bool
+	if raw, ok := asString(x.v); ok {
+		n, fits = bigEndian(raw), len(strings.TrimLeft(raw, "\x00")) <= 8
+	} else {
+		var whole integer
+		whole, fits, _ = x.storedWhole()
+		n = whole.bits()
+	}
+	if largest := uint64(math.MaxUint64) >> (64 - integerBits(to)); !fits || n > largest {
+		return largest, tooLong
+	}
+	return n, nil
+}
+
+func (x value) storeString(env *Env, to sql.StringType) (any, error) {
+	text, err := Text(env, x.v, x.t)
+	if err != nil {
+		return nil, err
+	} else if kindOf(to) == kindBytes {
+		if kindOf(x.t) == kindText && types.IsTextOnly(x.t) && collationOf(x.t).CharacterSet() != sql.CharacterSet_utf8mb3 {
+			text = x.raw()
+		}
+		return storeBytes(text, to)
+	}
+	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
+		text = d.Text('f')
+	}
+	text, misfit := storedCharacters(text, kindOf(x.t) == kindBytes, to.CharacterSet())
+	end := len(text)
+	if !types.IsTextBlob(to) {
+		end = offsetOf(text, int(to.MaxCharacterLength()), false)
+	} else if int64(end) > to.MaxByteLength() {
+		end = len(wholeCharacters(text, int(to.MaxByteLength())))
+	}
+	// MySQL drops the spaces that do not fit, and the places of a quotient.
+	if strings.TrimRight(text[end:], " ") != "" && !(hasHiddenPlaces(x.t) && end >= len(x.text())) {
+		misfit = cmp.Or(misfit, tooLong)
+	}
+	if text = text[:end]; to.Type() == sqltypes.Char {
+		text = strings.TrimRight(text, " ")
+	}
+	if misfit != nil {
+		return text, misfit
+	}
+	return text, nil
+}
+
+// wholeCharacters cuts text to at most so many bytes, without splitting a character.
+func wholeCharacters(text string, bytes int) string {
+	for bytes > 0 && bytes < len(text) && !utf8.RuneStart(text[bytes]) {
+		bytes--
+	}
+	return text[:min(bytes, len(text))]
+}
+
+// storedCharacters returns as much of text as is valid, with ? for what the character set lacks.
+func storedCharacters(text string, isBytes bool, charset sql.CharacterSetID) (string, *Misfit) {
+	if isBytes && charset != sql.CharacterSet_utf8mb4 {
+		if decoded, ok := decodeFrom(charset, text); ok {
+			text = decoded
+		}
+	}
+	var misfit *Misfit
+	if !utf8.ValidString(text) {
+		valid := len(types.TruncateInvalidUTF8(asBytes(text)))
+		shown := strings.ReplaceAll(fmt.Sprintf(" % .6X", text[valid:]), " ", `\x`)
+		text, misfit = text[:valid], &Misfit{sqlerr.WrongString, "Incorrect string value: '" + shown + "'"}
+	}
+	text, lacked := narrow(charset, text)
+	if lacked != 0 {
+		misfit = &Misfit{sqlerr.WrongString, fmt.Sprintf("Incorrect string value: %U, which %s lacks,", lacked, charset.Name())}
+	}
+	return text, misfit
+}
+
+func storeBytes(raw string, to sql.StringType) (any, error) {
+	switch width := to.MaxByteLength(); {
+	case int64(len(raw)) > width:
+		return asBytes(raw[:width]), tooLong
+	case to.Type() == sqltypes.Binary:
+		raw += strings.Repeat("\x00", int(width)-len(raw))
+	}
+	return asBytes(raw), nil
+}
+
+func (x value) storeMember(to sql.Type) (any, *Misfit) {
+	var n uint64
+	var found bool
+	count := len(to.(interface{ Values() []string }).Values())
+	largest := uint64(math.MaxUint64) >> (64 - min(count, 64))
+	if kindOf(to) == kindEnum {
+		largest = uint64(count)
+	}
+	if x.t.Equals(to) || kindOf(x.t).isNumber() {
+		whole, _, _ := x.storedWhole()
+		n = whole.bits()
+		found = n <= largest && (n > 0 || kindOf(to) == kindSet || x.t.Equals(to))
+	} else if n, found = findMembers(x.text(), to); !found {
+		if number, err := strconv.ParseUint(x.text(), 10, 64); err == nil && number <= largest && (number > 0 || kindOf(to) == kindSet) {
+			n, found = number, true
+		}
+	}
+	if kindOf(to) == kindSet {
+		return n & largest, unless(found, truncated)
+	} else if !found {
+		return uint16(0), truncated
+	}
+	return uint16(n), nil
+}
+
+func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
+	r := x.moment(env)
+	t := roundMoment(r.Time, to)
+	fits := r.ok && !r.trailing
+	switch {
+	case !r.ok, t.Year() > 9999:
+		t, fits = types.ZeroTime, false
+	case isZeroDate(t):
+		mode := sql.LoadSqlMode(env.Ctx)
+		fits = fits && !mode.ModeEnabled("NO_ZERO_DATE") && !mode.ModeEnabled(sql.Traditional)
+	case to.Type() == sqltypes.Timestamp:
+		if seconds := zone.Of(env.Ctx).Instant(t).Unix(); seconds < 1 || seconds > math.MaxInt32 {
+			t, fits = types.ZeroTime, false
+		}
+	}
+	if fits {
+		return t, nil
+	} else if kindOf(to) == kindDate {
+		return t, incorrect(sqlerr.WrongValue, "date", x)
+	}
+	return t, incorrect(sqlerr.WrongValue, "datetime", x)
+}
+
+func (x value) storeSpan(env *Env, to sql.Type) (any, *Misfit) {
+	span, ok, trailing := x.anySpan(env)
+	if !ok {
+		span = 0
+	}
+	span = span.Round(timespan.Of(scaleOf(to)).Unit())
+	if !ok || trailing || span.Abs() > timespan.Max {
+		return spanValue(clampSpan(span)), incorrect(sqlerr.WrongValue, "time", x)
+	}
+	return spanValue(span), nil
+}
+
+var errInvalidDocument = sqlerr.Code{Number: 3140, State: "22032"}
+
+func (x value) storeDocument(env *Env) (any, error) {
+	text, isText := asString(x.v)
+	if !isText {
+		return types.JSONDocument{Val: x.member(false)}, nil
+	}
+	doc, ok, err := parseDocument(env, text)
+	if err == nil && !ok {
+		err = errInvalidDocument.New("Invalid JSON text: '%.100s'", text)
+	}
+	return types.JSONDocument{Val: doc}, err
+}

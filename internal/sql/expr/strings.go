@@ -1,0 +1,433 @@
+package expr
+
+import (
+	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// textOf is the Result of a string that is made from the arguments marked S. It is given the sum of their widths.
+func textOf(width func(d *draft, sum int) int) Result {
+	return Result{"text, or binary", func(d *draft) sql.Type {
+		sum := 0
+		for _, e := range d.strings() {
+			if d.collation == sql.Collation_binary {
+				sum += widthOf(e) * int(collationOf(e.Type()).CharacterSet().MaxLength())
+			} else {
+				sum += widthOf(e)
+			}
+		}
+		return stringType(d.collation, width(d, min(sum, unbounded)))
+	}}
+}
+
+func scaledBy(factor int) Result {
+	return textOf(func(_ *draft, sum int) int { return factor*sum + 4*(factor-1) })
+}
+
+// countedBy is for a string whose width is an argument, or so many times that of its parts.
+// The value of a Param is not worth a plan of its own.
+func countedBy(i int, repeats bool) Result {
+	return textOf(func(d *draft, sum int) int {
+		l, ok := d.args[i].(*Literal)
+		if !ok || l.Value == nil {
+			return unbounded
+		} else if repeats {
+			return sum * value{l.Value, l.T}.count(nil)
+		}
+		return value{l.Value, l.T}.count(nil)
+	})
+}
+
+var (
+	joined   = scaledBy(1)
+	longText = textOf(func(*draft, int) int { return unbounded })
+
+	// compared is the Result of a function that compares its strings, and returns an integer.
+	compared = Result{"BIGINT", func(d *draft) sql.Type {
+		_, d.err = d.b.comparingCollation(d.name(), d.strings()...)
+		return types.Int64
+	}}
+)
+
+var stringFunctions = []*Function{
+	{"length octet_length", "s", toInt64, lazy, nil, func(a *Arguments) any { return byteLength(a) }},
+	{"bit_length", "s", toInt64, lazy, nil, func(a *Arguments) any { return 8 * byteLength(a) }},
+	{"char_length character_length", "S", toInt64, 0, nil, func(a *Arguments) any { return int64(a.length(a.Text(0))) }},
+	{"concat", "S*", joined, 0, times(1), func(a *Arguments) any { return joinTexts(a, 0, "") }},
+	{"concat_ws", "SS*", textOf(func(d *draft, sum int) int { return sum + (len(d.args)-3)*widthOf(d.args[0]) }), TakesNull | MayBeNull,
+		func(a *Arguments) int64 { return times(1)(a) + a.size(0)*int64(len(a.values)-3) }, concatWithSeparator},
+	{"upper ucase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Uppercase)},
+	{"lower lcase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Lowercase)},
+	{"left", "Si", joined, 0, nil, func(a *Arguments) any { return a.slice(a.Text(0), 0, a.count(1, 0)) }},
+	{"right", "Si", joined, 0, nil, right},
+	{"substring substr mid", "Si[i", joined, 0, nil, substring},
+	{"substring_index", "Ssi", joined, 0, nil, substringIndex},
+	{"ltrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimLeft(a.Text(0), " ") }},
+	{"rtrim", "S", joined, 0, nil, func(a *Arguments) any { return strings.TrimRight(a.Text(0), " ") }},
+	{"trim", "S[s", joined, 0, nil, trimmer(true, true)},
+	{"insert", "SiiS", joined, 0, times(1), insert},
+	{"replace", "SSS", textOf(func(d *draft, _ int) int { return widthOf(d.args[0]) * max(widthOf(d.args[2]), 1) * 4 }), 0, nil, replace},
+	{"reverse", "S", joined, 0, times(1), reverse},
+	{"repeat", "Si", countedBy(1, true), 0, nil, func(a *Arguments) any { return a.repeat(a.Text(0), a.count(1, 0)) }},
+	{"space", "i", countedBy(0, false), 0, nil, func(a *Arguments) any { return a.repeat(" ", a.count(0, 0)) }},
+	{"lpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) any { return pad(a, true) }},
+	{"rpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) any { return pad(a, false) }},
+	{"locate", "SS[i", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(1), a.Text(0), a.count(2, 1)) }},
+	{"instr", "SS", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(0), a.Text(1), 1) }},
+	{"strcmp", "SS", compared, 0, nil, func(a *Arguments) any { return int64(stringOrderOf(a.call.collation).compare(a.Text(0), a.Text(1))) }},
+	{"find_in_set", "SS", compared, 0, nil, findInSet},
+	{"field", "SS*", compared, TakesNull, nil, field},
+	{"elt", "iS*", joined, TakesNull | MayBeNull, nil, elt},
+	{"make_set", "iS*", textOf(func(d *draft, sum int) int { return sum + len(d.args) }), TakesNull | MayBeNull, times(1), makeSet},
+	{"export_set", "iSS[Si", scaledBy(64), 0, times(64), exportSet},
+	{"quote", "S", scaledBy(2), TakesNull, times(2), quote},
+	{"soundex", "S", scaledBy(2), 0, times(5), soundex},
+}
+
+// Trim returns TRIM(LEADING unwanted FROM text), or TRAILING, or both.
+func (b *Builder) Trim(text, unwanted Expr, leading, trailing bool) (Expr, error) {
+	name := "trim"
+	if !trailing {
+		name = "trim_leading"
+	} else if !leading {
+		name = "trim_trailing"
+	}
+	return b.build(&Function{name, "Ss", joined, 0, nil, trimmer(leading, trailing)}, text, unwanted)
+}
+
+func byteLength(a *Arguments) int64 {
+	charset := collationOf(a.at(0).t).CharacterSet()
+	asStored := charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_utf8mb3 || charset == sql.CharacterSet_binary
+	if large, ok := a.values[0].(sql.AnyWrapper); ok && large.IsExactLength() && asStored {
+		return large.MaxByteLength()
+	}
+	v, err := fetch(a.Env, a.values[0])
+	if a.values[0] = v; err != nil {
+		a.Fail(err)
+		return 0
+	}
+	return int64(len(a.raw(0)))
+}
+
+// offsetOf returns where the character numbered n begins, or the end of a text that has no more.
+func offsetOf(text string, n int, binary bool) int {
+	if n >= len(text) || binary {
+		return min(n, len(text))
+	}
+	for offset := range text {
+		if n--; n < 0 {
+			return offset
+		}
+	}
+	return len(text)
+}
+
+func (a *Arguments) isBinary() bool { return a.call.collation == sql.Collation_binary }
+
+// length counts characters, or bytes if the call's strings are binary.
+func (a *Arguments) length(text string) int {
+	if a.isBinary() {
+		return len(text)
+	}
+	return utf8.RuneCountInString(text)
+}
+
+// slice returns up to n characters from start. A small part of a large string is copied, or it would pin the whole.
+func (a *Arguments) slice(text string, start, n int) string {
+	if start < 0 || n <= 0 {
+		return ""
+	}
+	part := text[offsetOf(text, start, a.isBinary()):]
+	return detach(part[:offsetOf(part, n, a.isBinary())], text)
+}
+
+func detach(part, whole string) string {
+	if len(whole) > 1024 && len(part) < len(whole)/2 {
+		return strings.Clone(part)
+	}
+	return part
+}
+
+func (a *Arguments) repeat(text string, n int) string {
+	if n <= 0 || !a.reserve(int64(len(text))*int64(n)) {
+		return ""
+	}
+	return strings.Repeat(text, n)
+}
+
+func concatWithSeparator(a *Arguments) any {
+	if a.values[0] == nil {
+		return nil
+	}
+	return joinTexts(a, 1, a.Text(0))
+}
+
+func changeCase(change func(encodings.Encoder, string) string) func(*Arguments) any {
+	return func(a *Arguments) any {
+		if a.isBinary() {
+			return a.Text(0)
+		}
+		return change(a.call.collation.CharacterSet().Encoder(), a.Text(0))
+	}
+}
+
+func right(a *Arguments) any {
+	text, n := a.Text(0), a.count(1, 0)
+	return a.slice(text, max(a.length(text)-n, 0), n)
+}
+
+func substring(a *Arguments) any {
+	text, start := a.Text(0), a.count(1, 0)
+	if start < 0 {
+		start += a.length(text) + 1
+	}
+	return a.slice(text, start-1, a.count(2, math.MaxInt32))
+}
+
+func trimmer(leading, trailing bool) func(*Arguments) any {
+	return func(a *Arguments) any {
+		text, unwanted := a.Text(0), " "
+		if len(a.values) > 1 {
+			unwanted = a.Text(1)
+		}
+		for leading && unwanted != "" && strings.HasPrefix(text, unwanted) {
+			text = text[len(unwanted):]
+		}
+		for trailing && unwanted != "" && strings.HasSuffix(text, unwanted) {
+			text = text[:len(text)-len(unwanted)]
+		}
+		return text
+	}
+}
+
+func insert(a *Arguments) any {
+	text, start, n := a.Text(0), a.count(1, 0)-1, a.count(2, 0)
+	if start < 0 || start >= a.length(text) {
+		return text
+	} else if n < 0 {
+		n = len(text)
+	}
+	return text[:offsetOf(text, start, a.isBinary())] + a.Text(3) + text[offsetOf(text, start+n, a.isBinary()):]
+}
+
+func replace(a *Arguments) any {
+	text, from, to := a.Text(0), a.Text(1), a.Text(2)
+	if from == "" || !a.reserve(int64(len(text)+strings.Count(text, from)*(len(to)-len(from)))) {
+		return text
+	}
+	return strings.ReplaceAll(text, from, to)
+}
+
+func reverse(a *Arguments) any {
+	text := a.Text(0)
+	reversed := make([]byte, len(text))
+	for text != "" {
+		n := offsetOf(text, 1, a.isBinary())
+		copy(reversed[len(text)-n:], text[:n])
+		text = text[n:]
+	}
+	return encodings.BytesToString(reversed)
+}
+
+func pad(a *Arguments, left bool) any {
+	text, n, filler := a.Text(0), a.count(1, 0), a.Text(2)
+	missing, each := n-a.length(text), a.length(filler)
+	switch {
+	case n < 0:
+		return nil
+	case missing <= 0:
+		return a.slice(text, 0, n)
+	case filler == "":
+		return ""
+	}
+	last := a.slice(filler, 0, missing%each)
+	bytes := len(text) + missing/each*len(filler) + len(last)
+	if !a.reserve(int64(bytes)) {
+		return nil
+	}
+	var padded strings.Builder
+	padded.Grow(bytes)
+	if !left {
+		padded.WriteString(text)
+	}
+	for range missing / each {
+		padded.WriteString(filler)
+	}
+	padded.WriteString(last)
+	if left {
+		padded.WriteString(text)
+	}
+	return padded.String()
+}
+
+// cutAlike reports whether text begins with characters that weigh the same as those of part.
+func (a *Arguments) cutAlike(text, part string) (rest string, ok bool) {
+	if a.isBinary() {
+		return strings.CutPrefix(text, part)
+	}
+	weigh := a.call.collation.Sorter()
+	for _, wanted := range part {
+		c, size := utf8.DecodeRuneInString(text)
+		if size == 0 || c != wanted && weigh(c) != weigh(wanted) {
+			return text, false
+		}
+		text = text[size:]
+	}
+	return text, true
+}
+
+func locate(a *Arguments, text, part string, position int) any {
+	if position < 1 || position > a.length(text)+1 {
+		return int64(0)
+	}
+	text = text[offsetOf(text, position-1, a.isBinary()):]
+	for work := 0; ; position++ {
+		if _, found := a.cutAlike(text, part); found {
+			return int64(position)
+		} else if text == "" {
+			return int64(0)
+		}
+		text = text[offsetOf(text, 1, a.isBinary()):]
+		if work += len(part); work > 1<<20 {
+			if work = 0; a.Env.Ctx.Err() != nil {
+				return a.Fail(a.Env.Ctx.Err())
+			}
+		}
+	}
+}
+
+func findInSet(a *Arguments) any {
+	wanted, list, position := a.Text(0), a.Text(1), 0
+	for member := range strings.SplitSeq(list, ",") {
+		position++
+		if rest, ok := a.cutAlike(member, wanted); ok && rest == "" && list != "" {
+			return int64(position)
+		}
+	}
+	return int64(0)
+}
+
+func field(a *Arguments) any {
+	equal := func(i int) bool { return a.Float(0) == a.Float(i) }
+	if every(a.call.args, kind.isExact) {
+		equal = func(i int) bool { return a.decimal(0).Cmp(a.decimal(i)) == 0 }
+	} else if !some(a.call.args, kind.isNumber) {
+		equal = func(i int) bool { return stringOrderOf(a.call.collation).compare(a.Text(0), a.Text(i)) == 0 }
+	}
+	for i := 1; i < len(a.values) && a.values[0] != nil; i++ {
+		if a.values[i] != nil && equal(i) {
+			return int64(i)
+		}
+	}
+	return int64(0)
+}
+
+func elt(a *Arguments) any {
+	if a.values[0] == nil {
+		return nil
+	} else if i := a.count(0, 0); i > 0 && i < len(a.values) && a.values[i] != nil {
+		return a.Text(i)
+	}
+	return nil
+}
+
+func joinTexts(a *Arguments, first int, separator string) string {
+	var texts []string
+	for i := first; i < len(a.values); i++ {
+		if a.values[i] != nil {
+			texts = append(texts, a.Text(i))
+		}
+	}
+	return strings.Join(texts, separator)
+}
+
+func substringIndex(a *Arguments) any {
+	s, delimiter, n := a.Text(0), a.Text(1), a.count(2, 0)
+	if delimiter == "" || n == 0 {
+		return ""
+	}
+	start, end := len(s), 0
+	for ; n > 0; n-- {
+		i := strings.Index(s[end:], delimiter)
+		if i < 0 {
+			return s
+		} else if end += i + len(delimiter); n == 1 {
+			return detach(s[:end-len(delimiter)], s)
+		}
+	}
+	for ; n < 0; n++ {
+		if start = strings.LastIndex(s[:start], delimiter); start < 0 {
+			return s
+		}
+	}
+	return detach(s[start+len(delimiter):], s)
+}
+
+func soundex(a *Arguments) any {
+	const codes = "01230120022455012623010202"
+	var sound []rune
+	last := '0'
+	for _, r := range a.Text(0) {
+		code := '0'
+		if 'a' <= r && r <= 'z' {
+			r = unicode.ToUpper(r)
+		}
+		if 'A' <= r && r <= 'Z' {
+			code = rune(codes[r-'A'])
+		} else if r < 0xC0 {
+			continue
+		}
+		if len(sound) == 0 {
+			sound, last = append(sound, r), code
+		} else if code != '0' && code != last {
+			sound, last = append(sound, code), code
+		}
+	}
+	if len(sound) == 0 {
+		return ""
+	}
+	return string(sound) + "000"[min(len(sound)-1, 3):]
+}
+
+var quoting = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\x1a", `\Z`)
+
+func quote(a *Arguments) any {
+	if a.values[0] == nil {
+		return "NULL"
+	}
+	return "'" + quoting.Replace(a.Text(0)) + "'"
+}
+
+func exportSet(a *Arguments) any {
+	set, separator, n := a.bits(0), ",", a.count(4, 64)
+	if len(a.values) > 3 {
+		separator = a.Text(3)
+	}
+	if n < 0 || n > 64 {
+		n = 64
+	}
+	words := make([]string, n)
+	for i := range words {
+		words[i] = a.Text(2 - int(set>>i&1))
+	}
+	return strings.Join(words, separator)
+}
+
+func makeSet(a *Arguments) any {
+	if a.values[0] == nil {
+		return nil
+	}
+	var words []string
+	for i, set := 1, a.bits(0); i < len(a.values); i, set = i+1, set>>1 {
+		if set&1 != 0 && a.values[i] != nil {
+			words = append(words, a.Text(i))
+		}
+	}
+	return strings.Join(words, ",")
+}

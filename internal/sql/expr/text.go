@@ -1,0 +1,213 @@
+package expr
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/timespan"
+)
+
+// Text returns a value that is not NULL as a client is sent it, before any change of character set.
+func Text(env *Env, v any, t sql.Type) (string, error) {
+	if stored, ok := v.(types.JSONBytes); ok { // which is stored as it is shown
+		text, err := stored.GetBytes(env.Ctx)
+		return encodings.BytesToString(text), err
+	}
+	v, err := fetch(env, v)
+	if doc, ok := v.(types.JSONDocument); ok {
+		err = env.afford(printedBytes(doc.Val, 0, false))
+	}
+	if err != nil {
+		return "", err
+	}
+	return value{v, t}.text(), nil
+}
+
+// Encode returns a value in the form of the text protocol, and in the session's character set.
+func Encode(env *Env, v any, t sql.Type) (sqltypes.Value, error) {
+	k := kindOf(t)
+	if v == nil {
+		return sqltypes.NULL, nil
+	} else if k == kindOpaque {
+		return t.SQL(env.Ctx, nil, v)
+	}
+	text, err := Text(env, v, t)
+	raw := asBytes(text)
+	if k == kindText || k.hasMembers() {
+		charset := env.Ctx.GetCharacterSetResults()
+		if charset == sql.CharacterSet_Unspecified || charset == sql.CharacterSet_binary {
+			charset = collationOf(t).CharacterSet()
+		}
+		raw = asBytes(encodeIn(charset, text))
+	}
+	return sqltypes.MakeTrusted(t.Type(), raw), err
+}
+
+// encodeIn returns the bytes of text in a character set, with ? for the characters that it lacks.
+func encodeIn(charset sql.CharacterSetID, text string) string {
+	if charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_binary || charset.Encoder() == nil || text == "" {
+		return text
+	}
+	return encodings.BytesToString(charset.Encoder().EncodeReplaceUnknown(asBytes(text)))
+}
+
+// decodeFrom is the reverse of encodeIn. It returns false if raw is no text in that character set.
+func decodeFrom(charset sql.CharacterSetID, raw string) (string, bool) {
+	if charset == sql.CharacterSet_binary {
+		return raw, true
+	}
+	if unit := map[sql.CharacterSetID]int{sql.CharacterSet_utf16: 2, sql.CharacterSet_utf32: 4}[charset]; unit > 0 {
+		raw = "\x00\x00\x00"[:(unit-len(raw)%unit)%unit] + raw
+	}
+	text, ok := charset.Encoder().Decode(asBytes(raw))
+	return encodings.BytesToString(text), ok && utf8.Valid(text)
+}
+
+// raw returns the bytes of a value in its own character set. All text is held as UTF-8.
+func (x value) raw() string {
+	if k := kindOf(x.t); k == kindText || k.hasMembers() {
+		return encodeIn(collationOf(x.t).CharacterSet(), x.text())
+	}
+	return x.text()
+}
+
+func (x value) text() string {
+	switch v := x.v.(type) {
+	case string:
+		return v
+	case []byte:
+		return encodings.BytesToString(v)
+	case *apd.Decimal:
+		if kindOf(x.t) == kindDecimal {
+			v = rescale(v, scaleOf(x.t), halfAway)
+		}
+		return v.Text('f')
+	case float64:
+		return floatText(v, 64)
+	case float32:
+		return floatText(float64(v), 32)
+	case time.Time:
+		return momentText(v, kindOf(x.t) != kindDate, scaleOf(x.t))
+	case types.Timespan:
+		if x.t == types.Time && v%1e6 == 0 { // its digits are not known
+			return spanText(v.AsTimeDuration(), 0)
+		}
+		return spanText(v.AsTimeDuration(), scaleOf(x.t))
+	case types.JSONDocument:
+		return encodings.BytesToString(appendJSON(nil, v.Val, 0, false))
+	case types.GeometryValue:
+		return string(v.Serialize())
+	}
+	if n, ok := toInteger(x.v); ok {
+		return integerText(n, x.t)
+	}
+	return fmt.Sprint(x.v)
+}
+
+// integerText also spells the values that are held as integers.
+func integerText(n integer, t sql.Type) (text string) {
+	switch kindOf(t) {
+	case kindEnum:
+		text, _ = t.(sql.EnumType).At(int(n.bits()))
+	case kindSet:
+		text, _ = t.(sql.SetType).BitsToString(n.abs)
+	case kindBit:
+		text = string(binary.BigEndian.AppendUint64(nil, n.abs)[8-(integerBits(t)+7)/8:])
+	case kindYear:
+		text = fmt.Sprintf("%04d", n.abs)
+	case kindDecimal:
+		text = value{n.decimal(), t}.text()
+	default:
+		text = string(n.appendText(make([]byte, 0, 20)))
+	}
+	return text
+}
+
+// floatText has an exponent only where MySQL does.
+func floatText(f float64, bitSize int) string {
+	if abs := math.Abs(f); abs == 0 {
+		return "0"
+	} else if abs >= 1e-15 && abs < 1e15 {
+		return strconv.FormatFloat(f, 'f', -1, bitSize)
+	}
+	return strings.Replace(strconv.FormatFloat(f, 'e', -1, bitSize), "+", "", 1)
+}
+
+func appendPadded(dst []byte, n, width int) []byte {
+	for limit := 10; width > 1; limit, width = limit*10, width-1 {
+		if n < limit {
+			dst = append(dst, '0')
+		}
+	}
+	return strconv.AppendInt(dst, int64(n), 10)
+}
+
+func appendClock(dst []byte, clock time.Duration, digits int) []byte {
+	dst = appendPadded(dst, int(clock/time.Hour), 2)
+	dst = appendPadded(append(dst, ':'), int(clock/time.Minute%60), 2)
+	dst = appendPadded(append(dst, ':'), int(clock/time.Second%60), 2)
+	if digits > 0 {
+		dst = appendPadded(append(dst, '.'), int(clock%time.Second/timespan.Of(digits).Unit()), digits)
+	}
+	return dst
+}
+
+func momentText(t time.Time, timed bool, digits int) string {
+	year, month, date := t.Date()
+	if year < 0 {
+		year, month, date = 0, 0, 0
+	}
+	dst := appendPadded(make([]byte, 0, 32), year, 4)
+	dst = appendPadded(append(dst, '-'), int(month), 2)
+	dst = appendPadded(append(dst, '-'), date, 2)
+	if timed {
+		dst = appendClock(append(dst, ' '), clockOf(t), digits)
+	}
+	return string(dst)
+}
+
+func spanText(span time.Duration, digits int) string {
+	dst := make([]byte, 0, 24)
+	if span < 0 {
+		dst = append(dst, '-')
+	}
+	return string(appendClock(dst, span.Abs(), digits))
+}
+
+// spell prints a constant as SQL. It cuts a very long one short.
+func spell(v any, t sql.Type) string {
+	const most = 4096
+	if _, unread := v.(sql.AnyWrapper); unread {
+		return "<large value>"
+	} else if v == nil {
+		return "NULL"
+	}
+	k, text := kindOf(t), value{v, t}.text()
+	text = text[:min(len(text), most)]
+	switch {
+	case k == kindBytes, k == kindBit, k == kindOpaque:
+		return fmt.Sprintf("x'%x'", text)
+	case k.isNumber():
+		return text
+	}
+	return "'" + quoting.Replace(text) + "'"
+}
+
+func spellAll(all []Expr, separator string) string {
+	texts := make([]string, len(all))
+	for i, e := range all {
+		texts[i] = e.String()
+	}
+	return strings.Join(texts, separator)
+}

@@ -1,0 +1,184 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// variableUse is what a statement does with a user variable. It is settled once the statement is bound.
+type variableUse struct {
+	assigned sql.Type // nil unless the statement assigns it
+}
+
+func (b *Builder) useOf(name string) *variableUse {
+	if b.variables == nil {
+		b.variables = map[string]*variableUse{}
+	}
+	if b.variables[name] == nil {
+		b.variables[name] = new(variableUse)
+	}
+	return b.variables[name]
+}
+
+// UserVariable is @Name. As in MySQL, it has the type of the value that it had when the statement
+// was bound, so a plan that reads one is right for that execution alone.
+type UserVariable struct {
+	Name string
+	t    sql.Type
+	use  *variableUse
+}
+
+// UserVariable returns @name.
+func (b *Builder) UserVariable(name string) (Expr, error) {
+	name = strings.ToLower(name)
+	t, v, err := b.Ctx.GetUserVariable(b.Ctx, name)
+	use := b.useOf(name)
+	switch {
+	case use.assigned != nil && kindOf(use.assigned) != kindNull:
+		t = use.assigned
+	case v == nil || t == nil:
+		t = types.Null
+	}
+	return &UserVariable{name, b.variableType(t), use}, err
+}
+
+// variableType returns the type in which a user variable keeps a value: an integer, a decimal, a double or a string.
+func (b *Builder) variableType(t sql.Type) sql.Type {
+	switch k := kindOf(t); {
+	case k == kindSigned:
+		return types.Int64
+	case k.isInteger():
+		return types.Uint64
+	case k == kindDecimal:
+		return decimalType(maxPrecision, scaleOf(t), true)
+	case k == kindFloat:
+		return types.Float64
+	case k == kindOpaque:
+		return t
+	case k.isString(), k == kindJSON:
+		return stringType(collationOf(t), unbounded)
+	}
+	return stringType(b.connection(), unbounded)
+}
+
+// keepingFraction lets @sum := @sum + price add up, though @sum was an integer at first.
+func keepingFraction(e Expr) Expr {
+	if v, ok := e.(*UserVariable); ok && kindOf(v.t).isInteger() {
+		return &UserVariable{v.Name, decimalType(maxPrecision, 0, true), v.use}
+	}
+	return e
+}
+
+func (u *UserVariable) Eval(env *Env) (any, error) {
+	t, v, err := env.Ctx.GetUserVariable(env.Ctx, u.Name)
+	if err != nil || v == nil {
+		return nil, err
+	}
+	return value{v, cmp.Or(t, u.t)}.convert(env, u.t), nil
+}
+
+func (u *UserVariable) Type() sql.Type           { return u.t }
+func (u *UserVariable) Nullable() bool           { return true }
+func (u *UserVariable) Children() []Expr         { return nil }
+func (u *UserVariable) WithChildren([]Expr) Expr { return u }
+func (u *UserVariable) String() string           { return "@" + u.Name }
+func (u *UserVariable) Volatile() bool           { return u.use.assigned != nil }
+
+// AssignVariable is @Name := Value.
+type AssignVariable struct {
+	Name  string
+	Value Expr
+	t     sql.Type
+}
+
+// AssignVariable returns @name := v.
+func (b *Builder) AssignVariable(name string, v Expr) (Expr, error) {
+	name = strings.ToLower(name)
+	b.useOf(name).assigned = v.Type()
+	return &AssignVariable{name, v, b.variableType(v.Type())}, nil
+}
+
+func (a *AssignVariable) Eval(env *Env) (any, error) {
+	v, err := a.Value.Eval(env)
+	if err == nil {
+		v, err = fetch(env, v) // the variable outlives the transaction that can read it
+	}
+	if err == nil && kindOf(a.Value.Type()) == kindJSON && v != nil {
+		v, err = Text(env, v, types.JSON)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t := a.t
+	if v != nil {
+		v = value{v, a.Value.Type()}.convert(env, t)
+	}
+	if d, ok := v.(*apd.Decimal); ok { // it keeps the places that a quotient hides
+		t = decimalType(maxPrecision, max(scaleOf(t), int(-d.Exponent)), false)
+	}
+	return v, env.Ctx.SetUserVariable(env.Ctx, a.Name, v, t)
+}
+
+func (a *AssignVariable) Type() sql.Type   { return a.t }
+func (a *AssignVariable) Nullable() bool   { return a.Value.Nullable() }
+func (a *AssignVariable) Children() []Expr { return []Expr{a.Value} }
+func (a *AssignVariable) String() string   { return fmt.Sprintf("(@%s := %s)", a.Name, a.Value) }
+func (a *AssignVariable) Volatile() bool   { return true }
+
+func (a *AssignVariable) WithChildren(children []Expr) Expr {
+	return &AssignVariable{a.Name, children[0], a.t}
+}
+
+// SystemVariable is @@Name.
+type SystemVariable struct {
+	Name   string
+	Global bool
+	t      sql.Type
+}
+
+// SystemVariable returns @@name. The scope is "session", "global" or "default".
+func (b *Builder) SystemVariable(name, scope string) (Expr, error) {
+	declared, _, ok := sql.SystemVariables.GetGlobal(name)
+	if !ok {
+		return nil, sql.ErrUnknownSystemVariable.New(name)
+	} else if scope == "session" && declared.IsGlobalOnly() {
+		return nil, sqlerr.Code{Number: 1238, State: "HY000"}.New("Variable '%s' is a GLOBAL variable", name)
+	}
+	v := &SystemVariable{strings.ToLower(name), scope == "global" || declared.IsGlobalOnly(), stringType(sql.Collation_utf8mb3_general_ci, 16<<10)}
+	if k := kindOf(declared.GetType()); k.isNumber() {
+		v.t = b.variableType(declared.GetType())
+	}
+	return v, nil
+}
+
+func (s *SystemVariable) Eval(env *Env) (v any, err error) {
+	if s.Global {
+		_, v, _ = sql.SystemVariables.GetGlobal(s.Name)
+	} else {
+		v, err = env.Ctx.GetSessionVariable(env.Ctx, s.Name)
+	}
+	if err != nil || v == nil {
+		return nil, err
+	}
+	return value{v, types.Null}.convert(env, s.t), nil
+}
+
+func (s *SystemVariable) Type() sql.Type             { return s.t }
+func (s *SystemVariable) Nullable() bool             { return true }
+func (s *SystemVariable) Children() []Expr           { return nil }
+func (s *SystemVariable) WithChildren([]Expr) Expr   { return s }
+func (s *SystemVariable) coercibility() coercibility { return ofSystem }
+
+func (s *SystemVariable) String() string {
+	if s.Global {
+		return "@@global." + s.Name
+	}
+	return "@@" + s.Name
+}

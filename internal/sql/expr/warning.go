@@ -1,0 +1,53 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// maxWarnings is max_error_count. Without it, a scan could keep a warning for every row.
+const maxWarnings = 1024
+
+var (
+	errWrongForFunction = sqlerr.Code{Number: 1411, State: "HY000"}
+	errTimeOverflow     = sqlerr.Code{Number: 1441, State: "22008"}
+	errCutByGroupConcat = sqlerr.Code{Number: 1260, State: "HY000"}
+
+	// strictCodes are the warnings that fail a write in strict mode.
+	strictCodes = []sqlerr.Code{sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat}
+)
+
+// warn does nothing in a nil Env, which is how to read a value in silence.
+func (env *Env) warn(number int, format string, args ...any) {
+	if env == nil {
+		return
+	}
+	i := slices.IndexFunc(strictCodes, func(code sqlerr.Code) bool { return code.Number == number })
+	if i >= 0 && env.badValue == nil {
+		env.badValue = strictCodes[i].New(format, args...)
+	}
+	if env.warnings < maxWarnings {
+		env.warnings++
+		env.Ctx.Warn(number, format, args...)
+	}
+}
+
+// StrictError returns the error that a write without IGNORE must fail with, for what has been
+// evaluated in env since the last call. An expression only warns of a bad value, and goes on
+// with NULL or the nearest that is good. Outside strict mode that is all, and this returns nil.
+func StrictError(env *Env) error {
+	err := env.badValue
+	env.badValue = nil
+	if err == nil || !sql.LoadSqlMode(env.Ctx).Strict() {
+		return nil
+	}
+	return err
+}
+
+func errOverflow(t sql.Type, e Expr) error {
+	name := map[kind]string{kindSigned: "BIGINT", kindUnsigned: "BIGINT UNSIGNED", kindDecimal: "DECIMAL", kindFloat: "DOUBLE"}[kindOf(t)]
+	return sqlerr.Overflow.New("%s value is out of range in '%.200s'", name, e)
+}

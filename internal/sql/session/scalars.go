@@ -1,0 +1,84 @@
+package session
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
+)
+
+// This file has what scalar expressions ask of their session.
+var _ interface {
+	expr.Provider
+	expr.Budget
+	expr.Randomizer
+	expr.SpatialGuard
+} = (*Session)(nil)
+
+// Afford implements expr.Budget.
+func (s *Session) Afford(ctx context.Context, bytes int64) error { return s.afford(ctx, bytes) }
+
+// Random implements expr.Randomizer.
+func (s *Session) Random() *rand.ChaCha8 { return s.random() }
+
+// PermitSpatial implements expr.SpatialGuard.
+func (s *Session) PermitSpatial(ctx *sql.Context) error {
+	if !s.holds(ctx, sql.PrivilegeType_Super) {
+		return errSpatial
+	}
+	return nil
+}
+
+// Function implements expr.Provider.
+func (*Session) Function(name string) *expr.Function { return ownFunctions[name] }
+
+// ownFunctions find their session when they are evaluated, since sessions share plans.
+var ownFunctions = map[string]*expr.Function{}
+
+func init() {
+	all := []*expr.Function{
+		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) any { return Version }},
+		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
+	}
+	for _, f := range lockFunctions {
+		all = append(all, &expr.Function{Name: f.name, Operands: "sn"[:f.args], Result: expr.Returns(f.result), Traits: expr.Varies | expr.MayBeNull, Eval: f.call})
+	}
+	for _, f := range all {
+		ownFunctions[f.Name] = f
+	}
+}
+
+func lastCommitTime(a *expr.Arguments) any {
+	if s := sessionOf(a.Env.Ctx); s.lastCommit.Seq != 0 {
+		return s.lastCommit.Time.String()
+	}
+	return nil
+}
+
+func (f lockFunction) call(a *expr.Arguments) any {
+	ctx := a.Env.Ctx
+	s := sessionOf(ctx)
+	if s.run.replaying {
+		return a.Fail(sql.ErrUnsupportedFeature.New("replaying " + f.name))
+	} else if err := s.findNamedLocks(ctx); err != nil {
+		return a.Fail(err)
+	}
+	s.run.irreversible = true
+	name, seconds := lockName{database: system.Fold(ctx.GetCurrentDatabase())}, 0.0
+	if a.Len() > 0 {
+		name.name = a.Text(0)
+	}
+	if a.Len() > 1 {
+		seconds = a.Float(1)
+	}
+	if len(name.name) > maxLockNameBytes {
+		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.name))
+	}
+	v, err := f.eval(ctx, s, name, seconds)
+	a.Fail(err)
+	return v
+}
