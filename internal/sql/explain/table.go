@@ -199,7 +199,9 @@ func (t *table) readOf(n *plan.Scan) *read {
 	if len(n.Paths) > 1 {
 		r.note("Using union(" + list(n.Paths, ",", func(p plan.Path) string { return p.Index.Name }) + ")")
 	}
-	if isCovered(n) {
+	if len(n.Paths) > 0 && n.Paths[0].Loose > 0 {
+		r.note("Using index for group-by")
+	} else if isCovered(n) {
 		r.note("Using index")
 	}
 	if n.Demand > 0 && r.how == "index" {

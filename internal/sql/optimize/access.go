@@ -31,13 +31,18 @@ type route struct {
 	rows, cost float64
 }
 
-// searchScan picks the cheapest route that meets a goal.
-func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) (choice, bool) {
-	a := &access{optimizer: o, scan: scan, schema: scan.Table.Schema(), table: o.tables[scan.Table], conditions: conditions}
+func (o *optimizer) newAccess(scan *plan.Scan, conditions []expr.Expr) *access {
+	a := &access{optimizer: o, scan: scan, schema: scan.Table.Schema(), table: o.factsOf(scan.Table), conditions: conditions}
 	if o.may(accessPaths) {
 		a.terms = termsOf(scan, conditions)
 	}
 	a.applyHints()
+	return a
+}
+
+// searchScan picks the cheapest route that meets a goal.
+func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) (choice, bool) {
+	a := o.newAccess(scan, conditions)
 	if point, ok := a.uniquePoint(); ok {
 		c := a.choose(point, 1, goal{}, []route{point})
 		c.single = true
@@ -152,8 +157,9 @@ func (a *access) newRoute(used []*term, paths ...plan.Path) route {
 			r.cost += a.readCost(a.table, a.schema.Indexes[0], rows, rows)
 		}
 	}
+	narrows := !every(used, func(t *term) bool { return t.vague })
 	switch {
-	case len(used) > 0:
+	case narrows:
 		// Where the statistics cannot tell routes apart, as on an empty table, the one that uses more conditions wins.
 		r.cost *= 1 + 1/float64(1+len(used))/4
 	case a.scan.Access.Mode != txn.Plain:
@@ -161,7 +167,7 @@ func (a *access) newRoute(used []*term, paths ...plan.Path) route {
 	default:
 		r.cost += wholeTableCost
 	}
-	if len(used) == 0 && paths[0].Index != a.schema.Indexes[0] {
+	if !narrows && paths[0].Index != a.schema.Indexes[0] {
 		// People expect the rows of a small table in the order of its primary key.
 		r.cost += startCost
 	}
@@ -286,11 +292,17 @@ func (a *access) identifiesRows(index *plan.Index) bool {
 	return len(primary.Parts) > 0 && every(primary.Parts, func(part int) bool { return slices.Contains(index.Parts, part) })
 }
 
-// choose makes a choice of a route, after which so many rows meet the conditions.
-func (a *access) choose(r route, rows float64, g goal, considered []route) choice {
+// residual returns the conditions that a route leaves to be checked.
+func (a *access) residual(r route) []expr.Expr {
 	_, residual := partition(a.conditions, func(c expr.Expr) bool {
 		return r.exact && slices.ContainsFunc(r.used, func(t *term) bool { return t.exact && t.condition == c })
 	})
+	return residual
+}
+
+// choose makes a choice of a route, after which so many rows meet the conditions.
+func (a *access) choose(r route, rows float64, g goal, considered []route) choice {
+	residual := a.residual(r)
 	share := atMost(rows, g.limit) / rows
 	read := max(r.rows*share, 1)
 	cost := max(r.cost*share, seekCost) + a.filterCost(residual, read)
@@ -302,7 +314,7 @@ func (a *access) choose(r route, rows float64, g goal, considered []route) choic
 	return choice{rows: rows, cost: cost, build: func(runs float64) plan.Node {
 		scan := a.scan
 		scan.Ordered = g.wantsOrder() && len(r.paths) == 1 && r.paths[0].Index.Exact
-		if len(r.used) > 0 || scan.Ordered || len(r.paths) > 0 && r.paths[0].Index != a.schema.Indexes[0] {
+		if len(r.used) > 0 || scan.Ordered || len(r.paths) > 0 && (r.paths[0].Index != a.schema.Indexes[0] || r.paths[0].Loose > 0) {
 			scan.Paths = r.paths
 		}
 		if g.limit > 0 {

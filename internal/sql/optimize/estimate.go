@@ -48,17 +48,19 @@ type question struct {
 func (o *optimizer) noteTables() {
 	o.tables, o.origins = map[plan.Table]*tableFacts{}, map[expr.ColumnID]origin{}
 	plan.Walk(o.st.Root, func(n plan.Node) {
-		scan, ok := n.(*plan.Scan)
-		if !ok {
-			return
-		}
-		if o.tables[scan.Table] == nil {
-			o.tables[scan.Table] = &tableFacts{o: o, table: scan.Table, answers: map[question]float64{}}
-		}
-		for _, c := range scan.Columns {
-			o.origins[c.ID] = origin{o.tables[scan.Table], c.Ordinal}
+		if scan, ok := n.(*plan.Scan); ok {
+			for _, c := range scan.Columns {
+				o.origins[c.ID] = origin{o.factsOf(scan.Table), c.Ordinal}
+			}
 		}
 	})
+}
+
+func (o *optimizer) factsOf(table plan.Table) *tableFacts {
+	if o.tables[table] == nil {
+		o.tables[table] = &tableFacts{o: o, table: table, answers: map[question]float64{}}
+	}
+	return o.tables[table]
 }
 
 // ask returns at least 1. If the answer is watched, the plan is outdated when that changes greatly.
@@ -273,7 +275,7 @@ func (o *optimizer) sampleOf(e expr.Expr) float64 {
 		return asNumber(v)
 	}
 	value := measure(o.env)
-	if !o.limits[e] {
+	if !is[*expr.Literal](e) && !o.limits[e] {
 		o.limits[e] = true
 		o.facts = append(o.facts, fact{value, measure})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // searchGroup chooses between hashing the groups and streaming them from an input that has each group's rows together.
@@ -23,6 +24,15 @@ func (o *optimizer) searchGroup(n *plan.Group, conditions []expr.Expr, g goal) (
 	hashed.single = input.single && n.Rollup == 0
 	if n.Rollup != 0 || !o.mayExplore(streamingGroups) {
 		return hashed, !g.wantsOrder()
+	}
+	if len(n.Aggregates) <= 1 && !g.wantsOrder() {
+		var extreme *plan.AggregateCall
+		if len(n.Aggregates) == 1 {
+			extreme = &n.Aggregates[0]
+		}
+		if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, extreme); ok {
+			hashed = cheaper(hashed, o.over(n, loose, groups, loose.rows, loose.rows*hashBuildCost), true)
+		}
 	}
 	streamed, ok := o.searchStreaming(n, conditions, g.scaled(input.rows/groups), groups)
 	if g.wantsOrder() {
@@ -74,14 +84,14 @@ func (o *optimizer) searchExtremes(n *plan.Group) (choice, bool) {
 	if len(n.Aggregates) == 1 {
 		return o.searchExtreme(n.Aggregates[0], n.Input)
 	}
+	if !canCopy(n.Input) || !every(n.Aggregates, func(call plan.AggregateCall) bool { return extremeOf(call) != nil }) {
+		return choice{}, false
+	}
 	var all choice
 	for _, call := range n.Aggregates {
-		input, renamed, ok := o.copyOfScan(n.Input)
-		if !ok || len(call.Args) != 1 {
-			return choice{}, false
-		}
-		aggregate := *call.Aggregate
-		aggregate.Args = []expr.Expr{renamed(call.Args[0])}
+		c, aggregate := o.newCopier(), *call.Aggregate
+		input := c.node(n.Input)
+		aggregate.Args = c.expressions(call.Args)
 		call.Aggregate = &aggregate
 		probe, ok := o.searchExtreme(call, input)
 		if !ok {
@@ -100,12 +110,8 @@ func (o *optimizer) searchExtremes(n *plan.Group) (choice, bool) {
 }
 
 func (o *optimizer) searchExtreme(call plan.AggregateCall, from plan.Node) (choice, bool) {
-	if call.Name != "min" && call.Name != "max" {
-		return choice{}, false
-	}
-	// MIN and MAX compare an ENUM or a SET as text, and an index has them by number.
-	column, ok := call.Args[0].(*expr.Column)
-	if !ok || types.IsEnum(column.T) || types.IsSet(column.T) {
+	column := extremeOf(call)
+	if column == nil {
 		return choice{}, false
 	}
 	var known []expr.Expr
@@ -116,41 +122,78 @@ func (o *optimizer) searchExtreme(call plan.AggregateCall, from plan.Node) (choi
 	if !ok {
 		return choice{}, false
 	}
-	first := &plan.Limit{Count: &expr.Literal{Value: int64(1), T: types.Int64}}
-	c := o.over(&plan.Group{Aggregates: []plan.AggregateCall{call}}, o.over(first, input, 1, 1, 0), 1, 1, 0)
+	c := o.over(&plan.Group{Aggregates: []plan.AggregateCall{call}}, o.over(limitOne(nil), input, 1, 1, 0), 1, 1, 0)
 	c.single = true
 	return c, true
 }
 
-// copyOfScan copies a scan, perhaps with a filter, under new column IDs. renamed rewrites an expression to read those.
-func (o *optimizer) copyOfScan(n plan.Node) (_ plan.Node, renamed func(expr.Expr) expr.Expr, ok bool) {
-	var conditions []expr.Expr
-	if filter, ok := n.(*plan.Filter); ok {
-		n, conditions = filter.Input, slices.Clone(filter.Conditions)
+// extremeOf returns the column whose MIN or MAX a call takes, or nil. Those compare an ENUM or a SET
+// as text, while an index has them by number.
+func extremeOf(call plan.AggregateCall) *expr.Column {
+	column, ok := only(call.Args).(*expr.Column)
+	if !ok || call.Name != "min" && call.Name != "max" || types.IsEnum(column.T) || types.IsSet(column.T) {
+		return nil
 	}
-	original, ok := n.(*plan.Scan)
-	if !ok || original.RowKey != 0 || !every(conditions, copyable) {
-		return nil, nil, false
+	return column
+}
+
+// searchLoose reads one row for each value of some keys, leaping over the rest: a loose index scan. If there is an
+// extreme, it is the row that has that. The DISTINCT or GROUP BY above stays, as more rows may come.
+func (o *optimizer) searchLoose(from plan.Node, conditions []expr.Expr, keys []*expr.Column, extreme *plan.AggregateCall) (best choice, ok bool) {
+	if filter, isFilter := from.(*plan.Filter); isFilter {
+		from, conditions = filter.Input, slices.Concat(filter.Conditions, conditions)
 	}
-	scan := *original
-	scan.Columns = slices.Clone(scan.Columns)
-	ids := map[expr.ColumnID]expr.ColumnID{}
-	for i, c := range scan.Columns {
-		ids[c.ID] = o.st.NewColumn()
-		scan.Columns[i].ID, o.origins[ids[c.ID]] = ids[c.ID], o.origins[c.ID]
+	scan, isScan := from.(*plan.Scan)
+	if !isScan || scan.Access.Mode != txn.Plain || !o.mayExplore(looseScans) || !o.may(accessPaths) {
+		return choice{}, false
 	}
-	renamed = func(e expr.Expr) expr.Expr {
-		return substitute(e, func(c *expr.Column) expr.Expr {
-			if ids[c.ID] == 0 {
-				return nil
+	a := o.newAccess(scan, conditions)
+	for _, index := range a.allowed {
+		if r, found := a.looseRoute(index, idsOf(keys), extreme); found {
+			if c := a.choose(r, r.rows, goal{}, nil); !ok || c.cost < best.cost {
+				best, ok = c, true
 			}
-			other := *c
-			other.ID = ids[c.ID]
-			return &other
-		})
+		}
 	}
-	for i, c := range conditions {
-		conditions[i] = renamed(c)
+	return best, ok
+}
+
+func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *plan.AggregateCall) (route, bool) {
+	if !index.Exact {
+		return route{}, false
 	}
-	return withFilter(&scan, conditions), renamed, true
+	idOf := func(part int) (id expr.ColumnID) {
+		if i := slices.IndexFunc(a.scan.Columns, func(c plan.ScanColumn) bool { return c.Ordinal == index.Parts[part] }); i >= 0 {
+			id = a.scan.Columns[i].ID
+		}
+		return id
+	}
+	r, used := rangeOf(index, a.terms)
+	path := plan.Path{Index: index, Ranges: []plan.Range{r}}
+	for ; !keys.Empty() && path.Loose < index.Declared; path.Loose++ {
+		if !keys.Has(idOf(path.Loose)) && (path.Loose >= len(r.Equal) || len(r.Equal[path.Loose]) > 1) {
+			return route{}, false
+		}
+		keys = keys.Minus(plan.SetOf(idOf(path.Loose)))
+	}
+	loose := route{used: used, exact: true}
+	if !keys.Empty() || len(a.residual(loose)) > 0 {
+		return route{}, false
+	}
+	if extreme != nil {
+		// NULL comes first in an index, so it would hide a minimum but not a maximum.
+		column := extremeOf(*extreme)
+		path.Descending = extreme.Name == "max"
+		if column == nil || path.Loose == len(index.Parts) || idOf(path.Loose) != column.ID || column.Null && !path.Descending {
+			return route{}, false
+		}
+	}
+	loose.paths = []plan.Path{path}
+	loose.rows = max(a.newRoute(used, path).rows/a.table.rowsPerKey(index, path.Loose), 1)
+	// Each leap depends on the one before, so their trips to the store cannot overlap.
+	loose.cost = startCost + loose.rows*a.readCost(a.table, index, batchedTrips, 1)
+	if len(used) == 0 {
+		loose.cost += wholeTableCost
+	}
+	return loose, true
 }

@@ -9,7 +9,8 @@ import (
 
 // This file has the passes that dissolve the walls around views, derived tables and CTEs.
 
-// inlineCTEs turns each CTE that is read in just one place into a derived table there, and drops those that are never read.
+// inlineCTEs turns a CTE into a derived table if it is read in just one place, or is so simple that each reader is
+// better off with its own copy, which its conditions can narrow. It drops those that are never read.
 func (o *optimizer) inlineCTEs() {
 	readers := map[*plan.CTE]int{}
 	plan.Walk(o.st.Root, func(n plan.Node) {
@@ -19,8 +20,8 @@ func (o *optimizer) inlineCTEs() {
 	})
 	inlined := map[*plan.CTE]bool{}
 	goes := func(cte *plan.CTE) bool {
-		inlined[cte] = readers[cte] == 1 && len(cte.Steps) == 0 && !cte.Distinct && cte.Limit == nil &&
-			!plan.Volatile(cte.Seed.Input) && !slices.ContainsFunc(cte.Seed.Values, expr.Volatile)
+		inlined[cte] = len(cte.Steps) == 0 && !cte.Distinct && cte.Limit == nil && every(cte.Seed.Values, copyable) &&
+			(readers[cte] == 1 && !plan.Volatile(cte.Seed.Input) || canCopy(cte.Seed.Input))
 		return inlined[cte] || readers[cte] == 0
 	}
 	eachSlot(&o.st.Root, func(slot *plan.Node) {
@@ -32,9 +33,15 @@ func (o *optimizer) inlineCTEs() {
 			*slot = with.Input
 		}
 		if scan, ok := (*slot).(*plan.CTEScan); ok && inlined[scan.CTE] {
-			project := &plan.Project{Input: scan.CTE.Seed.Input}
+			seed := scan.CTE.Seed
+			if readers[scan.CTE] > 1 {
+				c := o.newCopier()
+				seed.Input = c.node(seed.Input)
+				seed.Values = c.expressions(seed.Values)
+			}
+			project := &plan.Project{Input: seed.Input}
 			for i, id := range scan.Columns {
-				project.Computed = append(project.Computed, plan.Assignment{ID: id, Value: scan.CTE.Seed.Values[i]})
+				project.Computed = append(project.Computed, plan.Assignment{ID: id, Value: seed.Values[i]})
 			}
 			*slot = project
 		}
@@ -101,6 +108,3 @@ func (o *optimizer) findRenames() map[expr.ColumnID]*expr.Column {
 	})
 	return originals
 }
-
-// matchIndexedExpressions is filled in once tables say what their generated columns compute.
-func (o *optimizer) matchIndexedExpressions() {}

@@ -73,7 +73,12 @@ func (o *optimizer) searchDistinct(n *plan.Distinct, conditions []expr.Expr, g g
 		return choice{}, false
 	}
 	handled := atMost(input.rows, g.limit)
-	return o.over(n, input, o.groups(n.Keys, input.rows, conditions), handled, handled*hashBuildCost), true
+	groups := o.groups(n.Keys, input.rows, conditions)
+	c := o.over(n, input, groups, handled, handled*hashBuildCost)
+	if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, nil); ok && !g.wantsOrder() {
+		c = cheaper(c, o.over(n, loose, groups, loose.rows, loose.rows*hashBuildCost), true)
+	}
+	return c, true
 }
 
 // searchSort drops the sort if its input can come in order for less.

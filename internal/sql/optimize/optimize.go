@@ -43,6 +43,7 @@ const (
 	subqueryProbes    = "subquery-probes"
 	streamingGroups   = "streaming-groups"
 	minMax            = "min-max"
+	looseScans        = "loose-scans"
 )
 
 // Passes lists the passes in the order in which they run.
@@ -50,6 +51,7 @@ var Passes = []Pass{
 	{"inline-ctes", (*optimizer).inlineCTEs},
 	{"merge-renames", (*optimizer).mergeRenames},
 	{"indexed-expressions", (*optimizer).matchIndexedExpressions},
+	{"merge-renames", (*optimizer).mergeRenames}, // again, for the expressions that have become columns
 	{"normalize", (*optimizer).normalizeConditions},
 	{"semi-joins", (*optimizer).unnestSubqueries},
 	{"inner-joins", (*optimizer).simplifyOuterJoins},
@@ -68,6 +70,7 @@ var Passes = []Pass{
 	{subqueryProbes, nil},
 	{streamingGroups, nil},
 	{minMax, nil},
+	{looseScans, nil},
 	{"search", (*optimizer).searchStatement},
 
 	{"prune", (*optimizer).prune}, // again, for the columns that only an exact range reads

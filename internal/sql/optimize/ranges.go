@@ -2,6 +2,7 @@ package optimize
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -23,6 +24,8 @@ type term struct {
 	// subquery says that a value has one. That may stand in only one place, so the term can
 	// be used just once, and only where it replaces its condition.
 	subquery bool
+	// vague says that with the sample values its range leaves out nothing, as with LIKE '%a'.
+	vague bool
 
 	arms [][]*term
 }
@@ -162,6 +165,10 @@ func (p *termParser) like(c *expr.Like) *term {
 		return nil
 	}
 	t.low, t.high, t.exact = []plan.Bound{{Value: low, Inclusive: true}}, []plan.Bound{{Value: high, Inclusive: true}}, false
+	if pattern, ok := c.Pattern.(*expr.Param); ok {
+		text, _ := pattern.Sample.(string)
+		t.vague = strings.HasPrefix(text, "%") || strings.HasPrefix(text, "_")
+	}
 	return t
 }
 

@@ -117,6 +117,8 @@ type subqueryChoices struct {
 	whole choice
 	// probe, if there is one, looks only for a row that makes an IN or an ANY true.
 	probe *choice
+	// test is the subquery's Value for the probe's rows. If it is nil, any row makes the subquery true.
+	test  expr.Expr
 	outer plan.ColumnSet
 	built bool
 }
@@ -132,11 +134,40 @@ func (o *optimizer) choicesFor(s *plan.Subquery) *subqueryChoices {
 		return c
 	}
 	c.whole = o.unordered(s.Plan, nil, 0)
-	if s.Kind == plan.Any && o.mayExplore(subqueryProbes) && !s.Volatile() && (o.nullIsFalse[s] || !o.mayBeNull(s)) {
-		probe := o.unordered(s.Plan, conjuncts(s.Value), 1)
-		c.probe = &probe
+	if s.Kind != plan.Any || !o.mayExplore(subqueryProbes) || s.Volatile() {
+		return c
+	}
+	if o.nullIsFalse[s] || !o.mayBeNull(s) {
+		c.probe = new(o.unordered(s.Plan, conjuncts(s.Value), 1))
+	} else {
+		c.probe, c.test = o.probeWithNulls(s)
 	}
 	return c
+}
+
+// probeWithNulls narrows x IN (SELECT y ...) to three rows, which give the same answer as all: one in which y = x,
+// one in which y is NULL, and, if x is NULL, any. It returns nil if it cannot.
+func (o *optimizer) probeWithNulls(s *plan.Subquery) (*choice, expr.Expr) {
+	comparison, ok := s.Value.(*expr.Comparison)
+	if !ok || !copyable(comparison) || !canCopy(s.Plan) || !o.rolledUp.Empty() {
+		return nil, nil
+	}
+	x, own := comparison.Left, outputsOf(s.Plan)
+	y, ok := comparison.Right.(*expr.Column)
+	if !ok || !own.Has(y.ID) || plan.Reads(x).Meets(own) {
+		return nil, nil
+	}
+	found := *y
+	found.ID = o.st.NewColumn()
+	union := &plan.SetOp{Columns: []*expr.Column{&found}}
+	for _, condition := range []expr.Expr{comparison, &expr.IsNull{Operand: y}, &expr.IsNull{Operand: x}} {
+		if test, ok := condition.(*expr.IsNull); !ok || test.Operand.Nullable() {
+			c := o.newCopier()
+			rows := c.node(withFilter(s.Plan, []expr.Expr{condition}))
+			union.Branches = append(union.Branches, plan.Branch{Input: limitOne(rows), Values: []expr.Expr{c.expression(y)}})
+		}
+	}
+	return new(o.unordered(union, nil, 0)), comparison.WithChildren([]expr.Expr{x, &found})
 }
 
 // cheapest returns the cost of some evaluations, and whether they are to probe.
@@ -169,7 +200,10 @@ func (o *optimizer) buildSubquery(s *plan.Subquery, evaluations float64) {
 	c.built = true
 	switch _, probes := c.cheapest(evaluations); {
 	case probes:
-		s.Kind, s.Plan, s.Value = plan.Exists, c.probe.build(evaluations), nil
+		s.Plan, s.Value = c.probe.build(evaluations), c.test
+		if c.test == nil {
+			s.Kind = plan.Exists
+		}
 	case c.outer.Empty():
 		s.Plan = c.whole.build(1)
 	default:

@@ -105,6 +105,10 @@ func withFilter(n plan.Node, conditions []expr.Expr) plan.Node {
 	return &plan.Filter{Input: n, Conditions: slices.Clone(conditions)}
 }
 
+func limitOne(n plan.Node) plan.Node {
+	return &plan.Limit{Input: n, Count: &expr.Literal{Value: int64(1), T: types.Int64}}
+}
+
 // oneRow is the left side of a join that has nothing before it.
 func oneRow() plan.Node { return &plan.Values{Rows: [][]expr.Expr{{}}} }
 

@@ -31,6 +31,12 @@ type Preparer interface {
 	Prepare(scan *Scan) func(env *expr.Env, yield func() error) error
 }
 
+// Generator is a Table that may have generated columns.
+type Generator interface {
+	// Generated returns a column's expression, in which column i has the ID i+1. It is nil if that cannot be bound.
+	Generated(ctx *sql.Context, ordinal int) expr.Expr
+}
+
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds
 // nothing to the transaction's read set and takes no lock, so no answer depends on it.
 type Prefetcher interface {
@@ -145,6 +151,8 @@ type Path struct {
 	Index      *Index
 	Ranges     []Range // one with no constraint is the whole index
 	Descending bool
+	// Loose, unless it is 0, lets a Read leap over all but the first of the rows that share so many of the Declared parts.
+	Loose int
 }
 
 // Range gives values for an index's first parts, and then bounds for the next. Its

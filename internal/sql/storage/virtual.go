@@ -12,6 +12,15 @@ import (
 	"github.com/varvedb/varve/internal/txn"
 )
 
+// Generated implements plan.Generator. Whatever reads or writes the column reports why it cannot be bound.
+func (t *Table) Generated(ctx *sql.Context, ordinal int) expr.Expr {
+	bound, err := t.layout.rules(ctx)
+	if err != nil || isStale(t.Table, t.db.expressionVersion()) {
+		return nil
+	}
+	return bound.generated[ordinal]
+}
+
 // virtualRecipe is the least work that gives some virtual columns.
 type virtualRecipe struct {
 	decoder *row.Decoder // of whole rows, with only the stored columns that those read

@@ -2,11 +2,13 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -56,6 +58,9 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 		}
 		return w.step(found{s.Start, value}, visit)
 	}
+	if w.Loose > 0 {
+		return w.readLoosely(s, visit)
+	}
 	it := w.view.Scan(w.ctx, s.Span, w.direction(), w.access)
 	defer it.Close()
 	for it.Next() {
@@ -64,6 +69,33 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 		}
 	}
 	return it.Err()
+}
+
+// readLoosely visits the first wanted entry for each value of the index's first parts, and seeks past the others.
+func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
+	for rest := s.Span; !rest.Empty(); {
+		var group kv.Span
+		err := each(w.view.Scan(w.ctx, rest, w.direction(), w.access), func(key []byte, value kv.Value) error {
+			if !w.index.wants(s, key) {
+				return w.ctx.Err()
+			}
+			after := key[len(w.index.prefix):]
+			for range w.Loose {
+				_, after = sortkey.Cut(after)
+			}
+			group = kv.Prefix(bytes.Clone(key[:len(key)-len(after)]))
+			return cmp.Or(w.step(found{key, value}, visit), errStop)
+		})
+		if err != nil || group.Start == nil {
+			return err
+		}
+		if w.Descending {
+			rest.End = group.Start
+		} else {
+			rest.Start = group.End
+		}
+	}
+	return nil
 }
 
 func (w *indexWalk) step(f found, visit func(found) error) (err error) {
