@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -33,9 +34,9 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 		}
 		return expr.False, nil
 	case *sqlparser.AndExpr:
-		return expr.AllOf(t.condition(e.Left), t.condition(e.Right)), nil
+		return expr.AllOf(t.junction(e, true)...), nil
 	case *sqlparser.OrExpr:
-		return expr.AnyOf(t.condition(e.Left), t.condition(e.Right)), nil
+		return expr.AnyOf(t.junction(e, false)...), nil
 	case *sqlparser.XorExpr:
 		return expr.Xor(t.condition(e.Left), t.condition(e.Right)), nil
 	case *sqlparser.NotExpr:
@@ -65,6 +66,24 @@ func (t translator) translate(e sqlparser.Expr) (expr.Expr, error) {
 }
 
 func (t translator) condition(e sqlparser.Expr) expr.Expr { return must(expr.Condition(t.operand(e))) }
+
+// junction returns the conditions of a chain of ANDs, or of ORs. To join them in pairs would take quadratic time.
+func (t translator) junction(e sqlparser.Expr, isAnd bool) (conditions []expr.Expr) {
+	var chain []sqlparser.Expr
+	for {
+		if and, ok := e.(*sqlparser.AndExpr); ok && isAnd {
+			chain, e = append(chain, and.Right), and.Left
+		} else if or, ok := e.(*sqlparser.OrExpr); ok && !isAnd {
+			chain, e = append(chain, or.Right), or.Left
+		} else {
+			break
+		}
+	}
+	for _, e := range slices.Backward(append(chain, e)) {
+		conditions = append(conditions, t.condition(e))
+	}
+	return conditions
+}
 
 func (t translator) operands(list ...sqlparser.Expr) []expr.Expr {
 	all := make([]expr.Expr, 0, len(list))

@@ -22,6 +22,7 @@ var excuses = [][2]string{
 	{`^1 - `, `bit|year`},
 	// It has no operations on the bits of binary strings, and converts them to text by other rules.
 	{`^(bit_count|soundex|cast\(\$s as (char|binary\(4)|date_format\('|regexp_substr)`, `binary|unhex|Ünï`},
+	{`^\$i (<<|>>)`, `binary|unhex`},
 	{`^(bin|oct|conv)\(`, `^b'`},
 	// It compares a string with a number as a number.
 	{`^(greatest|least)`, `'`},
@@ -47,9 +48,6 @@ var excuses = [][2]string{
 	{`^from_unixtime`, `4294967296`},
 	{`^json_valid`, `^[^c']`},
 	{`^json_(array|quote|object)`, `\de|\\0|as datetime|^b'`},
-
-	// Varve is the one that differs: see docs/mysql-differences.md.
-	{`^(if|coalesce|nullif)`, `^b'`},
 }
 
 func excused(pattern string, v awkward) bool {

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -97,28 +98,34 @@ func invert(b []byte) []byte {
 // Compare orders two documents.
 func Compare(a, b any) int { return bytes.Compare(AppendKey(nil, a), AppendKey(nil, b)) }
 
-// Contains is JSON_CONTAINS.
-func Contains(target, candidate any) bool {
+// Contains is JSON_CONTAINS. That may take quadratic time, so it gives up, with false, once ctx is done.
+func Contains(ctx context.Context, target, candidate any) bool {
 	switch target := target.(type) {
 	case map[string]any:
 		members, ok := candidate.(map[string]any)
 		for name, wanted := range members {
-			if held, found := target[name]; !found || !Contains(held, wanted) {
+			if held, found := target[name]; !found || !Contains(ctx, held, wanted) {
 				return false
 			}
 		}
 		return ok
 	case []any:
-		held := keysOf(target)
-		inner := slices.DeleteFunc(slices.Clone(target), isScalar)
-		for _, wanted := range asArray(candidate) {
-			if !held[string(AppendKey(nil, wanted))] && !slices.ContainsFunc(inner, func(v any) bool { return Contains(v, wanted) }) {
+		const worthHashing = 8
+		all := asArray(candidate)
+		var held map[string]bool
+		if len(all) >= worthHashing {
+			held = keysOf(target)
+		}
+		for _, wanted := range all {
+			found := held != nil && held[string(AppendKey(nil, wanted))] ||
+				slices.ContainsFunc(target, func(v any) bool { return Contains(ctx, v, wanted) })
+			if !found || ctx.Err() != nil {
 				return false
 			}
 		}
 		return true
 	}
-	return Compare(target, candidate) == 0
+	return isScalar(candidate) && Compare(target, candidate) == 0
 }
 
 func isScalar(v any) bool {

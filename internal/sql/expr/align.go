@@ -117,7 +117,7 @@ func inCollation(e Expr, collation sql.CollationID) Expr {
 	if k == kindNull || (k == kindText || k == kindBytes) && (own == collation || !isColumn && sameBytes) {
 		return e
 	}
-	return coerce(e, stringType(collation, widthOf(e)))
+	return coerce(e, stringType(collation, widthIn(collation, e)))
 }
 
 // admit returns e as the domain's order takes it. beside is the type of an operand that is not constant.

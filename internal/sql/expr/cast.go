@@ -170,10 +170,8 @@ func (b *Builder) ConvertString(e Expr, collation sql.CollationID, length int) (
 		return nil, err
 	}
 	width, fromBytes := length, kindOf(e.Type()) == kindBytes || kindOf(e.Type()) == kindBit
-	if length < 0 && collation == sql.Collation_binary {
-		width = widthOf(e) * int(collationOf(e.Type()).CharacterSet().MaxLength())
-	} else if length < 0 {
-		width = widthOf(e)
+	if length < 0 {
+		width = widthIn(collation, e)
 	}
 	t := stringType(collation, width)
 	f := &Function{Name: "cast_string" + strconv.Itoa(length), Eval: func(a *Arguments) any { return castToBytes(a, length) }}

@@ -156,14 +156,14 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 		return types.Null
 	}
 	first := known[0].Type()
-	var whole, scale, width int
+	var whole, scale int
 	hidden, alike, wide := false, true, false
 	for _, e := range known {
 		t := e.Type()
 		if kindOf(t).isExact() {
 			whole = max(whole, wholeDigits(e))
 		}
-		scale, width = max(scale, scaleOf(t)), max(width, widthOf(e))
+		scale = max(scale, scaleOf(t))
 		hidden, alike = hidden || hasHiddenPlaces(t), alike && t.Equals(first)
 		wide = wide || kindOf(t) != kindSigned && integerBits(t) == 64
 	}
@@ -185,7 +185,11 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 	case every(known, kindOpaque.is) && types.IsGeometry(first):
 		return types.GeometryType{}
 	}
-	return stringType(b.derive(known...).collation, width)
+	collation, width := b.derive(known...).collation, 0
+	for _, e := range known {
+		width = max(width, widthIn(collation, e))
+	}
+	return stringType(collation, width)
 }
 
 // Shown returns e as a client sees it and a temporary table holds it. Inside an expression a

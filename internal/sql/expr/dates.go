@@ -47,8 +47,12 @@ func momentOf(n int) Result {
 var (
 	toDate = Returns(types.Date)
 	// formatted is the Result of a function whose second argument is a layout.
-	formatted = Result{"text", func(d *draft) sql.Type { return ReturnsText(widthOf(d.args[1]) * maxFieldBytes).settle(d) }}
-	spanSum   = Result{"that of the first, or text", func(d *draft) sql.Type {
+	formatted = Result{"text", func(d *draft) sql.Type {
+		common := d.b.derive(d.args[1])
+		d.level = common.level
+		return stringType(common.collation, widthIn(common.collation, d.args[1])*maxFieldBytes)
+	}}
+	spanSum = Result{"that of the first, or text", func(d *draft) sql.Type {
 		if k := kindOf(d.args[0].Type()); k == kindSpan {
 			return spanOf(0).settle(d)
 		} else if k.hasDate() {

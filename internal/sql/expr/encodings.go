@@ -32,8 +32,7 @@ import (
 // encoded is the Result of a function that spells bytes in text, or the reverse.
 func encoded(binary bool, factor float64) Result {
 	return Result{map[bool]string{false: "text", true: "binary"}[binary], func(d *draft) sql.Type {
-		e := d.args[0]
-		width := 64 + int(factor*float64(widthOf(e))*float64(collationOf(e.Type()).CharacterSet().MaxLength()))
+		width := 64 + int(factor*float64(widthIn(sql.Collation_binary, d.args[0])))
 		if binary {
 			return stringType(sql.Collation_binary, width)
 		}

@@ -196,9 +196,6 @@ func (d *draft) count(i int) (n int, ok bool) {
 	return 0, false
 }
 
-// Describe returns the type of the result in words.
-func (r Result) Describe() string { return r.description }
-
 var (
 	toInt64   = Returns(types.Int64)
 	toFloat64 = Returns(types.Float64)

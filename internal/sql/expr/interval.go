@@ -79,7 +79,7 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 			digits = timespan.MaxDigits
 		}
 	}
-	if k == kindSpan {
+	if k == kindSpan && !s.last().months {
 		return timespan.Of(digits)
 	} else if k == kindDate && s.last().isOfDays() {
 		return types.Date
@@ -130,7 +130,7 @@ func (s shift) eval(a *Arguments) any {
 	amount, fits := s.amount(a)
 	if kindOf(a.call.t) == kindSpan {
 		span, ok := a.span(0)
-		if end := span.Microseconds() + amount; ok && fits && !s.last().months && max(end, -end) <= timespan.Max.Microseconds() {
+		if end := span.Microseconds() + amount; ok && fits && max(end, -end) <= timespan.Max.Microseconds() {
 			return types.Timespan(end)
 		}
 		return a.overflowed()

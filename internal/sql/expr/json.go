@@ -314,7 +314,9 @@ func contains(a *Arguments) any {
 	if len(target) == 0 {
 		return nil
 	}
-	return truthOf(document.Contains(target[0], candidate))
+	found := document.Contains(a.Env.Ctx, target[0], candidate)
+	a.Fail(a.Env.Ctx.Err())
+	return truthOf(found)
 }
 
 func containsPath(a *Arguments) any {
@@ -377,7 +379,7 @@ func search(a *Arguments) any {
 }
 
 func jsonQuote(a *Arguments) any {
-	if !kindOf(a.at(0).t).isString() {
+	if !kindOf(a.at(0).t).isString() || !utf8.ValidString(a.Text(0)) {
 		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_quote."))
 	}
 	return a.print(a.Text(0), false)
@@ -387,7 +389,7 @@ func jsonQuote(a *Arguments) any {
 func unquote(a *Arguments) any {
 	if k := kindOf(a.at(0).t); k == kindJSON {
 		return a.unquoted(a.document(0))
-	} else if !k.isString() {
+	} else if !k.isString() || !utf8.ValidString(a.Text(0)) {
 		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_unquote."))
 	} else if text := a.Text(0); len(text) < 2 || text[0] != '"' || text[len(text)-1] != '"' {
 		return text

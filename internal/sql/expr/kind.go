@@ -222,6 +222,14 @@ func widthOf(e Expr) int {
 	return unbounded
 }
 
+// widthIn is widthOf for the value in a collation. The binary one counts its bytes.
+func widthIn(collation sql.CollationID, e Expr) int {
+	if collation == sql.Collation_binary {
+		return widthOf(e) * int(collationOf(e.Type()).CharacterSet().MaxLength())
+	}
+	return widthOf(e)
+}
+
 // stringType returns the type of strings that have at most so many characters.
 func stringType(collation sql.CollationID, width int) sql.StringType {
 	const maxVarCharBytes = 65535

@@ -44,7 +44,10 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 // comparesAlike reports whether the first operand compares with each other as it does with all.
 func comparesAlike(operands []Expr) bool {
 	broad := func(in domain) domain {
-		return map[domain]domain{asDecimals: asIntegers, asMembers: asStrings, asStrings: asStrings, asFloats: asFloats, asDates: asDates, asSpans: asSpans, asDocuments: asDocuments}[in]
+		if in == asDecimals || in == asMembers { // each gives the same answers as the domain before it
+			return in - 1
+		}
+		return in
 	}
 	common := broad(domainOf(Equal, operands))
 	var seen [kindOpaque + 1]bool

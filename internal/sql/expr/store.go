@@ -229,14 +229,14 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 	text, err := Text(env, x.v, x.t)
 	if err != nil {
 		return nil, err
-	} else if kindOf(to) == kindBytes {
-		if kindOf(x.t) == kindText && types.IsTextOnly(x.t) && collationOf(x.t).CharacterSet() != sql.CharacterSet_utf8mb3 {
-			text = x.raw()
+	} else if kindOf(x.t).isNumber() {
+		text = x.numberWithin(text, int(to.MaxCharacterLength()))
+	}
+	if charset := collationOf(x.t).CharacterSet(); kindOf(to) == kindBytes {
+		if charset != sql.CharacterSet_utf8mb3 { // which may hold more than it should
+			text = encodeIn(charset, text)
 		}
 		return storeBytes(text, to)
-	}
-	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
-		text = d.Text('f')
 	}
 	text, misfit := storedCharacters(text, kindOf(x.t) == kindBytes, to.CharacterSet())
 	end := len(text)
@@ -245,8 +245,7 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 	} else if int64(end) > to.MaxByteLength() {
 		end = len(wholeCharacters(text, int(to.MaxByteLength())))
 	}
-	// MySQL drops the spaces that do not fit, and the places of a quotient.
-	if strings.TrimRight(text[end:], " ") != "" && !(hasHiddenPlaces(x.t) && end >= len(x.text())) {
+	if strings.TrimRight(text[end:], " ") != "" { // spaces that do not fit are dropped
 		misfit = cmp.Or(misfit, tooLong)
 	}
 	if text = text[:end]; to.Type() == sqltypes.Char {
@@ -256,6 +255,17 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 		return text, misfit
 	}
 	return text, nil
+}
+
+// numberWithin gives a quotient as many of its hidden places as fit, and a double as many of its own.
+func (x value) numberWithin(text string, width int) string {
+	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
+		full := d.Text('f')
+		return full[:min(len(full), max(width, len(text)))]
+	} else if point := strings.Index(text, "."); kindOf(x.t) == kindFloat && len(text) > width && point >= 0 && !strings.Contains(text, "e") {
+		return floatText(roundFloat(x.float(nil), max(width-point-1, 0), math.RoundToEven), 64)
+	}
+	return text
 }
 
 // wholeCharacters cuts text to at most so many bytes, without splitting a character.

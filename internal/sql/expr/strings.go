@@ -16,11 +16,7 @@ func textOf(width func(d *draft, sum int) int) Result {
 	return Result{"text, or binary", func(d *draft) sql.Type {
 		sum := 0
 		for _, e := range d.strings() {
-			if d.collation == sql.Collation_binary {
-				sum += widthOf(e) * int(collationOf(e.Type()).CharacterSet().MaxLength())
-			} else {
-				sum += widthOf(e)
-			}
+			sum += widthIn(d.collation, e)
 		}
 		return stringType(d.collation, width(d, min(sum, unbounded)))
 	}}

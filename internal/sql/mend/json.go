@@ -164,7 +164,7 @@ func contains(a *arguments) any {
 	if len(target) == 0 {
 		return nil
 	}
-	return document.Contains(target[0], candidate)
+	return document.Contains(a.ctx, target[0], candidate)
 }
 
 func containsPath(a *arguments) any {
