@@ -134,10 +134,13 @@ func (a *Arguments) wantsAll() bool {
 	return all
 }
 
+// placeFactor is how much more memory a search takes for the places that it visits than their values do.
+const placeFactor = 12
+
 // find returns the parts of a document that a path leads to. One with a wildcard may visit them all.
 func (a *Arguments) find(doc any, path document.Path) []any {
 	if path.Plural() {
-		a.Fail(a.Env.afford(4 * ValueBytes(doc)))
+		a.Fail(a.Env.afford(placeFactor * ValueBytes(doc)))
 	}
 	if a.err != nil {
 		return nil
@@ -348,7 +351,7 @@ func search(a *Arguments) any {
 			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))
 		}
 	}
-	if a.Fail(a.Env.afford(4 * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
+	if a.Fail(a.Env.afford(placeFactor * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
 		return nil
 	}
 	var starts []*document.Place

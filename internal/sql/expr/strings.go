@@ -56,7 +56,7 @@ var stringFunctions = []*Function{
 	{"bit_length", "s", toInt64, lazy, nil, func(a *Arguments) any { return 8 * byteLength(a) }},
 	{"char_length character_length", "S", toInt64, 0, nil, func(a *Arguments) any { return int64(a.length(a.Text(0))) }},
 	{"concat", "S*", joined, 0, times(1), func(a *Arguments) any { return joinTexts(a, 0, "") }},
-	{"concat_ws", "SS*", textOf(func(d *draft, sum int) int { return sum + (len(d.args)-3)*widthOf(d.args[0]) }), TakesNull | MayBeNull,
+	{"concat_ws", "SS*", textOf(func(d *draft, sum int) int { return sum + len(d.args)*widthIn(d.collation, d.args[0]) }), TakesNull | MayBeNull,
 		func(a *Arguments) int64 { return times(1)(a) + a.size(0)*int64(len(a.values)-3) }, concatWithSeparator},
 	{"upper ucase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Uppercase)},
 	{"lower lcase", "S", joined, 0, times(1.5), changeCase(encodings.Encoder.Lowercase)},
@@ -408,9 +408,9 @@ func exportSet(a *Arguments) any {
 	if n < 0 || n > 64 {
 		n = 64
 	}
-	words := make([]string, n)
+	words, offAndOn := make([]string, n), [2]string{a.Text(2), a.Text(1)}
 	for i := range words {
-		words[i] = a.Text(2 - int(set>>i&1))
+		words[i] = offAndOn[set>>i&1]
 	}
 	return strings.Join(words, separator)
 }
