@@ -66,17 +66,20 @@ func (a *Arguments) run() any {
 	f := a.call.f
 	for _, e := range a.call.args {
 		v, err := e.Eval(a.Env)
+		_, unread := v.(sql.AnyWrapper)
 		if err == nil && f.Traits&lazy == 0 {
 			v, err = fetch(a.Env, v)
 		}
 		if err != nil || v == nil && f.Traits&TakesNull == 0 {
 			return a.Fail(err)
 		}
-		bytes, err := a.Env.keep(v)
-		if err != nil {
-			return a.Fail(err)
+		a.values = append(a.values, v)
+		if _, isVariable := e.(*UserVariable); unread || !isLeaf(e) && !isVariable { // or somebody has counted it
+			a.keep(v)
 		}
-		a.values, a.keptBytes = append(a.values, v), a.keptBytes+bytes
+		if a.err != nil {
+			return nil
+		}
 	}
 	if f.Size != nil && !a.reserve(f.Size(a)) {
 		return nil
@@ -124,6 +127,13 @@ func (a *Arguments) Fail(err error) any {
 		a.err = err
 	}
 	return nil
+}
+
+// keep counts a value until the call ends.
+func (a *Arguments) keep(v any) {
+	bytes, err := a.Env.keep(v)
+	a.keptBytes += bytes
+	a.Fail(err)
 }
 
 // Len returns how many arguments there are.

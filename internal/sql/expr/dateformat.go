@@ -10,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
@@ -135,9 +134,7 @@ func parseDate(a *Arguments) any {
 		if s.rest = strings.TrimLeft(s.rest, " \t\r\n"); s.rest == "" {
 			break
 		} else if layout[i] == '%' && i < len(layout)-1 {
-			if i++; strings.ContainsRune("UuVvXx", rune(layout[i])) {
-				a.Fail(sqlerr.Unsupported.New("STR_TO_DATE does not support the numbers of weeks"))
-			}
+			i++
 			s.scan(layout[i])
 		} else if !unicode.IsSpace(rune(layout[i])) {
 			s.failed, s.rest = s.rest[0] != layout[i], s.rest[1:]
@@ -157,6 +154,7 @@ func parseDate(a *Arguments) any {
 type dateScanner struct {
 	rest   string
 	fields map[byte]int // by one specifier for each
+	week   byte         // the specifier of the week's number, if there is one
 	failed bool
 }
 
@@ -184,6 +182,11 @@ func (s *dateScanner) scan(specifier byte) {
 		s.digits('j', 3)
 	case 'w':
 		s.digits('w', 1)
+	case 'U', 'u', 'V', 'v':
+		s.digits('U', 2)
+		s.week = specifier
+	case 'X', 'x':
+		s.digits(specifier, 4)
 	case 'M', 'b':
 		s.word('m', 1, 12, func(i int) string { return time.Month(i).String() })
 	case 'W', 'a':
@@ -232,7 +235,18 @@ func (s *dateScanner) moment(clockOnly bool) (time.Time, bool) {
 	} else if f['j'] > 0 {
 		t := time.Date(f['Y'], 1, f['j'], 0, 0, 0, 0, time.UTC)
 		f['Y'], f['m'], f['d'] = t.Year(), int(t.Month()), t.Day()
+	} else if _, hasDay := f['w']; hasDay && s.week != 0 {
+		t := s.dayInWeek()
+		f['Y'], f['m'], f['d'] = t.Year(), int(t.Month()), t.Day()
 	}
 	t, ok := civil(f['Y'], f['m'], f['d'], f['H'], f['i'], f['s'])
 	return t.Add(time.Duration(f['f'])), ok && !s.failed && f['Y'] > 0
+}
+
+// dayInWeek returns the date that a year, a week and a weekday name. %V goes with %X, %v with %x, and the others with %Y.
+func (s *dateScanner) dayInWeek() time.Time {
+	year, hasYear := s.fields[map[byte]byte{'U': 'Y', 'u': 'Y', 'V': 'X', 'v': 'x'}[s.week]]
+	week, mode := s.fields['U'], weekModes[s.week]
+	s.failed = s.failed || !hasYear || week > 53 || week == 0 && mode&2 != 0
+	return firstWeek(year, mode).AddDate(0, 0, 7*(week-1)+(s.fields['w']-mode&1+7)%7)
 }

@@ -280,16 +280,19 @@ func dateDiff(a *Arguments) any {
 	return dayNumber(to) - dayNumber(from)
 }
 
-// weekOf numbers weeks by the three bits of WEEK's mode.
-func weekOf(t time.Time, mode int) (year, week int) {
-	firstDay, spansYears, needsFourDays := time.Weekday(mode&1), mode&2 != 0, mode&1 != mode>>2&1
-	daysSinceFirstWeek := func(year int) int {
-		anchor := time.Date(year, 1, 7, 0, 0, 0, 0, time.UTC) // a day that is always in week 1
-		if needsFourDays {
-			anchor = anchor.AddDate(0, 0, -3)
-		}
-		return int(dayNumber(t)-dayNumber(anchor)) + int(anchor.Weekday()-firstDay+7)%7
+// firstWeek returns the day on which week 1 begins, by the three bits of WEEK's mode.
+func firstWeek(year, mode int) time.Time {
+	firstDay, needsFourDays := time.Weekday(mode&1), mode&1 != mode>>2&1
+	anchor := time.Date(year, 1, 7, 0, 0, 0, 0, time.UTC) // a day that is always in week 1
+	if needsFourDays {
+		anchor = anchor.AddDate(0, 0, -3)
 	}
+	return anchor.AddDate(0, 0, -int(anchor.Weekday()-firstDay+7)%7)
+}
+
+func weekOf(t time.Time, mode int) (year, week int) {
+	spansYears := mode&2 != 0
+	daysSinceFirstWeek := func(year int) int { return int(dayNumber(t) - dayNumber(firstWeek(year, mode))) }
 	if year = t.Year(); spansYears && daysSinceFirstWeek(year) < 0 {
 		year--
 	} else if spansYears && daysSinceFirstWeek(year+1) >= 0 {

@@ -78,9 +78,7 @@ func (a *Arguments) document(i int) any {
 	if a.Fail(err); !ok {
 		return a.Fail(errInvalidArgument.New("Invalid JSON text in argument %d to function %s: '%.100s'", i+1, a.call.name(), text))
 	}
-	bytes, err := a.Env.keep(types.JSONDocument{Val: doc})
-	a.keptBytes += bytes
-	a.Fail(err)
+	a.keep(types.JSONDocument{Val: doc})
 	return doc
 }
 
