@@ -11,6 +11,8 @@ const (
 	Initial Cluster = iota + 1
 	// StoredSettings keeps the cluster's retention, and read-only modes, in the system database.
 	StoredSettings
+	// OwnPlanner evaluates expressions without go-mysql-server's planner, and lets a schema use what release 0.1.0 cannot read.
+	OwnPlanner
 
 	end
 )
@@ -18,6 +20,7 @@ const (
 var features = [end]Feature{
 	Initial:        {Release: "0.1.0", Summary: "the first formats"},
 	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
+	OwnPlanner:     {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

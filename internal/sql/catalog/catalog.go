@@ -28,10 +28,17 @@ type Entry struct {
 
 // View describes a view.
 type View struct {
-	Name    string `json:"name"`
-	Select  string `json:"select"`
-	Create  string `json:"create"`
-	SQLMode string `json:"sqlMode"`
+	Name    string  `json:"name"`
+	Select  string  `json:"select"`
+	Create  string  `json:"create"`
+	SQLMode string  `json:"sqlMode"`
+	Definer Account `json:"definer,omitzero"`
+}
+
+// Account names an account. Release 0.1.0 recorded none.
+type Account struct {
+	User string `json:"user"`
+	Host string `json:"host"`
 }
 
 // Routine describes a trigger or a stored procedure.
@@ -41,6 +48,7 @@ type Routine struct {
 	SQLMode  string    `json:"sqlMode"`
 	Created  time.Time `json:"created"`
 	Modified time.Time `json:"modified,omitzero"`
+	Definer  Account   `json:"definer,omitzero"`
 }
 
 // Job lists indexes and counters that belong to no table: they are being built,

@@ -12,6 +12,7 @@ type Table struct {
 	Name      string   `json:"name"`
 	Comment   string   `json:"comment,omitempty"`
 	Collation string   `json:"collation"`
+	Options   string   `json:"options,omitempty"` // such as ROW_FORMAT=DYNAMIC, which are shown and have no effect
 	Columns   []Column `json:"columns"`
 
 	// The first index holds the rows. It has no parts if the table has no primary key.
@@ -27,7 +28,9 @@ type Table struct {
 	Semantics int `json:"semantics,omitempty"`
 }
 
-// Column describes a column. Its expressions are SQL text.
+// Column describes a column. Its expressions are SQL text, to be read with no sql_mode. A Default is
+// a literal, CURRENT_TIMESTAMP with the column's digits, or an expression in parentheses. That of a
+// TIMESTAMP is in UTC. Release 0.1.0 wrote that of an ENUM or a SET as a number.
 type Column struct {
 	ID            row.ColumnID `json:"id"`
 	Name          string       `json:"name"`
@@ -38,11 +41,21 @@ type Column struct {
 	OnUpdate      string       `json:"onUpdate,omitempty"`
 	Generated     string       `json:"generated,omitempty"`
 	Virtual       bool         `json:"virtual,omitempty"`
-	Hidden        bool         `json:"hidden,omitempty"`
+	Hidden        bool         `json:"hidden,omitempty"`   // INVISIBLE
 	ForIndex      bool         `json:"forIndex,omitempty"` // it exists for an index on an expression
 	Comment       string       `json:"comment,omitempty"`
-	Extra         string       `json:"extra,omitempty"`
-	Fill          []byte       `json:"fill,omitempty"` // see row.Column
+	Extra         string       `json:"extra,omitempty"` // see Bounds
+	Fill          []byte       `json:"fill,omitempty"`  // see row.Column
+
+	Zerofill bool `json:"zerofill,omitempty"`
+	Width    int  `json:"width,omitempty"` // of an integer with Zerofill
+}
+
+// Bounds returns what a number's declaration says and its Type cannot, such as "(5,2) unsigned".
+// It is kept in brackets at the end of Extra.
+func (c *Column) Bounds() string {
+	_, bounds, _ := strings.Cut(c.Extra, "[")
+	return strings.TrimSuffix(bounds, "]")
 }
 
 // PrimaryName is the name of every table's first index.
@@ -56,6 +69,10 @@ type Index struct {
 	Unique  bool   `json:"unique,omitempty"`
 	Comment string `json:"comment,omitempty"`
 
+	Using     string `json:"using,omitempty"`     // BTREE, if it was declared so
+	Invisible bool   `json:"invisible,omitempty"` // it is kept up, and no query uses it
+	Implicit  bool   `json:"implicit,omitempty"`  // it was made for a foreign key, and gives way to any other that serves
+
 	// Padded says that its keys leave out trailing spaces where a column's collation
 	// does. Only an index from before version 2 has such a column and is not.
 	Padded bool `json:"padded,omitempty"`
@@ -65,6 +82,15 @@ type Index struct {
 type Part struct {
 	Column row.ColumnID `json:"column"`
 	Prefix int          `json:"prefix,omitempty"` // in characters; 0 for the whole value
+
+	// Descending is only shown. Keys always ascend, and can be read backwards.
+	Descending bool `json:"descending,omitempty"`
+}
+
+// SameKeys reports whether two indexes of one table would hold the same keys.
+func (ix *Index) SameKeys(other *Index) bool {
+	same := func(a, b Part) bool { return a.Column == b.Column && a.Prefix == b.Prefix }
+	return ix.Unique == other.Unique && slices.EqualFunc(ix.Parts, other.Parts, same)
 }
 
 // Has reports whether the column is part of the index.
