@@ -110,7 +110,7 @@ func (t *Txn) Refresh() {
 
 func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error) {
 	if err := t.start(ctx); err != nil {
-		return nil, err
+		return nil, t.report(err)
 	}
 	if value, ok := t.spellOf(key).get(key); ok {
 		return value, nil
@@ -126,7 +126,7 @@ func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error)
 
 func (t *Txn) onSnapshot(ctx context.Context, read func(context.Context) error) error {
 	if err := t.start(ctx); err != nil {
-		return err
+		return t.report(err)
 	}
 	w := t.watch(ctx)
 	defer w.close()
@@ -134,7 +134,7 @@ func (t *Txn) onSnapshot(ctx context.Context, read func(context.Context) error) 
 	if err != nil && t.replaceExpired(err, t.snap) {
 		err = read(w.observed)
 	}
-	return w.explain(err)
+	return t.report(w.explain(err))
 }
 
 // start takes the attempt's first snapshot.

@@ -72,7 +72,7 @@ func (s *scan) Next() bool {
 	for !s.done {
 		found, err := s.step()
 		if err != nil {
-			s.fail(err)
+			s.fail(s.t.report(err))
 		} else if found {
 			return true
 		}

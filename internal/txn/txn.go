@@ -73,9 +73,25 @@ type Options struct {
 	StoreTimeout time.Duration
 	// Stalls, if it is not nil, hears when the transaction waits for the store.
 	Stalls base.StallObserver
+	// Failures, if it is not nil, hears of each read of a page or a blob that fails.
+	Failures FailureObserver
 	// Afford, if it is not nil, is told HeldBytes after each Put. Its error is
 	// Put's, and the write stays until it is rolled back.
 	Afford func(ctx context.Context, bytes int64) error
+}
+
+// A FailureObserver hears of failed reads as they happen, so that it need not trust every
+// caller on the way up to pass the error on. It may be called from any goroutine.
+type FailureObserver interface {
+	ReadFailed(error)
+}
+
+// report returns the error of a read, having shown it to the observer unless it is only about locks.
+func (t *Txn) report(err error) error {
+	if err != nil && t.opts.Failures != nil && !Restartable(err) && !errors.Is(err, ErrLockTimeout) && !errors.Is(err, ErrLocked) {
+		t.opts.Failures.ReadFailed(err)
+	}
+	return err
 }
 
 // Access says how a read is to be scheduled. Every kind is serializable, apart

@@ -79,13 +79,13 @@ func (t *Txn) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error)
 				return data, nil
 			}
 			if err := own.Wait(ctx); err != nil {
-				return nil, err
+				return nil, t.report(err)
 			}
 		}
 		w := t.watch(ctx)
 		defer w.close()
 		data, err := t.m.db.ReadBlob(w.observed, ref)
-		return data, w.explain(err)
+		return data, t.report(w.explain(err))
 	}
 }
 

@@ -48,6 +48,9 @@ type Relation struct {
 type View struct {
 	Query   sqlparser.SelectStatement
 	Columns sqlparser.Columns // none, if they are named by the query
+	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise
+	// those of its maker were checked when it was made.
+	Invoker bool
 }
 
 // Options is what a statement's meaning depends on, other than its text and the catalog.
@@ -89,6 +92,7 @@ type binder struct {
 	dependencies []dependency
 	aggregating  []*scope // those of the aggregates whose arguments are being bound
 	depth        int
+	repeated     int
 }
 
 type failure struct{ err error }

@@ -47,8 +47,11 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 			return b.variable(s, v)
 		}
 		return b.resolve(s, ast)
-	case statement.Variable:
-		return b.variable(s, ast)
+	case statement.TypedLiteral:
+		if err := expr.CheckLiteral(strings.ToUpper(ast.Type.Type), string(ast.Expr.(*sqlparser.SQLVal).Val)); err != nil {
+			fail(err)
+		}
+		return b.scalar(s, ast.ConvertExpr)
 	case statement.Assign:
 		return b.assignVariable(s, ast)
 	case *sqlparser.SQLVal:
@@ -159,38 +162,42 @@ func (b *binder) arithmetic(operator string, left, right expr.Expr) expr.Expr {
 	return b.scalar(&scope{}, &sqlparser.BinaryExpr{Left: ready(left), Operator: operator, Right: ready(right)})
 }
 
+// variableName is that of @name, or of @@name if it has a system scope: "session", "global" or "default".
+type variableName struct{ name, system string }
+
 // variableOf recognises a variable, which the parser takes for a column.
-func variableOf(name *sqlparser.ColName) (v statement.Variable, ok bool) {
+func variableOf(name *sqlparser.ColName) (v variableName, ok bool) {
 	text, ok := strings.CutPrefix(spell(name), "@")
 	if !ok {
 		return v, false
 	}
 	if text, ok = strings.CutPrefix(text, "@"); ok {
-		v.System = "default"
+		v.system = "default"
 		scope, rest, _ := strings.Cut(strings.ToLower(text), ".")
 		if slices.Contains([]string{"session", "local", "global"}, scope) {
-			v.System, text = strings.Replace(scope, "local", "session", 1), rest
+			v.system, text = strings.Replace(scope, "local", "session", 1), rest
 		}
 	}
-	v.Name = strings.Trim(text, "`\"'")
+	v.name = strings.Trim(text, "`\"'")
 	return v, true
 }
 
-func (b *binder) variable(s *scope, v statement.Variable) expr.Expr {
+func (b *binder) variable(s *scope, v variableName) expr.Expr {
 	if s.storedWithTable {
 		refuse("A variable is not supported in a default, a generated column or a check")
 	}
-	if v.System != "" {
-		return must(b.build.SystemVariable(v.Name, v.System))
+	if v.system != "" {
+		return must(b.build.SystemVariable(v.name, v.system))
 	}
 	b.out.Unshared = true // its type is that of the value that it has in this session
-	return must(b.build.UserVariable(v.Name))
+	return must(b.build.UserVariable(v.name))
 }
 
 func (b *binder) assignVariable(s *scope, ast statement.Assign) expr.Expr {
 	if s.storedWithTable {
 		refuse("A variable is not supported in a default, a generated column or a check")
 	}
+	b.out.Unshared = true
 	return must(b.build.AssignVariable(ast.Name, b.scalar(s, ast.Expr)))
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -103,6 +104,9 @@ func (b *binder) derive(alias string, rel relation, names sqlparser.Columns) *so
 		derived.columns = append(derived.columns, &c)
 	}
 	derived.node = project(rel.node, computed)
+	if plan.Volatile(derived.node) { // a join would otherwise run it again for each row
+		derived.node = &plan.Materialize{Input: derived.node}
+	}
 	return derived
 }
 
@@ -144,7 +148,7 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 		found = b.scan(relation.Table, alias)
 	}
 	found.database, found.table, found.past = name.Database, name.Table, name.AsOf != nil
-	if len(s.views) == 0 { // as with SQL SECURITY DEFINER, it is the view that needs the privilege
+	if !s.trusted {
 		b.sources = append(b.sources, found)
 	}
 	return found
@@ -199,7 +203,7 @@ func (b *binder) expandView(s *scope, name Name, view *View, alias string) *sour
 		fail(errViewRecursion.New("`%s`.`%s` contains view recursion", name.Database, name.Table))
 	}
 	inside := &scope{
-		namespace: &namespace{database: name.Database, confined: true, asOf: name.AsOf, views: append(slices.Clip(s.views), name.Table)},
+		namespace: &namespace{database: name.Database, confined: true, trusted: s.trusted || !view.Invoker, asOf: name.AsOf, views: append(slices.Clip(s.views), name.Table)},
 		block:     &block{nesting: s.block.nesting},
 	}
 	return b.derive(alias, b.query(inside, view.Query), view.Columns)
@@ -258,7 +262,7 @@ func lock(clause *sqlparser.Lock, sources []*source) {
 		return
 	}
 	access := txn.Access{Mode: txn.Update, Explicit: true}
-	if clause.Type == sqlparser.ShareModeStr || strings.HasPrefix(clause.Type, " for share") {
+	if clause.Type == sqlparser.ShareModeStr || strings.HasPrefix(clause.Type, statement.ForShare) {
 		access.Mode = txn.Share
 	}
 	switch {

@@ -41,11 +41,11 @@ func (b *binder) loadFields(w *plan.Write, t *target, list sqlparser.Columns) {
 		reference := &sqlparser.ColName{Name: name}
 		v, isVariable := variableOf(reference)
 		switch {
-		case isVariable && v.System != "":
+		case isVariable && v.system != "":
 			fail(sqlerr.Syntax.New("A field cannot be loaded into %s; use a column or a user variable", name))
 		case isVariable && t.row.alone().find(reference, inFieldList) == nil:
-			w.Fields = append(w.Fields, plan.Field{Ordinal: -1, Variable: v.Name})
-			b.declareText(v.Name)
+			w.Fields = append(w.Fields, plan.Field{Ordinal: -1, Variable: v.name})
+			b.declareText(v.name)
 		default:
 			ordinal := columnNamed(t.row.alone(), reference).ordinal
 			if t.isGenerated(ordinal) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
@@ -176,7 +177,10 @@ func (b *binder) compare(op expr.Op, left, right operand) expr.Expr {
 	return result
 }
 
-const maxOrderedFields = 1000
+const (
+	maxOrderedFields = 1000
+	maxRepeated      = 1 << 18 // nodes that stand twice in the plan, which nesting doubles
+)
 
 func flatten(left, right operand, pairs [][2]operand) [][2]operand {
 	if len(left.fields) != len(right.fields) {
@@ -196,6 +200,14 @@ func flatten(left, right operand, pairs [][2]operand) [][2]operand {
 func (b *binder) again(o operand) operand {
 	if o.value != nil && (expr.Contains(o.value, isSubquery) || expr.Volatile(o.value)) {
 		refuse("A subquery, or a function such as RAND(), is not supported in a row that is compared for order or with a list; compare the values one by one")
+	}
+	if o.value != nil {
+		expr.Walk(o.value, func(expr.Expr) bool {
+			if b.repeated++; b.repeated > maxRepeated {
+				fail(sqlerr.TooDeep.New("The statement is too complex: its comparisons of rows are nested too deeply"))
+			}
+			return true
+		})
 	}
 	for _, field := range o.fields {
 		b.again(field)

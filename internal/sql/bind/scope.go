@@ -68,6 +68,7 @@ func (t tables) makeNullable() {
 type namespace struct {
 	database string
 	confined bool
+	trusted  bool // its tables need no privileges
 	asOf     any
 	views    []string // those that are being expanded
 }

@@ -52,7 +52,7 @@ type Visit struct {
 }
 
 // Visit begins to read a database as it was at a time.
-func (c *Cache) Visit(ctx context.Context, of *storage.Database, at base.Timestamp, retention time.Duration) (*Visit, error) {
+func (c *Cache) Visit(ctx context.Context, of *storage.Database, at base.Timestamp, retention time.Duration, opts txn.Options) (*Visit, error) {
 	if err := of.Manager().DB().CheckWindow(at, retention); err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (c *Cache) Visit(ctx context.Context, of *storage.Database, at base.Timesta
 		c.leave(m)
 		return nil, err
 	}
-	return &Visit{m.database, m.database.Manager().Begin(txn.Options{}), c, m}, nil
+	return &Visit{m.database, m.database.Manager().Begin(opts), c, m}, nil
 }
 
 // End ends a visit.

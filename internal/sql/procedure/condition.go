@@ -2,27 +2,24 @@ package procedure
 
 import (
 	"cmp"
-	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-var (
-	errNotVariable = sqlerr.Code{Number: 1414, State: "42000"}
-	errUndeclared  = sqlerr.Code{Number: 1327, State: "42000"}
-	errNoHandler   = sqlerr.Code{Number: 1645, State: "0K000"}
-	errBadSignal   = sqlerr.Code{Number: 1231, State: "42000"}
-	errNoData      = sqlerr.Code{Number: 1329, State: "02000"}.New("No data - zero rows fetched, selected, or processed")
+func code(number int, state string) sqlerr.Code { return sqlerr.Code{Number: number, State: state} }
 
-	noCaseFound = &sqlparser.Signal{SqlStateValue: "20000", Info: []sqlparser.SignalInfo{
-		{ConditionItemName: sqlparser.SignalConditionItemName_MysqlErrno, Value: sqlparser.NewIntVal([]byte("1339"))},
-		{ConditionItemName: sqlparser.SignalConditionItemName_MessageText, Value: sqlparser.NewStrVal([]byte("Case not found for CASE statement"))},
-	}}
+var (
+	errUndeclared = code(1327, "42000")
+	errNoHandler  = code(1645, "0K000")
+	errBadSignal  = code(1231, "42000")
+	errNoData     = code(1329, "02000").New("No data - zero rows fetched, selected, or processed")
+	errNoCase     = code(1339, "20000").New("Case not found for CASE statement")
 )
 
 // The classes of SQLSTATE that are not exceptions.
@@ -127,8 +124,8 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) er
 	if caught != nil {
 		message = caught.Message
 	}
-	for _, item := range st.Info {
-		text, err := c.signalItem(s, item)
+	for i, item := range st.Info {
+		text, err := c.signalItem(s, &st.Info[i])
 		if err != nil {
 			return err
 		}
@@ -148,10 +145,12 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) er
 	return code.New("%s", message)
 }
 
-func (c *call) signalItem(s *scope, item sqlparser.SignalInfo) (string, error) {
+func (c *call) signalItem(s *scope, item *sqlparser.SignalInfo) (text string, err error) {
 	const longest = 128
-	v, _, err := c.evaluate(s, &sqlparser.ConvertExpr{Name: "cast", Expr: item.Value, Type: &sqlparser.ConvertType{Type: "char"}})
-	text := fmt.Sprint(v)
+	v, t, err := c.host.Evaluate(c.ctx, &item.Value, s, false)
+	if v != nil && err == nil {
+		text, err = expr.Text(&expr.Env{Ctx: c.ctx}, v, t)
+	}
 	if err == nil && (v == nil || len([]rune(text)) > longest) {
 		err = errBadSignal.New("Variable '%s' can't be NULL, or longer than %d characters", strings.ToUpper(string(item.ConditionItemName)), longest)
 	}

@@ -3,8 +3,8 @@ package procedure
 import (
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/varvedb/varve/internal/sql/expr"
 )
 
 // jump is how LEAVE, ITERATE and an EXIT handler pass the statements between them and their target.
@@ -46,15 +46,15 @@ func (c *call) step(s *scope, statement sqlparser.Statement) error {
 		}
 		return err
 	case *sqlparser.IfStatement:
-		return c.choose(s, st.Conditions, st.Else)
+		return c.runIf(s, st)
 	case *sqlparser.CaseStatement:
 		return c.runCase(s, st)
 	case *sqlparser.Loop:
 		return c.loop(s, st.Label, nil, st.Statements, nil)
 	case *sqlparser.While:
-		return c.loop(s, st.Label, st.Condition, st.Statements, nil)
+		return c.loop(s, st.Label, &st.Condition, st.Statements, nil)
 	case *sqlparser.Repeat:
-		return c.loop(s, st.Label, nil, st.Statements, st.Condition)
+		return c.loop(s, st.Label, nil, st.Statements, &st.Condition)
 	case *sqlparser.Leave:
 		return jump{label: st.Label}
 	case *sqlparser.Iterate:
@@ -73,64 +73,69 @@ func (c *call) step(s *scope, statement sqlparser.Statement) error {
 		return c.fetch(s, st)
 	case *sqlparser.CloseCursor:
 		return s.close(st.Name)
-	case *sqlparser.Select:
-		if query := *st; st.Into != nil && st.Into.Variables != nil {
-			query.Into = nil
-			return c.selectInto(s, &query, st.Into)
-		}
-	case *sqlparser.SetOp:
-		if query := *st; st.Into != nil && st.Into.Variables != nil {
-			query.Into = nil
-			return c.selectInto(s, &query, st.Into)
-		}
 	}
 	return c.execute(s, statement)
 }
 
-func (c *call) holds(s *scope, condition sqlparser.Expr) (bool, error) {
-	v, _, err := c.evaluate(s, condition)
-	if v == nil || err != nil {
-		return false, err
-	}
-	return sql.ConvertToBool(c.ctx, v)
+func (c *call) literal(s *scope, e *sqlparser.Expr) (*expr.Literal, error) {
+	v, t, err := c.host.Evaluate(c.ctx, e, s, false)
+	return &expr.Literal{Value: v, T: t}, err
 }
 
-func (c *call) choose(s *scope, branches []sqlparser.IfStatementCondition, otherwise sqlparser.Statements) error {
-	for _, b := range branches {
-		if holds, err := c.holds(s, b.Expr); err != nil {
+// holds tests a condition or, given an operand, whether that equals e.
+func (c *call) holds(s *scope, operand expr.Expr, e *sqlparser.Expr) (bool, error) {
+	value, err := c.literal(s, e)
+	if err != nil {
+		return false, err
+	}
+	var condition expr.Expr
+	if operand == nil {
+		condition, err = expr.Condition(value)
+	} else {
+		condition, err = (&expr.Builder{Ctx: c.ctx}).Compare(expr.Equal, operand, value)
+	}
+	if err != nil {
+		return false, err
+	}
+	return expr.Holds(&expr.Env{Ctx: c.ctx}, condition)
+}
+
+func (c *call) runIf(s *scope, st *sqlparser.IfStatement) error {
+	for i, branch := range st.Conditions {
+		if holds, err := c.holds(s, nil, &st.Conditions[i].Expr); err != nil {
 			return err
 		} else if holds {
-			return c.runAll(s, b.Statements)
+			return c.runAll(s, branch.Statements)
 		}
 	}
-	return c.runAll(s, otherwise)
+	return c.runAll(s, st.Else)
 }
 
 func (c *call) runCase(s *scope, st *sqlparser.CaseStatement) (err error) {
-	var operand variable // it is evaluated once
+	var operand expr.Expr // it is evaluated once
 	if st.Expr != nil {
-		if operand.value, operand.t, err = c.evaluate(s, st.Expr); err != nil {
+		if operand, err = c.literal(s, &st.Expr); err != nil {
 			return err
 		}
 	}
-	var branches []sqlparser.IfStatementCondition
-	for _, when := range st.Cases {
-		if st.Expr != nil {
-			when.Case = &sqlparser.ComparisonExpr{Left: inject(operand.literal()), Operator: sqlparser.EqualStr, Right: when.Case}
+	for i, when := range st.Cases {
+		if holds, err := c.holds(s, operand, &st.Cases[i].Case); err != nil {
+			return err
+		} else if holds {
+			return c.runAll(s, when.Statements)
 		}
-		branches = append(branches, sqlparser.IfStatementCondition{Expr: when.Case, Statements: when.Statements})
 	}
 	if len(st.Else) == 0 {
-		return c.choose(s, branches, sqlparser.Statements{noCaseFound})
+		return errNoCase
 	}
-	return c.choose(s, branches, st.Else)
+	return c.runAll(s, st.Else)
 }
 
 // loop goes on while one condition holds before the body, and until the other does after it. Either may be nil.
-func (c *call) loop(s *scope, label string, while sqlparser.Expr, body sqlparser.Statements, until sqlparser.Expr) error {
+func (c *call) loop(s *scope, label string, while *sqlparser.Expr, body sqlparser.Statements, until *sqlparser.Expr) error {
 	for {
 		if while != nil {
-			if holds, err := c.holds(s, while); !holds {
+			if holds, err := c.holds(s, nil, while); !holds {
 				return err
 			}
 		}
@@ -144,7 +149,7 @@ func (c *call) loop(s *scope, label string, while sqlparser.Expr, body sqlparser
 			return err
 		}
 		if until != nil {
-			if holds, err := c.holds(s, until); holds || err != nil {
+			if holds, err := c.holds(s, nil, until); holds || err != nil {
 				return err
 			}
 		}

@@ -1,140 +1,125 @@
-// Package procedure runs the bodies of stored procedures and triggers: their variables, control flow,
-// cursors and handlers. Every other statement, and every expression, it hands back to its caller.
+// Package procedure interprets the bodies of stored procedures and triggers: their variables,
+// control flow, cursors and handlers. Every other statement, and every expression, it hands
+// back to its Host, to which the variables are parameters.
 //
-// go-mysql-server has an interpreter, but that ignores the types of variables, overlooks
-// them in many clauses, and runs only the first statement of a handler.
+// It never writes to a syntax tree, and hands over the tree's own nodes, so the host can keep
+// a plan for each.
 package procedure
 
 import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/mend"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/expr"
 )
 
-// Result is the reply to a statement.
+// Result is the reply to a statement: rows if it has a Schema, and otherwise OK.
 type Result struct {
 	Schema sql.Schema
 	Rows   []sql.Row
+	OK     types.OkResult
 }
 
-func plainOK() Result { return Result{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}} }
+// Host runs the SQL in a routine.
+type Host interface {
+	Run(ctx *sql.Context, statement sqlparser.Statement, in Variables) (Result, error)
+	// Evaluate, in strict mode, fails on a bad value in an expression whose result is to be stored.
+	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, toStore bool) (any, sql.Type, error)
+	// Set assigns to a user variable or a system variable.
+	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
+}
 
-func (r Result) hasRows() bool { return !types.IsOkResultSchema(r.Schema) }
+// Variables are those in scope at one place in a routine.
+type Variables interface {
+	// Find returns nil if there is no such variable. Only OLD and NEW are qualifiers.
+	Find(qualifier, name string) *Variable
+}
 
-// Runner runs one statement, which it may modify.
-type Runner func(*sql.Context, sqlparser.Statement) (Result, error)
-
-// call is one run of a procedure.
+// call is one run of a procedure or a trigger.
 type call struct {
 	ctx       *sql.Context
-	runner    Runner
+	host      Host
 	collation sql.CollationID // of strings that declare none
 	result    Result
 }
 
-// Call runs a procedure, and returns its last result set, or else the reply to its last statement.
-// The arguments are evaluated on row.
-func Call(ctx *sql.Context, n *plan.Call, row sql.Row, runner Runner) (Result, error) {
-	if n.AsOf() != nil {
-		return Result{}, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
-	}
-	spec := mend.Definition(n.Procedure)
-	c := &call{ctx, runner, plan.GetDatabaseCollation(ctx, n.Database()), plainOK()}
-	parameters := newScope(nil)
+// Call runs a procedure with a value for each parameter, and leaves in args those that the
+// parameters end with. It returns the last result set, or else the reply to the last statement.
+func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation sql.CollationID, args []Variable) (Result, error) {
+	c, parameters := &call{ctx: ctx, host: host, collation: collation}, &scope{}
 	for i, p := range spec.Params {
 		v, err := c.declare(parameters, p.Name, p.Type)
-		if err == nil {
-			err = c.pass(v, p.Direction, n.Params[i], row)
+		if err == nil && p.Direction != sqlparser.ProcedureParamDirection_Out {
+			err = v.set(ctx, args[i].Value, args[i].Type)
 		}
 		if err != nil {
 			return Result{}, err
 		}
 	}
-	defer ctx.SetCurrentDatabase(ctx.GetCurrentDatabase())
-	ctx.SetCurrentDatabase(n.Database().Name())
 	if err := c.run(parameters, spec.Body); err != nil {
 		return Result{}, cause(err)
 	}
 	for i, p := range spec.Params {
-		if p.Direction != sqlparser.ProcedureParamDirection_In {
-			if err := c.passBack(parameters.variable(p.Name), n.Params[i]); err != nil {
-				return Result{}, err
-			}
-		}
+		args[i] = *parameters.Find("", p.Name)
 	}
 	return c.result, nil
 }
 
-func (c *call) pass(to *variable, direction sqlparser.ProcedureParamDirection, argument sql.Expression, row sql.Row) error {
-	switch argument.(type) {
-	case reference, *expression.UserVar:
-	default:
-		if direction != sqlparser.ProcedureParamDirection_In {
-			return errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", to.name)
+// Assign sets a user variable, if name begins with @, or else one of a routine's, which may be nil.
+func Assign(ctx *sql.Context, in Variables, name string, value any, t sql.Type) error {
+	if name, isUsers := strings.CutPrefix(name, "@"); isUsers {
+		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: value, T: t})
+		if err == nil {
+			_, err = assignment.Eval(&expr.Env{Ctx: ctx})
 		}
-	}
-	if direction == sqlparser.ProcedureParamDirection_Out {
-		return nil
-	}
-	v, err := argument.Eval(c.ctx, row)
-	if err != nil {
 		return err
 	}
-	return to.set(c.ctx, v, argument.Type(c.ctx))
-}
-
-func (c *call) passBack(from *variable, argument sql.Expression) error {
-	if to, ok := argument.(reference); ok {
-		return to.variable.set(c.ctx, from.value, from.t)
+	if in != nil {
+		qualifier, column, qualified := strings.Cut(name, ".")
+		if !qualified {
+			qualifier, column = "", name
+		}
+		if v := in.Find(qualifier, column); v != nil {
+			return v.set(ctx, value, t)
+		}
 	}
-	return c.ctx.SetUserVariable(c.ctx, argument.(*expression.UserVar).Name, from.value, from.t)
+	return errUndeclared.New("Undeclared variable: %s", name)
 }
 
-// query runs a statement with the variables in scope.
-func (c *call) query(s *scope, statement sqlparser.Statement) (Result, error) {
-	return c.runner(c.ctx, s.bind(statement))
-}
-
-func (c *call) evaluate(s *scope, e sqlparser.Expr) (any, sql.Type, error) {
-	r, err := c.query(s, &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}}})
-	if err != nil {
-		return nil, nil, err
+// NoData raises the condition of a SELECT ... INTO that found no row. Outside a routine it is only a warning.
+func NoData(ctx *sql.Context, in Variables) error {
+	if in == nil {
+		ctx.Warn(errNoData.Num, "%s", errNoData.Message)
+		return nil
 	}
-	return r.Rows[0][0], r.Schema[0].Type, nil
+	return warning{error: errNoData}
 }
 
 // execute runs a statement that is none of the procedure's own business.
 func (c *call) execute(s *scope, statement sqlparser.Statement) error {
 	earlier := c.ctx.WarningCount()
-	r, err := c.query(s, statement)
-	if len(r.Schema) == 0 { // such as COMMIT's
-		r = plainOK()
-	}
-	if err == nil && (r.hasRows() || !c.result.hasRows()) {
+	r, err := c.host.Run(c.ctx, statement, s)
+	if err == nil && (r.Schema != nil || c.result.Schema == nil) {
 		c.result = r
 	}
 	if err == nil && c.ctx.WarningCount() > earlier && s.hasHandlers() {
 		latest := c.ctx.Warnings()[0]
-		return warning{error: sqlerr.Code{Number: latest.Code, State: warningClass + "000"}.New("%s", latest.Message), given: true}
+		return warning{error: code(latest.Code, warningClass+"000").New("%s", latest.Message), given: true}
 	}
 	return err
 }
 
 // set runs each assignment in turn, as a later one sees those before it.
-func (c *call) set(s *scope, set *sqlparser.Set) error {
+func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 	for _, assignment := range set.Exprs {
-		var err error
-		if v := s.named(assignment.Name); v != nil && assignment.Scope == sqlparser.SetScope_None {
-			err = c.assign(s, assignment.Expr, v)
+		v := s.Find(assignment.Name.Qualifier.Name.String(), assignment.Name.Name.String())
+		if v != nil && assignment.Scope == sqlparser.SetScope_None {
+			err = c.assign(s, &assignment.Expr, v)
 		} else {
-			_, err = c.query(s, &sqlparser.Set{Exprs: sqlparser.SetVarExprs{assignment}})
+			err = c.host.Set(c.ctx, assignment, s)
 		}
 		if err != nil {
 			return err
@@ -143,47 +128,10 @@ func (c *call) set(s *scope, set *sqlparser.Set) error {
 	return nil
 }
 
-func (c *call) assign(s *scope, e sqlparser.Expr, targets ...*variable) error {
-	earlier := int(c.ctx.WarningCount())
-	v, t, err := c.evaluate(s, e)
-	if err == nil && int(c.ctx.WarningCount()) > earlier {
-		err = mend.StrictError(c.ctx, earlier)
-	}
+func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {
+	v, t, err := c.host.Evaluate(c.ctx, e, s, true)
 	for i := 0; i < len(targets) && err == nil; i++ {
 		err = targets[i].set(c.ctx, v, t)
-	}
-	return err
-}
-
-// selectInto is given the query without its INTO.
-func (c *call) selectInto(s *scope, query sqlparser.Statement, into *sqlparser.Into) error {
-	names := make([]string, len(into.Variables))
-	for i, name := range into.Variables {
-		names[i] = name.String()
-	}
-	switch r, err := c.query(s, query); {
-	case err != nil:
-		return err
-	case len(r.Schema) != len(names):
-		return sql.ErrColumnNumberDoesNotMatch.New()
-	case len(r.Rows) > 1:
-		return sql.ErrMoreThanOneRow.New()
-	case len(r.Rows) == 0:
-		return warning{error: errNoData}
-	default:
-		return c.store(s, names, r.Schema, r.Rows[0])
-	}
-}
-
-func (c *call) store(s *scope, names []string, schema sql.Schema, row sql.Row) (err error) {
-	for i := 0; i < len(names) && err == nil; i++ {
-		if name, isUsers := strings.CutPrefix(names[i], "@"); isUsers {
-			err = c.ctx.SetUserVariable(c.ctx, name, row[i], schema[i].Type)
-		} else if v := s.variable(name); v != nil {
-			err = v.set(c.ctx, row[i], schema[i].Type)
-		} else {
-			err = errUndeclared.New("Undeclared variable: %s", name)
-		}
 	}
 	return err
 }

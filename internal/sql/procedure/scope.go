@@ -4,26 +4,30 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/expr"
 )
 
 // scope is what one run of a block has declared. Names are in lower case.
 type scope struct {
 	outer      *scope
-	variables  map[string]*variable
+	rows       *triggerRows // nil outside a trigger
+	variables  map[string]*Variable
 	cursors    map[string]*cursor
 	conditions map[string]string // to SQLSTATE
 	handlers   []*sqlparser.DeclareHandler
 	handling   error // it is the scope of a handler of outer, which was run for this
 }
 
-func newScope(outer *scope) *scope {
-	return &scope{outer: outer, variables: map[string]*variable{}, cursors: map[string]*cursor{}, conditions: map[string]string{}}
+func newScope(outer *scope) *scope { return &scope{outer: outer, rows: outer.rows} }
+
+// put makes a scope's map when it is first needed, as a trigger makes its scopes for every row.
+func put[T any](in *map[string]T, name string, v T) {
+	if *in == nil {
+		*in = map[string]T{}
+	}
+	(*in)[strings.ToLower(name)] = v
 }
 
 // innermost returns what a name means in s, or the zero value.
@@ -34,74 +38,58 @@ func innermost[T any](s *scope, name string, in func(*scope) map[string]T) (foun
 	return found
 }
 
-func (s *scope) variable(name string) *variable {
-	return innermost(s, name, func(s *scope) map[string]*variable { return s.variables })
-}
-
-// named returns the variable that hides a column, if any does.
-func (s *scope) named(column *sqlparser.ColName) *variable {
-	if !column.Qualifier.IsEmpty() { // OLD or NEW, in a trigger
-		return s.variable(column.Qualifier.Name.String() + "." + column.Name.String())
+// Find implements Variables.
+func (s *scope) Find(qualifier, name string) *Variable {
+	if qualifier == "" {
+		return innermost(s, name, func(s *scope) map[string]*Variable { return s.variables })
+	} else if s.rows == nil {
+		return nil
 	}
-	return s.variable(column.Name.String())
+	return s.rows.find(qualifier, name)
 }
 
-type variable struct {
+// Variable is a local variable, a parameter, or a column of OLD or NEW.
+type Variable struct {
+	Type     sql.Type
+	Value    any
 	name     string
-	t        sql.Type
-	value    any
 	assigned bool
 }
 
-func (v *variable) set(ctx *sql.Context, value any, from sql.Type) error {
-	value, err := mend.Assign(ctx, value, from, v.t)
-	if err == nil {
-		v.value, v.assigned = value, true
+// set converts a value as for a column in strict mode.
+func (v *Variable) set(ctx *sql.Context, value any, from sql.Type) error {
+	value, err := expr.Store(&expr.Env{Ctx: ctx}, value, from, v.Type)
+	if misfit, ok := err.(*expr.Misfit); ok {
+		return misfit.At(v.name, 1)
+	} else if err == nil {
+		v.Value, v.assigned = value, true
 	}
 	return err
 }
 
-func (v *variable) literal() *expression.Literal {
-	if text, ok := v.t.(sql.StringType); ok && types.IsTextOnly(text) { // or what it is compared with would have to fit it
-		return expression.NewLiteral(v.value, types.CreateLongText(text.Collation()))
-	}
-	if decimal, ok := v.t.(sql.DecimalType); ok { // or what it is compared with would be rounded
-		return expression.NewLiteral(v.value, types.CreateLiteralDecimalType(decimal.Precision(), decimal.Scale()))
-	}
-	return expression.NewLiteral(v.value, v.t)
-}
-
-func (c *call) declare(s *scope, name string, declared sqlparser.ColumnType) (*variable, error) {
-	t, err := mend.DeclaredType(declared)
-	if err != nil {
-		return nil, err
-	}
-	described, err := catalog.TypeOf(t, c.collation)
-	if err != nil {
-		return nil, err
-	}
-	v := &variable{name: name}
-	s.variables[strings.ToLower(name)] = v
-	v.t, err = described.SQL()
+func (c *call) declare(s *scope, name string, declared sqlparser.ColumnType) (*Variable, error) {
+	t, err := bind.DeclaredType(declared, c.collation)
+	v := &Variable{name: name, Type: t}
+	put(&s.variables, name, v)
 	return v, err
 }
 
 func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
 	switch {
 	case d.Condition != nil:
-		s.conditions[strings.ToLower(d.Condition.Name)] = d.Condition.SqlStateValue
+		put(&s.conditions, d.Condition.Name, d.Condition.SqlStateValue)
 	case d.Cursor != nil:
-		s.cursors[strings.ToLower(d.Cursor.Name)] = &cursor{query: d.Cursor.SelectStmt, scope: s}
+		put(&s.cursors, d.Cursor.Name, &cursor{query: d.Cursor.SelectStmt, scope: s})
 	case d.Handler != nil:
 		s.handlers = append(s.handlers, d.Handler)
 	default:
-		declared := make([]*variable, len(d.Variables.Names))
+		declared := make([]*Variable, len(d.Variables.Names))
 		for i, name := range d.Variables.Names {
 			if declared[i], err = c.declare(s, name.String(), d.Variables.VarType); err != nil {
 				return err
 			}
 		}
-		if initial := d.Variables.VarType.Default; initial != nil {
+		if initial := &d.Variables.VarType.Default; *initial != nil {
 			return c.assign(s, initial, declared...)
 		}
 	}
@@ -136,7 +124,7 @@ func (c *call) open(s *scope, name string) error {
 	} else if found.rest != nil {
 		return sql.ErrCursorAlreadyOpen.New(name)
 	}
-	r, err := c.query(found.scope, found.query)
+	r, err := c.host.Run(c.ctx, found.query, found.scope)
 	if err == nil {
 		found.rest = &r
 	}
@@ -155,7 +143,10 @@ func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
 	}
 	row := found.rest.Rows[0]
 	found.rest.Rows = found.rest.Rows[1:]
-	return c.store(s, fetch.Variables, found.rest.Schema, row)
+	for i := 0; i < len(row) && err == nil; i++ {
+		err = Assign(c.ctx, s, fetch.Variables[i], row[i], found.rest.Schema[i].Type)
+	}
+	return err
 }
 
 func (s *scope) close(name string) error {

@@ -7,38 +7,42 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// Trigger is the body of a trigger, with the text that it was parsed from.
-type Trigger struct {
-	Body      sqlparser.Statement
-	Text      string
-	Collation sql.CollationID // of its database
+// triggerRows are OLD and NEW. A column becomes a variable when it is first named.
+type triggerRows struct {
+	schema   sql.Schema
+	old, now sql.Row
+	named    map[triggerColumn]*Variable
 }
 
-// Fire runs a trigger, to which the columns of OLD and NEW are variables. Either row may be nil. It may change now.
-func Fire(ctx *sql.Context, t Trigger, schema sql.Schema, old, now sql.Row, runner Runner) (err error) {
-	rows, text := newScope(nil), strings.ToLower(t.Text)
-	for i, column := range schema {
-		name := strings.ToLower(column.Name)
-		if !strings.Contains(text, name) && !strings.ContainsAny(name, "`\"") {
-			continue // it may be a large value, which would have to be fetched
-		}
-		for qualifier, r := range map[string]sql.Row{"old.": old, "new.": now} {
-			if r != nil {
-				v := &variable{name: column.Name, t: column.Type}
-				if v.value, err = sql.UnwrapAny(ctx, r[i]); err != nil {
-					return err
-				}
-				rows.variables[qualifier+name] = v
-			}
-		}
+type triggerColumn struct {
+	isNew   bool
+	ordinal int
+}
+
+func (r *triggerRows) find(qualifier, name string) *Variable {
+	column, row := triggerColumn{strings.EqualFold(qualifier, "new"), r.schema.IndexOfColName(name)}, r.old
+	if column.isNew {
+		row = r.now
 	}
-	c := &call{ctx, runner, t.Collation, plainOK()}
-	if err := c.run(rows, t.Body); err != nil {
+	if row == nil || column.ordinal < 0 || !column.isNew && !strings.EqualFold(qualifier, "old") {
+		return nil
+	}
+	if r.named[column] == nil {
+		r.named[column] = &Variable{name: name, Type: r.schema[column.ordinal].Type, Value: row[column.ordinal]}
+	}
+	return r.named[column]
+}
+
+// Fire runs the body of a trigger. Either row may be nil. It may change now.
+func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, schema sql.Schema, old, now sql.Row) error {
+	rows := &triggerRows{schema, old, now, map[triggerColumn]*Variable{}}
+	c := &call{ctx: ctx, host: host, collation: collation}
+	if err := c.run(&scope{rows: rows}, body); err != nil {
 		return cause(err)
 	}
-	for i, column := range schema {
-		if v := rows.variable("new." + column.Name); v != nil && v.assigned {
-			now[i] = v.value
+	for column, v := range rows.named {
+		if column.isNew && v.assigned {
+			now[column.ordinal] = v.Value
 		}
 	}
 	return nil

@@ -62,7 +62,7 @@ func (d *Decoder) DecodeInto(ctx context.Context, r sql.Row, data []byte, refs [
 	}
 	for _, fields := range [...][]byte{d.fills, data} {
 		if err := d.decodeFields(ctx, r, fields, refs, blobs); err != nil {
-			return fmt.Errorf("malformed row: %w", err)
+			return Failed(ctx, fmt.Errorf("malformed row: %w", err))
 		}
 	}
 	return nil

@@ -31,6 +31,16 @@ type Meter interface {
 	Pass(ctx context.Context, bytes int64) error
 }
 
+// Failed returns err, having told the session that runs in ctx, if any does, that a read has failed with it.
+func Failed(ctx context.Context, err error) error {
+	if statement, ok := ctx.(*sql.Context); ok && statement != nil && err != nil {
+		if session, ok := statement.Session.(interface{ ReadFailed(error) }); ok {
+			session.ReadFailed(err)
+		}
+	}
+	return err
+}
+
 // large stands for a value in a blob until its bytes are asked for.
 type large struct {
 	ref   base.BlobRef
@@ -76,7 +86,7 @@ func (l *large) read(ctx context.Context) ([]byte, error) {
 	if statement, ok := ctx.(*sql.Context); ok {
 		if meter, ok := statement.Session.(Meter); ok {
 			if err := meter.Pass(ctx, l.ref.Bytes); err != nil {
-				return nil, err
+				return nil, Failed(ctx, err)
 			}
 		}
 	}
@@ -135,5 +145,5 @@ func (v largeJSON) ToInterface(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	doc, err := ParseJSON(data)
-	return doc.Val, err
+	return doc.Val, Failed(ctx, err)
 }

@@ -15,9 +15,9 @@ import (
 // everyDatabase is the subject of a privilege that is held ON *.*.
 const everyDatabase = "*"
 
-// holds reports whether the session has a privilege on everything.
+// holds reports whether the session has a privilege on everything. No trigger or procedure has.
 func (s *Session) holds(ctx *sql.Context, privilege sql.PrivilegeType) bool {
-	return s.engine.Grants().UserHasPrivileges(ctx, sql.NewPrivilegedOperation(sql.PrivilegeCheckSubject{Database: everyDatabase}, privilege))
+	return s.run.confinedTo == "" && s.engine.Grants().UserHasPrivileges(ctx, sql.NewPrivilegedOperation(sql.PrivilegeCheckSubject{Database: everyDatabase}, privilege))
 }
 
 // requireEverywhere checks a GRANT or REVOKE ON *.* again. go-mysql-server asks

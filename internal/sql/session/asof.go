@@ -7,6 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Past implements storage.Session. The past never changes, so reading it is no
@@ -24,7 +25,8 @@ func (s *Session) Past(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	visit, err := s.engine.moments.Visit(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention))
+	visit, err := s.engine.moments.Visit(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention),
+		txn.Options{Stalls: &s.reads, Failures: s})
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,6 @@ package session
 
 import (
 	"errors"
-	"math"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -29,9 +27,6 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	if err := s.permit(ctx, node); err != nil {
 		return nil, err
 	}
-	if rows := s.run.holdings.note(ctx, node); rows > 0 {
-		return s.buildHeld(ctx, node, row, rows)
-	}
 	switch n := node.(type) {
 	case *plan.CreateDB:
 		return s.createDatabase(ctx, n)
@@ -44,23 +39,10 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 	case *plan.CreateUser, *plan.AlterUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,
 		*plan.Grant, *plan.GrantRole, *plan.Revoke, *plan.RevokeRole:
 		return s.changeAccounts(ctx, n.(sql.Databaser))
-	case *plan.GroupBy:
-		if len(n.GroupByExprs) > 0 || slices.ContainsFunc(n.SelectDeps, collects) {
-			child, err := s.engine.analyzer.ExecBuilder.Build(ctx, n.Child, row)
-			return &groupIter{node: n, child: child}, err
-		}
 	case *plan.Distinct, *plan.OrderedDistinct, *plan.SetOp, *plan.RecursiveCte, *plan.Window:
-		rows, err := mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
-		if rows == nil {
-			return nil, err
-		}
-		return &heldIter{RowIter: rows, left: math.MaxInt64, size: hashBytes}, nil
+		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
 	case *plan.JSONTable:
 		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
-	case *plan.Call:
-		if n.Procedure.ExternalProc == nil {
-			return s.call(ctx, n, row)
-		}
 	case *plan.ShowCreateTable:
 		if err := errors.Join(printColumns(ctx, n), printChecks(ctx, n.Checks()...)); err != nil {
 			return nil, err
@@ -77,18 +59,13 @@ func (b builder) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIte
 			return nil, err
 		}
 	case *plan.AlterTableCollation:
-		if s.run.statement.Converts(s.ParserOptions()) {
+		if s.run.statement.Converts() {
 			return affected(0), convertTable(ctx, n)
 		}
 	case *plan.CreateCheck:
 		if err := printChecks(ctx, n.Check); err != nil {
 			return nil, err
 		}
-	case *plan.Set, *plan.Into:
-		s.noteTypes(ctx, n)
-	case *plan.LoadData:
-		s.run.irreversible = true // the client sends its file only once
-		return mend.Build(ctx, s.engine.analyzer.ExecBuilder, n, row)
 	case *plan.TableCopier: // it would add the rows to a table that is there already
 		if create, ok := n.Destination.(*plan.CreateTable); ok && create.IfNotExists() {
 			if _, exists, err := n.Database().GetTableInsensitive(ctx, create.Name()); exists || err != nil {

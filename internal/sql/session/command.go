@@ -56,22 +56,21 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 	for _, name := range command.Columns {
 		schema = append(schema, &sql.Column{Name: name, Type: types.LongText})
 	}
-	out := output{session: s}
-	out.begin(ctx, schema)
+	var all []sql.Row
 	for _, texts := range rows {
 		row := make(sql.Row, len(texts))
 		for i, text := range texts {
 			row[i] = text
 		}
-		if err := out.add(ctx, row); err != nil {
-			return nil, err
-		}
+		all = append(all, row)
 	}
-	return out.batch, nil
+	out := output{session: s}
+	err = out.addAll(ctx, schema, all)
+	return out.batch, err
 }
 
 func (s *Session) commandArguments(ctx *sql.Context, req *request, command Command) (args []string, _ error) {
-	bound, err := s.arguments(ctx, req)
+	bound, _, err := s.arguments(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +90,7 @@ func (s *Session) commandArguments(ctx *sql.Context, req *request, command Comma
 			if number < 1 || number > len(bound) {
 				return nil, wrong
 			}
-			converted, _, err := types.LongText.Convert(ctx, bound[number-1].Val)
+			converted, _, err := types.LongText.Convert(ctx, bound[number-1])
 			if text, ok = converted.(string); err != nil || !ok {
 				return nil, wrong
 			}

@@ -1,13 +1,9 @@
 package session
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -52,37 +48,4 @@ func printColumns(ctx *sql.Context, n *plan.ShowCreateTable) (err error) {
 		*n = *changed.(*plan.ShowCreateTable)
 	}
 	return err
-}
-
-// withoutGeneratedValues returns an INSERT with DEFAULT in place of the values
-// that it gives to generated columns, or nil if those are an error. mariadb-dump
-// writes such values, and turns strict mode off so that the server ignores them.
-func (s *Session) withoutGeneratedValues(ctx *sql.Context, ast sqlparser.Statement) sqlparser.Statement {
-	original, ok := ast.(*sqlparser.Insert)
-	if !ok || sql.LoadSqlMode(ctx).Strict() {
-		return nil
-	}
-	values, ok := original.Rows.(*sqlparser.AliasedValues)
-	database := cmp.Or(original.Table.DbQualifier.String(), ctx.GetCurrentDatabase())
-	table, _, err := s.engine.analyzer.Catalog.Table(ctx, database, original.Table.Name.String())
-	if !ok || err != nil {
-		return nil
-	}
-	insert, rows := *original, *values
-	insert.Rows, rows.Values = &rows, slices.Clone(values.Values)
-	for position, column := range table.Schema(ctx) {
-		if column.Generated == nil {
-			continue
-		}
-		if len(insert.Columns) > 0 {
-			position = insert.Columns.FindColumn(sqlparser.NewColIdent(column.Name))
-		}
-		for i, row := range rows.Values {
-			if 0 <= position && position < len(row) {
-				rows.Values[i] = slices.Clone(row)
-				rows.Values[i][position] = &sqlparser.Default{}
-			}
-		}
-	}
-	return &insert
 }

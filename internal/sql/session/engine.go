@@ -10,6 +10,7 @@ package session
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,10 +23,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/fair"
+	"github.com/varvedb/varve/internal/sql/memo"
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -61,6 +64,8 @@ type Engine struct {
 	system        *system.Cache
 	catalog       *tenant.Catalog
 	analyzer      *analyzer.Analyzer
+	statements    *statement.Cache
+	plans         planCache
 	functions     map[string]sql.Function
 	commands      map[string]Command
 	cluster       Cluster
@@ -80,7 +85,7 @@ type Engine struct {
 	lastID   atomic.Uint32
 	swept    atomic.Uint64 // the catalog's version when sessions were last checked against accounts
 
-	commits, restarts, conflicts, plans atomic.Uint64
+	commits, restarts, conflicts, planned atomic.Uint64
 }
 
 // Stats counts what an engine has done since it started.
@@ -109,6 +114,8 @@ func NewEngine(cfg Config) *Engine {
 		replayBudget: semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:   workmem.NewPool(cfg.WorkBytes),
 	}
+	e.statements = statement.NewCache(cacheBytes(cfg.WorkBytes))
+	e.plans.plans = memo.New[planKey, []*query](cacheBytes(cfg.WorkBytes))
 	if e.now == nil {
 		e.now = sql.Now
 	}
@@ -132,6 +139,9 @@ func NewEngine(cfg Config) *Engine {
 	return e
 }
 
+// cacheBytes is the size of the cache of parsed statements, and of that of plans.
+func cacheBytes(workBytes int64) int64 { return min(max(workBytes/8, 16<<20), 256<<20) }
+
 // Analyzer returns the planner.
 func (e *Engine) Analyzer() *analyzer.Analyzer { return e.analyzer }
 
@@ -143,7 +153,7 @@ func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{Commits: e.commits.Load(), Restarts: e.restarts.Load(), Conflicts: e.conflicts.Load(), Plans: e.plans.Load(), WorkBytes: e.workMemory.Used()}
+	return Stats{Commits: e.commits.Load(), Restarts: e.restarts.Load(), Conflicts: e.conflicts.Load(), Plans: e.planned.Load(), WorkBytes: e.workMemory.Used()}
 }
 
 // Close stops the engine's background work. Close its own clients' sessions first.
@@ -176,7 +186,8 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	if run := &sessionOf(ctx).run; !run.executing && !run.readsCatalog {
 		return nil
 	}
-	return p.engine.catalog.AllDatabases(sessionOf(ctx).look)
+	s := sessionOf(ctx)
+	return slices.DeleteFunc(p.engine.catalog.AllDatabases(s.look), func(d sql.Database) bool { return s.confine(d.Name()) != nil })
 }
 
 func (p provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {

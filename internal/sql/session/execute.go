@@ -2,13 +2,10 @@ package session
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"runtime/debug"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -23,9 +20,7 @@ type execution struct {
 	request   *request
 	statement *statement.Statement // the request's, or one in a procedure that it called
 	replaying bool
-	args      []*expression.Literal // for the parameters of a cached plan
 	draws     int
-	lastGuest *leg
 	random    *rand.ChaCha8
 	zone      *zone.Zone // made on first use
 
@@ -36,10 +31,9 @@ type execution struct {
 	irreversible bool // it has had an effect that no rollback can reach
 	streamed     bool // the client has some of its rows
 
-	views           int // that the plan being made has expanded
-	earlierWarnings int // than the latest statement
-	holdings        holdings
-	assigning       map[string]sql.Type // the values that are on their way to user variables
+	confinedTo      string // the database of the trigger or procedure that is running
+	views           int    // that the plan being made has expanded
+	earlierWarnings int    // than the latest statement
 	procedures      procedureState
 	standIns        map[string]*storage.Database // by folded name
 }
@@ -111,7 +105,7 @@ func mustWrite(ast sqlparser.Statement) bool {
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.run = execution{request: req, statement: req.statement}
-	out := output{session: s, stream: stream, hashing: s.tx.open && !s.tx.history.lost}
+	out := output{session: s, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.history.lost}
 	if err := s.seat.Begin(ctx, s.tx.home == nil || s.tx.readOnly); err != nil {
 		return nil, err
 	}
@@ -167,6 +161,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if s.tx.home != nil {
 		s.tx.home.Refresh()
 	}
+	s.reads.failed.Store(nil)
 	start := s.tx.mark()
 	defer func() {
 		switch r := recover().(type) {
@@ -182,83 +177,63 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		} else if err != nil && ctx.Err() != nil && !sqlerr.EndsTransaction(err) {
 			err = ctx.Err() // go-mysql-server may have reworded it
 		}
+		err = s.reads.overrule(err)
 		if err != nil && !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start)
 		}
 	}()
 	req := s.run.request
-	if err := s.evaluate(s.newContext(ctx, req), req, out); err != nil {
+	if err := s.runStatement(s.newContext(ctx, req), req, out); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := s.tx.settleGuests(); err != nil || s.tx.home == nil {
-		return err
+	if s.tx.home == nil {
+		return nil
 	}
 	return s.tx.home.EndStatement(ctx)
 }
 
-// evaluate plans a statement and runs it to its end.
-func (s *Session) evaluate(ctx *sql.Context, req *request, out *output) error {
-	if req.describe {
-		return s.describe(ctx, req.statement, out)
-	}
-	if handled, err := s.savepointStatement(req.statement.AST); handled {
-		s.run.touched = true
-		out.begin(ctx, nil)
-		return err
-	}
+// runStatement plans a statement and runs it to its end.
+func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
 	s.run.executing, s.run.views, s.run.earlierWarnings = false, 0, int(s.WarningCount())
-	plan, err := s.plan(ctx, req)
-	s.run.executing = true
-	if err == nil && s.settings.safeUpdates {
-		err = refuseUnsafeUpdate(req.statement.AST, plan.node)
+	switch ast := req.statement.AST.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		return s.runQuery(ctx, req, out)
+	case *sqlparser.DDL:
+		if ast.Action == sqlparser.TruncateStr {
+			return s.runQuery(ctx, req, out)
+		}
+	case *sqlparser.Explain:
+		return s.explain(ctx, req, ast, out)
+	case *sqlparser.Call:
+		return s.call(ctx, req, ast, out)
+	case *sqlparser.Set:
+		if out.begin(nil, nil); req.describe {
+			return nil
+		}
+		return s.runSet(ctx, req, ast.Exprs)
+	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
+		if out.begin(nil, nil); req.describe {
+			return nil
+		}
+		s.run.touched = true
+		return s.savepointStatement(ast)
 	}
-	if err != nil {
-		return err
-	}
-	if plan.direct != nil {
-		return plan.direct.answer(ctx, out)
-	}
-	return s.iterate(ctx, req, plan, out)
-}
-
-func (s *Session) iterate(ctx *sql.Context, req *request, plan queryPlan, out *output) error {
-	schema, rows, err := s.build(ctx, plan)
-	if err != nil {
-		return err
-	}
-	if limit := s.settings.selectLimit; limit < math.MaxInt32 && s.run.procedures.depth == 0 && takesSelectLimit(req.statement.AST) {
-		rows = &iters.LimitIter{Limit: limit, ChildIter: rows}
-	}
-	out.begin(ctx, schema)
-	return out.drain(ctx, rows)
+	return s.runByLibrary(ctx, req, out)
 }
 
 // EarlierWarnings implements storage.Session.
 func (s *Session) EarlierWarnings() int { return s.run.earlierWarnings }
 
-// takesSelectLimit reports whether @@sql_select_limit applies to a client's statement.
-func takesSelectLimit(ast sqlparser.Statement) bool {
-	switch query := ast.(type) {
-	case *sqlparser.Select:
-		return query.Limit == nil && query.Into == nil
-	case *sqlparser.SetOp:
-		return query.Limit == nil && query.Into == nil
-	}
-	return false
-}
-
-func (s *Session) savepointStatement(ast sqlparser.Statement) (handled bool, err error) {
+func (s *Session) savepointStatement(ast sqlparser.Statement) error {
 	switch ast := ast.(type) {
-	case *sqlparser.Savepoint:
-		s.tx.setSavepoint(ast.Identifier)
-		return true, nil
 	case *sqlparser.RollbackSavepoint:
-		return true, s.tx.rollbackToSavepoint(ast.Identifier)
+		return s.tx.rollbackToSavepoint(ast.Identifier)
 	case *sqlparser.ReleaseSavepoint:
-		return true, s.tx.releaseSavepoint(ast.Identifier)
+		return s.tx.releaseSavepoint(ast.Identifier)
 	}
-	return false, nil
+	s.tx.setSavepoint(ast.(*sqlparser.Savepoint).Identifier)
+	return nil
 }

@@ -54,7 +54,7 @@ func hasMoreThanColumns(ctx *sql.Context, table sql.Table) (bool, error) {
 
 // refuseInvisible only warns a dump, which turns strict mode off.
 func (s *Session) refuseInvisible(ctx *sql.Context, st *statement.Statement) error {
-	if st.Kind != statement.Define || !st.HidesColumn(s.ParserOptions()) {
+	if st.Kind != statement.Define || !st.HidesColumn() {
 		return nil
 	} else if sql.LoadSqlMode(ctx).Strict() {
 		return sqlerr.Unsupported.New("INVISIBLE columns are not supported")

@@ -2,11 +2,7 @@ package session
 
 import (
 	"context"
-	"math"
 	"time"
-
-	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -106,53 +102,5 @@ func (e *Engine) Shed() {
 	}
 	if suspect != nil {
 		suspect.evict(false)
-	}
-}
-
-const (
-	cellBytes = 32 // an interface, and the small value or header that it points to
-	// unaffordable is the size of what must not be kept at any price.
-	unaffordable = math.MaxInt64 >> 20
-	// maxJSONDepth is also the most that the JSON parser allows.
-	maxJSONDepth = 10_000
-)
-
-func rowBytes(row sql.Row) int64 {
-	bytes := int64(cellBytes)
-	for _, v := range row {
-		bytes += valueBytes(v)
-	}
-	return bytes
-}
-
-// valueBytes counts a value as it will be when written out. A JSON document may
-// share its parts, and so be far larger than the memory that it takes until then.
-func valueBytes(v any) int64 {
-	var bytes int64
-	addValueBytes(&bytes, v, 0)
-	return bytes
-}
-
-func addValueBytes(bytes *int64, v any, depth int) {
-	if *bytes += cellBytes; depth > maxJSONDepth || depth > 0 && *bytes > 4*MaxPacketBytes {
-		*bytes = unaffordable
-		return
-	}
-	switch v := v.(type) {
-	case string:
-		*bytes += int64(len(v))
-	case []byte:
-		*bytes += int64(len(v))
-	case types.JSONDocument:
-		addValueBytes(bytes, v.Val, depth+1)
-	case []any:
-		for _, element := range v {
-			addValueBytes(bytes, element, depth+1)
-		}
-	case map[string]any:
-		for key, element := range v {
-			*bytes += cellBytes + int64(len(key))
-			addValueBytes(bytes, element, depth+1)
-		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/setting"
@@ -58,30 +57,4 @@ func honourRealAsFloat(ctx *sql.Context, ast sqlparser.Statement) {
 			}
 		}
 	}
-}
-
-// refuseUnsafeUpdate is @@sql_safe_updates: an UPDATE or a DELETE needs a LIMIT, or a WHERE that an index serves.
-func refuseUnsafeUpdate(ast sqlparser.Statement, n sql.Node) error {
-	var where *sqlparser.Where
-	var limit *sqlparser.Limit
-	switch ast := ast.(type) {
-	case *sqlparser.Update:
-		where, limit = ast.Where, ast.Limit
-	case *sqlparser.Delete:
-		where, limit = ast.Where, ast.Limit
-	default:
-		return nil
-	}
-	if limit != nil || where != nil && !startsWithScan(n) {
-		return nil
-	}
-	return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
-}
-
-func startsWithScan(n sql.Node) bool {
-	for len(n.Children()) > 0 {
-		n = n.Children()[0]
-	}
-	_, scans := n.(*plan.ResolvedTable)
-	return scans
 }

@@ -6,11 +6,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/system"
 )
 
 const (
@@ -138,59 +134,3 @@ type lockFunction struct {
 	result sql.Type
 	eval   func(ctx *sql.Context, s *Session, name lockName, seconds float64) (any, error)
 }
-
-func (f lockFunction) newCall(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-	s := sessionOf(ctx)
-	if len(args) != f.args {
-		return nil, sql.ErrInvalidArgumentNumber.New(f.name, f.args, len(args))
-	} else if s.run.replaying {
-		return nil, sql.ErrUnsupportedFeature.New("replaying " + f.name)
-	} else if err := s.findNamedLocks(ctx); err != nil {
-		return nil, err
-	}
-	s.run.irreversible = true
-	return &lockCall{f, args}, nil
-}
-
-type lockCall struct {
-	function lockFunction
-	args     []sql.Expression
-}
-
-func (c *lockCall) Eval(ctx *sql.Context, row sql.Row) (_ any, err error) {
-	name, seconds := lockName{database: system.Fold(ctx.GetCurrentDatabase())}, 0.0
-	for i, arg := range c.args {
-		v, err := arg.Eval(ctx, row)
-		if err != nil || v == nil {
-			return nil, err
-		} else if i == 0 {
-			name.name = asText(ctx, v)
-		} else if n, _, err := types.Float64.Convert(ctx, v); err == nil {
-			seconds = n.(float64)
-		}
-	}
-	if len(name.name) > maxLockNameBytes {
-		return nil, sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.name)
-	}
-	return c.function.eval(ctx, sessionOf(ctx), name, seconds)
-}
-
-func (c *lockCall) WithChildren(_ *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-	return &lockCall{c.function, args}, nil
-}
-
-func (c *lockCall) String() string {
-	text := ""
-	for _, arg := range c.args {
-		text += ", " + arg.String()
-	}
-	return c.function.name + "(" + text[min(2, len(text)):] + ")"
-}
-
-func (c *lockCall) Children() []sql.Expression   { return c.args }
-func (c *lockCall) Type(*sql.Context) sql.Type   { return c.function.result }
-func (c *lockCall) IsNullable(*sql.Context) bool { return c.function.args > 0 }
-func (c *lockCall) IsNonDeterministic() bool     { return true }
-func (c *lockCall) Resolved() bool               { return expression.ExpressionsResolved(c.args...) }
-func (c *lockCall) FunctionName() string         { return c.function.name }
-func (c *lockCall) Description() string          { return c.function.name }

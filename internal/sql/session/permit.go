@@ -5,13 +5,10 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 var errNoFiles = sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")
@@ -21,37 +18,9 @@ var errNoFiles = sqlerr.NoFileAccess.New("Varve gives SQL no access to the serve
 // for each to be guarded. Only an account that is trusted anyway may make geometries.
 var errSpatial = sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for spatial types and functions")
 
-func isSpatial(function string) bool {
-	return strings.HasPrefix(function, "st_") || statement.IsSpatialType(function)
-}
-
-type spatialFunction struct{ sql.Function }
-
-func (f spatialFunction) NewInstance(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
-	if s, ok := ctx.Session.(*Session); ok && !s.holds(ctx, sql.PrivilegeType_Super) {
-		return nil, errSpatial
-	}
-	return f.Function.NewInstance(ctx, args)
-}
-
 // permit closes the doors that go-mysql-server's privilege checks leave open.
 func (s *Session) permit(ctx *sql.Context, node sql.Node) error {
 	switch n := node.(type) {
-	case *plan.Into:
-		if n.Outfile != "" || n.Dumpfile != "" {
-			return errNoFiles
-		}
-	case *plan.LoadData:
-		if !n.Local {
-			return errNoFiles
-		}
-	case *plan.Set:
-		if setsGlobal(n) {
-			if !s.holds(ctx, sql.PrivilegeType_Super) || s.run.procedures.insideWrite {
-				return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable")
-			}
-			s.run.irreversible = true
-		}
 	case *plan.Grant:
 		return s.requireEverywhere(ctx, n, n.PrivilegeLevel)
 	case *plan.Revoke:
@@ -68,14 +37,10 @@ func (s *Session) permit(ctx *sql.Context, node sql.Node) error {
 		return s.require(ctx, n.DbName, sql.PrivilegeType_Drop)
 	case *plan.AlterDB:
 		return s.require(ctx, n.Database(ctx), sql.PrivilegeType_Alter)
-	case *plan.InsertInto:
-		return refuseGrantTables(ctx, n.Destination)
-	case *plan.Update, *plan.DeleteFrom, *plan.Truncate:
-		return refuseGrantTables(ctx, n)
 	case sql.TableNode:
 		// Privileges are not checked in the bodies of triggers and views. And a
 		// tenant's trigger must not borrow those of an administrator who fires it.
-		if isGrantTable(n) && (s.run.procedures.insideWrite || !s.engine.Grants().UserHasPrivileges(ctx,
+		if isGrantTable(n) && (s.run.confinedTo != "" || !s.engine.Grants().UserHasPrivileges(ctx,
 			sql.NewPrivilegedOperation(sql.PrivilegeCheckSubject{Database: "mysql", Table: n.Name()}, sql.PrivilegeType_Select))) {
 			return sqlerr.TableDenied.New("SELECT command denied for table 'mysql.%s'", n.Name())
 		}
@@ -95,30 +60,8 @@ func (s *Session) require(ctx *sql.Context, database string, privilege sql.Privi
 	return sql.ErrDatabaseAccessDeniedForUser.New("'"+s.Client().User+"'", database)
 }
 
-func setsGlobal(set *plan.Set) bool {
-	for _, e := range set.Exprs {
-		if field, ok := e.(*expression.SetField); ok {
-			if v, ok := field.LeftChild.(*expression.SystemVar); ok && !v.Scope.IsSessionOnly() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func isGrantTable(table sql.TableNode) bool {
 	return table.Database() != nil && table.Database().Name() == "mysql"
-}
-
-// refuseGrantTables stops writes that would change this node's copy of the accounts alone.
-func refuseGrantTables(ctx *sql.Context, node sql.Node) (err error) {
-	transform.InspectWithOpaque(ctx, node, func(_ *sql.Context, n sql.Node) bool {
-		if table, ok := n.(sql.TableNode); ok && isGrantTable(table) {
-			err = sqlerr.TableDenied.New("Table 'mysql.%s' is read-only; use CREATE USER, GRANT and the like", table.Name())
-		}
-		return err == nil
-	})
-	return err
 }
 
 // authorizer is go-mysql-server's check of privileges, which it runs on each

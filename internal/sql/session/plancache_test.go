@@ -89,7 +89,7 @@ func TestSelectWithoutFromIsCheap(t *testing.T) {
 	}
 }
 
-// A statement that starts with a comment is parsed and planned afresh.
+// A statement that has a version comment is parsed and planned afresh.
 func TestCachedPlansAnswerLikeFreshOnes(t *testing.T) {
 	e := sqltest.NewEngine(t)
 	cached, fresh := newSession(t, e, "cached"), newSession(t, e, "fresh")
@@ -144,7 +144,7 @@ func TestCachedPlansAnswerLikeFreshOnes(t *testing.T) {
 				query = strings.Replace(query, mark, pick(values[mark]), 1)
 			}
 		}
-		if got, want := reply(cached, query), reply(fresh, "/* */ "+query); got != want {
+		if got, want := reply(cached, query), reply(fresh, "/*! */ "+query); got != want {
 			t.Fatalf("seed %d, step %d: %s\ncached: %s\n fresh: %s", seed, i, query, got, want)
 		}
 	}

@@ -3,9 +3,9 @@ package session
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/procedure"
@@ -25,79 +25,178 @@ type procedureState struct {
 	fatal           error // ended the transaction, so no handler may swallow it
 }
 
+var (
+	errArgumentCount = sqlerr.Code{Number: 1318, State: "42000"}
+	errNotVariable   = sqlerr.Code{Number: 1414, State: "42000"}
+)
+
 // call runs a stored procedure. It is atomic, like any other statement, unless the procedure says COMMIT.
-func (s *Session) call(ctx *sql.Context, n *plan.Call, row sql.Row) (sql.RowIter, error) {
-	if err := n.Procedure.ValidationError; err != nil {
-		return nil, err
+func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output) error {
+	d, spec, err := s.findProcedure(ctx, ast)
+	if err != nil || req.describe {
+		out.begin(nil, nil)
+		return err
 	}
-	result, err := procedure.Call(ctx, n, row, s.runForProcedure)
-	n.SetSchema(result.Schema)
-	return sql.RowsToRowIter(result.Rows...), err
+	args := make([]procedure.Variable, len(spec.Params))
+	for i, p := range spec.Params {
+		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.locals) == "" {
+			return errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
+		}
+		if args[i].Value, args[i].Type, err = s.evaluate(ctx, req, &ast.Params[i], false); err != nil {
+			return err
+		}
+	}
+	collation := d.GetCollation(ctx)
+	leave := s.enterRoutine(d, false)
+	result, err := procedure.Call(ctx, routineHost{s}, spec, collation, args)
+	leave()
+	for i := 0; i < len(args) && err == nil; i++ {
+		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
+			err = procedure.Assign(ctx, req.locals, variableName(ast.Params[i], req.locals), args[i].Value, args[i].Type)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if result.Schema == nil {
+		out.begin(nil, nil)
+		out.addOK(result.OK)
+		return nil
+	}
+	return out.addAll(ctx, result.Schema, result.Rows)
+}
+
+func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (*storage.Database, *sqlparser.ProcedureSpec, error) {
+	database, name := cmp.Or(ast.ProcName.Qualifier.String(), s.GetCurrentDatabase()), ast.ProcName.Name.String()
+	switch {
+	case ast.AsOf != nil:
+		return nil, nil, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
+	case database == "":
+		return nil, nil, sql.ErrNoDatabaseSelected.New()
+	}
+	if err := s.mayCall(ctx, database, name); err != nil {
+		return nil, nil, err
+	}
+	d, err := s.open(ctx, database)
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, found, err := d.GetStoredProcedure(ctx, name)
+	if err != nil || !found {
+		return nil, nil, cmp.Or(err, error(sql.ErrStoredProcedureDoesNotExist.New(name)))
+	}
+	definition, err := s.definition(stored.CreateStatement, stored.SqlMode)
+	if err != nil {
+		return nil, nil, err
+	}
+	if want := len(definition.ProcedureSpec.Params); want != len(ast.Params) {
+		return nil, nil, errArgumentCount.New("Incorrect number of arguments for PROCEDURE %s.%s; expected %d, got %d", database, name, want, len(ast.Params))
+	}
+	return d, definition.ProcedureSpec, nil
+}
+
+// variableName returns what procedure.Assign calls the variable that an argument is, or "".
+func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
+	e, ok := argument.(*sqlparser.ColName)
+	if !ok {
+		return ""
+	}
+	qualifier, name := e.Qualifier.Name.String(), e.Name.String()
+	whole := strings.TrimPrefix(qualifier+"."+name, ".")
+	if strings.HasPrefix(whole, "@") && !strings.HasPrefix(whole, "@@") || locals != nil && locals.Find(qualifier, name) != nil {
+		return whole
+	}
+	return ""
 }
 
 // Fire implements storage.Session.
 func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
 	info := s.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
-	defer s.SetCurrentDatabase(s.GetCurrentDatabase())
+	defer s.enterRoutine(d, true)()
+	return procedure.Fire(ctx, routineHost{s}, t.Body, d.GetCollation(ctx), schema, old, now)
+}
+
+// enterRoutine makes a routine's database the current one, and confines the session to it.
+func (s *Session) enterRoutine(d *storage.Database, isTrigger bool) (leave func()) {
+	run, state := &s.run, &s.run.procedures
+	database, confinedTo, warnings, before := s.GetCurrentDatabase(), run.confinedTo, run.earlierWarnings, *state
 	s.SetCurrentDatabase(d.Name())
-	return procedure.Fire(ctx, procedure.Trigger{Body: t.Body, Text: t.Text, Collation: d.GetCollation(ctx)}, schema, old, now, s.runForTrigger)
-}
-
-// runForTrigger is a procedure.Runner.
-func (s *Session) runForTrigger(ctx *sql.Context, ast sqlparser.Statement) (procedure.Result, error) {
-	switch ast.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Set, *sqlparser.Call:
-		return s.runNested(ctx, ast, true)
-	}
-	return procedure.Result{}, errInTrigger
-}
-
-// GetStoredProcParam implements sql.Session. The planner would put what it finds in
-// place of an argument that has a parameter's name, such as NEW.id.
-func (s *Session) GetStoredProcParam(string) *sql.StoredProcParam { return nil }
-
-// NewStoredProcParam implements sql.Session.
-func (s *Session) NewStoredProcParam(_ string, p *sql.StoredProcParam) *sql.StoredProcParam { return p }
-
-// runForProcedure is a procedure.Runner.
-func (s *Session) runForProcedure(ctx *sql.Context, ast sqlparser.Statement) (procedure.Result, error) {
-	return s.runNested(sql.NewContext(ctx.Context, sql.WithSession(s)), ast, false) // each statement has its own NOW()
-}
-
-func (s *Session) runNested(ctx *sql.Context, ast sqlparser.Statement, inTrigger bool) (procedure.Result, error) {
-	state := &s.run.procedures
-	unwindIf(cmp.Or(state.fatal, ctx.Err()))
-	if state.depth >= maxProcedureDepth {
-		return procedure.Result{}, sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
-	}
-	caller, insideWrite := s.run.statement, state.insideWrite
-	_, byCall := caller.AST.(*sqlparser.Call)
-	s.run.statement, state.insideWrite = statement.FromAST("", ast), insideWrite || !byCall
-	defer func(was bool) { state.inTrigger = was }(state.inTrigger)
-	state.inTrigger = inTrigger
+	run.confinedTo, state.inTrigger, state.insideWrite = d.Name(), isTrigger, state.insideWrite || isTrigger
 	state.depth++
-	defer func() {
-		state.depth--
-		s.run.statement, state.insideWrite = caller, insideWrite
-	}()
+	return func() {
+		s.SetCurrentDatabase(database)
+		run.confinedTo, run.earlierWarnings, run.executing = confinedTo, warnings, true
+		state.inTrigger, state.insideWrite, state.depth = before.inTrigger, before.insideWrite, before.depth
+	}
+}
 
-	out := output{session: s, batch: &Result{}}
-	defer out.tab.settle(ctx)
-	err := s.runInProcedure(ctx, s.run.statement, &out)
+// routineHost runs the SQL in a session's triggers and procedures.
+type routineHost struct{ s *Session }
+
+// nested runs one step of a routine.
+func (h routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) error {
+	s, state := h.s, &h.s.run.procedures
+	if err := cmp.Or(state.fatal, s.reads.failure(), ctx.Err()); err != nil {
+		return err
+	}
+	if state.depth > maxProcedureDepth {
+		return sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
+	}
+	if !state.insideWrite { // each statement of a procedure has its own NOW()
+		ctx = ctx.WithContext(ctx.Context)
+		ctx.SetQueryTime(s.engine.now())
+	}
+	err := step(ctx)
 	if sqlerr.EndsTransaction(err) {
 		state.fatal = err
 	}
-	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows}, err
+	return err
 }
 
-func (s *Session) runInProcedure(ctx *sql.Context, st *statement.Statement, out *output) error {
-	req := &request{statement: st}
+// Run implements procedure.Host.
+func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure.Variables) (procedure.Result, error) {
+	s := h.s
+	switch ast.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
+	default:
+		if s.run.procedures.inTrigger {
+			return procedure.Result{}, errInTrigger
+		}
+	}
+	defer func(caller *statement.Statement) { s.run.statement = caller }(s.run.statement)
+	s.run.statement = statement.FromAST(ast)
+	out := output{session: s, batch: &Result{}, unencoded: true}
+	defer out.tab.settle(ctx)
+	err := h.nested(ctx, func(ctx *sql.Context) error {
+		return s.runInProcedure(ctx, &request{statement: s.run.statement, locals: in}, &out)
+	})
+	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK}, err
+}
+
+// Evaluate implements procedure.Host.
+func (h routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v any, t sql.Type, err error) {
+	err = h.nested(ctx, func(ctx *sql.Context) (err error) {
+		v, t, err = h.s.evaluate(ctx, &request{locals: in}, e, toStore)
+		return err
+	})
+	return v, t, err
+}
+
+// Set implements procedure.Host.
+func (h routineHost) Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in procedure.Variables) error {
+	return h.nested(ctx, func(ctx *sql.Context) error {
+		return h.s.runSet(ctx, &request{locals: in}, sqlparser.SetVarExprs{assignment})
+	})
+}
+
+func (s *Session) runInProcedure(ctx *sql.Context, req *request, out *output) error {
+	st := req.statement
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		if err := s.resolveExecute(req, execute); err != nil {
 			return err
 		}
-		st, s.run.statement = req.statement, req.statement
+		st, s.run.statement, req.locals = req.statement, req.statement, nil
 	}
 	switch ast := st.AST.(type) {
 	case *statement.Begin:
@@ -117,7 +216,7 @@ func (s *Session) runInProcedure(ctx *sql.Context, st *statement.Statement, out 
 		}
 	}
 	start := s.tx.mark()
-	if err := s.evaluate(ctx, req, out); err != nil {
+	if err := s.runStatement(ctx, req, out); err != nil {
 		if !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start) // a handler may carry on
 		}
@@ -133,9 +232,6 @@ func (s *Session) runInProcedure(ctx *sql.Context, st *statement.Statement, out 
 func (s *Session) crossBoundary(ctx context.Context, keep, explicit bool) (err error) {
 	if s.run.procedures.insideWrite || s.run.replaying {
 		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
-	}
-	if err := s.tx.settleGuests(); err != nil {
-		return err
 	}
 	wrote := s.tx.wrote()
 	if keep {

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -38,7 +39,8 @@ const (
 type request struct {
 	statement *statement.Statement
 	args      []sqltypes.Value
-	using     []string // the variables of an EXECUTE, in place of args
+	using     []string            // the variables of an EXECUTE, in place of args
+	locals    procedure.Variables // of the routine that it is part of, or nil
 	describe  bool
 
 	remote.Progress
@@ -159,7 +161,12 @@ func (s *Session) digestOf(out *output, err error) digest {
 		d = 0
 		d.addString(sqlerr.Translate(err).Error())
 	}
-	d.addNumber(uint64(s.WarningCount()))
+	if s.WarningCount() > 0 {
+		for _, warning := range s.Warnings() { // SHOW WARNINGS reads no table, so is not itself replayed
+			d.addNumber(uint64(warning.Code))
+			d.addString(warning.Message)
+		}
+	}
 	var after request
 	after.pin(s)
 	d.addNumber(uint64(after.previous.rowCount))
@@ -227,7 +234,7 @@ func (s *Session) replayOne(ctx context.Context, req *request) error {
 	req.restore(s)
 	s.ClearWarnings()
 	s.run = execution{request: req, statement: req.statement, replaying: true}
-	out := output{session: s, hashing: true, discard: true}
+	out := output{session: s, hashing: true, discard: true, wireOnly: true}
 	err := s.step(ctx, &out)
 	s.memory.Release(int64(out.tab))
 	s.tx.dismissGuests()

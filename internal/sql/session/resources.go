@@ -1,11 +1,13 @@
 package session
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/exec"
 	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/system"
 )
@@ -45,9 +47,34 @@ func (s *Session) CreateSpillFile() (*spill.File, error) {
 func (s *Session) Trips() int64 { return s.reads.trips.Load() }
 
 // readObserver hears how the reads of a session's transactions fare.
+//
+// Invariant: once a read has failed, its statement fails with that error and commits nothing more.
+// A library function may turn the error into NULL, and IGNORE or a handler may pass over it, so
+// it is latched here, where reads happen, and step looks for it.
 type readObserver struct {
 	*fair.Seat
-	trips atomic.Int64
+	trips  atomic.Int64
+	failed atomic.Pointer[error] // the first of the running statement
+}
+
+// ReadFailed implements txn.FailureObserver.
+func (s *Session) ReadFailed(err error) { s.reads.failed.CompareAndSwap(nil, &err) }
+
+func (o *readObserver) failure() error {
+	if err := o.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// overrule returns the error to report for a statement that ended with err. That stands if it
+// is the failed read's own, perhaps better explained, or says what became of the transaction.
+func (o *readObserver) overrule(err error) error {
+	failure := o.failure()
+	if failure == nil || errors.Is(sqlerr.Cause(err), failure) || sqlerr.EndsTransaction(err) {
+		return err
+	}
+	return failure
 }
 
 // StallBegan implements base.StallObserver.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"io"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -9,7 +8,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
-	"github.com/varvedb/varve/internal/sql/mend"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
@@ -19,9 +19,12 @@ const batchBytes = 256 << 10
 
 // Result is what a statement returns, or one batch of that.
 type Result struct {
+	Wire sqltypes.Result // it has no Fields if it is a mere OK
+
+	// These are the same unencoded. A result that is streamed, or comes from another node, has no Rows.
 	Schema sql.Schema
-	Rows   []sql.Row       // a write has one, which holds a types.OkResult
-	Wire   sqltypes.Result // the same, encoded; it has no Fields if it is a mere OK
+	Rows   []sql.Row
+	OK     types.OkResult
 }
 
 // output gathers a statement's result.
@@ -31,16 +34,15 @@ type output struct {
 	batch   *Result
 	tab     tab // the bytes in batch
 
+	wireOnly, unencoded bool // only one form of the rows is wanted
+
 	hashing bool
 	digest  digest
 	discard bool // only the digest is wanted
 }
 
-func (o *output) begin(ctx *sql.Context, schema sql.Schema) {
-	o.beginWith(schema, fieldsOf(ctx, schema))
-}
-
-func (o *output) beginWith(schema sql.Schema, fields []*querypb.Field) {
+// begin takes no columns for a mere OK.
+func (o *output) begin(schema sql.Schema, fields []*querypb.Field) {
 	o.batch = &Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}
 	if o.hashing {
 		for _, field := range fields {
@@ -50,49 +52,59 @@ func (o *output) beginWith(schema sql.Schema, fields []*querypb.Field) {
 	}
 }
 
-func (o *output) drain(ctx *sql.Context, rows sql.RowIter) (err error) {
-	defer func() {
-		if closeErr := rows.Close(ctx); err == nil {
-			err = closeErr
-		}
-	}()
-	for ctx.Err() == nil {
-		row, err := rows.Next(ctx)
-		if err == io.EOF {
-			return nil
-		}
-		if err == nil {
-			err = o.add(ctx, row)
-		}
-		if err != nil {
-			return err
-		}
+// addAll is begin and add, for a whole result.
+func (o *output) addAll(ctx *sql.Context, schema sql.Schema, rows []sql.Row) (err error) {
+	o.begin(schema, fieldsOf(ctx, schema))
+	env := &expr.Env{Ctx: ctx}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = o.add(env, rows[i])
 	}
-	return ctx.Err()
+	return err
 }
 
-func (o *output) add(ctx *sql.Context, row sql.Row) error {
-	if types.IsOkResult(row) {
-		o.addOK(row)
-		return nil
+// addResults adds the row that a plan has just yielded.
+func (o *output) addResults(env *expr.Env, results []plan.Result) error {
+	if !o.wireOnly {
+		return o.add(env, resultRow(env, results))
 	}
-	if o.batch.Wire.Fields == nil {
-		return nil
+	var few [8]any
+	return o.encode(env, appendResults(few[:0], env, results))
+}
+
+func resultRow(env *expr.Env, results []plan.Result) sql.Row {
+	return appendResults(make(sql.Row, 0, len(results)), env, results)
+}
+
+func appendResults(row sql.Row, env *expr.Env, results []plan.Result) sql.Row {
+	for _, result := range results {
+		row = append(row, env.Columns[result.Value.ID])
 	}
-	if err := o.makeRoom(ctx); err != nil {
+	return row
+}
+
+// add keeps the row that it is given.
+func (o *output) add(env *expr.Env, row sql.Row) error {
+	err := o.encode(env, row)
+	if !o.wireOnly {
+		o.batch.Rows = append(o.batch.Rows, row)
+	}
+	return err
+}
+
+// encode fetches a row's large values, while its transaction is there to read them, and adds it in the wire's form.
+func (o *output) encode(env *expr.Env, row sql.Row) error {
+	const wireBytes = 24
+	if err := o.makeRoom(env.Ctx); err != nil {
 		return err
 	}
-	row = slices.Clone(row)
-	values := make([]sqltypes.Value, len(o.batch.Schema))
+	values := make([]sqltypes.Value, len(row))
 	for i, column := range o.batch.Schema {
-		const wireBytes = 24
 		var err error
-		// A large value is read now, while its transaction is there to read it.
-		if row[i], err = sql.UnwrapAny(ctx, row[i]); err == nil {
-			err = o.tab.add(ctx, wireBytes+valueBytes(row[i]))
+		if row[i], err = sql.UnwrapAny(env.Ctx, row[i]); err == nil {
+			err = o.tab.add(env.Ctx, wireBytes+expr.ValueBytes(row[i]))
 		}
-		if err == nil && row[i] != nil {
-			values[i], err = mend.Encode(ctx, column.Type, row[i])
+		if err == nil && row[i] != nil && !o.unencoded {
+			values[i], err = expr.Encode(env, row[i], column.Type)
 		}
 		if err != nil {
 			return err
@@ -101,13 +113,16 @@ func (o *output) add(ctx *sql.Context, row sql.Row) error {
 			o.digest.addValue(values[i])
 		}
 	}
-	o.batch.Rows, o.batch.Wire.Rows = append(o.batch.Rows, row), append(o.batch.Wire.Rows, values)
+	if !o.unencoded {
+		o.batch.Wire.Rows = append(o.batch.Wire.Rows, values)
+	}
 	return nil
 }
 
-func (o *output) addOK(row sql.Row) {
-	ok := row[0].(types.OkResult)
-	o.batch.Rows, o.batch.Wire = []sql.Row{row}, sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
+func okResult(rows int) types.OkResult { return types.NewOkResult(rows) }
+
+func (o *output) addOK(ok types.OkResult) {
+	o.batch.OK, o.batch.Wire = ok, sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
 	if ok.Info != nil {
 		o.batch.Wire.Info = ok.Info.String()
 	}
@@ -141,6 +156,40 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 	o.batch = &Result{Schema: o.batch.Schema, Wire: sqltypes.Result{Fields: o.batch.Wire.Fields}}
 	o.tab.settle(ctx)
 	return nil
+}
+
+// tab is the bytes that one part of a statement holds.
+type tab int64
+
+func (t *tab) add(ctx *sql.Context, bytes int64) error {
+	err := sessionOf(ctx).memory.Hold(ctx, bytes)
+	if err == nil {
+		*t += tab(bytes)
+	}
+	return err
+}
+
+func (t *tab) settle(ctx *sql.Context) {
+	sessionOf(ctx).memory.Release(int64(*t))
+	*t = 0
+}
+
+// describeResults returns the columns of a plan's result, or nil for a mere OK.
+func describeResults(ctx *sql.Context, results []plan.Result) (schema sql.Schema, fields []*querypb.Field) {
+	for _, result := range results {
+		column := &sql.Column{Name: result.Name, Type: result.Value.T, Nullable: result.Value.Null, Source: result.Alias}
+		original, table := "", ""
+		if result.Table != nil {
+			of := result.Table.Schema()
+			original, table, column.DatabaseSource = of.Columns[result.Ordinal].Name, of.Name, of.Database
+			column.AutoIncrement = of.Columns[result.Ordinal].AutoIncrement
+			column.PrimaryKey = len(of.Indexes) > 0 && slices.Contains(of.Indexes[0].Parts, result.Ordinal)
+		}
+		field := fieldOf(ctx, column)
+		field.OrgName, field.OrgTable = original, table
+		schema, fields = append(schema, column), append(fields, field)
+	}
+	return schema, fields
 }
 
 // fieldsOf returns nil for a mere OK.

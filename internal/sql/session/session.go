@@ -58,7 +58,6 @@ type Session struct {
 	named        map[string]*statement.Statement // from PREPARE
 	heldLocks    map[lockName]int32              // how often it has taken each named lock
 	counts       map[string]uint64               // added to its status variables
-	templates    statement.Templates
 	seat         *fair.Seat
 	lastOpened   *storage.Database // by the running statement
 
@@ -130,7 +129,7 @@ func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.pa
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
-	if st, args = s.templates.Match(text, s.ParserOptions()); st != nil {
+	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
 		return st, args, "", nil
 	}
 	if st, rest := statement.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
@@ -152,7 +151,7 @@ func (s *Session) Prepare(text string) (*statement.Statement, error) {
 	if err := s.affordParsing(s.process.life, text); err != nil {
 		return nil, err
 	}
-	return s.templates.Prepare(text, s.ParserOptions())
+	return s.engine.statements.Prepare(text, s.ParserOptions())
 }
 
 // Query runs one statement and returns all its rows.

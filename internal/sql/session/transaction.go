@@ -38,7 +38,6 @@ type leg struct {
 	*txn.Txn
 	database *storage.Database
 	origin   txn.Savepoint
-	readRows bool // not only the schema
 }
 
 // mark is a point to roll back to. The zero mark is the beginning.
@@ -54,8 +53,13 @@ type savepoint struct {
 
 // Txn implements storage.Session.
 func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
+	return s.txnOn(d, s.run.executing && !s.run.readsCatalog)
+}
+
+// txnOn returns the transaction on a database, which becomes the home if its rows are to be used.
+func (s *Session) txnOn(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	tx := &s.tx
-	s.run.touched, s.run.lastGuest = true, nil
+	s.run.touched = true
 	for _, visit := range tx.visits {
 		if visit.Database == d {
 			return visit.Txn, nil
@@ -82,8 +86,7 @@ func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 		tx.guests = append(tx.guests, s.beginLeg(d))
 	}
 	guest := tx.guests[i]
-	s.run.lastGuest = guest
-	if s.run.executing && !s.run.readsCatalog {
+	if forRows {
 		if err := tx.settle(guest); err != nil {
 			return nil, err
 		}
@@ -100,6 +103,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
 		Stalls:       &s.reads,
+		Failures:     s,
 		Afford:       s.onWrites,
 	})
 	return &leg{Txn: t, database: d, origin: t.Savepoint()}
@@ -116,19 +120,6 @@ func (tx *transaction) settle(guest *leg) error {
 	return nil
 }
 
-// settleGuests finds the home of a statement that read information_schema, and rows too.
-func (tx *transaction) settleGuests() error {
-	for {
-		i := slices.IndexFunc(tx.guests, func(l *leg) bool { return l.readRows || l.Wrote() })
-		if i < 0 {
-			return nil
-		}
-		if err := tx.settle(tx.guests[i]); err != nil {
-			return err
-		}
-	}
-}
-
 func (tx *transaction) dismissGuests() {
 	for _, guest := range tx.guests {
 		guest.Abort()
@@ -139,15 +130,12 @@ func (tx *transaction) dismissGuests() {
 	tx.guests, tx.visits = nil, nil
 }
 
-// Access implements storage.Session. Storage asks just after Txn, when it is about to read rows.
+// Access implements storage.Session.
 func (s *Session) Access(table string) txn.Access {
-	if s.run.lastGuest != nil {
-		s.run.lastGuest.readRows = true
-	}
 	if s.tx.readOnly {
 		return txn.Access{}
 	}
-	return s.run.statement.Access(table)
+	return txn.Access{}
 }
 
 func (tx *transaction) wrote() bool {

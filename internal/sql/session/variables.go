@@ -1,7 +1,9 @@
 package session
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -26,8 +30,14 @@ const (
 	lockTimeoutVariable  = "innodb_lock_wait_timeout"
 	storeTimeoutVariable = "varve_store_timeout"
 	durableReadsVariable = "varve_durable_reads"
+	skipPassesVariable   = "varve_skip_optimizer_passes"
 	timeZoneVariable     = "time_zone"
 )
+
+// planningVariables are those that the binder, the optimiser or a result's description looks at.
+var planningVariables = []string{
+	sql.SqlModeSessionVar, "collation_connection", "character_set_results", "group_concat_max_len", timeZoneVariable, skipPassesVariable,
+}
 
 // defineVariables adjusts go-mysql-server's variables, which belong to the process.
 var defineVariables = sync.OnceFunc(func() {
@@ -43,6 +53,7 @@ var defineVariables = sync.OnceFunc(func() {
 	}
 	seconds(lockTimeoutVariable, 50)
 	seconds(storeTimeoutVariable, 30)
+	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
@@ -74,7 +85,8 @@ const Version = "8.0.33-Varve"
 
 // settings holds the variables that every statement consults.
 type settings struct {
-	generation uint64 // counts changes to any system variable
+	planning      string // the values of all those that a plan depends on
+	skippedPasses []string
 
 	autocommit, readOnly, durableReads bool
 	safeUpdates                        bool
@@ -103,7 +115,6 @@ func (s *Session) loadSettings() {
 		Idle: seconds("wait_timeout"), Write: seconds("net_write_timeout"), query: duration("max_execution_time", time.Millisecond),
 	})
 	s.settings = settings{
-		generation:   s.settings.generation + 1,
 		autocommit:   on(sql.AutoCommitSessionVar),
 		readOnly:     on("transaction_read_only") || on("tx_read_only"),
 		durableReads: on(durableReadsVariable),
@@ -119,6 +130,16 @@ func (s *Session) loadSettings() {
 	s.settings.location, _ = zone.Parse(get(timeZoneVariable).(string))
 	s.run.zone = nil
 	s.settings.textType = types.CreateLongText(s.GetCollation())
+	s.settings.skippedPasses = strings.FieldsFunc(get(skipPassesVariable).(string), func(r rune) bool { return r == ',' || r == ' ' })
+	if slices.Contains(s.settings.skippedPasses, "all") {
+		s.settings.skippedPasses = nil
+		for _, pass := range optimize.Passes {
+			s.settings.skippedPasses = append(s.settings.skippedPasses, pass.Name)
+		}
+	}
+	for _, name := range planningVariables {
+		s.settings.planning += fmt.Sprint(get(name), "\x00")
+	}
 	s.settings.parser = sql.LoadSqlMode(s.template).ParserOptions()
 }
 
@@ -138,8 +159,6 @@ func (s *Session) AutoIncrement() sequence.Series { return s.settings.autoIncrem
 func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
 	if strings.EqualFold(name, sql.SqlModeSessionVar) {
 		return s.settings.sqlMode, nil
-	} else if name == sql.DisableMergeJoin && ctx != s.template && zone.Changes(s.settings.location) {
-		return int8(1), nil // an index on a TIMESTAMP is not in the order of such clocks
 	}
 	if isReadOnlyVariable(name) {
 		_, value, _ := sql.SystemVariables.GetGlobal(name)
@@ -171,21 +190,10 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Type) error {
-	v, err := sql.UnwrapAny(ctx, v) // the variable outlives the transaction that can read it
-	if err == nil {
-		err = s.afford(ctx, valueBytes(v))
-	}
-	if doc, ok := v.(sql.JSONWrapper); ok && err == nil { // MySQL has no variables of that type
-		v, err = types.JsonToMySqlString(ctx, doc)
-		t = types.CreateLongText(sql.Collation_utf8mb4_bin)
-	}
-	if name = strings.ToLower(name); err == nil {
-		v, t, err = s.userValue(ctx, name, v, t)
-	}
-	if err != nil {
+	if err := s.afford(ctx, expr.ValueBytes(v)); err != nil {
 		return err
 	}
-	return s.assign(variable{name: name}, value{v, t})
+	return s.assign(variable{name: strings.ToLower(name)}, value{v, t})
 }
 
 type variable struct {
@@ -244,7 +252,7 @@ func (s *Session) set(x variable, to value) (err error) {
 		}
 	}()
 	if !x.system {
-		s.keepVariable(x, valueBytes(to.v))
+		s.keepVariable(x, expr.ValueBytes(to.v))
 		return s.BaseSession.SetUserVariable(s.template, x.name, to.v, to.t)
 	}
 	defer s.loadSettings()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,7 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/mend"
+	ownplan "github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
@@ -29,10 +32,30 @@ func checkViewColumns(n *plan.CreateView) error {
 // freezeColumns writes out each * of a view that is about to be stored, as MySQL
 // does. Otherwise the view would show columns that were added to its tables later.
 func (s *Session) freezeColumns(ctx *sql.Context, n *plan.CreateView) error {
-	frozen, err := statement.ExpandStars(n.CreateViewString, s.ParserOptions(), func(probe *sqlparser.Select) (string, error) {
-		return s.listColumns(ctx, probe)
-	})
-	if err == nil && frozen != n.CreateViewString {
+	st, lists := s.run.statement, map[statement.Extent]string{}
+	src := source{ast: st.AST.(*sqlparser.DDL).ViewSpec.ViewExpr, key: s.planKey()}
+	src.key.database, src.key.confined = n.Database().Name(), true
+	src.more = func(options *bind.Options) {
+		options.Star = func(star *sqlparser.StarExpr, columns []ownplan.Result) {
+			quote := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier
+			var names []string
+			for _, c := range columns {
+				names = append(names, strings.TrimPrefix(quote(c.Alias)+"."+quote(c.Name), "``."))
+			}
+			lists[st.Stars[star]] = " " + strings.Join(names, ", ") + " "
+		}
+	}
+	if _, _, err := s.bind(ctx, src); err != nil {
+		return err
+	}
+	frozen := st.Text
+	for _, at := range slices.SortedFunc(maps.Keys(lists), func(a, b statement.Extent) int { return b.Start - a.Start }) {
+		if at.End > 0 && frozen != "" {
+			frozen = frozen[:at.Start] + lists[at] + frozen[at.End:]
+		}
+	}
+	var err error
+	if frozen != st.Text {
 		err = s.redefine(ctx, n, frozen)
 	}
 	if err != nil {
@@ -52,23 +75,4 @@ func (s *Session) redefine(ctx *sql.Context, n *plan.CreateView, text string) er
 		n.CreateViewString, n.Definition.TextDefinition = view.CreateViewString, view.Definition.TextDefinition
 	}
 	return err
-}
-
-// listColumns returns the columns of a query, as it would name them.
-func (s *Session) listColumns(ctx *sql.Context, query *sqlparser.Select) (string, error) {
-	mend.Syntax(query)
-	node, _, err := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil).BindOnly(query, "", nil)
-	if err != nil {
-		return "", err
-	}
-	quote := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier
-	var columns []string
-	for _, c := range slices.DeleteFunc(slices.Clone(node.Schema(ctx)), func(c *sql.Column) bool { return c.HiddenSystem }) {
-		if c.Source == "" {
-			columns = append(columns, quote(c.Name))
-		} else {
-			columns = append(columns, quote(c.Source)+"."+quote(c.Name))
-		}
-	}
-	return strings.Join(columns, ", "), nil
 }

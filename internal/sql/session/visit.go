@@ -98,6 +98,9 @@ func (s *Session) Obey(order *remote.Order, stream func(*sqltypes.Result) error)
 // open returns a database for the planner. If that is elsewhere the statement goes
 // there, unless it has come here for another, or its transaction belongs here.
 func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error) {
+	if err := s.confine(name); err != nil {
+		return nil, err
+	}
 	d, err := s.engine.catalog.Open(ctx, name)
 	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
 	if !moved {
@@ -124,6 +127,9 @@ func (s *Session) needs(elsewhere *base.Elsewhere) error {
 
 // look returns a database or, if it is elsewhere, a stand-in that has only its schema.
 func (s *Session) look(ctx *sql.Context, name string) (d *storage.Database, err error) {
+	if err := s.confine(name); err != nil {
+		return nil, err
+	}
 	peers, run := s.engine.cluster.Peers, &s.run
 	if peers == nil {
 		return s.engine.catalog.Open(ctx, name)

@@ -85,10 +85,21 @@ func endFrom(keep bool, words []string) *End {
 	return &End{Keep: keep, Chain: asked("chain"), Release: asked("release")}
 }
 
-// keywords returns the words of text in lower case, without its comments.
-func keywords(text string) (words []string) {
-	for token := range tokens(text, sqlparser.ParserOptions{}) {
-		words = append(words, strings.ToLower(string(token.text)))
+// withOptions replaces the parser's BEGIN, COMMIT and ROLLBACK with nodes that keep their options.
+func withOptions(ast sqlparser.Statement, tokens []Token) sqlparser.Statement {
+	words := func() (all []string) {
+		for _, t := range tokens {
+			all = append(all, strings.ToLower(t.Text))
+		}
+		return all
 	}
-	return words
+	switch ast.(type) {
+	case *sqlparser.Begin:
+		return beginFrom(words())
+	case *sqlparser.Commit:
+		return endFrom(true, words())
+	case *sqlparser.Rollback:
+		return endFrom(false, words())
+	}
+	return ast
 }

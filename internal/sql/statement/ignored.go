@@ -1,38 +1,23 @@
 package statement
 
 import (
-	"slices"
-
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// The parser accepts some clauses that the planner then passes over in silence.
+// The parser accepts some clauses of which its tree keeps no trace.
 
-// refusePartitions is for a statement on one partition, which would act on the whole table.
-func refusePartitions(node sqlparser.SQLNode) error {
-	named := 0
-	switch node := node.(type) {
-	case *sqlparser.AliasedTableExpr:
-		named = len(node.Partitions)
-	case *sqlparser.Insert:
-		named = len(node.Partitions)
-	case *sqlparser.Delete:
-		named = len(node.Partitions)
-	case *sqlparser.Load:
-		named = len(node.Partition)
-	case *sqlparser.AlterTable:
-		named = len(node.PartitionSpecs)
+// Converts reports whether an ALTER TABLE says CONVERT TO.
+func (s *Statement) Converts() bool {
+	for i := 1; i < len(s.Tokens); i++ {
+		if s.Tokens[i-1].Is("convert") && s.Tokens[i].Is("to") {
+			return true
+		}
 	}
-	if named > 0 {
-		return sqlerr.Unsupported.New("Tables have no partitions; use WHERE instead")
-	}
-	return nil
+	return false
 }
 
-// HidesColumn reports whether a statement declares a column INVISIBLE, of which its tree keeps no trace.
-func (s *Statement) HidesColumn(options sqlparser.ParserOptions) bool {
+// HidesColumn reports whether a statement declares a column INVISIBLE.
+func (s *Statement) HidesColumn() bool {
 	outermost := 0 // the depth of the list of columns
 	switch ast := s.AST.(type) {
 	case *sqlparser.AlterTable:
@@ -43,24 +28,22 @@ func (s *Statement) HidesColumn(options sqlparser.ParserOptions) bool {
 	default:
 		return false
 	}
-	beforeName := []int{'(', ',', '.', sqlparser.TABLE, sqlparser.ADD, sqlparser.COLUMN, sqlparser.MODIFY, sqlparser.CHANGE, sqlparser.DROP, sqlparser.AFTER, sqlparser.TO, sqlparser.ALTER}
-	ofIndex := []int{sqlparser.KEY, sqlparser.INDEX, sqlparser.UNIQUE, sqlparser.CONSTRAINT, sqlparser.PRIMARY}
-	depth, previous, inIndex := 0, 0, false
-	for token := range tokens(s.Text, options) {
-		switch named := slices.Contains(beforeName, previous); {
-		case token.kind == '(':
+	depth, previous, inIndex := 0, Token{}, false
+	for _, t := range s.Tokens {
+		switch named := previous.Is("(", ",", ".", "table", "add", "column", "modify", "change", "drop", "after", "to", "alter"); {
+		case t.Is("("):
 			depth++
-		case token.kind == ')':
+		case t.Is(")"):
 			depth--
 		case depth != outermost:
-		case token.kind == ',':
+		case t.Is(","):
 			inIndex = false
-		case token.kind == sqlparser.INDEX, named && slices.Contains(ofIndex, token.kind):
+		case t.Is("index"), named && t.Is("key", "unique", "constraint", "primary"):
 			inIndex = true
-		case token.kind == sqlparser.INVISIBLE && !named && !inIndex:
+		case t.Is("invisible") && !named && !inIndex:
 			return true
 		}
-		previous = token.kind
+		previous = t
 	}
 	return false
 }

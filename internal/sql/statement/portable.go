@@ -12,7 +12,7 @@ type origin byte
 const (
 	ansiQuotes origin = 1 << iota
 	pipesAsConcat
-	forShare // its text has been rewritten to say FOR UPDATE
+	forShare // release 0.1.0 sent it, with FOR UPDATE written for FOR SHARE
 	prepared
 )
 
@@ -23,8 +23,8 @@ func (o origin) with(flag origin, set bool) origin {
 	return o
 }
 
-func originOf(options sqlparser.ParserOptions, share bool) origin {
-	return origin(0).with(ansiQuotes, options.AnsiQuotes).with(pipesAsConcat, options.PipesAsConcat).with(forShare, share)
+func originOf(options sqlparser.ParserOptions) origin {
+	return origin(0).with(ansiQuotes, options.AnsiQuotes).with(pipesAsConcat, options.PipesAsConcat)
 }
 
 func (o origin) options() sqlparser.ParserOptions {
@@ -34,7 +34,7 @@ func (o origin) options() sqlparser.ParserOptions {
 // Use returns the statement that makes a database the current one.
 func Use(name string) *Statement {
 	table := sqlparser.NewTableIdent(name)
-	return FromAST("use "+sqlparser.String(table), &sqlparser.Use{DBName: table})
+	return &Statement{Text: "use " + backquote(name), AST: &sqlparser.Use{DBName: table}, Kind: Control}
 }
 
 // Reusable reports whether the statement was made to be run many times.
@@ -51,18 +51,11 @@ func Decode(data []byte) (*Statement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("a statement is missing")
 	}
-	from, text, parse := origin(data[0]), string(data[1:]), ParseOne
-	if from&prepared != 0 {
-		parse = Prepare
-	} else if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
-		return s, nil
+	from, text := origin(data[0]), string(data[1:])
+	if from&prepared == 0 {
+		if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
+			return s, nil
+		}
 	}
-	s, err := parse(text, from.options())
-	if err != nil {
-		return nil, err
-	}
-	if s.origin = from; from&forShare != 0 {
-		s.locks = findLocks(s.AST, true)
-	}
-	return s, nil
+	return parseOne(text, from)
 }

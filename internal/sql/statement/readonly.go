@@ -31,44 +31,20 @@ type SetReadOnly struct {
 // ReadOnlyAssignment gives one of those variables a value.
 type ReadOnlyAssignment struct{ Super, On bool }
 
-// parseAlterReadOnly returns nil unless text begins with that statement.
-func parseAlterReadOnly(text string, options sqlparser.ParserOptions) (s *Statement, rest string) {
-	const longest = 7 // tokens
-	var words []token
-	end := len(text)
-	for t := range tokens(text, options) {
-		if t.kind == ';' {
-			end = min(t.end, len(text))
-			break
-		} else if len(words) == longest || len(words) == 0 && t.kind != sqlparser.ALTER {
-			return nil, ""
-		}
-		words = append(words, t)
-	}
-	alter, ok := alterReadOnlyFrom(words)
-	if !ok {
-		return nil, ""
-	}
-	return &Statement{Text: strings.TrimRight(text[:end], separators), AST: alter, Kind: Control}, strings.TrimLeft(text[end:], separators)
-}
-
-func alterReadOnlyFrom(words []token) (alter *AlterReadOnly, ok bool) {
-	if len(words) < 5 || words[1].kind != sqlparser.DATABASE && words[1].kind != sqlparser.SCHEMA {
+func alterReadOnlyFrom(words []Token) (alter *AlterReadOnly, ok bool) {
+	if len(words) < 5 || !words[0].Is("alter") || !words[1].Is("database", "schema") {
 		return nil, false
 	}
 	alter, words = new(AlterReadOnly), words[2:]
-	if words[0].kind != sqlparser.READ {
-		alter.Database, words = string(words[0].text), words[1:]
+	if !words[0].Is("read") {
+		alter.Database, words = words[0].Value(), words[1:]
 	}
-	if len(words) == 4 && words[2].kind == '=' {
-		words = slices.Delete(words, 2, 3)
-	}
-	if len(words) != 3 || words[0].kind != sqlparser.READ || words[1].kind != sqlparser.ONLY {
+	value := words[len(words)-1]
+	if len(words) != 3 && !(len(words) == 4 && words[2].Is("=")) || !words[0].Is("read") || !words[1].Is("only") {
 		return nil, false
 	}
-	value := words[2]
-	alter.On = string(value.text) == "1"
-	return alter, value.kind == sqlparser.DEFAULT || value.kind == sqlparser.INTEGRAL && (alter.On || string(value.text) == "0")
+	alter.On = value.Text == "1"
+	return alter, alter.On || value.Text == "0" || value.Is("default")
 }
 
 // setReadOnlyFrom returns nil unless ast is a SET GLOBAL that names one of the two variables.

@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
-	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -73,11 +72,11 @@ func (s *Statement) Unabridged() (*Statement, error) { return ParseOne(s.Text, s
 
 // startOfRows returns the offset just past the VALUES of an INSERT, or -1.
 func startOfRows(text string) int {
-	if verb := text[:wordBytes(text)]; !strings.EqualFold(verb, "insert") && !strings.EqualFold(verb, "replace") {
+	if verb := text[:span(text, isWordByte)]; !strings.EqualFold(verb, "insert") && !strings.EqualFold(verb, "replace") {
 		return -1
 	}
 	for at := 0; at < len(text); {
-		switch word := text[at : at+wordBytes(text[at:])]; {
+		switch word := text[at : at+span(text[at:], isWordByte)]; {
 		case strings.EqualFold(word, "values"):
 			return at + len(word)
 		case word != "":
@@ -174,7 +173,7 @@ func (c *cursor) literal() (_ literalKind, text string) {
 	case strings.HasPrefix(rest, "0x"):
 		c.at = len(c.text) - len(strings.TrimLeft(rest[2:], "0123456789abcdefABCDEF"))
 		return hexNumber, rest[:len(rest)-len(c.text[c.at:])]
-	case c.peek()|0x20 == 'n' && strings.EqualFold(rest[:wordBytes(rest)], "null"):
+	case c.peek()|0x20 == 'n' && strings.EqualFold(rest[:span(rest, isWordByte)], "null"):
 		c.at += len("null")
 		return null, ""
 	}
@@ -268,7 +267,7 @@ func literalOf(kind literalKind, text string) Literal {
 	case hexNumber:
 		return Literal{Type: sqlparser.HexNum, Text: text}
 	case escapedString:
-		text = unescape(text)
+		text = unescape(text, '\'')
 	}
 	return Literal{Type: sqlparser.StrVal, Text: text}
 }
@@ -307,7 +306,7 @@ func (r *rowReader) value(ctx *sql.Context) (any, error) {
 	case plainString:
 		return text, nil
 	case escapedString:
-		return unescape(text), nil
+		return unescape(text, '\''), nil
 	case wholeNumber:
 		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
 			return narrowest(n), nil
@@ -345,23 +344,4 @@ func narrowest(n int64) any {
 		return uint32(n)
 	}
 	return n
-}
-
-func unescape(text string) string {
-	var out strings.Builder
-	out.Grow(len(text))
-	for {
-		i := strings.IndexAny(text, `\'`)
-		if i < 0 {
-			out.WriteString(text)
-			return out.String()
-		}
-		b := text[i+1]
-		if meant := sqltypes.SQLDecodeMap[b]; meant != sqltypes.DontEscape {
-			b = meant
-		}
-		out.WriteString(text[:i])
-		out.WriteByte(b)
-		text = text[i+2:]
-	}
 }

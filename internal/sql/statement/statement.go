@@ -1,13 +1,16 @@
-// Package statement parses SQL, and learns from the syntax alone what a session
-// must know before it runs a statement: whether it writes, whether it commits,
-// and which rows it locks. go-mysql-server's planner drops most of that.
+// Package statement parses SQL, and learns from the syntax alone what a session must know
+// before it runs a statement: whether it writes, and whether it commits.
+//
+// A text is split into tokens once (lex.go). From those come the template under which it is
+// cached (template.go), and the draft that the library's parser is shown (draft.go), where
+// all of that parser's faults are mended.
 package statement
 
 import (
-	"errors"
+	"cmp"
+	"reflect"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -31,8 +34,7 @@ const (
 	Control
 )
 
-// Statement is one parsed statement. The planner writes to the AST, so a
-// Statement belongs to one session.
+// Statement is one parsed statement. One that comes from a Cache is shared, and must not be modified.
 type Statement struct {
 	Text    string
 	AST     sqlparser.Statement
@@ -40,75 +42,116 @@ type Statement struct {
 	Kind    Kind
 	Params  int  // how many placeholders it has, if it came from Prepare
 	Spatial bool // it names a spatial type
-	Plan    any  // for the session to keep whatever it may use again
 
-	tokens int // how many it has, if it came from Prepare
-	locks  []tableLock
+	// These are kept for a statement that defines something, as its tree leaves much out.
+	Tokens []Token
+	Stars  map[*sqlparser.StarExpr]Extent
+
+	tokens int // how many it has
 	origin origin
 }
+
+// Extent is a part of a statement's Text.
+type Extent struct{ Start, End int }
 
 const separators = "; \t\r\n"
 
 // Parse parses the first statement of text, and returns the rest.
 func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest string, err error) {
-	text = sql.RemoveSpaceAndDelimiter(withoutSandboxComment(text), ';')
+	return parse(text, originOf(options))
+}
+
+func parse(text string, from origin) (s *Statement, rest string, err error) {
+	text = strings.TrimLeft(text, separators)
 	if s, rest := parseBoundary(text); s != nil {
 		return s, rest, nil
 	}
-	if err := checkTokenDepth(text, options); err != nil {
+	l := newLexer(text, from.options())
+	tokens, err := tokenize(l, nil)
+	if err != nil {
 		return nil, "", err
 	}
-	text, invalid := withTypedLiterals(text, options)
-	text, ast, end, err := parseQuotingNames(text, options)
-	share := false
-	if err != nil && !errors.Is(err, sqlparser.ErrEmpty) {
-		if s, rest := parseAlterReadOnly(text, options); s != nil {
-			return s, rest, nil
-		}
-		var rewritten string
-		if rewritten, share = rewriteForShare(text, options); rewritten == text {
-			return nil, "", sql.ErrSyntaxError.New(err.Error())
-		}
-		if text, ast, end, err = parseQuotingNames(rewritten, options); err != nil {
-			return nil, "", sql.ErrSyntaxError.New(err.Error())
-		}
-	}
-	if 0 < end && end < len(text) {
-		text, rest = sql.RemoveSpaceAndDelimiter(text[:end], ';'), strings.TrimLeft(text[end:], separators)
-	}
-	if invalid != nil { // but perhaps in a later statement
-		if _, err := withTypedLiterals(text, options); err != nil {
+	end := l.at
+	s = &Statement{origin: from}
+	if alter, ok := alterReadOnlyFrom(tokens); ok {
+		s.AST = alter
+	} else if len(tokens) > 0 {
+		d, taken := newDraft(text, tokens, from.options()), 0
+		if s.AST, taken, err = d.parse(); err != nil {
 			return nil, "", err
 		}
-	}
-	if set, err := setReadOnlyFrom(ast); err != nil {
-		return nil, "", err
-	} else if set != nil {
-		return &Statement{Text: text, AST: set, Kind: Control}, rest, nil
-	}
-	spatial, err := checkTree(text, ast)
-	if err == nil {
-		err = keepCollations(text, ast, options)
+		if taken < len(tokens) {
+			end = tokens[taken].Start
+		}
+		d.tokens, d.shown = d.tokens[:taken], d.shown[:taken]
+		if definesRoutine(s.AST) && len(l.wrappers) > 0 && l.wrappers[0][0] < end {
+			s, _, err = parse(withoutWrappers(text[:end], l.wrappers), from)
+		} else {
+			err = s.complete(d)
+		}
 	}
 	if err != nil {
 		return nil, "", err
 	}
-	// The AST of a routine has offsets into its text, which must be just that statement.
-	if plain := withoutVersionComments(text, ast); plain != text || rest != "" && definesRoutine(ast) {
-		s, err = ParseOne(plain, options)
-		return s, rest, err
+	if s.Kind = max(s.Kind, kindOf(s.AST)); s.Text == "" {
+		s.Text = strings.TrimRight(text[:end], separators)
 	}
-	s = classify(text, ast, share)
-	s.origin, s.Spatial = originOf(options, share), spatial
-	return s, rest, nil
+	return s, strings.TrimLeft(text[end:], separators), nil
+}
+
+// complete finishes a statement that has its AST from the parser.
+func (s *Statement) complete(d *draft) error {
+	if kind := kindOf(s.AST); kind == Define || kind == Account {
+		s.Tokens, s.Stars = d.tokens, map[*sqlparser.StarExpr]Extent{}
+	}
+	r := restorer{draft: d, statement: s, allShare: s.origin&forShare != 0}
+	r.walk(reflect.ValueOf(&s.AST).Elem(), 0)
+	if r.locks {
+		s.Kind = Write
+	}
+	for _, t := range d.tokens {
+		if s.tokens++; t.Is("?") && s.origin&prepared != 0 {
+			s.Params++
+		}
+	}
+	s.AST = withOptions(s.AST, d.tokens)
+	set, err := setReadOnlyFrom(s.AST)
+	if set != nil {
+		s.AST = set
+	}
+	return cmp.Or(r.err, err)
+}
+
+// definesRoutine reports whether a statement's text is to be stored.
+func definesRoutine(ast sqlparser.Statement) bool {
+	ddl, ok := ast.(*sqlparser.DDL)
+	return ok && (ddl.TriggerSpec != nil || ddl.ViewSpec != nil || ddl.ProcedureSpec != nil)
+}
+
+// withoutWrappers unwraps the parts of a trigger, view or procedure that a dump puts in comments
+// for old servers to skip. Their text is stored, and the next dump would wrap it again, which does not parse.
+func withoutWrappers(text string, wrappers [][2]int) string {
+	var out strings.Builder
+	done := 0
+	for _, w := range wrappers {
+		if w[1] <= len(text) {
+			out.WriteString(text[done:w[0]] + " ")
+			done = w[1]
+		}
+	}
+	return out.String() + text[done:]
 }
 
 // ParseOne parses text, which must hold a single statement.
 func ParseOne(text string, options sqlparser.ParserOptions) (*Statement, error) {
-	s, rest, err := Parse(text, options)
+	return parseOne(text, originOf(options))
+}
+
+func parseOne(text string, from origin) (*Statement, error) {
+	s, rest, err := parse(text, from)
 	for err == nil && rest != "" { // a comment may follow the semicolon
 		var next *Statement
-		if next, rest, err = Parse(rest, options); err == nil && next.AST != nil {
+		if next, rest, err = parse(rest, from); err == nil && next.AST != nil {
 			return nil, sqlerr.Syntax.New("only one statement is allowed here, but found another: %.80s", next.Text)
 		}
 	}
@@ -117,55 +160,13 @@ func ParseOne(text string, options sqlparser.ParserOptions) (*Statement, error) 
 
 // Prepare parses a statement that may have placeholders.
 func Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
-	s, err := ParseOne(text, options)
-	if err != nil {
-		return nil, err
-	}
-	s.origin |= prepared
-	for token := range tokens(s.Text, options) {
-		if s.tokens++; token.kind == sqlparser.VALUE_ARG {
-			s.Params++
-		}
-	}
-	return s, nil
+	return parseOne(text, originOf(options)|prepared)
 }
 
-// FromAST returns the statement that a stored procedure's parser has produced.
-func FromAST(text string, ast sqlparser.Statement) *Statement { return classify(text, ast, false) }
-
-func classify(text string, ast sqlparser.Statement, share bool) *Statement {
-	s := &Statement{Text: text, AST: ast, Kind: kindOf(ast)}
-	switch ast := ast.(type) {
-	case *sqlparser.Load:
-		if ast.Local {
-			ast.Auth = privilegesToLoad(ast)
-		}
-	case *sqlparser.Begin:
-		s.AST = beginFrom(keywords(text))
-	case *sqlparser.Commit:
-		s.AST = endFrom(true, keywords(text))
-	case *sqlparser.Rollback:
-		s.AST = endFrom(false, keywords(text))
-	}
-	if s.Kind == Read || s.Kind == Write {
-		if s.locks = findLocks(ast, share); len(s.locks) > 0 {
-			s.Kind = Write
-		}
-	}
-	return s
-}
-
-// privilegesToLoad are those of an INSERT. The parser asks for FILE, which no tenant has, and for nothing else.
-func privilegesToLoad(load *sqlparser.Load) sqlparser.AuthInformation {
-	auth := sqlparser.AuthInformation{
-		AuthType:    sqlparser.AuthType_INSERT,
-		TargetType:  sqlparser.AuthTargetType_SingleTableIdentifier,
-		TargetNames: []string{load.Table.DbQualifier.String(), load.Table.Name.String()},
-	}
-	if load.IgnoreOrReplace == sqlparser.ReplaceStr {
-		auth.AuthType = sqlparser.AuthType_REPLACE
-	}
-	return auth
+// FromAST returns a statement that is part of a routine. It has no text of its own.
+func FromAST(ast sqlparser.Statement) *Statement {
+	ast = withOptions(ast, nil)
+	return &Statement{AST: ast, Kind: kindOf(ast)}
 }
 
 func kindOf(ast sqlparser.Statement) Kind {
@@ -183,7 +184,7 @@ func kindOf(ast sqlparser.Statement) Kind {
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.GrantProxy,
 		*sqlparser.RevokePrivilege, *sqlparser.RevokeRole, *sqlparser.RevokeProxy:
 		return Account
-	case nil, *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.LockTables, *sqlparser.UnlockTables,
+	case nil, *Begin, *End, *AlterReadOnly, *SetReadOnly, *sqlparser.LockTables, *sqlparser.UnlockTables,
 		*sqlparser.Use, *sqlparser.Kill, *sqlparser.Prepare, *sqlparser.Deallocate:
 		return Control
 	case *sqlparser.Set: // SET TRANSACTION with no scope sets no variable

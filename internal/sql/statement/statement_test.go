@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 func mustParse(t *testing.T, text string) *Statement {
@@ -20,31 +19,22 @@ func mustParse(t *testing.T, text string) *Statement {
 }
 
 func TestLocks(t *testing.T) {
-	var plain txn.Access
-	write := txn.Access{Mode: txn.Update}
-	explicit := func(mode txn.Mode, wait txn.Wait) txn.Access {
-		return txn.Access{Mode: mode, Wait: wait, Explicit: true}
-	}
-	for text, want := range map[string][2]txn.Access{ // of tables a and b
-		"select * from a, b":                                          {plain, plain},
-		"select * from A join b for update":                           {explicit(txn.Update, txn.Block), explicit(txn.Update, txn.Block)},
-		"select * from a x, b y for update of y nowait":               {plain, explicit(txn.Update, txn.NoWait)},
-		"select * from a where i in (select i from b) for update":     {explicit(txn.Update, txn.Block), plain},
-		"select * from a limit 1 for update skip locked":              {explicit(txn.Update, txn.SkipLocked), plain},
-		"select * from a lock in share mode":                          {explicit(txn.Share, txn.Block), plain},
-		"select 'for share' from a FOR SHARE":                         {explicit(txn.Share, txn.Block), plain},
-		"select * from a for /* c */ share nowait; -- done":           {explicit(txn.Share, txn.NoWait), plain},
-		"select i from a union select i from b for update":            {explicit(txn.Update, txn.Block), explicit(txn.Update, txn.Block)},
-		"update a set i = (select max(i) from b)":                     {write, plain},
-		"delete x from a x join b":                                    {write, plain},
-		"insert into a select * from b for share":                     {plain, explicit(txn.Share, txn.Block)},
-		"insert into a values (1) on duplicate key update i = i + 1":  {write, plain},
-		"update a set i = 1 where i = (select i from b for update)  ": {write, explicit(txn.Update, txn.Block)},
+	for text, want := range map[string]string{
+		"select * from a, b":                                "",
+		"select * from A join b for update":                 " for update",
+		"select * from a x, b y for update of y nowait":     " for update of y nowait",
+		"select * from a lock in share mode":                " lock in share mode",
+		"select 'for share' from a FOR SHARE":               " for share",
+		"select * from a for /* c */ share nowait; -- done": " for share nowait",
 	} {
 		s := mustParse(t, text)
-		if got := [2]txn.Access{s.Access("a"), s.Access("b")}; got != want || (s.Kind == Read) != (want == [2]txn.Access{}) {
-			t.Errorf("%s: got %v of kind %v, want %v", text, got, s.Kind, want)
+		if lock := s.AST.(*sqlparser.Select).Lock; lock.Type != want || (s.Kind == Read) != (want == "") || len(lock.Tables) > 1 {
+			t.Errorf("%s: got %+v of kind %v, want %q", text, lock, s.Kind, want)
 		}
+	}
+	s, err := Decode(append([]byte{byte(forShare)}, "select * from a for update"...))
+	if err != nil || s.AST.(*sqlparser.Select).Lock.Type != ForShare {
+		t.Errorf("FOR SHARE from release 0.1.0: %v, %v", s, err)
 	}
 }
 
@@ -82,7 +72,7 @@ func TestSplitsStatements(t *testing.T) {
 		}
 		got, rest = append(got, s.Text), after
 	}
-	if got, want := strings.Join(got, "|"), "begin|select ';' from a for update|select 2 for update|commit"; got != want {
+	if got, want := strings.Join(got, "|"), "begin|select ';' from a for share|select 2 for share|commit"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	if _, err := ParseOne("select 1; drop table a", sqlparser.ParserOptions{}); !sqlerr.Syntax.Is(err) {
@@ -112,23 +102,19 @@ func TestRefusesDepthThatWouldOverflowTheStack(t *testing.T) {
 }
 
 func TestTemplates(t *testing.T) {
-	var templates Templates
+	templates := NewCache(1 << 20)
 	for text, want := range map[string]string{
-		"select a1, `b 2` from t where id = 12 and s = 'x ? 3';": "select a1, `b 2` from t where id = ? and s = ?",
-		"UPDATE t SET v=v-1 WHERE t.id=7":                        "UPDATE t SET v=v-? WHERE t.id=?",
-		"select 1 from t where id = 1":                           "", // the constant names a column
-		"select a from t where id = 1 order by 1":                "",
-		"select a from t where id = 1.5":                         "",
-		"select a from t where id = .5":                          "",
-		"select a from t where id = 1e3":                         "",
-		"select a from t where id = 0x10":                        "",
-		"select a from t where id = x'10'":                       "",
-		"select a from t where id = 99999999999999999999":        "",
-		"select a from t where s = 'it''s'":                      "",
-		`select a from t where s = 'a\'b'`:                       "",
-		"select a from t where id = 1 -- and b = 2":              "",
-		"select a from t where id = 1; select 2":                 "",
-		"select a from t where id = ?":                           "",
+		"select a1, `b 2` from t where id = 12 and s = 'x ? 3';":                 "select a1, `b 2` from t where id = ? and s = ?",
+		"UPDATE t SET v=v-1 WHERE t.id=7":                                        "UPDATE t SET v=v-? WHERE t.id=?",
+		"select 1, (select 2 from u where b = 3) from t where id = 1 order by 1": "select 1, (select 2 from u where b = 3) from t where id = ? order by 1",
+		"/* trace 7 */ select a from t p join u on p.b = 1.5 limit 2, 3 -- x":    "select a from t p join u on p.b = ? limit ?, ?",
+		"select a from t where b in (select 1 from u where c = 2 group by 1)":    "select a from t where b in (select 1 from u where c = ? group by 1)",
+		`insert into t values ('it''s', "a\"b", now(6), _binary'x', -1)`:         "insert into t values (?, ?, now(6), _binary'x', -?)",
+		"delete from t where a in (.5, 1e3, 0x10, x'10', 99999999999999999999)":  "delete from t where a in (.5, 1e3, 0x10, x'10', 99999999999999999999)",
+		"select a from t where d > date '2027-01-04' and j->'$.a' = 'x' 'y'":     "select a from t where d > date '2027-01-04' and j->'$.a' = 'x' 'y'",
+		"select a from t where id = 1; select 2":                                 "",
+		"select a from t where id = ?":                                           "",
+		"show tables like 'a'":                                                   "",
 	} {
 		var got string
 		if s, _ := templates.Match(text, sqlparser.ParserOptions{}); s != nil {

@@ -14,14 +14,27 @@ type Quantified struct {
 // Rollup is WITH ROLLUP, as the last element of a GroupBy.
 type Rollup struct{ *sqlparser.NullVal }
 
-// Variable is @name, or @@name if it has a System scope: "session", "global" or "default".
-type Variable struct {
-	*sqlparser.NullVal
-	Name, System string
-}
-
 // Assign is @Name := (value).
 type Assign struct {
 	*sqlparser.ParenExpr
 	Name string
+}
+
+// TypedLiteral is DATE '2027-01-04', or the like with TIME or TIMESTAMP. Unlike the cast that it
+// embeds, it is an error if the string is no such value.
+type TypedLiteral struct{ *sqlparser.ConvertExpr }
+
+// ForShare begins the Type of the sqlparser.Lock of FOR SHARE.
+const ForShare = " for share"
+
+func (q Quantified) Format(buf *sqlparser.TrackedBuffer) {
+	if q.All {
+		buf.Myprintf("all %v", q.Subquery)
+	} else {
+		buf.Myprintf("any %v", q.Subquery)
+	}
+}
+
+func (a Assign) Format(buf *sqlparser.TrackedBuffer) {
+	buf.Myprintf("(@%s := %v)", backquote(a.Name), a.Expr)
 }

@@ -1,127 +1,60 @@
 package statement
 
 import (
-	"bytes"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-const (
-	maxTemplates     = 64
-	maxTemplateBytes = 2 << 10
-	maxDigits        = 18 // any more may not fit an int64
-)
-
-// Templates turns point statements that come as text into prepared ones, so that
-// those that differ only in their constants are parsed and planned once.
-type Templates struct {
-	known   map[string]*Statement // nil for what is not a point statement
-	options sqlparser.ParserOptions
-	buffer  []byte
-}
-
-// Match returns a statement and arguments that mean the same as text, or nil.
-func (t *Templates) Match(text string, options sqlparser.ParserOptions) (*Statement, []sqltypes.Value) {
-	if !mayBePoint(text) {
-		return nil, nil
-	}
-	template, args, ok := appendTemplate(t.buffer[:0], strings.TrimRight(text, separators))
-	if t.buffer = template; !ok {
-		return nil, nil
-	}
-	if s := t.lookUp(template, options); s != nil && s.Params == len(args) {
-		return s, args
-	}
-	return nil, nil
-}
-
-// Prepare is the package's Prepare, but returns the same point statement for the
-// same text. Some drivers prepare a statement anew each time that they run it.
-func (t *Templates) Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
-	if mayBePoint(text) {
-		t.buffer = append(t.buffer[:0], text...)
-		if s := t.lookUp(t.buffer, options); s != nil {
-			return s, nil
+// template replaces a statement's constants with placeholders, wherever that cannot change its
+// meaning. It leaves those that name a result's columns or say how to group or sort. A
+// placeholder where the grammar has none makes a template that does not parse, and is not used.
+func template(text string, tokens []Token) (_ string, args []sqltypes.Value) {
+	var out strings.Builder
+	out.Grow(len(text))
+	done := tokens[0].Start
+	for i, t := range tokens {
+		if t.Kind != String && t.Kind != Number || t.named || t.clause == inOther || standsOnlyForItself(tokens, i) {
+			continue
+		}
+		if v, ok := constantOf(t); ok {
+			out.WriteString(text[done:t.Start])
+			out.WriteByte('?')
+			done, args = t.End(), append(args, v)
 		}
 	}
-	return Prepare(text, options)
+	out.WriteString(text[done:tokens[len(tokens)-1].End()])
+	return out.String(), args
 }
 
-func (t *Templates) lookUp(template []byte, options sqlparser.ParserOptions) *Statement {
-	if t.known == nil || t.options != options {
-		t.known, t.options = map[string]*Statement{}, options
+// standsOnlyForItself reports whether a literal is part of the syntax around it, as in
+// _binary'x', DATE '2027-01-04', 'a' 'b' and NOW(6). It is never the first token.
+func standsOnlyForItself(tokens []Token, i int) bool {
+	before := tokens[i-1]
+	switch {
+	case before.Kind == Word:
+		return before.Text[0] == '_' || before.End() == tokens[i].Start || before.Is("n", "date", "time", "timestamp", "escape", "collate", "of", "using")
+	case before.Kind == String || i+1 < len(tokens) && tokens[i+1].Kind == String:
+		return true
+	case before.Is("(") && i > 1:
+		return tokens[i-2].Is("now", "current_timestamp", "char", "binary", "decimal", "datetime", "time")
+	case before.Is(",") && i > 3:
+		return tokens[i-4].Is("decimal")
 	}
-	if s, seen := t.known[string(template)]; seen {
-		return s
-	}
-	for victim := range t.known { // one at random
-		if len(t.known) >= maxTemplates {
-			delete(t.known, victim)
-		}
-		break
-	}
-	s, err := Prepare(string(template), options)
-	if err == nil {
-		if _, point := s.PointTable(); !point {
-			s = nil
-		}
-	}
-	t.known[string(template)] = s
-	return s
+	return before.Is("->", "->>")
 }
 
-func mayBePoint(text string) bool {
-	const n = len("select")
-	return n < len(text) && len(text) <= maxTemplateBytes && (strings.EqualFold(text[:n], "select") || strings.EqualFold(text[:n], "update") ||
-		strings.EqualFold(text[:n], "insert") || strings.EqualFold(text[:n], "delete"))
-}
-
-// appendTemplate replaces whole numbers and simple strings with placeholders. It
-// gives up at anything that takes more care to read: comments, escapes, fractions.
-func appendTemplate(template []byte, text string) (_ []byte, args []sqltypes.Value, ok bool) {
-	const now = "now("
-	for text != "" {
-		n := wordBytes(text)
-		switch c := text[0]; {
-		case '0' <= c && c <= '9':
-			if n > maxDigits || strings.Trim(text[:n], "0123456789") != "" || strings.HasPrefix(text[n:], ".") {
-				return template, nil, false
-			}
-			if bytes.EqualFold(template[max(0, len(template)-len(now)):], []byte(now)) {
-				template = append(template, text[:n]...) // a precision is part of the plan
-			} else {
-				template, args = append(template, '?'), append(args, sqltypes.MakeTrusted(sqltypes.Int64, []byte(text[:n])))
-			}
-		case n > 0:
-			template = append(template, text[:n]...)
-		case c == '\'' || c == '`':
-			inside, _, closed := strings.Cut(text[1:], text[:1])
-			if n = len(inside) + 2; !closed || strings.Contains(inside, `\`) || !utf8.ValidString(inside) {
-				return template, nil, false
-			}
-			if c == '`' {
-				template = append(template, text[:n]...)
-			} else {
-				template, args = append(template, '?'), append(args, sqltypes.NewVarChar(inside))
-			}
-		case strings.IndexByte(" \t\r\n=,()*+-.", c) >= 0 && !strings.HasPrefix(text, "--"):
-			template, n = append(template, c), 1
-		default:
-			return template, nil, false
-		}
-		text = text[n:]
+func constantOf(t Token) (sqltypes.Value, bool) {
+	const maxDigits = 18 // any more may not fit an int64
+	switch {
+	case t.Kind == String:
+		text := t.Value()
+		return sqltypes.NewVarChar(text), utf8.ValidString(text)
+	case len(t.Text) > maxDigits || strings.ContainsAny(t.Text, "eE") || t.Text[0] == '.' || t.Text[len(t.Text)-1] == '.':
+		return sqltypes.NULL, false
+	case strings.Contains(t.Text, "."):
+		return sqltypes.MakeTrusted(sqltypes.Decimal, []byte(t.Text)), true
 	}
-	return template, args, true
-}
-
-func wordBytes(text string) (n int) {
-	for ; n < len(text); n++ {
-		if c := text[n]; c != '_' && (c < '0' || c > '9') && (c|0x20 < 'a' || c|0x20 > 'z') {
-			break
-		}
-	}
-	return n
+	return sqltypes.MakeTrusted(sqltypes.Int64, []byte(t.Text)), true
 }

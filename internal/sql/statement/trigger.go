@@ -19,17 +19,18 @@ type Trigger struct {
 // ReadTrigger reads a CREATE TRIGGER that is known to parse.
 func ReadTrigger(text string, options sqlparser.ParserOptions) Trigger {
 	t := Trigger{text: text}
-	var moment, event []byte
-	for token := range tokens(text, options) {
+	var moment, event string
+	l := newLexer(text, options)
+	for token, ok := l.next(); ok; token, ok = l.next() {
 		switch {
-		case t.start == 0 && token.kind == sqlparser.ON:
-			t.When, t.start = strings.ToLower(string(moment)+" "+string(event)), token.end
+		case t.start == 0 && token.Is("on"):
+			t.When, t.start = strings.ToLower(moment+" "+event), token.End()
 		case t.start == 0:
-			moment, event = event, token.text
-		case token.kind == sqlparser.FOR:
+			moment, event = event, token.Text
+		case token.Is("for"):
 			return t
 		default:
-			t.Table, t.end = string(token.text), token.end
+			t.Table, t.end = token.Value(), token.End()
 		}
 	}
 	return t

@@ -26,7 +26,7 @@ func (d *Database) In(view *db.View) *Database {
 
 // GetTableInsensitiveAsOf implements sql.VersionedDatabase.
 func (d *Database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf any) (sql.Table, bool, error) {
-	past, err := d.asOf(ctx, asOf)
+	past, err := d.AsOf(ctx, asOf)
 	if err != nil {
 		return nil, false, err
 	}
@@ -35,14 +35,15 @@ func (d *Database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf a
 
 // GetTableNamesAsOf implements sql.VersionedDatabase.
 func (d *Database) GetTableNamesAsOf(ctx *sql.Context, asOf any) ([]string, error) {
-	past, err := d.asOf(ctx, asOf)
+	past, err := d.AsOf(ctx, asOf)
 	if err != nil {
 		return nil, err
 	}
 	return past.GetTableNames(ctx)
 }
 
-func (d *Database) asOf(ctx *sql.Context, asOf any) (*Database, error) {
+// AsOf returns the database as it was at a time, for the running statement to read.
+func (d *Database) AsOf(ctx *sql.Context, asOf any) (*Database, error) {
 	at, err := momentOf(ctx, asOf)
 	if err != nil {
 		return nil, err

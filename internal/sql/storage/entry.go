@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -32,7 +33,8 @@ func (d *Database) entry(ctx *sql.Context, name string) (*entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.cachedEntry(key, stored)
+	e, err := d.cachedEntry(key, stored)
+	return e, row.Failed(ctx, err)
 }
 
 func (d *Database) cachedEntry(key []byte, stored kv.Value) (*entry, error) {
@@ -71,7 +73,7 @@ func (d *Database) eachEntry(ctx *sql.Context, visit func(*entry)) error {
 		if err == nil {
 			visit(e)
 		}
-		return err
+		return row.Failed(ctx, err)
 	})
 }
 
@@ -137,7 +139,7 @@ func (d *Database) read(ctx *sql.Context, key []byte, description any) error {
 	if err != nil {
 		return err
 	}
-	return catalog.Decode(stored, description)
+	return row.Failed(ctx, catalog.Decode(stored, description))
 }
 
 // write stores a description, or deletes it if it is nil, and changes one of the schema's versions.

@@ -41,11 +41,11 @@ type Trigger struct {
 // parseTriggers returns them in the order in which they fire.
 func parseTriggers(ctx *sql.Context, definitions []sql.TriggerDefinition) (all []*Trigger, _ error) {
 	for _, def := range definitions {
-		ast, _, _, err := sql.DefaultMySQLParser.ParseWithOptions(ctx, def.CreateStatement, ';', false, sql.NewSqlModeFromString(def.SqlMode).ParserOptions())
+		st, err := statement.ParseOne(def.CreateStatement, sql.NewSqlModeFromString(def.SqlMode).ParserOptions())
 		if err != nil {
 			return nil, err
 		}
-		ddl, at := ast.(*sqlparser.DDL), len(all)
+		ddl, at := st.AST.(*sqlparser.DDL), len(all)
 		if order := ddl.TriggerSpec.Order; order != nil {
 			if i := slices.IndexFunc(all, func(t *Trigger) bool { return t.TrigName.Name.EqualString(order.OtherTriggerName) }); i >= 0 {
 				if at = i; order.PrecedesOrFollows == sqlparser.FollowsStr {

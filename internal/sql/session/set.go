@@ -1,0 +1,162 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// assignment is one part of a SET, with its value worked out.
+type assignment struct {
+	name  string
+	scope sqlparser.SetScope
+	value any
+	t     sql.Type
+}
+
+// runSet works out every value before it assigns any, as MySQL does.
+func (s *Session) runSet(ctx *sql.Context, req *request, assignments sqlparser.SetVarExprs) error {
+	var all []assignment
+	for _, ast := range assignments {
+		settings, err := s.assignmentsOf(ctx, req, ast)
+		if err != nil {
+			return err
+		}
+		all = append(all, settings...)
+	}
+	for _, x := range all {
+		if err := s.apply(ctx, x); err != nil {
+			return err
+		}
+	}
+	s.GetLastQueryInfo().RowCount.Store(0)
+	return nil
+}
+
+func (s *Session) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.SetVarExpr) (_ []assignment, err error) {
+	x := assignment{name: strings.ToLower(ast.Name.Name.String()), scope: ast.Scope}
+	if !ast.Name.Qualifier.IsEmpty() {
+		x.name = strings.ToLower(ast.Name.Qualifier.Name.String()) + "." + x.name
+	}
+	if x.scope == sqlparser.SetScope_User {
+		x.value, x.t, err = s.evaluate(ctx, req, &ast.Expr, false)
+		return []assignment{x}, err
+	}
+	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !s.holds(ctx, sql.PrivilegeType_Super) {
+		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable, and a trigger or procedure never has it")
+	}
+	if x.value, err = s.settingValue(ctx, req, x, &ast.Expr); err != nil {
+		return nil, err
+	}
+	with := func(name string, value any) assignment { return assignment{name: name, scope: x.scope, value: value} }
+	switch words := strings.ToLower(fmt.Sprint(x.value)); x.name {
+	case "names":
+		return []assignment{with("character_set_client", x.value), with("character_set_connection", x.value), with("character_set_results", x.value)}, nil
+	case "charset":
+		ofDatabase, err := s.GetSessionVariable(ctx, "character_set_database")
+		return []assignment{with("character_set_client", x.value), with("character_set_results", x.value), with("character_set_connection", ofDatabase)}, err
+	case sqlparser.TransactionStr:
+		if level, ok := strings.CutPrefix(words, "isolation level "); ok {
+			return []assignment{with("transaction_isolation", strings.ToUpper(strings.ReplaceAll(level, " ", "-")))}, nil
+		}
+		return []assignment{with("transaction_read_only", words == sqlparser.TxReadOnly)}, nil
+	}
+	return []assignment{x}, nil
+}
+
+// settingValue returns what a system variable is to be given. A bare word is a string there.
+func (s *Session) settingValue(ctx *sql.Context, req *request, x assignment, ast *sqlparser.Expr) (any, error) {
+	switch e := (*ast).(type) {
+	case *sqlparser.Default:
+		return defaultOf(x)
+	case *sqlparser.ColName:
+		isLocal := req.locals != nil && req.locals.Find(e.Qualifier.Name.String(), e.Name.String()) != nil
+		if e.Qualifier.IsEmpty() && !isLocal && !strings.HasPrefix(e.Name.String(), "@") {
+			return e.Name.String(), nil
+		}
+	case *sqlparser.SQLVal:
+		if e.Type == sqlparser.StrVal {
+			return string(e.Val), nil
+		}
+	}
+	v, t, err := s.evaluate(ctx, req, ast, false)
+	if v == nil || err != nil || types.IsFloat(t) {
+		return v, err
+	}
+	text, err := expr.Text(&expr.Env{Ctx: ctx}, v, t)
+	switch {
+	case err != nil || !types.IsInteger(t):
+		return text, err
+	case x.name == sql.SqlModeSessionVar:
+		return sql.ConvertSqlModeBitmask([]byte(text))
+	case strings.HasPrefix(x.name, "collation_"):
+		return sql.ConvertCollationID([]byte(text))
+	}
+	return v, nil
+}
+
+// defaultOf returns a session's default, which is the global value, or the global default.
+func defaultOf(x assignment) (any, error) {
+	if x.name == "names" || x.name == "charset" {
+		x.name = "character_set_server"
+	}
+	v, global, ok := sql.SystemVariables.GetGlobal(x.name)
+	if !ok {
+		return nil, sql.ErrUnknownSystemVariable.New(x.name)
+	} else if x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session {
+		return global, nil
+	}
+	return v.GetDefault(), nil
+}
+
+func (s *Session) apply(ctx *sql.Context, x assignment) error {
+	set := s.SetSessionVariable
+	switch x.scope {
+	case sqlparser.SetScope_User:
+		return procedure.Assign(ctx, nil, "@"+x.name, x.value, x.t)
+	case sqlparser.SetScope_Global:
+		s.run.irreversible = true
+		set = sql.SystemVariables.SetGlobal
+	case sqlparser.SetScope_Persist, sqlparser.SetScope_PersistOnly:
+		return sqlerr.Unsupported.New("SET PERSIST is not supported; SET GLOBAL lasts until the node stops")
+	}
+	if _, _, known := sql.SystemVariables.GetGlobal(x.name); !known {
+		return sql.ErrUnknownSystemVariable.New(x.name)
+	}
+	twin, err := twinOf(x)
+	if err == nil {
+		err = set(ctx, x.name, x.value)
+	}
+	if err == nil && twin.name != "" {
+		err = set(ctx, twin.name, twin.value)
+	}
+	return err
+}
+
+// twinOf returns the collation that goes with a character set, or the other way round.
+func twinOf(x assignment) (assignment, error) {
+	name, _ := x.value.(string)
+	switch x.name {
+	case "character_set_connection", "character_set_server":
+		charset, err := sql.ParseCharacterSet(name)
+		return assignment{name: strings.Replace(x.name, "character_set", "collation", 1), value: charset.DefaultCollation().Name()}, err
+	case "collation_connection", "collation_server":
+		collation, err := sql.ParseCollation("", name, false)
+		return assignment{name: strings.Replace(x.name, "collation", "character_set", 1), value: collation.CharacterSet().Name()}, err
+	}
+	return assignment{}, nil
+}
+
+func typeOrNull(t sql.Type) sql.Type {
+	if t == nil {
+		return types.Null
+	}
+	return t
+}
