@@ -149,7 +149,7 @@ func (b *binder) selectList(s *scope, list sqlparser.SelectExprs) {
 
 func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 	it := &item{column: &column{}, value: b.scalar(s, ast.Expr), aliased: !ast.As.IsEmpty()}
-	if name, ok := unwrap(ast.Expr).(*sqlparser.ColName); ok {
+	if name, ok := unwrap(ast.Expr).(*sqlparser.ColName); ok && b.localVariable(s, name) == nil {
 		if c := s.visible.find(name, inFieldList); c != nil && it.value == expr.Expr(c.Column) {
 			*it.column = *c
 		}

@@ -23,7 +23,8 @@ func withTenant(t *testing.T, cfg server.Config) (r *rig, root, tenant *client) 
 func TestHungryStatementsFailAlone(t *testing.T) {
 	r, _, c := withTenant(t, server.Config{})
 	// Rows that share one value are counted in full, which keeps this test small.
-	c.must("set @v = repeat('x', 1e6)", "set @w = repeat('x', 5e7)")
+	r.engine.SetOperatorBytes(1 << 40) // or most of these would spill, and finish
+	c.must("set group_concat_max_len = 4e9 div 1", "set @v = repeat('x', 1e6)", "set @w = repeat('x', 5e7)")
 	for _, query := range []string{
 		thousand + "select * from (select i, @v v from n limit 999) x order by -i",
 		thousand + "select * from (select i, @v v from n limit 999) x order by -i limit 900",
@@ -86,7 +87,7 @@ func TestRunawayStatementsStop(t *testing.T) {
 func TestTenantCannotEndTheProcess(t *testing.T) {
 	_, root, c := withTenant(t, server.Config{})
 	c.must("create view a as select 1 x", "create view b as select * from a", "create or replace view a as select * from b")
-	c.expect("error 1436", "select * from a")
+	c.expect("error 1462", "select * from a")
 	c.run("select * from information_schema.columns")
 	c.must("drop view a")
 
@@ -96,7 +97,7 @@ func TestTenantCannotEndTheProcess(t *testing.T) {
 		hundred += fmt.Sprint(", ", 2*i+2)
 	}
 	for query, want := range map[string]string{
-		"select * from k where" + strings.ReplaceAll(" a in (N) and b in (N) and c in (N) and d in (N) and e in (N)", "N", hundred): "error 1436",
+		"select * from k where" + strings.ReplaceAll(" a in (N) and b in (N) and c in (N) and d in (N) and e in (N)", "N", hundred): "empty",
 		"select json_set('{}', concat('$', repeat('[0]', 1e7)), 1)":                                                                 "error 1436",
 
 		"select @many like @many, repeat('a', 200) like concat(repeat('%a', 50), 'b')": "(1 0)",

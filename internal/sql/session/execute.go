@@ -198,6 +198,9 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 // runStatement plans a statement and runs it to its end.
 func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
 	s.run.executing, s.run.views, s.run.earlierWarnings = false, 0, int(s.WarningCount())
+	if req.statement.Spatial && !s.holds(ctx, sql.PrivilegeType_Super) {
+		return errSpatial
+	}
 	switch ast := req.statement.AST.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
 		return s.runQuery(ctx, req, out)

@@ -63,9 +63,6 @@ func (s *Session) runByLibrary(ctx *sql.Context, req *request, out *output) (err
 
 // analyze checks privileges, resolves names and optimises.
 func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.Expression) (sql.Node, *sql.QueryFlags, error) {
-	if st.Spatial && !s.holds(ctx, sql.PrivilegeType_Super) {
-		return nil, nil, errSpatial
-	}
 	database, refusal := st.RenamesIn(s.GetCurrentDatabase())
 	if database != "" {
 		defer s.SetCurrentDatabase(s.GetCurrentDatabase())

@@ -257,6 +257,7 @@ func (s *Session) runQuery(ctx *sql.Context, req *request, out *output) error {
 	if req.describe {
 		return nil
 	}
+	s.countStatement(ctx, src.ast)
 	if s.settings.safeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}

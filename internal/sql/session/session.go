@@ -129,11 +129,11 @@ func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.pa
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
-	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
-		return st, args, "", nil
-	}
 	if st, rest := statement.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
 		return st, nil, rest, nil
+	}
+	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
+		return st, args, "", nil
 	}
 	if err := s.affordParsing(s.process.life, text); err != nil {
 		return nil, nil, "", err

@@ -1,6 +1,9 @@
 package session
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
 
 // lazyStatus gives a new session no status variables. There are hundreds, which were
 // most of its memory, and it only ever counts in three.
@@ -25,4 +28,23 @@ func (s *Session) GetAllStatusVariables(*sql.Context) map[string]sql.StatusVarVa
 		}
 	}
 	return all
+}
+
+// countStatement counts a query or a write in SHOW STATUS.
+func (s *Session) countStatement(ctx *sql.Context, ast sqlparser.Statement) {
+	name := "Com_select"
+	switch ast.(type) {
+	case *sqlparser.Insert:
+		name = "Com_insert"
+	case *sqlparser.Update:
+		name = "Com_update"
+	case *sqlparser.Delete:
+		name = "Com_delete"
+	case *sqlparser.Load, *sqlparser.DDL:
+		return
+	}
+	if !s.run.replaying {
+		s.IncrementStatusVariable(ctx, name, 1)
+		sql.StatusVariables.IncrementGlobal(name, 1)
+	}
 }

@@ -160,11 +160,35 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	if strings.EqualFold(name, sql.SqlModeSessionVar) {
 		return s.settings.sqlMode, nil
 	}
+	if (name == "collation_database" || name == "character_set_database") && ctx != s.template && s.run.request != nil {
+		collation, err := s.databaseCollation(ctx)
+		if name == "collation_database" {
+			return collation.Name(), err
+		}
+		return collation.CharacterSet().Name(), err
+	}
 	if isReadOnlyVariable(name) {
 		_, value, _ := sql.SystemVariables.GetGlobal(name)
 		return value, nil
 	}
 	return s.BaseSession.GetSessionVariable(ctx, name)
+}
+
+// databaseCollation returns that of the current database, without making it the transaction's home.
+func (s *Session) databaseCollation(ctx *sql.Context) (sql.CollationID, error) {
+	name := s.GetCurrentDatabase()
+	if name == "" || !storedDatabase(name) {
+		return catalog.DefaultCollation, nil
+	}
+	defer func(was bool) { s.run.executing = was }(s.run.executing)
+	s.run.executing = false
+	d, err := s.open(ctx, name)
+	if sql.ErrDatabaseNotFound.Is(err) {
+		return catalog.DefaultCollation, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return d.GetCollation(ctx), nil
 }
 
 // SetSessionVariable implements sql.Session.
