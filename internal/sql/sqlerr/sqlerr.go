@@ -40,7 +40,7 @@ var (
 	DatabaseExists     = Code{1007, "HY000"}
 	TooManyConnections = Code{1040, "08004"}
 	OutOfResources     = Code{1041, "HY000"}
-	DatabaseDenied = Code{1044, "42000"}
+	DatabaseDenied     = Code{1044, "42000"}
 	AccessDenied       = Code{1045, "28000"}
 	UnknownDatabase    = Code{1049, "42000"}
 	Syntax             = Code{1064, "42000"}
