@@ -38,6 +38,10 @@ not mistaken for one that has today's formats.
 a rollback every table made since. It follows the cluster version. The cost is that both evaluators write one table until
 the upgrade is finalised; the alternative was to keep the old evaluator for a release. Finalising then rebuilds the table.
 
+**Measured**, by `make upgrade` on a store as slow as S3: through nine replacements and a finalisation, nine clients made 12,173
+commits. Two transactions were refused with 50001, none had an unknown outcome, and the longest request took 1.3 s. They
+left each node before it stopped, as behind a load balancer. The main job's clients did not, and 3 of their 25,635 sales had an unknown outcome.
+
 # Read-only modes, and the default retention
 
 Both are rows of the system database, as a flag or a variable of one node is exactly what went wrong: one node's
@@ -47,3 +51,4 @@ A check at commit is not quite enough for "nothing commits once the statement ha
 and then wait for an upload, a lock or the log. So once every node has heard, the log of each database is marked, as for a
 [rename](names.md): open transactions conflict and are checked again, and the mark is durable only after every commit before it. For
 the cluster that opens every database. Marking only those that seem to be open would be cheaper, but would let a listing decide.
+With the mark left out, and 24 writers, 23 or 24 rows appeared after the statement had returned, in six tries of six.

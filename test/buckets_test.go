@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,9 @@ func TestOldBucketsOpen(t *testing.T) {
 			}
 			check()
 			askOldBucket(t, node.MySQL)
+			if out, err := r.Command("admin", "upgrade", "--dry-run", "--server", node.MySQL).CombinedOutput(); err != nil || strings.Contains(string(out), "not accepted") {
+				t.Errorf("%v: %s", err, out)
+			}
 			check()
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,7 +30,7 @@ type teller struct {
 	node, database string
 	pool           *sql.DB
 	acknowledged   atomic.Int64
-	refused        map[int]int // by error number
+	refused        int
 	longest        time.Duration
 }
 
@@ -48,7 +47,7 @@ func startTellers(c *cluster) *tellers {
 			INSERT INTO accounts VALUES (0, 0), (1, 0), (2, 0)`, tellerDatabase(owner)))
 		for account, node := range names {
 			ts.all = append(ts.all, &teller{
-				account: account, node: node, database: tellerDatabase(owner), refused: map[int]int{},
+				account: account, node: node, database: tellerDatabase(owner),
 				pool: rigtest.Connect(c.t, c.members[node].mysql, tellerDatabase(owner)),
 			})
 		}
@@ -73,7 +72,7 @@ func (ts *tellers) work(ctx context.Context, one *teller) {
 		case err == nil:
 			one.acknowledged.Add(1)
 		case hasCode(err, sqlerr.NotCommitted): // its transaction was open when the database moved
-			one.refused[sqlerr.NotCommitted.Number]++
+			one.refused++
 		default:
 			ts.t.Errorf("through %s to %s: %v", one.node, one.database, err)
 			return
@@ -134,15 +133,22 @@ func (ts *tellers) awaitProgress() {
 func (ts *tellers) stopAndAudit() {
 	ts.stop()
 	ts.running.Wait()
+	var audits sync.WaitGroup
 	for _, one := range ts.all {
-		n := one.acknowledged.Load()
-		got := queryText(ts.t, one.pool, `SELECT CONCAT(COUNT(*), ' ', COALESCE(MAX(number) + 1, 0), ' ',
-			COUNT(CASE WHEN note = REPEAT('x', 1 << (number % 18)) THEN 1 END)) FROM entries WHERE account = ?`, one.account)
-		if want := fmt.Sprint(n, n, n); got != want {
-			ts.t.Errorf("through %s to %s: count, next number and right notes are %s, not %s", one.node, one.database, got, want)
-		}
-		ts.t.Logf("through %s to %s: %d commits, refusals %v, longest request %v", one.node, one.database, n, maps.Clone(one.refused), one.longest)
+		audits.Go(func() { ts.audit(one) })
 	}
+	audits.Wait()
+}
+
+func (ts *tellers) audit(one *teller) {
+	n := one.acknowledged.Load()
+	var got string
+	err := one.pool.QueryRow(`SELECT CONCAT(COUNT(*), ' ', COALESCE(MAX(number) + 1, 0), ' ',
+		COUNT(CASE WHEN note = REPEAT('x', 1 << (number % 18)) THEN 1 END)) FROM entries WHERE account = ?`, one.account).Scan(&got)
+	if want := fmt.Sprint(n, n, n); err != nil || got != want {
+		ts.t.Errorf("through %s to %s: count, next number and right notes are %s, not %s (%v)", one.node, one.database, got, want, err)
+	}
+	ts.t.Logf("through %s to %s: %d commits, %d refused, longest request %v", one.node, one.database, n, one.refused, one.longest)
 }
 
 // keptSchemas makes one more schema in each state of the cluster, with everything in it that is
