@@ -70,6 +70,26 @@ how little it needs. We did not profile why the rewrite, which uses one core, is
 | ADD COLUMN with a default | 0.06 s | 924 MiB |
 | TRUNCATE | 0.03 s | 909 MiB |
 
+## Waits that are on no lock
+
+A statement waits for the transactions that build its index, and they had lock owners of their own. So a cycle that went from a
+writer to the statement's gate, and from one of those transactions back to the writer, was not in the graph. It lasted until the
+writer's lock timeout, 50 s. They are now the statement's *children*, as in nested transactions: who waits for the parent waits for
+whatever its children wait for, and a child never waits for its parent. The build loses a deadlock only to another build.
+
+Sharing one owner was the other way, but sixteen batches wait at once and must exclude each other, and each releases its locks at its own commit.
+
+| other wait | can it be in an unseen cycle? |
+|---|---|
+| ADD CHECK, ADD FOREIGN KEY, a small build | No: they lock in the statement's own transaction. |
+| counters, the reaper | No: their transactions run in the background, and nobody waits for them except by a lock. |
+| admission | No: only a transaction that holds nothing waits, and now no child does. Tickets lapse in 200 ms. |
+| a turn on the processors; working memory | The first is not waited for by one that holds locks. The second evicts the largest holder after 2 s. |
+| `GET_LOCK` | A cycle of named locks waited for ever, and is now error 3058. One that includes a row lock ends at that lock's timeout, as in MySQL. |
+
+TestRandomSchemaChangesNeverDeadlockUnseen has three clients that alter two tables and six that write them. It passed 150 seeds,
+and fails within the first few if children are not linked to their parents.
+
 ## Known limits
 
 - ADD CHECK and ADD FOREIGN KEY are checked by go-mysql-server in one transaction. On a busy table that

@@ -6,17 +6,18 @@ import (
 	"slices"
 )
 
-// edge is one step in a cycle: from waits for hold, or, if that is nil, only
-// for its turn behind another waiter.
+// edge is one step in a cycle: from waits for a hold of to's, or, if that is
+// nil, only for its turn behind to.
 type edge struct {
 	from *waiter
+	to   *Owner
 	hold *hold
 }
 
 // breakCyclesLocked ends every deadlock that w has just completed. Only a new
 // wait can close a cycle, since whoever is granted a lock waits for nothing.
 func (t *Table) breakCyclesLocked(w *waiter) {
-	if len(w.owner.holds) == 0 {
+	if len(w.owner.holds) == 0 && w.owner.parent == nil {
 		return // and it is last in line, so nobody waits for it
 	}
 	for w.entry != nil {
@@ -50,18 +51,28 @@ func (t *Table) breakLocked(cycle []edge) {
 		}
 	}
 	t.stats.Deadlocks++
-	t.dismissLocked(victim(cycle), ErrDeadlock)
+	t.dismissLocked(victim(cycle))
 }
 
-// victim prefers a volunteer, or an owner who has lost a lock, as its work is
-// probably void already. Otherwise it is the youngest.
-func victim(cycle []edge) *waiter {
-	for _, e := range cycle {
-		if e.from.owner.volunteers || e.from.regains && e.from.Grip == Revocable {
-			return e.from
+// victim chooses whose wait fails, and with what. It prefers a volunteer, or an owner who has
+// lost a lock, as its work is probably void already. Otherwise it is the youngest. A parent, which
+// may have been building an index for hours, loses only if the cycle has nothing but parents.
+func victim(cycle []edge) (*waiter, error) {
+	var candidates, children []*waiter
+	for i, e := range cycle {
+		switch w := e.from; {
+		case throughParent(cycle, i):
+			children = append(children, w)
+		case w.owner.volunteers || w.regains && w.Grip == Revocable:
+			return w, ErrDeadlock
+		default:
+			candidates = append(candidates, w)
 		}
 	}
-	return slices.MaxFunc(cycle, func(a, b edge) int { return cmp.Compare(a.from.owner.born, b.from.owner.born) }).from
+	if len(candidates) > 0 {
+		return slices.MaxFunc(candidates, func(a, b *waiter) int { return cmp.Compare(a.owner.born, b.owner.born) }), ErrDeadlock
+	}
+	return slices.MaxFunc(children, func(a, b *waiter) int { return cmp.Compare(a.owner.parent.born, b.owner.parent.born) }), ErrParentDeadlock
 }
 
 func (t *Table) findCycleLocked(origin *waiter) []edge {
@@ -71,13 +82,11 @@ func (t *Table) findCycleLocked(origin *waiter) []edge {
 	reaches = func(w *waiter) bool {
 		w.searched = t.searches
 		for owner, h := range t.awaitedLocked(w) {
-			next := owner.waiting
-			if next == nil {
-				continue
-			}
-			path = append(path, edge{w, h})
-			if next == origin || next.searched != t.searches && reaches(next) {
-				return true
+			path = append(path, edge{w, owner, h})
+			for next := range owner.waitsLocked() {
+				if next == origin || next.searched != t.searches && reaches(next) {
+					return true
+				}
 			}
 			path = path[:len(path)-1]
 		}

@@ -86,8 +86,9 @@ func (r Request) serves(other Request) bool {
 // Owner holds the locks of one transaction. Stall and Resume may be called from
 // any goroutine; the other methods from one at a time.
 type Owner struct {
-	table *Table
-	born  uint64 // the youngest loses a deadlock, so the oldest always finishes
+	table  *Table
+	born   uint64 // the youngest loses a deadlock, so the oldest always finishes
+	parent *Owner // see child.go
 
 	volunteers bool // changes only while the owner is not waiting
 	waited     time.Duration
@@ -104,12 +105,13 @@ type Owner struct {
 	firstHolds [6]*hold
 
 	// Guarded by table.mu.
-	holds     []*hold   // in the order granted, including those since taken
-	ranges    []*hold   // the latest that cover more than one key: a scan may extend them
-	contested []*hold   // those that a waiter has found in its way
-	lost      []Request // taken, and not yet granted again
-	waiting   *waiter
-	stalls    int
+	holds      []*hold   // in the order granted, including those since taken
+	ranges     []*hold   // the latest that cover more than one key: a scan may extend them
+	contested  []*hold   // those that a waiter has found in its way
+	lost       []Request // taken, and not yet granted again
+	waiting    *waiter
+	childWaits []*waiter
+	stalls     int
 }
 
 // NewOwner returns an owner who is younger than all before it.

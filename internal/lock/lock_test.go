@@ -347,3 +347,55 @@ func BenchmarkApart(b *testing.B) {
 		}
 	})
 }
+
+func (c client) child() client { return client{c.NewChild(), c.t, make(chan error, 1)} }
+
+func TestChildren(t *testing.T) {
+	scenario(t, "a child does not wait for its parent, nor behind those who do", func(t *testing.T, a, b, _ client) {
+		a.asks(firm("x"), nil)
+		b.asks(firm("x"), errWaiting)
+		child := a.child()
+		child.asks(firm("x"), nil)
+		child.Release(Firm)
+		a.Release(Firm)
+		b.sees(nil)
+	})
+	scenario(t, "a child closes a cycle through its parent, and the other owner loses", func(t *testing.T, a, b, _ client) {
+		b.asks(firm("x"), nil)
+		a.asks(firm("y"), nil)
+		a.asks(firm("x"), errWaiting)
+		child := b.child()
+		child.asks(firm("y"), errWaiting)
+		a.sees(ErrDeadlock)
+		a.Release(Firm)
+		child.sees(nil)
+	})
+	scenario(t, "a wait for the parent closes the cycle", func(t *testing.T, a, b, _ client) {
+		b.asks(firm("x"), nil)
+		a.asks(firm("y"), nil)
+		child := b.child()
+		child.asks(firm("y"), errWaiting)
+		a.asks(firm("x"), ErrDeadlock)
+		a.Release(Firm)
+		child.sees(nil)
+	})
+	scenario(t, "of two parents the younger loses", func(t *testing.T, a, b, _ client) {
+		a.asks(firm("x"), nil)
+		b.asks(firm("y"), nil)
+		ofB, ofA := b.child(), a.child()
+		ofB.asks(firm("x"), errWaiting)
+		ofA.asks(firm("y"), errWaiting)
+		ofB.sees(ErrParentDeadlock)
+		b.Release(Firm)
+		ofA.sees(nil)
+	})
+	scenario(t, "children of one parent can deadlock with each other", func(t *testing.T, a, _, _ client) {
+		first, second := a.child(), a.child()
+		first.asks(firm("x"), nil)
+		second.asks(firm("y"), nil)
+		first.asks(firm("y"), errWaiting)
+		second.asks(firm("x"), ErrDeadlock)
+		second.Release(Firm)
+		first.sees(nil)
+	})
+}

@@ -80,7 +80,7 @@ type claim struct {
 	regains bool // is for a lock that was taken from the owner
 }
 
-func (c *claim) conflicts(h *hold) bool { return h.owner != c.owner && c.Mode.conflicts(h.mode) }
+func (c *claim) conflicts(h *hold) bool { return !h.owner.related(c.owner) && c.Mode.conflicts(h.mode) }
 
 func (c *claim) mayTake(h *hold) bool {
 	switch {
@@ -125,6 +125,9 @@ func (t *Table) tryLocked(c *claim) bool {
 				return true
 			}
 			c.jumps = true // those in the queue may be waiting for h
+		}
+		if parent := c.owner.parent; parent != nil && e.holdOf(parent) != nil {
+			c.jumps = true // likewise
 		}
 	}
 	if !alone {

@@ -38,7 +38,7 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 	if h := t.holdInWayLocked(&c); h != nil {
 		w.tangled = h.owner.waiting != nil
 	}
-	w.owner.waiting = w
+	w.owner.noteWaitLocked(w)
 	t.stats.Waits++
 	t.stats.Waiting++
 	t.breakCyclesLocked(w)
@@ -108,7 +108,8 @@ func (t *Table) dismissLocked(w *waiter, outcome error) {
 	if w.jumps {
 		e.jumpers = without(e.jumpers, w)
 	}
-	w.entry, w.owner.waiting = nil, nil
+	w.entry = nil
+	w.owner.noteWaitLocked(nil)
 	t.stats.Waiting--
 	t.pruneLocked(e)
 	t.changed = append(t.changed, e.span)

@@ -53,6 +53,9 @@ func (t *Txn) escalate() {
 	if t.restarts >= restartsBeforeStubborn {
 		t.stubborn.Store(true)
 	}
+	if t.childDeadlocked.Swap(false) {
+		t.deadlocked = true
+	}
 	if t.deadlocked {
 		t.locks.Release(lock.Firm)
 	} else if len(t.locks.Lost()) > 0 {

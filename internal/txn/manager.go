@@ -92,10 +92,13 @@ func (m *Manager) Begin(opts Options) *Txn {
 // Run calls work in a transaction and commits it, restarting after conflicts. If
 // work fails, what it read is confirmed before its error is returned.
 func (m *Manager) Run(ctx context.Context, opts Options, work func(*Txn) error) (base.Commit, error) {
+	opts.OneShot = true
+	return m.Begin(opts).run(ctx, work)
+}
+
+func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, error) {
 	const maxRestarts = 100 // far beyond the last escalation
 
-	opts.OneShot = true
-	t := m.Begin(opts)
 	defer t.Abort()
 	for {
 		err := work(t)
@@ -105,7 +108,7 @@ func (m *Manager) Run(ctx context.Context, opts Options, work func(*Txn) error) 
 				return commit, err
 			}
 		}
-		if Restartable(err) && t.restarts < maxRestarts {
+		if Restartable(err) && t.restarts < maxRestarts && !t.parentMustYield() {
 			t.Restart()
 			continue
 		}

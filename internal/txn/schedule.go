@@ -22,11 +22,13 @@ const (
 
 // schedule is a transaction's dealings with locks. No answer depends on it.
 type schedule struct {
-	locks      *lock.Owner
-	requests   int // in this attempt
-	deadlocked bool
-	stubborn   atomic.Bool // keeps its locks through a stall
-	guesses    []guess
+	locks           *lock.Owner
+	requests        int // in this attempt
+	deadlocked      bool
+	parent          *Txn        // if it is a child
+	childDeadlocked atomic.Bool // one of its children has lost a deadlock on its behalf
+	stubborn        atomic.Bool // keeps its locks through a stall
+	guesses         []guess
 
 	admitted bool // it has waited for a ticket, which it does only once
 	ticket   ticket
@@ -174,6 +176,10 @@ func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
 	}
 	err := acquire(ctx, r)
 	if !errors.Is(err, ErrDeadlock) {
+		return err
+	}
+	if errors.Is(err, lock.ErrParentDeadlock) {
+		t.parent.childDeadlocked.Store(true)
 		return err
 	}
 	if t.deadlocked = true; len(t.locks.Lost()) > 0 {

@@ -21,8 +21,9 @@ const (
 // namedLocks is the table behind GET_LOCK. go-mysql-server's keeps every name
 // that was ever locked, of any length.
 type namedLocks struct {
-	mu   sync.Mutex
-	held map[lockName]*namedLock
+	mu      sync.Mutex
+	held    map[lockName]*namedLock
+	awaited map[uint32]*namedLock // by the connection that waits
 }
 
 // lockName is private to a database, or one tenant could hold up another by using the same framework.
@@ -66,11 +67,15 @@ func (s *Session) getLock(ctx *sql.Context, name lockName, seconds float64) (any
 		seconds = math.MaxInt32
 	}
 	timeout := time.After(time.Duration(seconds * float64(time.Second)))
+	defer s.engine.namedLocks.endWait(s.conn.ID)
 	for s.heldLocks[name] == 0 {
 		other := s.engine.namedLocks.take(name, s.conn.ID)
 		if other == nil {
 			s.memory.Keep(namedLockBytes)
 			break
+		}
+		if seconds > 0 && !s.engine.namedLocks.beginWait(s.conn.ID, other) {
+			return nil, sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
 		}
 		select {
 		case <-other.released:

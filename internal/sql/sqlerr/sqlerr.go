@@ -81,6 +81,7 @@ var (
 	BadPasswordHash    = Code{1827, "HY000"}
 	TimedOut           = Code{3024, "HY000"}
 	BadLockName        = Code{3057, "42000"}
+	UserLockDeadlock   = Code{3058, "HY000"}
 	BadPath            = Code{3143, "42000"}
 	PathIsPlural       = Code{3149, "42000"}
 	PathIsRoot         = Code{3153, "42000"}

@@ -67,7 +67,7 @@ func (b *build) run(ctx *sql.Context, tx *txn.Txn) error {
 }
 
 func (b *build) begin(ctx *sql.Context, statement *txn.Txn) (err error) {
-	tx := b.db.m.Begin(txn.Options{})
+	tx := statement.BeginChild()
 	defer tx.Abort()
 	// The job's ID is the newest, so its commit also uses up those of its indexes.
 	if b.id, err = b.db.newID(ctx, tx); err != nil {
@@ -112,7 +112,7 @@ func (b *build) backfill(ctx *sql.Context, statement *txn.Txn) error {
 	for !rest.Empty() && groupCtx.Err() == nil && err == nil {
 		var batch kv.Span
 		if batch, err = b.nextBatch(groupCtx, rest, rows); err == nil {
-			group.Go(func() error { return b.commitBatch(ctx.WithContext(groupCtx), batch) })
+			group.Go(func() error { return b.commitBatch(ctx.WithContext(groupCtx), statement, batch) })
 			rest.Start = batch.End
 		}
 		statement.Refresh() // an old snapshot would pin memory
@@ -141,7 +141,7 @@ func (b *build) nextBatch(ctx context.Context, span kv.Span, rows int) (kv.Span,
 	return span, err
 }
 
-func (b *build) commitBatch(ctx *sql.Context, batch kv.Span) (err error) {
+func (b *build) commitBatch(ctx *sql.Context, statement *txn.Txn, batch kv.Span) (err error) {
 	// Functions panic on all sorts of arguments, and the session recovers only its own goroutine.
 	defer func() {
 		if r := recover(); r != nil {
@@ -152,7 +152,7 @@ func (b *build) commitBatch(ctx *sql.Context, batch kv.Span) (err error) {
 		ctx = sql.NewContext(ctx.Context) // the statement's session is not for several goroutines
 	}
 	var access txn.Access
-	_, err = b.db.m.Run(ctx, txn.Options{}, func(tx *txn.Txn) error {
+	_, err = statement.RunChild(ctx, func(tx *txn.Txn) error {
 		defer func() { access.Mode = txn.Share }() // after a conflict, hold the rows still
 		if job, err := readJob(ctx, tx, b.id); err != nil {
 			return err

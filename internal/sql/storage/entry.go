@@ -105,7 +105,7 @@ func (d *Database) recheck(ctx *sql.Context, tx *txn.Txn, planned *entry) (*entr
 		return nil, errSchemaChanged
 	}
 	// If what tx sees is not the latest, then either it is tx's own or tx cannot commit.
-	other := d.m.Begin(txn.Options{})
+	other := tx.BeginChild()
 	defer other.Abort()
 	latest, err := other.Get(ctx, planned.key, txn.Access{})
 	if err == nil && current.is(latest) {

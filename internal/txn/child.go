@@ -1,0 +1,33 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+)
+
+// A child is a separate transaction, with its own snapshot and its own commit, that another one
+// waits for while it holds locks. Any transaction that is used that way must be begun as a child,
+// or the deadlock detector cannot see the wait. A child needs no admission, since its parent had that.
+
+// BeginChild starts a transaction that t will wait for. Several goroutines may call it at once.
+// If the child fails with ErrDeadlock, restart t.
+func (t *Txn) BeginChild() *Txn {
+	child := t.m.Begin(Options{OneShot: true})
+	if t.locks != nil && child.locks != nil {
+		child.parent, child.locks = t, t.locks.NewChild()
+	}
+	return child
+}
+
+// RunChild is Manager.Run in a child of t. An ErrDeadlock from it is t's own.
+func (t *Txn) RunChild(ctx context.Context, work func(*Txn) error) (base.Commit, error) {
+	return t.BeginChild().run(ctx, work)
+}
+
+// parentMustYield reports whether t is a child whose parent has to release its locks, so that restarting t alone is no use.
+func (t *Txn) parentMustYield() bool { return t.parent != nil && t.parent.childDeadlocked.Load() }
+
+// StoreTimeout returns the option of that name.
+func (t *Txn) StoreTimeout() time.Duration { return t.opts.StoreTimeout }
