@@ -27,6 +27,7 @@ type Client struct {
 	bucket       Bucket
 	scheduler    *scheduler
 	silence      *silence
+	misses       *missCounts
 	clock        *clock.Checked
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
@@ -40,7 +41,8 @@ func NewClient(b Bucket, cfg Config) *Client {
 	root := newTenant()
 	return &Client{
 		bucket: b, scheduler: newScheduler(cfg.Seed), silence: &silence{start: time.Now()}, tenant: root, root: root,
-		clock: clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
+		misses: new(missCounts),
+		clock:  clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
 	}
 }
 

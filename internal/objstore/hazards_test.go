@@ -153,6 +153,20 @@ func TestReadOutlastsCached404(t *testing.T) {
 	}
 }
 
+func TestImpatientReadsFindOutThatAnObjectIsMissing(t *testing.T) {
+	simulate(t, 1, simstore.Typical(), func(t *testing.T, r rig) {
+		start, err := time.Now(), context.DeadlineExceeded
+		for errors.Is(err, context.DeadlineExceeded) && time.Since(start) < 5*time.Minute {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err = r.Read(ctx, "gone", whole, nil)
+			cancel()
+		}
+		if !isDamage(err, "gone") || time.Since(start) < 30*time.Second {
+			t.Errorf("%v after %v", err, time.Since(start))
+		}
+	})
+}
+
 func TestLastingDamageNamesTheObject(t *testing.T) {
 	simulate(t, 1, simstore.Typical(), func(t *testing.T, r rig) {
 		start := time.Now()

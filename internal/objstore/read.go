@@ -44,6 +44,11 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 		return reply{data: data, err: err}
 	}
 	var waited time.Duration
+	defer func() {
+		if waited > 0 && ctx.Err() != nil {
+			c.misses.save(name, waited)
+		}
+	}()
 	for misses, badBodies := 0, 0; ; c.count(countRetries, 1) {
 		switch got := c.persist(ctx, r); {
 		case got.err == nil:
@@ -65,7 +70,13 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 			return nil, &base.DamageError{Object: name, Offset: part.Offset, Err: ErrNotFound}
 		default:
 			misses++
-			waited += c.scheduler.pause(ctx, misses)
+			if misses == 1 {
+				waited = c.misses.load(name)
+			}
+			pause := c.scheduler.pause(ctx, misses)
+			if ctx.Err() == nil { // or else the pause was cut short
+				waited += pause
+			}
 		}
 		if ctx.Err() != nil {
 			return nil, r.describe(r.abandoned(ctx, nil))
