@@ -25,6 +25,7 @@ var layers = []struct{ what, packages string }{
 	{"its roots", "manifest"},
 	{"log into tree", "checkpoint replay"},
 	{"accounts of objects", "ledger"},
+	{"the tree with its corrupt parts", "quarantine"},
 	{"structures", "tree wal memtable lock"},
 	{"stored objects", "pack blob"},
 	{"pages and their caches", "page cache"},

@@ -41,15 +41,32 @@ var (
 )
 
 // DamageError reports an object that is missing, or whose bytes are not the
-// ones that were written. Retrying has been tried; the next step is a restore.
+// ones that were written. Retrying has been tried; for the next step, see docs/corruption.md.
 type DamageError struct {
 	Object string
 	Offset int64
 	Err    error
+	// Keys, if it is not nil, are the keys that could not be read because of it.
+	Keys *KeyRange
+	// Advice, if there is any, names the table or index that they belong to, and the cure.
+	Advice string
 }
 
+// KeyRange is a kv.Span, which this package cannot import.
+type KeyRange struct{ Start, End []byte }
+
 func (e *DamageError) Error() string {
-	return fmt.Sprintf("object %s is damaged at offset %d: %v", e.Object, e.Offset, e.Err)
+	text := fmt.Sprintf("object %s is damaged at offset %d: %v", e.Object, e.Offset, e.Err)
+	if e.Advice != "" {
+		return fmt.Sprintf("%s (%s)", e.Advice, text)
+	}
+	return text
+}
+
+// IsDamage reports whether err is or wraps a *DamageError.
+func IsDamage(err error) bool {
+	_, ok := errors.AsType[*DamageError](err)
+	return ok
 }
 
 func (e *DamageError) Unwrap() error { return e.Err }

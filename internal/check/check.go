@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/varvedb/varve/internal/base"
@@ -67,8 +68,11 @@ type checker struct {
 	pages *pack.Store
 	deep  bool
 
-	state    *db.Snapshot // nil if the recent log is damaged
-	timeline history.Timeline
+	state      *db.Snapshot // nil if the recent log is damaged
+	timeline   history.Timeline
+	namer      db.Namer
+	advice     map[string][]string // by damaged object, a sentence for each table or index that needs it
+	scannedAll bool                // every page of the newest state has been tried, so advice is complete
 
 	mu      sync.Mutex
 	report  Report
@@ -85,13 +89,17 @@ var errEnough = errors.New("too many problems")
 // Damage goes in the report. An error means that the check could not be made.
 func Run(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool) (Report, error) {
 	c := &checker{env: env, deep: deep, blobs: map[base.ObjectID]int64{}, damaged: map[string]*base.DamageError{}}
+	c.namer, c.advice = storage.NewNamer(), map[string][]string{}
+	if id == base.SystemDatabase {
+		c.namer = db.Unnamed
+	}
 	c.report = Report{DB: id, Problems: []string{}}
 	err := c.note(c.run(ctx))
 	if err == nil || errors.Is(err, errEnough) {
 		err = c.excuseCollected(ctx)
 	}
 	for _, damage := range c.damaged {
-		c.report.Problems = append(c.report.Problems, damage.Error())
+		c.report.Problems = append(c.report.Problems, c.describe(damage))
 	}
 	slices.Sort(c.report.Problems)
 	return c.report, err
@@ -124,6 +132,15 @@ func (c *checker) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// describe says what is damaged and, if it is a pack, which tables and indexes suffer.
+func (c *checker) describe(damage *base.DamageError) string {
+	advice := c.advice[damage.Object]
+	if len(advice) == 0 && c.scannedAll && strings.Contains(damage.Object, "/pack/") {
+		advice = []string{"No table or index has current data in the damaged part"}
+	}
+	return strings.Join(append([]string{damage.Error()}, advice...), ". ")
 }
 
 // note records damage, and returns any other error.

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,22 +96,33 @@ func (c *checker) inParallel(ctx context.Context, each func(start func(work func
 }
 
 // checkValues reads the blobs of the newest state against the checksums in its rows.
+// On the way it finds every corrupt page of that state.
 func (c *checker) checkValues(ctx context.Context) error {
 	if c.state == nil {
 		return nil
 	}
 	return c.inParallel(ctx, func(start func(func(context.Context) error) error) error {
-		it := c.state.Scan(ctx, kv.Span{}, kv.Ascending)
-		defer it.Close()
-		for it.Next() {
-			if refs := it.Value().Blobs(); len(refs) > 0 {
-				if err := start(func(ctx context.Context) error { return c.checkRefs(ctx, refs) }); err != nil {
-					return err
-				}
+		visit := func(_ []byte, value kv.Value) error {
+			if refs := value.Blobs(); len(refs) > 0 {
+				return start(func(ctx context.Context) error { return c.checkRefs(ctx, refs) })
 			}
+			return nil
 		}
-		return it.Err()
+		err := c.state.ScanAround(ctx, kv.Span{}, visit, func(err error) error { return c.noteSubjects(ctx, err) })
+		c.scannedAll = err == nil
+		return err
 	})
+}
+
+// noteSubjects records a corrupt page of the newest state, with the tables and indexes that have keys in it.
+func (c *checker) noteSubjects(ctx context.Context, err error) error {
+	damage, _ := errors.AsType[*base.DamageError](err)
+	for _, subject := range c.namer(ctx, c.state, kv.Span(*damage.Keys)) {
+		if advice := c.advice[damage.Object]; !slices.Contains(advice, subject.Advice()) {
+			c.advice[damage.Object] = append(advice, subject.Advice())
+		}
+	}
+	return c.note(err)
 }
 
 func (c *checker) checkRefs(ctx context.Context, refs []base.BlobRef) error {

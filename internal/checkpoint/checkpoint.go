@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/tree"
 )
 
@@ -31,13 +32,16 @@ type Input struct {
 	// Evacuate is packs whose live pages are to be copied out, so that they die:
 	// a data pack in this checkpoint, unless a cleared subtree still holds it,
 	// and a ledger pack as the next one will record. Only the first MaxEvacuations
-	// count. Damage anywhere in one fails the checkpoint, so retry without them.
+	// count. A pack that is corrupt stays live.
 	Evacuate []base.ObjectID
 	Prune    ledger.Prune
 	// Drain is spans whose waiting writes are to reach their leaves, and Drained the
-	// record of that, if there is one. Damage there fails the checkpoint too.
+	// record of that, if there is one.
 	Drain   []kv.Span
 	Drained *ledger.Drain
+	// MayQuarantine lets the checkpoint go around a corrupt page of the data, where it would
+	// otherwise fail. Release 0.1.0 cannot read the result.
+	MayQuarantine bool
 
 	Sizes Sizes
 }
@@ -72,14 +76,14 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	pages.EvictRetired()
 	ctx = objstore.WithPriority(ctx, objstore.PriorityCheckpoint)
 	packBytes := cmp.Or(in.Sizes.PackBytes, pack.DefaultBytes)
-	moved, movedLedger, err := evacuate(ctx, pages, pages.NewWriter(ctx, newID, packBytes), prev, in.Evacuate)
+	data, moved, movedLedger, err := evacuate(ctx, pages, pages.NewWriter(ctx, newID, packBytes), prev, in.Evacuate)
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: emptying packs: %w", err)
 	}
 
 	w := pages.NewWriter(ctx, newID, packBytes)
 	defer w.Close()
-	data, effects, err := tree.Open(pages, moved.Root).Apply(ctx, w, in.Sizes.Shape, in.Changes, in.Drain...)
+	data, effects, err := data.Apply(ctx, w, quarantine.Change{Batch: in.Changes, Drains: in.Drain, Shape: in.Sizes.Shape, MayQuarantine: in.MayQuarantine})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
@@ -91,8 +95,9 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 			return ledger.Checkpoint{}, fmt.Errorf("checkpoint: waiting for the log: %w", err)
 		}
 	}
+	main, quarantined := data.Roots()
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
-		Commit: in.Commit, Data: data, Packs: packs, Effects: effects, Moved: movedLedger,
+		Commit: in.Commit, Data: main, Quarantine: quarantined, Packs: packs, Effects: effects, Moved: movedLedger,
 		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives,
 		Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
@@ -111,7 +116,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 // is wrong comes back as a *base.DamageError.
 func Check(ctx context.Context, pages *pack.Store, c ledger.Checkpoint) (ledger.Totals, error) {
 	census := tree.NewCensus()
-	if err := tree.Open(pages, c.Data).Check(ctx, census); err != nil {
+	if err := c.Keys(pages).Check(ctx, census); err != nil {
 		return ledger.Totals{}, err
 	}
 	return ledger.Open(pages, c).Check(ctx, census)

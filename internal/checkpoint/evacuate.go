@@ -6,29 +6,30 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/tree"
 )
 
 // MaxEvacuations is the most packs that one checkpoint empties.
 const MaxEvacuations = 32
 
-// evacuate moves the live pages out of packs, in both of prev's trees. It waits
+// evacuate moves the live pages out of packs, in all of prev's trees. It waits
 // for its uploads, since the rest of the checkpoint may have to read them.
-func evacuate(ctx context.Context, pages *pack.Store, w *pack.Writer, prev ledger.Checkpoint, packs []base.ObjectID) (data, accounts tree.Move, err error) {
+func evacuate(ctx context.Context, pages *pack.Store, w *pack.Writer, prev ledger.Checkpoint, packs []base.ObjectID) (keys quarantine.Tree, data, accounts tree.Move, err error) {
 	defer w.Close()
 	// A pack that has died since it was chosen may already have been deleted.
 	if packs, err = ledger.Open(pages, prev).Live(ctx, packs[:min(len(packs), MaxEvacuations)]); err != nil {
-		return data, accounts, err
+		return keys, data, accounts, err
 	}
 	e, err := tree.PlanEvacuation(ctx, pages, packs)
 	if err != nil {
-		return data, accounts, err
+		return keys, data, accounts, err
 	}
-	if data, err = tree.Open(pages, prev.Data).Evacuate(ctx, w, e); err != nil {
-		return data, accounts, err
+	if keys, data, err = prev.Keys(pages).Evacuate(ctx, w, e); err != nil {
+		return keys, data, accounts, err
 	}
 	if accounts, err = tree.Open(pages, prev.Ledger.Tree).Evacuate(ctx, w, e); err != nil {
-		return data, accounts, err
+		return keys, data, accounts, err
 	}
-	return data, accounts, w.Wait()
+	return keys, data, accounts, w.Wait()
 }

@@ -171,7 +171,7 @@ func (h *history) collectAllBut(t *rapid.T, keep ledger.Number) {
 	}
 	for _, n := range []ledger.Number{keep, h.newest().Number} {
 		pages := h.Pages()
-		check(t, h.models[n].Verify(ctx, tree.Open(pages, h.states[n].Data), kv.Span{}))
+		check(t, h.models[n].Verify(ctx, h.states[n].Keys(pages), kv.Span{}))
 		_, err := checkpoint.Check(ctx, pages, h.states[n])
 		check(t, err)
 	}

@@ -53,6 +53,9 @@ func empty(ctx context.Context, d *db.DB) error {
 	hasKeys, err := it.Next(), it.Err()
 	it.Close()
 	s.Close()
+	if base.IsDamage(err) {
+		hasKeys, err = true, nil
+	}
 	if hasKeys {
 		_, err = d.Commit(ctx, kv.Batch{Clears: []kv.Span{{}}})
 	}

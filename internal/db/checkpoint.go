@@ -10,7 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
-	"github.com/varvedb/varve/internal/tree"
+	clusterversion "github.com/varvedb/varve/internal/version"
 )
 
 // checkpointer is how the goroutine that checkpoints is told to.
@@ -24,8 +24,11 @@ type checkpointer struct {
 // Checkpoint returns once every commit appended so far is in a checkpoint.
 func (d *DB) Checkpoint(ctx context.Context) error {
 	done := make(chan struct{})
+	stuck := d.stuck.context()
 	for requests := d.checkpointer.requests; ; requests = nil {
 		select {
+		case <-stuck.Done():
+			return context.Cause(stuck)
 		case requests <- done:
 		case <-done:
 			return nil
@@ -102,8 +105,8 @@ func (d *DB) checkpoint() bool {
 			return err
 		}
 		defer done()
-		if state, err = checkpoint.Write(d.ctx, d.pages, d.newID, m.Checkpoint, in); err != nil {
-			in.Evacuate, in.Drain, in.Drained = nil, nil, nil // a damaged pack must not stop checkpoints
+		state, err = d.writeCheckpoint(m.Checkpoint, &in)
+		if err != nil {
 			return err
 		}
 		return d.update(func(m *manifest.Manifest) {
@@ -119,6 +122,21 @@ func (d *DB) checkpoint() bool {
 		close(chore.done)
 	}
 	return ok
+}
+
+// writeCheckpoint makes one attempt. If that fails, it takes out of the input what can wait.
+func (d *DB) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.Input) (ledger.Checkpoint, error) {
+	in.MayQuarantine = d.Active(clusterversion.Quarantine)
+	state, err := checkpoint.Write(d.ctx, d.pages, d.newID, prev, *in)
+	if err == nil {
+		d.becomeUnstuck()
+		return state, nil
+	}
+	if base.IsDamage(err) && len(in.Evacuate)+len(in.Drain) == 0 {
+		d.becomeStuck(err)
+	}
+	in.Evacuate, in.Drain, in.Drained = nil, nil, nil
+	return state, err
 }
 
 // archiveThrough returns the log since the last checkpoint, once all up to seq is archived.
@@ -162,13 +180,16 @@ func (d *DB) thaw(state ledger.Checkpoint) {
 	d.mu.Lock()
 	v := d.current.Load()
 	l := v.layers.Load()
-	d.installLocked(state.Commit.Seq, &layers{active: l.active, tree: tree.Open(d.pages, state.Data), checkpoint: state.Number})
+	d.installLocked(state.Commit.Seq, &layers{active: l.active, tree: state.Keys(d.pages), checkpoint: state.Number})
 	d.mu.Unlock()
 
 	l.frozen.checkpointed.Store(true)
 	d.room.charge(-l.frozen.charged)
 	d.retire(v)
 	d.pages.EvictRetired()
+	if !state.Quarantine.IsZero() {
+		d.corruptions.found.ring()
+	}
 	if state.Ledger.Detached > 0 {
 		d.checkpointer.dirty.ring() // cleared spans are accounted for a part at a time
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/replay"
+	clusterversion "github.com/varvedb/varve/internal/version"
 )
 
 // A copy is a new database that shares this one's objects. It is pinned here
@@ -42,6 +43,9 @@ func (e *Env) roomToRestore(ctx context.Context, log replay.Stretch) (runBytes i
 // last commit in it. It reads nothing: the copy starts from the same checkpoint
 // and archives as a successor would.
 func (d *DB) Branch(ctx context.Context, id base.DatabaseID) (base.Commit, error) {
+	if err := d.Stuck(); err != nil {
+		return base.Commit{}, err // the branch would be stuck too, and hold as much memory again
+	}
 	m, err := d.pin(ctx, id, func(m *manifest.Manifest) manifest.Hold {
 		return manifest.Hold{
 			Checkpoint: m.Checkpoint.Number, Through: history.Covering(m),
@@ -62,7 +66,7 @@ type Progress func(done, total uint64)
 // Restore makes id a copy of exactly the commits stamped at or before a time, and
 // returns the last of them. A time outside the Window is a *history.RangeError.
 func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp, retention time.Duration, progress Progress) (base.Commit, error) {
-	route, release, err := d.routeTo(ctx, at, retention)
+	route, release, err := d.routeTo(ctx, at, retention, d.packsToAvoid())
 	if err != nil {
 		return base.Commit{}, err
 	}
@@ -95,7 +99,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	sizes := d.hurriedSizes()
 	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
-		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes}
+		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes, MayQuarantine: d.Active(clusterversion.Quarantine)}
 		if state, err = checkpoint.Write(ctx, pages, newID, state, in); err == nil {
 			progress(uint64(c.Last.Seq-route.From.Commit.Seq), total)
 		}

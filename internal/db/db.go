@@ -98,6 +98,8 @@ type DB struct {
 	merger       merger
 	checkpointer checkpointer
 	visitors     visitors
+	corruptions  corruptions
+	stuck        stuckState
 	inUse        bell            // there has been a reader since the last heat map
 	handovers    chan chan error // requests for PrepareHandover
 	warm         atomic.Bool

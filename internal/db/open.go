@@ -15,7 +15,6 @@ import (
 	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/tree"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -105,6 +104,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (
 		merger:       merger{turn: make(chan struct{}, 1), raised: newBell()},
 		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1)},
 		visitors:     visitors{choosing: make(chan struct{}, 1)},
+		corruptions:  corruptions{found: newBell(), byName: make(map[string]Corruption)},
 		inUse:        newBell(),
 		handovers:    make(chan chan error),
 		done:         make(chan struct{}),
@@ -217,7 +217,7 @@ func (d *DB) endEpochs(ctx context.Context, claim *manifest.Manifest) (leaseStar
 func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 	d.last = r.last
 	d.applied.Store(uint64(d.last.Seq))
-	d.installLocked(r.checkpoint.Seq, &layers{active: r.table, tree: tree.Open(d.pages, claim.Checkpoint.Data), checkpoint: claim.Checkpoint.Number})
+	d.installLocked(r.checkpoint.Seq, &layers{active: r.table, tree: claim.Checkpoint.Keys(d.pages), checkpoint: claim.Checkpoint.Number})
 	d.merger.noteSpills(r.groups[:len(r.groups)-len(tail)])
 	if r.last != r.checkpoint {
 		d.noteGrowthLocked(r.table, 0)
@@ -238,5 +238,6 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 	d.workers.Go(d.checkpointLoop)
 	d.workers.Go(d.trimLoop)
 	d.workers.Go(d.heatLoop)
+	d.workers.Go(d.corruptionLoop)
 	go d.supervise()
 }

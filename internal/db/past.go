@@ -94,7 +94,7 @@ func (d *DB) CheckWindow(at base.Timestamp, retention time.Duration) error {
 }
 
 // routeTo finds the way to a past moment, and holds all that is on it until release.
-func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Duration) (r history.Route, release func(), err error) {
+func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Duration, avoid []base.ObjectID) (r history.Route, release func(), err error) {
 	if err := d.CheckWindow(at, retention); err != nil {
 		return r, nil, err
 	}
@@ -108,7 +108,7 @@ func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Dura
 		}
 		t, err := history.Load(ctx, d.pages, m)
 		if err == nil {
-			r, err = t.Route(ctx, at)
+			r, err = t.Route(ctx, at, avoid...)
 		}
 		if err == nil {
 			release = d.visitors.hold(manifest.Onward(r.From))

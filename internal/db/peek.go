@@ -5,7 +5,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/manifest"
-	"github.com/varvedb/varve/internal/tree"
 )
 
 // Peek reads a database without claiming it, from a manifest and as much of the
@@ -34,6 +33,6 @@ func Peek(ctx context.Context, env *Env, m *manifest.Manifest) (*Snapshot, base.
 		return nil, r.last, err
 	}
 	v := new(version)
-	v.layers.Store(&layers{active: r.table, tree: tree.Open(r.pages, m.Checkpoint.Data)})
+	v.layers.Store(&layers{active: r.table, tree: m.Checkpoint.Keys(r.pages)})
 	return &Snapshot{version: v, seq: r.last.Seq}, r.last, nil
 }

@@ -30,6 +30,7 @@ type room struct {
 	env       *Env
 	used      atomic.Int64
 	throttled atomic.Int64 // a time.Duration
+	stuck     atomic.Bool  // used is left out of the node's count: see stuck.go; changes under mu
 
 	mu           spin.Mutex
 	closed       bool
@@ -60,8 +61,11 @@ func (r *room) charge(bytes int64) {
 }
 
 func (r *room) chargeLocked(bytes int64) {
-	if !r.closed {
-		r.used.Add(bytes)
+	if r.closed {
+		return
+	}
+	r.used.Add(bytes)
+	if !r.stuck.Load() {
 		r.env.used.Add(bytes)
 	}
 }
@@ -85,6 +89,9 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 	if q == &r.large {
 		left, horizon = left-min(share, r.env.MemtableBytes/8)/2, largeSlopeHorizon
 	}
+	if bytes == 0 && r.stuck.Load() {
+		return 0
+	}
 	if left <= 0 {
 		return roomPoll
 	}
@@ -102,6 +109,9 @@ func (r *room) tryReserve(bytes, share int64) (wait time.Duration) {
 
 // reserve waits until checkpoints have left room for a commit.
 func (d *DB) reserve(ctx context.Context, bytes int64) error {
+	if err := d.refuseIfStuck(bytes); err != nil {
+		return err
+	}
 	d.env.relieve()
 	head := d.room.queueFor(bytes).head
 	if len(head) == 0 && d.room.tryReserve(bytes, d.opts.CheckpointBytes) == 0 {
@@ -114,6 +124,9 @@ func (d *DB) reserve(ctx context.Context, bytes int64) error {
 		return context.Cause(ctx)
 	}
 	for d.Err() == nil {
+		if err := d.refuseIfStuck(bytes); err != nil {
+			return err
+		}
 		wait := d.room.tryReserve(bytes, d.opts.CheckpointBytes)
 		if wait == 0 {
 			return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/memtable"
-	"github.com/varvedb/varve/internal/tree"
+	"github.com/varvedb/varve/internal/quarantine"
 )
 
 // layer is a memtable, with what the database needs to know of it.
@@ -29,7 +29,7 @@ type layer struct {
 type layers struct {
 	active     *layer
 	frozen     *layer // on its way into the tree, or nil
-	tree       tree.Tree
+	tree       quarantine.Tree
 	checkpoint ledger.Number // whose tree it is
 }
 
@@ -78,6 +78,8 @@ type Snapshot struct {
 	version *version
 	seq     base.Seq
 	closed  atomic.Bool
+	// explains is whether corrupt pages are named and recorded. Those of the past are not.
+	explains bool
 }
 
 // Snapshot returns the durable state, which includes every acknowledged commit.
@@ -90,12 +92,16 @@ func (d *DB) Latest() (*Snapshot, error) { return d.LatestUpTo(math.MaxUint64) }
 // LatestUpTo is Latest without the commits after limit, unless they are durable.
 func (d *DB) LatestUpTo(limit base.Seq) (*Snapshot, error) {
 	d.inUse.ring()
+	return d.currentSnapshot(limit)
+}
+
+func (d *DB) currentSnapshot(limit base.Seq) (*Snapshot, error) {
 	for d.Err() == nil {
 		// In this order: a version is installed before any commit goes into it,
 		// so it holds seq, unless a checkpoint has overtaken us in between.
 		seq := min(base.Seq(d.applied.Load()), max(limit, d.writer.Durable()))
 		if v := d.current.Load(); v.checkpointed <= seq && v.tryRef() {
-			return &Snapshot{version: v, seq: seq}, nil
+			return &Snapshot{version: v, seq: seq, explains: true}, nil
 		}
 	}
 	return nil, d.Err()
@@ -127,7 +133,8 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (kv.Value, error) {
 	if value, decided := l.fromMemory(key, s.seq); decided {
 		return value, nil
 	}
-	return l.tree.Get(ctx, key)
+	value, err := l.tree.Get(ctx, key)
+	return value, s.explain(ctx, err)
 }
 
 // Scan returns the keys in span. Close the iterator before the snapshot.
@@ -140,13 +147,14 @@ func (s *Snapshot) Scan(ctx context.Context, span kv.Span, dir kv.Direction) kv.
 	if l.frozen != nil {
 		scan = l.frozen.Over(scan, s.seq)
 	}
-	return &iterator{Iterator: l.active.Over(scan, s.seq)(span, dir), snapshot: s}
+	return &iterator{Iterator: l.active.Over(scan, s.seq)(span, dir), snapshot: s, ctx: ctx}
 }
 
 // iterator ends a scan, and lets go of its memtables, once its snapshot is cut off.
 type iterator struct {
 	kv.Iterator
 	snapshot *Snapshot
+	ctx      context.Context
 }
 
 func (it *iterator) Next() bool {
@@ -154,7 +162,14 @@ func (it *iterator) Next() bool {
 		it.Close()
 		it.Iterator = kv.Failed(err)
 	}
-	return it.Iterator.Next()
+	if it.Iterator.Next() {
+		return true
+	}
+	if err := it.Err(); base.IsDamage(err) {
+		it.Close()
+		it.Iterator = kv.Failed(it.snapshot.explain(it.ctx, err))
+	}
+	return false
 }
 
 // Prefetch loads what Get will need for these keys, all at once.

@@ -67,8 +67,11 @@ func (d *DB) Log() wal.Log { return d.log }
 // been replaced meanwhile.
 func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs history.Needs, err error) {
 	c := &chore{Chores: chores, done: make(chan struct{})}
+	stuck := d.stuck.context()
 	for queue, published := d.checkpointer.chores, false; !published; queue = nil {
 		select {
+		case <-stuck.Done():
+			return t, needs, context.Cause(stuck)
 		case queue <- c:
 			d.checkpointer.dirty.ring()
 		case <-c.done:

@@ -8,8 +8,8 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/replay"
-	"github.com/varvedb/varve/internal/tree"
 )
 
 // viewShare is the part of the node's memtable budget that one view may hold.
@@ -30,12 +30,12 @@ type View struct {
 // ViewAt returns the state after exactly the commits stamped at or before a time.
 // A time outside the Window is a *history.RangeError.
 func (d *DB) ViewAt(ctx context.Context, at base.Timestamp, retention time.Duration) (*View, error) {
-	route, release, err := d.routeTo(ctx, at, retention)
+	route, release, err := d.routeTo(ctx, at, retention, nil)
 	if err != nil {
 		return nil, err
 	}
 	v := &View{version: &version{db: d}, seq: route.From.Commit.Seq, release: release}
-	l := &layers{active: new(layer), tree: tree.Open(d.pages, route.From.Data)}
+	l := &layers{active: new(layer), tree: route.From.Keys(d.pages)}
 	err = replay.Fold(ctx, d.log, route.Log, d.env.MemtableBytes/viewShare, func(c replay.Changes, last bool) (err error) {
 		if v.seq = c.Last.Seq; last {
 			l.active.Apply(v.seq, c.Batch)
@@ -53,7 +53,7 @@ func (d *DB) ViewAt(ctx context.Context, at base.Timestamp, retention time.Durat
 	return v, nil
 }
 
-func (v *View) writeScratch(ctx context.Context, onto tree.Tree, c replay.Changes) (tree.Tree, error) {
+func (v *View) writeScratch(ctx context.Context, onto quarantine.Tree, c replay.Changes) (quarantine.Tree, error) {
 	d := v.version.db
 	ctx = objstore.WithPriority(ctx, objstore.PriorityCheckpoint)
 	w := d.pages.NewWriter(ctx, func() base.ObjectID {
@@ -62,12 +62,13 @@ func (v *View) writeScratch(ctx context.Context, onto tree.Tree, c replay.Change
 		return id
 	}, cmp.Or(d.opts.Sizes.PackBytes, pack.DefaultBytes))
 	defer w.Close()
-	root, _, err := onto.Apply(ctx, w, d.hurriedSizes().Shape, c.Batch)
+	// No other build will read these pages, so they may use any format.
+	next, _, err := onto.Apply(ctx, w, quarantine.Change{Batch: c.Batch, Shape: d.hurriedSizes().Shape, MayQuarantine: true})
 	if err != nil {
 		return onto, err
 	}
 	w.Flush()
-	return tree.Open(d.pages, root), w.Wait()
+	return next, w.Wait()
 }
 
 // Snapshot returns a reader of the view.

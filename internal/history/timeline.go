@@ -121,12 +121,14 @@ type Route struct {
 }
 
 // Route finds the way to a moment between the horizon and the last archived commit.
-func (t Timeline) Route(ctx context.Context, at base.Timestamp) (Route, error) {
+// If it can, it starts from a checkpoint that is older than all the packs to avoid, so that the
+// log makes their pages anew.
+func (t Timeline) Route(ctx context.Context, at base.Timestamp, avoid ...base.ObjectID) (Route, error) {
 	if m := t.Manifest; at < m.Horizon || at > m.Archived.Time {
 		panic(fmt.Sprintf("history: %v is not between %v and %v", at, m.Horizon, m.Archived.Time))
 	}
 	i := t.index(at)
-	from := t.Checkpoints[i]
+	from := lastBefore(t.Checkpoints[:i+1], avoid)
 	r := Route{
 		From: from, Log: replay.Stretch{After: from.Commit, Until: at},
 		Keeps: manifest.Hold{Checkpoint: from.Number, Through: Covering(t.Manifest)},
@@ -142,6 +144,20 @@ func (t Timeline) Route(ctx context.Context, at base.Timestamp) (Route, error) {
 		return nil
 	})
 	return r, err
+}
+
+// lastBefore returns the last checkpoint that was written before any of packs, or else simply
+// the last. IDs rise with time, and a checkpoint's carry is the last pack that it writes.
+func lastBefore(checkpoints []ledger.Checkpoint, packs []base.ObjectID) ledger.Checkpoint {
+	if len(packs) > 0 {
+		oldest := slices.MinFunc(packs, base.ObjectID.Compare)
+		for _, c := range slices.Backward(checkpoints) {
+			if carry := c.Ledger.Carry; c.Number == 0 || !carry.IsZero() && carry.Pack.Compare(oldest) < 0 {
+				return c
+			}
+		}
+	}
+	return checkpoints[len(checkpoints)-1]
 }
 
 // Covering returns a checkpoint that will include all that m has archived. The

@@ -34,14 +34,10 @@ type ScanFunc func(Span, Direction) Iterator
 // may be deletions, come from newer; its clears hide all that older has there.
 // Deletions are applied, not returned.
 func Overlay(newer Iterator, clears []Span, older ScanFunc, span Span, dir Direction) Iterator {
-	parts := span.Subtract(clears)
-	if dir == Descending {
-		slices.Reverse(parts)
-	}
 	return &overlay{
 		dir:   dir,
 		newer: side{Iterator: newer, spent: true},
-		older: side{Iterator: &concat{parts: parts, dir: dir, scan: older}, spent: true},
+		older: side{Iterator: Concat(span.Subtract(clears), dir, older), spent: true},
 	}
 }
 
@@ -101,7 +97,14 @@ func (o *overlay) Close() {
 	o.older.Close()
 }
 
-// concat scans several spans, one after another.
+// Concat scans several spans, one after another. They are in key order, and it may reverse the slice.
+func Concat(parts []Span, dir Direction, scan ScanFunc) Iterator {
+	if dir == Descending {
+		slices.Reverse(parts)
+	}
+	return &concat{parts: parts, dir: dir, scan: scan}
+}
+
 type concat struct {
 	Iterator // over the current part; nil before the first
 	parts    []Span

@@ -113,3 +113,14 @@ func (s Span) Hull(o Span) Span {
 	}
 	return s
 }
+
+// Intersect returns the keys that are in both spans. It is Empty if they do not overlap.
+func (s Span) Intersect(o Span) Span {
+	if bytes.Compare(o.Start, s.Start) > 0 {
+		s.Start = o.Start
+	}
+	if CompareEnds(o.End, s.End) < 0 {
+		s.End = o.End
+	}
+	return s
+}

@@ -20,13 +20,15 @@ type Totals struct {
 	BlobBytes   int64 `json:"blobBytes"`
 	DeadObjects int64 `json:"deadObjects"`
 	DeadBytes   int64 `json:"deadBytes"`
+	// Leaked counts the subtrees that were cleared while their top pages were corrupt.
+	Leaked int64 `json:"leaked,omitzero"`
 }
 
 // Check verifies the ledger's own pages and the detached subtrees, and that the
 // accounts equal a recount. census is that of the checkpoint's data, and is used up.
 func (l Ledger) Check(ctx context.Context, census *tree.Census) (Totals, error) {
 	a := audit{Ledger: l, census: census, live: make(map[base.ObjectID]bool), deadBlobs: make(map[base.ObjectID]Number)}
-	for _, step := range []func(context.Context) error{a.countPages, a.checkPacks, a.checkBlobs, a.checkDead, a.checkHistory} {
+	for _, step := range []func(context.Context) error{a.countLeaks, a.countPages, a.checkPacks, a.checkBlobs, a.checkDead, a.checkHistory} {
 		if err := step(ctx); err != nil {
 			return Totals{}, err
 		}
@@ -44,6 +46,18 @@ type audit struct {
 
 func (a *audit) failf(format string, args ...any) error {
 	return a.damaged(fmt.Errorf(format, args...))
+}
+
+// agrees compares a recount with an account, which may be the higher if a subtree has leaked.
+func (a *audit) agrees(found, accounted int64) bool {
+	return found == accounted || found < accounted && a.totals.Leaked > 0
+}
+
+func (a *audit) countLeaks(ctx context.Context) error {
+	return scan(ctx, a.Ledger, leakedTable, func(tree.Root) error {
+		a.totals.Leaked++
+		return nil
+	})
 }
 
 func (a *audit) countPages(ctx context.Context) error {
@@ -97,7 +111,7 @@ func (a *audit) checkPacks(ctx context.Context) error {
 }
 
 func (a *audit) checkPack(p Pack) error {
-	if found := a.census.LiveBytes[p.ID]; found != p.LiveBytes || found == 0 || found > p.Bytes || p.Born > a.of.Number {
+	if found := a.census.LiveBytes[p.ID]; !a.agrees(found, p.LiveBytes) || p.LiveBytes == 0 || p.LiveBytes > p.Bytes || p.Born > a.of.Number {
 		return a.failf("pack has %d live bytes, and its account is %+v", found, p)
 	}
 	delete(a.census.LiveBytes, p.ID)
@@ -114,7 +128,7 @@ func (a *audit) addPack(p Pack) {
 
 func (a *audit) checkBlobs(ctx context.Context) error {
 	err := a.Blobs(ctx, func(b Blob) error {
-		if found := a.census.BlobRefs[b.ID]; found != b.Refs || (found == 0) != (b.Died != 0) {
+		if found := a.census.BlobRefs[b.ID]; !a.agrees(found, b.Refs) || (b.Refs == 0) != (b.Died != 0) {
 			return a.failf("blob has %d references, and its account is %+v", found, b)
 		}
 		delete(a.census.BlobRefs, b.ID)

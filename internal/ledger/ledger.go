@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/tree"
 )
 
@@ -40,6 +41,13 @@ type Checkpoint struct {
 	Commit base.Commit `json:"commit"`
 	Data   tree.Root   `json:"data,omitzero"`
 	Ledger Root        `json:"ledger,omitzero"`
+	// Quarantine holds the subtrees that were taken out of Data because a page is corrupt.
+	Quarantine quarantine.Root `json:"quarantine,omitzero"`
+}
+
+// Keys returns the checkpoint's data, including what is in quarantine. It reads nothing.
+func (c Checkpoint) Keys(pages *pack.Store) quarantine.Tree {
+	return quarantine.Open(pages, c.Data, c.Quarantine)
 }
 
 // Pack is the account of a pack that has live pages.

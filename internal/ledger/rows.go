@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/tree"
 )
 
@@ -97,11 +98,21 @@ var historyTable = table[Checkpoint]{
 	append: func(dst []byte, c Checkpoint) []byte {
 		dst = tree.AppendRoot(appendCommit(appendInts(dst, int64(c.Number)), c.Commit), c.Data)
 		dst = pack.AppendPointer(tree.AppendRoot(dst, c.Ledger.Tree), c.Ledger.Carry)
-		return appendInts(dst, c.Ledger.CarryPackBytes, c.Ledger.Detached)
+		dst = appendInts(dst, c.Ledger.CarryPackBytes, c.Ledger.Detached)
+		if c.Quarantine.IsZero() {
+			return dst
+		}
+		return tree.AppendRoot(tree.AppendRoot(dst, c.Quarantine.Layers), c.Quarantine.Tombstones)
 	},
 	read: func(r *codec.Reader) Checkpoint {
-		return Checkpoint{Number(readInt(r)), readCommit(r), tree.ReadRoot(r),
-			Root{tree.ReadRoot(r), pack.ReadPointer(r), readInt(r), readInt(r)}}
+		c := Checkpoint{
+			Number: Number(readInt(r)), Commit: readCommit(r), Data: tree.ReadRoot(r),
+			Ledger: Root{tree.ReadRoot(r), pack.ReadPointer(r), readInt(r), readInt(r)},
+		}
+		if r.Len() > 0 {
+			c.Quarantine = quarantine.Root{Layers: tree.ReadRoot(r), Tombstones: tree.ReadRoot(r)}
+		}
+		return c
 	},
 }
 
@@ -133,6 +144,9 @@ var detachedTable = table[tree.Root]{
 	append: tree.AppendRoot,
 	read:   tree.ReadRoot,
 }
+
+// A leaked subtree's row is there to explain why the accounts exceed a recount.
+var leakedTable = table[tree.Root]{prefix: 'l', order: detachedTable.order, append: tree.AppendRoot, read: tree.ReadRoot}
 
 var drainTable = table[Drain]{
 	prefix: 'w',

@@ -10,19 +10,21 @@ import (
 	"github.com/varvedb/varve/internal/invariants"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/quarantine"
 	"github.com/varvedb/varve/internal/tree"
 )
 
 // Entry is what the next checkpoint has to enter in the ledger.
 type Entry struct {
-	Commit   base.Commit
-	Data     tree.Root
-	Packs    []pack.Info // that hold the new pages of Data
-	Effects  tree.Effects
-	Blobs    []base.BlobRef // mentioned by the log, whether or not Data refers to them
-	Archives []base.ArchiveRef
-	Prune    Prune
-	Drained  *Drain
+	Commit     base.Commit
+	Data       tree.Root
+	Quarantine quarantine.Root
+	Packs      []pack.Info // that hold the new pages of Data
+	Effects    tree.Effects
+	Blobs      []base.BlobRef // mentioned by the log, whether or not Data refers to them
+	Archives   []base.ArchiveRef
+	Prune      Prune
+	Drained    *Drain
 	// Moved, if it freed any page, is an evacuation of the ledger's own tree.
 	Moved tree.Move
 	// ReleasePages bounds the pages read to release detached subtrees.
@@ -36,7 +38,7 @@ func (l Ledger) Next(ctx context.Context, w *pack.Writer, shape tree.Shape, e En
 		l.tree = tree.Open(l.pages, e.Moved.Root)
 	}
 	u := update{Ledger: l, rows: make(map[string]kv.Value)}
-	u.next = Checkpoint{Number: l.of.Number + 1, Commit: e.Commit, Data: e.Data}
+	u.next = Checkpoint{Number: l.of.Number + 1, Commit: e.Commit, Data: e.Data, Quarantine: e.Quarantine}
 	freed, err := u.enter(ctx, e)
 	if err != nil {
 		return Checkpoint{}, nil, err
@@ -144,6 +146,9 @@ func (u *update) release(ctx context.Context, detached []tree.Root, maxPages int
 	effects, err := tree.Release(ctx, u.pages, append(queued, detached...), maxPages)
 	for _, root := range effects.Detached {
 		u.put(detachedTable.encode(root))
+	}
+	for _, root := range effects.Leaked {
+		u.put(leakedTable.encode(root))
 	}
 	u.next.Ledger.Detached = u.of.Ledger.Detached + int64(len(effects.Detached)-len(queued))
 	return effects, err

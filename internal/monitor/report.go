@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -71,6 +72,8 @@ type DatabaseReport struct {
 	Rates            []int    // of commits a second, in each step
 	CheckpointLag    time.Duration
 	Warm             bool
+	// Corruption has a sentence for each table or index that cannot be read in full.
+	Corruption []string `json:",omitempty"`
 }
 
 // Report returns what has been sampled.
@@ -82,10 +85,21 @@ func (m *Monitor) Report() Report {
 		stats := w.manager.DB().Stats()
 		d := DatabaseReport{Recent: w.timeline.Last(WaitsOver), Spending: w.timeline.Last(CostOver), CheckpointLag: stats.CheckpointLag, Warm: stats.Warm}
 		d.Spending.Waits = txn.Waits{}
+		d.Corruption = describeCorruption(w.manager.DB())
 		for _, step := range w.timeline {
 			d.Rates = append(d.Rates, int(math.Ceil(step.PerSecond(float64(step.Waits.Commits.Total())))))
 		}
 		r.Databases[id] = d
 	}
 	return r
+}
+
+func describeCorruption(d *db.DB) (lines []string) {
+	if err := d.Stuck(); err != nil {
+		lines = append(lines, err.Error())
+	}
+	for _, c := range d.Corruption() {
+		lines = append(lines, c.Err.Error())
+	}
+	return lines
 }

@@ -3,6 +3,7 @@ package pack
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -61,15 +62,31 @@ func (s *Store) NewReader(workers Gate) *Reader {
 // Read returns the page for each pointer, and nil for a zero one. Those that
 // are not cached are fetched in parallel, and neighbours in one request.
 func (r *Reader) Read(ctx context.Context, ptrs []Pointer, use Use) ([]page.Page, error) {
-	pages := make([]page.Page, len(ptrs))
+	results, err := r.ReadEach(ctx, ptrs, use)
+	pages := make([]page.Page, len(results))
+	for i, result := range results {
+		pages[i], err = result.Page, cmp.Or(err, result.Damage)
+	}
+	return pages, err
+}
+
+// Result is a page, or the *base.DamageError that says why it cannot be read.
+type Result struct {
+	Page   page.Page
+	Damage error
+}
+
+// ReadEach is Read, except that a corrupt page spoils only its own result.
+func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Result, error) {
+	pages := make([]Result, len(ptrs))
 	var onDisk, cold []want
 	for i, ptr := range ptrs {
 		if ptr.IsZero() || use == ForDisk && r.store.cache.Contains(r.store.key(ptr)) {
 			continue
 		}
-		switch pages[i] = r.store.Cached(ptr); {
-		case pages[i] != nil:
-		case r.store.cache.Contains(r.store.key(ptr)):
+		switch pages[i].Page = r.store.Cached(ptr); {
+		case pages[i].Page != nil:
+		case r.store.cache.Contains(r.store.key(ptr)), r.store.corrupt.has(ptr): // which must share no request
 			onDisk = append(onDisk, want{ptr, &pages[i]})
 		default:
 			cold = append(cold, want{ptr, &pages[i]})
@@ -93,7 +110,7 @@ func (r *Reader) Read(ctx context.Context, ptrs []Pointer, use Use) ([]page.Page
 		if len(e) == 1 && (use == ForQuery || use == ForScan) {
 			start(r.requests, func() error { return r.get(ctx, e[0], use) }) // joins an equal miss
 		} else {
-			start(r.requests, func() error { return r.fetch(ctx, e, use) })
+			start(r.requests, func() error { return r.fetchOrSplit(ctx, e, use) })
 		}
 	}
 	for _, w := range onDisk {
@@ -105,7 +122,7 @@ func (r *Reader) Read(ctx context.Context, ptrs []Pointer, use Use) ([]page.Page
 // want is a page to read and where to put it.
 type want struct {
 	Pointer
-	into *page.Page
+	into *Result
 }
 
 // extent is pages of one pack that are worth reading together, in order of offset.
@@ -141,8 +158,27 @@ func (e extent) block(data []byte, w want) []byte {
 }
 
 func (r *Reader) get(ctx context.Context, w want, use Use) (err error) {
-	*w.into, err = r.store.get(ctx, w.Pointer, use.class(), r.workers)
+	w.into.Page, err = r.store.get(ctx, w.Pointer, use.class(), r.workers)
+	if base.IsDamage(err) {
+		w.into.Damage, err = err, nil
+	}
 	return err
+}
+
+// fetchOrSplit reads an extent. If some of it is corrupt, it reads each page alone to find out which.
+func (r *Reader) fetchOrSplit(ctx context.Context, e extent, use Use) error {
+	err := r.fetch(ctx, e, use)
+	if !base.IsDamage(err) {
+		return err
+	}
+	if len(e) == 1 || errors.Is(err, objstore.ErrNotFound) {
+		r.store.corrupt.remember(e[0].Pointer, err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, w := range e {
+		group.Go(func() error { return r.get(ctx, w, use) })
+	}
+	return group.Wait()
 }
 
 func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
@@ -169,11 +205,11 @@ func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
 			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, nil)
 			continue
 		}
-		if *w.into, err = r.store.decode(w.Pointer, block); err != nil {
+		if w.into.Page, err = r.store.decode(w.Pointer, block); err != nil {
 			return err
 		}
 		if use != Once {
-			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, *w.into)
+			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, w.into.Page)
 		}
 	}
 	return nil

@@ -22,6 +22,7 @@ type Store struct {
 	cache     *cache.Cache
 	lineage   layout.Lineage
 	readAhead Budget
+	corrupt   negativeCache
 
 	mu      sync.Mutex
 	retired []Pointer
@@ -78,10 +79,7 @@ func (s *Store) Read(ctx context.Context, ptr Pointer) (page.Page, error) {
 
 func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers Gate) (page.Page, error) {
 	return s.cache.Get(ctx, s.key(ptr), class, cache.Source{
-		Fetch: func(ctx context.Context) ([]byte, error) {
-			r := objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
-			return s.client.Read(ctx, s.lineage.Pack(ptr.Pack), r, ptr.check)
-		},
+		Fetch: func(ctx context.Context) ([]byte, error) { return s.fetch(ctx, ptr) },
 		Decode: func(block []byte) ([]byte, error) {
 			workers.Enter()
 			defer workers.Leave()

@@ -29,6 +29,9 @@ func Encode(kind Kind, level int, entries []kv.Write, trailer []byte) (p Page, b
 		panic(fmt.Sprintf("page: %d entries in %d bytes", len(entries), size))
 	}
 	p = append(make(Page, 0, size), version, byte(kind), byte(level))
+	if kind == Leaf && !entries[0].Value.Exists() {
+		p[0] = placeholderVersion
+	}
 	p = binary.LittleEndian.AppendUint32(p, uint32(len(entries)))
 	p = binary.LittleEndian.AppendUint32(p, uint32(start))
 	for _, e := range entries {
@@ -73,10 +76,10 @@ func (p Page) open() error {
 	switch {
 	case len(p) < headerBytes:
 		return errors.New("page is truncated")
-	case p[0] > version:
-		return fmt.Errorf("%w: a page has version %d, and this build reads up to version %d", base.ErrNewerFormat, p[0], version)
-	case p[0] != version:
-		return fmt.Errorf("page has version %d, and this build reads version %d", p[0], version)
+	case p[0] > placeholderVersion:
+		return fmt.Errorf("%w: a page has version %d, and this build reads up to version %d", base.ErrNewerFormat, p[0], placeholderVersion)
+	case p[0] < version:
+		return fmt.Errorf("page has version %d, and the first version is %d", p[0], version)
 	case p.Kind() >= Kinds || (p.Kind() == Interior) != (p.Level() > 0):
 		return fmt.Errorf("page is of kind %d at level %d", p[1], p.Level())
 	}
@@ -106,7 +109,7 @@ func (p Page) checkEntries() error {
 		if p.Kind() == Interior {
 			continue
 		}
-		if p.Kind() == Leaf && !e.Value.Exists() {
+		if p.Kind() == Leaf && !e.Value.Exists() && (i > 0 || p[0] < placeholderVersion) {
 			return fmt.Errorf("key %d has no value", i)
 		}
 		if err := e.Check(); err != nil {

@@ -13,7 +13,7 @@ import (
 type Kind byte
 
 const (
-	// Leaf values are kv.Values.
+	// Leaf values are kv.Values, except that the first may be empty, for a placeholder: see tree/corrupt.go.
 	Leaf Kind = iota
 	// Interior values describe subtrees.
 	Interior
@@ -36,7 +36,10 @@ func (k Kind) String() string { return [Kinds]string{"leaf", "interior", "delta"
 type Page []byte
 
 const (
-	version     = 1
+	version = 1
+	// placeholderVersion is written only for a leaf whose first entry has no value.
+	placeholderVersion = 2
+
 	headerBytes = 7
 	offsetBytes = 4
 )

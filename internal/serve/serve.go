@@ -26,6 +26,7 @@ import (
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/server"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -104,6 +105,7 @@ type host interface {
 // that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
+	cfg.Options.Sizes.Partition = catalog.Partition
 	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	p.logins = account.NewThrottle(p.cfg.Logger)

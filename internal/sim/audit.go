@@ -15,7 +15,6 @@ import (
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/pack"
-	"github.com/varvedb/varve/internal/tree"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -131,7 +130,7 @@ func (a *auditor) checkCheckpoint(c ledger.Checkpoint, want state, log []logged)
 	if _, err := checkpoint.Check(a.ctx, a.pages, c); err != nil {
 		return err
 	}
-	data := tree.Open(a.pages, c.Data)
+	data := c.Keys(a.pages)
 	all, err := source{data.Get, data.Scan, a.log.Blobs.Read}.answer(a.ctx, everything(len(want)))
 	if err != nil {
 		return err

@@ -166,6 +166,9 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 		d.State = "warming"
 	}
 	s.Databases = append(s.Databases, d)
+	for _, corruption := range r.Corruption {
+		s.warn("%s: %s", d.Name, corruption)
+	}
 	if d.FailedCommits > 0 {
 		s.warn("%s: %d commits have failed in the last %v", d.Name, d.FailedCommits, monitor.WaitsOver)
 	}

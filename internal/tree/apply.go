@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
@@ -31,11 +32,14 @@ type Shape struct {
 	OpenLeafBytes int64
 	// Workers is how many cores an Apply may use. By default most are left to queries.
 	Workers int
+	// Partition, if it is not nil, says which keys should not share a page.
+	Partition Partition
 }
 
-// Unbuffered returns the shape under which no write waits in a delta page.
+// Unbuffered returns the shape under which no write waits in a delta page. It is for the engine's
+// own trees, whose keys have no partitions.
 func (s Shape) Unbuffered() Shape {
-	s.WritesPerPage = -1
+	s.WritesPerPage, s.Partition = -1, nil
 	return s
 }
 
@@ -57,12 +61,8 @@ const (
 // pages go to w, and the new tree can be read once they are durable. All
 // writes in the drains, which come from PlanDrain, are sent to their leaves.
 func (t Tree) Apply(ctx context.Context, w *pack.Writer, shape Shape, b kv.Batch, drains ...kv.Span) (Root, Effects, error) {
-	if err := b.Check(); err != nil {
-		return Root{}, Effects{}, err
-	}
-	a, c := newApplier(t, w, shape), newChange(b)
-	c.drains = drains
-	root, err := a.apply(ctx, c)
+	a := newApplier(t, w, shape)
+	root, err := a.applyBatch(ctx, b, drains)
 	if err != nil {
 		return Root{}, Effects{}, err
 	}
@@ -82,8 +82,12 @@ type applier struct {
 	open      []pack.Gate // by level; a node holds one while it waits for the level below
 	leafBytes *semaphore.Weighted
 
-	mu      sync.Mutex
-	effects Effects
+	goesAround     bool // see ApplyAround
+	nearCorruption bool // some page of the tree may be corrupt, so no slot may give up its keys to a neighbour
+
+	mu         sync.Mutex
+	effects    Effects
+	unreadable []Unreadable
 }
 
 func newApplier(t Tree, w *pack.Writer, shape Shape) *applier {
@@ -106,14 +110,19 @@ type slot struct {
 	change
 	marks marks // of the writes for it in the parent's delta pages
 
-	replaced bool       // whether root is a new page, which cannot be read yet
-	dirty    bool       // whether entries replace the page
-	entries  []kv.Write // any number, from none to many pages' worth
-	heat     pack.Heat
+	replaced   bool       // whether root is a new page, which cannot be read yet
+	dirty      bool       // whether entries replace the page
+	entries    []kv.Write // any number, from none to many pages' worth
+	heat       pack.Heat
+	holdsPlace bool // whether it must go on beginning where it does, even if it has no keys there
 }
 
-func (a *applier) apply(ctx context.Context, c change) (Root, error) {
-	level := a.root.Level
+func (a *applier) applyBatch(ctx context.Context, b kv.Batch, drains []kv.Span) (Root, error) {
+	if err := b.Check(); err != nil {
+		return Root{}, err
+	}
+	level, c := a.root.Level, newChange(b)
+	c.drains = drains
 	top := []slot{{root: a.root, change: c}}
 	if err := a.update(ctx, level, top); err != nil || !top[0].dirty {
 		return top[0].root, err
@@ -121,7 +130,7 @@ func (a *applier) apply(ctx context.Context, c change) (Root, error) {
 	// The tree loses a level if the old root is left with one child, and gains
 	// as many as it takes to get down to one entry.
 	for ; len(top[0].entries) > 1 || level == 0 && len(top[0].entries) == 1; level++ {
-		entries, err := a.write(ctx, level, top)
+		entries, err := a.write(ctx, level, top, true)
 		if err != nil {
 			return Root{}, err
 		}
@@ -140,19 +149,27 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 	for i := range slots {
 		s := &slots[i]
 		if s.clearsAll() {
-			e.drop(s.root)
-			s.root, s.clears, s.dirty = Root{}, nil, true
+			e.Drop(s.root)
+			s.root, s.clears, s.dirty, s.holdsPlace = Root{}, nil, true, a.nearCorruption
 		}
 		if level == 0 || s.root.IsZero() {
 			s.drains = nil // nothing waits there
 		}
-		if !s.empty() {
+		if !s.empty() || s.holdsPlace {
 			touched = append(touched, s)
 		}
 	}
 	nodes, err := a.load(ctx, level, touched)
 	if err != nil {
 		return err
+	}
+	for i, n := range nodes {
+		if n.damage == nil {
+			continue
+		}
+		if err := a.takeOut(touched[i], n.damage); err != nil {
+			return err
+		}
 	}
 	if level == 0 {
 		a.updateLeaves(touched, nodes, &e)
@@ -168,7 +185,7 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 	return nil
 }
 
-// load reads the slots' pages, and notes which were in use.
+// load reads the slots' pages, and notes which were in use. Those that are corrupt have their damage set.
 func (a *applier) load(ctx context.Context, level int, slots []*slot) ([]node, error) {
 	roots := make([]Root, len(slots))
 	for i, s := range slots {
@@ -180,9 +197,9 @@ func (a *applier) load(ctx context.Context, level int, slots []*slot) ([]node, e
 		}
 	}
 	if level > 0 {
-		return a.readAll(ctx, a.reader, roots, pack.ForQuery)
+		return a.readEach(ctx, a.reader, roots, pack.ForQuery)
 	}
-	return a.readAll(ctx, a.reader, roots, pack.Once)
+	return a.readEach(ctx, a.reader, roots, pack.Once)
 }
 
 func (a *applier) updateLeaves(slots []*slot, leaves []node, e *Effects) {
@@ -191,6 +208,9 @@ func (a *applier) updateLeaves(slots []*slot, leaves []node, e *Effects) {
 	for i, s := range slots {
 		if entries, changed := s.applyTo(leaves[i].Page, e); changed {
 			s.entries, s.dirty = entries, true
+		}
+		if s.holdsPlace || a.nearCorruption && s.dirty && len(s.entries) == 0 {
+			s.addPlaceholder()
 		}
 	}
 }
@@ -211,7 +231,7 @@ func (a *applier) eachInterior(ctx context.Context, level int, slots []*slot, no
 }
 
 func (a *applier) updateInterior(ctx context.Context, level int, s *slot, n node) error {
-	children, err := a.split(n, s.change)
+	children, err := a.split(n, s)
 	if err != nil {
 		return err
 	}
@@ -222,39 +242,59 @@ func (a *applier) updateInterior(ctx context.Context, level int, s *slot, n node
 	if a.shouldBuffer(s, children, deltas) {
 		return a.buffer(ctx, s, n, children, deltas)
 	}
+	corruptDelta, err := a.sendDown(ctx, level, s, children, deltas)
+	if corruptDelta == nil {
+		return err
+	}
+	// Only the node's marks say which keys the delta page may hide, so the whole node has to go.
+	if err := a.takeOut(s, corruptDelta); err != nil {
+		return err
+	}
+	return a.updateInterior(ctx, level, s, node{})
+}
+
+// sendDown rewrites the children of a node with all the writes that wait for them. If
+// one of its delta pages is corrupt it changes nothing, and returns the damage.
+func (a *applier) sendDown(ctx context.Context, level int, s *slot, children []slot, deltas []Root) (corruptDelta, _ error) {
 	if level == 1 {
 		weight := min(touchedBytes(children), maxOpenLeafBytes)
 		if err := a.leafBytes.Acquire(ctx, weight); err != nil {
-			return err
+			return nil, err
 		}
 		defer a.leafBytes.Release(weight)
 	}
-	if err := a.unbuffer(ctx, s.change, children, deltas); err != nil {
-		return err
+	if err := a.unbuffer(ctx, s.change, children, deltas); base.IsDamage(err) {
+		return err, nil
+	} else if err != nil {
+		return nil, err
 	}
+	return nil, a.rewriteChildren(ctx, level, s, children, len(deltas) > 0)
+}
+
+func (a *applier) rewriteChildren(ctx context.Context, level int, s *slot, children []slot, hadDeltas bool) (err error) {
 	if err := a.update(ctx, level-1, children); err != nil {
 		return err
 	}
-	if len(deltas) == 0 && !slices.ContainsFunc(children, func(c slot) bool { return c.dirty || c.replaced }) {
+	if !hadDeltas && !slices.ContainsFunc(children, func(c slot) bool { return c.dirty || c.replaced }) {
 		return nil
 	}
 	if children, err = a.joinUnderfull(ctx, level-1, children); err != nil {
 		return err
 	}
 	s.dirty = true
-	s.entries, err = a.write(ctx, level-1, children)
+	s.entries, err = a.write(ctx, level-1, children, false)
 	return err
 }
 
 // split shares out a node's change among its children. A node that does not
 // exist yet has one child, which does not either.
-func (a *applier) split(n node, c change) ([]slot, error) {
+func (a *applier) split(n node, s *slot) ([]slot, error) {
 	if n.Len() == 0 {
-		return []slot{{change: c}}, nil
+		return []slot{{change: s.change, holdsPlace: s.holdsPlace}}, nil
 	}
 	a.workers.Enter()
 	defer a.workers.Leave()
-	return a.share(n, c)
+	return a.share(n, s.change)
 }
 
 func (t Tree) share(n node, c change) ([]slot, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/page"
@@ -14,11 +15,12 @@ func (a *applier) buffer(ctx context.Context, s *slot, n node, children []slot, 
 	writes := s.writes
 	if a.shouldTopUp(deltas) {
 		last := len(deltas) - 1
-		var err error
-		if writes, err = a.takeBack(ctx, deltas[last:], s.change); err != nil {
+		switch merged, err := a.takeBack(ctx, deltas[last:], s.change); {
+		case err == nil:
+			writes, deltas = merged, deltas[:last]
+		case !base.IsDamage(err): // a corrupt page just stays where it is, under the new ones
 			return err
 		}
-		deltas = deltas[:last]
 	}
 	for i := range children {
 		children[i].marks = children[i].marks.before(len(deltas))

@@ -48,14 +48,19 @@ func (a *applier) joinUnderfull(ctx context.Context, level int, slots []slot) ([
 	joined := slots[:0]
 	for i := range slots {
 		if s := &slots[i]; len(joined) > 0 && s.dirty {
-			if last := &joined[len(joined)-1]; last.dirty && (a.underfull(level, last) || a.underfull(level, s)) {
-				last.entries, last.heat = append(last.entries, s.entries...), max(last.heat, s.heat)
+			if last := &joined[len(joined)-1]; last.dirty && a.shouldJoin(level, last, s) {
+				last.entries, last.heat = append(last.entries, withoutPlaceholder(s.entries)...), max(last.heat, s.heat)
 				continue
 			}
 		}
 		joined = append(joined, slots[i])
 	}
 	return joined, nil
+}
+
+func (a *applier) shouldJoin(level int, left, right *slot) bool {
+	return (a.underfull(level, left) || a.underfull(level, right)) &&
+		a.shape.Partition.same(level, left.entries[len(left.entries)-1].Key, right.entries[0].Key)
 }
 
 // openNeighbours makes dirty a neighbour of each underfull slot that has no dirty one.
@@ -69,6 +74,7 @@ func (a *applier) openNeighbours(ctx context.Context, level int, slots []slot) e
 		for _, j := range []int{i + 1, i - 1} {
 			// A leaf that holds one huge value would only be cut off again.
 			if j >= 0 && j < len(slots) && !slots[j].replaced &&
+				a.shape.Partition.continues(level, slots[i].entries[0].Key, slots[max(i, j)].key) &&
 				(level > 0 || slots[j].root.Bytes <= 2*int64(a.shape.pageBytes(0))) {
 				slots[j].dirty, opened = true, append(opened, &slots[j])
 				break
@@ -81,6 +87,10 @@ func (a *applier) openNeighbours(ctx context.Context, level int, slots []slot) e
 	}
 	var e Effects
 	for i, n := range nodes {
+		if n.damage != nil {
+			opened[i].dirty = false
+			continue
+		}
 		if len(n.Trailer()) > 0 {
 			opened[i].dirty = false // not worth emptying its delta pages: it can join when they fill
 			continue
@@ -111,7 +121,7 @@ type draft struct {
 }
 
 // write turns the dirty slots into pages, and returns the entries of the level above.
-func (a *applier) write(ctx context.Context, level int, slots []slot) ([]kv.Write, error) {
+func (a *applier) write(ctx context.Context, level int, slots []slot, isRoot bool) ([]kv.Write, error) {
 	parent := make([]kv.Write, 0, len(slots))
 	var drafts []draft
 	for i := range slots {
@@ -120,7 +130,7 @@ func (a *applier) write(ctx context.Context, level int, slots []slot) ([]kv.Writ
 			parent = append(parent, kv.Write{Key: s.key, Value: AppendRoot(make([]byte, 0, rootBytes), s.root)})
 			continue
 		}
-		parts := cut(s.entries, a.shape.pageBytes(level), min(level+1, 2))
+		parts := a.shape.pagesOf(level, s.entries, isRoot)
 		heat := s.heat
 		if level > 0 {
 			heat = pack.Hot

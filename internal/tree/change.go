@@ -74,9 +74,10 @@ func (c change) applyTo(leaf page.Page, e *Effects) (entries []kv.Write, changed
 		for len(clears) > 0 && !clears[0].EndsAfter(old.Key) {
 			clears = clears[1:]
 		}
-		keep := len(clears) == 0 || !clears[0].Contains(old.Key)
+		keep := old.Value.Exists() && (len(clears) == 0 || !clears[0].Contains(old.Key)) // not a placeholder
 		if len(writes) > 0 && bytes.Equal(writes[0].Key, old.Key) {
-			if keep = bytes.Equal(writes[0].Value, old.Value); keep {
+			keep = old.Value.Exists() && bytes.Equal(writes[0].Value, old.Value)
+			if keep {
 				writes = writes[1:]
 			}
 		}

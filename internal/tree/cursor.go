@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -47,7 +46,7 @@ func (c *cursor) next(ctx context.Context) (stretch, error) {
 		}
 		n, err := c.tree.read(ctx, c.tree.root)
 		if err != nil {
-			return stretch{}, err
+			return stretch{}, Locate(err, c.span)
 		}
 		c.path = make([]frame, 0, c.tree.root.Level)
 		c.push(n, stretch{span: c.span})
@@ -63,6 +62,7 @@ func (c *cursor) next(ctx context.Context) (stretch, error) {
 		s, err := c.stretch(f)
 		if err == nil && f.Level() > 1 {
 			n, err = c.readChild(ctx, f)
+			err = Locate(err, s.span)
 		}
 		if err != nil {
 			return stretch{}, err
@@ -81,19 +81,9 @@ func (c *cursor) stretch(f *frame) (stretch, error) {
 	if err != nil {
 		return stretch{}, err
 	}
-	s := stretch{leaf: child, span: intersect(f.node.bounds(f.span, f.next), f.span)}
+	s := stretch{leaf: child, span: f.node.bounds(f.span, f.next).Intersect(f.span)}
 	s.deltas, err = c.tree.appendMarked(slices.Clip(f.deltas), f.node, f.next, m, s.span)
 	return s, err
-}
-
-func intersect(a, b kv.Span) kv.Span {
-	if bytes.Compare(a.Start, b.Start) < 0 {
-		a.Start = b.Start
-	}
-	if len(b.End) > 0 && a.EndsAfter(b.End) {
-		a.End = b.End
-	}
-	return a
 }
 
 func (c *cursor) push(n node, above stretch) {
@@ -120,10 +110,10 @@ func (c *cursor) readChild(ctx context.Context, f *frame) (n node, err error) {
 		if len(siblings) == 1 {
 			return c.tree.read(ctx, siblings[0])
 		}
-		if f.ahead, err = c.tree.readAll(ctx, c.tree.pages.NewReader(nil), siblings, pack.ForQuery); err != nil {
+		if f.ahead, err = c.tree.readEach(ctx, c.tree.pages.NewReader(nil), siblings, pack.ForQuery); err != nil {
 			return node{}, err
 		}
 	}
 	n, f.ahead = f.ahead[0], f.ahead[1:]
-	return n, nil
+	return n, n.damage
 }

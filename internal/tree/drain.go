@@ -51,11 +51,11 @@ func (p *drainPlan) visit(ctx context.Context, slots []slot) error {
 	for i := range slots {
 		roots[i] = slots[i].root
 	}
-	nodes, err := p.readAll(ctx, p.reader, roots, pack.Once)
+	nodes, err := p.readEach(ctx, p.reader, roots, pack.Once)
 	for i := 0; err == nil && p.resume == nil && i < len(slots); i++ {
 		if start := slots[i].bounds.Start; p.pages >= p.MaxPages && bytes.Compare(start, p.From) > 0 {
 			p.resume = bytes.Clone(start)
-		} else {
+		} else if nodes[i].damage == nil {
 			err = p.visitNode(ctx, nodes[i], slots[i].change)
 		}
 	}
@@ -69,7 +69,7 @@ func (p *drainPlan) visitNode(ctx context.Context, n node, c change) error {
 		if err != nil {
 			return err
 		}
-		pages, err := p.readAll(ctx, p.reader, deltas, pack.Once)
+		pages, err := p.readEach(ctx, p.reader, deltas, pack.Once) // one that is corrupt has no entries
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,9 @@ type Effects struct {
 	// Detached subtrees are not in the new tree either, but have not been read:
 	// their pages and blobs count as live until they are given to Release.
 	Detached []Root
+	// Leaked subtrees could not be released, because their top pages are corrupt. Those
+	// pages are freed, but whatever they referred to counts as live for ever.
+	Leaked []Root
 	// Blobs has an item for each reference gained or lost.
 	Blobs []BlobChange
 }
@@ -29,6 +32,7 @@ type BlobChange struct {
 func (e *Effects) Add(other Effects) {
 	e.Freed = append(e.Freed, other.Freed...)
 	e.Detached = append(e.Detached, other.Detached...)
+	e.Leaked = append(e.Leaked, other.Leaked...)
 	e.Blobs = append(e.Blobs, other.Blobs...)
 }
 
@@ -41,8 +45,8 @@ func (e *Effects) refer(v kv.Value, refs int64) {
 	}
 }
 
-// drop takes a subtree out of the tree without reading it.
-func (e *Effects) drop(root Root) {
+// Drop takes a subtree out of the tree without reading it.
+func (e *Effects) Drop(root Root) {
 	switch {
 	case root.IsZero():
 	case root.Level == 0 && !root.Blobs:

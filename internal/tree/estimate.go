@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 )
 
@@ -36,7 +37,11 @@ func (t Tree) estimate(ctx context.Context, root Root, bounds, span kv.Span, sum
 		return nil
 	}
 	n, err := t.read(ctx, root)
-	if err != nil {
+	if base.IsDamage(err) { // a plan that does not read the page must not fail for it
+		sum.Keys += (root.Keys + 1) / 2
+		sum.Bytes += root.Bytes / 2
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for i, to := n.overlapping(span); i < to; i++ {

@@ -32,9 +32,13 @@ func PlanEvacuation(ctx context.Context, pages *pack.Store, packs []base.ObjectI
 	group.SetLimit(surveyPacks)
 	for _, id := range packs {
 		group.Go(func() error {
-			return pages.Walk(ctx, id, worker, func(_ pack.Pointer, p page.Page) {
+			err := pages.Walk(ctx, id, worker, func(_ pack.Pointer, p page.Page) {
 				e.probes = append(e.probes, kv.Write{Key: bytes.Clone(p.Key(0))})
 			})
+			if base.IsDamage(err) {
+				return nil // its pages stay where they are, and keep it live
+			}
+			return err
 		})
 	}
 	err := group.Wait()
@@ -51,6 +55,7 @@ type Move struct {
 
 // Evacuate returns a tree with the same contents as t and no page in e's packs.
 // It copies those pages and the ones above them, changing nothing but pointers.
+// A corrupt page stays, with all that is below it.
 // It flushes w.
 func (t Tree) Evacuate(ctx context.Context, w *pack.Writer, e Evacuation) (Move, error) {
 	if t.root.IsZero() {
@@ -87,7 +92,12 @@ func (m mover) move(ctx context.Context, slots []slot) error {
 	if err != nil {
 		return err
 	}
-	if level > 0 {
+	for i := len(visit) - 1; i >= 0; i-- {
+		if nodes[i].damage != nil {
+			visit, nodes = slices.Delete(visit, i, i+1), slices.Delete(nodes, i, i+1)
+		}
+	}
+	if level > 0 || len(visit) == 0 {
 		return m.eachInterior(ctx, level, visit, nodes, m.moveInterior)
 	}
 	drafts := make([]draft, len(visit))
@@ -98,7 +108,7 @@ func (m mover) move(ctx context.Context, slots []slot) error {
 }
 
 func (m mover) moveInterior(ctx context.Context, _ int, s *slot, n node) error {
-	children, err := m.split(n, s.change)
+	children, err := m.split(n, s)
 	if err != nil {
 		return err
 	}

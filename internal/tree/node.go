@@ -93,7 +93,8 @@ func summarize(p page.Page) Root {
 // node is a page with its address, for errors.
 type node struct {
 	page.Page
-	at pack.Pointer
+	at     pack.Pointer
+	damage error // why there is no page; only readEach sets it
 }
 
 // route returns the entry of an interior node whose subtree would hold key.

@@ -13,6 +13,7 @@ const prefetchKeys = 2048
 
 // Prefetch brings into the cache the pages that Get would read for keys. It
 // waits for the store once for each level of the tree, not once for each key.
+// It leaves a corrupt page for Get to report.
 func (t Tree) Prefetch(ctx context.Context, keys [][]byte) error {
 	if t.root.IsZero() {
 		return nil
@@ -30,13 +31,13 @@ func (t Tree) prefetch(ctx context.Context, r *pack.Reader, keys [][]byte) error
 	roots := []Root{t.root}
 	under := make([]int, len(keys)) // for each key, the page among roots that it needs next
 	for len(roots) > 0 {
-		nodes, err := t.readAll(ctx, r, roots, pack.ForQuery)
+		nodes, err := t.readEach(ctx, r, roots, pack.ForQuery)
 		if err != nil {
 			return err
 		}
 		var below rootSet
 		for i, key := range keys {
-			if under[i] < 0 || nodes[under[i]].Level() == 0 {
+			if under[i] < 0 || nodes[under[i]].damage != nil || nodes[under[i]].Level() == 0 {
 				under[i] = -1
 				continue
 			}

@@ -20,13 +20,16 @@ func Release(ctx context.Context, pages *pack.Store, detached []Root, maxPages i
 	for maxPages > 0 && len(e.Detached) > 0 {
 		slices.SortStableFunc(e.Detached, func(a, b Root) int { return cmp.Compare(b.Level, a.Level) })
 		rest := len(e.Detached) - min(len(e.Detached), maxPages, releaseWave)
-		nodes, err := t.readAll(ctx, r, e.Detached[rest:], pack.Once)
+		wave := slices.Clone(e.Detached[rest:])
+		nodes, err := t.readEach(ctx, r, wave, pack.Once)
 		if err != nil {
 			return Effects{}, err
 		}
 		e.Detached, maxPages = e.Detached[:rest], maxPages-len(nodes)
-		for _, n := range nodes {
-			if err := t.release(n, &e); err != nil {
+		for i, n := range nodes {
+			if n.damage != nil {
+				e.Freed, e.Leaked = append(e.Freed, wave[i].Page), append(e.Leaked, wave[i])
+			} else if err := t.release(n, &e); err != nil {
 				return Effects{}, err
 			}
 		}
@@ -48,7 +51,7 @@ func (t Tree) release(n node, e *Effects) error {
 	}
 	deltas, err := t.deltas(n)
 	for _, root := range append(children, deltas...) {
-		e.drop(root)
+		e.Drop(root)
 	}
 	return err
 }

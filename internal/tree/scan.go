@@ -59,7 +59,7 @@ func (it *iterator) nextView() (view, error) {
 	if err != nil {
 		return view{}, err
 	}
-	return views[0], nil
+	return views[0], views[0].damage
 }
 
 func (it *iterator) Key() []byte     { return it.at.Key }

@@ -17,6 +17,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -36,6 +37,14 @@ func Open(pages *pack.Store, root Root) Tree { return Tree{pages, root} }
 
 // Get returns the value of key, or nil. The value aliases a cached page.
 func (t Tree) Get(ctx context.Context, key []byte) (kv.Value, error) {
+	value, err := t.get(ctx, key)
+	if err != nil {
+		return nil, Locate(err, kv.Point(key))
+	}
+	return value, nil
+}
+
+func (t Tree) get(ctx context.Context, key []byte) (kv.Value, error) {
 	if t.root.IsZero() {
 		return nil, nil
 	}
@@ -45,7 +54,7 @@ func (t Tree) Get(ctx context.Context, key []byte) (kv.Value, error) {
 			return nil, err
 		}
 		if at.Level == 0 {
-			if i, found := n.Search(key); found {
+			if i, found := n.Search(key); found && len(n.Value(i)) > 0 {
 				return n.Value(i), nil
 			}
 			return nil, nil
@@ -71,21 +80,8 @@ func (t Tree) read(ctx context.Context, root Root) (node, error) {
 
 // readAll reads the top page of each subtree. An empty subtree gives an empty node.
 func (t Tree) readAll(ctx context.Context, r *pack.Reader, roots []Root, use pack.Use) ([]node, error) {
-	ptrs := make([]pack.Pointer, len(roots))
-	for i, root := range roots {
-		ptrs[i] = root.Page
-	}
-	pages, err := r.Read(ctx, ptrs, use)
-	if err != nil {
-		return nil, err
-	}
-	nodes := make([]node, len(roots))
-	for i, p := range pages {
-		if nodes[i], err = t.node(roots[i], p); err != nil {
-			return nil, err
-		}
-	}
-	return nodes, nil
+	nodes, err := t.readEach(ctx, r, roots, use)
+	return nodes, cmp.Or(err, firstDamage(nodes))
 }
 
 // node checks that p is of the kind and level that its parent says, which also
@@ -95,5 +91,5 @@ func (t Tree) node(root Root, p page.Page) (node, error) {
 		return node{}, t.pages.Damaged(root.Page, fmt.Errorf("page is %v at level %d, not %v at level %d",
 			p.Kind(), p.Level(), root.kind(), root.Level))
 	}
-	return node{p, root.Page}, nil
+	return node{Page: p, at: root.Page}, nil
 }

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,6 +17,7 @@ type view struct {
 	leaf     page.Page
 	from, to int
 	writes   []kv.Write // in key order, each key once
+	damage   error      // why there is no leaf, to report when the scan gets here
 }
 
 func newView(leaf page.Page, span kv.Span) view {
@@ -91,15 +93,22 @@ func (t Tree) readViews(ctx context.Context, r *pack.Reader, stretches []stretch
 			set.add(delta)
 		}
 	}
-	nodes, err := t.readAll(ctx, r, set.roots, use)
+	nodes, err := t.readEach(ctx, r, set.roots, use)
 	if err != nil {
 		return nil, err
 	}
 	views := make([]view, len(stretches))
 	for i, s := range stretches {
-		views[i] = newView(nodes[set.index[s.leaf]].Page, s.span)
-		for _, delta := range s.deltas {
-			views[i].underlay(nodes[set.index[delta]].Page, s.span)
+		leaf := nodes[set.index[s.leaf]]
+		damage := leaf.damage
+		views[i] = newView(leaf.Page, s.span)
+		for _, root := range s.deltas {
+			delta := nodes[set.index[root]]
+			damage = cmp.Or(damage, delta.damage)
+			views[i].underlay(delta.Page, s.span)
+		}
+		if damage != nil {
+			views[i] = view{damage: Locate(damage, s.span)}
 		}
 	}
 	return views, nil

@@ -108,7 +108,7 @@ func (w *warming) descend(ctx context.Context, level []subtreeAt) error {
 	for i, at := range level {
 		roots[i] = at.root
 	}
-	nodes, err := w.tree.readAll(ctx, w.reader, roots, pack.ForQuery)
+	nodes, err := w.tree.readEach(ctx, w.reader, roots, pack.ForQuery) // one that is corrupt has no entries
 	var below []subtreeAt
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		if below, err = w.visit(ctx, nodes[i], level[i].span, below); err != nil {
@@ -168,7 +168,7 @@ func (w *warming) flush(ctx context.Context) {
 	batch := w.batch
 	w.batch = nil
 	w.loads.Go(func() error {
-		_, err := w.reader.Read(ctx, batch, w.use)
+		_, err := w.reader.ReadEach(ctx, batch, w.use)
 		for i := 0; i < len(batch) && err == nil; i++ {
 			w.loaded.Add(int64(batch[i].Length))
 		}

@@ -11,6 +11,8 @@ const (
 	Initial Cluster = iota + 1
 	// StoredSettings keeps the cluster's retention, and read-only modes, in the system database.
 	StoredSettings
+	// Quarantine lets a checkpoint go around a corrupt page, and record the subtree that it set aside.
+	Quarantine
 
 	end
 )
@@ -18,6 +20,7 @@ const (
 var features = [end]Feature{
 	Initial:        {Release: "0.1.0", Summary: "the first formats"},
 	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
+	Quarantine:     {Release: "0.2.0", Summary: "checkpoints that go on when a page is corrupt"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

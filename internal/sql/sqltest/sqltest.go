@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/peer/peertest"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -58,7 +59,9 @@ func (a Absent) Open(_ context.Context, id base.DatabaseID) (*txn.Manager, error
 func newNode(t testing.TB, bucket objstore.Bucket) (*node.Node, *system.Cache) {
 	t.Helper()
 	env := dbtest.NewEnv(t, bucket)
-	host := node.New(node.Config{Env: env, Options: dbtest.Unpaced()})
+	options := dbtest.Unpaced()
+	options.Sizes.Partition = catalog.Partition
+	host := node.New(node.Config{Env: env, Options: options})
 	t.Cleanup(host.Close)
 	cache := system.NewCache(system.Local{Opener: host}, env.Clock)
 	t.Cleanup(cache.Close)

@@ -73,7 +73,7 @@ func (c *change) apply(ctx *sql.Context) (err error) {
 	b := &build{db: c.db, from: c.from}
 	for i := range c.to.Indexes {
 		if ix := &c.to.Indexes[i]; ix.ID == 0 || c.rewrite {
-			if ix.ID, err = c.db.newID(ctx, c.tx); err != nil {
+			if ix.ID, err = c.db.newKeyspace(ctx, c.tx, catalog.ID.DataPrefix); err != nil {
 				return err
 			}
 			choosePadding(c.to, ix)

@@ -46,7 +46,7 @@ func (d *Database) newID(ctx context.Context, tx *txn.Txn) (catalog.ID, error) {
 }
 
 func (d *Database) newCounter(ctx context.Context, tx *txn.Txn, after uint64) (catalog.Counter, error) {
-	id, err := d.newID(ctx, tx)
+	id, err := d.newKeyspace(ctx, tx, catalog.ID.MarkPrefix)
 	if err == nil {
 		err = sequence.Create(ctx, tx, id.MarkPrefix())
 	}

@@ -49,7 +49,7 @@ func (d *Database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.
 		}
 		choosePadding(t, &t.Indexes[0])
 		markComputed(t, d.expressionVersion())
-		if t.Indexes[0].ID, err = d.newID(ctx, tx); err == nil && t.AutoColumn() >= 0 {
+		if t.Indexes[0].ID, err = d.newKeyspace(ctx, tx, catalog.ID.DataPrefix); err == nil && t.AutoColumn() >= 0 {
 			t.Counter, err = d.newCounter(ctx, tx, 0)
 		}
 		if err != nil {

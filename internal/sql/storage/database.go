@@ -83,6 +83,7 @@ func NewDatabase(name string, m *txn.Manager) *Database {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.builds.Store(new([]*build))
 	m.Remember(catalog.Schema)
+	m.DB().SetNamer(NewNamer())
 	d.spawn(d.reapLeftovers)
 	return d
 }

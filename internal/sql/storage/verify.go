@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/tree"
 )
 
 // View is one unchanging state of a database, such as a db.Snapshot or a checkpoint's tree.
@@ -56,15 +58,16 @@ func Verify(ctx context.Context, view View, blobs BlobSource) (Report, error) {
 			err = v.checkOwners(span)
 		}
 	}
-	return v.Report, err
+	return v.Report, cmp.Or(err, v.damage)
 }
 
 type verifier struct {
 	Report
-	ctx   *sql.Context
-	view  View
-	blobs BlobSource
-	owned map[catalog.ID]bool
+	ctx    *sql.Context
+	view   View
+	blobs  BlobSource
+	owned  map[catalog.ID]bool
+	damage error // the first that ended the check of a table
 }
 
 func (v *verifier) problem(format string, args ...any) {
@@ -105,7 +108,11 @@ func (v *verifier) checkEntry(key []byte, stored kv.Value) error {
 	for _, ix := range e.Table.Indexes {
 		v.own(ix.ID)
 	}
-	return v.checkTable(e.layout)
+	err = v.checkTable(e.layout)
+	if base.IsDamage(err) { // the other tables can still be checked
+		v.damage, err = cmp.Or(v.damage, err), nil
+	}
+	return err
 }
 
 // tally sums up entries, in any order.
@@ -235,7 +242,10 @@ func (v *verifier) checkOwners(span kv.Span) error {
 			rest.Start, more = kv.PrefixEnd(prefix), true
 			return errStop
 		})
-		if err != nil {
+		// What is left of a corrupt page after its index has been dropped holds nobody's keys.
+		if hidden, ok := tree.DamagedKeys(err); ok {
+			rest.Start, more = hidden.End, true
+		} else if err != nil {
 			return err
 		}
 	}

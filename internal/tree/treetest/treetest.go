@@ -34,8 +34,11 @@ func Shape(t *rapid.T) tree.Shape {
 		LeafBytes:     oneOf(rng, 1, 150, 400, 400, 400, 800, 800, 800, 800, 800),
 		InteriorBytes: oneOf(rng, 1, 150, 150, 300, 800),
 		WritesPerPage: oneOf(rng, 1, 4, 50, 50),
+		Partition:     []tree.Partition{nil, byLeadingDigits}[rng.IntN(2)],
 	}
 }
+
+func byLeadingDigits(level int, key []byte) []byte { return key[:min(len(key), max(2-level, 1))] }
 
 // evenly returns a source of draws without rapid's bias to small values, under
 // which too few trees would be large and old enough to have delta pages.
@@ -135,7 +138,7 @@ func (m Model) Apply(b kv.Batch) Model {
 }
 
 // Verify scans span both ways and gets every key in it, present or not.
-func (m Model) Verify(ctx context.Context, t tree.Tree, span kv.Span) error {
+func (m Model) Verify(ctx context.Context, t Reader, span kv.Span) error {
 	in := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !span.Contains(key) })
 	present := slices.DeleteFunc(slices.Clone(in), func(key []byte) bool { return !m[string(key)].Exists() })
 	for _, dir := range []kv.Direction{kv.Ascending, kv.Descending} {

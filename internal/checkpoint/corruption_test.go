@@ -1,0 +1,148 @@
+package checkpoint_test
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/checkpoint"
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/ledger"
+	"github.com/varvedb/varve/internal/page"
+	"github.com/varvedb/varve/internal/tree"
+	"github.com/varvedb/varve/internal/tree/treetest"
+)
+
+// corrupted is a history some of whose pages have been corrupted.
+type corrupted struct {
+	*history
+	sizes    checkpoint.Sizes
+	putBacks []func() error
+	// doubtful are the keys that may be unreadable: a corrupt page is on their path, and they
+	// have not been written or cleared since.
+	doubtful map[string]bool
+}
+
+// corrupt spoils a page of the main tree, and starts again with an empty cache.
+func (h *corrupted) corrupt(t *rapid.T) {
+	all := treetest.Pages(ctx, h.pages, h.newest().Data)
+	kind := rapid.SampledFrom([]page.Kind{page.Delta, page.Interior, page.Leaf}).Draw(t, "kind")
+	ofKind := slices.DeleteFunc(slices.Clone(all), func(p treetest.Page) bool { return p.Kind != kind })
+	if len(ofKind) == 0 {
+		return
+	}
+	victim, remove := ofKind[rapid.Uint64().Draw(t, "victim")*2654435761%uint64(len(ofKind))], rapid.Bool().Draw(t, "remove")
+	if remove && len(h.putBacks) > 0 {
+		remove = false // a later pack may hold the quarantine's own pages, without which nothing can be read
+	}
+	putBack, err := treetest.Corrupt(ctx, h.bucket, h.Lineage, victim.Pointer, remove)
+	check(t, err)
+	h.putBacks, h.pages = append(h.putBacks, putBack), h.Pages()
+	for _, p := range all {
+		if p.Pointer != victim.Pointer && (!remove || p.Pack != victim.Pack) {
+			continue
+		}
+		for _, key := range treetest.Keys() {
+			h.doubtful[string(key)] = h.doubtful[string(key)] || p.Keys.Contains(key)
+		}
+	}
+	// A checkpoint takes care with the neighbours of what it clears only once corruption is known.
+	if _, err := h.pages.Read(ctx, victim.Pointer); !base.IsDamage(err) {
+		t.Fatalf("the corrupt page gave %v", err)
+	}
+	h.verify(t)
+}
+
+func (h *corrupted) step(t *rapid.T) {
+	blobs := append([]base.BlobRef{h.newBlob()}, h.blobs[max(0, len(h.blobs)-4):]...)
+	in := checkpoint.Input{Changes: treetest.Batch(t, blobs), Blobs: blobs[:2], Sizes: h.sizes, MayQuarantine: true}
+	if packs := h.packs(t); len(packs) > 0 && rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
+		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(packs), 1, 5).Draw(t, "packs")
+	}
+	if rapid.IntRange(0, 3).Draw(t, "drain") == 3 {
+		var err error
+		in.Drain, _, err = tree.Open(h.pages, h.newest().Data).PlanDrain(ctx, tree.Drain{MaxPages: 1000})
+		check(t, err)
+	}
+	h.write(t, in)
+	maps.DeleteFunc(h.doubtful, func(key string, _ bool) bool {
+		_, written := kv.Search(in.Changes.Writes, []byte(key))
+		return written || slices.ContainsFunc(in.Changes.Clears, func(s kv.Span) bool { return s.Contains([]byte(key)) })
+	})
+	if len(h.putBacks) > 0 {
+		h.verify(t)
+	}
+}
+
+// verify checks that no read is wrong, and that only those of doubtful keys fail.
+func (h *corrupted) verify(t *rapid.T) {
+	keys, model := h.newest().Keys(h.pages), h.models[h.newest().Number]
+	check(t, keys.Prefetch(ctx, treetest.Keys()))
+	for _, key := range treetest.Keys() {
+		got, err := keys.Get(ctx, key)
+		if base.IsDamage(err) && h.doubtful[string(key)] {
+			continue
+		}
+		if want := model[string(key)]; err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("Get(%q) = %q, %v; want %q", key, got, err, want)
+		}
+	}
+	span := treetest.Span(t)
+	_, _, err := keys.Estimate(ctx, span)
+	check(t, err)
+	if err := model.Verify(ctx, keys, span); !base.IsDamage(err) {
+		check(t, err)
+	}
+}
+
+func (h *corrupted) putBack(t *rapid.T) {
+	for _, putBack := range slices.Backward(h.putBacks) {
+		check(t, putBack())
+	}
+	time.Sleep(time.Minute)
+	h.pages, h.doubtful = h.Pages(), map[string]bool{}
+}
+
+// Checkpoints go on whichever pages are corrupt. Once the objects are put back, every checkpoint
+// is whole, its accounts are right, and the quarantine empties itself.
+func TestCorruptPagesAgainstModel(t *testing.T) {
+	// Each history takes a fifth of a second. Ask for more than 100 of them with -rapid.checks.
+	if checks := flag.Lookup("rapid.checks"); checks.Value.String() == checks.DefValue {
+		check(t, checks.Value.Set("25"))
+		defer checks.Value.Set(checks.DefValue)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			h := &corrupted{history: newHistory(), doubtful: map[string]bool{}}
+			h.sizes = checkpoint.Sizes{Shape: treetest.Shape(t), PackBytes: rapid.SampledFrom([]int{5000, 500, 0}).Draw(t, "packBytes")}
+			h.write(t, checkpoint.Input{Changes: treetest.Load(), Sizes: h.sizes})
+			for i := range 10 {
+				if i == 3 || i > 3 && rapid.IntRange(0, 3).Draw(t, "again") == 3 {
+					h.corrupt(t)
+				}
+				h.step(t)
+			}
+			h.putBack(t)
+			for range 5 {
+				if !h.newest().Quarantine.IsZero() {
+					h.step(t)
+				}
+			}
+			if q := h.newest().Quarantine; !q.IsZero() && len(h.putBacks) < 5 || q.IsZero() && !q.Tombstones.IsZero() {
+				t.Fatalf("the quarantine is still %+v", q)
+			}
+			for _, state := range []ledger.Checkpoint{h.states[rapid.IntRange(4, 11).Draw(t, "checked")], h.newest()} {
+				check(t, h.models[state.Number].Verify(ctx, state.Keys(h.pages), kv.Span{}))
+				_, err := checkpoint.Check(ctx, h.pages, state)
+				check(t, err)
+			}
+			h.collectAllBut(t, h.states[rapid.IntRange(1, 11).Draw(t, "keep")].Number)
+		})
+	})
+}

@@ -1,0 +1,74 @@
+package db
+
+import (
+	"context"
+	"fmt"
+	"sync"
+)
+
+// A checkpoint cannot go around every corrupt page: not one of the ledger, and not any before the
+// cluster version allows quarantine. The database is then stuck. Its memtables will not
+// drain until the object is put back, so nothing may wait for them. Its own commits are refused
+// instead of throttled, and the node stops counting its memory against other databases.
+
+// stuckShares is how many times CheckpointBytes a stuck database may fill before it refuses commits.
+const stuckShares = 2
+
+// stuckState says whether damage keeps a database from checkpointing.
+type stuckState struct {
+	mu    sync.Mutex
+	ctx   context.Context // ends, with the reason, when the database becomes stuck
+	stick context.CancelCauseFunc
+}
+
+func (s *stuckState) context() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx == nil {
+		s.ctx, s.stick = context.WithCancelCause(context.Background())
+	}
+	return s.ctx
+}
+
+// Stuck returns the damage that keeps the database from checkpointing, or nil.
+func (d *DB) Stuck() error { return context.Cause(d.stuck.context()) }
+
+// becomeStuck and becomeUnstuck are called only by the goroutine that checkpoints.
+func (d *DB) becomeStuck(damage error) {
+	if s, err := d.currentSnapshot(0); err == nil {
+		damage = s.explain(d.ctx, damage)
+		s.Close()
+	}
+	d.stuck.context()
+	d.stuck.stick(fmt.Errorf("checkpoints have stopped, and commits will too, until the object is put back: %w", damage))
+	d.room.setStuck(true)
+}
+
+func (d *DB) becomeUnstuck() {
+	if d.Stuck() == nil {
+		return
+	}
+	d.room.setStuck(false)
+	d.stuck.mu.Lock()
+	defer d.stuck.mu.Unlock()
+	d.stuck.ctx = nil
+}
+
+// setStuck takes the room's memory out of the node's count, or puts it back.
+func (r *room) setStuck(stuck bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	used := r.used.Load()
+	r.chargeLocked(-used)
+	r.stuck.Store(stuck)
+	r.chargeLocked(used)
+}
+
+// refuseIfStuck returns an error for a commit that a stuck database has no room for. One that
+// changes nothing is let through, since a restore needs it.
+func (d *DB) refuseIfStuck(bytes int64) error {
+	if d.room.stuck.Load() && bytes > 0 && d.room.used.Load() >= stuckShares*d.opts.CheckpointBytes {
+		return d.Stuck()
+	}
+	return nil
+}

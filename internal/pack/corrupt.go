@@ -1,0 +1,122 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// It takes seconds of retries to be sure that a page is corrupt, and half a minute to be
+// sure that a pack is missing. A negative cache makes that a one-time cost: later reads fail
+// at once. An operator may put the object back, so now and then one read tries it once more.
+
+const (
+	recheckInterval = 5 * time.Second
+	// maxCorruptPages bounds the negative cache. Pages beyond it only fail more slowly.
+	maxCorruptPages = 1 << 14
+)
+
+// negativeCache remembers the pages that could not be read. A missing pack is under a Pointer that has only its ID.
+type negativeCache struct {
+	mu       sync.Mutex
+	failures map[Pointer]*failure
+}
+
+type failure struct {
+	err       error
+	checkedAt time.Time
+}
+
+// remember records err if it says that the page at ptr is corrupt or missing.
+func (c *negativeCache) remember(ptr Pointer, err error) {
+	if !base.IsDamage(err) {
+		return
+	}
+	if errors.Is(err, objstore.ErrNotFound) {
+		ptr = Pointer{Pack: ptr.Pack}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failures == nil {
+		c.failures = make(map[Pointer]*failure)
+	}
+	if len(c.failures) < maxCorruptPages {
+		c.failures[ptr] = &failure{err, time.Now()}
+	}
+}
+
+func (c *negativeCache) findLocked(ptr Pointer) *failure {
+	if f := c.failures[Pointer{Pack: ptr.Pack}]; f != nil {
+		return f
+	}
+	return c.failures[ptr]
+}
+
+func (c *negativeCache) has(ptr Pointer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.findLocked(ptr) != nil
+}
+
+// lookup returns why a page could not be read, or nil, and whether it is the caller's turn to try again.
+func (c *negativeCache) lookup(ptr Pointer) (recheck bool, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.findLocked(ptr)
+	if f == nil {
+		return false, nil
+	}
+	if time.Since(f.checkedAt) < recheckInterval {
+		return false, f.err
+	}
+	f.checkedAt = time.Now()
+	return true, f.err
+}
+
+func (c *negativeCache) forget(ptr Pointer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.failures, ptr)
+}
+
+// fetch reads one page's block from the store.
+func (s *Store) fetch(ctx context.Context, ptr Pointer) ([]byte, error) {
+	name, part := s.lineage.Pack(ptr.Pack), objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
+	recheck, known := s.corrupt.lookup(ptr)
+	if known == nil {
+		block, err := s.client.Read(ctx, name, part, ptr.check)
+		s.corrupt.remember(ptr, err)
+		return block, err
+	}
+	if !recheck {
+		return nil, known
+	}
+	block, err := s.client.Peek(ctx, name, part, nil)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil, known
+	} else if err != nil {
+		return nil, err
+	}
+	s.corrupt.forget(Pointer{Pack: ptr.Pack})
+	if err := ptr.check(block); err != nil {
+		return nil, s.Damaged(ptr, err)
+	}
+	s.corrupt.forget(ptr)
+	return block, nil
+}
+
+// CorruptPacks returns, oldest first, the packs in which a page has been found corrupt or missing.
+func (s *Store) CorruptPacks() (packs []base.ObjectID) {
+	s.corrupt.mu.Lock()
+	defer s.corrupt.mu.Unlock()
+	for ptr := range s.corrupt.failures {
+		packs = append(packs, ptr.Pack)
+	}
+	slices.SortFunc(packs, base.ObjectID.Compare)
+	return slices.Compact(packs)
+}

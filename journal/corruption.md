@@ -1,0 +1,42 @@
+# Going on with a corrupt page
+
+## The problem
+One flipped bit in a leaf of a secondary index stopped a whole database. Entries of an index are written without a
+read, so commits succeeded, but the checkpoint had to read the leaf to rewrite it, and was retried for ever. The
+memtables filled, and then DROP INDEX could not commit, and nor could the empty commit that a restore needs. A branch
+replayed the same log into as much memory again, and the two together had all of the node's.
+
+## Options
+None of the first four was built; they were ruled out by reading the code.
+
+- **Let the writes wait in the parent's delta pages for good.** It needs no new format, and was the first choice. But a node
+  has at most 256 delta pages, and four bytes of marks for each write. A delta page can hold neither a blob reference nor a
+  cleared span, and clearing is the cure. The root has no parent, and a corrupt delta page blocks its own node.
+- **Replace the page by pointers that always fail**, between new leaves for the keys written since. Also no new format, but
+  it cannot be undone. A store that says 404 for a minute would then have destroyed data.
+- **Refuse writes to the range.** Those already acknowledged still need a home, and the log cannot be it for ever.
+- **Leave the page in the tree, and put the writes in a second tree on top.** A rebuilt index may fall in the corrupt
+  page's range, and would then live in that second tree, at any size.
+- **Take the subtree out, and keep it underneath.** Chosen. The main tree is healthy at once, and all of its code stays as
+  it was. Only deletions in the range need another home, a tree of tombstones. A read looks underneath only if the main tree lacks the key.
+
+It is a new format, so it waits for the upgrade to be finalised. Before that, and for a page of the ledger, a database is only
+kept from harming others. Going around a ledger page would mean skipping changes to reference counts; were the page to come back, a blob could be deleted while in use.
+
+A subtree that is cleared while its top page is corrupt is leaked: the ledger goes on counting what was below it.
+
+## What went wrong on the way
+- **Cleared keys became unreadable again.** An empty subtree is removed, and its range goes to a neighbour. With a whole
+  pack missing the neighbour is corrupt too, so a truncated table broke again at the next checkpoint. The model test found this
+  in its 24th history. While corruption is known, an emptied range now keeps a leaf with a placeholder.
+- **A new index can be born corrupt.** Its keys may fall in the range of the page that is lost, and the engine cannot know
+  that the page had none. A new ID is now probed with one read, and its range is cleared if that fails.
+- **The cure needed the corrupt page.** The newest index lies next to the counters, and DROP INDEX takes an ID from one of them.
+  So pages are now cut where one index ends and the next begins. A small table costs a leaf for each index, where it used to share one.
+- **Nobody was told of a missing object.** A statement gives up on the store after 30 s, and a read needs a little longer to
+  be sure of a 404, so every client got "safe to retry". An abandoned read now leaves its count for the next.
+
+## Tests
+`checkpoint` TestCorruptPagesAgainstModel corrupts random pages of random trees, and compares every read with a map.
+It passed 3,000 histories. `db` TestCorruptionStaysWhereItIs and `storage` TestCorruptIndexCanBeRebuilt take each kind of page in turn.
+The simulation has no such fault: it treats any damage as a failure, which is how it catches wrong deletions, and we did not want to blunt that.
