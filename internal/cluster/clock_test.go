@@ -59,6 +59,7 @@ func (r *rig) expectReady(node string, code int, metric string) {
 func TestANodeWhoseClockJumpsGoesByTheStores(t *testing.T) {
 	r, clocks := newTimedRig(t)
 	c := r.dial("timed", "root@/d")
+	time.Sleep(clock.MaxError) // NOW() may be that far behind, and the table must exist by then
 	for i, offset := range []time.Duration{5 * time.Hour, -30 * 24 * time.Hour} {
 		clocks.machine.Set(offset, 0)
 		earliest := time.Now().Add(-clock.MaxError)
