@@ -36,6 +36,11 @@ seal needs 31 failures in a row to show.
    checkpoints matter most. The gets now run in parallel: 523 round trips became 80 in
    `TestAccountsAreReadInParallelThroughASmallCache`. Our first guess, that the auditor was reading blobs one
    by one and the test was at fault, was wrong: its read took 1.3 seconds.
+3. **A claim could lose for minutes to a live writer** (seed 5011, in a few runs of a hundred). That writer made four
+   manifests a second. The claimant looked for the newest one step at a time, doubling its step after each find, and so
+   spent seconds on each try. It now asks for the next eight at once. In `TestClaimOvertakesABusyWriter` a claim took 21.6 s
+   at the median and 289 s at most, and now takes 1.2 s and 7.4 s. Against a quiet writer on a hostile store the median
+   stayed at 0.68 s, and the slowest of 500 went from 10.3 to 11.7 s. It is still a race, with no bound but chance.
 
 No seed has lost a commit or given a wrong answer: not in 10,000 of the first version, nor in 30,000 after
 standbys and floods were added. The first 20,000 of those had 3.0 million acknowledged commits, 117,000

@@ -73,8 +73,8 @@ func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous 
 		}
 		// Looking ahead risks caching a 404 for a name about to be created, so it
 		// is done only when the listing has turned out to be well behind.
-		if err == nil && lost%2 == 1 {
-			previous, err = After(ctx, store, previous)
+		if err == nil && lost > 0 {
+			previous, err = catchUp(ctx, store, previous)
 		}
 	}
 	return nil, err

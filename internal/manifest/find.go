@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/layout"
@@ -32,6 +33,60 @@ func After(ctx context.Context, store *objstore.Client, m *Manifest) (*Manifest,
 			step /= 2
 		default:
 			return nil, err
+		}
+	}
+	return m, nil
+}
+
+// lookAhead is how many manifests catchUp asks for at once.
+const lookAhead = 8
+
+// catchUp is After for a claimant, who must get ahead of a writer that may still be making
+// manifests. After takes a round trip for each of its last steps, in which that writer moves
+// on. So this goes by doubling steps only while it is far behind.
+func catchUp(ctx context.Context, store *objstore.Client, m *Manifest) (*Manifest, error) {
+	for {
+		newest, err := peekNext(ctx, store, m)
+		if err != nil || newest.Number < m.Number+lookAhead {
+			return newest, err
+		}
+		for step := uint64(lookAhead); err == nil; step *= 2 {
+			m = newest
+			newest, err = Peek(ctx, store, m.DB, m.Number+step)
+		}
+		if !errors.Is(err, objstore.ErrNotFound) {
+			return nil, err
+		}
+	}
+}
+
+// peekNext asks for the lookAhead manifests after m. It returns as soon as it has the last of
+// them, or one whose successor was not found, which may be m itself.
+func peekNext(ctx context.Context, store *objstore.Client, m *Manifest) (*Manifest, error) {
+	type look struct {
+		number uint64
+		found  *Manifest
+		err    error
+	}
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	lookCtx, stop := context.WithCancel(ctx)
+	defer stop()
+	looks, db, last := make(chan look, lookAhead), m.DB, m.Number+lookAhead
+	for number := m.Number + 1; number <= last; number++ {
+		looking.Go(func() {
+			found, err := Peek(lookCtx, store, db, number)
+			looks <- look{number, found, err}
+		})
+	}
+	for missing := map[uint64]bool{}; m.Number < last && !missing[m.Number+1]; {
+		switch l := <-looks; {
+		case errors.Is(l.err, objstore.ErrNotFound):
+			missing[l.number] = true
+		case l.err != nil:
+			return nil, l.err
+		case l.number > m.Number:
+			m = l.found
 		}
 	}
 	return m, nil
