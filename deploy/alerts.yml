@@ -130,6 +130,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is near its --max-connections"
 
+      - alert: VarveAccountSuspended
+        expr: max(varve_suspended_accounts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An account is held off, because nodes died while running its statements"
+
+      - alert: VarveLoginsFailing
+        expr: rate(varve_login_failures_total[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps being sent wrong passwords"
+
       - alert: VarveCollectorFailing
         expr: increase(varve_collection_failures_total[30m]) > 0
         for: 2h

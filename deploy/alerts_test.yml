@@ -13,6 +13,8 @@ tests:
       - {series: 'varve_store_throttles_total{job="varve",instance="a"}', values: 0+60x200}
       - {series: 'process_resident_memory_bytes{job="varve",instance="a"}', values: 9x200}
       - {series: 'varve_memory_limit_bytes{job="varve",instance="a"}', values: 8x200}
+      - {series: 'varve_suspended_accounts{job="varve",instance="a"}', values: 0x30 1x170}
+      - {series: 'varve_login_failures_total{job="varve",instance="a"}', values: 0x30 0+60x170}
       - {series: 'varve_connections{job="varve",instance="a"}', values: 19x200}
       - {series: 'varve_connections_limit{job="varve",instance="a"}', values: 20x200}
       - {series: 'varve_commit_failures_total{job="varve",instance="idle",outcome="unknown"}', values: 0x5 500x200}
@@ -35,6 +37,8 @@ tests:
           - {labels: '{alertname="VarveStoreUnreachable"}', value: 1}
           - {labels: '{alertname="VarveStoreThrottling"}', value: 1}
           - {labels: '{alertname="VarveMemoryHigh"}', value: 1}
+          - {labels: '{alertname="VarveAccountSuspended"}', value: 1}
+          - {labels: '{alertname="VarveLoginsFailing"}', value: 1}
           - {labels: '{alertname="VarveConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="VarveCacheMissing"}', value: 1}
           - {labels: '{alertname="VarveCommitsSlow"}', value: 1}

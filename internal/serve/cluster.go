@@ -48,6 +48,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg node.Config) error {
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System
 		p.onClose(p.cluster.Close)
+		p.startSuspension()
 	}
 	return err
 }
@@ -69,7 +70,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 		return session.Cluster{}
 	}
 	limits := remote.Limits{Visits: p.cfg.MaxConnections, OrderBytes: shares.packets}
-	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits, Suspension: p.suspensions}
 }
 
 // status describes a node that serves alone as a cluster of one.

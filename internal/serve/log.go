@@ -50,11 +50,11 @@ func (n naming) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // queries are the commands that change nothing, and are polled.
-var queries = []string{"status", "nodes", "owners", "history", "restore_progress", "upgrade_plan"}
+var queries = []string{"status", "nodes", "owners", "suspensions", "history", "restore_progress", "upgrade_plan"}
 
 // commands returns every administrative procedure. Those that change anything leave a line in the log.
 func (p *Process) commands() map[string]session.Command {
-	commands := p.addOperatorCommands(p.addClusterCommands(historyCommands(p.steward)))
+	commands := p.addOperatorCommands(p.addSuspensionCommands(p.addClusterCommands(historyCommands(p.steward))))
 	p.addUpgradeCommands(commands)
 	for name, command := range commands {
 		if run := command.Run; !slices.Contains(queries, name) {

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/manifest"
@@ -70,17 +71,18 @@ type Config struct {
 type Process struct {
 	MySQLAddr, HTTPAddr net.Addr
 
-	cfg     Config
-	store   *objstore.Client
-	cache   *cache.Cache
-	node    *node.Node
-	cluster *cluster.Cluster // nil if it serves alone
-	host    host             // the cluster, or else the node
-	system  *system.Cache
-	steward *steward.Steward
-	engine  *session.Engine
-	server  *server.Server
-	logins  *account.Throttle // for MySQL clients and the status page alike
+	cfg         Config
+	store       *objstore.Client
+	cache       *cache.Cache
+	node        *node.Node
+	cluster     *cluster.Cluster    // nil if it serves alone
+	suspensions *suspension.Monitor // likewise
+	host        host                // the cluster, or else the node
+	system      *system.Cache
+	steward     *steward.Steward
+	engine      *session.Engine
+	server      *server.Server
+	logins      *account.Throttle // for MySQL clients and the status page alike
 
 	storeID    string // the nonce of the system database's first manifest
 	cacheBytes int64  // what the larger of its caches can hold

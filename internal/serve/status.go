@@ -24,7 +24,7 @@ const askReport = peer.Method[struct{}, status.Report]("report")
 
 func (p *Process) startStatus() {
 	p.gatherer = &status.Gatherer{Sources: status.Sources{
-		Cluster: p.status, Ask: p.ask, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
+		Cluster: p.status, Ask: p.ask, Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
 		Windows: func(ctx context.Context) ([]steward.Window, error) { return p.steward.Windows(ctx, "") },
 	}}
 	if p.cluster != nil {

@@ -46,6 +46,8 @@ type Sources struct {
 	Ask     func(context.Context, peer.ID) (Report, error)
 	System  *system.Cache
 	Windows func(context.Context) ([]steward.Window, error)
+	// Notices, if it is not nil, returns warnings that are about the cluster and not one node.
+	Notices func() []string
 	// Pace is that of databases that have none of their own.
 	Pace int
 }
@@ -76,6 +78,9 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	reports := g.askAll(ctx, members)
 	reader.Wait()
 
+	if g.Notices != nil {
+		s.Warnings = append(s.Warnings, g.Notices()...)
+	}
 	var timeline monitor.Timeline
 	for _, n := range members.Nodes {
 		r, answered := reports[n.ID]

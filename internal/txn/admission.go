@@ -170,6 +170,10 @@ func (t *Txn) needsAdmission() bool {
 
 // awaitAdmission waits for a ticket, or else for LockTimeout. The transaction holds no lock.
 func (t *Txn) awaitAdmission(ctx context.Context) error {
+	if queues := t.opts.Queues; queues != nil {
+		queues.StallBegan()
+		defer queues.StallEnded()
+	}
 	patience, began := ctx, time.Now()
 	if t.opts.LockTimeout > 0 {
 		var cancel context.CancelFunc

@@ -169,6 +169,10 @@ func (t *Txn) acquireOrDefer(ctx context.Context, r lock.Request) error {
 }
 
 func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
+	if queues := t.opts.Queues; queues != nil {
+		queues.StallBegan()
+		defer queues.StallEnded()
+	}
 	r.Timeout, r.Tangled = t.opts.LockTimeout, func() { t.complain(tangleTrouble) }
 	acquire := t.locks.Acquire
 	if t.locks.Count() == 0 && !r.NoWait {

@@ -73,6 +73,8 @@ type Options struct {
 	StoreTimeout time.Duration
 	// Stalls, if it is not nil, hears when the transaction waits for the store.
 	Stalls base.StallObserver
+	// Queues, if it is not nil, hears when the transaction waits for a lock or for admission.
+	Queues base.StallObserver
 	// Afford, if it is not nil, is told HeldBytes after each Put. Its error is
 	// Put's, and the write stays until it is rolled back.
 	Afford func(ctx context.Context, bytes int64) error

@@ -13,6 +13,8 @@ const (
 	StoredSettings
 	// Quarantine lets a checkpoint go around a corrupt page, and record the subtree that it set aside.
 	Quarantine
+	// Suspension adds the peer service by which nodes report suspect statements. It stores nothing.
+	Suspension
 
 	end
 )
@@ -21,6 +23,7 @@ var features = [end]Feature{
 	Initial:        {Release: "0.1.0", Summary: "the first formats"},
 	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
 	Quarantine:     {Release: "0.2.0", Summary: "checkpoints that go on when a page is corrupt"},
+	Suspension:     {Release: "0.2.0", Summary: "suspension of accounts whose statements end nodes (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -170,10 +170,13 @@ func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 		}
 		text, _ = value.(string)
 	}
-	if err := s.affordParsing(ctx, text); err != nil {
+	var st *statement.Statement
+	err := s.parsing(text, func() (err error) {
+		if err = s.affordParsing(ctx, text); err == nil {
+			st, err = statement.Prepare(text, s.ParserOptions())
+		}
 		return err
-	}
-	st, err := statement.Prepare(text, s.ParserOptions())
+	})
 	if err != nil {
 		return err
 	}

@@ -156,7 +156,7 @@ func (s *Session) withhold(err error) error {
 func isFleeting(err error) bool {
 	switch sqlerr.Translate(err).Num {
 	case sqlerr.Interrupted.Number, sqlerr.LockTimeout.Number, sqlerr.Locked.Number, sqlerr.Internal.Number,
-		sqlerr.OutOfMemory.Number:
+		sqlerr.OutOfMemory.Number, sqlerr.Suspended.Number:
 		return true
 	}
 	return false
@@ -164,6 +164,11 @@ func isFleeting(err error) bool {
 
 // step runs the request in s.run. If it fails, it leaves no write behind.
 func (s *Session) step(ctx context.Context, out *output) (err error) {
+	st := s.run.request.statement
+	if err := s.beginWork(st); err != nil {
+		return err
+	}
+	defer func() { s.endWork(st, err) }()
 	if s.tx.home != nil {
 		s.tx.home.Refresh()
 	}

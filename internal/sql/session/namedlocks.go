@@ -68,6 +68,8 @@ func (s *Session) getLock(ctx *sql.Context, name lockName, seconds float64) (any
 	}
 	timeout := time.After(time.Duration(seconds * float64(time.Second)))
 	defer s.engine.namedLocks.endWait(s.conn.ID)
+	s.tracker.StallBegan()
+	defer s.tracker.StallEnded()
 	for s.heldLocks[name] == 0 {
 		other := s.engine.namedLocks.take(name, s.conn.ID)
 		if other == nil {

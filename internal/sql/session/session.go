@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -66,6 +67,7 @@ type Session struct {
 	away     away
 	changes  changes
 	locking  locking
+	tracker  *suspension.Tracker
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -94,6 +96,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 		sql.WithServices(sql.Services{LoadInfile: conn.ReadFile}))
 	s.adoptCollation(conn.Collation)
 	s.loadSettings()
+	s.startTracking()
 	e.sessions.Store(conn.ID, s)
 	return s
 }
@@ -103,6 +106,7 @@ func (s *Session) Close() {
 	s.abort()
 	s.comeHome()
 	s.seat.Close()
+	s.tracker.Close()
 	s.releaseAllLocks()
 	s.watchNamedLocks()
 	s.memory.Close()
@@ -128,6 +132,14 @@ func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.pa
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
+	err = s.parsing(text, func() (err error) {
+		st, args, rest, err = s.parse(text, several)
+		return err
+	})
+	return st, args, rest, err
+}
+
+func (s *Session) parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
 	if st, args = s.templates.Match(text, s.ParserOptions()); st != nil {
 		return st, args, "", nil
 	}
@@ -146,11 +158,14 @@ func (s *Session) Parse(text string, several bool) (st *statement.Statement, arg
 }
 
 // Prepare parses a statement that may have placeholders.
-func (s *Session) Prepare(text string) (*statement.Statement, error) {
-	if err := s.affordParsing(s.process.life, text); err != nil {
-		return nil, err
-	}
-	return s.templates.Prepare(text, s.ParserOptions())
+func (s *Session) Prepare(text string) (st *statement.Statement, err error) {
+	err = s.parsing(text, func() (err error) {
+		if err = s.affordParsing(s.process.life, text); err == nil {
+			st, err = s.templates.Prepare(text, s.ParserOptions())
+		}
+		return err
+	})
+	return st, err
 }
 
 // Query runs one statement and returns all its rows.
@@ -204,7 +219,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		return nil, err
 	}
 	before := s.lastCommit
-	result, err := s.route(ctx, req, stream)
+	result, err := s.route(ctx, req, s.asWait(stream))
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}

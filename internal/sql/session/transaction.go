@@ -99,7 +99,8 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		Wary:         s.replayFailed,
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
-		Stalls:       s.seat,
+		Stalls:       (*storeWaits)(s),
+		Queues:       s.tracker,
 		Afford:       s.onWrites,
 	})
 	return &leg{Txn: t, database: d, origin: t.Savepoint()}
@@ -207,6 +208,8 @@ func (tx *transaction) releaseSavepoint(name string) error {
 // client. Inside a read-write transaction that needs only the lease: its reads
 // are provisional until it ends.
 func (s *Session) confirm(ctx context.Context) error {
+	s.tracker.StallBegan()
+	defer s.tracker.StallEnded()
 	for _, guest := range s.tx.guests {
 		confirm := guest.Confirm // nothing later will
 		if s.run.request.describe {
@@ -240,7 +243,9 @@ func (s *Session) tryCommit() error {
 			return err
 		}
 	}
+	s.tracker.StallBegan() // a procedure may commit in the middle of its statement
 	commit, err := s.tx.home.Commit(s.process.life)
+	s.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		s.lastCommit, s.replayFailed = commit, false
 		s.engine.commits.Add(1)

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -20,6 +21,8 @@ type Cluster struct {
 	Peers  *peer.Network
 	Roster Roster
 	Limits remote.Limits
+	// Suspension may be nil.
+	Suspension *suspension.Monitor
 }
 
 // Roster gives each node a number, which goes in the IDs of its connections.
@@ -98,7 +101,9 @@ func (s *Session) Obey(order *remote.Order, stream func(*sqltypes.Result) error)
 // open returns a database for the planner. If that is elsewhere the statement goes
 // there, unless it has come here for another, or its transaction belongs here.
 func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error) {
+	s.tracker.StallBegan() // it may wait for a takeover
 	d, err := s.engine.catalog.Open(ctx, name)
+	s.tracker.Resume()
 	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
 	if !moved {
 		return d, err
@@ -131,6 +136,8 @@ func (s *Session) look(ctx *sql.Context, name string) (d *storage.Database, err 
 	if d := run.standIns[system.Fold(name)]; d != nil {
 		return d, nil
 	}
+	s.tracker.StallBegan()
+	defer s.tracker.StallEnded()
 	entry, err := s.engine.catalog.Find(ctx, name)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ var (
 	TooLarge       = Code{50005, "54000"}
 	TwoDatabases   = Code{50006, "0A000"}
 	Damaged        = Code{50007, "HY000"}
+	Suspended      = Code{50020, "HY000"}
 )
 
 // These mean what they mean in MySQL.

@@ -1,0 +1,118 @@
+package suspension
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/peer/peertest"
+)
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+type members struct {
+	mu  sync.Mutex
+	ids []peer.ID
+}
+
+func (all *members) list() []peer.ID {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Clone(all.ids)
+}
+
+func (all *members) join(t *testing.T) *Monitor {
+	peers := peertest.Listen(t)
+	all.mu.Lock()
+	all.ids = append(all.ids, peers.Self())
+	all.mu.Unlock()
+	m := Start(Config{Peers: peers, Members: all.list, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(m.Close)
+	return m
+}
+
+// hangUp has a witness lose a node whose last report named one suspect.
+func hangUp(t *testing.T, from *peer.Network, witness *Monitor, leaving bool) {
+	conn, err := from.Dial(t.Context(), witness.cfg.Peers.Self(), service)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SendJSON(report{Seq: 1, Suspects: []suspect{{Account: "u@%", Shape: "select ?"}}, Leaving: leaving})
+	conn.ReceiveJSON(&report{})
+}
+
+func (m *Monitor) recordOf(node peer.ID) (record, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, ok := m.ledger[node]
+	return r, ok
+}
+
+func TestHoldsAndReleasesReachEveryNode(t *testing.T) {
+	var all members
+	var nodes []*Monitor
+	for range 12 {
+		nodes = append(nodes, all.join(t))
+	}
+	everyNodeHolds := func(n int) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(nodes, func(m *Monitor) bool { return len(m.Holds()) != n })
+		}
+	}
+	var interrupted atomic.Bool
+	running := nodes[5].NewTracker("u@%", func(*Hold) { interrupted.Store(true) })
+	running.Begin(Running, "select 1")
+	running.StallBegan()
+
+	hangUp(t, peertest.Listen(t), nodes[0], false)
+	time.Sleep(500 * time.Millisecond) // far more than the two deaths' times can shift in transit
+	hangUp(t, peertest.Listen(t), nodes[7], false)
+	eventually(t, "every node holds the account off", everyNodeHolds(1))
+	eventually(t, "its running statement is interrupted", interrupted.Load)
+	nodes = append(nodes, all.join(t))
+	eventually(t, "a new node does too", everyNodeHolds(1))
+	if nodes[3].NewTracker("u@%", nil).Begin(Running, "select 2") == nil {
+		t.Error("a statement began")
+	}
+	nodes[9].Release("u")
+	eventually(t, "every node has released it", everyNodeHolds(0))
+}
+
+func TestOnlyARealDeathLeavesAMark(t *testing.T) {
+	var all members
+	witness, alive, stopping := all.join(t), all.join(t), peertest.Listen(t)
+	hangUp(t, stopping, witness, true)
+	hangUp(t, alive.cfg.Peers, witness, false)
+	eventually(t, "the node has refuted its death", func() bool {
+		r, known := witness.recordOf(alive.cfg.Peers.Self())
+		return known && !r.Dead
+	})
+	if _, known := witness.recordOf(stopping.Self()); known {
+		t.Error("a node that said that it was leaving is on record")
+	}
+}
+
+func TestEveryNodeIsWitnessed(t *testing.T) {
+	for size, want := range map[int]int{1: 0, 2: 1, 3: 2, 5: 4, 1000: 11} {
+		var ring []peer.ID
+		for i := range size {
+			ring = append(ring, peer.ID(fmt.Sprint(i)))
+		}
+		if got := witnessesOf(ring[0], ring); len(got) != want || slices.Contains(got, ring[0]) {
+			t.Errorf("of %d nodes: %v", size, got)
+		}
+	}
+}

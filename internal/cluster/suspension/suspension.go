@@ -1,0 +1,208 @@
+// Package suspension holds off an account whose statements keep ending nodes.
+//
+// A node that dies cannot say why, and a client that was connected to it will try the same
+// statement on the next. So each node keeps telling a few others, its witnesses, which of
+// its statements are suspect (tracker.go). A witness that loses the node records its last
+// report as a death, and deaths spread by gossip (gossip.go). Every node then applies
+// the same rule to the same ledger of deaths (ledger.go).
+//
+// Nothing here is needed for safety, and nothing is stored: the ledger lasts while any node
+// does. The invariants are that a node which is alive refutes its own death, so a
+// pause or a partition leaves no mark, and that a statement waits at most announceLimit
+// for a witness.
+package suspension
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/peer"
+)
+
+const (
+	// tick is how often running statements are sampled, and so the unit of their work.
+	tick = 50 * time.Millisecond
+	// announceLimit is how long a statement waits for a witness to hear that it is starting.
+	announceLimit = 100 * time.Millisecond
+	// spreadLimit is how long a start or a release waits to exchange ledgers with every witness.
+	spreadLimit = time.Second
+)
+
+// Hold is an account that is held off. It is also the error that its statements get.
+type Hold struct {
+	Account   string    // USER@HOST
+	Nodes     []string  // the addresses of those that died, in order
+	Statement string    // the shape of what it was running on the last of them
+	Since     time.Time // when that died
+}
+
+func (h *Hold) Error() string {
+	return fmt.Sprintf("account %s is suspended: nodes %s died one after another while running its statements, the last of which was: %s",
+		h.Account, strings.Join(h.Nodes, ", "), h.Statement)
+}
+
+// Config is what a Monitor needs.
+type Config struct {
+	Peers *peer.Network
+	// Members returns the nodes that take part, in any order, with or without this one.
+	Members func() []peer.ID
+	Logger  *slog.Logger
+}
+
+// Monitor is one node's part. A nil Monitor is that of a node in no cluster, and holds nobody off.
+type Monitor struct {
+	cfg      Config
+	trackers sync.Map // the set of *Tracker
+	usual    usualWork
+	verdict  atomic.Pointer[verdict] // stored under mu
+
+	running context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	// mu is taken after a Tracker's.
+	mu       sync.Mutex
+	suspects map[*Tracker]sighting
+	ledger   ledger
+	edition  uint64             // counts changes to the ledger
+	seq      uint64             // counts changes to the ledger or to the suspects
+	acked    map[peer.ID]uint64 // the seq that each connected witness has heard
+	changed  signal             // of seq
+	heard    signal             // of acked
+}
+
+// Start returns once this node has its witnesses' ledgers, or has waited for a second.
+func Start(cfg Config) *Monitor {
+	m := &Monitor{cfg: cfg, suspects: map[*Tracker]sighting{}, ledger: ledger{}, edition: 1, seq: 1, acked: map[peer.ID]uint64{}}
+	m.running, m.stop = context.WithCancel(context.Background())
+	m.verdict.Store(&verdict{})
+	cfg.Peers.Handle(service, m.witness)
+	witnesses := m.witnesses()
+	for _, witness := range witnesses {
+		m.acked[witness] = 0
+	}
+	m.workers.Go(func() { m.keepWitnesses(witnesses) })
+	m.workers.Go(m.sampleLoop)
+	m.awaitWitnesses(allWitnesses, spreadLimit)
+	return m
+}
+
+// Close tells the witnesses that this node is not dying. Call it when no statement is running.
+func (m *Monitor) Close() {
+	m.stop()
+	m.workers.Wait()
+}
+
+// Holds returns the accounts that are held off, in order.
+func (m *Monitor) Holds() (holds []*Hold) {
+	if m == nil {
+		return nil
+	}
+	held := m.verdict.Load().held
+	for _, account := range slices.Sorted(maps.Keys(held)) {
+		holds = append(holds, held[account])
+	}
+	return holds
+}
+
+// Release forgets the deaths so far that count against an account, given as USER@HOST
+// or as USER. It returns the accounts that had any.
+func (m *Monitor) Release(name string) (released []string) {
+	if m == nil {
+		return nil
+	}
+	m.editLedger(func(l ledger) bool {
+		released = l.release(name)
+		return len(released) > 0
+	})
+	m.awaitWitnesses(allWitnesses, spreadLimit)
+	return released
+}
+
+// editLedger applies an edit, which reports whether it changed anything, and judges the ledger anew.
+func (m *Monitor) editLedger(edit func(ledger) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !edit(m.ledger) {
+		return
+	}
+	m.edition++
+	m.advanceLocked()
+	if self := m.cfg.Peers.Self(); m.ledger[self].Dead {
+		m.ledger[self] = record{Node: self, Seq: m.seq, at: time.Now()}
+		m.advanceLocked() // so that every later report outranks the refutation
+	}
+	m.verdict.Store(m.ledger.judge(time.Now()))
+}
+
+func (m *Monitor) advanceLocked() {
+	m.seq++
+	m.changed.fire()
+}
+
+func (m *Monitor) sampleLoop() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	logged := &verdict{}
+	for {
+		select {
+		case <-m.running.Done():
+			return
+		case <-ticker.C:
+		}
+		m.editLedger(func(l ledger) bool { return l.expire(time.Now()) })
+		current := m.verdict.Load()
+		for t := range m.trackers.Range {
+			t.(*Tracker).sample(current)
+		}
+		m.logChanges(logged, current)
+		logged = current
+	}
+}
+
+func (m *Monitor) logChanges(before, after *verdict) {
+	if before == after {
+		return
+	}
+	log := m.cfg.Logger
+	for s := range after.strikes {
+		if !before.strikes[s] {
+			log.Warn("a node was lost while it ran an unusual statement", "lost", s.node.Address(), "account", s.account, "statement", s.shape)
+		}
+	}
+	for account, hold := range after.held {
+		if before.held[account] == nil {
+			log.Error("suspended an account, whose statements keep coinciding with the deaths of nodes", "account", account,
+				"lost", hold.Nodes, "statement", hold.Statement, "next", "find the cause in those nodes' logs, then run varve suspensions --release")
+		}
+	}
+	for account := range before.held {
+		if after.held[account] == nil {
+			log.Info("an account is no longer suspended", "account", account)
+		}
+	}
+}
+
+// signal wakes all who wait for something to change. Monitor.mu guards it.
+type signal struct{ next chan struct{} }
+
+func (s *signal) wait() <-chan struct{} {
+	if s.next == nil {
+		s.next = make(chan struct{})
+	}
+	return s.next
+}
+
+func (s *signal) fire() {
+	if s.next != nil {
+		close(s.next)
+		s.next = nil
+	}
+}

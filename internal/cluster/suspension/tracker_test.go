@@ -1,0 +1,71 @@
+package suspension
+
+import (
+	"testing"
+	"time"
+)
+
+// bench is a monitor with no network, whose ticks the test gives.
+type bench struct {
+	*Monitor
+	*Tracker
+}
+
+func newBench(v *verdict) bench {
+	m := &Monitor{suspects: map[*Tracker]sighting{}}
+	m.verdict.Store(v)
+	return bench{m, m.NewTracker("u@%", nil)}
+}
+
+// suspectAfter lets some ticks pass.
+func (b bench) suspectAfter(ticks int) bool {
+	for range ticks {
+		b.sample(b.verdict.Load())
+	}
+	return len(b.suspects) > 0
+}
+
+func TestOnlyUnusualWorkIsSuspect(t *testing.T) {
+	b := newBench(&verdict{})
+	b.Begin(Running, "select sum(v) from t where day = 1")
+	b.StallBegan()
+	if b.suspectAfter(100) {
+		t.Error("a statement that only waits is suspect")
+	}
+	b.StallEnded()
+	if b.suspectAfter(minTicks-1) || !b.suspectAfter(1) || !b.suspectAfter(10-minTicks) {
+		t.Errorf("the first of its shape is not suspect from %d ticks on", minTicks)
+	}
+	b.End(true)
+	if b.suspectAfter(0) {
+		t.Error("it is suspect after its end")
+	}
+	for range 2 { // the one that fails teaches nothing
+		b.Begin(Running, "select sum(v) from t where day = 2")
+		if b.suspectAfter(20) || !b.suspectAfter(1) {
+			t.Error("the next is not suspect from twice the usual work on")
+		}
+		b.End(false)
+	}
+}
+
+func TestAfterADeathAnUntriedStatementIsSuspectFromItsStart(t *testing.T) {
+	b := newBench(&verdict{waryUntil: time.Now().Add(time.Hour)})
+	b.Begin(Running, "select f(1)")
+	if !b.suspectAfter(0) {
+		t.Error("it was not announced")
+	}
+	b.StallBegan()
+	if b.suspectAfter(1) {
+		t.Error("it is suspect while it waits for a takeover")
+	}
+	b.Resume()
+	if !b.suspectAfter(0) {
+		t.Error("it was not announced again")
+	}
+	b.End(false)
+	b.Begin(Running, "select f(2)")
+	if b.suspectAfter(1) {
+		t.Error("a shape that the node has outlived is suspect")
+	}
+}

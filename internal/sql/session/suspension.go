@@ -1,0 +1,91 @@
+package session
+
+import (
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+)
+
+// A session tells its suspension.Tracker when it parses or runs a statement, and when that
+// statement is only waiting. An account that is held off can do neither, but it can still log
+// in, end its transaction and call commands, so a root that is suspended can release itself.
+
+// harmlessTextBytes is the length up to which a statement is parsed without being tracked.
+const harmlessTextBytes = 1 << 10
+
+func (s *Session) startTracking() {
+	account := s.process.client.User + "@" + s.process.client.Address
+	s.tracker = s.engine.cluster.Suspension.NewTracker(account, func(hold *suspension.Hold) { s.interrupt(suspended(hold)) })
+}
+
+func suspended(hold *suspension.Hold) error {
+	return sqlerr.Suspended.New("Not run: %v. An administrator can release it with varve suspensions --release", hold)
+}
+
+// parsing calls parse, which parses text, unless the account is held off.
+func (s *Session) parsing(text string, parse func() error) (err error) {
+	if len(text) <= harmlessTextBytes {
+		return parse()
+	}
+	if hold := s.tracker.Begin(suspension.Parsing, text); hold != nil {
+		return suspended(hold)
+	}
+	defer func() { s.tracker.End(err == nil) }()
+	return parse()
+}
+
+// beginWork must be followed by endWork, unless it fails.
+func (s *Session) beginWork(st *statement.Statement) error {
+	if changesSystemDatabase(st) {
+		s.tracker.StallBegan()
+	}
+	if hold := s.tracker.Begin(suspension.Running, st.Text); hold != nil {
+		s.endWait(st)
+		return suspended(hold)
+	}
+	return nil
+}
+
+func (s *Session) endWork(st *statement.Statement, err error) {
+	s.tracker.End(err == nil)
+	s.endWait(st)
+}
+
+func (s *Session) endWait(st *statement.Statement) {
+	if changesSystemDatabase(st) {
+		s.tracker.StallEnded()
+	}
+}
+
+// changesSystemDatabase tells the statements that do little but wait for other nodes, longest when one has died.
+func changesSystemDatabase(st *statement.Statement) bool {
+	_, onDatabase := st.AST.(*sqlparser.DBDDL)
+	return onDatabase || st.Kind == statement.Account
+}
+
+// asWait returns a stream whose time, which is the client's, does not count as the statement's work.
+func (s *Session) asWait(stream func(*Result) error) func(*Result) error {
+	if stream == nil || s.tracker == nil {
+		return stream
+	}
+	return func(batch *Result) error {
+		s.tracker.StallBegan()
+		defer s.tracker.StallEnded()
+		return stream(batch)
+	}
+}
+
+// storeWaits is a session as a base.StallObserver.
+type storeWaits Session
+
+func (w *storeWaits) StallBegan() {
+	w.seat.StallBegan()
+	w.tracker.StallBegan()
+}
+
+func (w *storeWaits) StallEnded() {
+	w.seat.StallEnded()
+	w.tracker.StallEnded()
+}

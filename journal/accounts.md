@@ -1,0 +1,45 @@
+# Logins, accounts and settings
+
+## Slowing a guesser without helping it
+
+With 32 connections, a client made 14,648 guesses at root's password in 10 s, and the node logged nothing.
+
+| option | why not |
+|---|---|
+| Lock the account after some failures | Anybody could lock root out. |
+| Block the address | Behind a load balancer, every client has the same one. |
+| Delay only the refusal | A guesser takes 10 ms of silence for a no, and hangs up. |
+| A queue that admits ten tries a second | It bounds guesses, but a flood fills the queue, and that is a lock-out again. |
+| **Delay every try under that name from that address, by up to 1 s** | Chosen. |
+
+The same client now makes 326 guesses, which leave 20 lines in the log. Meanwhile root logged in from the same address in
+1.004 s, and another account in 0.004 s. The rate still grows with the guesser's connections. When the guesser and root
+share an address, nothing can bound the one without being able to refuse the other.
+
+Reading the library's code for this showed something worse. `caching_sha2_password` writes the password into a buffer
+once for each of its bytes, so the 64 KiB that a stranger may send would take 4 GiB. Passwords are now limited to 256 bytes, as in MySQL.
+
+## What every node loads
+
+A limit for each account would let a tenant with `GRANT OPTION` use up a neighbour's, by granting it rubbish. One limit
+for the whole would let it block root. So grants are limited for each database, which is what the tenant controls, and
+the last quarter of the whole is kept for administrators. A change that adds nothing is never refused, so a store that is
+already over a limit can be cleaned up.
+
+Going through each clause found three statements that said OK and did something else:
+`REVOKE ALL, GRANT OPTION`, a `REVOKE` under a wider grant, and any statement that named a host which
+the user did not have.
+
+We refuse `MAX_USER_CONNECTIONS` and its kin instead of building them. They would have to be counted across nodes to mean
+what they say, and stored in a format that 0.1.0 would drop.
+
+## Variables
+
+There was a list of 14 variables to refuse, and whatever nobody had thought of was accepted. Now it is the other way
+round (`sql/setting/table.go`). Two could not simply be refused:
+
+- Dumps set `character_set_client` to `latin1` around each trigger that such a client made. So the variable is accepted, and
+  a statement that it would change, one that is not all ASCII, is refused.
+- Applications raise `cte_max_recursion_depth`, which is harmless to ignore. Only lowering it is refused.
+
+`max_join_size` is refused although `mysql --safe-updates` sets it. A guard that silently does nothing is the thing to avoid.

@@ -1,0 +1,83 @@
+package test
+
+import (
+	"database/sql"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/rig/rigtest"
+)
+
+func (c *cluster) connectAs(user string, m *member) *sql.DB {
+	db, err := sql.Open("mysql", user+"@tcp("+m.mysql+")/")
+	c.must(err)
+	c.t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func isSuspended(err error) bool {
+	refusal, ok := errors.AsType[*mysql.MySQLError](err)
+	return ok && refusal.Number == 50020
+}
+
+// The statement stands for one that runs its node out of memory: it works for a while, and then the
+// node is killed. Its client is connected to that very node, and tries the next one by itself. Sales go on
+// throughout under another account, and the audit at the end fails if they were held off too.
+func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		first, second, third := c.members[names[0]], c.members[names[1]], c.members[names[2]]
+		execute(t, rigtest.Connect(t, third.mysql, ""), "CREATE USER mallory, alice")
+		for _, m := range []*member{first, second} {
+			c.owners()
+			go c.connectAs("mallory", m).Exec("SELECT SLEEP(600), 'secret'")
+			root := rigtest.Connect(t, m.mysql, "")
+			c.await("the statement has run for a while", func() bool {
+				var seconds int
+				root.QueryRow("SELECT time FROM information_schema.processlist WHERE user = 'mallory' AND command = 'Query'").Scan(&seconds)
+				return seconds >= 2
+			})
+			m.Kill()
+			c.sales()
+			c.start(m.Name)
+		}
+
+		for _, m := range c.members { // two of which have heard of it only from the others
+			c.await(m.Name+" holds the account off", func() bool {
+				_, err := c.connectAs("mallory", m).Exec("SELECT 1")
+				return isSuspended(err)
+			})
+			execute(t, c.connectAs("alice", m), "SELECT 1")
+		}
+		status, err := c.varve(first.Name, "status")
+		c.must(err)
+		listed, err := c.varve(first.Name, "suspensions")
+		c.must(err)
+		response, err := http.Get("http://" + third.HTTP + "/metrics")
+		c.must(err)
+		defer response.Body.Close()
+		metrics, _ := io.ReadAll(response.Body)
+		log, _ := os.ReadFile(third.Log)
+		for want, text := range map[string][]byte{
+			"account mallory@% is suspended": status, "SELECT SLEEP(?": listed, "varve_suspended_accounts 1": metrics, "suspended an account": log,
+		} {
+			if !strings.Contains(string(text), want) || strings.Contains(string(text), "'secret'") {
+				t.Errorf("want %q, and no literal, in:\n%s", want, text)
+			}
+		}
+
+		_, err = c.varve(second.Name, "suspensions", "--release", "mallory")
+		c.must(err)
+		for _, m := range c.members {
+			c.await(m.Name+" has released the account", func() bool {
+				_, err := c.connectAs("mallory", m).Exec("SELECT 1")
+				return err == nil
+			})
+		}
+	})
+}
