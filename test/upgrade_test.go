@@ -1,9 +1,12 @@
 package test
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -76,6 +79,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		c.expectFailure(names[2], "upgrade", "--yes")
 		roll(thisBuild, names[2])
 		c.expectNewFeaturesOff()
+		c.checkStoreWith(*previous)
 
 		roll(*previous, names...)
 		c.checkStoreWith(*previous)
@@ -107,13 +111,28 @@ func (c *cluster) expectNewFeaturesOff() {
 	}
 }
 
+// checkStoreWith runs one build's varve check on each of the tellers' databases. With so short a
+// retention the collector may overtake it, so it also checks a branch of each, which holds still.
 func (c *cluster) checkStoreWith(build string) {
-	c.t.Helper()
 	c.rig.UseBuild("check", build)
-	for _, name := range names {
-		if out, err := c.rig.Command("check", "check", tellerDatabase(name), "--store", c.rig.StoreURL).CombinedOutput(); err != nil {
-			c.t.Errorf("varve check, of build %q: %v\n%s", build, err, out)
+	check := func(database string, mayBeOvertaken bool) {
+		out, err := c.rig.Command("check", "check", database, "--store", c.rig.StoreURL).CombinedOutput()
+		if mayBeOvertaken && strings.Contains(string(out), "the state being checked was collected") {
+			c.t.Logf("the check of %s was overtaken", database)
+		} else if err != nil {
+			c.t.Errorf("varve check %s, of build %q: %v\n%s", database, build, err, out[max(0, len(out)-2000):])
 		}
+	}
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	for _, name := range names {
+		source, branch := tellerDatabase(name), "checked_"+rand.Text()
+		out, err := c.varve(name, "branch", source, "--as", branch)
+		c.must(err)
+		var made struct{ ID string } // a listing may be too stale for the check to find it by name
+		c.must(json.Unmarshal(out, &made))
+		checks.Go(func() { check(source, true) })
+		checks.Go(func() { check(made.ID, false) })
 	}
 }
 
