@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/manifest"
@@ -26,6 +27,7 @@ import (
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/server"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -70,17 +72,18 @@ type Config struct {
 type Process struct {
 	MySQLAddr, HTTPAddr net.Addr
 
-	cfg     Config
-	store   *objstore.Client
-	cache   *cache.Cache
-	node    *node.Node
-	cluster *cluster.Cluster // nil if it serves alone
-	host    host             // the cluster, or else the node
-	system  *system.Cache
-	steward *steward.Steward
-	engine  *session.Engine
-	server  *server.Server
-	logins  *account.Throttle // for MySQL clients and the status page alike
+	cfg         Config
+	store       *objstore.Client
+	cache       *cache.Cache
+	node        *node.Node
+	cluster     *cluster.Cluster    // nil if it serves alone
+	suspensions *suspension.Monitor // likewise
+	host        host                // the cluster, or else the node
+	system      *system.Cache
+	steward     *steward.Steward
+	engine      *session.Engine
+	server      *server.Server
+	logins      *account.Throttle // for MySQL clients and the status page alike
 
 	storeID    string // the nonce of the system database's first manifest
 	cacheBytes int64  // what the larger of its caches can hold
@@ -105,6 +108,7 @@ type host interface {
 // that is not until the other has stopped; if the store is out, not until it is back.
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
+	cfg.Options.Sizes.Partition = catalog.Partition
 	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	p.logins = account.NewThrottle(p.cfg.Logger)

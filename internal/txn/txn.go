@@ -75,6 +75,8 @@ type Options struct {
 	Stalls base.StallObserver
 	// Failures, if it is not nil, hears of each read of a page or a blob that fails.
 	Failures FailureObserver
+	// Queues, if it is not nil, hears when the transaction waits for a lock or for admission.
+	Queues base.StallObserver
 	// Afford, if it is not nil, is told HeldBytes after each Put. Its error is
 	// Put's, and the write stays until it is rolled back.
 	Afford func(ctx context.Context, bytes int64) error

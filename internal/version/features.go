@@ -11,6 +11,10 @@ const (
 	Initial Cluster = iota + 1
 	// StoredSettings keeps the cluster's retention, and read-only modes, in the system database.
 	StoredSettings
+	// Quarantine lets a checkpoint go around a corrupt page, and record the subtree that it set aside.
+	Quarantine
+	// Suspension adds the peer service by which nodes report suspect statements. It stores nothing.
+	Suspension
 	// OwnPlanner evaluates expressions without go-mysql-server's planner, and lets a schema use what release 0.1.0 cannot read.
 	OwnPlanner
 
@@ -20,6 +24,8 @@ const (
 var features = [end]Feature{
 	Initial:        {Release: "0.1.0", Summary: "the first formats"},
 	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
+	Quarantine:     {Release: "0.2.0", Summary: "checkpoints that go on when a page is corrupt"},
+	Suspension:     {Release: "0.2.0", Summary: "suspension of accounts whose statements end nodes (already in force)"},
 	OwnPlanner:     {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
 }
 

@@ -26,7 +26,7 @@ func (s *Session) Past(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 		return nil, err
 	}
 	visit, err := s.engine.moments.Visit(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention),
-		txn.Options{Stalls: &s.reads, Failures: s})
+		txn.Options{Stalls: (*storeWaits)(s), Failures: s})
 	if err != nil {
 		return nil, err
 	}

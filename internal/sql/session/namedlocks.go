@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 const (
@@ -17,8 +18,9 @@ const (
 // namedLocks is the table behind GET_LOCK. go-mysql-server's keeps every name
 // that was ever locked, of any length.
 type namedLocks struct {
-	mu   sync.Mutex
-	held map[lockName]*namedLock
+	mu      sync.Mutex
+	held    map[lockName]*namedLock
+	awaited map[uint32]*namedLock // by the connection that waits
 }
 
 // lockName is private to a database, or one tenant could hold up another by using the same framework.
@@ -62,11 +64,17 @@ func (s *Session) getLock(ctx *sql.Context, name lockName, seconds float64) (any
 		seconds = math.MaxInt32
 	}
 	timeout := time.After(time.Duration(seconds * float64(time.Second)))
+	defer s.engine.namedLocks.endWait(s.conn.ID)
+	s.tracker.StallBegan()
+	defer s.tracker.StallEnded()
 	for s.heldLocks[name] == 0 {
 		other := s.engine.namedLocks.take(name, s.conn.ID)
 		if other == nil {
 			s.memory.Keep(namedLockBytes)
 			break
+		}
+		if seconds > 0 && !s.engine.namedLocks.beginWait(s.conn.ID, other) {
+			return nil, sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
 		}
 		select {
 		case <-other.released:

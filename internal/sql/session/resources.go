@@ -4,7 +4,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/exec"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -52,7 +51,6 @@ func (s *Session) Trips() int64 { return s.reads.trips.Load() }
 // A library function may turn the error into NULL, and IGNORE or a handler may pass over it, so
 // it is latched here, where reads happen, and step looks for it.
 type readObserver struct {
-	*fair.Seat
 	trips  atomic.Int64
 	failed atomic.Pointer[error] // the first of the running statement
 }
@@ -75,10 +73,4 @@ func (o *readObserver) overrule(err error) error {
 		return err
 	}
 	return failure
-}
-
-// StallBegan implements base.StallObserver.
-func (o *readObserver) StallBegan() {
-	o.trips.Add(1)
-	o.Seat.StallBegan()
 }

@@ -33,6 +33,7 @@ var (
 	TooLarge       = Code{50005, "54000"}
 	TwoDatabases   = Code{50006, "0A000"}
 	Damaged        = Code{50007, "HY000"}
+	Suspended      = Code{50020, "HY000"}
 )
 
 // These mean what they mean in MySQL.
@@ -83,6 +84,7 @@ var (
 	BadPasswordHash    = Code{1827, "HY000"}
 	TimedOut           = Code{3024, "HY000"}
 	BadLockName        = Code{3057, "42000"}
+	UserLockDeadlock   = Code{3058, "HY000"}
 	BadPath            = Code{3143, "42000"}
 	PathIsPlural       = Code{3149, "42000"}
 	PathIsRoot         = Code{3153, "42000"}
