@@ -222,7 +222,9 @@ func (s *Session) execute(q *query, env *expr.Env, yield func() error) error {
 	if err := s.enter(q, env); err != nil {
 		return err
 	}
-	return q.program.Run(env, yield)
+	err := q.program.Run(env, yield)
+	s.rowsRead += uint64(env.Examined)
+	return err
 }
 
 // enter makes the database whose rows a plan uses the home of the transaction.

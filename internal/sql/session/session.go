@@ -59,6 +59,7 @@ type Session struct {
 	named        map[string]*statement.Statement // from PREPARE
 	heldLocks    map[lockName]int32              // how often it has taken each named lock
 	counts       map[string]uint64               // added to its status variables
+	rowsRead     uint64
 	seat         *fair.Seat
 	lastOpened   *storage.Database // by the running statement
 

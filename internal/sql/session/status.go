@@ -2,6 +2,7 @@ package session
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -10,6 +11,9 @@ import (
 type lazyStatus struct{ sql.StatusVariableRegistry }
 
 func (lazyStatus) NewSessionMap() map[string]sql.StatusVarValue { return nil }
+
+// rowsRead counts the rows and index entries that a session's scans have yielded. The name is MariaDB's.
+var rowsRead = &sql.MySQLStatusVariable{Name: "Rows_read", Scope: sql.StatusVariableScope_Session, Type: types.Uint64, Default: uint64(0)}
 
 // IncrementStatusVariable implements sql.Session.
 func (s *Session) IncrementStatusVariable(_ *sql.Context, name string, by int) {
@@ -27,6 +31,7 @@ func (s *Session) GetAllStatusVariables(*sql.Context) map[string]sql.StatusVarVa
 			v.Increment(count)
 		}
 	}
+	all[rowsRead.Name] = &sql.ImmutableStatusVarValue{Var: rowsRead, Val: s.rowsRead}
 	return all
 }
 
