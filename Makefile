@@ -3,7 +3,7 @@ TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|LoadFromMariaDB)$$
 
-.PHONY: build release upgrade dev bench test clients faults conformance enginetest race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: build release upgrade dev bench test clients faults conformance enginetest plans race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -33,6 +33,10 @@ conformance: bin/versitygw
 
 bin/versitygw:
 	GOBIN=$(CURDIR)/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+# The quality of plans against MariaDB's: the rows that an application's statements examine, and the times of TPC-H's queries.
+plans:
+	$(GO_TEST) -count=1 -timeout 30m -v ./internal/sql/differential -run 'TestRowsExamined|TestTPCH' -workloads
 
 # go-mysql-server's own tests, and how many pass.
 enginetest:
