@@ -26,8 +26,8 @@ type access struct {
 type route struct {
 	paths []plan.Path
 	used  []*term // none if it reads the whole table
-	// exact says that the ranges hold all that the used terms say, which an OR's need not.
-	exact      bool
+	// enforced are those of the used terms that every row which it reads meets, if they are exact.
+	enforced   []*term
 	rows, cost float64
 }
 
@@ -36,6 +36,7 @@ func (o *optimizer) newAccess(scan *plan.Scan, conditions []expr.Expr) *access {
 	if o.may(accessPaths) {
 		a.terms = termsOf(scan, conditions)
 	}
+	o.effort += size(a.terms)
 	a.applyHints()
 	return a
 }
@@ -59,10 +60,7 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 	narrowing, _ := partition(routes, func(r route) bool { return len(r.used) > 0 })
 	var best choice
 	var narrows bool
-	for _, r := range routes {
-		if g.wantsOrder() && !a.orders(&r, g) {
-			continue
-		}
+	for _, r := range a.meeting(g, routes, rows) {
 		if c := a.choose(r, rows, g, narrowing); best.build == nil || c.cost < best.cost {
 			best, narrows = c, len(r.used) > 0
 		}
@@ -70,6 +68,24 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 	o.contested = o.contested || len(narrowing) > 1 || len(narrowing) == 1 && best.build != nil && !narrows
 	return best, best.build != nil
 }
+
+// meeting returns the routes that meet a goal, each in the direction that does.
+func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
+	for _, r := range routes {
+		if !g.wantsOrder() || a.orders(&r, g) {
+			all = append(all, r)
+		}
+	}
+	// To filter a whole index for a few rows is quick only if those are spread evenly, and the unfinished
+	// jobs of a queue, say, are all at one end. A range that has the order too makes no such bet.
+	const few = 0.1
+	if sure, _ := partition(all, route.narrows); len(sure) > 0 && g.limit > 0 && g.limit < few*rows {
+		return sure
+	}
+	return all
+}
+
+func (r route) narrows() bool { return !every(r.used, func(t *term) bool { return t.vague }) }
 
 func (a *access) applyHints() {
 	a.allowed = a.schema.Indexes
@@ -97,7 +113,7 @@ func (a *access) uniquePoint() (route, bool) {
 			if !a.covers(index) {
 				cost *= 2
 			}
-			return route{paths: []plan.Path{{Index: index, Ranges: []plan.Range{r}}}, used: used, exact: index.Exact, rows: 1, cost: cost}, true
+			return route{paths: []plan.Path{{Index: index, Ranges: []plan.Range{r}}}, used: used, enforced: enforcedBy(index, used), rows: 1, cost: cost}, true
 		}
 	}
 	return route{}, false
@@ -121,13 +137,18 @@ func (a *access) routes() []route {
 	ors, _ := partition(a.terms, func(t *term) bool { return t.arms != nil })
 	ors = ors[:min(len(ors), maxOrsTried)]
 	for _, index := range a.allowed {
-		if r, used := rangeOf(index, a.terms); len(used) > 0 || index != primary && len(index.Parts) > 0 && a.isStored() {
+		if r, used := rangeOf(index, a.terms); len(used) > 0 || index != primary && index.Exact {
 			routes = append(routes, a.newRoute(used, plan.Path{Index: index, Ranges: []plan.Range{r}}))
-			routes[len(routes)-1].exact = index.Exact
+			routes[len(routes)-1].enforced = enforcedBy(index, used)
 		}
 		for _, or := range ors {
-			if ranges, used := rangesOfOr(index, or.arms, a.terms); ranges != nil {
-				routes = append(routes, a.newRoute(append(used, or), plan.Path{Index: index, Ranges: ranges}))
+			if ranges, used := rangesOfOr(index, or, a.terms); ranges != nil {
+				enforced := enforcedBy(index, used)
+				if !slices.Contains(used, or) {
+					used = append(used, or)
+				}
+				routes = append(routes, a.newRoute(used, plan.Path{Index: index, Ranges: ranges}))
+				routes[len(routes)-1].enforced = enforced
 			}
 		}
 	}
@@ -139,9 +160,11 @@ func (a *access) routes() []route {
 	return routes
 }
 
-// isStored reports whether the table's indexes are real ones. Those of a virtual table only pass it values.
-func (a *access) isStored() bool {
-	return slices.ContainsFunc(a.schema.Indexes, func(index *plan.Index) bool { return index.Exact || len(index.Covered) > 0 })
+func enforcedBy(index *plan.Index, used []*term) []*term {
+	if !index.Exact {
+		return nil
+	}
+	return used
 }
 
 func (a *access) newRoute(used []*term, paths ...plan.Path) route {
@@ -157,9 +180,8 @@ func (a *access) newRoute(used []*term, paths ...plan.Path) route {
 			r.cost += a.readCost(a.table, a.schema.Indexes[0], rows, rows)
 		}
 	}
-	narrows := !every(used, func(t *term) bool { return t.vague })
 	switch {
-	case narrows:
+	case r.narrows():
 		// Where the statistics cannot tell routes apart, as on an empty table, the one that uses more conditions wins.
 		r.cost *= 1 + 1/float64(1+len(used))/4
 	case a.scan.Access.Mode != txn.Plain:
@@ -167,7 +189,7 @@ func (a *access) newRoute(used []*term, paths ...plan.Path) route {
 	default:
 		r.cost += wholeTableCost
 	}
-	if !narrows && paths[0].Index != a.schema.Indexes[0] {
+	if !r.narrows() && paths[0].Index != a.schema.Indexes[0] {
 		// People expect the rows of a small table in the order of its primary key.
 		r.cost += startCost
 	}
@@ -192,7 +214,7 @@ func (a *access) indexUnion(or *term) (route, bool) {
 	for _, arm := range or.arms {
 		var best route
 		for _, index := range a.allowed {
-			if ranges, _ := rangesOfOr(index, [][]*term{arm}, a.terms); ranges != nil {
+			if ranges, _ := rangesOfOr(index, &term{arms: [][]*term{arm}}, a.terms); ranges != nil {
 				if r := a.newRoute(arm, plan.Path{Index: index, Ranges: ranges}); best.paths == nil || r.cost < best.cost {
 					best = r
 				}
@@ -292,17 +314,9 @@ func (a *access) identifiesRows(index *plan.Index) bool {
 	return len(primary.Parts) > 0 && every(primary.Parts, func(part int) bool { return slices.Contains(index.Parts, part) })
 }
 
-// residual returns the conditions that a route leaves to be checked.
-func (a *access) residual(r route) []expr.Expr {
-	_, residual := partition(a.conditions, func(c expr.Expr) bool {
-		return r.exact && slices.ContainsFunc(r.used, func(t *term) bool { return t.exact && t.condition == c })
-	})
-	return residual
-}
-
 // choose makes a choice of a route, after which so many rows meet the conditions.
 func (a *access) choose(r route, rows float64, g goal, considered []route) choice {
-	residual := a.residual(r)
+	residual := unsettled(a.conditions, r.enforced)
 	share := atMost(rows, g.limit) / rows
 	read := max(r.rows*share, 1)
 	cost := max(r.cost*share, seekCost) + a.filterCost(residual, read)

@@ -177,10 +177,10 @@ func (b *block) separateTests() {
 	})
 }
 
-// canBound reports whether a condition compares a column with a subquery that does not depend on that column's unit.
+// canBound reports whether a condition compares an indexed column with a subquery that does not depend on that column's unit.
 func (b *block) canBound(c *condition, correlated units) bool {
 	return is[*expr.Comparison](c.Expr) && slices.ContainsFunc(c.Children(), func(side expr.Expr) bool {
-		return is[*expr.Column](side) && !b.unitsOf(plan.Reads(side)).within(correlated)
+		return b.originOf(side).isIndexed() && !b.unitsOf(plan.Reads(side)).within(correlated)
 	})
 }
 

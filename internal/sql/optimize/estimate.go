@@ -1,7 +1,6 @@
 package optimize
 
 import (
-	"math"
 	"reflect"
 	"slices"
 
@@ -23,6 +22,10 @@ type estimator struct {
 type origin struct {
 	table   *tableFacts
 	ordinal int
+}
+
+func (o origin) isIndexed() bool {
+	return o.table != nil && slices.ContainsFunc(o.table.table.Schema().Indexes, func(index *plan.Index) bool { return slices.Contains(index.Parts, o.ordinal) })
 }
 
 // fact is a number that the plan was chosen for, and the way to measure it again.
@@ -112,7 +115,7 @@ func keysIn(ranges ...plan.Range) (keys float64) {
 }
 
 // sampledKeys bounds the ranges, and the values of one list, that the statistics are asked about.
-const sampledKeys = 8
+const sampledKeys = 16
 
 func sample[T any](all []T) []T {
 	some := make([]T, min(len(all), sampledKeys))
@@ -251,7 +254,7 @@ func (e *estimator) groups(keys []*expr.Column, rows float64, conditions []expr.
 		if distinct := e.distinctValues(key); distinct > 0 {
 			groups *= distinct
 		} else {
-			groups *= max(math.Sqrt(rows), 1/equalSelectivity)
+			groups *= max(rows*unknownSelectivity, 1) // too few would make looking each one up seem cheap
 		}
 	}
 	return min(groups, rows)
@@ -292,6 +295,9 @@ func asNumber(v any) float64 {
 	return 0
 }
 
+// scratch returns an Env in which to evaluate for the planner, so that the execution's own remembers nothing of that.
+func scratch(env *expr.Env) *expr.Env { return &expr.Env{Ctx: env.Ctx, Params: env.Params} }
+
 // quietly evaluates something for the planner's own sake, and takes back the warnings that it raises. It reports whether there were any.
 func quietly(env *expr.Env, evaluate func()) (warned bool) {
 	session := env.Ctx.Session
@@ -323,6 +329,7 @@ func (e *estimator) outdated() func(*expr.Env) bool {
 	}
 	facts := slices.Clone(e.facts[:min(len(e.facts), maxFactsWatched)])
 	return func(env *expr.Env) (outdated bool) {
+		env = scratch(env)
 		quietly(env, func() {
 			outdated = slices.ContainsFunc(facts, func(f fact) bool {
 				was, now := max(f.was, negligibleRows), max(f.measure(env), negligibleRows)

@@ -176,8 +176,8 @@ func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *pla
 		}
 		keys = keys.Minus(plan.SetOf(idOf(path.Loose)))
 	}
-	loose := route{used: used, exact: true}
-	if !keys.Empty() || len(a.residual(loose)) > 0 {
+	loose := route{used: used, enforced: used}
+	if !keys.Empty() || len(unsettled(a.conditions, used)) > 0 {
 		return route{}, false
 	}
 	if extreme != nil {

@@ -78,6 +78,7 @@ func (b *block) stepFor(u *unit, placed units) *step {
 // conditionsFor returns the block's conditions that can be checked once a unit joins those that are placed,
 // and whether any that reads the unit has to wait for another.
 func (b *block) conditionsFor(u *unit, placed units) (ready []expr.Expr, waiting bool) {
+	b.effort += len(b.conditions) / 8
 	var tied plan.ColumnSet
 	for _, c := range b.conditions {
 		if c.reads&u.bit == 0 {
@@ -156,14 +157,15 @@ func (b *block) cheapestMethod(s *step, left *prefix, rows float64, maySwap bool
 	// An estimate of less than a row is often wrong, and running a whole scan again for each row is then dear.
 	cost = max(rows, 1) * s.lookup.cost
 	whole := *s.whole
-	hashed := startCost + whole.cost + whole.rows*hashBuildCost + rows*hashProbeCost
-	if s.keys == nil {
-		hashed += rows * whole.rows * conditionCost * float64(1+len(s.rest))
+	pairs := rows * whole.rows
+	if s.keys != nil {
+		pairs = min(pairs, rows*s.fanout/b.selectivity(s.rest...))
 	}
-	if hashed < cost {
+	common := startCost + whole.cost + pairs*conditionCost + b.filterCost(s.rest, pairs)
+	if hashed := common + whole.rows*hashBuildCost + rows*hashProbeCost; hashed < cost {
 		best, cost = hashJoin, hashed
 	}
-	if swapped := startCost + whole.cost + rows*hashBuildCost + whole.rows*hashProbeCost; maySwap && s.keys != nil && s.as == plan.InnerJoin && swapped < cost {
+	if swapped := common + rows*hashBuildCost + whole.rows*hashProbeCost; maySwap && s.keys != nil && s.as == plan.InnerJoin && swapped < cost {
 		best, cost = swappedHashJoin, swapped
 	}
 	return best, cost

@@ -106,7 +106,7 @@ func Statement(env *expr.Env, st *plan.Statement, skip ...string) error {
 		}
 	}
 	o := &optimizer{
-		env: env, st: st, skipped: skip,
+		env: scratch(env), st: st, skipped: skip,
 		nullIsFalse:    map[*plan.Subquery]bool{},
 		aggregatesOnly: map[*plan.Group]bool{},
 	}
@@ -117,11 +117,14 @@ func Statement(env *expr.Env, st *plan.Statement, skip ...string) error {
 		}
 	})
 	for _, pass := range Passes {
+		if err := env.Ctx.Err(); err != nil {
+			return err
+		}
 		if pass.run != nil && o.may(pass.Name) {
 			pass.run(o)
 		}
 	}
-	return env.Ctx.Err()
+	return nil
 }
 
 func (o *optimizer) may(pass string) bool { return !slices.Contains(o.skipped, pass) }

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 )
@@ -19,6 +22,7 @@ type term struct {
 	points    []plan.Point
 	low, high []plan.Bound
 	notNull   bool
+	except    []expr.Expr // the constants of <> or NOT IN, until they are made into arms
 	// exact says that a range made from the term has just the rows that meet its condition.
 	exact bool
 	// subquery says that a value has one. That may stand in only one place, so the term can
@@ -46,13 +50,64 @@ type termParser struct {
 // maxOrDepth bounds the nesting of the ORs that make ranges. A comparison of rows has one level for each column.
 const maxOrDepth = 8
 
+// maxTerms bounds the terms of one conjunction. Further conditions only filter.
+const maxTerms = 64
+
+// unsettled returns the conditions for which there is no exact term.
+func unsettled(conditions []expr.Expr, terms []*term) []expr.Expr {
+	_, rest := partition(conditions, func(c expr.Expr) bool {
+		return slices.ContainsFunc(terms, func(t *term) bool { return t.exact && t.condition == c })
+	})
+	return rest
+}
+
+// size is a measure of the work of making ranges from some terms.
+func size(terms []*term) (n int) {
+	for _, t := range terms {
+		n += 1 + len(t.points)/8
+		for _, arm := range t.arms {
+			n += size(arm)
+		}
+	}
+	return n
+}
+
 func (p *termParser) all(conditions []expr.Expr, depth int) (terms []*term) {
 	for _, c := range conditions {
+		if len(terms) >= maxTerms {
+			break
+		}
 		for _, t := range p.parse(c, depth) {
 			if t != nil && (!t.subquery || t.exact && depth == 0) {
 				t.condition = c
 				terms = append(terms, t)
 			}
+		}
+	}
+	return exclusionsAsArms(terms)
+}
+
+// maxExclusions bounds the values that the ranges of one column go around.
+const maxExclusions = 4
+
+// exclusionsAsArms makes one OR of all the values that a column may not have. Their order is not known until
+// the plan runs, so there is an arm for each way to be below some and above the rest. Most of those are empty.
+func exclusionsAsArms(all []*term) []*term {
+	terms, exclusions := partition(all, func(t *term) bool { return t.except == nil })
+	ors := map[int]*term{}
+	for _, t := range exclusions {
+		or := ors[t.ordinal]
+		if or == nil {
+			or = &term{condition: t.condition, arms: [][]*term{nil}}
+			ors[t.ordinal], terms = or, append(terms, or)
+		}
+		for i := 0; i < len(t.except) && len(or.arms) < 1<<maxExclusions; i++ {
+			bound := []plan.Bound{{Value: t.except[i]}}
+			var arms [][]*term
+			for _, arm := range or.arms {
+				arms = append(arms, append(slices.Clip(arm), &term{ordinal: t.ordinal, high: bound}), append(slices.Clip(arm), &term{ordinal: t.ordinal, low: bound}))
+			}
+			or.arms = arms
 		}
 	}
 	return terms
@@ -84,12 +139,7 @@ func (p *termParser) parse(c expr.Expr, depth int) []*term {
 			return []*term{t}
 		}
 	case *expr.Not:
-		if test, ok := c.Operand.(*expr.IsNull); ok {
-			if t := p.on(test.Operand); t != nil && p.scan.Table.Schema().Columns[t.ordinal].Nullable {
-				t.notNull, t.exact = true, false
-				return []*term{t}
-			}
-		}
+		return []*term{p.negation(c.Operand)}
 	case *expr.Or:
 		return []*term{p.or(c, depth)}
 	}
@@ -112,9 +162,20 @@ func (p *termParser) on(operand expr.Expr, values ...expr.Expr) *term {
 			return nil
 		}
 		t.subquery = t.subquery || hasSubquery(v)
-		t.exact = t.exact && (isExactNumber(column.T) && isExactNumber(v.Type()) || interchangeable(column.T, v.Type()))
+		t.exact = t.exact && locatesExactly(column.T, v.Type())
 	}
 	return t
+}
+
+// locatesExactly reports whether a value needs no conversion to be looked for among a bare column's. Elsewhere
+// the condition is checked again, so that a fault in a conversion can never add a row.
+func locatesExactly(column, value sql.Type) bool {
+	isUnicode := func(t sql.Type) bool {
+		return types.IsTextOnly(t) && t.(sql.StringType).CharacterSet() == sql.CharacterSet_utf8mb4
+	}
+	isDate := func(t sql.Type) bool { return types.IsDateType(t) || types.IsDatetimeType(t) }
+	return isExactNumber(column) && isExactNumber(value) || isUnicode(column) && isUnicode(value) || isDate(column) && isDate(value) ||
+		interchangeable(column, value)
 }
 
 func (p *termParser) comparison(operand expr.Expr, op expr.Op, value expr.Expr) *term {
@@ -133,9 +194,25 @@ func (p *termParser) comparison(operand expr.Expr, op expr.Op, value expr.Expr) 
 		if !isConstant(value) {
 			return nil
 		}
-		return &term{arms: [][]*term{{p.comparison(operand, expr.Less, value)}, {p.comparison(operand, expr.Greater, value)}}}
+		t.except = []expr.Expr{value}
 	}
 	return t
+}
+
+func (p *termParser) negation(c expr.Expr) *term {
+	switch c := c.(type) {
+	case *expr.IsNull:
+		if t := p.on(c.Operand); t != nil && p.scan.Table.Schema().Columns[t.ordinal].Nullable {
+			t.notNull, t.exact = true, false
+			return t
+		}
+	case *expr.InList:
+		if t := p.on(c.Operand, c.List...); t != nil && len(c.List) <= maxExclusions && every(c.List, isConstant) {
+			t.except = c.List
+			return t
+		}
+	}
+	return nil
 }
 
 func (p *termParser) between(c *expr.Between) []*term {
@@ -176,13 +253,13 @@ func (p *termParser) or(c *expr.Or, depth int) *term {
 	if depth == maxOrDepth || len(c.Operands) == 0 {
 		return nil
 	}
-	t := &term{}
+	t := &term{exact: true}
 	for _, operand := range c.Operands {
 		arm := p.all(conjuncts(operand), depth+1)
 		if len(arm) == 0 {
 			return nil
 		}
-		t.arms = append(t.arms, arm)
+		t.arms, t.exact = append(t.arms, arm), t.exact && len(unsettled(conjuncts(operand), arm)) == 0
 	}
 	return t
 }
@@ -228,21 +305,25 @@ func betterPoints(a, b *term) bool {
 // maxOrsTried bounds how many of a conjunction's ORs are tried for one index.
 const maxOrsTried = 3
 
-// rangesOfOr returns a range or more for each arm of an OR, within what the terms around it say.
-// It returns nil unless every arm narrows its range.
-func rangesOfOr(index *plan.Index, arms [][]*term, around []*term) (ranges []plan.Range, used []*term) {
+// rangesOfOr returns a range or more for each arm of an OR, within what the terms around it say. It returns nil unless
+// every arm narrows its range. used has the terms that every range enforces, and so the OR itself if they say all that it does.
+func rangesOfOr(index *plan.Index, or *term, around []*term) (ranges []plan.Range, used []*term) {
 	around, _ = partition(around, func(t *term) bool {
-		return t.arms == nil && !t.subquery && slices.Contains(index.Parts, t.ordinal) && len(t.points)*len(arms) <= max(maxCombinations, len(arms))
+		repeatable := len(t.points) <= 1 || len(t.points)*len(or.arms) <= maxCombinations
+		return t.arms == nil && !t.subquery && repeatable && slices.Contains(index.Parts, t.ordinal)
 	})
-	for i, arm := range arms {
+	used, whole := slices.Clone(around), true
+	for _, arm := range or.arms {
 		ofArm, usedByArm := rangesOfArm(index, arm, around)
 		if ofArm == nil {
 			return nil, nil
 		}
-		ranges = append(ranges, ofArm...)
-		if i == 0 {
-			used, _ = partition(usedByArm, func(t *term) bool { return slices.Contains(around, t) })
-		}
+		isUsed := func(t *term) bool { return slices.Contains(usedByArm, t) }
+		ranges, whole = append(ranges, ofArm...), whole && every(arm, isUsed)
+		used = slices.DeleteFunc(used, func(t *term) bool { return !isUsed(t) })
+	}
+	if whole {
+		used = append(used, or)
 	}
 	return ranges, used
 }
@@ -250,7 +331,7 @@ func rangesOfOr(index *plan.Index, arms [][]*term, around []*term) (ranges []pla
 func rangesOfArm(index *plan.Index, arm, around []*term) ([]plan.Range, []*term) {
 	all := slices.Concat(arm, around)
 	if i := slices.IndexFunc(arm, func(t *term) bool { return t.arms != nil }); i >= 0 {
-		if ranges, used := rangesOfOr(index, arm[i].arms, all); ranges != nil {
+		if ranges, used := rangesOfOr(index, arm[i], all); ranges != nil {
 			return ranges, used
 		}
 	}

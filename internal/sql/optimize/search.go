@@ -75,7 +75,7 @@ type memo struct {
 const maxEffort = 150_000
 
 // hurried reports whether the search must stop trying alternatives.
-func (o *optimizer) hurried() bool { return o.effort > maxEffort }
+func (o *optimizer) hurried() bool { return o.effort > maxEffort || o.env.Ctx.Err() != nil }
 
 // mayExplore reports whether a node may be searched one more time for the sake of a pass.
 func (o *optimizer) mayExplore(pass string) bool { return !o.hurried() && o.may(pass) }
@@ -162,7 +162,11 @@ func (o *optimizer) gated(conditions []expr.Expr, c choice) choice {
 
 func (o *optimizer) filterCost(conditions []expr.Expr, evaluations float64) (cost float64) {
 	for _, c := range conditions {
-		cost += evaluations*conditionCost + o.evaluationCost(c, evaluations)
+		comparisons := 1
+		if or, ok := c.(*expr.Or); ok {
+			comparisons = len(or.Operands) // a list of rows may have thousands
+		}
+		cost += evaluations*conditionCost*float64(comparisons) + o.evaluationCost(c, evaluations)
 	}
 	return cost
 }
