@@ -36,6 +36,8 @@ type Name struct {
 	// Within is the database of the stored code that has the reference, if any has. A table
 	// of information_schema then shows only that database.
 	Within string
+	// Trusted says that it is beneath a view, and so needs no privilege of the view's user.
+	Trusted bool
 }
 
 // Relation is a table or a view.

@@ -23,7 +23,7 @@ type resolver struct {
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
 	s := c.session
-	if err := s.mayKnowOf(ctx, name.Database, name.Table); err != nil {
+	if err := s.mayKnowOf(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
 	if !storedDatabase(name.Database) {

@@ -2,8 +2,6 @@ package session
 
 import (
 	"fmt"
-	"math/bits"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -96,22 +94,12 @@ func (s *Session) settingValue(ctx *sql.Context, req *request, x assignment, ast
 	switch {
 	case err != nil || !types.IsInteger(t):
 		return text, err
-	case x.name == sql.SqlModeSessionVar:
-		return modesOf(text)
+	case strings.EqualFold(x.name, sql.SqlModeSessionVar):
+		return sql.ConvertSqlModeBitmask([]byte(text))
 	case strings.HasPrefix(x.name, "collation_"):
 		return sql.ConvertCollationID([]byte(text))
 	}
 	return v, nil
-}
-
-// modesOf spells out a sql_mode that is given as bits. go-mysql-server would drop those that it has no name for.
-func modesOf(number string) (string, error) {
-	modes, err := sql.ConvertSqlModeBitmask([]byte(number))
-	set, _ := strconv.ParseUint(number, 10, 64)
-	if err == nil && len(strings.FieldsFunc(modes, func(r rune) bool { return r == ',' })) != bits.OnesCount64(set) {
-		err = sqlerr.Unsupported.New("sql_mode %s has a mode that is not supported; give the modes by name", number)
-	}
-	return modes, err
 }
 
 // defaultOf returns a session's default, which is the global value, or the global default.
