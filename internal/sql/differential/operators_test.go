@@ -42,7 +42,8 @@ var operatorQueries = []string{
 	"with recursive r (n, depth) as (select id, 0 from a where id < 9 union all select b.id, depth + 1 from r join b on b.k = r.n where depth < 3) select * from r",
 	"select id, row_number() over w, ntile(4) over w, lag(s) over w, lead(k, 3) over w from a window w as (partition by g order by k, id)",
 	"select id, rank() over w, dense_rank() over w, round(percent_rank() over w, 3) * 1e0, round(cume_dist() over w, 3) * 1e0 from a window w as (order by k desc)",
-	"select id, sum(d) over (), count(k) over (partition by s), max(s) over (order by k) from a",
+	"select id, sum(d) over (), max(s) over (order by k) from a",
+	"select id, count(k) over (partition by s) from a",
 	"select id, j.* from a, json_table(json_array(k, json_array(g, id)), '$[*]' columns (o for ordinality, nested path '$[*]' columns (v int path '$'))) j where o = 2 and v is not null",
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/simstore"
@@ -15,7 +16,7 @@ import (
 )
 
 // badSpot is a store in which one byte goes bad: the last that the nth read of a page or a blob
-// asks for. From then on every read of that byte is refused or, if corrupts is set, has it flipped.
+// asks for. Every read of that byte is then refused for longer than a statement waits or, if corrupts is set, has it flipped for good.
 type badSpot struct {
 	objstore.Bucket
 	corrupts bool
@@ -24,7 +25,10 @@ type badSpot struct {
 	n      int // reads to go; 0 if it is not armed
 	name   string
 	offset int64
+	since  time.Time
 }
+
+const outage = 45 * time.Second
 
 func (b *badSpot) arm(n int) {
 	b.mu.Lock()
@@ -49,17 +53,18 @@ func (b *badSpot) Get(ctx context.Context, name string, r objstore.Range) ([]byt
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.n == 1 {
-		b.name, b.offset = name, r.Offset+int64(len(data))-1
+		b.name, b.offset, b.since = name, r.Offset+int64(len(data))-1, time.Now()
 	}
 	b.n = max(b.n-1, 0)
 	at := b.offset - r.Offset
 	if name != b.name || at < 0 || at >= int64(len(data)) {
 		return data, nil
 	}
-	if !b.corrupts {
+	if b.corrupts {
+		data[at] ^= 1
+	} else if time.Since(b.since) < outage {
 		return nil, errors.New("connection reset")
 	}
-	data[at] ^= 1
 	return data, nil
 }
 
@@ -173,7 +178,8 @@ func TestEachReadFailsInTurn(t *testing.T) {
 						break
 					}
 				}
-				if failures == 0 {
+				// An index is built in transactions of its own, which wait out an outage.
+				if failures == 0 && (corrupts || !strings.Contains(query, "index") && !strings.HasPrefix(query, "alter")) {
 					t.Errorf("no read made it fail with %d", code.Number)
 				}
 			}

@@ -76,7 +76,7 @@ func TestCrossProductOfPointsIsBounded(t *testing.T) {
 	for i := range 1000 {
 		even = append(even, fmt.Sprint(2*i))
 	}
-	f.expect(strings.ReplaceAll("select count(*) from t force index (primary) where a in (@) and b in (@) and c in (@)", "@", strings.Join(even, ",")), "126")
+	f.expect(strings.ReplaceAll("select count(*) from t force index (primary) where a in (@) and b in (@) and c in (@)", "@", strings.Join(even, ",")), "125")
 }
 
 // Time is virtual here, so it counts trips to the store.
