@@ -115,11 +115,6 @@ func (f *frame) compareWithBound(b *frameBound, c *cursor, i int) (order int, er
 	return order, err
 }
 
-// remover is an accumulator that can take back a row exactly.
-type remover interface {
-	Remove(env *expr.Env, args []any) error
-}
-
 // aggregate adds the rows that have entered the frame, and takes back those that have left it.
 // If it cannot, as with a sum of floats, it begins again, which costs the frame's size for each row.
 func (f *frame) aggregate(start, end int) (_ any, err error) {
@@ -127,7 +122,7 @@ func (f *frame) aggregate(start, end int) (_ any, err error) {
 		return f.result, nil
 	}
 	extremal := f.call.order != nil && f.call.start.Kind != plan.UnboundedPreceding
-	_, removes := f.accumulator.(remover)
+	_, removes := f.accumulator.(expr.Remover)
 	if f.accumulator == nil || start < f.first || start > f.next || end < f.next || start > f.first && !removes && !extremal {
 		f.accumulator, f.first, f.next, f.extremes, f.memory.used = f.call.Aggregate.NewAccumulator(), start, start, nil, 0
 	}
@@ -154,7 +149,7 @@ func (f *frame) slide(start, end int) error {
 	for ; f.first < start; f.first++ {
 		args, err := f.argumentsAt(&f.tail, f.first)
 		if err == nil {
-			err = f.accumulator.(remover).Remove(f.x.Env, args)
+			err = f.accumulator.(expr.Remover).Remove(f.x.Env, args)
 		}
 		if err != nil {
 			return err
@@ -209,7 +204,4 @@ func (f *frame) enqueue(e extreme) error {
 	return f.memory.add(e.bytes())
 }
 
-func (e extreme) bytes() (bytes int64) {
-	addValueBytes(&bytes, e.value)
-	return bytes
-}
+func (e extreme) bytes() int64 { return expr.ValueBytes(e.value) }

@@ -42,7 +42,7 @@ func (k *keyedRows) seal() error {
 	return s.each(func(key []byte, row []any) error {
 		if k.onDisk.count == k.onDisk.open.first {
 			first := string(key[:min(len(key), maxFirstKeyBytes)])
-			if err := k.onDisk.memory.add(cellBytes + int64(len(first))); err != nil {
+			if err := k.onDisk.memory.add(hashEntryBytes + int64(len(first))); err != nil {
 				return err
 			}
 			k.firstKeys, k.firstRows = append(k.firstKeys, first), append(k.firstRows, k.onDisk.count)

@@ -3,9 +3,8 @@ package exec
 import (
 	"math"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
-
 	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -86,53 +85,15 @@ func (c *charge) release() {
 	c.used, c.reserved = 0, 0
 }
 
-const (
-	// cellBytes is an interface, the small value or header that it points to, and the slack in its slice.
-	cellBytes = 40
-	// hashEntryBytes is a string's entry in a map that is not full.
-	hashEntryBytes = 64
-	// unaffordable is the size of what must not be kept at any price.
-	unaffordable = math.MaxInt64 >> 20
-)
+// hashEntryBytes is a string's entry in a map that is not full.
+const hashEntryBytes = 64
 
 func rowBytes(row []any) (bytes int64) {
+	const slackBytes = 8 // in the slice that holds a value
 	for _, v := range row {
-		addValueBytes(&bytes, v)
+		bytes += slackBytes + expr.ValueBytes(v)
 	}
 	return bytes
-}
-
-// addValueBytes counts a value as it will be when written out. A JSON document may share
-// its parts, and so be far larger than the memory that it takes until then.
-func addValueBytes(bytes *int64, v any) {
-	const lazyBytes, mostBytes = 160, 4 * row.MaxValueBytes
-	*bytes += cellBytes
-	switch v := v.(type) {
-	case string:
-		*bytes += int64(len(v))
-	case []byte:
-		*bytes += int64(len(v))
-	case types.JSONDocument:
-		addValueBytes(bytes, v.Val)
-	case []any:
-		for i := 0; i < len(v) && *bytes <= mostBytes; i++ {
-			addValueBytes(bytes, v[i])
-		}
-	case map[string]any:
-		for name, member := range v {
-			if *bytes <= mostBytes {
-				*bytes += hashEntryBytes + int64(len(name))
-				addValueBytes(bytes, member)
-			}
-		}
-	case types.GeometryValue:
-		*bytes += int64(len(v.Serialize()))
-	case interface{ MaxByteLength() int64 }:
-		*bytes += lazyBytes
-	}
-	if *bytes > mostBytes {
-		*bytes = unaffordable
-	}
 }
 
 // scratch is one structure's spill file, which is made on first use.

@@ -10,7 +10,7 @@ import (
 // subquery returns the value of a plan.Subquery for the current outer row.
 type subquery func(x *execution) (any, error)
 
-var isFalse, isTrue any = int8(0), int8(1)
+var isFalse, isTrue any = int64(0), int64(1)
 
 // Subquery implements plan.Executor.
 func (x *execution) Subquery(_ *expr.Env, s *plan.Subquery) (any, error) {

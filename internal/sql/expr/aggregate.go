@@ -35,6 +35,11 @@ type Accumulator interface {
 	Bytes() int64
 }
 
+// Remover is an Accumulator that can take back a row exactly, as a sliding window needs.
+type Remover interface {
+	Remove(env *Env, args []any) error
+}
+
 // aggregateFunction is a line in the table of aggregates.
 type aggregateFunction struct {
 	least, most int // arguments
@@ -113,6 +118,13 @@ func (c *counter) Add(_ *Env, args []any) error {
 	return nil
 }
 
+func (c *counter) Remove(_ *Env, args []any) error {
+	if !slices.ContainsFunc(args, isNil) {
+		*c--
+	}
+	return nil
+}
+
 func isNil(v any) bool { return v == nil }
 
 func (c *counter) Result(*Env) (any, error) { return int64(*c), nil }
@@ -141,7 +153,23 @@ type total struct {
 	inexact  float64
 }
 
-func newTotal(a *Aggregate) Accumulator { return &total{of: a} }
+func newTotal(a *Aggregate) Accumulator {
+	if kindOf(a.T) == kindFloat || hasHiddenPlaces(a.Args[0].Type()) {
+		return &total{of: a}
+	}
+	return &fixedTotal{total{of: a}}
+}
+
+// fixedTotal is a total of terms that all have the same places, so that one leaves no trace once it is removed.
+type fixedTotal struct{ total }
+
+func (t *fixedTotal) Remove(env *Env, args []any) (err error) {
+	if args[0] != nil {
+		t.count--
+		_, err = apd.BaseContext.Sub(&t.exact, &t.exact, value{args[0], types.Null}.decimal(env))
+	}
+	return err
+}
 
 func (t *total) Add(env *Env, args []any) (err error) {
 	if args[0] == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -90,6 +91,10 @@ func addValueBytes(bytes *int64, v any, depth int) {
 		*bytes += int64(len(v))
 	case types.JSONDocument:
 		addValueBytes(bytes, v.Val, depth+1)
+	case sql.AnyWrapper:
+		*bytes += 5 * cellBytes // its reference, and what fetches it
+	case types.GeometryValue:
+		*bytes += int64(len(v.Serialize()))
 	case []any:
 		for _, element := range v {
 			addValueBytes(bytes, element, depth+1)
