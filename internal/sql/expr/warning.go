@@ -51,3 +51,9 @@ func errOverflow(t sql.Type, e Expr) error {
 	name := map[kind]string{kindSigned: "BIGINT", kindUnsigned: "BIGINT UNSIGNED", kindDecimal: "DECIMAL", kindFloat: "DOUBLE"}[kindOf(t)]
 	return sqlerr.Overflow.New("%s value is out of range in '%.200s'", name, e)
 }
+
+// Quiet returns an Env with the same parameters and columns, in which nothing warns. It is for
+// evaluating an expression ahead of its turn.
+func (env *Env) Quiet() *Env {
+	return &Env{Ctx: env.Ctx, Params: env.Params, Columns: env.Columns, Executor: env.Executor, warnings: maxWarnings}
+}

@@ -64,7 +64,7 @@ func (t *Table) Prefetcher(env *expr.Env, scan *plan.Scan) plan.Prefetcher {
 		return nil
 	}
 	perSpan := min(firstPrefetchRows(scan), prefetchRowsPerSpan)
-	return &prefetcher{t, env, t.layout.accessPaths(scan), perSpan, make([][]indexSpan, len(scan.Paths))}
+	return &prefetcher{t, env.Quiet(), t.layout.accessPaths(scan), perSpan, make([][]indexSpan, len(scan.Paths))}
 }
 
 func (p *prefetcher) Add() {

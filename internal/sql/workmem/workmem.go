@@ -122,8 +122,8 @@ func (a *Account) Hold(ctx context.Context, bytes int64) error {
 	return err
 }
 
-// TryHold is Hold for a statement that can spill instead. It never waits, and leaves
-// half the budget to other sessions.
+// TryHold is Hold for a statement that can spill instead. It never waits, takes at most half
+// the budget, and leaves a quarter free for the statements that cannot.
 func (a *Account) TryHold(bytes int64) bool {
 	a.held += bytes
 	if a.need() <= a.pool.bytes/2 && a.coverIf(a.pool.tryAcquire) == nil {
@@ -134,9 +134,11 @@ func (a *Account) TryHold(bytes int64) bool {
 }
 
 func (p *Pool) tryAcquire(bytes int64) error {
-	if !p.room.TryAcquire(bytes) {
+	spare := p.bytes / 4
+	if !p.room.TryAcquire(bytes + spare) {
 		return ErrExhausted
 	}
+	p.room.Release(spare)
 	return nil
 }
 

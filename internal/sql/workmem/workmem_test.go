@@ -92,3 +92,19 @@ func TestGrowingSessionsDoNotDeadlock(t *testing.T) {
 		}
 	})
 }
+
+func TestThoseWhoCanSpillLeaveRoomForOthers(t *testing.T) {
+	const mib = 1 << 20
+	pool := workmem.NewPool(100 * mib)
+	var took []int
+	for range 3 {
+		a, n := pool.NewAccount(nil), 0
+		for a.TryHold(mib) {
+			n++
+		}
+		took = append(took, n)
+	}
+	if took[0] != 50 || took[1] > 26 || took[2] > 1 {
+		t.Errorf("they took %v MiB", took)
+	}
+}
