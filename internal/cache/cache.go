@@ -63,6 +63,9 @@ type Config struct {
 	// MemoryBytes limits decoded pages. A disk cache takes memory besides: up
 	// to 192 MiB of buffers, and about 16 bytes of index for each entry.
 	MemoryBytes int64
+	// ReadAheadBytes limits the pages that scans hold besides. By default it is a
+	// quarter of MemoryBytes, and at least enough for one scan at full speed.
+	ReadAheadBytes int64
 	// Dir holds the disk cache, and is created if need be. Empty means none.
 	Dir string
 	// DiskBytes limits the space that the cache's files take in Dir.
@@ -100,7 +103,7 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	}
 	c := &Cache{memoryBytes: cfg.MemoryBytes, started: time.Now(), loads: map[Key]*load{}}
 	c.memory = newMemory(cfg.MemoryBytes, c.inUse)
-	c.readAhead = semaphore.NewWeighted(max(cfg.MemoryBytes/4, leastReadAheadBytes))
+	c.readAhead = semaphore.NewWeighted(cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes)))
 	if cfg.Dir != "" {
 		logger := cmp.Or(cfg.Logger, slog.Default()).With("dir", cfg.Dir)
 		c.disk = openDisk(v, cfg.DiskBytes, c.memory.isHot, c.inUse, logger)
@@ -108,8 +111,8 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	return c, nil
 }
 
-// leastReadAheadBytes is enough for one scan at full speed.
-const leastReadAheadBytes = 128 << 20
+// FullReadAheadBytes is enough for one scan at full speed.
+const FullReadAheadBytes = 128 << 20
 
 // ReadAhead returns the node's budget, in bytes, for pages that scans hold outside the cache.
 func (c *Cache) ReadAhead() *semaphore.Weighted { return c.readAhead }

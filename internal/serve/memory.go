@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/sql/spill"
 )
 
@@ -20,7 +21,7 @@ const MinMemoryBytes = 256 << 20
 
 // memoryShares divides --memory between the things that would grow without a bound.
 type memoryShares struct {
-	pages, memtables, uploads, packets, replay, work int64
+	pages, readAhead, memtables, uploads, packets, replay, work int64
 }
 
 // divideMemory hands out three quarters, not all of which is full at once. Old
@@ -35,7 +36,10 @@ func divideMemory(cfg Config) (memoryShares, error) {
 		bytes -= min(192<<20+cfg.CacheBytes/450, bytes/2)
 	}
 	percent := bytes / 100
-	return memoryShares{pages: 30 * percent, memtables: 12 * percent, uploads: 6 * percent, packets: 3 * percent, replay: 3 * percent, work: 20 * percent}, nil
+	shares := memoryShares{pages: 30 * percent, memtables: 12 * percent, uploads: 6 * percent, packets: 3 * percent, replay: 3 * percent, work: 20 * percent}
+	// A small node scans more slowly, as a scan at full speed would take half its memory.
+	shares.readAhead = max(shares.pages/4, min(cache.FullReadAheadBytes, cfg.MemoryBytes/8))
+	return shares, nil
 }
 
 // DefaultSpillBytes bounds the temporary files of a node's statements.

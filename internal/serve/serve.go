@@ -184,7 +184,7 @@ func (p *Process) listen(address string) (net.Listener, error) {
 
 func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memoryShares) (err error) {
 	cfg := p.cfg
-	p.cache, err = cache.New(cache.Config{MemoryBytes: shares.pages, Dir: cfg.CacheDir, DiskBytes: cfg.CacheBytes, Logger: cfg.Logger})
+	p.cache, err = cache.New(cache.Config{MemoryBytes: shares.pages, ReadAheadBytes: shares.readAhead, Dir: cfg.CacheDir, DiskBytes: cfg.CacheBytes, Logger: cfg.Logger})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	blockBytes   = 32 << 10
-	maxMergeRuns = 128
+	maxMergeRuns = 1024
 	// sortEntryBytes is a sortEntry, the slack in its slice, and the rounding of its key.
 	sortEntryBytes = 56
 )
