@@ -8,9 +8,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/spill"
 )
 
-// pageBytes is about how much memory the rows of one page take.
-const pageBytes = 16 << 10
-
 // Rows is a list of rows of one width, which can be read at any position even as it grows.
 // The pages that come after its share of memory is used up are kept on disk.
 type Rows struct {
@@ -52,10 +49,19 @@ func (r *Rows) Add(row []any) (err error) {
 	}
 	r.open.values, r.openBytes = append(r.open.values, row...), r.openBytes+bytes
 	r.count++
-	if r.openBytes < min(pageBytes, r.memory.x.operatorBytes()) {
+	if r.openBytes < r.pageBytes() {
 		return nil
 	}
 	return r.closePage()
+}
+
+// pageBytes is how much memory the rows of the next page may take. Small pages suit a search,
+// but each leaves a header in memory, so they double as the list outgrows what it could index.
+func (r *Rows) pageBytes() int64 {
+	const first, sharePerPage, mostDoublings = 16 << 10, 512, 16
+	share := r.memory.x.operatorBytes()
+	doublings := int64(len(r.pages)) / (share/sharePerPage + 1)
+	return min(first<<min(doublings, mostDoublings), share)
 }
 
 func (r *Rows) closePage() (err error) {
