@@ -26,15 +26,15 @@ func TestHungryStatementsFailAlone(t *testing.T) {
 	r.engine.SetOperatorBytes(1 << 40) // or most of these would spill, and finish
 	c.must("set group_concat_max_len = 4e9 div 1", "set @v = repeat('x', 1e6)", "set @w = repeat('x', 5e7)")
 	for _, query := range []string{
-		thousand + "select * from (select i, @v v from n limit 999) x order by -i",
-		thousand + "select * from (select i, @v v from n limit 999) x order by -i limit 900",
+		thousand + "select i from (select i, concat(i, @v) v from n limit 999) x order by v",
+		thousand + "select i from (select i, concat(i, @v) v from n limit 999) x order by v limit 900",
 		thousand + "select i, max(v) from (select i, @v v from n limit 999) x group by i",
-		thousand + "select length(v), row_number() over (order by i) from (select i, @v v from n limit 999) x",
+		thousand + "select length(lead(v) over (order by i)) from (select i, @v v from n limit 999) x",
 		thousand + "select group_concat(@v) from n",
 		thousand + "select json_arrayagg(@v) from n",
 		thousand + "select json_objectagg(i, @v) from n group by i > 0",
-		thousand + "select /*+ join_order(t, x) hash_join(t, x) */ length(x.v) from t join (select i, @v v from n limit 999) x on t.v = x.i",
-		"with recursive n(i, v) as (select 1, @v union all select i+1, v from n where i < 900) select count(*) from n",
+		thousand + "select length(x.v) from n y left join (select i, max(@v) v from n group by i) x on y.i = x.i",
+		"with recursive n(i, v) as (select 1, @v union all select i+1, v from n where i < 900) select count(*) from n a, n b where a.v < b.i",
 		"select @w, @w, @w, @w, @w, @w",
 		"set @a = @w, @b = @w, @c = @w, @d = @w, @e = @w, @f = @w",
 		"insert into t values (1, 1+0)" + strings.Repeat(",(1,1)", 300_000), // literals alone would need no tree
