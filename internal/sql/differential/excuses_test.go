@@ -34,6 +34,7 @@ var excuses = [][2]string{
 	{`^unix_timestamp`, `^[^c']|^'[^12]|^'(\d\d?'|2021-02-29|2020-13|2020-01-01 24|1000|1969)|time\)|^cast\('-`},
 	// It lets a date have a zero month or day, and does not put a TIME on today's date.
 	{readsDay, `^(200|2021 year|0\.049|0\.25e0)\b|as time`},
+	{`^\$d - interval 1 quarter|^str_to_date\(date_format`, `as time`},
 	{`^str_to_date`, `^[^c']|^'( ?|2| 2\.7x|2021-02-29|0000-00-00)'`},
 	{`^extract\((day|week|hour|minute)`, `^[^c']|^'(2|-1e1| 2\.7x|20200229|2021-02-29|2020-13-01|2020-01-01 24.*|0000-00-00|1 02.*|\d\d+:.*|b|a,c)'|as time`},
 	// Its TIME goes up to 838:59:59.999999, which is what it makes of a huge number, and TIME_TO_SEC has a fraction.

@@ -69,6 +69,9 @@ func (b *Builder) nullIf(args []Expr) (Expr, error) {
 
 func (b *Builder) choose(results []Expr) *choice {
 	t := b.commonType(results)
+	if kindOf(t) == kindBit { // MySQL sends the digits of its number
+		t = types.Uint64
+	}
 	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level}
 }
 

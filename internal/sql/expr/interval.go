@@ -94,7 +94,7 @@ func (s shift) amount(a *Arguments) (_ int64, fits bool) {
 	var total integer
 	switch last := s.last(); {
 	case len(s.units) > 1:
-		total, fits = s.compound(a.at(1).spelled())
+		total, fits = s.compound(wholeCharacters(strings.Trim(a.Text(1), blanks), maxTimeText))
 	case last.name == "SECOND":
 		seconds := new(apd.Decimal).Set(a.decimal(1))
 		seconds.Exponent += timespan.MaxDigits
