@@ -51,6 +51,9 @@ $n + 1; 1 - $n; $n * 2; $n / 4; 7 / $n; $n div 2; $n % 4; 7 % $n; -$n; $i & 6; $
 not $n; $n and 1; $n or 0; $n xor 1; $n is true; $n is false; case when $n then 1 else 0 end; if($n, 1, 0); isnull($s)
 cast($n as signed); cast($n as unsigned); cast($n as decimal(12, 2)); cast($n as double); cast($s as char); cast($s as binary); cast($s as binary(4))
 cast($d as date); cast($d as datetime); cast($d as datetime(6)); cast($t as time(1))
+$n * $n; $n - $n; $n % $n; $n div $n; $s = 2; $s < 2.5; $s <= 2.5e0; $s = '2'; $s > c10; $s = c19; $s < c27; $s = c33; $s = c35; $s >= c37; $s = c43
+$n in (1, 2, 3, 4, 5, 6, 7, 8, 2.5, null); $n between 1 and 3; $s like $s; case $n when 2 then 1 when '3' then 2 else 3 end; coalesce($n, c10); coalesce($d, c37)
+hex(convert($s using utf16)); upper(binary $s); collation(concat($s, 'a')); coercibility($s); cast($n as decimal); c37 + interval $n second; c41 + interval $i minute
 ifnull($s, 'x'); ifnull($n, 1); coalesce($n, 1.5); if(1, $n, 1); nullif($n, 1); nullif($s, 'abc'); greatest($n, 2); least($n, 2.5); greatest($s, 'b')
 ascii($s); ord($s); bit_length($s); length($s); octet_length($s); char_length($s); character_length($s); char($i); char(65, $i)
 concat($s, $s); concat_ws($s, $s, 'z'); elt($i, $s, $s); elt(1, $s); field($s, 'abc', '2', 'b'); field($n, 1, 2.5, 2); find_in_set($s, 'a,abc,2,,b'); find_in_set('b', $s)

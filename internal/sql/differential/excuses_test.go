@@ -24,6 +24,8 @@ var excuses = [][2]string{
 	{`^(bit_count|soundex|cast\(\$s as (char|binary\(4)|date_format\('|regexp_substr)`, `binary|unhex|Ünï`},
 	{`^\$i (<<|>>)`, `binary|unhex`},
 	{`^(bin|oct|conv)\(`, `^b'`},
+	// It takes a number that is no date for the zero date, when it compares it with one.
+	{`>= c37`, `^\d{19}`},
 	// It compares a string with a number as a number.
 	{`^(greatest|least)`, `'`},
 	{`^greatest\(\$s`, ``},
