@@ -104,8 +104,8 @@ func (w *tableWriter) Stamp(old, r sql.Row, assigned []plan.Set) {
 	}
 }
 
-// check fails if a row may not take the place of before, which is nil for a new one.
-func (w *tableWriter) check(before, r sql.Row) error {
+// check precedes the writing of a row.
+func (w *tableWriter) check(r sql.Row) error {
 	if err := w.checkNulls(r, true); err != nil {
 		return err
 	}
@@ -114,14 +114,11 @@ func (w *tableWriter) check(before, r sql.Row) error {
 			return err
 		}
 	}
-	if err := w.checkCharacters(w.ctx, before, r); err != nil {
-		return err
-	}
 	return w.join()
 }
 
 func (w *tableWriter) Insert(r sql.Row) error {
-	if err := w.check(nil, r); err != nil {
+	if err := w.check(r); err != nil {
 		return err
 	}
 	if len(w.parents) == 0 {
@@ -143,7 +140,7 @@ func (w *tableWriter) Update(old plan.StoredRow, r sql.Row) error {
 }
 
 func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) error {
-	if err := w.check(old.Values, r); err != nil {
+	if err := w.check(r); err != nil {
 		return err
 	}
 	if err := w.followChildren(old.Values, r, cause, restrictions); err != nil {

@@ -3,6 +3,7 @@ package write
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -68,7 +69,12 @@ func (r *run) judgeWarnings() error {
 func (r *run) lenient() bool { return r.Ignore || !sql.LoadSqlMode(r.ctx).Strict() }
 
 func (r *run) warn(err error) {
+	const tooLong, truncated = 1406, 1265
 	described := sqlerr.Translate(err)
+	if described.Num == tooLong {
+		r.ctx.Warn(truncated, "%s", strings.Replace(described.Message, "too long", "truncated", 1))
+		return
+	}
 	r.ctx.Warn(described.Num, "%s", described.Message)
 }
 
