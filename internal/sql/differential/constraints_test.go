@@ -46,11 +46,12 @@ var (
 		"{select 1|create trigger bd before delete on bag for each row insert into log values ('bd', old.a, old.b)}",
 	}
 	writeTemplates = []string{
-		"insert {ignore|} into p (id, u, n, s) values ({null|#|0}, {#|null}, {#|default|300|'2x'|null}, {'ab'|'abcdef'|default|#})",
+		"insert {ignore|} into p (id, u, n, s) values ({null|#|0}, {#|null}, {#, 'ab'|default, #|300, default|'2x', ''|null, null|#, 'abcdef'})",
 		"insert {ignore|} into p (u, n) values (#, #), ({#|null}, {#|null|u + 1}), ({#|null}, default(n))",
 		"insert into p (id, u) values ({#|null}, #){|, (#, null)} on duplicate key update n = {n + 1|values(u)|default|n}{|, s = n|, u = #}",
 		"replace into p (id, u) values (#, {#|null})",
-		"insert {ignore|} into c values (#, {#|null}, #){|, (#, #, #)}",
+		"insert into c values (#, {#|null}, #){|, (#, #, #)}",
+		"insert ignore into c values (#, {#|null}, #), (#, #, #)", // for one row, MariaDB does not ignore a check
 		"insert ignore into c select id, id, # from p where id < 9 order by id",
 		"insert into c set id = #{|, n = #}",
 		"insert into c (id, n) select id, # from p where id < # order by id on duplicate key update c.n = c.n + p.n",

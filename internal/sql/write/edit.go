@@ -56,10 +56,10 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 
 // fillNulls refuses a NULL where none may be, or puts the type's zero there. Outside strict mode MySQL
 // still refuses it in an INSERT of one row.
-func (e *edit) fillNulls(values sql.Row) error {
+func (e *edit) fillNulls(values sql.Row, except int) error {
 	for i := range e.columns {
 		c := &e.columns[i]
-		if values[i] != nil || c.Nullable || c.Generated != "" {
+		if values[i] != nil || c.Nullable || c.Generated != "" || i == except {
 			continue
 		}
 		err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)

@@ -163,11 +163,11 @@ func (e *edit) applyInsert(p *pending) error {
 			}
 		}
 	}
+	if err := e.fillNulls(values, e.auto); err != nil {
+		return err
+	}
 	lastUsed := e.run.lastUsed
 	drawn, err := e.number(values)
-	if err == nil {
-		err = e.fillNulls(values)
-	}
 	if err == nil {
 		err = e.generate(values)
 	}

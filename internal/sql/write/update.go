@@ -127,7 +127,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) (changed bool, err err
 			return false, err
 		}
 	}
-	if err := e.fillNulls(values); err != nil {
+	if err := e.fillNulls(values, -1); err != nil {
 		return false, err
 	}
 	if !e.differ(old.Values, values) {
