@@ -53,7 +53,7 @@ func (r *run) numbersWanted() int {
 	return max(1, r.rowCount-(r.applying-r.reservedAt))
 }
 
-// noteInsertID keeps for the client the first number that was drawn, or else the last that was stored.
+// noteInsertID keeps for the client the first number that was drawn and stored, or else that of the last row.
 func (e *edit) noteInsertID(values sql.Row, drawn bool) {
 	if e.auto >= 0 && !e.run.generated {
 		e.run.insertID, e.run.generated = integer(values[e.auto]), drawn

@@ -36,6 +36,9 @@ func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) 
 
 func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {
 	v, misfit, err := e.rows.Convert(ordinal, v, from, number)
+	if v == nil && err == nil && !e.columns[ordinal].Nullable && ordinal != e.auto && !e.fires(false, plan.Insert) && !e.fires(false, plan.Update) {
+		v, err = e.insteadOfNull(ordinal)
+	}
 	if err != nil {
 		return err
 	}
@@ -54,22 +57,29 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
 }
 
-// fillNulls refuses a NULL where none may be, or puts the type's zero there. Outside strict mode MySQL
-// still refuses it in an INSERT of one row.
-func (e *edit) fillNulls(values sql.Row, except int) error {
+// fillNulls deals with the NULLs that were left for a trigger to mend.
+func (e *edit) fillNulls(values sql.Row, except int) (err error) {
 	for i := range e.columns {
-		c := &e.columns[i]
-		if values[i] != nil || c.Nullable || c.Generated != "" || i == except {
+		if c := &e.columns[i]; values[i] != nil || c.Nullable || c.Generated != "" || i == except {
 			continue
 		}
-		err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
-		if !e.run.lenient() || e.run.singleRow && !e.run.Ignore {
+		if values[i], err = e.insteadOfNull(i); err != nil {
 			return err
 		}
-		e.run.warn(err)
-		values[i] = zeroOf(e.run.ctx, c.Type)
 	}
 	return nil
+}
+
+// insteadOfNull refuses a NULL where none may be, or returns the type's zero. Outside strict mode MySQL
+// still refuses it in an INSERT of one row.
+func (e *edit) insteadOfNull(ordinal int) (any, error) {
+	c := e.columns[ordinal]
+	err := sqlerr.NotNull.New("Column '%s' cannot be null", c.Name)
+	if !e.run.lenient() || e.run.singleRow && !e.run.Ignore {
+		return nil, err
+	}
+	e.run.warn(err)
+	return zeroOf(e.run.ctx, c.Type), nil
 }
 
 func zeroOf(ctx *sql.Context, t sql.Type) any {

@@ -174,6 +174,7 @@ func (e *edit) applyInsert(p *pending) error {
 	if err != nil {
 		return err
 	}
+	e.noteInsertID(values, false)
 	inserted, err := e.insert(p)
 	if err != nil || !inserted {
 		e.run.lastUsed = lastUsed // the next row can have its number
@@ -240,12 +241,10 @@ func (e *edit) upsert(p *pending, existing plan.StoredRow) error {
 	if err != nil {
 		return err
 	}
-	changed, err := e.update(existing, values)
-	if err != nil {
+	if err := e.update(existing, values); err != nil {
 		return err
-	} else if changed {
-		e.noteInsertID(values, false)
 	}
+	e.noteInsertID(values, false)
 	return e.returning(values)
 }
 

@@ -60,6 +60,9 @@ func (r *run) report() {
 	default:
 		ok.Info = newInfo(recordsInfo, r.records, r.deleted+touched, r.warned)
 	}
+	if r.inserted+r.changed == 0 {
+		ok.InsertID = 0
+	}
 	if r.generated {
 		last.LastInsertId.Store(int64(r.insertID))
 	} else if r.SetsInsertID && r.matched > 0 {

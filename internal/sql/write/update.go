@@ -111,38 +111,37 @@ func (e *edit) applyUpdate(p *pending) error {
 			return err
 		}
 	}
-	_, err := e.update(p.old, p.row)
-	return err
+	return e.update(p.old, p.row)
 }
 
-// update replaces old with values, which it completes. It reports whether that was a change, and was made.
-func (e *edit) update(old plan.StoredRow, values sql.Row) (changed bool, err error) {
+// update replaces old with values, which it completes.
+func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	r := e.run
 	r.matched++
 	if e.fires(false, plan.Update) {
 		if err := e.fireBefore(plan.Update, old.Values, values); err != nil {
-			return false, err
+			return err
 		}
 		if exists, err := e.refresh(&old, values); !exists {
-			return false, err
+			return err
 		}
 	}
 	if err := e.fillNulls(values, -1); err != nil {
-		return false, err
+		return err
 	}
 	if !e.differ(old.Values, values) {
 		copy(values, old.Values)
-		return false, e.fireAfter(plan.Update, old.Values, values)
+		return e.fireAfter(plan.Update, old.Values, values)
 	}
 	e.rows.Stamp(old.Values, values, e.Set)
 	if err := e.generate(values); err != nil {
-		return false, err
+		return err
 	}
 	if err := e.rows.Update(old, values); err != nil {
-		return false, r.skip(err)
+		return r.skip(err)
 	}
 	r.changed++
-	return true, e.fireAfter(plan.Update, old.Values, values)
+	return e.fireAfter(plan.Update, old.Values, values)
 }
 
 // differ compares exactly, so that a change from 'a' to 'A' is one.
