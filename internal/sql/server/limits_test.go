@@ -23,7 +23,7 @@ func withTenant(t *testing.T, cfg server.Config) (r *rig, root, tenant *client) 
 func TestHungryStatementsFailAlone(t *testing.T) {
 	r, _, c := withTenant(t, server.Config{})
 	// Rows that share one value are counted in full, which keeps this test small.
-	r.engine.SetOperatorBytes(1 << 40) // or most of these would spill, and finish
+	r.engine.SetOperatorBytes(0) // as on a node with no disk: with one, most of these would spill and finish
 	c.must("set group_concat_max_len = 4e9 div 1", "set @v = repeat('x', 1e6)", "set @w = repeat('x', 5e7)")
 	for _, query := range []string{
 		thousand + "select i from (select i, concat(i, @v) v from n limit 999) x order by v",
