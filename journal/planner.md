@@ -1,0 +1,53 @@
+# A planner of our own
+
+This replaces [the choice of go-mysql-server as the whole SQL layer](sql-layer.md), and [direct plans](direct-plans.md).
+[The optimiser](optimiser.md), [the executor](executor.md) and [scalar expressions](expressions.md) have pages of their own.
+
+## The problem
+Release 0.1.0 gave wrong answers to ordinary joins and subqueries, about one random statement in 500, and several of those
+made a `DELETE` remove the wrong rows. The faults were in the library's parser, binder, analyzer and join planner. Our
+corrections from outside had grown from 900 lines to 8,450 without reaching them, and each round of probing found more.
+The library's planner also knew no selectivity, and could not know that a miss costs 125 ms.
+
+## The options
+The first two were tried before this work began, and the figures are from those trials.
+
+| way | result |
+|---|---|
+| Patch the library | 40 lines cured three causes: 58 wrong in 26,998 queries became 0. Other generators then found eight more causes. The plans would stay as they were, and we would have to carry 205,000 lines. |
+| TiDB's SQL layer, on its mock store | 2.7 times the CPU, and no serializability, triggers or lazy blobs. It was wrong 3.7 times less often. |
+| A storage engine for MySQL | Not tried. It would be a new product, in C++. |
+| **Our own binder, optimiser and operators** | Chosen. |
+
+## Decisions within it
+
+**One array of columns, and not rows with offsets.** With offsets, every pass that moves an operator must renumber what is
+above it, and a correlated subquery needs its outer row prefixed to its own. Several of the library's wrong answers were exactly
+such slips. With one slot for each column of the statement there is nothing to renumber. The price falls on the operators that
+buffer rows: they must save and restore slots, and put back their input's last row before it goes on. We did not build the other way to measure it.
+
+**Operators push.** A filter is a loop around a callback, and a cached point read allocates no iterator. That removed the reason for
+direct plans, which had saved 12-13% of a node's CPU by avoiding the library's iterators. It rules out a merge join, which needs two inputs at once.
+
+**Constants become parameters, and a plan records the few whose values it looked at.** The old cache took only point statements, because
+the library's rules read literals wherever they liked. Here a builder that needs a value must call `expr.Constant`, which pins
+the plan to it. Everything else is free to differ. Constants in a select list, `GROUP BY` and `ORDER BY` are not lifted, since they name columns.
+
+**Plans are shared by the node, and privileges are checked on each execution.** The alternative, a plan for each account, would have let a mistake
+in the key lend one tenant another's rights. Now a plan confers nothing.
+
+**Stored code is confined, and not checked.** A tenant's trigger could read another database when root fired it. Checking the definer's
+privileges, as MySQL does, needs a definer, and 0.1.0 stored none. A transaction cannot span databases anyway, so we took the simpler rule:
+a view, trigger or procedure reaches only its own, and has no global privilege. The cost is that an administrator cannot keep a procedure in one database to work on others.
+
+**We kept the library's grammar, but not its tokenizer's view of the text.** A grammar of our own would have been some thousands of lines more.
+But seven separate passes over the text had grown up around the parser, each with the library's tokenizer. One lexer now serves them all, and the parser
+is shown only a draft made from its tokens. Syntax that the parser lacks travels through it as a call of a function with a reserved name.
+
+## Wrong guesses
+- We thought that the parser only refused things. Writing the lexer showed that it also misreads: `SET a = a--1` was `SET a = a` and a comment,
+  and `N'x'` was a column `n` with an alias. Neither had been reported.
+- We meant to write `a = b = c` with parentheses whenever we saw it. But `ENGINE = x CHARSET = y` looks the same to a lexer. Repairs of that kind
+  are now made only after the parser has failed, at the token where it failed.
+- We expected the limits on doubling, which refused forty nested `BETWEEN`s, to be needed still. They were about the library's planner, which copied
+  operands. `TestNestingEndsAtMostItsStatement` nests 57 forms up to 2,400 deep instead, and only comparisons of rows needed a limit of their own.
