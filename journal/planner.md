@@ -50,4 +50,4 @@ is shown only a draft made from its tokens. Syntax that the parser lacks travels
 - We meant to write `a = b = c` with parentheses whenever we saw it. But `ENGINE = x CHARSET = y` looks the same to a lexer. Repairs of that kind
   are now made only after the parser has failed, at the token where it failed.
 - We expected the limits on doubling, which refused forty nested `BETWEEN`s, to be needed still. They were about the library's planner, which copied
-  operands. `TestNestingEndsAtMostItsStatement` nests 57 forms up to 2,400 deep instead, and only comparisons of rows needed a limit of their own.
+  operands. `TestNestingEndsAtMostItsStatement` nests 56 forms up to 2,400 deep instead, and only comparisons of rows needed a limit of their own.
