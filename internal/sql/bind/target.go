@@ -61,6 +61,8 @@ func writable(found *source, kind plan.WriteKind) plan.Writable {
 		fail(errOtherDatabase.New("Access denied to database 'information_schema', which is read-only"))
 	case found.past:
 		fail(sqlerr.ReadOnly.New("Table '%s' cannot be written AS OF a time", found.alias))
+	case found.scan == nil && kind == plan.Truncate:
+		fail(sql.ErrTableNotFound.New(found.table))
 	case found.scan == nil && found.table != "":
 		refuse("Writing through view '%s' is not supported; name its table", found.table)
 	case found.scan == nil:

@@ -60,8 +60,6 @@ func Build(ctx *sql.Context, builder sql.NodeExecBuilder, n sql.Node, row sql.Ro
 		return buildSetOp(ctx, builder, n, row)
 	case *plan.JSONTable:
 		return buildJSONTable(ctx, n, row)
-	case *plan.LoadData:
-		return buildLoad(ctx, n)
 	case *plan.Window:
 		return buildWindow(ctx, builder, n, row)
 	}
@@ -219,7 +217,6 @@ func (m mender) node(ctx *sql.Context, n sql.Node) (sql.Node, transform.TreeIden
 		case *plan.RangeHeap:
 			n.ComparisonType = Padded(n.ComparisonType)
 		case *plan.InsertInto: // its source is not among its children
-			ignoreGeneratedFields(n)
 			if source, sameSource, err := m.node(ctx, n.Source); err != nil || !sameSource {
 				return n.WithSource(source), transform.NewTree, err
 			}

@@ -35,7 +35,6 @@ func Syntax(ast sqlparser.Statement) {
 func mendSyntax(node sqlparser.SQLNode) (descend bool, _ error) {
 	switch node := node.(type) {
 	case *sqlparser.Insert:
-		markProposals(node)
 		if listed, ok := node.Rows.(*sqlparser.AliasedValues); ok {
 			for _, row := range listed.Values {
 				for i, e := range row {

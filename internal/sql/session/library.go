@@ -84,7 +84,6 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		mend.Columns(ctx, st.AST, node)
 		err = cmp.Or(s.refuseLossyCopy(ctx, st.AST), s.refuseInvisible(ctx, st))
 	}
-	ctx = storage.Planning(ctx, st.AST)
 	if err == nil {
 		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
 	}

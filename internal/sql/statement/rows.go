@@ -2,15 +2,11 @@ package statement
 
 import (
 	"cmp"
-	"io"
 	"iter"
-	"math"
 	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -66,9 +62,6 @@ func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest s
 	s.Text, s.Rows, rows.text = strings.TrimRight(text[:end], blanks), rows, text[start:end]
 	return s, strings.TrimLeft(text[end:], separators)
 }
-
-// Unabridged parses all of a statement that has Rows.
-func (s *Statement) Unabridged() (*Statement, error) { return ParseOne(s.Text, s.origin.options()) }
 
 // startOfRows returns the offset just past the VALUES of an INSERT, or -1.
 func startOfRows(text string) int {
@@ -270,78 +263,4 @@ func literalOf(kind literalKind, text string) Literal {
 		text = unescape(text, '\'')
 	}
 	return Literal{Type: sqlparser.StrVal, Text: text}
-}
-
-// Read yields the values that the planner would have made of the rows.
-func (r *Rows) Read(ctx *sql.Context) sql.RowIter {
-	return &rowReader{cursor: cursor{text: r.text}, width: r.width, planner: planbuilder.New(ctx, nil, nil)}
-}
-
-type rowReader struct {
-	cursor
-	width   int
-	planner *planbuilder.Builder // for the rarer kinds of number
-}
-
-func (r *rowReader) Close(*sql.Context) error { return nil }
-
-func (r *rowReader) Next(ctx *sql.Context) (_ sql.Row, err error) {
-	if r.skip(','); !r.skip('(') {
-		return nil, io.EOF
-	}
-	row := make(sql.Row, r.width)
-	for i := 0; i < r.width && err == nil; i++ {
-		r.skip(',')
-		row[i], err = r.value(ctx)
-	}
-	r.skip(')')
-	return row, err
-}
-
-func (r *rowReader) value(ctx *sql.Context) (any, error) {
-	planned := func(t sqlparser.ValType, text string) sql.Expression {
-		return r.planner.ConvertVal(&sqlparser.SQLVal{Type: t, Val: []byte(text)})
-	}
-	switch kind, text := r.literal(); kind {
-	case plainString:
-		return text, nil
-	case escapedString:
-		return unescape(text, '\''), nil
-	case wholeNumber:
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-			return narrowest(n), nil
-		}
-		return planned(sqlparser.IntVal, text).Eval(ctx, nil)
-	case fraction:
-		if size, negative := strings.CutPrefix(text, "-"); negative {
-			v, err := expression.NewUnaryMinus(planned(sqlparser.FloatVal, size)).Eval(ctx, nil)
-			if v == 0.0 {
-				return 0.0, nil // VALUES has no negative zero
-			}
-			return v, err
-		}
-		return planned(sqlparser.FloatVal, text).Eval(ctx, nil)
-	case hexNumber:
-		return planned(sqlparser.HexNum, text).Eval(ctx, nil)
-	}
-	return nil, nil
-}
-
-// narrowest gives n the type that the planner would. What a column makes of a number may depend on that.
-func narrowest(n int64) any {
-	switch {
-	case n == int64(int8(n)):
-		return int8(n)
-	case 0 < n && n <= math.MaxUint8:
-		return uint8(n)
-	case n == int64(int16(n)):
-		return int16(n)
-	case 0 < n && n <= math.MaxUint16:
-		return uint16(n)
-	case n == int64(int32(n)):
-		return int32(n)
-	case 0 < n && n <= math.MaxUint32:
-		return uint32(n)
-	}
-	return n
 }

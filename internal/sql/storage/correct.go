@@ -22,13 +22,7 @@ func Correct(ctx *sql.Context, n sql.Node) (sql.Node, error) {
 	}
 	tellDemand(n, math.MaxInt)
 	corrected, _, err := correctNode(ctx, n)
-	if err != nil {
-		return nil, err
-	}
-	if w, err := planWrite(ctx, corrected); w != nil || err != nil {
-		return w, err
-	}
-	return corrected, nil
+	return corrected, err
 }
 
 // tellDemand tells tables how many rows each of their scans is sure to be asked for.

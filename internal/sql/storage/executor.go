@@ -24,12 +24,6 @@ func (x executor) Build(ctx *sql.Context, n sql.Node, r sql.Row) (sql.RowIter, e
 	switch n := n.(type) {
 	case *plan.IndexedTableAccess:
 		return x.buildSearch(ctx, n, r)
-	case *plan.InsertInto: // of CREATE TABLE ... SELECT
-		if w, err := planInsert(ctx, n, false); err != nil {
-			return nil, err
-		} else if w != nil {
-			return w.BuildRowIter(ctx, x.base, r)
-		}
 	case *plan.ShowCreateTable:
 		return x.buildShowCreate(ctx, n, r)
 	}

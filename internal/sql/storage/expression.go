@@ -96,30 +96,6 @@ func (l *layout) compile(ctx *sql.Context, more ...*sql.Column) (schema sql.Sche
 	return schema, nil
 }
 
-func onlyVirtual(c *sql.Column) bool { return c.Virtual }
-
-// generate computes, in place, those generated columns of r that are wanted.
-// The values that go-mysql-server passes for virtual columns will not do: they
-// are stale after a cascade, and missing from rows that we read ourselves.
-func (l *layout) generate(ctx *sql.Context, r sql.Row, wanted func(*sql.Column) bool) (err error) {
-	schema, _ := l.compiled.Get().(*sql.Schema)
-	if schema == nil {
-		schema = new(sql.Schema)
-		if *schema, err = l.compile(ctx); err != nil {
-			return err
-		}
-	}
-	defer l.compiled.Put(schema)
-	for i, c := range *schema {
-		if c.Generated != nil && wanted(c) {
-			if r[i], err = c.Generated.Eval(ctx, r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // columnsIn lists the columns that e refers to.
 func columnsIn(ctx *sql.Context, e *sql.ColumnDefaultValue) (names []string) {
 	if e != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -45,9 +44,7 @@ type layout struct {
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
 	indexVirtual bool         // some index needs a virtual column
 
-	compiled       sync.Pool // of *sql.Schema; an expression is not safe for concurrent use
-	compiledChecks sync.Pool // the same, for evalChecks
-	size           atomic.Pointer[estimate]
+	size atomic.Pointer[estimate]
 }
 
 func newLayout(database string, def *catalog.Table) (l *layout, err error) {
@@ -169,7 +166,7 @@ func decode(ctx *sql.Context, d *row.Decoder, stored kv.Value, blobs row.Blobs) 
 func (l *layout) decodeIndexed(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
 	r, err := decode(ctx, l.indexed, stored, blobs)
 	if err == nil && l.indexVirtual {
-		err = l.generate(ctx, r, onlyVirtual)
+		err = l.generateVirtual(ctx, r)
 	}
 	return r, err
 }
@@ -181,7 +178,7 @@ func (l *layout) decodeWhole(ctx *sql.Context, z *zone.Zone, stored kv.Value, bl
 		show(z, l.schema, r)
 	}
 	if err == nil && l.schema.HasVirtualColumns() {
-		err = l.generate(ctx, r, onlyVirtual)
+		err = l.generateVirtual(ctx, r)
 	}
 	return r, err
 }

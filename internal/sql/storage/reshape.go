@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 )
 
@@ -52,7 +53,10 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 		s.number(ctx, &r[s.to.auto])
 	}
 	if s.generates {
-		err = s.to.generate(ctx, r, func(*sql.Column) bool { return true })
+		var misfit error
+		if misfit, err = s.to.generateIn(&expr.Env{Ctx: ctx}, r, s.to.generatedColumns, 1); misfit != nil {
+			err = misfit
+		}
 	}
 	if err == nil && len(s.converters) > 0 && len(s.to.def.Checks) > 0 {
 		err = s.to.evalChecks(ctx, r)

@@ -88,9 +88,6 @@ type triggerList struct {
 
 // GetTriggers implements sql.TriggerDatabase.
 func (d *Database) GetTriggers(ctx *sql.Context) ([]sql.TriggerDefinition, error) {
-	if plansWrite(ctx) {
-		return nil, nil
-	}
 	list, err := d.loadTriggers(ctx)
 	return slices.Clone(list.triggers), err
 }

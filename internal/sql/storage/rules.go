@@ -169,6 +169,13 @@ func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber 
 	return firstMisfit, nil
 }
 
+// generateVirtual computes, in place, the virtual columns of a whole row that is stored or about to be.
+// It was for the write to refuse a value that does not fit.
+func (l *layout) generateVirtual(ctx *sql.Context, r sql.Row) error {
+	_, err := l.generateIn(&expr.Env{Ctx: ctx}, r, l.virtualColumns, 0)
+	return err
+}
+
 // evalChecksIn fails if a check is false of a row that has its generated columns.
 func (l *layout) evalChecksIn(env *expr.Env, r sql.Row) error {
 	bound, err := l.rules(env.Ctx)

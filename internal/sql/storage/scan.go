@@ -127,9 +127,9 @@ func (it *rowIter) Next(ctx *sql.Context) (sql.Row, error) {
 		if it.covering {
 			return it.index.decodeEntry(ctx, it.decoder, it.key, it.value)
 		}
-		key, stored := it.key, it.value
+		stored := it.value
 		if it.needsRows() {
-			if key, stored, err = it.followEntry(ctx); err != nil {
+			if _, stored, err = it.followEntry(ctx); err != nil {
 				return nil, err
 			} else if !stored.Exists() {
 				continue // it was skipped as locked, or this statement has deleted it
@@ -139,9 +139,6 @@ func (it *rowIter) Next(ctx *sql.Context) (sql.Row, error) {
 			return nil, err
 		} else if !wanted {
 			continue
-		}
-		if it.table.trail != nil {
-			it.table.trail.read = key
 		}
 		return decode(ctx, it.decoder, stored, it.tx)
 	}

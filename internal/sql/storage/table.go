@@ -18,7 +18,6 @@ type table struct {
 	schema     sql.Schema   // this mention's copy, made on first use
 	projection []string     // nil for all columns
 	decoder    *row.Decoder // of the projection; made on first use
-	trail      *trail       // shared with the mention's projected copies
 	demand     int          // how many rows the plan will take from a scan, at least
 
 	// go-mysql-server follows AddColumn with an update of every row, which would
@@ -39,11 +38,7 @@ var (
 )
 
 func newTable(d *Database, e *entry) *table {
-	t := &table{db: d, entry: e}
-	if e.layout.keyless() {
-		t.trail = new(trail)
-	}
-	return t
+	return &table{db: d, entry: e}
 }
 
 func (t *table) Name() string               { return t.Table.Name }
@@ -82,7 +77,7 @@ func (t *table) WithProjections(_ *sql.Context, names []string) (sql.Table, erro
 	if i := slices.IndexFunc(names, func(name string) bool { return t.Table.ColumnNamed(name) < 0 }); i >= 0 {
 		return nil, sql.ErrTableColumnNotFound.New(t.Name(), names[i])
 	}
-	return &table{db: t.db, entry: t.entry, projection: names, trail: t.trail}, nil
+	return &table{db: t.db, entry: t.entry, projection: names}, nil
 }
 
 func (t *table) projectedDecoder() *row.Decoder {

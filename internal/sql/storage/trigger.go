@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -90,72 +89,5 @@ func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, row sql.Row)
 			return err
 		}
 	}
-	return nil
-}
-
-func (t *table) triggers(ctx *sql.Context) (own []*Trigger, _ error) {
-	list, err := t.db.loadTriggers(ctx)
-	for _, trigger := range list.parsed {
-		if strings.EqualFold(trigger.table, t.Name()) {
-			own = append(own, trigger)
-		}
-	}
-	return own, err
-}
-
-type planningWrite struct{}
-
-// Planning returns the context in which to analyse and correct a statement. It
-// hides triggers from the planner of a write, which would add them to the plan.
-func Planning(ctx *sql.Context, ast sqlparser.Statement) *sql.Context {
-	switch ast.(type) {
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
-		return ctx.WithContext(context.WithValue(ctx.Context, planningWrite{}, true))
-	}
-	return ctx
-}
-
-func plansWrite(ctx *sql.Context) bool { return ctx.Value(planningWrite{}) != nil }
-
-type firingKey struct{}
-
-// firing returns the tables of the statements whose triggers are running.
-func firing(ctx *sql.Context) []string {
-	tables, _ := ctx.Value(firingKey{}).([]string)
-	return tables
-}
-
-func (t *target) refuseReentry(ctx *sql.Context) error {
-	if slices.Contains(firing(ctx), t.table.Name()) {
-		return sql.ErrTriggerTableInUse.New(t.table.Name())
-	}
-	return nil
-}
-
-func (t *target) fires(time, event string) bool {
-	return slices.ContainsFunc(t.triggers, func(t *Trigger) bool { return t.Time == time && t.Event == event })
-}
-
-// fire runs the triggers of one moment. It first fails a write that has met a bad value, as their warnings are their own.
-func (e *edit) fire(ctx *sql.Context, time, event string, old, now sql.Row) error {
-	if err := e.run.judge(ctx); err != nil || !e.fires(time, event) {
-		return err
-	}
-	if now != nil && time == sqlparser.BeforeStr {
-		e.generate(ctx, now) // if this fails, so it will again, unless a trigger mends the row
-	}
-	tables := slices.Clip(firing(ctx))
-	for _, t := range e.run.targets {
-		tables = append(tables, t.table.Name())
-	}
-	inner := context.WithValue(ctx.Context, firingKey{}, tables)
-	for _, t := range e.triggers {
-		if t.Time == time && t.Event == event {
-			if err := session(ctx).Fire(ctx.WithContext(inner), e.table.db, t, e.schema(), old, now); err != nil {
-				return err
-			}
-		}
-	}
-	e.run.judged = int(ctx.WarningCount())
 	return nil
 }

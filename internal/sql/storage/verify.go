@@ -189,7 +189,7 @@ func (v *verifier) nameWrongEntries(l *layout, i int) error {
 func (v *verifier) checkRow(l *layout, key []byte, value kv.Value) (entries []indexEntry, _ error) {
 	r, err := decode(v.ctx, l.whole, value, v.blobs)
 	if err == nil && l.indexVirtual {
-		err = l.generate(v.ctx, r, onlyVirtual)
+		err = l.generateVirtual(v.ctx, r)
 	}
 	if err == nil {
 		err = l.checkNulls(r, false)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -35,26 +37,11 @@ type storedRow struct {
 func (w *writer) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 	if w.indexVirtual {
 		r = r.Copy()
-		if err := w.generate(ctx, r, onlyVirtual); err != nil {
+		if err := w.generateVirtual(ctx, r); err != nil {
 			return nil, err
 		}
 	}
-	return r, w.checkNulls(r, false) // go-mysql-server does not, for an upsert
-}
-
-// find returns the row that r was read from. It reads that again, because the
-// statement's triggers or cascades may have changed or deleted it since.
-func (w *writer) find(ctx *sql.Context, r sql.Row, trail *trail) (found storedRow, err error) {
-	if r, err = w.conform(ctx, r); err != nil {
-		return storedRow{}, err
-	}
-	if w.keyless() {
-		return w.findKeyless(ctx, r, trail)
-	}
-	if found.key, _, err = w.primary.key(ctx, r, 0); err == nil {
-		found.value, err = w.tx.Get(ctx, found.key, forWrite)
-	}
-	return found, err
+	return r, w.checkNulls(r, false)
 }
 
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
@@ -138,6 +125,23 @@ func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte
 		err = w.claimPadded(ctx, w.primary, r, old.key)
 	}
 	return key, err
+}
+
+// newRowKey returns a key for a row of a table that has no primary key. Keys
+// follow the clock, so rows keep the order that they came in. Nothing else rests
+// on the clock: a key is checked like any other, and passed over if it is taken.
+func (w *writer) newRowKey(ctx *sql.Context) ([]byte, error) {
+	for {
+		last := w.db.lastRowID.Load()
+		id := max(last+1, uint64(time.Now().UnixMicro()))
+		if !w.db.lastRowID.CompareAndSwap(last, id) {
+			continue
+		}
+		key := sortkey.AppendUint(w.primary.prefix, id)
+		if taken, err := w.tx.Get(ctx, key, forWrite); err != nil || !taken.Exists() {
+			return key, err
+		}
+	}
 }
 
 // indexWrites appends the changes to secondary indexes that replace old with r, which may be nil.
