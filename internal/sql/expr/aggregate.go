@@ -171,7 +171,7 @@ func (t *fixedTotal) Remove(env *Env, args []any) (err error) {
 	return err
 }
 
-func (t *total) Add(env *Env, args []any) (err error) {
+func (t *total) Add(env *Env, args []any) error {
 	if args[0] == nil {
 		return nil
 	}
@@ -185,9 +185,9 @@ func (t *total) Add(env *Env, args []any) (err error) {
 	if term := (value{args[0], types.Null}); kindOf(t.of.T) == kindFloat {
 		t.inexact += term.float(env)
 	} else {
-		_, err = apd.BaseContext.Add(&t.exact, &t.exact, term.decimal(env))
+		add(&t.exact, &t.exact, term.decimal(env), false)
 	}
-	return err
+	return nil
 }
 
 func (t *total) Result(*Env) (any, error) {
@@ -200,12 +200,11 @@ func (t *total) Result(*Env) (any, error) {
 	} else if kindOf(t.of.T) == kindFloat {
 		return sum, nil
 	}
-	sum := t.integers.decimal()
-	_, err := apd.BaseContext.Add(sum, sum, &t.exact)
+	sum := add(new(apd.Decimal), t.integers.decimal(), &t.exact, false)
 	if t.of.Name == "avg" {
 		sum = divide(sum, apd.New(t.count, 0), quotientPlaces(max(scaleOf(t.of.Args[0].Type()), int(-sum.Exponent)), 0))
 	}
-	return rescale(sum, int(-sum.Exponent), halfAway), err
+	return sum, nil
 }
 
 func (t *total) Bytes() int64 { return 4 * cellBytes }

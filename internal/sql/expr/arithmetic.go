@@ -164,15 +164,12 @@ func (a *arithmetic) ofFloats(x, y float64) (_ any, fits bool) {
 }
 
 func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
-	result := new(apd.Decimal)
-	var err error
+	var result *apd.Decimal
 	switch a.op {
-	case Plus:
-		_, err = apd.BaseContext.Add(result, x, y)
-	case Minus:
-		_, err = apd.BaseContext.Sub(result, x, y)
+	case Plus, Minus:
+		result = add(new(apd.Decimal), x, y, a.op == Minus)
 	case Times:
-		_, err = apd.BaseContext.Mul(result, x, y)
+		result = multiply(x, y)
 	case Divide:
 		result = divide(x, y, quotientPlaces(max(scaleOf(a.left.Type()), int(-x.Exponent)), max(scaleOf(a.right.Type()), int(-y.Exponent))))
 	case DivideInt:
@@ -181,11 +178,12 @@ func (a *arithmetic) ofDecimals(x, y *apd.Decimal) (_ any, fits bool) {
 		}
 		return nil, false
 	default:
-		apd.BaseContext.Mul(result, divide(x, y, 0), y) // which is no larger than x
-		_, err = apd.BaseContext.Sub(result, x, result)
+		result = add(new(apd.Decimal), x, multiply(divide(x, y, 0), y), true)
 	}
-	result = rescale(result, min(int(-result.Exponent), workingDigits), halfAway)
-	return result, err == nil && magnitude(result) <= workingDigits
+	if result.Exponent < -workingDigits {
+		result = rescale(result, workingDigits, halfAway)
+	}
+	return result, result.Exponent <= 0 && result.Coeff.IsUint64() || magnitude(result) <= workingDigits
 }
 
 func (a *arithmetic) Type() sql.Type   { return a.t }

@@ -29,12 +29,19 @@ const (
 	up
 )
 
-func powerOfTen(n int) *apd.BigInt {
-	power := new(apd.BigInt)
-	if n < 20 {
-		return power.SetUint64(uint64(math.Pow10(n))) // exact, as a double holds those up to 1e22
+var smallPowers = func() (powers [20]apd.BigInt) {
+	for n := range powers {
+		powers[n].SetUint64(uint64(math.Pow10(n))) // exact, as a double holds those up to 1e22
 	}
-	return power.Exp(apd.NewBigInt(10), apd.NewBigInt(int64(n)), nil)
+	return powers
+}()
+
+// powerOfTen returns a number that must not be modified.
+func powerOfTen(n int) *apd.BigInt {
+	if n < len(smallPowers) {
+		return &smallPowers[n]
+	}
+	return new(apd.BigInt).Exp(apd.NewBigInt(10), apd.NewBigInt(int64(n)), nil)
 }
 
 // rescale returns d with exactly so many places. If that is negative, whole digits are dropped.
@@ -76,6 +83,36 @@ func fitDecimal(d *apd.Decimal, t sql.DecimalType) (_ *apd.Decimal, fits bool) {
 	nines := &apd.Decimal{Negative: d.Negative, Exponent: d.Exponent}
 	nines.Coeff.Sub(powerOfTen(int(t.Precision())), apd.NewBigInt(1))
 	return nines, false
+}
+
+// add sets sum to x + y, or x - y, exactly. It may be x itself.
+func add(sum, x, y *apd.Decimal, subtract bool) *apd.Decimal {
+	var first, second apd.BigInt
+	exponent := min(x.Exponent, y.Exponent)
+	first.Mul(&x.Coeff, powerOfTen(int(x.Exponent-exponent)))
+	second.Mul(&y.Coeff, powerOfTen(int(y.Exponent-exponent)))
+	negative := x.Negative
+	switch {
+	case x.Negative == (y.Negative != subtract):
+		sum.Coeff.Add(&first, &second)
+	case first.Cmp(&second) >= 0:
+		sum.Coeff.Sub(&first, &second)
+	default:
+		sum.Coeff.Sub(&second, &first)
+		negative = !negative
+	}
+	sum.Exponent, sum.Negative = exponent, negative && !sum.IsZero()
+	return sum
+}
+
+func multiply(x, y *apd.Decimal) *apd.Decimal {
+	product := &apd.Decimal{Exponent: x.Exponent + y.Exponent}
+	product.Coeff.Mul(&x.Coeff, &y.Coeff)
+	product.Negative = x.Negative != y.Negative && !product.IsZero()
+	if product.IsZero() { // or a run of products could make its exponent as large as it liked
+		product.Exponent = min(product.Exponent, 0)
+	}
+	return product
 }
 
 // divide returns the quotient cut short after so many places. The divisor is not 0.

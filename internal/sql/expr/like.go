@@ -121,10 +121,10 @@ func (m matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
 	if m.collation == sql.Collation_binary {
 		return r + 1, r < math.MaxUint8
 	}
-	weigh := m.collation.Sorter()
-	own, least := int64(uint32(weigh(r))), int64(math.MaxInt64)
+	weigh := stringOrderOf(m.collation).weigh
+	own, least := int64(weigh(r)), int64(math.MaxInt64)
 	try := func(c rune) {
-		if distance := (int64(uint32(weigh(c))) - own) * int64(direction); utf8.ValidRune(c) && distance > 0 && distance < least {
+		if distance := (int64(weigh(c)) - own) * int64(direction); utf8.ValidRune(c) && distance > 0 && distance < least {
 			nearest, least, ok = c, distance, true
 		}
 	}
@@ -147,10 +147,10 @@ func (m matcher) extreme(direction int) rune {
 	} else if known, ok := extremes.Load(key); ok {
 		return known.(rune)
 	}
-	weigh := m.collation.Sorter()
-	best, weight := rune(0), uint32(weigh(0))
+	weigh := stringOrderOf(m.collation).weigh
+	best, weight := rune(0), weigh(0)
 	for c := range rune(unicode.MaxRune + 1) {
-		if w := uint32(weigh(c)); cmp.Compare(w, weight) == direction && utf8.ValidRune(c) {
+		if w := weigh(c); cmp.Compare(w, weight) == direction && utf8.ValidRune(c) {
 			best, weight = c, w
 		}
 	}
@@ -180,8 +180,8 @@ const (
 
 // step is cut for a pattern. An escape at its end stands for itself.
 func (m matcher) step(pattern string) (first rune, rest string) {
-	if after, ok := strings.CutPrefix(pattern, m.escape); ok && m.escape != "" && after != "" && pattern[0] != '%' {
-		return m.cut(after)
+	if n := len(m.escape); n > 0 && pattern[0] == m.escape[0] && pattern[0] != '%' && len(pattern) > n && pattern[:n] == m.escape {
+		return m.cut(pattern[n:])
 	}
 	switch first, rest = m.cut(pattern); first {
 	case '_':
@@ -194,7 +194,7 @@ func (m matcher) step(pattern string) (first rune, rest string) {
 
 // match goes back only to the latest %: whatever an earlier one could take, so can that.
 func (m matcher) match(ctx *sql.Context, text, pattern string) (bool, error) {
-	weigh := m.collation.Sorter()
+	weigh := stringOrderOf(m.collation).weigh
 	var retryText, retryPattern string
 	for steps := 1; text != ""; steps++ {
 		if steps%4096 == 0 && ctx.Err() != nil {

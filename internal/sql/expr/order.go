@@ -131,7 +131,8 @@ func (timeOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 // stringOrder is that of a collation. It agrees with the keys of an index.
 type stringOrder struct {
 	keys     sortkey.Codec
-	weigh    sql.CollationSorter
+	sorter   sql.CollationSorter
+	ascii    [utf8.RuneSelf]uint32 // the commonest weights, as the sorter looks each up in a map
 	pads     bool
 	bytewise bool // the weights are in the order of the bytes
 }
@@ -142,7 +143,10 @@ func stringOrderOf(collation sql.CollationID) *stringOrder {
 	known, ok := stringOrders.Load(collation)
 	if !ok {
 		t := stringType(collation, unbounded)
-		o := &stringOrder{weigh: collation.Sorter(), pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
+		o := &stringOrder{sorter: collation.Sorter(), pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
+		for c := range o.ascii {
+			o.ascii[c] = uint32(o.sorter(rune(c)))
+		}
 		o.keys, _ = sortkey.For(t)
 		known, _ = stringOrders.LoadOrStore(collation, o)
 	}
@@ -169,24 +173,34 @@ func (o *stringOrder) compare(x, y string) int {
 	if o.bytewise || x == y {
 		return strings.Compare(x, y)
 	}
-	same := 0 // what they share need not be weighed
-	for same < len(x) && same < len(y) && x[same] == y[same] && x[same] < utf8.RuneSelf {
-		same++
-	}
-	if x, y = x[same:], y[same:]; o.pads {
-		return o.keys.ComparePadded(x, y)
-	}
-	for x != "" && y != "" {
-		first, n := utf8.DecodeRuneInString(x)
-		second, m := utf8.DecodeRuneInString(y)
-		if first != second {
-			if order := cmp.Compare(uint32(o.weigh(first)), uint32(o.weigh(second))); order != 0 {
-				return order
-			}
+	for x != "" || y != "" {
+		if !o.pads && (x == "" || y == "") {
+			return cmp.Compare(len(x), len(y))
 		}
-		x, y = x[n:], y[m:]
+		var first, second rune
+		first, x = cutOrPad(x)
+		second, y = cutOrPad(y)
+		if first != second && o.weigh(first) != o.weigh(second) {
+			return cmp.Compare(o.weigh(first), o.weigh(second))
+		}
 	}
-	return cmp.Compare(len(x), len(y))
+	return 0
+}
+
+// cutOrPad splits text after its first character, which is a space if it has none.
+func cutOrPad(text string) (first rune, rest string) {
+	if text == "" {
+		return ' ', ""
+	}
+	first, size := utf8.DecodeRuneInString(text)
+	return first, text[size:]
+}
+
+func (o *stringOrder) weigh(c rune) uint32 {
+	if c < utf8.RuneSelf {
+		return o.ascii[c]
+	}
+	return uint32(o.sorter(c))
 }
 
 func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {

@@ -267,7 +267,7 @@ func (a *Arguments) cutAlike(text, part string) (rest string, ok bool) {
 	if a.isBinary() {
 		return strings.CutPrefix(text, part)
 	}
-	weigh := a.call.collation.Sorter()
+	weigh := stringOrderOf(a.call.collation).weigh
 	for _, wanted := range part {
 		c, size := utf8.DecodeRuneInString(text)
 		if size == 0 || c != wanted && weigh(c) != weigh(wanted) {

@@ -181,6 +181,9 @@ func (x value) float(env *Env) float64 {
 }
 
 func (x value) decimal(env *Env) *apd.Decimal {
+	if d, ok := x.v.(*apd.Decimal); ok {
+		return d
+	}
 	switch v := x.number().(type) {
 	case *apd.Decimal:
 		return v

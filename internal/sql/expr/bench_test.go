@@ -1,0 +1,54 @@
+package expr
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+)
+
+func BenchmarkEval(b *testing.B) {
+	ctx, _ := newContext()
+	build := &Builder{Ctx: ctx}
+	id, price := &Column{ID: 1, Name: "id", T: types.Int64}, &Column{ID: 2, Name: "price", T: decimalType(10, 2, false)}
+	name, made := &Column{ID: 3, Name: "name", T: stringType(sql.Collation_utf8mb4_general_ci, 40)}, &Column{ID: 4, Name: "made", T: momentType(0)}
+	row := []any{nil, int32(1234), number("1234.56").Value, "special requests of the customer", time.Date(2024, 2, 29, 1, 2, 3, 0, time.UTC)}
+	for _, e := range []Expr{
+		must(build.Compare(Equal, id, number("7"))),
+		must(build.Compare(Less, price, number("24"))),
+		must(build.Compare(Equal, name, text("Special offer"))),
+		must(build.Compare(Less, made, text("2024-03-01"))),
+		must(build.Like(name, text("%customer%"), nil)),
+		build.Arithmetic(Plus, id, number("1")),
+		build.Arithmetic(Times, price, build.Arithmetic(Minus, number("1"), price)),
+		build.Cast(text("2024-03-01 10:00:00"), made.T, "c"),
+		build.Cast(name, name.T, "c"),
+		build.Cast(number("1.5"), price.T, "c"),
+		must(build.Call("concat", name, id)),
+		must(build.Call("year", made)),
+	} {
+		b.Run(e.String(), func(b *testing.B) {
+			env := &Env{Ctx: ctx, Columns: row}
+			b.ReportAllocs()
+			for b.Loop() {
+				e.Eval(env)
+			}
+		})
+	}
+}
+
+func BenchmarkWire(b *testing.B) {
+	ctx, _ := newContext()
+	env := &Env{Ctx: ctx}
+	for _, sent := range []sqltypes.Value{sqltypes.NewInt64(123456), sqltypes.NewVarChar("a title"), sqltypes.MakeTrusted(sqltypes.Decimal, []byte("12.50"))} {
+		b.Run(sent.ToString(), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				v, t, _ := Argument(ctx, sent)
+				Encode(env, v, t)
+			}
+		})
+	}
+}
