@@ -206,7 +206,7 @@ func runWithBadSpot(t *testing.T, original objstore.Bucket, query string, n int,
 		bucket.arm(n)
 		o.reply = f.answer(query)
 		o.struck = bucket.heal()
-		o.stored = f.contents()
+		o.stored = reopen(t, bucket).contents() // another node, as this one remembers a corrupt page
 	})
 	return o
 }
