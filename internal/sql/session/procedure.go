@@ -233,6 +233,9 @@ func (s *Session) crossBoundary(ctx context.Context, keep, explicit bool) (err e
 	if s.run.procedures.insideWrite || s.run.replaying {
 		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
 	}
+	if err := s.reads.failure(); err != nil {
+		return err
+	}
 	wrote := s.tx.wrote()
 	if keep {
 		err = s.tryCommit()

@@ -97,6 +97,7 @@ func failureSchema(f *fixture) {
 		"create trigger noted after insert on inbox for each row insert into log select new.id, md5(binary body) from doc where id = 1",
 		`create procedure careless() begin declare continue handler for sqlexception begin end;
 			insert into log values (1, 'before'); insert into log select 2, md5(body) from doc where id = 1; insert into log values (3, 'after'); end`,
+		"create procedure constraining() alter table orphan add foreign key (parent) references parent (id)",
 		`create procedure committing() begin declare digest char(32); declare continue handler for sqlexception commit;
 			insert into log values (1, 'before'); select md5(body) into digest from doc where id = 1; insert into log values (2, digest); commit; end`)
 	for i := range 8 {
@@ -149,6 +150,9 @@ var statementsThatRead = []string{
 	"alter table child modify n bigint not null",
 	"create table copy as select id, md5(body) digest from doc",
 	"drop table parent",
+	"call constraining()",
+	"show create table parent",
+	"select count(*) from information_schema.columns where table_schema = 'd'",
 }
 
 // A statement must fail with the read's own error and change nothing, or else do all that it would have done.
