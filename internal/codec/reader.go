@@ -74,6 +74,11 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint reads a variable-length integer.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 { // as most tags and lengths are
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail(errTruncated)

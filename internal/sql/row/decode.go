@@ -17,6 +17,7 @@ type Decoder struct {
 	slots     []slot // by ColumnID
 	fills     []byte
 	positions []int32 // of the columns that are not skipped
+	whole     bool    // there are no others, so it checks a row to its end
 }
 
 // slot says where a column's value goes. Its kind is unknown if it is not wanted.
@@ -43,6 +44,7 @@ func (f *Format) Decoder(ordinals []int) *Decoder {
 		d.positions = append(d.positions, int32(position))
 		d.fills = append(d.fills, c.Fill...)
 	}
+	d.whole = len(d.positions) == len(f.columns)
 	return d
 }
 
@@ -90,9 +92,12 @@ var errWrongWire = errors.New("a field does not suit its column's type")
 
 func (d *Decoder) decodeFields(ctx context.Context, r sql.Row, fields []byte, refs []base.BlobRef, blobs Blobs) (err error) {
 	in := codec.NewReader(fields)
-	for in.Len() > 0 && err == nil {
+	for missing := len(d.positions); in.Len() > 0 && err == nil && (missing > 0 || d.whole); {
 		tag := in.Uvarint()
 		s, wire := d.slot(tag>>wireBits), tag&(1<<wireBits-1)
+		if s.kind != unknown {
+			missing--
+		}
 		var n uint64
 		var b []byte
 		switch wire {

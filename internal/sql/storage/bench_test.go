@@ -69,3 +69,31 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
 }
+
+// BenchmarkOperator measures each operator on a warm table, scan included.
+func BenchmarkOperator(b *testing.B) {
+	const rows = 100_000
+	f := newFixture(b)
+	f.exec("create table t (id int primary key, k int, g int, price decimal(9,2), s varchar(60), at date)")
+	f.load("t", rows, func(i int) string {
+		return fmt.Sprintf("%d, %d, %d, %d.50, 'a title of ordinary length %[2]d', '2020-01-02'", i, i*7919%rows, i%10, i%1000)
+	})
+	f.checkpoint()
+	for _, c := range []struct{ name, query string }{
+		{"filter", "select count(*) from t where k < 0"},
+		{"fewGroups", "select g, sum(price), avg(price), count(*) from t group by g"},
+		{"manyGroups", "select count(*) from (select k, sum(price) from t group by k) x"},
+		{"sort", "select id from t order by s limit 99999, 1"},
+		{"top", "select id from t order by k limit 10"},
+		{"hashJoin", "select count(*) from t a join t b on a.k = b.k"},
+		{"lookupJoin", "select sum(b.g) from t a straight_join t b force index (primary) on b.id = a.k"},
+		{"window", "select max(w) from (select sum(price) over (order by k rows 1000 preceding) w from t) x"},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				f.exec(c.query)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/row")
+		})
+	}
+}
