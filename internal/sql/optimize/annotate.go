@@ -127,8 +127,8 @@ func scansKeyedBy(n plan.Node, row, later plan.ColumnSet) (scans []*plan.Scan) {
 	})
 	for _, scan := range all {
 		reads := plan.OuterColumns(scan)
-		// A computed bound may fail, or warn, on a row that a condition would have kept from it.
-		plain := every(scan.Exprs(), func(e *expr.Expr) bool { return is[*expr.Column](*e) || isConstant(*e) })
+		// A prefetcher neither fails nor warns on a computed bound, but a subquery there would read ahead of its turn.
+		plain := every(scan.Exprs(), func(e *expr.Expr) bool { return isConstant(*e) || !expr.Contains(*e, is[*plan.Subquery]) })
 		if reads.Meets(row) && !reads.Meets(later) && plain {
 			scans = append(scans, scan)
 		}

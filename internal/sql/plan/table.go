@@ -40,7 +40,7 @@ type Generator interface {
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds
 // nothing to the transaction's read set and takes no lock, so no answer depends on it.
 type Prefetcher interface {
-	// Add notes the scan's ranges for the outer row that is now in the Env.
+	// Add notes the scan's ranges for the outer row that is now in the Env. It gives no warning, and passes over an error.
 	Add()
 	// Fetch loads what has been noted, in parallel.
 	Fetch() error

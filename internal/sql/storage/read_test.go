@@ -91,6 +91,7 @@ func TestColdJoinsTakeFewTrips(t *testing.T) {
 		for query, want := range map[string]int{
 			"select sum(length(padding)) from picked p join wide w on w.id = p.wide":                800 * picks,
 			"select sum(length(padding)) from picked p left join wide w on w.code = p.wide":         800 * picks,
+			"select sum(length(padding)) from picked p join wide w on w.id = p.wide + 1":            800 * picks,
 			"select sum(length(padding)) from picked p join wide w on w.half = p.wide":              2 * 800 * picks,
 			"select sum((select length(padding) from wide w where w.id = p.wide)) from picked p":    800 * picks,
 			"select sum(length(padding)) from wide where id in (select wide from picked)":           800 * picks,
