@@ -8,7 +8,7 @@ var table = []group{
 		tx_read_only varve_durable_reads varve_skip_optimizer_passes varve_store_timeout wait_timeout`},
 	{honoured, "the planner or the executor acts on it", `
 		character_set_connection character_set_results character_set_server collation_connection collation_server
-		foreign_key_checks group_concat_max_len local_infile lock_warnings server_id show_external_procedures
+		cte_max_recursion_depth foreign_key_checks group_concat_max_len local_infile lock_warnings server_id show_external_procedures
 		strict_mysql_compatibility`},
 	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
@@ -55,7 +55,7 @@ var table = []group{
 	{harmless, "wait_timeout applies to every client, a slow sender has a fixed limit, and drivers and dumps set it", `
 		interactive_timeout net_read_timeout`},
 
-	{raisable, "Varve has a fixed limit, and a statement that exceeds it fails", `cte_max_recursion_depth max_sp_recursion_depth`},
+	{raisable, "Varve has a fixed limit, and a statement that exceeds it fails", `max_sp_recursion_depth`},
 
 	{refused, "it would be ignored, and answers would differ from MySQL's", `
 		block_encryption_mode check_constraint_checks completion_type default_collation_for_utf8mb4 default_week_format
