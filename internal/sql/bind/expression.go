@@ -78,7 +78,9 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 	case *sqlparser.GroupConcatExpr:
 		return b.aggregate(s, "group_concat", ast.Exprs, ast.Distinct != "", ast)
 	case *sqlparser.Default:
-		return b.defaultOf(s, ast)
+		return b.defaultOf(s, &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)})
+	case statement.DefaultOf:
+		return b.defaultOf(s, ast.ColName)
 	case *sqlparser.ValuesFuncExpr, statement.Quantified, statement.Rollup:
 		refuse("%s is not supported here", sqlparser.String(ast))
 	}

@@ -42,7 +42,7 @@ func (b *binder) insert(top *scope, ast *sqlparser.Insert) {
 		b.upsert(s, w, t, ast.OnDup, values, selected)
 	}
 	b.returning(s, w, t, ast.Returning)
-	b.finishWrite(s, w)
+	b.out.Root = s.defineCTEs(w)
 }
 
 func checkWidth(w *plan.Write, values, row int) {

@@ -153,11 +153,10 @@ func (b *binder) set(s *scope, w *plan.Write, t *target, ordinal int, ast sqlpar
 }
 
 // defaultOf binds DEFAULT(column).
-func (b *binder) defaultOf(s *scope, ast *sqlparser.Default) expr.Expr {
-	if ast.ColName == "" || s.storedWithTable {
+func (b *binder) defaultOf(s *scope, name *sqlparser.ColName) expr.Expr {
+	if name.Name.IsEmpty() || s.storedWithTable {
 		fail(sqlerr.Syntax.New("DEFAULT is allowed only as the whole value of a column in INSERT or UPDATE"))
 	}
-	name := &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)}
 	for s.outer != nil && s.visible.find(name, inFieldList) == nil {
 		s = s.outer
 	}

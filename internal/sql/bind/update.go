@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -40,7 +41,7 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 		}
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
-	b.finishWrite(outer, w)
+	b.out.Root = outer.defineCTEs(w)
 }
 
 // within returns the tables that the target's assignments see: its own row as they have
@@ -70,12 +71,10 @@ func (b *binder) chooseRows(s *scope, node plan.Node, where *sqlparser.Where, or
 	return node
 }
 
-func (b *binder) finishWrite(s *scope, w *plan.Write) { b.out.Root = s.defineCTEs(w) }
-
 func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	outer := b.with(top, ast.With)
 	node, visible := b.from(outer, ast.TableExprs, tables{})
-	w := &plan.Write{Kind: plan.Delete}
+	w := &plan.Write{Kind: plan.Delete, Ignore: statement.Ignores(ast)}
 	doomed := visible.sources
 	if len(ast.Targets) > 0 {
 		doomed = deleteTargets(visible, ast.Targets)
@@ -84,7 +83,7 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 		b.findRows(w, b.target(found, plan.Delete, sql.PrivilegeType_Delete))
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
-	b.finishWrite(outer, w)
+	b.out.Root = outer.defineCTEs(w)
 }
 
 func deleteTargets(visible tables, names sqlparser.TableNames) (doomed []*source) {

@@ -67,6 +67,7 @@ var (
 		"update bag set a = b, b = a where a {=|>} #",
 		"update tree set {id = #|up = #|up = null} where id = #",
 		"delete from {p|c|d|tree} where id {=|>} # order by id {|desc} {|limit 1}",
+		"delete ignore from {p|c|tree} where id {=|>} # order by id",
 		"delete from bag where {a = #|a is null|b in (select id from p)|a = (select max(a) from bag)}",
 		"delete {d|d, bag|bag} from d {|left} join bag on bag.a = d.id where d.id > #",
 		"{delete from|truncate} {d|bag|log}",

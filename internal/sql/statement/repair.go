@@ -8,6 +8,7 @@ import (
 // draft to say the same in another way, and return true. Trying one only after a failure
 // means that none can spoil a statement which the parser understands as it is.
 var repairs = []func(d *draft, at int) bool{
+	(*draft).repairDefault,
 	(*draft).repairChainedComparison,
 	(*draft).repairParenthesizedQuery,
 	(*draft).repairIndexHint,
@@ -141,6 +142,17 @@ func (d *draft) repairFunction(at int) bool {
 	return d.replace(at, at, ",")
 }
 
+// repairDefault makes a call of DEFAULT(column), which the parser takes only as a whole expression, and only with a plain name.
+func (d *draft) repairDefault(at int) bool {
+	const mostTokens = 8 // in DEFAULT(d.t.c)
+	for i := at; i >= at-mostTokens; i-- {
+		if d.at(i).Is("default") && d.closing(i+1) >= max(at-1, i+3) && d.closing(i+1) <= i+mostTokens {
+			return d.replace(i, i, backquote(defaultStandIn))
+		}
+	}
+	return false
+}
+
 // repairNoise drops words that add nothing.
 func (d *draft) repairNoise(at int) bool {
 	switch t := d.at(at); {
@@ -163,7 +175,7 @@ func (d *draft) repairDeleteAlias(at int) bool {
 	if d.at(alias).Is("as") {
 		alias++
 	}
-	if !d.at(from).Is("from") || !d.at(from-1).Is("delete", "quick", "low_priority") || d.at(alias).Kind > Name {
+	if !d.at(from).Is("from") || !d.at(from-1).Is("delete", "quick", "low_priority", "ignore") || d.at(alias).Kind > Name {
 		return false
 	}
 	return d.replace(from, from, d.at(alias).Text+" from")

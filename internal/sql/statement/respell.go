@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,7 @@ const (
 	rollupStandIn  = "varve:rollup"
 	assignStandIn  = "varve:assign"
 	literalStandIn = "varve:literal"
+	defaultStandIn = "varve:default"
 	shareStandIn   = "varve:share"
 )
 
@@ -98,6 +100,8 @@ func (d *draft) respellWord(i int) error {
 		d.replace(i, i, "null")
 	case t.Is(compoundUnits...) && !next.Is("from"), t.Is(compoundUnits...) && !before.Is("("):
 		d.replace(i, i, backquote(t.Text))
+	case t.Is("ignore") && before.Is("delete", "low_priority", "quick") && slices.ContainsFunc(d.tokens[max(0, i-3):i], isDelete):
+		d.replace(i, i, ignoreComment)
 	case t.Is("distinctrow"):
 		d.replace(i, i, "distinct")
 	case t.Is("high_priority", "sql_big_result", "sql_small_result", "sql_buffer_result"),
@@ -108,6 +112,8 @@ func (d *draft) respellWord(i int) error {
 	}
 	return nil
 }
+
+func isDelete(t Token) bool { return t.Is("delete") }
 
 // startsQuery reports whether a parenthesis opens a query.
 func (d *draft) startsQuery(i int) bool {

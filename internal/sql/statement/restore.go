@@ -113,6 +113,9 @@ func (r *restorer) replaceCall(call *sqlparser.FuncExpr) sqlparser.Expr {
 			return Quantified{first, name == allStandIn}
 		}
 	case *sqlparser.ColName:
+		if name == defaultStandIn && len(call.Exprs) == 1 {
+			return DefaultOf{first}
+		}
 		variable, ok := strings.CutPrefix(strings.TrimPrefix(first.Qualifier.Name.String()+"."+first.Name.String(), "."), "@")
 		if name == assignStandIn && ok && !strings.HasPrefix(variable, "@") && argument(1) != nil {
 			return Assign{&sqlparser.ParenExpr{Expr: argument(1)}, strings.Trim(variable, "`")}

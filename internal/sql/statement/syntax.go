@@ -24,6 +24,17 @@ type Assign struct {
 // embeds, it is an error if the string is no such value.
 type TypedLiteral struct{ *sqlparser.ConvertExpr }
 
+// DefaultOf is DEFAULT(column), where the parser does not make a sqlparser.Default of it.
+type DefaultOf struct{ *sqlparser.ColName }
+
+// ignoreComment stands for the IGNORE of a DELETE.
+const ignoreComment = "/*ignore*/"
+
+// Ignores reports whether a DELETE says IGNORE.
+func Ignores(ast *sqlparser.Delete) bool {
+	return len(ast.Comments) == 1 && string(ast.Comments[0]) == ignoreComment
+}
+
 // ForShare begins the Type of the sqlparser.Lock of FOR SHARE.
 const ForShare = " for share"
 
@@ -34,6 +45,8 @@ func (q Quantified) Format(buf *sqlparser.TrackedBuffer) {
 		buf.Myprintf("any %v", q.Subquery)
 	}
 }
+
+func (d DefaultOf) Format(buf *sqlparser.TrackedBuffer) { buf.Myprintf("default(%v)", d.ColName) }
 
 func (a Assign) Format(buf *sqlparser.TrackedBuffer) {
 	buf.Myprintf("(@%s := %v)", backquote(a.Name), a.Expr)
