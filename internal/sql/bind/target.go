@@ -61,6 +61,8 @@ func writable(found *source, kind plan.WriteKind) plan.Writable {
 		fail(errOtherDatabase.New("Access denied to database 'information_schema', which is read-only"))
 	case found.past:
 		fail(sqlerr.ReadOnly.New("Table '%s' cannot be written AS OF a time", found.alias))
+	case found.scan == nil && kind == plan.Truncate:
+		fail(sql.ErrTableNotFound.New(found.table))
 	case found.scan == nil && found.table != "":
 		refuse("Writing through view '%s' is not supported; name its table", found.table)
 	case found.scan == nil:
@@ -151,11 +153,10 @@ func (b *binder) set(s *scope, w *plan.Write, t *target, ordinal int, ast sqlpar
 }
 
 // defaultOf binds DEFAULT(column).
-func (b *binder) defaultOf(s *scope, ast *sqlparser.Default) expr.Expr {
-	if ast.ColName == "" || s.storedWithTable {
+func (b *binder) defaultOf(s *scope, name *sqlparser.ColName) expr.Expr {
+	if name.Name.IsEmpty() || s.storedWithTable {
 		fail(sqlerr.Syntax.New("DEFAULT is allowed only as the whole value of a column in INSERT or UPDATE"))
 	}
-	name := &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)}
 	for s.outer != nil && s.visible.find(name, inFieldList) == nil {
 		s = s.outer
 	}
