@@ -1,0 +1,284 @@
+package statement
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Views, triggers and procedures are stored as the statements that made them. This file has
+// what those statements need beyond the library's grammar, and the means to edit their text.
+
+const nestedStandIn = "varve:nested"
+
+// Header is what the tree of a CREATE VIEW, TRIGGER or PROCEDURE leaves out.
+type Header struct {
+	Object      Object
+	User, Host  string // the DEFINER; both are empty for the current user
+	Definer     Extent // the whole clause
+	IfNotExists Extent
+	body        int // the token at which a trigger's body begins
+}
+
+// Header reads the start of a statement that makes a view, a trigger or a procedure.
+func (s *Statement) Header() Header { return (&draft{tokens: s.Tokens}).header() }
+
+func (d *draft) header() (h Header) {
+	g := &grammar{draft: d}
+	if g.takeOne("create or replace", "create", "alter") == "" {
+		return h
+	}
+	if g.take("algorithm =") {
+		g.next++
+	}
+	if first := g.next; g.take("definer =") {
+		if !g.take("current_user ( )") && !g.take("current_user") {
+			h.User, h.Host = g.peek().Value(), "%"
+			if g.next++; g.peek().Kind == AtName {
+				h.Host = strings.Trim(g.peek().Text[1:], "'\"`")
+				g.next++
+			}
+		}
+		h.Definer = Extent{d.at(first).Start, d.at(g.next - 1).End()}
+	}
+	g.takeOne("sql security definer", "sql security invoker")
+	h.Object = Object(g.takeOne("view", "trigger", "procedure"))
+	if first := g.next; g.take("if not exists") {
+		h.IfNotExists = Extent{d.at(first).Start, d.at(g.next - 1).End()}
+	}
+	for h.Object == TriggerObject && g.next < len(d.tokens) && !g.take("for each row") {
+		g.next++
+	}
+	if g.takeOne("follows", "precedes") != "" {
+		g.next++
+	}
+	h.body = g.next
+	return h
+}
+
+// respellRoutine hides from the parser what Header reports, and the definitions inside a routine.
+func (d *draft) respellRoutine() error {
+	h := d.header()
+	if h.Object == "" {
+		return nil
+	}
+	for i, t := range d.tokens[:min(h.body, len(d.tokens))] {
+		if h.User == "" && h.Definer.has(t) || h.IfNotExists.has(t) {
+			d.replace(i, i, "")
+		}
+	}
+	if h.Object == ViewObject && d.at(0).Is("alter") {
+		d.replace(0, 0, "create or replace")
+	}
+	if h.Object == TriggerObject && !d.at(h.body).Is("begin", "set", "call", "insert", "replace", "update", "delete") && h.body < len(d.tokens) {
+		d.wrap(h.body, d.endOfStatement(h.body), "begin ", " ; end")
+	}
+	if h.Object == ViewObject {
+		return nil
+	}
+	return d.respellNested(h.body, d.endOfStatement(h.body))
+}
+
+func (e Extent) has(t Token) bool { return e.Start <= t.Start && t.Start < e.End }
+
+// endOfStatement returns the last token of a statement that may be compound.
+func (d *draft) endOfStatement(i int) int {
+	for depth := 0; i < len(d.tokens); i++ {
+		switch t, before := d.tokens[i], d.at(i-1); {
+		case t.Is(";") && depth <= 0:
+			return i - 1
+		case t.nested || before.Is("end"):
+		case t.Is("end") && (d.at(i+1).Is(";", "if", "case", "loop", "while", "repeat") || before.Is(";", "begin") || d.endsCase(i)):
+			depth--
+		case t.Is("begin") && !d.at(i+1).Is(";"), t.Is("case", "loop", "while"), t.Is("if", "repeat") && d.opensBlock(i):
+			depth++
+		}
+	}
+	return len(d.tokens) - 1
+}
+
+// endsCase reports whether the END at i has a CASE in its own statement.
+func (d *draft) endsCase(i int) bool {
+	for i--; i >= 0 && !d.at(i).Is(";", "case"); {
+		i--
+	}
+	return d.at(i).Is("case")
+}
+
+// opensBlock tells the statements IF and REPEAT from the functions, and from IF EXISTS in a definition.
+func (d *draft) opensBlock(i int) bool {
+	for j, last := i+2, d.closing(i+1); j < last; j = max(j, d.closing(j)) + 1 {
+		if d.tokens[j].Is(",") && !d.startsQuery(i+1) {
+			return false
+		}
+	}
+	return !(d.at(i+1).Is("exists") && !d.at(i+2).Is("(") || d.at(i+2).Is("exists") && !d.at(i+3).Is("("))
+}
+
+// respellNested parses each definition in a routine as a statement of its own, and shows a CALL in its place.
+func (d *draft) respellNested(first, last int) error {
+	for i := first; i <= last; i++ {
+		if !d.at(i).Is("create", "alter", "drop", "rename") || d.at(i-1).Is("show", "grant", "revoke", ",") || d.at(i+1).Is("prepare") {
+			continue
+		}
+		end := i
+		for end < last && !d.at(end+1).Is(";") {
+			end++
+		}
+		if object := (&draft{tokens: d.tokens[i : end+1]}).header().Object; object == TriggerObject || object == ProcedureObject {
+			return sqlerr.Code{Number: 1303, State: "2F003"}.New("Can't create a %s from within another stored routine", strings.ToUpper(string(object)))
+		}
+		inner, err := parseOne(d.text[d.at(i).Start:d.at(end).End()], originOf(d.options))
+		if err != nil {
+			return err
+		}
+		if inner.Kind == Define {
+			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
+			d.nested = append(d.nested, inner)
+		}
+		i = end
+	}
+	return nil
+}
+
+// restoreNested returns the definition that a CALL stands for, or else the CALL.
+func (r *restorer) restoreNested(call *sqlparser.Call) sqlparser.Statement {
+	if call.ProcName.Name.EqualString(nestedStandIn) && len(call.Params) == 1 {
+		if n, err := strconv.Atoi(sqlparser.String(call.Params[0])); err == nil && n >= 0 && n < len(r.nested) {
+			return &Nested{Inner: r.nested[n]}
+		}
+	}
+	return call
+}
+
+// Edits say what is to stand in place of some parts of a statement's text. The parts do not overlap.
+type Edits map[Extent]string
+
+// Apply returns the edited text.
+func (edits Edits) Apply(text string) string {
+	extents := make([]Extent, 0, len(edits))
+	for e := range edits {
+		extents = append(extents, e)
+	}
+	slices.SortFunc(extents, func(a, b Extent) int { return cmp.Or(a.Start-b.Start, a.End-b.End) })
+	var out strings.Builder
+	done := 0
+	for _, e := range extents {
+		if e.End > 0 && e.Start >= done {
+			out.WriteString(text[done:e.Start] + edits[e])
+			done = e.End
+		}
+	}
+	return out.String() + text[done:]
+}
+
+// Normalize returns the edits after which the library's own grammar takes the frame of a CREATE
+// VIEW, TRIGGER or PROCEDURE, and the statement makes the same thing wherever it is run.
+func (s *Statement) Normalize() Edits {
+	h, edits := s.Header(), Edits{}
+	if edits[h.IfNotExists] = ""; h.User == "" {
+		edits[h.Definer] = ""
+	}
+	if first := s.Tokens[0]; first.Is("alter") {
+		edits[Extent{first.Start, first.End()}] = "CREATE OR REPLACE"
+	}
+	if spec := s.AST.(*sqlparser.DDL).TriggerSpec; spec != nil {
+		if _, isBlock := spec.Body.(*sqlparser.BeginEndBlock); isBlock && !s.Tokens[h.body].Is("begin") {
+			start, end := s.Tokens[h.body].Start, s.Tokens[len(s.Tokens)-1].End()
+			edits[Extent{start, start}], edits[Extent{end, end}] = "BEGIN ", "; END"
+		}
+	}
+	return edits
+}
+
+// Unqualified returns the statement's text without a database's name before those of its tables and
+// routines. Only the parser can tell shop.t from shop.id, so it is shown a marker in place of each.
+func (s *Statement) Unqualified(database string) (string, error) {
+	const marker = "varve_marker_"
+	markers, extents, edits := Edits{}, map[string]Extent{}, Edits{}
+	d := &draft{tokens: s.Tokens}
+	for i, t := range s.Tokens {
+		if t.Kind <= Name && strings.EqualFold(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !d.namesCTE(d.at(i+2)) {
+			markers[Extent{t.Start, t.End()}] = " " + marker + strconv.Itoa(i)
+			extents[marker+strconv.Itoa(i)] = Extent{t.Start, d.at(i + 1).End()}
+		}
+	}
+	if len(markers) == 0 {
+		return s.Text, nil
+	}
+	marked, err := parseOne(markers.Apply(s.Text), s.origin)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range Databases(marked.AST) {
+		edits[extents[name]] = ""
+	}
+	for i, t := range s.Tokens { // a keyword is a name only after a dot
+		if e := (Extent{d.at(i - 2).Start, d.at(i - 1).End()}); i >= 2 && t.Kind <= Name && !isQuote(t.Text[0]) && hasKey(edits, e) {
+			edits[Extent{t.Start, t.End()}] = backquote(t.Text)
+		}
+	}
+	return edits.Apply(s.Text), nil
+}
+
+func hasKey(edits Edits, e Extent) bool {
+	_, ok := edits[e]
+	return ok
+}
+
+// namesCTE reports whether the statement may have a common table expression of a name, which would hide a table.
+func (d *draft) namesCTE(name Token) bool {
+	for i, t := range d.tokens {
+		as := max(i, d.closing(i+1)) + 1
+		if d.at(as).Is("as") && d.at(as+1).Is("(") && d.at(i-1).Is("with", "recursive", ",") && strings.EqualFold(t.Value(), name.Value()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Databases lists the databases that a tree names.
+func Databases(ast any) (names []string) {
+	Inspect(ast, func(node any) {
+		switch node := node.(type) {
+		case sqlparser.TableName:
+			names = append(names, node.DbQualifier.String())
+		case sqlparser.ProcedureName:
+			names = append(names, node.Qualifier.String())
+		case sqlparser.TriggerName:
+			names = append(names, node.Qualifier.String())
+		case ObjectName:
+			names = append(names, node.Database)
+		}
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// Inspect calls visit with the value of every struct in a tree. Unlike sqlparser.Walk, it misses no clause.
+func Inspect(ast any, visit func(any)) { inspect(reflect.ValueOf(ast), visit) }
+
+func inspect(v reflect.Value, visit func(any)) {
+	if !v.IsValid() || !v.CanInterface() {
+		return
+	}
+	switch v.Kind() {
+	case reflect.Interface, reflect.Pointer:
+		inspect(v.Elem(), visit)
+	case reflect.Slice:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			inspect(v.Index(i), visit)
+		}
+	case reflect.Struct:
+		visit(v.Interface())
+		for i := range v.NumField() {
+			inspect(v.Field(i), visit)
+		}
+	}
+}
