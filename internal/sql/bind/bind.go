@@ -199,7 +199,7 @@ func resultsOf(columns []*column) []plan.Result {
 // TableExpression binds the text of a default, a generated column or a CHECK. The table's
 // column i has the ColumnID i+1.
 func TableExpression(ctx *sql.Context, schema *plan.Schema, text string) (_ expr.Expr, err error) {
-	ast, err := parseExpression(text)
+	ast, err := ParseExpression(text)
 	if err != nil {
 		return nil, err
 	}

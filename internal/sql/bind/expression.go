@@ -203,7 +203,8 @@ func (b *binder) assignVariable(s *scope, ast statement.Assign) expr.Expr {
 	return must(b.build.AssignVariable(ast.Name, b.scalar(s, ast.Expr)))
 }
 
-func parseExpression(text string) (sqlparser.Expr, error) {
+// ParseExpression parses the stored text of a default, a generated column or a CHECK.
+func ParseExpression(text string) (sqlparser.Expr, error) {
 	st, err := statement.ParseOne("SELECT ("+text+")", sqlparser.ParserOptions{})
 	if err != nil {
 		return nil, err

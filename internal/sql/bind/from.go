@@ -227,7 +227,7 @@ func indexHint(table *source, ast *sqlparser.IndexHints) plan.IndexHint {
 	hint := plan.IndexHint{Ignore: ast.Type == sqlparser.IgnoreStr, Force: ast.Type == sqlparser.ForceStr}
 	indexes := table.scan.Table.Schema().Indexes
 	for _, name := range ast.Indexes {
-		i := slices.IndexFunc(indexes, func(ix *plan.Index) bool { return name.EqualString(ix.Name) && len(ix.Parts) > 0 })
+		i := slices.IndexFunc(indexes, func(ix *plan.Index) bool { return name.EqualString(ix.Name) && len(ix.Parts) > 0 && !ix.Invisible })
 		if i < 0 {
 			fail(errUnknownIndex.New("Key '%s' doesn't exist in table '%s'", name, table.alias))
 		}

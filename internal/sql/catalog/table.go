@@ -142,3 +142,12 @@ func (t *Table) AutoColumn() int {
 func (t *Table) IndexNamed(name string) int {
 	return slices.IndexFunc(t.Indexes, func(ix Index) bool { return strings.EqualFold(ix.Name, name) })
 }
+
+// FollowColumns changes, in place, the names that columns had in an earlier description to those that they have in t.
+func (t *Table) FollowColumns(earlier *Table, names []string) {
+	for i, name := range names {
+		if was := earlier.ColumnNamed(name); was >= 0 && t.ColumnWithID(earlier.Columns[was].ID) >= 0 {
+			names[i] = t.Columns[t.ColumnWithID(earlier.Columns[was].ID)].Name
+		}
+	}
+}

@@ -379,3 +379,15 @@ func (x value) storeDocument(env *Env) (any, error) {
 	}
 	return types.JSONDocument{Val: doc}, err
 }
+
+// ImplicitDefault returns what a NOT NULL column holds when it has no default and is given no value.
+func ImplicitDefault(ctx *sql.Context, t sql.Type) any {
+	switch {
+	case types.IsEnum(t):
+		return uint16(0)
+	case types.IsTime(t):
+		return types.ZeroTime
+	}
+	v, _, _ := t.Convert(ctx, t.Zero())
+	return v
+}

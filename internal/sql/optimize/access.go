@@ -88,7 +88,7 @@ func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
 func (r route) narrows() bool { return !every(r.used, func(t *term) bool { return t.vague }) }
 
 func (a *access) applyHints() {
-	a.allowed = a.schema.Indexes
+	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible })
 	var named, ignored []*plan.Index
 	restricted := false
 	for _, hint := range a.scan.Hints {

@@ -84,6 +84,8 @@ type Index struct {
 	Parts    []int
 	Declared int
 	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
+	// Invisible says that no query is to use it.
+	Invisible bool
 	// Exact says that a Read yields just the rows in its ranges, in the order of Parts. Otherwise,
 	// as with an index on a prefix, it may yield others too, and has no useful order.
 	Exact bool

@@ -1,11 +1,9 @@
 package session
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
 // adoptCollation gives string constants the collation that the client logged in with. Text is
@@ -22,14 +20,4 @@ func (s *Session) adoptCollation(named sql.CollationID) {
 	if err := s.BaseSession.SetSessionVariable(s.template, "collation_connection", collation.Name()); err != nil {
 		panic(err)
 	}
-}
-
-// convertTable is CONVERT TO CHARACTER SET, which go-mysql-server takes for a change of the default alone.
-func convertTable(ctx *sql.Context, n *plan.AlterTableCollation) error {
-	name := n.Table.(sql.Nameable).Name()
-	table, _, err := n.Database().GetTableInsensitive(ctx, name)
-	if alterable, ok := table.(sql.CollationAlterableTable); ok {
-		return alterable.ModifyStoredCollation(ctx, n.Collation)
-	}
-	return cmp.Or(err, error(sql.ErrAlterTableCollationNotSupported.New(name)))
 }

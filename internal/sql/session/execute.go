@@ -31,9 +31,10 @@ type execution struct {
 	irreversible bool // it has had an effect that no rollback can reach
 	streamed     bool // the client has some of its rows
 
-	confinedTo      string // the database of the trigger or procedure that is running
-	views           int    // that the plan being made has expanded
-	earlierWarnings int    // than the latest statement
+	definer         *definer // nil while the session has its own privileges
+	confinedTo      string   // the database of the trigger or procedure that is running
+	views           int      // that the plan being made has expanded
+	earlierWarnings int      // than the latest statement
 	procedures      procedureState
 	standIns        map[string]*storage.Database // by folded name
 }
@@ -212,7 +213,11 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	case *sqlparser.DDL:
 		if ast.Action == sqlparser.TruncateStr {
 			return s.runQuery(ctx, req, out)
+		} else if req.statement.Kind == statement.Define {
+			return s.define(ctx, req, out)
 		}
+	case statement.Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
+		return s.define(ctx, req, out)
 	case *sqlparser.Explain:
 		return s.explain(ctx, req, ast, out)
 	case *sqlparser.Call:

@@ -17,12 +17,12 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
-// runByLibrary runs the statements that go-mysql-server still binds: those that define or
+// runByLibrary runs the statements that go-mysql-server still binds: those that
 // describe a schema, and those on accounts.
 func (s *Session) runByLibrary(ctx *sql.Context, req *request, out *output) (err error) {
 	st := req.statement
 	switch st.AST.(type) {
-	case *sqlparser.DDL, *sqlparser.AlterTable, *sqlparser.Show, *sqlparser.Analyze:
+	case *sqlparser.Show, *sqlparser.Analyze:
 	default:
 		if s.run.confinedTo != "" {
 			return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
@@ -63,11 +63,6 @@ func (s *Session) runByLibrary(ctx *sql.Context, req *request, out *output) (err
 
 // analyze checks privileges, resolves names and optimises.
 func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.Expression) (sql.Node, *sql.QueryFlags, error) {
-	database, refusal := st.RenamesIn(s.GetCurrentDatabase())
-	if database != "" {
-		defer s.SetCurrentDatabase(s.GetCurrentDatabase())
-		s.SetCurrentDatabase(database)
-	}
 	binder := planbuilder.New(mend.Binding(ctx, st.AST), s.engine.analyzer.Catalog, nil)
 	if len(args) > 0 {
 		bindings := make(map[string]sql.Expression, len(args))
@@ -77,13 +72,7 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 		binder.SetBindingsWithExpr(bindings)
 	}
 	mend.Syntax(st.AST)
-	mend.SimplifyRoutine(st.AST)
-	honourRealAsFloat(ctx, st.AST)
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
-	if err = cmp.Or(err, refusal); err == nil {
-		mend.Columns(ctx, st.AST, node)
-		err = cmp.Or(s.refuseLossyCopy(ctx, st.AST), s.refuseInvisible(ctx, st))
-	}
 	if err == nil {
 		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
 	}

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/setting"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -38,23 +37,4 @@ func checkModes(v *sql.MysqlSystemVariable, value any) error {
 		}
 	}
 	return err
-}
-
-// honourRealAsFloat rewrites the columns that a statement declares.
-func honourRealAsFloat(ctx *sql.Context, ast sqlparser.Statement) {
-	switch ast := ast.(type) {
-	case *sqlparser.AlterTable:
-		for _, clause := range ast.Statements {
-			honourRealAsFloat(ctx, clause)
-		}
-	case *sqlparser.DDL:
-		if mode := sql.LoadSqlMode(ctx); ast.TableSpec == nil || !mode.ModeEnabled(sql.RealAsFloat) && !mode.ModeEnabled(sql.ANSI) {
-			return
-		}
-		for _, column := range ast.TableSpec.Columns {
-			if strings.EqualFold(column.Type.Type, "real") {
-				column.Type.Type = "float"
-			}
-		}
-	}
 }

@@ -27,16 +27,6 @@ func (s *Session) permit(ctx *sql.Context, node sql.Node) error {
 		return s.requireEverywhere(ctx, n, n.PrivilegeLevel)
 	case *plan.AlterUser:
 		return s.mayAlter(ctx, n.User.UserName)
-	case *plan.CreateDB: // for these, go-mysql-server asks about the wrong database
-		return s.require(ctx, n.DbName, sql.PrivilegeType_Create)
-	case *plan.CreateSchema:
-		return s.require(ctx, n.DbName, sql.PrivilegeType_Create)
-	case *plan.DropDB:
-		return s.require(ctx, n.DbName, sql.PrivilegeType_Drop)
-	case *plan.DropSchema:
-		return s.require(ctx, n.DbName, sql.PrivilegeType_Drop)
-	case *plan.AlterDB:
-		return s.require(ctx, n.Database(ctx), sql.PrivilegeType_Alter)
 	case sql.TableNode:
 		// Privileges are not checked in the bodies of triggers and views. And a
 		// tenant's trigger must not borrow those of an administrator who fires it.

@@ -4,7 +4,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -12,7 +14,8 @@ import (
 // A trigger or a procedure is written by a tenant, and may be set off by anybody, root
 // included. So while one runs the session is confined to its database: it can open no other,
 // and has no global privilege. Within that database a procedure has the privileges of its
-// caller, and a trigger has all, since those of its maker were checked when it was made.
+// caller, or of its definer if it says SQL SECURITY DEFINER. A trigger has all,
+// since those of its maker were checked when it was made.
 
 // confine refuses a database that the running routine may not reach.
 func (s *Session) confine(database string) error {
@@ -32,7 +35,7 @@ func (s *Session) mayKnowOf(ctx *sql.Context, database, table string) error {
 	if err := s.confine(database); err != nil || s.run.procedures.inTrigger || isInformationSchema(database) {
 		return err
 	}
-	all := s.engine.Grants().UserActivePrivilegeSet(ctx)
+	all := s.privileges(ctx)
 	switch own := all.Database(database); {
 	case all.Count() > 0 || own.Count() > 0:
 		return nil
@@ -58,18 +61,24 @@ func (s *Session) authorize(ctx *sql.Context, needed []plan.Privilege) error {
 			if err := s.mayKnowOf(ctx, p.Database, p.Table); err != nil {
 				return err
 			}
-			return sqlerr.TableDenied.New("%s command denied to user '%s' for table '%s'", p.Type, s.Client().User, p.Table)
+			if p.Table == "" {
+				return sqlerr.DatabaseDenied.New("Access denied for user '%s' to database '%s'; that needs the %s privilege on all of it", s.actor().User, p.Database, p.Type)
+			}
+			return sqlerr.TableDenied.New("%s command denied to user '%s' for table '%s'", p.Type, s.actor().User, p.Table)
 		}
 	}
 	return nil
 }
 
 func (s *Session) has(ctx *sql.Context, p plan.Privilege) bool {
-	all := s.engine.Grants().UserActivePrivilegeSet(ctx)
+	all := s.privileges(ctx)
 	if all.Has(p.Type) || all.Has(sql.PrivilegeType_Super) {
 		return true
 	}
 	own := all.Database(p.Database)
+	if p.Type == sql.PrivilegeType_Execute || p.Type == sql.PrivilegeType_AlterRoutine {
+		return own.Has(p.Type) || own.Routine(p.Table, true).Has(p.Type)
+	}
 	return own.Has(p.Type) || own.Table(p.Table).Has(p.Type)
 }
 
@@ -78,9 +87,57 @@ func (s *Session) mayCall(ctx *sql.Context, database, name string) error {
 	if err := s.mayKnowOf(ctx, database, ""); err != nil || s.run.procedures.inTrigger {
 		return err
 	}
-	subject := sql.PrivilegeCheckSubject{Database: database, Routine: name, IsProcedure: true}
-	if !s.engine.Grants().UserHasPrivileges(ctx, sql.NewPrivilegedOperation(subject, sql.PrivilegeType_Execute)) {
+	if !s.has(ctx, plan.Privilege{Type: sql.PrivilegeType_Execute, Database: database, Table: name}) {
 		return sqlerr.TableDenied.New("EXECUTE command denied to user '%s' for routine '%s.%s'", s.Client().User, database, name)
 	}
 	return nil
+}
+
+// definer is an account whose privileges count in place of the session's own.
+type definer struct {
+	catalog.Account
+	privileges mysql_db.PrivilegeSet
+}
+
+// actAs checks privileges against another account's, until restore is called. One that has been dropped has none.
+func (s *Session) actAs(account catalog.Account) (restore func()) {
+	before := s.run.definer
+	privileges, _ := s.privilegesOf(account)
+	s.run.definer = &definer{account, privileges}
+	return func() { s.run.definer = before }
+}
+
+func (s *Session) privileges(ctx *sql.Context) mysql_db.PrivilegeSet {
+	if s.run.definer != nil {
+		return s.run.definer.privileges
+	}
+	return s.engine.Grants().UserActivePrivilegeSet(ctx)
+}
+
+// actor returns the account whose privileges count.
+func (s *Session) actor() catalog.Account {
+	if s.run.definer != nil {
+		return s.run.definer.Account
+	}
+	if user := s.account(); user != nil {
+		return catalog.Account{User: user.User, Host: user.Host}
+	}
+	return catalog.Account{User: s.Client().User}
+}
+
+// privilegesOf includes those of the account's roles.
+func (s *Session) privilegesOf(account catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
+	accounts := s.engine.Grants().Reader()
+	defer accounts.Close()
+	user, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: account.User, Host: account.Host})
+	if !exists {
+		return mysql_db.NewPrivilegeSet(), false
+	}
+	all := user.PrivilegeSet.Copy()
+	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}) {
+		if role, ok := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); ok {
+			all.UnionWith(role.PrivilegeSet)
+		}
+	}
+	return all, true
 }

@@ -3,11 +3,13 @@ package session
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -32,7 +34,7 @@ var (
 
 // call runs a stored procedure. It is atomic, like any other statement, unless the procedure says COMMIT.
 func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output) error {
-	d, spec, err := s.findProcedure(ctx, ast)
+	d, spec, definer, err := s.findProcedure(ctx, ast)
 	if err != nil || req.describe {
 		out.begin(nil, nil)
 		return err
@@ -48,6 +50,9 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 	}
 	collation := d.GetCollation(ctx)
 	leave := s.enterRoutine(d, false)
+	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
+		s.actAs(definer) // until it leaves
+	}
 	result, err := procedure.Call(ctx, routineHost{s}, spec, collation, args)
 	leave()
 	for i := 0; i < len(args) && err == nil; i++ {
@@ -66,33 +71,33 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 	return out.addAll(ctx, result.Schema, result.Rows)
 }
 
-func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (*storage.Database, *sqlparser.ProcedureSpec, error) {
+func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *storage.Database, _ *sqlparser.ProcedureSpec, definer catalog.Account, _ error) {
 	database, name := cmp.Or(ast.ProcName.Qualifier.String(), s.GetCurrentDatabase()), ast.ProcName.Name.String()
 	switch {
 	case ast.AsOf != nil:
-		return nil, nil, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
+		return nil, nil, definer, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
 	case database == "":
-		return nil, nil, sql.ErrNoDatabaseSelected.New()
+		return nil, nil, definer, sql.ErrNoDatabaseSelected.New()
 	}
 	if err := s.mayCall(ctx, database, name); err != nil {
-		return nil, nil, err
+		return nil, nil, definer, err
 	}
 	d, err := s.open(ctx, database)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, definer, err
 	}
-	stored, found, err := d.GetStoredProcedure(ctx, name)
-	if err != nil || !found {
-		return nil, nil, cmp.Or(err, error(sql.ErrStoredProcedureDoesNotExist.New(name)))
+	stored, err := d.Procedure(ctx, name)
+	if err != nil || stored == nil {
+		return nil, nil, definer, cmp.Or(err, error(sql.ErrStoredProcedureDoesNotExist.New(name)))
 	}
-	definition, err := s.definition(stored.CreateStatement, stored.SqlMode)
+	definition, err := s.definition(stored.Create, stored.SQLMode)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, definer, err
 	}
 	if want := len(definition.ProcedureSpec.Params); want != len(ast.Params) {
-		return nil, nil, errArgumentCount.New("Incorrect number of arguments for PROCEDURE %s.%s; expected %d, got %d", database, name, want, len(ast.Params))
+		return nil, nil, definer, errArgumentCount.New("Incorrect number of arguments for PROCEDURE %s.%s; expected %d, got %d", database, name, want, len(ast.Params))
 	}
-	return d, definition.ProcedureSpec, nil
+	return d, definition.ProcedureSpec, stored.Definer, nil
 }
 
 // variableName returns what procedure.Assign calls the variable that an argument is, or "".
@@ -120,13 +125,13 @@ func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger
 // enterRoutine makes a routine's database the current one, and confines the session to it.
 func (s *Session) enterRoutine(d *storage.Database, isTrigger bool) (leave func()) {
 	run, state := &s.run, &s.run.procedures
-	database, confinedTo, warnings, before := s.GetCurrentDatabase(), run.confinedTo, run.earlierWarnings, *state
+	database, confinedTo, definer, warnings, before := s.GetCurrentDatabase(), run.confinedTo, run.definer, run.earlierWarnings, *state
 	s.SetCurrentDatabase(d.Name())
 	run.confinedTo, state.inTrigger, state.insideWrite = d.Name(), isTrigger, state.insideWrite || isTrigger
 	state.depth++
 	return func() {
 		s.SetCurrentDatabase(database)
-		run.confinedTo, run.earlierWarnings, run.executing = confinedTo, warnings, true
+		run.confinedTo, run.definer, run.earlierWarnings, run.executing = confinedTo, definer, warnings, true
 		state.inTrigger, state.insideWrite, state.depth = before.inTrigger, before.insideWrite, before.depth
 	}
 }

@@ -178,7 +178,18 @@ func (s *Session) makePlan(ctx *sql.Context, src source) (*query, *expr.Env, err
 }
 
 // bind resolves a statement's names, and checks the privileges that it turns out to need.
-func (s *Session) bind(ctx *sql.Context, src source) (_ *query, _ *expr.Env, err error) {
+func (s *Session) bind(ctx *sql.Context, src source) (*query, *expr.Env, error) {
+	q, env, err := s.resolve(ctx, src)
+	if err == nil {
+		err = s.authorize(ctx, q.Privileges)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return q, env, nil
+}
+
+func (s *Session) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env, err error) {
 	s.engine.planned.Add(1)
 	q, env := &query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
 	names := &resolver{session: s, query: q, presentOnly: src.key.describe && len(src.values) > 0}
@@ -207,9 +218,6 @@ func (s *Session) bind(ctx *sql.Context, src source) (_ *query, _ *expr.Env, err
 		return nil, nil, err
 	}
 	q.Params = params
-	if err := s.authorize(ctx, q.Privileges); err != nil {
-		return nil, nil, err
-	}
 	if err := names.finish(ctx); err != nil {
 		return nil, nil, err
 	}

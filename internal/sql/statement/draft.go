@@ -25,6 +25,7 @@ type draft struct {
 	tokens  []Token
 	shown   []shownToken
 	options sqlparser.ParserOptions
+	nested  []*Statement // the definitions inside a routine
 }
 
 type shownToken struct {

@@ -21,16 +21,16 @@ type grammar struct {
 
 type refusal struct{ err error }
 
-// parseDefinition reports whether the tokens begin a Definition, and if so completes s with it.
-func (s *Statement) parseDefinition(text string, tokens []Token) (is bool, err error) {
+// parseDefinition gives s its AST if the tokens begin a Definition.
+func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
 	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename") {
-		return false, nil
+		return nil
 	}
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
 		case refusal:
-			is, err = true, r.err
+			err = r.err
 		default:
 			panic(r)
 		}
@@ -38,13 +38,13 @@ func (s *Statement) parseDefinition(text string, tokens []Token) (is bool, err e
 	g := &grammar{draft: &draft{text: text, tokens: tokens}, statement: s}
 	ast := g.definition()
 	if ast == nil {
-		return false, nil
+		return nil
 	}
 	if g.next < len(tokens) {
 		g.fail()
 	}
 	s.AST, s.Tokens, s.tokens = ast, tokens, len(tokens)
-	return true, nil
+	return nil
 }
 
 func (g *grammar) definition() Definition {

@@ -57,7 +57,10 @@ func (d *draft) respell() (err error) {
 			err = d.syntaxError(i, "syntax error")
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return d.respellRoutine()
 }
 
 // afterRoutine reports whether a token may belong to a later statement than the first.

@@ -40,6 +40,8 @@ func (r *restorer) walk(v reflect.Value, depth int) {
 		r.walk(v.Elem(), depth+1)
 		if call, ok := v.Interface().(*sqlparser.FuncExpr); ok && v.Type() == exprType && v.CanSet() {
 			v.Set(reflect.ValueOf(r.replaceCall(call)))
+		} else if call, ok := v.Interface().(*sqlparser.Call); ok && v.CanSet() {
+			v.Set(reflect.ValueOf(r.restoreNested(call)))
 		}
 	case reflect.Pointer:
 		if !v.IsNil() {

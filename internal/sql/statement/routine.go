@@ -24,7 +24,8 @@ type Header struct {
 	User, Host  string // the DEFINER; both are empty for the current user
 	Definer     Extent // the whole clause
 	IfNotExists Extent
-	body        int // the token at which a trigger's body begins
+	Name        Extent // with its database
+	body        int    // the token at which a trigger's body begins
 }
 
 // Header reads the start of a statement that makes a view, a trigger or a procedure.
@@ -53,6 +54,10 @@ func (d *draft) header() (h Header) {
 	if first := g.next; g.take("if not exists") {
 		h.IfNotExists = Extent{d.at(first).Start, d.at(g.next - 1).End()}
 	}
+	if h.Name.Start = g.peek().Start; g.at(g.next + 1).Is(".") {
+		g.next += 2
+	}
+	h.Name.End = g.peek().End()
 	for h.Object == TriggerObject && g.next < len(d.tokens) && !g.take("for each row") {
 		g.next++
 	}
@@ -77,13 +82,15 @@ func (d *draft) respellRoutine() error {
 	if h.Object == ViewObject && d.at(0).Is("alter") {
 		d.replace(0, 0, "create or replace")
 	}
-	if h.Object == TriggerObject && !d.at(h.body).Is("begin", "set", "call", "insert", "replace", "update", "delete") && h.body < len(d.tokens) {
-		d.wrap(h.body, d.endOfStatement(h.body), "begin ", " ; end")
-	}
-	if h.Object == ViewObject {
+	last := d.endOfStatement(h.body)
+	if h.Object == ViewObject || last < h.body {
 		return nil
 	}
-	return d.respellNested(h.body, d.endOfStatement(h.body))
+	err := d.respellNested(h.body, last)
+	if h.Object == TriggerObject && !d.at(h.body).Is("begin", "set", "call", "insert", "replace", "update", "delete") {
+		d.wrap(h.body, last, "begin ", " ; end") // the parser takes no other statement by itself
+	}
+	return err
 }
 
 func (e Extent) has(t Token) bool { return e.Start <= t.Start && t.Start < e.End }
@@ -140,6 +147,7 @@ func (d *draft) respellNested(first, last int) error {
 			return err
 		}
 		if inner.Kind == Define {
+			clear(d.shown[i : end+1])
 			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
 			d.nested = append(d.nested, inner)
 		}
@@ -281,4 +289,27 @@ func inspect(v reflect.Value, visit func(any)) {
 			inspect(v.Field(i), visit)
 		}
 	}
+}
+
+// TriggerOn returns the text of a stored trigger, with the given table in it. It leaves out FOLLOWS and
+// PRECEDES, as MySQL does, since the trigger that they name may be dropped.
+func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
+	tokens, _ := tokenize(newLexer(text, options), nil)
+	g, edits := &grammar{draft: &draft{tokens: tokens}}, Edits{}
+	for g.next < len(tokens) && !g.take("on") {
+		g.next++
+	}
+	first := g.next
+	last := g.peek()
+	for g.next < len(tokens) && !g.take("for each row") {
+		last = g.peek()
+		g.next++
+	}
+	if last.Value() != table {
+		edits[Extent{g.at(first).Start, last.End()}] = backquote(table)
+	}
+	if g.peek().Is("follows", "precedes") {
+		edits[Extent{g.peek().Start, g.at(g.next + 2).Start}] = ""
+	}
+	return edits.Apply(text)
 }

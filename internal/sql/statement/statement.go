@@ -75,7 +75,7 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 	s = &Statement{origin: from}
 	if alter, ok := alterReadOnlyFrom(tokens); ok {
 		s.AST = alter
-	} else if len(tokens) > 0 {
+	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {
 		d, taken := newDraft(text, tokens, from.options()), 0
 		if s.AST, taken, err = d.parse(); err != nil {
 			return nil, "", err
@@ -165,6 +165,9 @@ func Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
 
 // FromAST returns a statement that is part of a routine. It has no text of its own.
 func FromAST(ast sqlparser.Statement) *Statement {
+	if nested, ok := ast.(*Nested); ok {
+		return nested.Inner
+	}
 	ast = withOptions(ast, nil)
 	return &Statement{AST: ast, Kind: kindOf(ast)}
 }
@@ -178,7 +181,7 @@ func kindOf(ast sqlparser.Statement) Kind {
 			return Account
 		}
 		return Define
-	case *sqlparser.AlterTable, *sqlparser.DBDDL:
+	case Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		return Define
 	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.GrantProxy,

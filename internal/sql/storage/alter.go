@@ -6,138 +6,210 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// change is one step of an ALTER TABLE. The step edits the description, and
-// says what the rows need. If they need nothing, it is instant.
+// Alteration is a whole ALTER TABLE, as the description that the table is to have. What its rows
+// need follows from a comparison of the two descriptions, whose columns and indexes match by ID.
+type Alteration struct {
+	// To has the table's present name. A new index has the ID 0.
+	To *catalog.Table
+
+	// These say what a comparison cannot, since a renamed column changes the text of expressions.
+	Regenerates    bool     // a generated column has another expression
+	NewChecks      bool     // a check has been added, or is now enforced
+	NewForeignKeys []string // whose parents are to be looked for
+
+	Rebuild       bool   // every row is to be stored anew in any case
+	NextAutoValue uint64 // 0 to leave the counter alone
+
+	// Allow, unless it is nil, may refuse the work before any of it is done.
+	Allow func(Work) error
+}
+
+// Work is what an alteration does to a table's rows. Each kind is heavier than the one before.
+type Work int
+
+const (
+	// Instant touches no row.
+	Instant Work = iota
+	// Online reads every row, to check it or to index it, while writers go on.
+	Online
+	// Blocking makes writers wait, for a rewrite or for the check of a foreign key.
+	Blocking
+	// Converting is Blocking, and gives a column another type.
+	Converting
+)
+
+// change is an Alteration that is being made.
 type change struct {
+	Alteration
 	db   *Database
 	tx   *txn.Txn
 	from *layout
-	to   *catalog.Table // an index whose ID is 0 is to be built
 
-	checkNulls bool // a column has become NOT NULL
-	rewrite    bool // every row is to be stored anew
-	midRename  bool // an expression names a column that the next step will make
-
-	// In a rewrite, these give columns their values. They see the other columns as converted.
-	converters map[row.ColumnID]converter
+	checks, rewrites, converts bool // what must be done to every row
 }
 
-type converter func(ctx *sql.Context, r sql.Row, old any) (any, error)
-
-func (c *change) convert(id row.ColumnID, f converter) {
-	c.rewrite, c.converters[id] = true, f
+// Description returns a copy of the table's description, for the caller to edit.
+func (t *Table) Description() *catalog.Table {
+	var copied catalog.Entry
+	if err := catalog.Decode(t.stored, &copied); err != nil {
+		panic(err) // it has been decoded before
+	}
+	return copied.Table
 }
 
-// alter makes a change in the session's transaction, where it takes effect at the commit or not at all.
-func (t *table) alter(ctx *sql.Context, edit func(*change) error) error {
-	tx, current, err := t.open(ctx)
+// Alter makes a change in the session's transaction, where it takes effect at the commit or not at all.
+// It reads the table's rows at most once, and once more if there are new foreign keys.
+func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
+	tx, err := t.open(ctx)
 	if err != nil {
 		return err
 	}
-	var copied catalog.Entry
-	if err := catalog.Decode(current.stored, &copied); err != nil {
+	c := &change{Alteration: a, db: t.db, tx: tx, from: t.layout, checks: a.NewChecks, rewrites: a.Rebuild}
+	if err := c.compareColumns(ctx); err != nil {
 		return err
 	}
-	c := &change{db: t.db, tx: tx, from: current.layout, to: copied.Table, converters: map[row.ColumnID]converter{}}
-	if err := edit(c); err != nil {
-		return err
+	c.compareIndexes()
+	if a.Allow != nil {
+		if err := a.Allow(c.work()); err != nil {
+			return err
+		}
 	}
 	if err := c.apply(ctx); err != nil {
 		return err
 	}
-	err = t.db.editEntry(ctx, t.Name(), func(e *catalog.Entry) error {
-		e.Table = c.to
-		return nil
-	})
+	if err := t.db.replaceTable(ctx, t.Table, a.To); err != nil {
+		return err
+	}
+	if err := t.db.followRenamedColumns(ctx, t.entry, a.To); err != nil {
+		return err
+	}
+	return t.db.checkForeignKeys(ctx, a.To.Name, a.NewForeignKeys)
+}
+
+func (c *change) work() Work {
+	switch {
+	case c.converts:
+		return Converting
+	case c.rewrites || len(c.NewForeignKeys) > 0:
+		return Blocking
+	case c.checks || slices.ContainsFunc(c.To.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }):
+		return Online
+	}
+	return Instant
+}
+
+// needsConversion reports whether a column's values may not do as they are for its new definition.
+func needsConversion(old, now *catalog.Column) bool {
+	return !now.Type.Holds(old.Type) || now.Bounds() != "" && now.Bounds() != old.Bounds()
+}
+
+func (c *change) compareColumns(ctx *sql.Context) error {
+	to, err := c.db.checkTable(ctx, c.To)
 	if err != nil {
 		return err
 	}
-	e, err := t.db.entry(ctx, t.Name())
-	if err == nil {
-		*t = *newTable(t.db, e)
+	for i := range c.To.Columns {
+		now := &c.To.Columns[i]
+		source := c.from.def.ColumnWithID(now.ID)
+		if now.AutoIncrement && (source < 0 || source != c.from.auto) {
+			c.rewrites, c.To.Counter = true, catalog.Counter{}
+		}
+		if source < 0 {
+			if err := c.addColumn(ctx, to, i); err != nil {
+				return err
+			}
+			continue
+		}
+		old := &c.from.def.Columns[source]
+		c.checks = c.checks || old.Nullable && !now.Nullable
+		c.rewrites = c.rewrites || old.Virtual != now.Virtual
+		if needsConversion(old, now) {
+			c.Regenerates, c.converts = true, c.converts || !now.Virtual
+		}
 	}
-	return err
+	c.checks = c.checks || c.Regenerates
+	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && (c.Regenerates || isStale(c.from.def, c.db.expressionVersion()))
+	return nil
+}
+
+// addColumn finds the existing rows their value for a new column. If that is the same for all,
+// it goes into the description and no row is touched.
+func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
+	column, rules := &c.To.Columns[ordinal], to.bound.Load()
+	switch byDefault := rules.defaults[ordinal]; {
+	case column.Virtual:
+		c.checks = c.checks || !column.Nullable
+	case column.Generated != "" || column.AutoIncrement || byDefault != nil && variesByRow(byDefault):
+		c.rewrites = true
+	default:
+		r := make(sql.Row, len(to.schema))
+		err := to.initialize(&expr.Env{Ctx: ctx}, r, ordinal, 1)
+		if err == nil {
+			r, err = to.conform(ctx, r)
+		}
+		if err != nil {
+			return err
+		}
+		c.checks = c.checks || r[ordinal] == nil && !column.Nullable
+		column.Fill, err = to.format.AppendField(ctx, nil, ordinal, r[ordinal])
+		return err
+	}
+	return nil
+}
+
+func variesByRow(e expr.Expr) bool {
+	return expr.Volatile(e) || expr.Contains(e, func(e expr.Expr) bool {
+		_, isColumn := e.(*expr.Column)
+		return isColumn
+	})
+}
+
+// compareIndexes takes its ID from each index that has to be built.
+func (c *change) compareIndexes() {
+	had := c.from.def.Indexes
+	c.rewrites = c.rewrites || !had[0].SameKeys(&c.To.Indexes[0])
+	for i := range c.To.Indexes {
+		ix := &c.To.Indexes[i]
+		if c.rewrites || !slices.ContainsFunc(had, func(old catalog.Index) bool { return old.ID == ix.ID && old.SameKeys(ix) }) {
+			ix.ID = 0
+		}
+	}
 }
 
 func (c *change) apply(ctx *sql.Context) (err error) {
-	c.rewrite = c.rewrite || !slices.Equal(c.from.def.Indexes[0].Parts, c.to.Indexes[0].Parts)
-	if !c.midRename { // or nothing could be computed yet
-		expressions := c.db.expressionVersion()
-		c.rewrite = c.rewrite || isStale(c.from.def, expressions) && keepsAny(c.to)
-		markComputed(c.to, expressions)
-	}
-	b := &build{db: c.db, from: c.from}
-	for i := range c.to.Indexes {
-		if ix := &c.to.Indexes[i]; ix.ID == 0 || c.rewrite {
-			if ix.ID, err = c.db.newKeyspace(ctx, c.tx, catalog.ID.DataPrefix); err != nil {
-				return err
-			}
-			choosePadding(c.to, ix)
-			b.job.Indexes = append(b.job.Indexes, ix.ID)
-		}
-	}
-	if !c.midRename {
-		if err := c.db.checkTable(ctx, c.to); err != nil {
-			return err
-		}
-	}
-	if b.to, err = newLayout(c.db.name, c.to); err != nil {
+	b := &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
+	if b.job.Indexes, err = c.db.allocateIndexes(ctx, c.tx, c.To); err != nil {
 		return err
 	}
-	if c.rewrite {
-		b.reshaper = newReshaper(c.from, b.to, c.converters)
+	for i := 0; i < len(c.To.Columns) && c.rewrites; i++ {
+		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
-	if len(b.job.Indexes) > 0 || c.checkNulls {
+	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
+		return err
+	}
+	lastAuto := max(c.NextAutoValue, 1) - 1
+	if c.rewrites {
+		b.reshaper = newReshaper(c.from, b.to, lastAuto)
+	}
+	if len(b.job.Indexes) > 0 || c.checks {
 		if err := b.run(ctx, c.tx); err != nil {
 			return err
 		}
 	}
-	if b.to.auto < 0 {
-		c.to.Counter = catalog.Counter{}
-	} else if c.to.Counter.ID == 0 {
-		if c.to.Counter, err = c.db.newCounter(ctx, c.tx, b.reshaper.lastAuto); err != nil {
-			return err
+	switch {
+	case b.to.auto < 0:
+		c.To.Counter = catalog.Counter{}
+	case c.To.Counter.ID == 0:
+		c.To.Counter, err = c.db.newCounter(ctx, c.tx, b.reshaper.lastAuto)
+	case c.NextAutoValue > 0: // it is never set below a value that is in the table
+		var highest uint64
+		if highest, err = c.from.highestAutoValue(ctx, c.tx); err == nil {
+			c.To.Counter, err = c.db.newCounter(ctx, c.tx, max(highest, lastAuto))
 		}
 	}
-	return c.db.discard(ctx, c.from.def, c.to)
-}
-
-var (
-	_ sql.CommentAlterableTable   = (*table)(nil)
-	_ sql.CollationAlterableTable = (*table)(nil)
-)
-
-func (t *table) ModifyComment(ctx *sql.Context, comment string) error {
-	return t.alter(ctx, func(c *change) error {
-		c.to.Comment = comment
-		return nil
-	})
-}
-
-func (t *table) ModifyDefaultCollation(ctx *sql.Context, collation sql.CollationID) error {
-	return t.alter(ctx, func(c *change) error {
-		c.to.Collation = collation.Name()
-		return nil
-	})
-}
-
-// ModifyStoredCollation is CONVERT TO CHARACTER SET.
-func (t *table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationID) error {
-	return t.alter(ctx, func(c *change) error {
-		c.to.Collation = collation.Name()
-		for i, column := range c.to.Columns {
-			if column.Type.Collation == "" || column.Type.Collation == sql.Collation_binary.Name() {
-				continue
-			}
-			c.to.Columns[i].Type.Collation = collation.Name()
-			if err := c.retype(c.from.def.Columns[i], &c.to.Columns[i]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return err
 }

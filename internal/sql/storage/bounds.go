@@ -60,14 +60,6 @@ func (b bounds) applyToFloat(f float64) (_ float64, fits bool) {
 	return max(min(f, most), -most), math.Abs(f) <= most
 }
 
-func (b bounds) enforce(v any, t sql.Type) (any, error) {
-	nearest, fits := b.apply(v)
-	if !fits {
-		return nil, sql.ErrValueOutOfRange.New(v, t.String()+b.text)
-	}
-	return nearest, nil
-}
-
 // boundedIter adds the bounds to the text of SHOW CREATE TABLE.
 type boundedIter struct {
 	sql.RowIter

@@ -26,6 +26,8 @@ type build struct {
 	from, to *layout
 	reshaper *reshaper // nil unless it is a rewrite
 
+	checksRows bool // against every CHECK
+
 	id      catalog.ID
 	job     catalog.Job
 	spoiler atomic.Pointer[error] // why the job is spoiled, if it is
@@ -174,6 +176,9 @@ func (b *build) fill(ctx *sql.Context, tx *txn.Txn, rows kv.Span, access txn.Acc
 	return each(tx.Scan(ctx, rows, kv.Ascending, access), func(key []byte, value kv.Value) error {
 		if b.reshaper != nil {
 			r, err := b.reshaper.reshape(ctx, value, tx)
+			if err == nil {
+				err = b.admit(ctx, r)
+			}
 			if err != nil {
 				return err
 			}
@@ -181,7 +186,7 @@ func (b *build) fill(ctx *sql.Context, tx *txn.Txn, rows kv.Span, access txn.Acc
 		}
 		r, entries, err := b.entries(ctx, tx, storedRow{key, value})
 		if err == nil {
-			err = b.to.checkNulls(r, true)
+			err = b.admit(ctx, r)
 		}
 		if err != nil {
 			return err

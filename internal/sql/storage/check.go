@@ -2,42 +2,11 @@ package storage
 
 import (
 	"context"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-
-	"github.com/varvedb/varve/internal/sql/expr"
 )
-
-// hidesChecks reports whether go-mysql-server wraps the table, for a virtual
-// column or an index on an expression, and so cannot see its CHECK constraints.
-func (l *layout) hidesChecks() bool { return len(l.def.Checks) > 0 && l.schema.HasVirtualColumns() }
-
-// evalChecks fails if a row that has its generated columns violates a check.
-func (l *layout) evalChecks(ctx *sql.Context, r sql.Row) error {
-	return l.evalChecksIn(&expr.Env{Ctx: ctx}, r)
-}
-
-// keepChecked refuses to drop or rename a column that a check reads.
-func (l *layout) keepChecked(column string) error {
-	if check := l.checkOf(column); check != "" {
-		return errUnsupported("dropping or renaming column %s before check %s is dropped", column, check)
-	}
-	return nil
-}
-
-// checkOf returns the name of a check that reads a column, or "".
-func (l *layout) checkOf(column string) string {
-	quoted := strings.ToLower(sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(column))
-	for _, check := range l.def.Checks {
-		if strings.Contains(strings.ToLower(check.Expression), quoted) {
-			return check.Name
-		}
-	}
-	return ""
-}
 
 // buildShowCreate adds those checks, and the bounds of numbers, to a table's description, and so to its dumps.
 func (x executor) buildShowCreate(ctx *sql.Context, n *plan.ShowCreateTable, r sql.Row) (sql.RowIter, error) {
@@ -60,3 +29,11 @@ func (x executor) buildShowCreate(ctx *sql.Context, n *plan.ShowCreateTable, r s
 }
 
 type describing struct{}
+
+// GetChecks implements sql.CheckTable, for SHOW.
+func (t *table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
+	for _, c := range t.Table.Checks {
+		checks = append(checks, sql.CheckDefinition{Name: c.Name, CheckExpression: c.Expression, Enforced: c.Enforced})
+	}
+	return checks, nil
+}

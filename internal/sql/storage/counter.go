@@ -89,35 +89,12 @@ func counterValue(v any) uint64 {
 	return counterValue(n)
 }
 
-var _ sql.AutoIncrementTable = (*table)(nil)
-
 func (t *table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
 	if t.layout.auto < 0 {
 		return 0, nil
 	}
 	last, err := t.db.lastAutoIncrement(ctx, t.Table)
 	return min(last, counterLimit(t.layout.schema[t.layout.auto].Type)-1) + 1, err
-}
-
-func (t *table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, error) {
-	c, err := t.db.counter(ctx, t.Table.Counter)
-	if err != nil {
-		return 0, err
-	}
-	typ := t.layout.schema[t.layout.auto].Type
-	if given != nil {
-		if v, inRange, err := typ.Convert(ctx, given); err == nil && inRange == sql.InRange {
-			c.Pass(counterValue(v))
-		}
-		return 0, nil
-	}
-	return session(ctx).Draw(uint64(t.Table.Counter.ID), func() (uint64, error) {
-		// As in MySQL, a counter that has run out repeats its last value, for the key to refuse.
-		if n, ok := c.Next(session(ctx).AutoIncrement(), counterLimit(typ)); ok {
-			return n, nil
-		}
-		return counterLimit(typ), nil
-	})
 }
 
 // Reserve returns the same numbers when the statement is replayed, since the client has seen them.
@@ -138,24 +115,6 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 		return limit, nil // as in MySQL, a counter that has run out repeats its last value, for the key to refuse
 	})
 	return plan.Numbers{First: first, Step: max(series.Step, 1), Last: series.Last(first, uint64(count), limit)}, err
-}
-
-func (t *table) AutoIncrementSetter(*sql.Context) sql.AutoIncrementSetter { return counterSetter{t} }
-
-type counterSetter struct{ t *table }
-
-func (counterSetter) AcquireAutoIncrementLock(*sql.Context) (func(), error) { return func() {}, nil }
-func (counterSetter) Close(*sql.Context) error                              { return nil }
-
-// SetAutoIncrementValue never sets the counter below a value that is in the table.
-func (s counterSetter) SetAutoIncrementValue(ctx *sql.Context, next uint64) error {
-	return s.t.alter(ctx, func(c *change) error {
-		highest, err := c.from.highestAutoValue(ctx, c.tx)
-		if err == nil {
-			c.to.Counter, err = c.db.newCounter(ctx, c.tx, max(highest, max(next, 1)-1))
-		}
-		return err
-	})
 }
 
 func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64, err error) {

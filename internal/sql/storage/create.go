@@ -1,115 +1,178 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/txn"
 )
 
-var (
-	_ sql.TableCreator        = (*Database)(nil)
-	_ sql.IndexedTableCreator = (*Database)(nil)
-	_ sql.TableDropper        = (*Database)(nil)
-	_ sql.TableRenamer        = (*Database)(nil)
-)
+// These methods store what package ddl has found to be valid. They keep the records that
+// depend on a table's description in step with it: its keys, its foreign keys and its triggers.
 
-// CreateTable implements sql.TableCreator.
-func (d *Database) CreateTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, collation sql.CollationID, comment string) error {
-	var primary sql.IndexDef
-	for _, i := range schema.PkOrdinals {
-		primary.Columns = append(primary.Columns, sql.IndexColumn{Name: schema.Schema[i].Name})
+// Entry returns what the session's transaction sees under a name. The caller must not modify it.
+func (d *Database) Entry(ctx *sql.Context, name string) (catalog.Entry, error) {
+	e, err := d.entry(ctx, name)
+	if err != nil {
+		return catalog.Entry{}, err
 	}
-	return d.CreateIndexedTable(ctx, name, schema, primary, collation, comment)
+	return e.Entry, nil
 }
 
-// CreateIndexedTable implements sql.IndexedTableCreator.
-func (d *Database) CreateIndexedTable(ctx *sql.Context, name string, schema sql.PrimaryKeySchema, primary sql.IndexDef, collation sql.CollationID, comment string) error {
+// CreateTable makes an empty table under a name that is free.
+func (d *Database) CreateTable(ctx *sql.Context, t *catalog.Table, nextAutoValue uint64) error {
 	tx, err := d.txn(ctx)
 	if err != nil {
 		return err
 	}
-	if collation == sql.Collation_Unspecified {
-		collation = d.GetCollation(ctx)
+	if _, err := d.allocateIndexes(ctx, tx, t); err != nil {
+		return err
 	}
-	return d.editEntry(ctx, name, func(e *catalog.Entry) (err error) {
-		if e.Table != nil || e.View != nil {
-			return sql.ErrTableAlreadyExists.New(name)
-		}
-		t := &catalog.Table{Name: name, Comment: comment, Collation: collation.Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
-		for _, c := range schema.Schema {
-			if err := insertColumn(ctx, t, len(t.Columns), c); err != nil {
-				return err
-			}
-		}
-		if err := setPrimaryKey(t, primary.Columns); err != nil {
+	if t.AutoColumn() >= 0 {
+		if t.Counter, err = d.newCounter(ctx, tx, max(nextAutoValue, 1)-1); err != nil {
 			return err
 		}
-		choosePadding(t, &t.Indexes[0])
-		markComputed(t, d.expressionVersion())
-		if t.Indexes[0].ID, err = d.newKeyspace(ctx, tx, catalog.ID.DataPrefix); err == nil && t.AutoColumn() >= 0 {
-			t.Counter, err = d.newCounter(ctx, tx, 0)
-		}
-		if err != nil {
-			return err
-		}
-		e.Table = t
-		return d.checkTable(ctx, t)
-	})
+	}
+	if _, err := d.checkTable(ctx, t); err != nil {
+		return err
+	}
+	return d.replaceTable(ctx, &catalog.Table{}, t)
 }
 
-// checkTable refuses a description that could not be used once it was stored.
-func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) error {
+// allocateIndexes gives an ID to each index that has none, and returns those. It is
+// for a table whose computed values will all be this release's.
+func (d *Database) allocateIndexes(ctx *sql.Context, tx *txn.Txn, t *catalog.Table) (ids []catalog.ID, err error) {
+	markComputed(t, d.expressionVersion())
+	for i := range t.Indexes {
+		if ix := &t.Indexes[i]; ix.ID == 0 {
+			if ix.ID, err = d.newKeyspace(ctx, tx, catalog.ID.DataPrefix); err != nil {
+				return nil, err
+			}
+			choosePadding(t, ix)
+			ids = append(ids, ix.ID)
+		}
+	}
+	return ids, nil
+}
+
+// checkTable refuses a description that could not be used once it was stored. The layout has its rules bound.
+func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) (*layout, error) {
 	l, err := newLayout(d.name, t)
 	if err == nil {
 		err = l.suitsZone(ctx)
 	}
-	if err == nil && slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return c.Default != "" || c.Generated != "" }) {
-		_, err = l.compile(ctx)
+	if err == nil {
+		_, err = l.rules(ctx)
 	}
-	return err
+	return l, err
 }
 
-// DropTable implements sql.TableDropper.
-func (d *Database) DropTable(ctx *sql.Context, name string) error {
-	return d.editEntry(ctx, name, func(e *catalog.Entry) error {
-		if e.Table == nil {
-			return sql.ErrTableNotFound.New(name)
+// replaceTable stores one description in place of another. One with no name stands for no table.
+func (d *Database) replaceTable(ctx *sql.Context, old, now *catalog.Table) error {
+	if old.Name != "" && old.Name != now.Name {
+		if err := d.editEntry(ctx, old.Name, func(e *catalog.Entry) { e.Table = nil }); err != nil {
+			return err
 		}
-		dropped := e.Table
-		e.Table = nil
-		return d.discard(ctx, dropped, &catalog.Table{})
-	})
+	}
+	if now.Name != "" {
+		if err := d.editEntry(ctx, now.Name, func(e *catalog.Entry) { e.Table = now }); err != nil {
+			return err
+		}
+	}
+	if err := d.recordForeignKeys(ctx, old.ForeignKeys, now.ForeignKeys); err != nil {
+		return err
+	}
+	return d.discard(ctx, old, now)
 }
 
-// RenameTable implements sql.TableRenamer.
-func (d *Database) RenameTable(ctx *sql.Context, oldName, newName string) error {
-	var t *catalog.Table
-	err := d.editEntry(ctx, oldName, func(e *catalog.Entry) error {
-		if t, e.Table = e.Table, nil; t == nil {
-			return sql.ErrTableNotFound.New(oldName)
+// Drop drops the table and its triggers. The foreign keys that refer to it go on referring to its name.
+func (t *Table) Drop(ctx *sql.Context) error {
+	if err := t.db.moveTriggers(ctx, t.Table.Name, ""); err != nil {
+		return err
+	}
+	return t.db.replaceTable(ctx, t.Table, &catalog.Table{})
+}
+
+// A check or a foreign key that was given no name is named after its table, with one of these and a number.
+const (
+	CheckInfix      = "_chk_"
+	ForeignKeyInfix = "_ibfk_"
+)
+
+// Rename gives the table a name that is free. Its triggers, its children and the constraints that are named after it follow.
+func (t *Table) Rename(ctx *sql.Context, name string) error {
+	from, now := t.Table.Name, t.Description()
+	renumber := func(constraint *string, infix string) {
+		if number, ok := strings.CutPrefix(*constraint, from+infix); ok {
+			*constraint = name + infix + number
 		}
-		return nil
-	})
+	}
+	now.Name = name
+	for i := range now.Checks {
+		renumber(&now.Checks[i].Name, CheckInfix)
+	}
+	for i := range now.ForeignKeys {
+		key := &now.ForeignKeys[i]
+		renumber(&key.Name, ForeignKeyInfix)
+		if key.Table = name; strings.EqualFold(key.Parent, from) {
+			key.Parent = name
+		}
+	}
+	if err := cmp.Or(t.db.replaceTable(ctx, t.Table, now), t.db.moveTriggers(ctx, from, name)); err != nil {
+		return err
+	}
+	return t.db.editChildren(ctx, t.entry, func(key *catalog.ForeignKey) { key.Parent = name })
+}
+
+// SetView stores a view under a name that no table has, or drops the one there if v is nil.
+func (d *Database) SetView(ctx *sql.Context, name string, v *catalog.View) error {
+	if err := d.editEntry(ctx, name, func(e *catalog.Entry) { e.View = v }); err != nil {
+		return err
+	}
+	tx, err := d.txn(ctx)
 	if err != nil {
 		return err
 	}
-	t.Name = newName
-	for i, check := range t.Checks {
-		if number, ok := strings.CutPrefix(check.Name, oldName+checkInfix); ok {
-			t.Checks[i].Name = newName + checkInfix + number
-		}
+	return touch(ctx, tx, catalog.RoutineVersionKey)
+}
+
+// SetProcedure stores a procedure, or drops it if p is nil.
+func (d *Database) SetProcedure(ctx *sql.Context, name string, p *catalog.Routine) error {
+	if p == nil {
+		return d.write(ctx, catalog.ProcedureKey(name), nil, catalog.RoutineVersionKey)
 	}
-	if err := d.moveTriggers(ctx, oldName, newName); err != nil {
+	return d.write(ctx, catalog.ProcedureKey(name), p, catalog.RoutineVersionKey)
+}
+
+// SetTriggers stores all the database's triggers, in the order in which they are to fire.
+func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) error {
+	routines := make([]catalog.Routine, len(triggers))
+	for i, t := range triggers {
+		routines[i] = t.Routine
+		routines[i].Create = statement.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))
+	}
+	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
+}
+
+// moveTriggers keeps triggers on a table that is renamed, or drops them if to is empty.
+func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
+	all, err := d.Triggers(ctx)
+	isOwn := func(t *Trigger) bool { return strings.EqualFold(t.Table, from) }
+	if err != nil || !slices.ContainsFunc(all, isOwn) {
 		return err
 	}
-	return d.editEntry(ctx, newName, func(e *catalog.Entry) error {
-		if e.Table != nil || e.View != nil {
-			return sql.ErrTableAlreadyExists.New(newName)
+	var kept []*Trigger
+	for _, t := range all {
+		if !isOwn(t) {
+			kept = append(kept, t)
+		} else if to != "" {
+			kept = append(kept, &Trigger{Routine: t.Routine, Table: to})
 		}
-		e.Table = t
-		return nil
-	})
+	}
+	return d.SetTriggers(ctx, kept)
 }

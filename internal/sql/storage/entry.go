@@ -78,15 +78,13 @@ func (d *Database) eachEntry(ctx *sql.Context, visit func(*entry)) error {
 }
 
 // editEntry changes what is under a name, in the session's transaction.
-func (d *Database) editEntry(ctx *sql.Context, name string, edit func(*catalog.Entry) error) error {
+func (d *Database) editEntry(ctx *sql.Context, name string, edit func(*catalog.Entry)) error {
 	var e catalog.Entry
 	key := catalog.EntryKey(name)
 	if err := d.read(ctx, key, &e); err != nil {
 		return err
 	}
-	if err := edit(&e); err != nil {
-		return err
-	}
+	edit(&e)
 	if e.Table == nil && e.View == nil && len(e.Children) == 0 {
 		d.entries.Delete(string(key))
 		return d.write(ctx, key, nil, catalog.EntryVersionKey)
@@ -95,31 +93,6 @@ func (d *Database) editEntry(ctx *sql.Context, name string, edit func(*catalog.E
 }
 
 var errSchemaChanged = fmt.Errorf("%w: the table's definition has changed", txn.ErrConflict)
-
-// recheck ties tx to the description that a plan was made from, and returns the
-// one to use. That is another only if tx has itself changed it since, as one
-// clause of an ALTER TABLE does before the next runs.
-func (d *Database) recheck(ctx *sql.Context, tx *txn.Txn, planned *entry) (*entry, error) {
-	stored, err := tx.Get(ctx, planned.key, txn.Access{})
-	if err != nil || planned.is(stored) {
-		return planned, err
-	}
-	current, err := d.cachedEntry(planned.key, stored)
-	if err != nil {
-		return nil, err
-	}
-	if !tx.Wrote() || current.layout == nil {
-		return nil, errSchemaChanged
-	}
-	// If what tx sees is not the latest, then either it is tx's own or tx cannot commit.
-	other := tx.BeginChild()
-	defer other.Abort()
-	latest, err := other.Get(ctx, planned.key, txn.Access{})
-	if err == nil && current.is(latest) {
-		err = errSchemaChanged
-	}
-	return current, err
-}
 
 // get returns the description under a key.
 func (d *Database) get(ctx *sql.Context, key []byte) (kv.Value, error) {

@@ -59,7 +59,7 @@ func (b *build) follow(ctx *sql.Context, tx *txn.Txn, old, now storedRow) error 
 	_, gone, errOld := b.entries(ctx, tx, old)
 	r, added, err := b.entries(ctx, tx, now)
 	if err == nil && r != nil {
-		err = b.to.checkNulls(r, true)
+		err = b.admit(ctx, r)
 	}
 	if err = cmp.Or(err, errOld); err != nil {
 		return b.spoil(ctx, tx, err)

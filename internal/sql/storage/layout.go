@@ -35,7 +35,6 @@ type layout struct {
 	listed                           []sql.Index // as go-mysql-server sees them
 	guardKey                         []byte
 	bounds                           map[int]bounds // by column, for those that have any
-	narrow                           []int          // the columns that cannot hold every character
 	hasTimestamp                     bool
 	generatedColumns, virtualColumns []int
 	auto                             int // the ordinal of the AUTO_INCREMENT column, or -1
@@ -98,9 +97,6 @@ func (l *layout) addColumns() (err error) {
 		}
 		if c.Virtual {
 			l.virtualColumns = append(l.virtualColumns, i)
-		}
-		if isNarrow(typ) {
-			l.narrow = append(l.narrow, i)
 		}
 		columns[i] = row.Column{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
 		l.schema = append(l.schema, &sql.Column{
@@ -190,4 +186,11 @@ func (l *layout) checkNulls(r sql.Row, virtualToo bool) error {
 		}
 	}
 	return nil
+}
+
+func unresolved(text string) *sql.ColumnDefaultValue {
+	if text == "" {
+		return nil
+	}
+	return sql.NewUnresolvedColumnDefaultValue(text)
 }

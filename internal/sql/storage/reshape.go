@@ -1,33 +1,37 @@
 package storage
 
 import (
+	"cmp"
 	"math"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// reshaper turns the rows of a table into those of its rewritten self.
+// reshaper turns the rows of a table into those of its rewritten self. A value that does
+// not fit its new type fails the statement, whatever the sql_mode.
 type reshaper struct {
-	from, to   *layout
-	sources    []int // for each column of to, its ordinal in from, or -1
-	converters map[row.ColumnID]converter
-	generates  bool
+	from, to *layout
+	sources  []int  // for each column of to, its ordinal in from, or -1
+	converts []bool // by the same ordinal
+	rows     int    // so far
 
 	numbers  bool   // a column is becoming AUTO_INCREMENT
 	lastAuto uint64 // its highest value so far
 }
 
-func newReshaper(from, to *layout, converters map[row.ColumnID]converter) *reshaper {
-	s := &reshaper{from: from, to: to, converters: converters, numbers: to.auto >= 0 && to.def.Counter.ID == 0}
-	for _, c := range to.def.Columns {
-		s.sources = append(s.sources, from.def.ColumnWithID(c.ID))
+func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
+	s := &reshaper{from: from, to: to, numbers: to.auto >= 0 && to.def.Counter.ID == 0, lastAuto: lastAuto}
+	for i, c := range to.def.Columns {
+		source := from.def.ColumnWithID(c.ID)
+		s.sources = append(s.sources, source)
+		s.converts = append(s.converts, source >= 0 && c.Generated == "" && needsConversion(&from.def.Columns[source], &to.def.Columns[i]))
 	}
-	s.generates = slices.ContainsFunc(to.schema, func(c *sql.Column) bool { return c.Generated != nil })
 	return s
 }
 
@@ -36,39 +40,93 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 	if err != nil {
 		return nil, err
 	}
-	r := make(sql.Row, len(s.sources))
+	s.rows++
+	env, r := &expr.Env{Ctx: ctx}, make(sql.Row, len(s.sources))
 	for i, source := range s.sources {
-		if source >= 0 {
+		var misfit error
+		if s.converts[i] {
+			r[i], misfit, err = s.to.convert(env, i, old[source], s.from.schema[source].Type, s.rows)
+		} else if source >= 0 {
 			r[i] = old[source]
 		}
-	}
-	for i, c := range s.to.def.Columns {
-		if convert := s.converters[c.ID]; convert != nil && c.Generated == "" {
-			if r[i], err = convert(ctx, r, r[i]); err != nil {
-				return nil, err
-			}
+		if err = cmp.Or(err, misfit); err != nil {
+			return nil, err
 		}
 	}
 	if s.numbers {
 		s.number(ctx, &r[s.to.auto])
 	}
-	if s.generates {
-		var misfit error
-		if misfit, err = s.to.generateIn(&expr.Env{Ctx: ctx}, r, s.to.generatedColumns, 1); misfit != nil {
-			err = misfit
+	return r, s.compute(env, r)
+}
+
+// compute gives new columns and generated ones their values. Those with constant defaults
+// come first, since an expression may read such a column wherever it stands.
+func (s *reshaper) compute(env *expr.Env, r sql.Row) (err error) {
+	defaults := s.to.bound.Load().defaults
+	for _, expressions := range []bool{false, true} {
+		for i, c := range s.to.def.Columns {
+			var misfit error
+			switch isExpression := c.Generated != "" || defaults[i] != nil && variesByRow(defaults[i]); {
+			case isExpression != expressions:
+			case c.Generated != "":
+				misfit, err = s.to.generateIn(env, r, []int{i}, s.rows)
+			case s.sources[i] < 0 && !c.AutoIncrement:
+				err = s.to.initialize(env, r, i, s.rows)
+			}
+			if err = cmp.Or(err, misfit); err != nil {
+				return err
+			}
 		}
 	}
-	if err == nil && len(s.converters) > 0 && len(s.to.def.Checks) > 0 {
-		err = s.to.evalChecks(ctx, r)
+	return nil
+}
+
+// initialize gives a row its value for a column that has been added.
+func (l *layout) initialize(env *expr.Env, r sql.Row, ordinal, rowNumber int) error {
+	byDefault := l.bound.Load().defaults[ordinal]
+	if byDefault == nil {
+		if c := l.schema[ordinal]; !c.Nullable && types.IsEnum(c.Type) {
+			r[ordinal] = uint16(1)
+		} else if !c.Nullable {
+			r[ordinal] = expr.ImplicitDefault(env.Ctx, c.Type)
+		}
+		return nil
 	}
-	return r, err
+	defer leave(env, enter(env, r))
+	v, err := byDefault.Eval(env)
+	if err != nil {
+		return err
+	}
+	v, misfit, err := l.convert(env, ordinal, v, byDefault.Type(), rowNumber)
+	r[ordinal] = v
+	return cmp.Or(err, misfit)
 }
 
 // number treats a value as INSERT would: NULL and 0 ask for the next one.
 func (s *reshaper) number(ctx *sql.Context, v *any) {
 	typ := s.to.schema[s.to.auto].Type
-	if *v == nil || *v == typ.Zero() && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
+	if *v == nil || isZero(ctx, *v, typ) && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
 		*v, _ = session(ctx).AutoIncrement().After(s.lastAuto, math.MaxUint64) // the column refuses one too large
 	}
 	s.lastAuto = max(s.lastAuto, counterValue(*v))
+}
+
+func isZero(ctx *sql.Context, v any, t sql.Type) bool {
+	order, err := t.Compare(ctx, v, t.Zero())
+	return err == nil && order == 0
+}
+
+var errNullInUse = sqlerr.Code{Number: 1138, State: "22004"}
+
+// admit fails if a row, with its generated columns, breaks a rule of the new description.
+func (b *build) admit(ctx *sql.Context, r sql.Row) error {
+	for i, c := range b.to.schema {
+		if r[i] == nil && !c.Nullable {
+			return errNullInUse.New("Invalid use of NULL value in column '%s'", c.Name)
+		}
+	}
+	if !b.checksRows || len(b.to.def.Checks) == 0 {
+		return nil
+	}
+	return b.to.evalChecksIn(&expr.Env{Ctx: ctx}, r)
 }

@@ -34,7 +34,7 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 		if text == "" || failure != nil {
 			return nil
 		} else if neutral == nil {
-			neutral = neutralContext(ctx)
+			neutral = NeutralContext(ctx)
 		}
 		var e expr.Expr
 		e, failure = bind.TableExpression(neutral, l.planned, text)
@@ -71,8 +71,8 @@ func violation(check expr.Expr) (expr.Expr, error) {
 	return expr.Negate(condition), nil
 }
 
-// neutralContext has the stock settings. What a table computes must not depend on who first used it.
-func neutralContext(ctx *sql.Context) *sql.Context {
+// NeutralContext has the stock settings. What a table computes must not depend on who first used it.
+func NeutralContext(ctx *sql.Context) *sql.Context {
 	neutral := sql.NewContext(ctx.Context)
 	neutral.SetSessionVariable(neutral, sql.SqlModeSessionVar, sql.DefaultSqlMode)
 	neutral.SetSessionVariable(neutral, "collation_connection", catalog.DefaultCollation.Name())
@@ -119,10 +119,22 @@ func (i instant) Eval(env *expr.Env) (any, error) {
 
 // convert is plan.Writer's Convert.
 func (l *layout) convert(env *expr.Env, ordinal int, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
+	return convert(env, l.schema[ordinal], l.bounds[ordinal], v, from, rowNumber)
+}
+
+// Convert returns the nearest value that a column could hold, and a misfit if that takes more than rounding.
+func Convert(env *expr.Env, c *catalog.Column, v any, from sql.Type) (_ any, misfit, err error) {
+	t, err := c.Type.SQL()
+	if err != nil {
+		return nil, nil, err
+	}
+	return convert(env, &sql.Column{Name: c.Name, Type: t}, boundsOf(c.Extra), v, from, 1)
+}
+
+func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNumber int) (_ any, misfit, err error) {
 	if v == nil {
 		return nil, nil, nil
 	}
-	c := l.schema[ordinal]
 	if v, err = expr.Store(env, v, from, c.Type); err != nil {
 		nearest, ok := errors.AsType[*expr.Misfit](err)
 		if !ok {
@@ -130,7 +142,7 @@ func (l *layout) convert(env *expr.Env, ordinal int, v any, from sql.Type, rowNu
 		}
 		misfit = nearest.At(c.Name, rowNumber)
 	}
-	if b, ok := l.bounds[ordinal]; ok {
+	if b.text != "" {
 		var fits bool
 		if v, fits = b.apply(v); !fits && misfit == nil {
 			misfit = sqlerr.OutOfRange.New("Out of range value for column '%s' at row %d", c.Name, rowNumber)

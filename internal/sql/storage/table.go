@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -101,16 +102,10 @@ func (t *table) open(ctx *sql.Context) (*txn.Txn, *table, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	e, err := t.db.recheck(ctx, tx, t.entry)
-	if err == nil {
-		err = e.layout.suitsZone(ctx)
+	if stored, err := tx.Get(ctx, t.key, txn.Access{}); err != nil || !t.is(stored) {
+		return nil, nil, cmp.Or(err, errSchemaChanged)
 	}
-	if err != nil || e == t.entry {
-		return tx, t, err
-	}
-	current := newTable(t.db, e)
-	current.projection = t.projection
-	return tx, current, nil
+	return tx, t, t.layout.suitsZone(ctx)
 }
 
 // estimate is the size of a table, from the counts in the tree's interior pages.

@@ -12,47 +12,60 @@ import (
 	"github.com/varvedb/varve/internal/sql/statement"
 )
 
-func readTrigger(text, sqlMode string) statement.Trigger {
-	return statement.ReadTrigger(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
-}
-
-// moveTriggers keeps triggers on a table that is renamed. Only their text says which is theirs.
-func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
-	var routines []catalog.Routine
-	if err := d.read(ctx, catalog.TriggersKey, &routines); err != nil || len(routines) == 0 {
-		return err
-	}
-	for i, r := range routines {
-		if t := readTrigger(r.Create, r.SQLMode); strings.EqualFold(t.Table, from) {
-			routines[i].Create = t.On(to)
-		}
-	}
-	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
-}
-
 // Trigger is a trigger, parsed. Sessions share it.
 type Trigger struct {
+	catalog.Routine
 	*sqlparser.TriggerSpec
-	Text  string
-	table string
+	Table string
 }
 
-// parseTriggers returns them in the order in which they fire.
-func parseTriggers(ctx *sql.Context, definitions []sql.TriggerDefinition) (all []*Trigger, _ error) {
-	for _, def := range definitions {
-		st, err := statement.ParseOne(def.CreateStatement, sql.NewSqlModeFromString(def.SqlMode).ParserOptions())
+// triggerList is a database's triggers, decoded. Planning any write asks for them all.
+type triggerList struct {
+	stamp    uint64
+	triggers []*Trigger
+}
+
+// Triggers returns all the database's triggers, in the order in which they fire. The caller must not modify them.
+func (d *Database) Triggers(ctx *sql.Context) ([]*Trigger, error) {
+	stored, err := d.get(ctx, catalog.TriggersKey)
+	if err != nil || !stored.Exists() {
+		return nil, err
+	}
+	list := d.triggers.Load()
+	if list == nil || list.stamp != catalog.Stamp(stored) {
+		var routines []catalog.Routine
+		if err := catalog.Decode(stored, &routines); err != nil {
+			return nil, err
+		}
+		list = &triggerList{stamp: catalog.Stamp(stored)}
+		if list.triggers, err = parseTriggers(routines); err != nil {
+			return nil, err
+		}
+		d.triggers.Store(list)
+	}
+	return list.triggers, nil
+}
+
+func parserOptions(sqlMode string) sqlparser.ParserOptions {
+	return sql.NewSqlModeFromString(sqlMode).ParserOptions()
+}
+
+// parseTriggers follows FOLLOWS and PRECEDES, which release 0.1.0 left in the text.
+func parseTriggers(routines []catalog.Routine) (all []*Trigger, _ error) {
+	for _, r := range routines {
+		st, err := statement.ParseOne(r.Create, parserOptions(r.SQLMode))
 		if err != nil {
 			return nil, err
 		}
 		ddl, at := st.AST.(*sqlparser.DDL), len(all)
 		if order := ddl.TriggerSpec.Order; order != nil {
-			if i := slices.IndexFunc(all, func(t *Trigger) bool { return t.TrigName.Name.EqualString(order.OtherTriggerName) }); i >= 0 {
+			if i := slices.IndexFunc(all, func(t *Trigger) bool { return strings.EqualFold(t.Name, order.OtherTriggerName) }); i >= 0 {
 				if at = i; order.PrecedesOrFollows == sqlparser.FollowsStr {
 					at++
 				}
 			}
 		}
-		all = slices.Insert(all, at, &Trigger{ddl.TriggerSpec, def.CreateStatement, ddl.Table.Name.String()})
+		all = slices.Insert(all, at, &Trigger{r, ddl.TriggerSpec, ddl.Table.Name.String()})
 	}
 	return all, nil
 }
@@ -67,10 +80,10 @@ var triggerEvents = map[string]plan.WriteKind{sqlparser.InsertStr: plan.Insert, 
 
 // Triggers implements plan.Writable. They are good for as long as the SchemaVersion is.
 func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
-	list, err := t.db.loadTriggers(ctx)
+	all, err := t.db.Triggers(ctx)
 	own := &tableTriggers{t, map[plan.Moment][]*Trigger{}}
-	for _, trigger := range list.parsed {
-		if strings.EqualFold(trigger.table, t.Table.Name) {
+	for _, trigger := range all {
+		if strings.EqualFold(trigger.Table, t.Table.Name) {
 			at := plan.Moment{After: trigger.Time == sqlparser.AfterStr, Event: triggerEvents[trigger.Event]}
 			own.byMoment[at] = append(own.byMoment[at], trigger)
 		}

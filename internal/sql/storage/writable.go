@@ -228,10 +228,12 @@ func (w *tableWriter) Truncate() error {
 	if err := w.clear(); err != nil || w.auto < 0 {
 		return err
 	}
-	return newTable(w.db, w.table.entry).alter(w.ctx, func(c *change) (err error) {
-		c.to.Counter, err = c.db.newCounter(w.ctx, c.tx, 0)
+	now := w.table.Description()
+	counter, err := w.db.newCounter(w.ctx, w.tx, 0)
+	if now.Counter = counter; err != nil {
 		return err
-	})
+	}
+	return w.db.replaceTable(w.ctx, w.def, now)
 }
 
 // Prefetch passes over a row that has no valid key. The write itself will say what is wrong with it.

@@ -53,7 +53,7 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 		values[ordinal] = uint16(1)
 		return nil
 	}
-	values[ordinal] = zeroOf(e.run.ctx, c.Type)
+	values[ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
 	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
 }
 
@@ -79,18 +79,7 @@ func (e *edit) insteadOfNull(ordinal int) (any, error) {
 		return nil, err
 	}
 	e.run.warn(err)
-	return zeroOf(e.run.ctx, c.Type), nil
-}
-
-func zeroOf(ctx *sql.Context, t sql.Type) any {
-	switch {
-	case types.IsEnum(t):
-		return uint16(0)
-	case types.IsTime(t):
-		return types.ZeroTime
-	}
-	v, _, _ := t.Convert(ctx, t.Zero())
-	return v
+	return expr.ImplicitDefault(e.run.ctx, c.Type), nil
 }
 
 func (e *edit) generate(values sql.Row) error {

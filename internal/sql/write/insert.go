@@ -103,7 +103,7 @@ func (e *edit) showDefaults(number int) error {
 				return err
 			}
 		} else if !c.Nullable {
-			values[i] = zeroOf(e.run.ctx, c.Type)
+			values[i] = expr.ImplicitDefault(e.run.ctx, c.Type)
 		}
 	}
 	e.show(e.Row, values)

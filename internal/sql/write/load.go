@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -86,7 +87,7 @@ func (e *edit) takeMissingField(p *pending, field plan.Field) error {
 	case e.Defaults[field.Ordinal] != nil:
 		return e.assign(p.row, field.Ordinal, e.Defaults[field.Ordinal], p.number)
 	case !c.Nullable && !c.AutoIncrement:
-		return e.put(p.row, field.Ordinal, zeroOf(r.ctx, c.Type), c.Type, p.number)
+		return e.put(p.row, field.Ordinal, expr.ImplicitDefault(r.ctx, c.Type), c.Type, p.number)
 	}
 	return nil
 }

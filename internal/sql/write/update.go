@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 )
@@ -73,7 +74,7 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 		case c.Nullable:
 			values[set.Ordinal] = nil
 		case c.AutoIncrement:
-			values[set.Ordinal] = zeroOf(e.run.ctx, c.Type)
+			values[set.Ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
 		default:
 			err = e.fillWithoutDefault(values, set.Ordinal)
 		}

@@ -1,0 +1,172 @@
+// Package ddl runs the statements that define databases, tables, views, triggers and procedures.
+//
+// A statement becomes an edit of catalog descriptions, which is checked as a whole by MySQL's rules
+// and then handed to storage. CREATE TABLE is an ALTER TABLE of a table with nothing in it.
+//
+// Invariants:
+//   - A statement's privileges are checked before anything that it names is looked up.
+//   - It never writes to the syntax tree, which a prepared statement or a procedure uses again.
+//   - Every expression that it stores has been bound, and its text means the same in any sql_mode.
+//   - Whoever makes a view or a trigger holds every privilege that its body needs, and no
+//     stored text names its own database, so a copy of the database reads its own tables.
+//   - A clause that bears on safety, access or answers is honoured or refused.
+package ddl
+
+import (
+	"cmp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
+)
+
+// Host is the session that runs a statement.
+type Host interface {
+	// Authorize fails unless the session's account has some privileges, and so has also if it is not zero.
+	// One with a database and no table is on the whole database, and one to execute has a procedure for its table.
+	Authorize(ctx *sql.Context, also catalog.Account, needed ...plan.Privilege) error
+	// Account returns the session's account, and whether another exists.
+	Account(other catalog.Account) (own catalog.Account, exists bool)
+
+	// Open returns the database that the statement changes, and Look one whose schema it only reads.
+	Open(ctx *sql.Context, name string) (*storage.Database, error)
+	Look(ctx *sql.Context, name string) (*storage.Database, error)
+	CreateDatabase(ctx *sql.Context, name string) error
+	DropDatabase(ctx *sql.Context, name string) error
+
+	// Bind binds a statement, and leaves its privileges unchecked. With options.Confined, the statement is part of stored code.
+	Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error)
+	// Insert runs an INSERT that has the placeholders and variables of the running statement.
+	Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error)
+}
+
+// runner runs one statement. Like the binder's, its methods fail by panicking with a failure,
+// since nearly every line checks something.
+type runner struct {
+	ctx  *sql.Context
+	host Host
+	st   *statement.Statement
+}
+
+type failure struct{ err error }
+
+func fail(err error) { panic(failure{err}) }
+
+func check(err error) {
+	if err != nil {
+		fail(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func catch(err *error) {
+	switch r := recover().(type) {
+	case nil:
+	case failure:
+		*err = r.err
+	default:
+		panic(r)
+	}
+}
+
+func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, args...)) }
+
+// Run runs a statement of the kind statement.Define, other than TRUNCATE, in the session's transaction.
+func Run(ctx *sql.Context, host Host, st *statement.Statement) (result types.OkResult, err error) {
+	defer catch(&err)
+	r := &runner{ctx, host, st}
+	switch ast := st.AST.(type) {
+	case *statement.DefineDatabase:
+		r.defineDatabase(ast)
+		return types.NewOkResult(1), nil
+	case *statement.CreateTable:
+		return r.createTable(ast), nil
+	case *statement.AlterTable:
+		r.alterTable(ast)
+	case *statement.RenameTables:
+		r.renameTables(ast)
+	case *statement.Drop:
+		return r.drop(ast), nil
+	case *sqlparser.DDL:
+		r.createStoredCode(ast)
+	default:
+		refuse("This statement is not supported: %.80s", st.Text)
+	}
+	return result, nil
+}
+
+// name is an ObjectName that has its database.
+type name = statement.ObjectName
+
+// qualify completes a name, and checks privileges on what it names.
+func (r *runner) qualify(n name, privileges ...sql.PrivilegeType) name {
+	if n.Database = cmp.Or(n.Database, r.ctx.GetCurrentDatabase()); n.Database == "" {
+		fail(sql.ErrNoDatabaseSelected.New())
+	}
+	for _, p := range privileges {
+		check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: p, Database: n.Database, Table: n.Name}))
+	}
+	return n
+}
+
+func (r *runner) open(n name) *storage.Database { return must(r.host.Open(r.ctx, n.Database)) }
+
+// table returns a table that must exist.
+func (r *runner) table(d *storage.Database, named string) *storage.Table {
+	t := must(d.Table(r.ctx, named))
+	if t == nil && must(d.View(r.ctx, named)) != nil {
+		fail(errWrongObject.New("'%s.%s' is not BASE TABLE", d.Name(), named))
+	} else if t == nil {
+		fail(errNoTable.New("Table '%s.%s' doesn't exist", d.Name(), named))
+	}
+	return t
+}
+
+// isTaken reports whether a table or a view has a name.
+func (r *runner) isTaken(d *storage.Database, named string) bool {
+	e := must(d.Entry(r.ctx, named))
+	return e.Table != nil || e.View != nil
+}
+
+// excuse makes a note of an error if the statement said IF EXISTS or IF NOT EXISTS, and otherwise fails with it.
+func (r *runner) excuse(excused bool, err error) {
+	if !excused {
+		fail(err)
+	}
+	coded := sqlerr.Translate(err)
+	r.ctx.Session.Warn(&sql.Warning{Level: "Note", Code: coded.Num, Message: coded.Message})
+}
+
+// checkName refuses a name that MySQL would.
+func checkName(wrong sqlerr.Code, of statement.Object, named string) {
+	const maxRunes = 64
+	if utf8.RuneCountInString(named) > maxRunes {
+		fail(errLongName.New("Identifier name '%.100s' is too long", named))
+	} else if named == "" || strings.HasSuffix(named, " ") || strings.ContainsRune(named, 0) || !utf8.ValidString(named) {
+		fail(wrong.New("Incorrect %s name '%s'", of, named))
+	}
+}
+
+// checkText refuses text that a description, being JSON, could not keep as it is.
+func checkText(text string) string {
+	if !utf8.ValidString(text) {
+		fail(errInvalidText.New("Invalid utf8mb4 character string: '%.64X'; write such bytes in hexadecimal", text))
+	}
+	return text
+}
+
+func quoteName(named string) string { return "`" + strings.ReplaceAll(named, "`", "``") + "`" }

@@ -1,0 +1,169 @@
+package ddl
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/statement"
+)
+
+// print returns the text to store for an expression. It is close to what MySQL shows: every
+// operation is in parentheses, every column in backquotes, and every string in single quotes.
+// So no sql_mode changes its meaning, and release 0.1.0 can parse it. spell names each column.
+func print(e sqlparser.Expr, spell func(column string) string) string { return printer(spell).expr(e) }
+
+type printer func(column string) string
+
+// format is Sprintf, with each expression among the arguments printed.
+func (p printer) format(format string, args ...any) string {
+	for i, arg := range args {
+		if e, ok := arg.(sqlparser.Expr); ok {
+			args[i] = p.expr(e)
+		}
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+// optional prints a part that may be missing.
+func (p printer) optional(before string, e sqlparser.Expr) string {
+	if e == nil {
+		return ""
+	}
+	return before + p.expr(e)
+}
+
+func (p printer) expr(e sqlparser.Expr) string {
+	switch e := e.(type) {
+	case *sqlparser.ParenExpr:
+		return p.expr(e.Expr)
+	case *sqlparser.ColName:
+		return quoteName(p(e.Name.String()))
+	case *sqlparser.SQLVal:
+		return literal(e)
+	case *sqlparser.NullVal:
+		return "NULL"
+	case sqlparser.BoolVal:
+		return fmt.Sprint(bool(e))
+	case sqlparser.ValTuple:
+		return "(" + p.list(e...) + ")"
+	case *sqlparser.AndExpr:
+		return p.format("(%s and %s)", e.Left, e.Right)
+	case *sqlparser.OrExpr:
+		return p.format("(%s or %s)", e.Left, e.Right)
+	case *sqlparser.XorExpr:
+		return p.format("(%s xor %s)", e.Left, e.Right)
+	case *sqlparser.NotExpr:
+		return p.format("(not %s)", e.Expr)
+	case *sqlparser.ComparisonExpr:
+		return p.format("(%s %s %s%s)", e.Left, strings.Replace(e.Operator, "!=", "<>", 1), e.Right, p.optional(" escape ", e.Escape))
+	case *sqlparser.RangeCond:
+		return p.format("(%s %s %s and %s)", e.Left, e.Operator, e.From, e.To)
+	case *sqlparser.IsExpr:
+		return p.format("(%s %s)", e.Expr, e.Operator)
+	case *sqlparser.BinaryExpr:
+		return p.binary(e)
+	case *sqlparser.UnaryExpr:
+		return p.unary(e)
+	case *sqlparser.CollateExpr:
+		return p.format("(%s collate %s)", e.Expr, e.Collation)
+	case *sqlparser.IntervalExpr:
+		return p.format("interval %s %s", e.Expr, strings.ToLower(e.Unit))
+	case *sqlparser.CaseExpr:
+		whens := ""
+		for _, when := range e.Whens {
+			whens += p.format(" when %s then %s", when.Cond, when.Val)
+		}
+		return "(case" + p.optional(" ", e.Expr) + whens + p.optional(" else ", e.Else) + " end)"
+	}
+	return p.function(e)
+}
+
+func (p printer) binary(e *sqlparser.BinaryExpr) string {
+	switch e.Operator {
+	case sqlparser.JSONExtractOp:
+		return p.format("json_extract(%s,%s)", e.Left, e.Right)
+	case sqlparser.JSONUnquoteExtractOp:
+		return p.format("json_unquote(json_extract(%s,%s))", e.Left, e.Right)
+	}
+	return p.format("(%s %s %s)", e.Left, e.Operator, e.Right)
+}
+
+func (p printer) unary(e *sqlparser.UnaryExpr) string {
+	switch operator := strings.ToLower(strings.TrimSpace(e.Operator)); {
+	case operator == "binary":
+		return p.format("cast(%s as binary)", e.Expr)
+	case operator == "!":
+		return p.format("(not %s)", e.Expr)
+	case operator == "+":
+		return p.expr(e.Expr)
+	case operator[0] != '_':
+		return p.format("%s(%s)", operator, e.Expr)
+	default: // it introduces a string, and the parser puts a COLLATE that follows inside it
+		if collated, ok := e.Expr.(*sqlparser.CollateExpr); ok {
+			return p.format("(%s %s collate %s)", operator, collated.Expr, collated.Collation)
+		}
+		return strings.Replace(p.format("%s %s", operator, e.Expr), " '", "'", 1)
+	}
+}
+
+func (p printer) function(e sqlparser.Expr) string {
+	switch e := e.(type) {
+	case *sqlparser.FuncExpr:
+		return e.Name.Lowered() + "(" + p.arguments(e.Exprs) + ")"
+	case statement.TypedLiteral:
+		return p.expr(e.ConvertExpr)
+	case *sqlparser.ConvertExpr:
+		return p.format("cast(%s as %s)", e.Expr, strings.ToLower(sqlparser.String(e.Type)))
+	case *sqlparser.ConvertUsingExpr:
+		return p.format("convert(%s using %s)", e.Expr, e.Type)
+	case *sqlparser.SubstrExpr:
+		if e.Name == nil {
+			return p.format("substr(%s,%s%s)", e.StrVal, e.From, p.optional(",", e.To))
+		}
+		return p.format("substr(%s,%s%s)", e.Name, e.From, p.optional(",", e.To))
+	case *sqlparser.TrimExpr:
+		side := map[string]string{sqlparser.Leading: "leading", sqlparser.Trailing: "trailing", sqlparser.Both: "both"}[e.Dir]
+		return p.format("trim(%s %s from %s)", side, e.Pattern, e.Str)
+	case *sqlparser.CharExpr:
+		return "char(" + strings.TrimSuffix(p.arguments(e.Exprs)+" using "+e.Type, " using ") + ")"
+	case *sqlparser.ExtractFuncExpr:
+		return p.format("extract(%s from %s)", strings.ToLower(e.Unit), e.Expr)
+	case *sqlparser.TimestampFuncExpr:
+		return p.format("%s(%s,%s,%s)", e.Name, strings.ToLower(e.Unit), e.Expr1, e.Expr2)
+	}
+	refuse("%.80s is not supported in a default, a generated column or a check", sqlparser.String(e))
+	return ""
+}
+
+func (p printer) arguments(args sqlparser.SelectExprs) string {
+	var all []sqlparser.Expr
+	for _, arg := range args {
+		all = append(all, arg.(*sqlparser.AliasedExpr).Expr) // the binder has refused any other
+	}
+	return p.list(all...)
+}
+
+func (p printer) list(all ...sqlparser.Expr) string {
+	texts := make([]string, len(all))
+	for i, e := range all {
+		texts[i] = p.expr(e)
+	}
+	return strings.Join(texts, ",")
+}
+
+func literal(v *sqlparser.SQLVal) string {
+	switch {
+	case v.Type != sqlparser.StrVal:
+		return sqlparser.String(v)
+	case !utf8.Valid(v.Val):
+		return fmt.Sprintf("0x%X", v.Val)
+	}
+	return quote(string(v.Val))
+}
+
+var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\x00", `\0`, "\n", `\n`, "\r", `\r`, "\x1a", `\Z`)
+
+func quote(text string) string { return "'" + escaper.Replace(checkText(text)) + "'" }

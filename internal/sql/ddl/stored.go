@@ -1,0 +1,190 @@
+package ddl
+
+import (
+	"context"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
+)
+
+// storedCode is a view, a trigger or a procedure that is being made. Each is stored as the text of
+// its statement, with the sql_mode to parse that in.
+type storedCode struct {
+	*runner
+	db          *storage.Database
+	edits       statement.Edits // of the statement's text
+	definer     catalog.Account
+	ifNotExists bool
+}
+
+func (r *runner) createStoredCode(ast *sqlparser.DDL) {
+	switch {
+	case ast.ViewSpec != nil:
+		r.createView(ast)
+	case ast.TriggerSpec != nil:
+		r.createTrigger(ast)
+	case ast.ProcedureSpec != nil:
+		r.createProcedure(ast.ProcedureSpec)
+	default:
+		refuse("This statement is not supported: %.80s", r.st.Text)
+	}
+}
+
+// newStoredCode settles the definer, who like the maker must hold the privileges that the code uses.
+// A dump names accounts that the maker may have no right to speak for, or that do not exist here.
+// The maker then becomes the definer, with a warning, which never gives the code more than the maker has.
+func (r *runner) newStoredCode(n name) *storedCode {
+	header := r.st.Header()
+	named := catalog.Account{User: header.User, Host: header.Host}
+	own, exists := r.host.Account(named)
+	c := &storedCode{runner: r, db: r.open(n), edits: r.st.Normalize(), definer: own, ifNotExists: header.IfNotExists.End > 0}
+	switch {
+	case header.User == "" || named == own:
+	case exists && r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) == nil:
+		c.definer = named
+	default:
+		c.edits[header.Definer] = ""
+		r.ctx.Warn(errNoDefiner.Number, "The definer is '%s'@'%s', since '%s'@'%s' does not exist or you lack the SUPER privilege", own.User, own.Host, named.User, named.Host)
+	}
+	return c
+}
+
+// routine returns what is to be stored, and its tree.
+func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
+	mode := sql.LoadSqlMode(c.ctx)
+	edited := must(statement.ParseOne(c.edits.Apply(checkText(c.st.Text)), mode.ParserOptions()))
+	final := must(statement.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
+	if c.st.Params > 0 {
+		fail(errViewVariable.New("A view, a trigger or a procedure cannot contain a placeholder"))
+	}
+	// One trigger that release 0.1.0 could not parse would fail every write to its database.
+	if _, err := sqlparser.ParseWithOptions(context.Background(), final.Text, mode.ParserOptions()); err != nil {
+		requireUpgrade(c.db, "syntax that is new in this release, in a view, a trigger or a procedure")
+	}
+	now := c.ctx.QueryTime().UTC()
+	return catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}, final.AST.(*sqlparser.DDL)
+}
+
+// confine refuses a body that names another database.
+func (c *storedCode) confine(body sqlparser.Statement) {
+	for _, database := range statement.Databases(body) {
+		if !strings.EqualFold(database, c.db.Name()) && !strings.EqualFold(database, sql.InformationSchemaDatabaseName) {
+			fail(errOtherDatabase.New("A view, trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", c.db.Name(), database))
+		}
+	}
+}
+
+func (c *storedCode) options() bind.Options {
+	return bind.Options{Database: c.db.Name(), Confined: true}
+}
+
+func (r *runner) createView(ast *sqlparser.DDL) {
+	spec := ast.ViewSpec
+	n := r.qualify(nameOf(spec.ViewName), sql.PrivilegeType_CreateView)
+	if ast.OrReplace {
+		r.qualify(n, sql.PrivilegeType_Drop)
+	}
+	c := r.newStoredCode(n)
+	checkName(errTableName, statement.TableObject, n.Name)
+	c.bindView(spec)
+	switch e := must(c.db.Entry(r.ctx, n.Name)); {
+	case ast.OrReplace && e.Table != nil:
+		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
+	case r.st.Tokens[0].Is("alter") && e.View == nil:
+		fail(errNoTable.New("Table '%s.%s' doesn't exist", n.Database, n.Name))
+	case !ast.OrReplace && (e.Table != nil || e.View != nil):
+		r.excuse(c.ifNotExists, errTableExists.New("Table '%s' already exists", n.Name))
+		return
+	}
+	stored, final := c.routine(n.Name)
+	query := stored.Create[final.SubStatementPositionStart:final.SubStatementPositionEnd]
+	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer}))
+
+	// Reading it shows whether its columns have names of their own, and whether it now contains itself.
+	reading := must(statement.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))
+	must(r.host.Bind(r.ctx, reading.AST, c.options(), nil))
+}
+
+// bindView checks the query's privileges. It also writes out each *, as MySQL does, or else the
+// view would show columns that were added to its tables later.
+func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
+	statement.Inspect(spec.ViewExpr, func(node any) {
+		column, isColumn := node.(sqlparser.ColName)
+		if _, assigns := node.(statement.Assign); assigns || isColumn && isVariable(column) {
+			fail(errViewVariable.New("View's SELECT contains a variable or parameter"))
+		}
+	})
+	options := c.options()
+	options.Star = func(star *sqlparser.StarExpr, columns []plan.Result) {
+		var names []string
+		for _, column := range columns {
+			names = append(names, strings.TrimPrefix(quoteName(column.Alias)+"."+quoteName(column.Name), "``."))
+		}
+		at := c.st.Stars[star]
+		if c.edits[at] = strings.Join(names, ", "); at.End > 0 && !strings.HasPrefix(c.st.Text[at.Start-1:], " ") {
+			c.edits[at] = " " + c.edits[at]
+		}
+	}
+	query := must(c.host.Bind(c.ctx, spec.ViewExpr, options, nil))
+	check(c.host.Authorize(c.ctx, c.definer, query.Privileges...))
+}
+
+// renameView puts the new name in the view's text too, which is what a dump has.
+func (r *runner) renameView(d *storage.Database, view catalog.View, to string) {
+	st := must(statement.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions()))
+	check(d.SetView(r.ctx, view.Name, nil))
+	view.Name, view.Create = to, statement.Edits{st.Header().Name: quoteName(to)}.Apply(st.Text)
+	check(d.SetView(r.ctx, to, &view))
+}
+
+func (r *runner) createProcedure(spec *sqlparser.ProcedureSpec) {
+	database := r.qualify(name{Database: spec.ProcName.Qualifier.String()}, sql.PrivilegeType_CreateRoutine)
+	c, named := r.newStoredCode(database), spec.ProcName.Name.String()
+	checkName(errRoutineName, statement.ProcedureObject, named)
+	if must(c.db.Procedure(r.ctx, named)) != nil {
+		r.excuse(c.ifNotExists, errProcedureExists.New("PROCEDURE %s already exists", named))
+		return
+	}
+	check(procedure.WalkProcedure(r.ctx, spec, procedureChecker{}))
+	stored, _ := c.routine(named)
+	check(c.db.SetProcedure(r.ctx, named, &stored))
+}
+
+// procedureChecker binds nothing, since each statement of a procedure is checked when it runs.
+type procedureChecker struct{}
+
+func (procedureChecker) Assignment(*sqlparser.SetVarExpr) error { return nil }
+
+func (procedureChecker) Statement(ast sqlparser.Statement, _ procedure.Variables) error {
+	switch ast := ast.(type) {
+	case *sqlparser.Use, *sqlparser.LockTables, *sqlparser.UnlockTables, *sqlparser.Load:
+		return errNotInRoutine.New("USE, LOCK, UNLOCK and LOAD DATA are not allowed in stored procedures")
+	case *statement.Nested:
+		drop, _ := ast.Inner.AST.(*statement.Drop)
+		if _, defines := ast.Inner.AST.(*statement.DefineDatabase); defines || drop != nil && drop.Object == statement.DatabaseObject {
+			return ErrDatabaseInRoutine
+		}
+	}
+	return nil
+}
+
+// ErrDatabaseInRoutine keeps a tenant's procedure from making or dropping databases with the privileges of its caller.
+var ErrDatabaseInRoutine = sqlerr.Unsupported.New("A procedure cannot create, alter or drop a database")
+
+func (r *runner) dropProcedure(n name, ifExists bool) {
+	n = r.qualify(n, sql.PrivilegeType_AlterRoutine)
+	if d := r.open(n); must(d.Procedure(r.ctx, n.Name)) != nil {
+		check(d.SetProcedure(r.ctx, n.Name, nil))
+	} else {
+		r.excuse(ifExists, errNoProcedure.New("PROCEDURE %s.%s does not exist", n.Database, n.Name))
+	}
+}

@@ -1,0 +1,223 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
+)
+
+func (r *runner) createTable(ast *statement.CreateTable) (result types.OkResult) {
+	n := r.qualify(ast.Table, sql.PrivilegeType_Create)
+	var original name
+	var selected []plan.Result
+	if ast.Like != nil {
+		original = r.qualify(*ast.Like, sql.PrivilegeType_Select)
+	} else if ast.Query != nil {
+		r.qualify(n, sql.PrivilegeType_Insert)
+	}
+	d := r.open(n)
+	if ast.Query != nil {
+		query := must(r.host.Bind(r.ctx, ast.Query, bind.Options{Database: r.ctx.GetCurrentDatabase()}, nil))
+		check(r.host.Authorize(r.ctx, catalog.Account{}, query.Privileges...))
+		selected = query.Results
+	}
+	checkName(errTableName, statement.TableObject, n.Name)
+	if r.isTaken(d, n.Name) {
+		r.excuse(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
+		return result
+	}
+	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
+	if ast.Like != nil {
+		to = emptyCopy(r.table(must(r.host.Look(r.ctx, original.Database)), original.Name), n.Name)
+	}
+	to.Name = n.Name
+	e := r.newEdit(d, &catalog.Table{}, to)
+	e.selected = selected
+	e.apply(ast.Clauses)
+	check(d.CreateTable(r.ctx, e.To, e.NextAutoValue))
+	if ast.Query == nil {
+		return result
+	}
+	return must(r.host.Insert(r.ctx, insertionOf(ast, n, selected)))
+}
+
+// emptyCopy is LIKE, which leaves out the foreign keys and numbers the checks anew.
+func emptyCopy(original *storage.Table, named string) *catalog.Table {
+	t := original.Description()
+	t.Name, t.ForeignKeys, t.Counter = named, nil, catalog.Counter{}
+	for i := range t.Columns {
+		t.Columns[i].Fill = nil
+	}
+	for i := range t.Indexes {
+		t.Indexes[i].ID = 0
+	}
+	for i := range t.Checks {
+		t.Checks[i].Name = numbered(named+storage.CheckInfix, i+1)
+	}
+	return t
+}
+
+func insertionOf(ast *statement.CreateTable, into name, selected []plan.Result) *sqlparser.Insert {
+	insert := &sqlparser.Insert{Action: sqlparser.InsertStr, Rows: ast.Query.(sqlparser.InsertRows)}
+	insert.Table = sqlparser.TableName{DbQualifier: sqlparser.NewTableIdent(into.Database), Name: sqlparser.NewTableIdent(into.Name)}
+	for _, c := range selected {
+		insert.Columns = append(insert.Columns, sqlparser.NewColIdent(c.Name))
+	}
+	if ast.Ignore {
+		insert.Ignore = sqlparser.IgnoreStr
+	} else if ast.Replace {
+		insert.Action = sqlparser.ReplaceStr
+	}
+	return insert
+}
+
+func (r *runner) alterTable(ast *statement.AlterTable) {
+	needed := sql.PrivilegeType_Alter
+	if ast.OnlyIndex {
+		needed = sql.PrivilegeType_Index
+	}
+	n := r.qualify(ast.Table, needed)
+	renamed := n
+	for _, clause := range only[*statement.RenameTableClause](ast.Clauses) {
+		_, renamed = r.mayRename(n, clause.To)
+	}
+	d := r.open(n)
+	t := r.table(d, n.Name)
+	if renamed != n {
+		r.checkNewName(d, n.Name, renamed.Name) // before any long work
+	}
+	e := r.newEdit(d, t.Description(), t.Description())
+	e.apply(ast.Clauses)
+	check(t.Alter(r.ctx, e.Alteration))
+	if renamed != n {
+		r.rename(d, n.Name, renamed.Name)
+	}
+}
+
+func (r *runner) renameTables(ast *statement.RenameTables) {
+	from, to := slices.Clone(ast.From), slices.Clone(ast.To)
+	for i := range from {
+		from[i], to[i] = r.mayRename(from[i], to[i])
+		sameDatabase(from[0], from[i])
+	}
+	d := r.open(from[0])
+	for i := range from {
+		if from[i].Name == to[i].Name && r.isTaken(d, to[i].Name) {
+			fail(errTableExists.New("Table '%s' already exists", to[i].Name))
+		}
+		r.rename(d, from[i].Name, to[i].Name)
+	}
+}
+
+func (r *runner) mayRename(from, to name) (_, _ name) {
+	from, to = r.qualify(from, sql.PrivilegeType_Alter, sql.PrivilegeType_Drop), r.qualify(to, sql.PrivilegeType_Create, sql.PrivilegeType_Insert)
+	sameDatabase(from, to)
+	return from, to
+}
+
+func sameDatabase(a, b name) {
+	if !strings.EqualFold(a.Database, b.Database) {
+		fail(sqlerr.TwoDatabases.New("Tables cannot be renamed from one database to another, or changed in two at once"))
+	}
+}
+
+func (r *runner) checkNewName(d *storage.Database, from, to string) {
+	checkName(errTableName, statement.TableObject, to)
+	if !strings.EqualFold(from, to) && r.isTaken(d, to) {
+		fail(errTableExists.New("Table '%s' already exists", to))
+	}
+}
+
+func (r *runner) rename(d *storage.Database, from, to string) {
+	if view := must(d.View(r.ctx, from)); view != nil {
+		r.checkNewName(d, from, to)
+		r.renameView(d, *view, to)
+		return
+	}
+	t := r.table(d, from)
+	r.checkNewName(d, from, to)
+	if !strings.EqualFold(from, to) { // foreign keys may be waiting for a table of that name
+		adopted := t.Description()
+		adopted.Name = to
+		r.newEdit(d, &catalog.Table{}, adopted).checkChildren()
+	}
+	check(t.Rename(r.ctx, to))
+}
+
+func (r *runner) drop(ast *statement.Drop) (result types.OkResult) {
+	switch ast.Object {
+	case statement.DatabaseObject:
+		return r.dropDatabase(ast.Names[0], ast.IfExists)
+	case statement.TriggerObject:
+		r.dropTrigger(ast.Names[0], ast.IfExists)
+	case statement.ProcedureObject:
+		r.dropProcedure(ast.Names[0], ast.IfExists)
+	default:
+		r.dropTables(ast)
+	}
+	return result
+}
+
+// dropTables drops all the tables or views of a list, or none.
+func (r *runner) dropTables(ast *statement.Drop) {
+	var names []name
+	var missing []string
+	for _, n := range ast.Names {
+		n = r.qualify(n, sql.PrivilegeType_Drop)
+		if slices.Contains(names, n) {
+			fail(errNamedTwice.New("Not unique table/alias: '%s'", n.Name))
+		}
+		names = append(names, n)
+	}
+	for _, n := range names {
+		if ast.Temporary || !r.dropTable(ast.Object, n, names) {
+			missing = append(missing, n.Database+"."+n.Name)
+		}
+	}
+	if !ast.IfExists && missing != nil {
+		missing = []string{strings.Join(missing, ",")}
+	}
+	for _, table := range missing {
+		r.excuse(ast.IfExists, errUnknownTable.New("Unknown table '%s'", table))
+	}
+}
+
+// dropTable reports whether there was anything to drop.
+func (r *runner) dropTable(object statement.Object, n name, alongWith []name) bool {
+	d, err := r.host.Open(r.ctx, n.Database)
+	if sql.ErrDatabaseNotFound.Is(err) {
+		return false
+	}
+	check(err)
+	switch e := must(d.Entry(r.ctx, n.Name)); {
+	case object == statement.ViewObject && e.Table != nil:
+		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
+	case object == statement.ViewObject && e.View != nil:
+		check(d.SetView(r.ctx, n.Name, nil))
+	case e.Table != nil:
+		for _, key := range e.Children {
+			if r.checksForeignKeys() && !slices.ContainsFunc(alongWith, func(n name) bool { return strings.EqualFold(n.Name, key.Table) }) {
+				fail(errTableHasChildren.New("Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'.", n.Name, key.Name, key.Table))
+			}
+		}
+		check(r.table(d, n.Name).Drop(r.ctx))
+	default:
+		return false
+	}
+	return true
+}
+
+func nameOf(table sqlparser.TableName) name {
+	return name{Database: cmp.Or(table.DbQualifier.String(), table.SchemaQualifier.String()), Name: table.Name.String()}
+}

@@ -1,0 +1,183 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
+)
+
+func (r *runner) createTrigger(ast *sqlparser.DDL) {
+	spec, table := ast.TriggerSpec, nameOf(ast.Table)
+	named, database := spec.TrigName.Name.String(), spec.TrigName.Qualifier.String()
+	table.Database = cmp.Or(table.Database, database)
+	table = r.qualify(table, sql.PrivilegeType_Trigger)
+	if !strings.EqualFold(cmp.Or(database, r.ctx.GetCurrentDatabase(), table.Database), table.Database) {
+		fail(errTriggerElsewhere.New("Trigger in wrong schema"))
+	}
+	c := r.newStoredCode(table)
+	checkName(errRoutineName, statement.TriggerObject, named)
+	t, all := r.table(c.db, table.Name), must(c.db.Triggers(r.ctx))
+	if triggerNamed(all, named) >= 0 {
+		r.excuse(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
+		return
+	}
+	c.checkTrigger(spec, t.Schema())
+	at := len(all)
+	if order := spec.Order; order != nil {
+		at = triggerNamed(all, order.OtherTriggerName)
+		if at < 0 || !strings.EqualFold(all[at].Table, table.Name) || all[at].Time != spec.Time || all[at].Event != spec.Event {
+			fail(errNoOtherTrigger.New("Referenced trigger '%s' for the given action time and event type does not exist.", order.OtherTriggerName))
+		} else if order.PrecedesOrFollows == sqlparser.FollowsStr {
+			at++
+		}
+	}
+	stored, _ := c.routine(named)
+	check(c.db.SetTriggers(r.ctx, slices.Insert(slices.Clone(all), at, &storage.Trigger{Routine: stored, Table: table.Name})))
+}
+
+func triggerNamed(all []*storage.Trigger, named string) int {
+	return slices.IndexFunc(all, func(t *storage.Trigger) bool { return strings.EqualFold(t.Name, named) })
+}
+
+// triggerChecker gathers the privileges that a trigger's body needs, since nothing checks them when it fires.
+type triggerChecker struct {
+	*storedCode
+	spec   *sqlparser.TriggerSpec
+	table  *plan.Schema
+	needed []plan.Privilege
+}
+
+func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schema) {
+	c.confine(spec.Body)
+	var schema sql.Schema
+	for _, column := range table.Columns {
+		schema = append(schema, &sql.Column{Name: column.Name, Type: column.Type})
+	}
+	checker := &triggerChecker{storedCode: c, spec: spec, table: table}
+	checker.need(table.Name, sql.PrivilegeType_Trigger)
+	check(procedure.WalkTrigger(c.ctx, spec.Body, schema, checker))
+	check(c.host.Authorize(c.ctx, c.definer, checker.needed...))
+}
+
+func (c *triggerChecker) need(table string, privileges ...sql.PrivilegeType) {
+	for _, p := range privileges {
+		c.needed = append(c.needed, plan.Privilege{Type: p, Database: c.db.Name(), Table: table})
+	}
+}
+
+// Statement implements procedure.Visitor.
+func (c *triggerChecker) Statement(ast sqlparser.Statement, in procedure.Variables) error {
+	switch ast := ast.(type) {
+	case *sqlparser.Call:
+		c.need(ast.ProcName.Name.String(), sql.PrivilegeType_Execute)
+		for _, argument := range ast.Params {
+			c.bind(&sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: argument}}}, in)
+			if column, ok := argument.(*sqlparser.ColName); ok && strings.EqualFold(column.Qualifier.Name.String(), "new") && c.spec.Time == sqlparser.BeforeStr {
+				c.need(c.table.Name, sql.PrivilegeType_Update) // it may be for an OUT parameter
+			}
+		}
+	case sqlparser.SelectStatement:
+		if ast.GetInto() == nil {
+			return errResultInTrigger.New("Not allowed to return a result set from a trigger")
+		}
+		c.bind(ast, in)
+	case *sqlparser.Insert:
+		c.bind(ast, in, sql.PrivilegeType_Insert, sql.PrivilegeType_Update, sql.PrivilegeType_Delete)
+	case *sqlparser.Update:
+		c.bind(ast, in, sql.PrivilegeType_Update)
+	case *sqlparser.Delete:
+		c.bind(ast, in, sql.PrivilegeType_Delete)
+	case *statement.Nested, *sqlparser.DDL, *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback:
+		return errCommitInTrigger.New("Explicit or implicit commit is not allowed in stored function or trigger.")
+	default:
+		return sqlerr.Unsupported.New("This statement is not supported in a trigger: %.80s", sqlparser.String(ast))
+	}
+	return nil
+}
+
+// bind learns a statement's privileges. As in MySQL, its tables need not exist yet: a dump has each trigger
+// right after its own table. The maker must then hold, on the whole database, all that such a statement could need.
+func (c *triggerChecker) bind(ast sqlparser.Statement, in procedure.Variables, atMost ...sql.PrivilegeType) {
+	rows := &rowChecker{triggerChecker: c, in: in}
+	bound, err := c.host.Bind(c.ctx, ast, c.options(), rows)
+	switch {
+	case err == nil:
+		c.needed = append(c.needed, bound.Privileges...)
+	case rows.wrong != nil:
+		fail(rows.wrong)
+	case errNoTable.Is(err) || errUnknownColumn.Is(err):
+		c.need("", append(atMost, sql.PrivilegeType_Select)...)
+	default:
+		fail(err)
+	}
+}
+
+// rowChecker sees which columns of OLD and NEW a statement reads.
+type rowChecker struct {
+	*triggerChecker
+	in    procedure.Variables
+	wrong error // why one was not found
+}
+
+// Find implements procedure.Variables.
+func (c *rowChecker) Find(qualifier, named string) *procedure.Variable {
+	if isRow(qualifier) {
+		if err := c.checkColumn(qualifier, named); err != nil {
+			c.wrong = err
+			return nil
+		}
+		c.need(c.table.Name, sql.PrivilegeType_Select)
+	}
+	return c.in.Find(qualifier, named)
+}
+
+func isRow(qualifier string) bool {
+	return strings.EqualFold(qualifier, "old") || strings.EqualFold(qualifier, "new")
+}
+
+func (c *triggerChecker) checkColumn(qualifier, named string) error {
+	row, lacking := strings.ToUpper(qualifier), map[string]string{sqlparser.InsertStr: "OLD", sqlparser.DeleteStr: "NEW"}
+	if lacking[c.spec.Event] == row {
+		return errNoSuchRow.New("There is no %s row in on %s trigger", row, strings.ToUpper(c.spec.Event))
+	} else if !slices.ContainsFunc(c.table.Columns, func(column plan.TableColumn) bool { return strings.EqualFold(column.Name, named) }) {
+		return errUnknownColumn.New("Unknown column '%s' in '%s'", named, row)
+	}
+	return nil
+}
+
+// Assignment implements procedure.Visitor.
+func (c *triggerChecker) Assignment(to *sqlparser.SetVarExpr) error {
+	switch qualifier := to.Name.Qualifier.Name.String(); {
+	case !isRow(qualifier):
+		return nil
+	case strings.EqualFold(qualifier, "old"):
+		return errRowIsReadOnly.New("Updating of OLD row is not allowed in trigger")
+	case c.spec.Time == sqlparser.AfterStr && c.spec.Event != sqlparser.DeleteStr:
+		return errRowIsReadOnly.New("Updating of NEW row is not allowed in after trigger")
+	}
+	c.need(c.table.Name, sql.PrivilegeType_Update)
+	return c.checkColumn("new", to.Name.Name.String())
+}
+
+func (r *runner) dropTrigger(n name, ifExists bool) {
+	n = r.qualify(n)
+	d := r.open(n)
+	all := must(d.Triggers(r.ctx))
+	i := triggerNamed(all, n.Name)
+	if i < 0 {
+		r.excuse(ifExists, errNoTrigger.New("Trigger does not exist"))
+		return
+	}
+	check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Trigger, Database: n.Database, Table: all[i].Table}))
+	check(d.SetTriggers(r.ctx, slices.Delete(slices.Clone(all), i, i+1)))
+}

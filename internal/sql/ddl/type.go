@@ -1,0 +1,168 @@
+package ddl
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// displayWidths are those of the integer types when they are unsigned, as ZEROFILL makes them.
+var displayWidths = map[string]int{"tinyint": 3, "smallint": 5, "mediumint": 8, "int": 10, "bigint": 20}
+
+var (
+	textTypes    = []string{"char", "varchar", "nchar", "nvarchar", "tinytext", "text", "mediumtext", "longtext", "enum", "set"}
+	lengthless   = []string{"boolean", "tinytext", "mediumtext", "longtext", "tinyblob", "mediumblob", "longblob", "date", "json"}
+	nationalType = map[string]string{"nchar": "char", "nvarchar": "varchar"}
+)
+
+func numberOf(v *sqlparser.SQLVal) int {
+	if v == nil {
+		return 0
+	}
+	return must(strconv.Atoi(string(v.Val)))
+}
+
+// declareType gives a column its type, and what the declaration says that a type cannot.
+func (e *edit) declareType(c *catalog.Column, declared sqlparser.ColumnType) {
+	length, scale := numberOf(declared.Length), numberOf(declared.Scale)
+	width, isInteger := displayWidths[declared.Type]
+	isFloat := slices.Contains([]string{"float", "double", "real"}, declared.Type)
+	switch isText := slices.Contains(textTypes, declared.Type); {
+	case bool(declared.Unsigned) && !isInteger && !isFloat && declared.Type != "decimal" && declared.Type != "year",
+		!isText && (declared.Charset != "" || declared.BinaryCollate), declared.Length != nil && slices.Contains(lengthless, declared.Type):
+		fail(sqlerr.Syntax.New("Column '%s' has an attribute that its type does not take", c.Name))
+	case isText:
+		e.settleCollation(c.Name, &declared)
+	case declared.Collate != "" && declared.Type != "json" && !strings.EqualFold(declared.Collate, "binary") && strings.Contains(declared.Type, "b") && !isInteger && !isFloat:
+		fail(sql.ErrCollationInvalidForCharSet.New(declared.Collate, "binary"))
+	default:
+		declared.Collate = ""
+	}
+	bounds := ""
+	checkLength(c.Name, declared, length, scale)
+	if mode := sql.LoadSqlMode(e.ctx); declared.Type == "real" && (mode.ModeEnabled(sql.RealAsFloat) || mode.ModeEnabled(sql.ANSI)) {
+		declared.Type = "float"
+	}
+	if isFloat && declared.Scale != nil {
+		bounds, declared.Length, declared.Scale = fmt.Sprintf("(%d,%d)", length, scale), nil, nil
+	}
+	if bool(declared.Unsigned) && (isFloat || declared.Type == "decimal") {
+		bounds += " unsigned"
+	}
+	if c.Zerofill = bool(declared.Zerofill) && declared.Type != "year"; c.Zerofill && isInteger {
+		c.Width = cmp.Or(length, width)
+	}
+	if c.AutoIncrement && !isInteger && !isFloat && declared.Type != "boolean" {
+		fail(errColumnSpecifier.New("Incorrect column specifier for column '%s'", c.Name))
+	}
+	c.Type = must(catalog.TypeOf(withSRID(must(bind.DeclaredType(declared, e.collation())), declared.SRID), e.collation()))
+	setExtra(c, bounds)
+}
+
+func withSRID(t sql.Type, srid *sqlparser.SQLVal) sql.Type {
+	spatial, ok := t.(sql.SpatialColumnType)
+	if srid == nil {
+		return t
+	} else if !ok {
+		fail(errWrongUsage.New("Incorrect usage of SRID and non-geometry column"))
+	}
+	check(types.ValidateSRID(numberOf(srid), ""))
+	return spatial.SetSRID(uint32(numberOf(srid)))
+}
+
+// settleCollation leaves a declaration with its collation, and nothing else that bears on that.
+func (e *edit) settleCollation(column string, declared *sqlparser.ColumnType) {
+	if plain, ok := nationalType[declared.Type]; ok {
+		declared.Type, declared.Charset = plain, "utf8mb3"
+	}
+	collation := collationOf(declared.Charset, declared.Collate, e.collation())
+	if declared.BinaryCollate && declared.Collate == "" {
+		collation = collation.CharacterSet().BinaryCollation()
+	}
+	declared.Charset, declared.Collate, declared.BinaryCollate = "", collation.Name(), false
+	declared.EnumValues = slices.Clone(declared.EnumValues)
+	seen := map[uint64]bool{}
+	for i, member := range declared.EnumValues {
+		if checkText(member); collation != sql.Collation_binary {
+			declared.EnumValues[i] = strings.TrimRight(member, " ")
+		}
+		hash := must(collation.HashToUint(declared.EnumValues[i]))
+		if declared.Type == "set" && strings.Contains(member, ",") {
+			fail(errIllegalMember.New("Illegal set '%s' value found during parsing", member))
+		} else if seen[hash] {
+			fail(errDuplicateMember.New("Column '%s' has duplicated value '%s' in %s", column, member, strings.ToUpper(declared.Type)))
+		}
+		seen[hash] = true
+	}
+}
+
+// maxVarying is the most characters that a VARCHAR can have.
+func maxVarying(collation sql.CollationID) int64 { return 65535 / collation.CharacterSet().MaxLength() }
+
+func checkLength(column string, declared sqlparser.ColumnType, length, scale int) {
+	tooLong := func(most int) {
+		if length > most {
+			fail(errLongColumn.New("Column length too big for column '%s' (max = %d); use BLOB or TEXT instead", column, most))
+		}
+	}
+	switch t := declared.Type; {
+	case t == "char" || t == "binary":
+		tooLong(255)
+	case t == "varchar" || t == "varbinary":
+		tooLong(int(maxVarying(must(catalog.ParseCollation(cmp.Or(declared.Collate, "binary"))))))
+	case t == "set" && len(declared.EnumValues) > 64:
+		fail(errLargeSet.New("Too many strings for column %s and SET", column))
+	case t == "year" && declared.Length != nil && length != 4:
+		fail(errYearWidth.New("Supports only YEAR or YEAR(4) column."))
+	case t == "bit" && length > 64, length > 255 && (displayWidths[t] > 0 || declared.Scale != nil && t != "decimal"):
+		fail(errDisplayWidth.New("Display width out of range for column '%s'", column))
+	case t == "float" && declared.Scale == nil && length > 53:
+		fail(errColumnSpecifier.New("Incorrect column specifier for column '%s'", column))
+	case scale > 30:
+		fail(errLargeScale.New("Too big scale %d specified for column '%s'. Maximum is 30.", scale, column))
+	case scale > length:
+		fail(errScaleOverDigits.New("For float(M,D), double(M,D) or decimal(M,D), M must be >= D (column '%s').", column))
+	}
+}
+
+// typeOfValue returns the type of a column that can hold what an expression gives.
+func (e *edit) typeOfValue(t sql.Type) catalog.Type {
+	if text, ok := t.(sql.StringType); ok && !types.IsTextBlob(t) && text.MaxCharacterLength() > maxVarying(text.Collation()) {
+		t = must(types.CreateString(sqltypes.Text, text.MaxByteLength(), text.Collation()))
+	}
+	return must(catalog.TypeOf(t, e.collation()))
+}
+
+// convertColumns is CONVERT TO CHARACTER SET.
+func (e *edit) convertColumns() {
+	to := e.collation()
+	for i := range e.To.Columns {
+		c := &e.To.Columns[i]
+		if c.Type.Collation == "" || c.Type.Collation == sql.Collation_binary.Name() || c.ForIndex {
+			continue
+		}
+		switch t := must(c.Type.SQL()).(type) {
+		case sql.StringType:
+			size := t.MaxCharacterLength()
+			if types.IsTextBlob(t) { // it must hold as many characters as before
+				size = min(size, types.LongTextBlobMax/to.CharacterSet().MaxLength())
+			} else if size > maxVarying(to) {
+				fail(errLongColumn.New("Column length too big for column '%s' (max = %d); use BLOB or TEXT instead", c.Name, maxVarying(to)))
+			}
+			c.Type = must(catalog.TypeOf(must(types.CreateString(t.Type(), size, to)), to))
+		default:
+			c.Type.Collation = to.Name()
+		}
+	}
+}

@@ -1,0 +1,201 @@
+package procedure
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Visitor is shown all the SQL that a routine could hand to its Host, with the variables that are in scope there.
+type Visitor interface {
+	// Statement sees a cursor's query, and any expression, as a SELECT with an INTO.
+	Statement(statement sqlparser.Statement, in Variables) error
+	// Assignment sees each assignment of a SET, after its value.
+	Assignment(to *sqlparser.SetVarExpr) error
+}
+
+// walker goes through every branch of a routine once. It finds the mistakes that MySQL reports when a routine is made.
+type walker struct {
+	call
+	visitor Visitor
+	labels  []label
+}
+
+type label struct {
+	name  string
+	loops bool
+}
+
+// WalkProcedure checks a procedure that is being made.
+func WalkProcedure(ctx *sql.Context, spec *sqlparser.ProcedureSpec, visitor Visitor) error {
+	w, parameters := &walker{call: call{ctx: ctx}, visitor: visitor}, &scope{}
+	for _, p := range spec.Params {
+		if parameters.Find("", p.Name) != nil {
+			return code(1330, "42000").New("Duplicate parameter: %s", p.Name)
+		}
+		if _, err := w.declare(parameters, p.Name, p.Type); err != nil {
+			return err
+		}
+	}
+	return w.walk(parameters, spec.Body)
+}
+
+// WalkTrigger checks a trigger that is being made. It has both OLD and NEW, whatever its event.
+func WalkTrigger(ctx *sql.Context, body sqlparser.Statement, schema sql.Schema, visitor Visitor) error {
+	r := make(sql.Row, len(schema))
+	w := &walker{call: call{ctx: ctx}, visitor: visitor}
+	return w.walk(&scope{rows: &triggerRows{schema, r, r, map[triggerColumn]*Variable{}}}, body)
+}
+
+func (w *walker) walk(s *scope, statements ...sqlparser.Statement) (err error) {
+	for i := 0; i < len(statements) && err == nil; i++ {
+		err = w.step(s, statements[i])
+	}
+	return err
+}
+
+func (w *walker) step(s *scope, statement sqlparser.Statement) (err error) {
+	switch st := statement.(type) {
+	case *sqlparser.BeginEndBlock:
+		return cmp.Or(checkOrder(st.Statements), w.labelled(newScope(s), label{st.Label, false}, st.Statements))
+	case *sqlparser.IfStatement:
+		for _, branch := range st.Conditions {
+			err = cmp.Or(err, w.expression(s, branch.Expr), w.walk(s, branch.Statements...))
+		}
+		return cmp.Or(err, w.walk(s, st.Else...))
+	case *sqlparser.CaseStatement:
+		for _, branch := range st.Cases {
+			err = cmp.Or(err, w.expression(s, branch.Case), w.walk(s, branch.Statements...))
+		}
+		return cmp.Or(w.expression(s, st.Expr), err, w.walk(s, st.Else...))
+	case *sqlparser.Loop:
+		return w.labelled(s, label{st.Label, true}, st.Statements)
+	case *sqlparser.While:
+		return cmp.Or(w.expression(s, st.Condition), w.labelled(s, label{st.Label, true}, st.Statements))
+	case *sqlparser.Repeat:
+		return cmp.Or(w.labelled(s, label{st.Label, true}, st.Statements), w.expression(s, st.Condition))
+	case *sqlparser.Leave:
+		return w.jump("LEAVE", label{st.Label, false})
+	case *sqlparser.Iterate:
+		return w.jump("ITERATE", label{st.Label, true})
+	case *sqlparser.Declare:
+		return w.declaration(s, st)
+	case *sqlparser.Set:
+		for _, assignment := range st.Exprs {
+			if assignment.Scope == sqlparser.SetScope_User || !isWord(s, assignment.Expr) {
+				err = cmp.Or(err, w.expression(s, assignment.Expr))
+			}
+			err = cmp.Or(err, w.visitor.Assignment(assignment))
+		}
+		return err
+	case *sqlparser.Signal:
+		return w.signal(s, st)
+	case *sqlparser.Resignal:
+		return w.signal(s, &st.Signal)
+	case *sqlparser.OpenCursor:
+		_, err = s.cursor(st.Name)
+	case *sqlparser.CloseCursor:
+		_, err = s.cursor(st.Name)
+	case *sqlparser.FetchCursor:
+		_, err = s.cursor(st.Name)
+	default:
+		err = w.visitor.Statement(statement, s)
+	}
+	return err
+}
+
+// isWord reports whether the value of a SET is one such as ON, which is no expression.
+func isWord(s *scope, e sqlparser.Expr) bool {
+	name, isName := e.(*sqlparser.ColName)
+	_, isDefault := e.(*sqlparser.Default)
+	return isDefault || isName && name.Qualifier.IsEmpty() && s.Find("", name.Name.String()) == nil
+}
+
+func (w *walker) expression(s *scope, e sqlparser.Expr) error {
+	if e == nil {
+		return nil
+	}
+	return w.visitor.Statement(&sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}}}, s)
+}
+
+func (w *walker) labelled(s *scope, l label, body sqlparser.Statements) error {
+	if l.name = strings.ToLower(l.name); l.name != "" && slices.ContainsFunc(w.labels, func(outer label) bool { return outer.name == l.name }) {
+		return code(1309, "42000").New("Redefining label %s", l.name)
+	}
+	defer func(outer []label) { w.labels = outer }(w.labels)
+	w.labels = append(w.labels, l)
+	return w.walk(s, body...)
+}
+
+func (w *walker) jump(verb string, to label) error {
+	if !slices.ContainsFunc(w.labels, func(l label) bool { return strings.EqualFold(l.name, to.name) && (l.loops || !to.loops) }) {
+		return code(1308, "42000").New("%s with no matching label: %s", verb, to.name)
+	}
+	return nil
+}
+
+func (w *walker) signal(s *scope, st *sqlparser.Signal) (err error) {
+	if st.ConditionName != "" && innermost(s, st.ConditionName, func(s *scope) map[string]string { return s.conditions }) == "" {
+		return code(1319, "42000").New("Undefined CONDITION: %s", st.ConditionName)
+	}
+	for _, item := range st.Info {
+		err = cmp.Or(err, w.expression(s, item.Value))
+	}
+	return err
+}
+
+func (w *walker) declaration(s *scope, d *sqlparser.Declare) error {
+	switch {
+	case d.Condition != nil:
+		if _, taken := s.conditions[strings.ToLower(d.Condition.Name)]; taken {
+			return code(1332, "42000").New("Duplicate condition: %s", d.Condition.Name)
+		}
+		return w.declareAny(s, d)
+	case d.Cursor != nil:
+		if s.cursors[strings.ToLower(d.Cursor.Name)] != nil {
+			return code(1333, "42000").New("Duplicate cursor: %s", d.Cursor.Name)
+		}
+		return cmp.Or(w.expression(s, &sqlparser.ExistsExpr{Subquery: &sqlparser.Subquery{Select: d.Cursor.SelectStmt}}), w.declareAny(s, d))
+	case d.Handler != nil:
+		return w.walk(s, d.Handler.Statement)
+	}
+	for _, name := range d.Variables.Names {
+		if s.variables[name.Lowered()] != nil {
+			return code(1331, "42000").New("Duplicate variable: %s", name)
+		}
+		if _, err := w.declare(s, name.String(), d.Variables.VarType); err != nil {
+			return err
+		}
+	}
+	return w.expression(s, d.Variables.VarType.Default)
+}
+
+// checkOrder holds a block to MySQL's order: variables and conditions, cursors, handlers, and then statements.
+func checkOrder(block sqlparser.Statements) error {
+	const variables, cursors, handlers, statements = 0, 1, 2, 3
+	reached := variables
+	for _, statement := range block {
+		rank := statements
+		if d, ok := statement.(*sqlparser.Declare); ok && d.Cursor != nil {
+			rank = cursors
+		} else if ok && d.Handler != nil {
+			rank = handlers
+		} else if ok {
+			rank = variables
+		}
+		switch {
+		case rank >= reached:
+			reached = rank
+		case reached == statements:
+			return code(1064, "42000").New("DECLARE must come at the start of a BEGIN ... END")
+		case rank == cursors:
+			return code(1338, "42000").New("Cursor declaration after handler declaration")
+		default:
+			return code(1337, "42000").New("Variable or condition declaration after cursor or handler declaration")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// A foreign key is recorded three times: with its table, under its parent's name so that
+// the parent's writers learn of it, and under its own name, which is unique in the database.
+
+// CheckForeignKeyName fails if a foreign key has the name.
+func (d *Database) CheckForeignKeyName(ctx *sql.Context, name string) error {
+	stored, err := d.get(ctx, catalog.ForeignKeyNameKey(name))
+	if err == nil && stored.Exists() {
+		return sqlerr.Code{Number: 1826, State: "HY000"}.New("Duplicate foreign key constraint name '%s'", name)
+	}
+	return err
+}
+
+// recordForeignKeys brings the other two records into line with a table's new list.
+func (d *Database) recordForeignKeys(ctx *sql.Context, old, now []catalog.ForeignKey) error {
+	for _, key := range keysNotIn(old, now) {
+		err := d.editEntry(ctx, key.Parent, func(e *catalog.Entry) {
+			e.Children = slices.DeleteFunc(e.Children, func(child catalog.ForeignKey) bool { return child.Name == key.Name })
+		})
+		if err = cmp.Or(err, d.write(ctx, catalog.ForeignKeyNameKey(key.Name), nil, catalog.EntryVersionKey)); err != nil {
+			return err
+		}
+	}
+	for _, key := range keysNotIn(now, old) {
+		if err := d.CheckForeignKeyName(ctx, key.Name); err != nil {
+			return err
+		}
+		err := d.editEntry(ctx, key.Parent, func(e *catalog.Entry) {
+			e.Children = append(e.Children, key)
+			slices.SortFunc(e.Children, func(a, b catalog.ForeignKey) int { return cmp.Compare(a.Name, b.Name) })
+		})
+		if err = cmp.Or(err, d.write(ctx, catalog.ForeignKeyNameKey(key.Name), true, catalog.EntryVersionKey)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keysNotIn(keys, others []catalog.ForeignKey) []catalog.ForeignKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key catalog.ForeignKey) bool {
+		return slices.ContainsFunc(others, func(other catalog.ForeignKey) bool { return reflect.DeepEqual(key, other) })
+	})
+}
+
+// editChildren edits the foreign keys by which other tables refer to a parent.
+func (d *Database) editChildren(ctx *sql.Context, parent *entry, edit func(*catalog.ForeignKey)) error {
+	for _, key := range parent.Children {
+		if strings.EqualFold(key.Table, parent.Table.Name) {
+			continue
+		}
+		child, err := d.Table(ctx, key.Table)
+		if err != nil {
+			return err
+		} else if child == nil {
+			continue
+		}
+		now := child.Description()
+		for i := range now.ForeignKeys {
+			if now.ForeignKeys[i].Name == key.Name {
+				edit(&now.ForeignKeys[i])
+			}
+		}
+		if len(keysNotIn(now.ForeignKeys, child.Table.ForeignKeys)) == 0 {
+			continue
+		}
+		if err := d.replaceTable(ctx, child.Table, now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Database) followRenamedColumns(ctx *sql.Context, parent *entry, now *catalog.Table) error {
+	return d.editChildren(ctx, parent, func(key *catalog.ForeignKey) { now.FollowColumns(parent.Table, key.ParentColumns) })
+}
+
+// checkForeignKeys fails if a row of a table has no parent by one of some keys. It holds the table's writers off.
+func (d *Database) checkForeignKeys(ctx *sql.Context, table string, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	t, err := d.Table(ctx, table)
+	if err != nil {
+		return err
+	}
+	w, err := t.newWriter(&expr.Env{Ctx: ctx})
+	if err != nil {
+		return err
+	}
+	w.children = nil
+	w.parents = slices.DeleteFunc(w.parents, func(ref *reference) bool { return !slices.Contains(names, ref.Name) })
+	var batch []plan.Change
+	err = each(w.tx.Scan(ctx, w.primary.span(), kv.Ascending, txn.Access{Mode: txn.Share}), func(_ []byte, stored kv.Value) error {
+		r, err := w.decodeWhole(ctx, w.zone, stored, w.tx)
+		if batch = append(batch, plan.Change{New: r}); err == nil && len(batch) == batchRows {
+			batch, err = nil, w.checkParentsOf(batch)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return w.checkParentsOf(batch)
+}
+
+// checkParentsOf fetches the parents of many rows at once.
+func (w *tableWriter) checkParentsOf(rows []plan.Change) error {
+	keys, err := w.appendForeignKeys(nil, rows)
+	if err == nil {
+		err = w.tx.Prefetch(w.ctx, keys)
+	}
+	var previous sql.Row // a row with the same key needs no search
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err, previous = cmp.Or(w.ctx.Err(), w.checkParents(previous, rows[i].New)), rows[i].New
+	}
+	return err
+}
