@@ -39,3 +39,5 @@ to `TIME`. Those pin their parameter.
 - That a user variable is a constant unless the statement assigns it. The assignment may be bound after the read.
 - That a `LIKE` with a parameter could decline to give bounds when its sample begins with `%`. The next execution has another
   pattern, so the bounds must exist for any, and widen to the whole index.
+- That a computed value could be charged as a stored one is. That charge is capped at three quarters of the budget, so that a small node
+  can return what it holds, and it let a node of 1 GiB make a string of 320 MB. A computed value is now charged in full.

@@ -124,6 +124,9 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 		if call.Separator = concat.Separator.SeparatorString; concat.Separator.DefaultSeparator {
 			call.Separator = ","
 		}
+		if distinct || len(concat.OrderBy) > 0 {
+			b.build.SortedConcat(call.Aggregate)
+		}
 		for _, o := range concat.OrderBy {
 			key := o.Expr
 			if i := position(key, len(args), inOrderBy); i >= 0 {

@@ -76,5 +76,6 @@ hour($t); minute($t); second($t); microsecond($t); time($t); time_to_sec($t); se
 maketime($i, $i, $n); makedate($i, $i); unix_timestamp($d); from_unixtime($n); from_unixtime($i, '%Y %j'); convert_tz($d, '+00:00', '+05:30')
 str_to_date($d, '%Y-%m-%d'); str_to_date($d, '%Y-%m-%d %H:%i:%s'); str_to_date($t, '%H:%i:%s'); str_to_date($d, '%Y%m%d'); get_format(date, $s)
 str_to_date(date_format($d, '%X %V %W'), '%X %V %W'); str_to_date(date_format($d, '%x%v %w'), '%x%v %w'); str_to_date(date_format($d, '%Y %u %a'), '%Y %u %a'); to_seconds($d)
+sum($n); avg($n); avg($n) * 3; min($s); max($d); count($s); bit_and($i); bit_or($i); bit_xor($i); std($n); var_samp($n); group_concat($s, $n); group_concat(distinct $s)
 json_quote($s); json_unquote($s); json_valid($s); json_array($n); json_object($s, 1); json_length($s); json_depth($s)
 `

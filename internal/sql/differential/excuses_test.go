@@ -25,7 +25,9 @@ var excuses = [][2]string{
 	{`^\$i (<<|>>)`, `binary|unhex`},
 	{`^(bin|oct|conv)\(`, `^b'`},
 	// It takes a number that is no date for the zero date, when it compares it with one.
-	{`>= c37`, `^\d{19}`},
+	{`>= c37`, `^\d{19}|e30`},
+	// It sends the digits of a BIT's number in place of its bytes.
+	{`^(min|max)\(`, `bit\(`},
 	// It compares a string with a number as a number.
 	{`^(greatest|least)`, `'`},
 	{`^greatest\(\$s`, ``},
@@ -36,7 +38,7 @@ var excuses = [][2]string{
 	{`^unix_timestamp`, `^[^c']|^'[^12]|^'(\d\d?'|2021-02-29|2020-13|2020-01-01 24|1000|1969)|time\)|^cast\('-`},
 	// It lets a date have a zero month or day, and does not put a TIME on today's date.
 	{readsDay, `^(200|2021 year|0\.049|0\.25e0)\b|as time`},
-	{`^\$d - interval 1 quarter|^str_to_date\(date_format`, `as time`},
+	{`^\$d - interval 1 quarter|^timestampadd|^str_to_date\(date_format`, `as time`},
 	{`^str_to_date`, `^[^c']|^'( ?|2| 2\.7x|2021-02-29|0000-00-00)'`},
 	{`^extract\((day|week|hour|minute)`, `^[^c']|^'(2|-1e1| 2\.7x|20200229|2021-02-29|2020-13-01|2020-01-01 24.*|0000-00-00|1 02.*|\d\d+:.*|b|a,c)'|as time`},
 	// Its TIME goes up to 838:59:59.999999, which is what it makes of a huge number, and TIME_TO_SEC has a fraction.
@@ -53,8 +55,28 @@ var excuses = [][2]string{
 	{`^json_(array|quote|object)`, `\de|\\0|as datetime|^b'`},
 }
 
-func excused(pattern string, v awkward) bool {
-	return slices.ContainsFunc(excuses, func(e [2]string) bool {
+// typeExcuses say where the types of results are known to differ from MariaDB's.
+var typeExcuses = [][2]string{
+	// NULL by itself, an ENUM or a SET as a number, and a hexadecimal literal.
+	{``, `^null $`},
+	{`\$n`, `enum|set\(|^b'`},
+	// It rounds a date or a TIME as one, and makes a decimal of an integer wherever that might overflow.
+	{`^(abs|ceil|floor|round|truncate)`, `as (date|time)`},
+	{`^round\(\$n, -1|^-\$n`, ``},
+	{`^(ifnull|if|greatest)\(`, `unsigned|18446744073709551615|year`},
+	// It compares a string with a number as a number, has no JSON, and gives TIME_TO_SEC a fraction.
+	{`^(greatest|least|json_|time_to_sec)`, ``},
+	// A delimiter has a say in its collation, an unknown length makes SHA2 binary, and a constant string may have a fraction.
+	{`^(trim\(both|substring_index\(')|^\$i (<<|>>)`, `binary|unhex|^b'`},
+	{`^(nullif|group_concat|date_format\(')`, `binary|unhex|^b'`},
+	{`^sha2\('a'|^unix_timestamp`, ``},
+}
+
+func excused(pattern string, v awkward) bool     { return matchesAny(excuses, pattern, v) }
+func excusedType(pattern string, v awkward) bool { return matchesAny(typeExcuses, pattern, v) }
+
+func matchesAny(all [][2]string, pattern string, v awkward) bool {
+	return slices.ContainsFunc(all, func(e [2]string) bool {
 		return regexp.MustCompile(e[0]).MatchString(pattern) && regexp.MustCompile(e[1]).MatchString(v.constant+" "+v.column)
 	})
 }

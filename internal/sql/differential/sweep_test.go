@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -52,9 +53,26 @@ func TestSweep(t *testing.T) {
 			got, want := ours.run(t.Context(), query), theirs.run(t.Context(), query)
 			if got.text == "crashed" || !agree(got.text, want.text) && (got.err == nil || *refusals) && !excused(pattern, call.value) {
 				t.Errorf("%s\t%d\t%s\t%s\t%.150s\t%.150s\t%v", pattern, call.varied, call.value.constant, call.value.column, got.text, want.text, got.err)
+			} else if got.err == nil && want.err == nil && !excusedType(pattern, call.value) {
+				if ourType, theirType := typeOf(t, ours, query.text), typeOf(t, theirs, query.text); ourType != theirType {
+					t.Errorf("%s\t%d\t%s\t%s\tis %s, not %s", pattern, call.varied, call.value.constant, call.value.column, ourType, theirType)
+				}
 			}
 		}
 	}
+}
+
+var typeClass = regexp.MustCompile(`INT|DECIMAL|DOUBLE|FLOAT|DATETIME|DATE|TIME|YEAR|BIT|BINARY|BLOB`)
+
+// typeOf returns as much of the type of a query's column as decides what a driver makes of its values.
+func typeOf(t *testing.T, c *client, query string) string {
+	rows, err := c.conn.QueryContext(t.Context(), query)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rows.Close()
+	columns, _ := rows.ColumnTypes()
+	return cmp.Or(strings.Replace(typeClass.FindString(columns[0].DatabaseTypeName()), "BLOB", "BINARY", 1), "TEXT")
 }
 
 // sweptCall is a pattern with an awkward value for one parameter.

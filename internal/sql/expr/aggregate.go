@@ -308,11 +308,19 @@ func (s *spread) Bytes() int64 { return 2 * cellBytes }
 
 func settleConcat(b *Builder, a *Aggregate) {
 	for i, e := range a.Args {
-		if a.Args[i] = Shown(e); kindOf(e.Type()) == kindBit {
+		a.Args[i] = Shown(e)
+	}
+	a.T = stringType(b.derive(a.Args...).collation, unbounded)
+}
+
+// SortedConcat is for a GROUP_CONCAT with DISTINCT or ORDER BY, in which MySQL spells a BIT as its number.
+func (b *Builder) SortedConcat(a *Aggregate) {
+	for i, e := range a.Args {
+		if kindOf(e.Type()) == kindBit {
 			a.Args[i] = numeric(e)
 		}
 	}
-	a.T = stringType(b.derive(a.Args...).collation, unbounded)
+	settleConcat(b, a)
 }
 
 // concatenation is GROUP_CONCAT. It stops at group_concat_max_len.

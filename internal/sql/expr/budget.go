@@ -30,9 +30,7 @@ const (
 // Budget is a session that counts its memory. Expressions that are evaluated in the
 // background have none, and are held only to fixed limits.
 type Budget interface {
-	// Pass waits until there is room for one value that will soon be dropped.
-	Pass(ctx context.Context, bytes int64) error
-	// Afford waits until there is room for so many bytes at once, counting the largest such value.
+	// Afford waits until the statement may use so many bytes for a while.
 	Afford(ctx context.Context, bytes int64) error
 }
 
@@ -49,9 +47,6 @@ func (env *Env) afford(bytes int64) error {
 	budget, ok := env.Ctx.Session.(Budget)
 	if !ok {
 		return nil
-	}
-	if err := budget.Pass(env.Ctx, min(bytes, MaxValueBytes)); err != nil {
-		return err
 	}
 	return budget.Afford(env.Ctx, env.waitingBytes+bytes)
 }

@@ -129,6 +129,12 @@ func (a *Arguments) Fail(err error) any {
 	return nil
 }
 
+// proceeds is for a loop that may be long. It reports whether the call has neither failed nor been interrupted.
+func (a *Arguments) proceeds() bool {
+	a.Fail(a.Env.Ctx.Err())
+	return a.err == nil
+}
+
 // keep counts a value until the call ends.
 func (a *Arguments) keep(v any) {
 	bytes, err := a.Env.keep(v)

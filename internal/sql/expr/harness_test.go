@@ -21,8 +21,6 @@ type meteredSession struct {
 	limit, granted int64
 }
 
-func (s *meteredSession) Pass(context.Context, int64) error { return nil }
-
 func (s *meteredSession) Afford(_ context.Context, bytes int64) error {
 	if bytes > s.limit {
 		return errors.New("there is no room")

@@ -79,7 +79,7 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 			digits = timespan.MaxDigits
 		}
 	}
-	if k == kindSpan && !s.last().months {
+	if k == kindSpan && s.last().size <= day.Microseconds() && !s.last().months {
 		return timespan.Of(digits)
 	} else if k == kindDate && s.last().isOfDays() {
 		return types.Date

@@ -178,7 +178,7 @@ func jsonObject(a *Arguments) any {
 func extract(a *Arguments) any {
 	doc, plural := a.document(0), len(a.values) > 2
 	var found []any
-	for i := 1; i < len(a.values) && a.reserve(cellBytes*int64(len(found))); i++ {
+	for i := 1; i < len(a.values) && a.proceeds() && a.reserve(cellBytes*int64(len(found))); i++ {
 		path := a.path(i)
 		found, plural = append(found, a.find(doc, path)...), plural || path.Plural()
 	}
@@ -325,7 +325,7 @@ func containsPath(a *Arguments) any {
 		return nil
 	}
 	doc, all := a.document(0), a.wantsAll()
-	for i := 2; i < len(a.values); i++ {
+	for i := 2; i < len(a.values) && a.proceeds(); i++ {
 		if a.values[i] == nil {
 			return nil
 		} else if found := len(a.find(doc, a.path(i))) > 0; found != all {
@@ -353,7 +353,7 @@ func search(a *Arguments) any {
 		return nil
 	}
 	var starts []*document.Place
-	for i := firstPath; i < len(a.values); i++ {
+	for i := firstPath; i < len(a.values) && a.proceeds(); i++ {
 		starts = append(starts, a.path(i).Find(root)...)
 	}
 	if len(a.values) <= firstPath {
@@ -410,7 +410,7 @@ func (a *Arguments) singularPath(i int) document.Path {
 
 func merge(a *Arguments) any {
 	doc := a.document(0)
-	for i := 1; i < len(a.values); i++ {
+	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		doc = document.Merge(doc, a.document(i))
 	}
 	return a.made(doc)
@@ -421,7 +421,7 @@ func patch(a *Arguments) any {
 	var doc any
 	known := false
 	for i, v := range a.values {
-		if v == nil {
+		if v == nil || !a.proceeds() {
 			known = false
 			continue
 		}
@@ -440,7 +440,7 @@ func patch(a *Arguments) any {
 
 func remove(a *Arguments) any {
 	doc := a.document(0)
-	for i := 1; i < len(a.values) && a.err == nil; i++ {
+	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		changed, err := document.Remove(doc, a.singularPath(i))
 		a.Fail(err)
 		doc = changed
@@ -455,7 +455,7 @@ func changing(change document.Change) func(*Arguments) any {
 			return nil
 		}
 		doc := a.document(0)
-		for i := 1; i+1 < len(a.values) && a.err == nil; i += 2 {
+		for i := 1; i+1 < len(a.values) && a.proceeds(); i += 2 {
 			if a.values[i] == nil {
 				return nil
 			}

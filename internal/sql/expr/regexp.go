@@ -23,7 +23,7 @@ const (
 	// These bound the memory and the time that a call takes, since Go's matcher cannot be interrupted.
 	maxPatternBytes = 64 << 10
 	maxOccurrence   = 1 << 20
-	maxRegexpSteps  = 1 << 33
+	maxRegexpSteps  = 1 << 31
 
 	// compiledBytes is the most that one byte of a pattern becomes, as in \w{1000}. Go stops at compiledLimit.
 	compiledBytes = 32 << 10

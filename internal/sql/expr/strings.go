@@ -291,9 +291,10 @@ func locate(a *Arguments, text, part string, position int) any {
 		}
 		text = text[offsetOf(text, 1, a.isBinary()):]
 		if work += len(part); work > 1<<20 {
-			if work = 0; a.Env.Ctx.Err() != nil {
-				return a.Fail(a.Env.Ctx.Err())
+			if !a.proceeds() {
+				return nil
 			}
+			work = 0
 		}
 	}
 }
