@@ -176,7 +176,7 @@ func describeScan(n *plan.Scan) string {
 		if n.Constrained() {
 			text += " " + list(path.Ranges, " or ", func(r plan.Range) string { return spellRange(n.Table.Schema(), path.Index, r) })
 		}
-		return text + either(path.Descending, " (reverse)", "") + either(path.Loose > 0, " (one row for each group)", "")
+		return text + either(path.Descending, " (reverse)", "") + either(path.Loose > 0, " (leaping from group to group)", "")
 	})
 }
 

@@ -1,13 +1,10 @@
 package optimize
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 // searchGroup chooses between hashing the groups and streaming them from an input that has each group's rows together.
@@ -15,6 +12,9 @@ func (o *optimizer) searchGroup(n *plan.Group, conditions []expr.Expr, g goal) (
 	input := o.unordered(n.Input, conditions, 0)
 	if len(n.Keys) == 0 {
 		total := o.over(n, input, 1, input.rows, input.rows*conditionCost)
+		if loose, ok := o.searchLoose(n.Input, conditions, nil, n.Aggregates, goal{}); ok {
+			total = cheaper(total, o.over(n, loose, 1, loose.rows, 0), true)
+		}
 		total.single = true
 		probes, ok := o.searchExtremes(n)
 		return cheaper(total, probes, ok), true
@@ -25,23 +25,14 @@ func (o *optimizer) searchGroup(n *plan.Group, conditions []expr.Expr, g goal) (
 	if n.Rollup != 0 || !o.mayExplore(streamingGroups) {
 		return hashed, !g.wantsOrder()
 	}
-	if len(n.Aggregates) <= 1 && !g.wantsOrder() {
-		var extreme *plan.AggregateCall
-		if len(n.Aggregates) == 1 {
-			extreme = &n.Aggregates[0]
-		}
-		if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, extreme); ok {
-			hashed = cheaper(hashed, o.over(n, loose, groups, loose.rows, loose.rows*hashBuildCost), true)
-		}
-	}
-	streamed, ok := o.searchStreaming(n, conditions, g.scaled(input.rows/groups), groups)
+	streamed, ok := o.searchStreaming(n, conditions, g, input.rows, groups)
 	if g.wantsOrder() {
 		return streamed, ok
 	}
 	return cheaper(hashed, streamed, ok), true
 }
 
-func (o *optimizer) searchStreaming(n *plan.Group, conditions []expr.Expr, g goal, groups float64) (choice, bool) {
+func (o *optimizer) searchStreaming(n *plan.Group, conditions []expr.Expr, g goal, rows, groups float64) (choice, bool) {
 	// Once the order has named every key no two groups tie, so the rest of it never counts.
 	keys := idsOf(n.Keys)
 	unsorted := keys
@@ -59,11 +50,14 @@ func (o *optimizer) searchStreaming(n *plan.Group, conditions []expr.Expr, g goa
 		return choice{}, false
 	}
 	g.together = unsorted
-	input, ok := o.search(n.Input, conditions, g)
+	input, ok := o.search(n.Input, conditions, g.scaled(rows/groups))
 	if !ok {
 		return choice{}, false
 	}
-	handled := atMost(input.rows, g.limit)
+	handled := atMost(input.rows, g.limit*rows/groups)
+	if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, n.Aggregates, g); ok && loose.cost < input.cost {
+		input, handled = loose, atMost(loose.rows, g.limit)
+	}
 	c := o.over(n, input, groups, handled, handled*conditionCost)
 	build := c.build
 	c.build = func(runs float64) plan.Node {
@@ -137,63 +131,3 @@ func extremeOf(call plan.AggregateCall) *expr.Column {
 	return column
 }
 
-// searchLoose reads one row for each value of some keys, leaping over the rest: a loose index scan. If there is an
-// extreme, it is the row that has that. The DISTINCT or GROUP BY above stays, as more rows may come.
-func (o *optimizer) searchLoose(from plan.Node, conditions []expr.Expr, keys []*expr.Column, extreme *plan.AggregateCall) (best choice, ok bool) {
-	if filter, isFilter := from.(*plan.Filter); isFilter {
-		from, conditions = filter.Input, slices.Concat(filter.Conditions, conditions)
-	}
-	scan, isScan := from.(*plan.Scan)
-	if !isScan || scan.Access.Mode != txn.Plain || !o.mayExplore(looseScans) || !o.may(accessPaths) {
-		return choice{}, false
-	}
-	a := o.newAccess(scan, conditions)
-	for _, index := range a.allowed {
-		if r, found := a.looseRoute(index, idsOf(keys), extreme); found {
-			if c := a.choose(r, r.rows, goal{}, nil); !ok || c.cost < best.cost {
-				best, ok = c, true
-			}
-		}
-	}
-	return best, ok
-}
-
-func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *plan.AggregateCall) (route, bool) {
-	if !index.Exact {
-		return route{}, false
-	}
-	idOf := func(part int) (id expr.ColumnID) {
-		if i := slices.IndexFunc(a.scan.Columns, func(c plan.ScanColumn) bool { return c.Ordinal == index.Parts[part] }); i >= 0 {
-			id = a.scan.Columns[i].ID
-		}
-		return id
-	}
-	r, used := rangeOf(index, a.terms)
-	path := plan.Path{Index: index, Ranges: []plan.Range{r}}
-	for ; !keys.Empty() && path.Loose < index.Declared; path.Loose++ {
-		if !keys.Has(idOf(path.Loose)) && (path.Loose >= len(r.Equal) || len(r.Equal[path.Loose]) > 1) {
-			return route{}, false
-		}
-		keys = keys.Minus(plan.SetOf(idOf(path.Loose)))
-	}
-	loose := route{used: used, enforced: used}
-	if !keys.Empty() || len(unsettled(a.conditions, used)) > 0 {
-		return route{}, false
-	}
-	if extreme != nil {
-		// NULL comes first in an index, so it would hide a minimum but not a maximum.
-		column := extremeOf(*extreme)
-		path.Descending = extreme.Name == "max"
-		if column == nil || path.Loose == len(index.Parts) || idOf(path.Loose) != column.ID || column.Null && !path.Descending {
-			return route{}, false
-		}
-	}
-	loose.paths = []plan.Path{path}
-	loose.rows = max(a.newRoute(used, path).rows/a.table.rowsPerKey(index, path.Loose), 1)
-	// Each leap depends on the one before, so their trips to the store cannot overlap.
-	loose.cost = startCost + loose.rows*a.readCost(a.table, index, batchedTrips, 1)
-	if len(used) == 0 {
-		loose.cost += wholeTableCost
-	}
-	return loose, true
-}

@@ -28,6 +28,9 @@ func (o *optimizer) searchOperator(n plan.Node, conditions []expr.Expr, g goal) 
 	switch n := n.(type) {
 	case *plan.Sort:
 		c = o.searchSort(n, conditions, g.limit)
+		if sortsFor(n, g) {
+			return c, true
+		}
 	case *plan.Limit:
 		c = o.searchLimit(n, g.limit)
 	case *plan.Window:
@@ -50,9 +53,9 @@ func (o *optimizer) input(n plan.Node, conditions []expr.Expr, g goal) (choice, 
 }
 
 func (o *optimizer) searchProject(n *plan.Project, conditions []expr.Expr, g goal) (choice, bool) {
+	// The input's search drops a key that is not one of its columns, which is right only for a constant.
 	keys := g.columns()
-	sortsByComputed := slices.ContainsFunc(n.Computed, func(a plan.Assignment) bool { return keys.Has(a.ID) })
-	if sortsByComputed {
+	if slices.ContainsFunc(n.Computed, func(a plan.Assignment) bool { return keys.Has(a.ID) && !isConstant(a.Value) }) {
 		return choice{}, false
 	}
 	input, ok := o.input(n.Input, conditions, g)
@@ -63,20 +66,20 @@ func (o *optimizer) searchProject(n *plan.Project, conditions []expr.Expr, g goa
 	return o.over(n, input, input.rows, handled, handled*conditionCost), true
 }
 
-// rowsPerDistinct is a guess at how many rows DISTINCT reads for each that it yields, under a LIMIT.
-const rowsPerDistinct = 2
-
 func (o *optimizer) searchDistinct(n *plan.Distinct, conditions []expr.Expr, g goal) (choice, bool) {
-	g = g.scaled(rowsPerDistinct)
-	input, ok := o.input(n.Input, conditions, g)
+	input := o.unordered(n.Input, conditions, 0)
+	groups := plausible(o.groups(n.Keys, input.rows, conditions))
+	ofInput, ok := g.scaled(input.rows/groups), true
+	if g.wantsOrder() || g.limit > 0 && !o.hurried() {
+		input, ok = o.search(n.Input, conditions, ofInput)
+	}
 	if !ok {
 		return choice{}, false
 	}
-	handled := atMost(input.rows, g.limit)
-	groups := o.groups(n.Keys, input.rows, conditions)
+	handled := atMost(input.rows, ofInput.limit)
 	c := o.over(n, input, groups, handled, handled*hashBuildCost)
-	if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, nil); ok && !g.wantsOrder() {
-		c = cheaper(c, o.over(n, loose, groups, loose.rows, loose.rows*hashBuildCost), true)
+	if loose, ok := o.searchLoose(n.Input, conditions, n.Keys, nil, g); ok {
+		c = cheaper(c, o.over(n, loose, groups, loose.rows, 0), true)
 	}
 	return c, true
 }
@@ -101,6 +104,14 @@ func (o *optimizer) searchSort(n *plan.Sort, conditions []expr.Expr, limit float
 	}
 	inOrder, ok := o.input(n.Input, conditions, g)
 	return cheaper(sorted, inOrder, ok)
+}
+
+// sortsFor reports whether a sort's first keys are those of a goal.
+func sortsFor(n *plan.Sort, g goal) bool {
+	return g.together.Empty() && slices.EqualFunc(n.Keys[:min(len(n.Keys), len(g.order))], g.order, func(own plan.SortKey, wanted sortKey) bool {
+		column, ok := own.Value.(*expr.Column)
+		return ok && wanted == sortKey{column.ID, own.Descending}
+	})
 }
 
 func (o *optimizer) searchLimit(n *plan.Limit, wanted float64) choice {

@@ -39,7 +39,25 @@ func (t *term) fixes(ordinal int) bool { return len(t.points) == 1 && t.ordinal 
 
 // termsOf returns what conditions say about the columns of a scan.
 func termsOf(scan *plan.Scan, conditions []expr.Expr) []*term {
-	return (&termParser{scan: scan, own: outputsOf(scan)}).all(conditions, 0)
+	p := &termParser{scan: scan, own: outputsOf(scan)}
+	written := p.all(conditions, 0)
+	terms := slices.Clone(written)
+	// What is said of a column holds for another that is equal to it.
+	for _, c := range conditions[:min(len(conditions), maxTerms)] {
+		left, right, ok := equatedColumns(c)
+		if !ok || !p.own.Has(left.ID) || !p.own.Has(right.ID) {
+			continue
+		}
+		a, b := p.on(left).ordinal, p.on(right).ordinal
+		for _, t := range written {
+			if t.arms == nil && !t.subquery && (t.ordinal == a || t.ordinal == b) && len(terms) < maxTerms {
+				carried := *t
+				carried.condition, carried.ordinal, carried.exact = c, a+b-t.ordinal, false
+				terms = append(terms, &carried)
+			}
+		}
+	}
+	return terms
 }
 
 type termParser struct {
@@ -120,6 +138,13 @@ var mirrored = map[expr.Op]expr.Op{
 
 // parse returns the terms of one condition, of which any may be nil.
 func (p *termParser) parse(c expr.Expr, depth int) []*term {
+	if loosened := expr.Loosened(c); loosened != nil {
+		t := p.parse(loosened, depth)[0]
+		if t != nil {
+			t.exact = false
+		}
+		return []*term{t}
+	}
 	switch c := c.(type) {
 	case *expr.Comparison:
 		return []*term{p.comparison(c.Left, c.Op, c.Right), p.comparison(c.Right, mirrored[c.Op], c.Left)}
@@ -211,6 +236,10 @@ func (p *termParser) negation(c expr.Expr) *term {
 			t.except = c.List
 			return t
 		}
+	case *expr.Between:
+		if t := p.on(c.Operand, c.Low, c.High); t != nil && !t.subquery {
+			return &term{arms: [][]*term{{p.comparison(c.Operand, expr.Less, c.Low)}, {p.comparison(c.Operand, expr.Greater, c.High)}}}
+		}
 	}
 	return nil
 }
@@ -222,12 +251,12 @@ func (p *termParser) between(c *expr.Between) []*term {
 	}
 	// This is ? BETWEEN first AND last, in which each column has half of the condition.
 	halves := []*term{p.comparison(c.Low, expr.LessOrEqual, c.Operand), p.comparison(c.High, expr.GreaterOrEqual, c.Operand)}
-	if !interchangeable(c.Low.Type(), c.High.Type()) {
-		return nil
-	}
-	halves = slices.DeleteFunc(halves, func(t *term) bool { return t == nil || !t.exact })
-	for _, t := range halves {
-		t.exact = false
+	for i, t := range halves {
+		if t != nil && t.exact && interchangeable(c.Low.Type(), c.High.Type()) {
+			t.exact = false
+		} else {
+			halves[i] = nil
+		}
 	}
 	return halves
 }

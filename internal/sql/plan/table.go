@@ -154,7 +154,9 @@ type Path struct {
 	Ranges     []Range // one with no constraint is the whole index
 	Descending bool
 	// Loose, unless it is 0, lets a Read leap over all but the first of the rows that share so many of the Declared parts.
-	Loose int
+	// With BothEnds it yields the last of them too.
+	Loose    int
+	BothEnds bool
 }
 
 // Range gives values for an index's first parts, and then bounds for the next. Its

@@ -71,31 +71,44 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	return it.Err()
 }
 
-// readLoosely visits the first wanted entry for each value of the index's first parts, and seeks past the others.
+// readLoosely visits the first wanted entry for each value of the index's first parts, and perhaps the last. It seeks past the others.
 func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 	for rest := s.Span; !rest.Empty(); {
-		var group kv.Span
-		err := each(w.view.Scan(w.ctx, rest, w.direction(), w.access), func(key []byte, value kv.Value) error {
-			if !w.index.wants(s, key) {
-				return w.ctx.Err()
-			}
-			after := key[len(w.index.prefix):]
-			for range w.Loose {
-				_, after = sortkey.Cut(after)
-			}
-			group = kv.Prefix(bytes.Clone(key[:len(key)-len(after)]))
-			return cmp.Or(w.step(found{key, value}, visit), errStop)
-		})
-		if err != nil || group.Start == nil {
+		first, err := w.visitFirst(rest, w.direction(), visit)
+		if err != nil || first == nil {
 			return err
 		}
+		after := first[len(w.index.prefix):]
+		for range w.Loose {
+			_, after = sortkey.Cut(after)
+		}
+		group := kv.Prefix(first[:len(first)-len(after)])
+		others, back := kv.Span{Start: kv.Successor(first), End: group.End}, kv.Descending
 		if w.Descending {
+			others, back = kv.Span{Start: group.Start, End: first}, kv.Ascending
 			rest.End = group.Start
 		} else {
 			rest.Start = group.End
 		}
+		if w.BothEnds && s.Overlaps(others) {
+			if _, err := w.visitFirst(s.Intersect(others), back, visit); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// visitFirst visits the first wanted entry of a span, and returns its key, or nil if there is none.
+func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found) error) (first []byte, err error) {
+	err = each(w.view.Scan(w.ctx, span, dir, w.access), func(key []byte, value kv.Value) error {
+		if !w.index.wants(&w.rest[0], key) {
+			return w.ctx.Err()
+		}
+		first = bytes.Clone(key)
+		return cmp.Or(w.step(found{key, value}, visit), errStop)
+	})
+	return first, err
 }
 
 func (w *indexWalk) step(f found, visit func(found) error) (err error) {
