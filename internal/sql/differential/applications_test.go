@@ -27,10 +27,10 @@ func TestRowsExamined(t *testing.T) {
 		grows := func(before, after int) bool { return after > 2*before+10*slack }
 		switch {
 		case grows(oursSmall, ours) && theirs < theirsSmall*3/2+slack:
-			t.Errorf("grows with the table: %s\n%s", report, large.explain(s.text))
+			t.Errorf("grows with the table: %s\n%s", report, large.explain(s))
 			misses++
 		case ours > 3*theirs+slack:
-			t.Logf("over three times as many: %s\n%s", report, large.explain(s.text))
+			t.Logf("over three times as many: %s\n%s", report, large.explain(s))
 			misses++
 		}
 	}

@@ -30,7 +30,7 @@ func TestTPCH(t *testing.T) {
 			logRatios = append(logRatios, math.Log(ratio))
 			t.Logf("Varve %v, MariaDB %v: %.2f times", ours.Round(time.Millisecond/10), theirs.Round(time.Millisecond/10), ratio)
 			if ratio > 3 {
-				t.Log("\n" + p.explain(s.text))
+				t.Log("\n" + p.explain(s))
 			}
 		})
 	}

@@ -66,12 +66,14 @@ func (p *pair) load(name, definition string, count int, row func(i int) string) 
 	p.theirs.must(p.t, "analyze table "+name)
 }
 
-// explain returns the plan that Varve runs, with its measurements, for the message of a failure.
-func (p *pair) explain(text string) string {
-	p.ours.must(p.t, "begin")
-	defer p.ours.must(p.t, "rollback")
+// explain returns the plan that Varve runs, for the message of a failure.
+func (p *pair) explain(s statement) string {
+	verb := "explain format=tree "
+	if s.isQuery {
+		verb = "explain analyze "
+	}
 	var tree string
-	if err := p.ours.conn.QueryRowContext(p.t.Context(), "explain analyze "+text).Scan(&tree); err != nil {
+	if err := p.ours.conn.QueryRowContext(p.t.Context(), verb+s.text).Scan(&tree); err != nil {
 		return fmt.Sprint(err)
 	}
 	return tree

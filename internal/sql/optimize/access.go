@@ -55,7 +55,7 @@ func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) 
 		return o.gated(gates, c), ok
 	}
 
-	routes := a.routes()
+	routes := a.routes(g)
 	rows := a.rowsLeft(routes)
 	narrowing, _ := partition(routes, func(r route) bool { return len(r.used) > 0 })
 	var best choice
@@ -120,7 +120,7 @@ func (a *access) uniquePoint() (route, bool) {
 }
 
 // routes lists the ways to read the table. The first reads all its rows.
-func (a *access) routes() []route {
+func (a *access) routes(g goal) []route {
 	whole := route{rows: a.table.rows()}
 	if len(a.schema.Indexes) == 0 {
 		whole.cost = whole.rows
@@ -137,8 +137,11 @@ func (a *access) routes() []route {
 	ors, _ := partition(a.terms, func(t *term) bool { return t.arms != nil })
 	ors = ors[:min(len(ors), maxOrsTried)]
 	for _, index := range a.allowed {
-		if r, used := rangeOf(index, a.terms); len(used) > 0 || index != primary && index.Exact {
-			routes = append(routes, a.newRoute(used, plan.Path{Index: index, Ranges: []plan.Range{r}}))
+		// To cost an index may take a trip to the store, so one that can do no good is not costed.
+		r, used := rangeOf(index, a.terms)
+		path := plan.Path{Index: index, Ranges: []plan.Range{r}}
+		if len(used) > 0 || index != primary && index.Exact && (a.covers(index) || g.wantsOrder() && a.orders(&route{paths: []plan.Path{path}}, g)) {
+			routes = append(routes, a.newRoute(used, path))
 			routes[len(routes)-1].enforced = enforcedBy(index, used)
 		}
 		for _, or := range ors {

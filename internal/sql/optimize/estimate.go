@@ -31,8 +31,11 @@ func (o origin) isIndexed() bool {
 // fact is a number that the plan was chosen for, and the way to measure it again.
 type fact struct {
 	was     float64
-	measure func(*expr.Env) float64
+	measure remeasure
 }
+
+// remeasure never waits for the store. It is kept with the plan, so it must not hold on to the optimizer.
+type remeasure func(*expr.Env) (now float64, known bool)
 
 // tableFacts asks a table's statistics each question once, and only when the answer is needed.
 type tableFacts struct {
@@ -66,28 +69,28 @@ func (o *optimizer) factsOf(table plan.Table) *tableFacts {
 	return o.tables[table]
 }
 
-// ask returns at least 1. If the answer is watched, the plan is outdated when that changes greatly.
-func (t *tableFacts) ask(q question, watched bool, measure func(*expr.Env) float64) float64 {
+// ask returns at least 1. With a way to measure again, the answer is a fact whose change outdates the plan.
+func (t *tableFacts) ask(q question, measure func(*expr.Env) float64, again remeasure) float64 {
 	answer, known := t.answers[q]
 	if !known {
 		quietly(t.o.env, func() { answer = max(measure(t.o.env), 1) })
 		t.answers[q] = answer
-		if watched {
-			t.o.facts = append(t.o.facts, fact{answer, measure})
+		if again != nil {
+			t.o.facts = append(t.o.facts, fact{answer, again})
 		}
 	}
 	return answer
 }
 
 func (t *tableFacts) rows() float64 {
-	table := t.table
-	return t.ask(question{about: "rows"}, true, func(env *expr.Env) float64 { return table.Statistics().Rows(env) })
+	statistics := t.table.Statistics()
+	return t.ask(question{about: "rows"}, statistics.Rows, func(env *expr.Env) (float64, bool) { return statistics.Rows(env), true })
 }
 
 func (t *tableFacts) rowsPerPage(index *plan.Index) float64 {
-	return t.ask(question{about: "page", index: index}, false, func(env *expr.Env) float64 {
+	return t.ask(question{about: "page", index: index}, func(env *expr.Env) float64 {
 		return t.table.Statistics().RowsPerPage(env, index)
-	})
+	}, nil)
 }
 
 func (t *tableFacts) rowsPerKey(index *plan.Index, parts int) float64 {
@@ -97,9 +100,9 @@ func (t *tableFacts) rowsPerKey(index *plan.Index, parts int) float64 {
 	if index.Unique && parts >= index.Declared {
 		return 1
 	}
-	return t.ask(question{about: "key", index: index, count: parts}, false, func(env *expr.Env) float64 {
+	return t.ask(question{about: "key", index: index, count: parts}, func(env *expr.Env) float64 {
 		return t.table.Statistics().RowsPerKey(env, index, parts)
-	})
+	}, nil)
 }
 
 // keysIn counts the places in an index at which the reading of some ranges starts.
@@ -151,8 +154,12 @@ func (t *tableFacts) rowsIn(index *plan.Index, ranges []plan.Range) float64 {
 	if len(values) > 0 {
 		q.first, q.last = *values[0], *values[len(values)-1]
 	}
-	table := t.table
-	rows := t.ask(q, true, func(env *expr.Env) float64 { return table.Statistics().RowsIn(env, index, some) })
+	statistics := t.table.Statistics()
+	var again remeasure
+	if warm, ok := statistics.(plan.WarmStatistics); ok {
+		again = func(env *expr.Env) (float64, bool) { return warm.RowsInIfWarm(env, index, some) }
+	}
+	rows := t.ask(q, func(env *expr.Env) float64 { return statistics.RowsIn(env, index, some) }, again)
 	return min(rows*scale, t.rows())
 }
 
@@ -161,11 +168,11 @@ func (o *optimizer) sampleOf(e expr.Expr) float64 {
 	if e == nil || !isConstant(e) {
 		return 0
 	}
-	measure := func(env *expr.Env) float64 {
-		v, _ := e.Eval(env) // an error is for the execution to report
-		return asNumber(v)
+	measure := func(env *expr.Env) (float64, bool) {
+		v, err := e.Eval(env) // an error is for the execution to report
+		return asNumber(v), err == nil
 	}
-	value := measure(o.env)
+	value, _ := measure(o.env)
 	if !is[*expr.Literal](e) && !o.limits[e] {
 		o.limits[e] = true
 		o.facts = append(o.facts, fact{value, measure})
@@ -220,8 +227,9 @@ func (e *estimator) outdated() func(*expr.Env) bool {
 		env = scratch(env)
 		quietly(env, func() {
 			outdated = slices.ContainsFunc(facts, func(f fact) bool {
-				was, now := max(f.was, negligibleRows), max(f.measure(env), negligibleRows)
-				return now > was*outdatingFactor || was > now*outdatingFactor
+				now, known := f.measure(env)
+				change := max(now, negligibleRows) / max(f.was, negligibleRows)
+				return known && max(change, 1/change) > outdatingFactor
 			})
 		})
 		return outdated

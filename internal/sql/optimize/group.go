@@ -130,4 +130,3 @@ func extremeOf(call plan.AggregateCall) *expr.Column {
 	}
 	return column
 }
-

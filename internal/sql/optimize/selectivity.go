@@ -132,4 +132,3 @@ func equates(c expr.Expr, id expr.ColumnID) bool {
 		return ok && column.ID == id
 	})
 }
-

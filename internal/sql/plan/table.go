@@ -57,6 +57,11 @@ type Statistics interface {
 	RowsPerPage(env *expr.Env, index *Index) float64
 }
 
+// WarmStatistics is Statistics whose RowsIn may wait briefly for the store, with a way to ask that never does.
+type WarmStatistics interface {
+	RowsInIfWarm(env *expr.Env, index *Index, ranges []Range) (rows float64, known bool)
+}
+
 // Schema describes a table to the binder and the optimiser.
 type Schema struct {
 	Database, Name string

@@ -35,6 +35,9 @@ func (s *Session) explain(ctx *sql.Context, req *request, ast *sqlparser.Explain
 	case !asTree:
 		return out.addAll(ctx, explain.TableSchema, explain.Table(q.Statement))
 	}
+	for i, p := range q.Params {
+		p.Sample = env.Params[i] // the tree shows them, and this plan is not shared
+	}
 	var measured map[plan.Node]*plan.Measurement
 	if ast.Analyze {
 		measured = map[plan.Node]*plan.Measurement{}

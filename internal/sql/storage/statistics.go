@@ -150,14 +150,24 @@ func (s statistics) RowsPerPage(env *expr.Env, planned *plan.Index) float64 {
 }
 
 func (s statistics) RowsIn(env *expr.Env, planned *plan.Index, ranges []plan.Range) float64 {
+	ctx, cancel := context.WithTimeout(env.Ctx, interiorWait)
+	defer cancel()
+	rows, _ := s.rowsIn(ctx, env, planned, ranges)
+	return rows
+}
+
+// RowsInIfWarm implements plan.WarmStatistics.
+func (s statistics) RowsInIfWarm(env *expr.Env, planned *plan.Index, ranges []plan.Range) (float64, bool) {
+	return s.rowsIn(memoryOnly, env, planned, ranges)
+}
+
+func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Index, ranges []plan.Range) (sum float64, known bool) {
 	ix := s.table.layout.indexOf(planned)
 	spans, err := ix.spansOf(env, ranges)
 	if err != nil {
-		return s.Rows(env)
+		return s.Rows(env), false
 	}
-	ctx, cancel := context.WithTimeout(env.Ctx, interiorWait)
-	defer cancel()
-	var sum float64
+	known = true
 	samples := min(len(spans), estimatedSpans)
 	for i := range samples {
 		span := spans[i*len(spans)/samples]
@@ -171,11 +181,11 @@ func (s statistics) RowsIn(env *expr.Env, planned *plan.Index, ranges []plan.Ran
 			return err
 		})
 		if !ok {
-			rows = s.Rows(env) / guessedRowsPerKey
+			rows, known = s.Rows(env)/guessedRowsPerKey, false
 		}
 		sum += rows + s.uncommitted(env, span.Span)
 	}
-	return sum * float64(len(spans)) / float64(max(samples, 1))
+	return sum * float64(len(spans)) / float64(max(samples, 1)), known
 }
 
 // countKeys counts a short span that is in memory, and estimates any other.
