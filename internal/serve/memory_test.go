@@ -33,3 +33,12 @@ func TestWatchdogShedsOnlyNearTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestReadAheadFitsTheSmallestNode(t *testing.T) {
+	for memory, want := range map[int64]int64{MinMemoryBytes: 32 << 20, 1 << 30: 128 << 20} {
+		shares, err := divideMemory(Config{MemoryBytes: memory, CacheDir: "cache"})
+		if err != nil || shares.readAhead != want {
+			t.Errorf("%d of %d bytes (%v), want %d", shares.readAhead, memory, err, want)
+		}
+	}
+}

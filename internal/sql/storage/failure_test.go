@@ -138,7 +138,7 @@ var statementsThatRead = []string{
 	"insert ignore into child values (100, 80, 0, ''), (70, 1, 0, '')",
 	"insert into parent values (70, '') on duplicate key update pad = 'again'",
 	"replace into child values (70, 1, 0, '')",
-	"delete from parent where id in (1, 80)",
+	"delete ignore from parent where id in (1, 80)",
 	"insert into inbox values (1)",
 	"call careless()",
 	"call committing()",

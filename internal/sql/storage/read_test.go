@@ -3,6 +3,7 @@ package storage_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -124,4 +125,31 @@ func TestPrefetchingIsNoCauseOfConflicts(t *testing.T) {
 			t.Errorf("%d restarts", n)
 		}
 	})
+}
+
+func TestEstimatesAreNearTheTruth(t *testing.T) {
+	const rowsColumn = 9 // of EXPLAIN
+	for _, rows := range []int{200, 20_000} {
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, ten int, half int, n int, key (ten), key (half))")
+		f.load("t", rows, func(i int) string { return fmt.Sprintf("%d, nullif(%d, 0), %d, 0", i, i/10, i%2) })
+		for _, where := range []string{"in the memtable", "in the tree"} {
+			for query, want := range map[string]int{
+				"select * from t": rows,
+				"select * from t where id between 50 and 69":                              20,
+				"select * from t force index (ten) where ten in (3, 5, 7)":                30,
+				"select * from t force index (half) where half = 1":                       rows / 2,
+				"select (select max(n) from t b where b.ten = a.n) from t a limit 1":      10,
+				"select (select count(*) from t b where b.half = a.ten) from t a limit 1": rows / 2,
+			} {
+				f.exec("select count(n) from t", "select count(ten) from t", "select count(half) from t") // into the cache
+				lines := strings.Split(f.answer("explain "+query), "\n")
+				got, _ := strconv.Atoi(strings.Split(lines[len(lines)-1], " | ")[rowsColumn])
+				if got < want/2 || got > 2*want {
+					t.Errorf("%d rows %s: %s: %d, want about %d", rows, where, query, got, want)
+				}
+			}
+			f.checkpoint()
+		}
+	}
 }
