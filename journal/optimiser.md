@@ -36,7 +36,7 @@ in the only index that applies, has no check. So `user_id = ?` stays on its inde
 |---|---|
 | 275 statements written before the first run: within three times MariaDB's rows examined (plus 10) | 270 at once |
 | 116 odder ones, written afterwards to find holes | 104 at once |
-| both, now | 384 of 391; two grow with the table where MariaDB's plans do not |
+| both, now | 385 of 391; one grows with the table where MariaDB's plan does not |
 | TPC-H's 22, on 300,000 line items | the same answers; geometric mean 1.61, 1.51 and now 1.28 times MariaDB's time; the worst is Q17, at 4.3 |
 | 300 scattered cold rows, on a store of 50-200 ms, with planning | 0.7-0.9 s by primary key, 1.2 s through another index |
 
@@ -50,8 +50,9 @@ in the only index that applies, has no check. So `user_id = ?` stays on its inde
 - **That a bare column is the only way to an index.** Rails writes `= BINARY ?` and Django `LIKE BINARY`, which compare in another collation.
 
 ## Known to be missing
-- The two statements that grow, which the test therefore leaves out: `SELECT tenant_id, MIN(day) FROM events WHERE day > ? GROUP BY tenant_id`
-  needs a skip scan, and `ORDER BY (SELECT 1), id LIMIT 3` needs the subquery to be seen as a constant.
+- The statement that grows, which the test therefore leaves out: `SELECT tenant_id, MIN(day) FROM events WHERE day > ? GROUP BY tenant_id`
+  needs a skip scan, a range on a part after one that is free.
 - A sort cannot use an index for just its first keys. MariaDB's cannot either.
 - A correlated scalar subquery that no index serves is run for each row. `IN` and `EXISTS` are hashed.
+- A bound is evaluated before any row is read, so one that fails does so even if an earlier condition on the rows is never true.
 - A leaping scan's trips are serial, so it is chosen only for large groups.

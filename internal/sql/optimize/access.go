@@ -43,16 +43,17 @@ func (o *optimizer) newAccess(scan *plan.Scan, conditions []expr.Expr) *access {
 
 // searchScan picks the cheapest route that meets a goal.
 func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) (choice, bool) {
+	own := outputsOf(scan)
+	if rest, gates := partition(conditions, func(c expr.Expr) bool { return plan.Reads(c).Meets(own) }); len(gates) > 0 {
+		// These also guard the bounds, which are evaluated before any row is read.
+		c, ok := o.searchScan(scan, rest, g)
+		return o.gated(gates, c), ok
+	}
 	a := o.newAccess(scan, conditions)
 	if point, ok := a.uniquePoint(); ok {
 		c := a.choose(point, 1, goal{}, []route{point})
 		c.single = true
 		return c, true
-	}
-	own := outputsOf(scan)
-	if rest, gates := partition(conditions, func(c expr.Expr) bool { return plan.Reads(c).Meets(own) }); len(gates) > 0 && o.may(pushdown) {
-		c, ok := o.searchScan(scan, rest, g)
-		return o.gated(gates, c), ok
 	}
 
 	routes := a.routes(g)

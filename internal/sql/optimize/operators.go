@@ -55,7 +55,10 @@ func (o *optimizer) input(n plan.Node, conditions []expr.Expr, g goal) (choice, 
 func (o *optimizer) searchProject(n *plan.Project, conditions []expr.Expr, g goal) (choice, bool) {
 	// The input's search drops a key that is not one of its columns, which is right only for a constant.
 	keys := g.columns()
-	if slices.ContainsFunc(n.Computed, func(a plan.Assignment) bool { return keys.Has(a.ID) && !isConstant(a.Value) }) {
+	varies := func(a plan.Assignment) bool {
+		return keys.Has(a.ID) && (expr.Volatile(a.Value) || plan.Reads(a.Value).Meets(outputsOf(n)))
+	}
+	if slices.ContainsFunc(n.Computed, varies) {
 		return choice{}, false
 	}
 	input, ok := o.input(n.Input, conditions, g)
@@ -95,7 +98,7 @@ func (o *optimizer) searchSort(n *plan.Sort, conditions []expr.Expr, limit float
 	for _, key := range n.Keys {
 		if column, ok := key.Value.(*expr.Column); ok {
 			g.order = append(g.order, sortKey{column.ID, key.Descending})
-		} else if !isConstant(key.Value) {
+		} else if expr.Volatile(key.Value) || plan.Reads(key.Value).Meets(outputsOf(n)) {
 			return sorted
 		}
 	}
