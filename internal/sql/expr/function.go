@@ -113,6 +113,9 @@ var (
 	functionsByName = map[string]*Function{}
 )
 
+// Define adds a function to those of the table, as a test may need to. Call it only from an init function.
+func Define(f *Function) { functionsByName[f.Name] = f }
+
 func (b *Builder) function(name string) *Function {
 	if b.Ctx != nil {
 		if session, ok := b.Ctx.Session.(Provider); ok && session.Function(name) != nil {

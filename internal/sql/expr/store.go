@@ -6,9 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -223,87 +221,6 @@ func (x value) storeBit(to sql.Type) (any, *Misfit) {
 		return largest, tooLong
 	}
 	return n, nil
-}
-
-func (x value) storeString(env *Env, to sql.StringType) (any, error) {
-	text, err := Text(env, x.v, x.t)
-	if err != nil {
-		return nil, err
-	} else if kindOf(x.t).isNumber() {
-		text = x.numberWithin(text, int(to.MaxCharacterLength()))
-	}
-	if charset := collationOf(x.t).CharacterSet(); kindOf(to) == kindBytes {
-		if charset != sql.CharacterSet_utf8mb3 { // which may hold more than it should
-			text = encodeIn(charset, text)
-		}
-		return storeBytes(text, to)
-	}
-	text, misfit := storedCharacters(text, kindOf(x.t) == kindBytes, to.CharacterSet())
-	end := len(text)
-	if !types.IsTextBlob(to) {
-		end = offsetOf(text, int(to.MaxCharacterLength()), false)
-	} else if int64(end) > to.MaxByteLength() {
-		end = len(wholeCharacters(text, int(to.MaxByteLength())))
-	}
-	if strings.TrimRight(text[end:], " ") != "" { // spaces that do not fit are dropped
-		misfit = cmp.Or(misfit, tooLong)
-	}
-	if text = text[:end]; to.Type() == sqltypes.Char {
-		text = strings.TrimRight(text, " ")
-	}
-	if misfit != nil {
-		return text, misfit
-	}
-	return text, nil
-}
-
-// numberWithin gives a quotient as many of its hidden places as fit, and a double as many of its own.
-func (x value) numberWithin(text string, width int) string {
-	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
-		full := d.Text('f')
-		return full[:min(len(full), max(width, len(text)))]
-	} else if point := strings.Index(text, "."); kindOf(x.t) == kindFloat && len(text) > width && point >= 0 && !strings.Contains(text, "e") {
-		return floatText(roundFloat(x.float(nil), max(width-point-1, 0), math.RoundToEven), 64)
-	}
-	return text
-}
-
-// wholeCharacters cuts text to at most so many bytes, without splitting a character.
-func wholeCharacters(text string, bytes int) string {
-	for bytes > 0 && bytes < len(text) && !utf8.RuneStart(text[bytes]) {
-		bytes--
-	}
-	return text[:min(bytes, len(text))]
-}
-
-// storedCharacters returns as much of text as is valid, with ? for what the character set lacks.
-func storedCharacters(text string, isBytes bool, charset sql.CharacterSetID) (string, *Misfit) {
-	if isBytes && charset != sql.CharacterSet_utf8mb4 {
-		if decoded, ok := decodeFrom(charset, text); ok {
-			text = decoded
-		}
-	}
-	var misfit *Misfit
-	if !utf8.ValidString(text) {
-		valid := len(types.TruncateInvalidUTF8(asBytes(text)))
-		shown := strings.ReplaceAll(fmt.Sprintf(" % .6X", text[valid:]), " ", `\x`)
-		text, misfit = text[:valid], &Misfit{sqlerr.WrongString, "Incorrect string value: '" + shown + "'"}
-	}
-	text, lacked := narrow(charset, text)
-	if lacked != 0 {
-		misfit = &Misfit{sqlerr.WrongString, fmt.Sprintf("Incorrect string value: %U, which %s lacks,", lacked, charset.Name())}
-	}
-	return text, misfit
-}
-
-func storeBytes(raw string, to sql.StringType) (any, error) {
-	switch width := to.MaxByteLength(); {
-	case int64(len(raw)) > width:
-		return asBytes(raw[:width]), tooLong
-	case to.Type() == sqltypes.Binary:
-		raw += strings.Repeat("\x00", int(width)-len(raw))
-	}
-	return asBytes(raw), nil
 }
 
 func (x value) storeMember(to sql.Type) (any, *Misfit) {

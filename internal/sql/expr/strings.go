@@ -262,69 +262,6 @@ func pad(a *Arguments, left bool) any {
 	return padded.String()
 }
 
-// cutAlike reports whether text begins with characters that weigh the same as those of part.
-func (a *Arguments) cutAlike(text, part string) (rest string, ok bool) {
-	if a.isBinary() {
-		return strings.CutPrefix(text, part)
-	}
-	weigh := stringOrderOf(a.call.collation).weigh
-	for _, wanted := range part {
-		c, size := utf8.DecodeRuneInString(text)
-		if size == 0 || c != wanted && weigh(c) != weigh(wanted) {
-			return text, false
-		}
-		text = text[size:]
-	}
-	return text, true
-}
-
-func locate(a *Arguments, text, part string, position int) any {
-	if position < 1 || position > a.length(text)+1 {
-		return int64(0)
-	}
-	text = text[offsetOf(text, position-1, a.isBinary()):]
-	for work := 0; ; position++ {
-		if _, found := a.cutAlike(text, part); found {
-			return int64(position)
-		} else if text == "" {
-			return int64(0)
-		}
-		text = text[offsetOf(text, 1, a.isBinary()):]
-		if work += len(part); work > 1<<20 {
-			if !a.proceeds() {
-				return nil
-			}
-			work = 0
-		}
-	}
-}
-
-func findInSet(a *Arguments) any {
-	wanted, list, position := a.Text(0), a.Text(1), 0
-	for member := range strings.SplitSeq(list, ",") {
-		position++
-		if rest, ok := a.cutAlike(member, wanted); ok && rest == "" && list != "" {
-			return int64(position)
-		}
-	}
-	return int64(0)
-}
-
-func field(a *Arguments) any {
-	equal := func(i int) bool { return a.Float(0) == a.Float(i) }
-	if every(a.call.args, kind.isExact) {
-		equal = func(i int) bool { return a.decimal(0).Cmp(a.decimal(i)) == 0 }
-	} else if !some(a.call.args, kind.isNumber) {
-		equal = func(i int) bool { return stringOrderOf(a.call.collation).compare(a.Text(0), a.Text(i)) == 0 }
-	}
-	for i := 1; i < len(a.values) && a.values[0] != nil; i++ {
-		if a.values[i] != nil && equal(i) {
-			return int64(i)
-		}
-	}
-	return int64(0)
-}
-
 func elt(a *Arguments) any {
 	if a.values[0] == nil {
 		return nil

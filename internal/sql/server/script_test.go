@@ -12,13 +12,15 @@ import (
 	gms "github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/server"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// PANICS(x) stands for a bug in one of go-mysql-server's functions.
+// PANICS(x) stands for a bug in a function.
 func init() {
 	function.BuiltIns = append(function.BuiltIns, gms.Function1{Name: "panics", Fn: func(_ *gms.Context, e gms.Expression) gms.Expression { return panics{e} }})
+	expr.Define(&expr.Function{Name: "panics", Operands: "x", Result: expr.ReturnsText(1), Eval: func(*expr.Arguments) any { panic("a bug") }})
 }
 
 type panics struct{ gms.Expression }

@@ -1,0 +1,136 @@
+package expr
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql/encodings"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+func settleConcat(b *Builder, a *Aggregate) {
+	for i, e := range a.Args {
+		a.Args[i] = Shown(e)
+	}
+	a.T = stringType(b.derive(a.Args...).collation, unbounded)
+}
+
+// SortedConcat is for a GROUP_CONCAT with DISTINCT or ORDER BY, in which MySQL spells a BIT as its number.
+func (b *Builder) SortedConcat(a *Aggregate) {
+	for i, e := range a.Args {
+		if kindOf(e.Type()) == kindBit {
+			a.Args[i] = numeric(e)
+		}
+	}
+	settleConcat(b, a)
+}
+
+// concatenation is GROUP_CONCAT. It stops at group_concat_max_len.
+type concatenation struct {
+	of    *Aggregate
+	text  []byte
+	rows  int
+	limit int
+	cut   bool
+}
+
+func (c *concatenation) Add(env *Env, args []any) error {
+	if c.cut || slices.ContainsFunc(args, isNil) {
+		return nil
+	}
+	if c.rows++; c.rows > 1 {
+		c.append(c.of.Separator)
+	} else if setting, err := env.Ctx.GetSessionVariable(env.Ctx, "group_concat_max_len"); err != nil {
+		return err
+	} else {
+		c.limit = min(value{setting, types.Uint64}.count(nil), MaxValueBytes)
+	}
+	for i, v := range args {
+		text, err := Text(env, v, c.of.Args[i].Type())
+		if err == nil && len(c.text)+len(text) > cap(c.text) {
+			err = env.afford(2 * int64(min(len(c.text)+len(text), c.limit)))
+		}
+		if err != nil {
+			return err
+		}
+		c.append(text)
+	}
+	if c.cut {
+		env.warn(errCutByGroupConcat.Number, "Row %d was cut by GROUP_CONCAT()", c.rows)
+	}
+	return nil
+}
+
+func (c *concatenation) append(text string) {
+	switch room := c.limit - len(c.text); {
+	case c.cut:
+		return
+	case len(text) > room && kindOf(c.of.T) == kindBytes:
+		text, c.cut = text[:room], true
+	case len(text) > room:
+		text, c.cut = wholeCharacters(text, room), true
+	}
+	c.text = append(c.text, text...)
+}
+
+// Result shares the bytes so far, which a later Add only appends to.
+func (c *concatenation) Result(*Env) (any, error) {
+	if text := encodings.BytesToString(c.text); c.rows == 0 {
+		return nil, nil
+	} else if kindOf(c.of.T) == kindBytes {
+		return asBytes(text), nil
+	} else {
+		return text, nil
+	}
+}
+
+func (c *concatenation) Bytes() int64 { return 2*cellBytes + int64(cap(c.text)) }
+
+func settleDocument(_ *Builder, a *Aggregate) {
+	last := len(a.Args) - 1
+	a.T, a.Args[last] = types.JSON, apply(toMember, types.JSON, a.Args[last])
+}
+
+// collection is JSON_ARRAYAGG or JSON_OBJECTAGG.
+type collection struct {
+	of     *Aggregate
+	array  []any
+	object map[string]any
+	shared bool // the object is part of a result
+	bytes  int64
+}
+
+func (c *collection) Add(env *Env, args []any) error {
+	v, err := fetch(env, args[len(args)-1])
+	member, _ := v.(types.JSONDocument)
+	if err != nil {
+		return err
+	} else if depthOf(member.Val) >= maxDepth {
+		return errTooDeep
+	}
+	if c.bytes += ValueBytes(member); len(args) == 1 {
+		c.array = append(c.array, member.Val)
+		return nil
+	} else if args[0] == nil {
+		return errNullKey
+	}
+	key, err := Text(env, args[0], c.of.Args[0].Type())
+	if c.object == nil || c.shared {
+		previous := c.object
+		c.object, c.shared = make(map[string]any, len(previous)), false
+		maps.Copy(c.object, previous)
+	}
+	c.object[key], c.bytes = member.Val, c.bytes+ValueBytes(key)
+	return err
+}
+
+func (c *collection) Result(*Env) (any, error) {
+	if c.shared = true; c.object != nil {
+		return types.JSONDocument{Val: c.object}, nil
+	} else if c.array != nil {
+		return types.JSONDocument{Val: slices.Clip(c.array)}, nil
+	}
+	return nil, nil
+}
+
+func (c *collection) Bytes() int64 { return 2*cellBytes + c.bytes }

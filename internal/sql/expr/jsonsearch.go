@@ -1,0 +1,80 @@
+package expr
+
+import (
+	"unicode/utf8"
+
+	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+func contains(a *Arguments) any {
+	target, candidate := []any{a.document(0)}, a.document(1)
+	if len(a.values) > 2 {
+		target = a.find(target[0], a.singularPath(2))
+	}
+	if len(target) == 0 {
+		return nil
+	}
+	found := document.Contains(a.Env.Ctx, target[0], candidate)
+	a.Fail(a.Env.Ctx.Err())
+	return truthOf(found)
+}
+
+func containsPath(a *Arguments) any {
+	if a.values[0] == nil || a.values[1] == nil {
+		return nil
+	}
+	doc, all := a.document(0), a.wantsAll()
+	for i := 2; i < len(a.values) && a.proceeds(); i++ {
+		if a.values[i] == nil {
+			return nil
+		} else if found := len(a.find(doc, a.path(i))) > 0; found != all {
+			return truthOf(found)
+		}
+	}
+	return truthOf(all)
+}
+
+// search is JSON_SEARCH(document, 'one' or 'all', pattern, escape, path...).
+func search(a *Arguments) any {
+	const escape, firstPath = 3, 4
+	for i, v := range a.values {
+		if v == nil && i != escape {
+			return nil
+		}
+	}
+	root, all, m := &document.Place{Value: a.document(0)}, a.wantsAll(), matcher{a.call.collation, `\`}
+	if len(a.values) > escape && a.values[escape] != nil && a.Text(escape) != "" {
+		if m.escape = a.Text(escape); utf8.RuneCountInString(m.escape) > 1 {
+			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))
+		}
+	}
+	if a.Fail(a.Env.afford(placeFactor * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
+		return nil
+	}
+	var starts []*document.Place
+	for i := firstPath; i < len(a.values) && a.proceeds(); i++ {
+		starts = append(starts, a.path(i).Find(root)...)
+	}
+	if len(a.values) <= firstPath {
+		starts = append(starts, root)
+	}
+	var found []any
+	var bytes int64
+	for _, place := range document.Within(starts) {
+		text, ok := place.Value.(string)
+		if ok {
+			var err error
+			ok, err = m.match(a.Env.Ctx, text, a.Text(2))
+			a.Fail(err)
+		}
+		if ok {
+			path := string(place.AppendPath(nil))
+			found, bytes = append(found, path), bytes+ValueBytes(path)
+		}
+		if ok && (!all || !a.reserve(bytes)) || a.err != nil {
+			break
+		}
+	}
+	return a.gather(found, len(found) > 1)
+}
