@@ -15,13 +15,14 @@ import (
 
 // These are MySQL's codes for mistakes in a write.
 var (
-	errSeparator      = code(1083, "42000")
-	errTargetIsRead   = code(1093, "HY000")
-	errUnknownTarget  = code(1109, "42S02")
-	errColumnTwice    = code(1110, "42000")
-	errNotUpdatable   = code(1288, "HY000")
-	errGeneratedValue = code(3105, "HY000")
-	errDefaultOfRow   = code(3773, "HY000")
+	errSeparator       = code(1083, "42000")
+	errTargetIsRead    = code(1093, "HY000")
+	errUnknownTarget   = code(1109, "42S02")
+	errColumnTwice     = code(1110, "42000")
+	errNotUpdatable    = code(1288, "HY000")
+	errKeyUpdatedTwice = code(1706, "HY000")
+	errGeneratedValue  = code(3105, "HY000")
+	errDefaultOfRow    = code(3773, "HY000")
 )
 
 // target is a table that a statement writes.

@@ -40,8 +40,21 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 			b.findRows(w, t)
 		}
 	}
+	refuseMovingTwice(w.Targets)
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	b.out.Root = outer.defineCTEs(w)
+}
+
+// refuseMovingTwice is for a table that is updated under two names. If one changed a row's key, the other would lose it.
+func refuseMovingTwice(targets []*plan.Target) {
+	for _, t := range targets {
+		key := t.Table.Schema().Indexes[0].Parts
+		twin := slices.IndexFunc(targets, func(other *plan.Target) bool { return other != t && other.Table == t.Table })
+		if twin >= 0 && slices.ContainsFunc(t.Set, func(set plan.Set) bool { return slices.Contains(key, set.Ordinal) }) {
+			fail(errKeyUpdatedTwice.New("Primary key/partition key update is not allowed since the table is updated both as '%s' and '%s'.",
+				t.Alias, targets[twin].Alias))
+		}
+	}
 }
 
 // within returns the tables that the target's assignments see: its own row as they have
@@ -79,8 +92,16 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	if len(ast.Targets) > 0 {
 		doomed = deleteTargets(visible, ast.Targets)
 	}
+	var parents []*target // go last, so that their children in the same statement are no obstacle
 	for _, found := range doomed {
-		b.findRows(w, b.target(found, plan.Delete, sql.PrivilegeType_Delete))
+		if t := b.target(found, plan.Delete, sql.PrivilegeType_Delete); t.Table.Referenced() {
+			parents = append(parents, t)
+		} else {
+			b.findRows(w, t)
+		}
+	}
+	for _, t := range parents {
+		b.findRows(w, t)
 	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	b.out.Root = outer.defineCTEs(w)

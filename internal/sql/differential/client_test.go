@@ -122,7 +122,7 @@ func (c *client) send(ctx context.Context, s statement) (_ string, err error) {
 		return c.readRows(rows, s.ordered)
 	}
 	result, err := exec()
-	if err != nil || !s.isWrite || s.uncounted {
+	if err != nil || !s.isWrite {
 		return "ok", err
 	}
 	n, err := result.RowsAffected()

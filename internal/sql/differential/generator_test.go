@@ -16,7 +16,6 @@ type statement struct {
 	isIndex   bool // it makes an index that only speeds things up
 	isWrite   bool // it may be refused
 	varveOnly bool // MariaDB gets it wrong
-	uncounted bool // servers may disagree on how many rows it affects
 }
 
 // generator draws a statement's shape and its constants from separate sources,

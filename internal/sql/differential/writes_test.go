@@ -50,9 +50,7 @@ func (g *generator) write(t *table) statement {
 	case 7:
 		return write("%s on duplicate key update %s = values(%[2]s)", g.insert(t, 1+g.shape.IntN(3), true).text, c.name)
 	case 8:
-		s := write("replace into %s (%s) values %s", t.name, t.names(), g.rows(t, 1+g.shape.IntN(2), true))
-		s.uncounted = true // Varve counts one deletion where a row displaces two
-		return s
+		return write("replace into %s (%s) values %s", t.name, t.names(), g.rows(t, 1+g.shape.IntN(2), true))
 	}
 	return g.insert(t, 1+g.shape.IntN(3), g.oneIn(3))
 }

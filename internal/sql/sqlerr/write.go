@@ -2,6 +2,7 @@ package sqlerr
 
 // These are MySQL's errors for a row that cannot be written.
 var (
+	RowNotFound    = Code{1032, "HY000"}
 	NotNull        = Code{1048, "23000"}
 	Duplicate      = Code{1062, "23000"}
 	OutOfRange     = Code{1264, "22003"}

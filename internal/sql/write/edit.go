@@ -20,6 +20,8 @@ type edit struct {
 	run  *run
 	rows plan.Writer
 	seen map[string]bool // the keys that a join has found so far
+
+	defaultless []int // the columns that have been warned of for having no default
 }
 
 // show lets expressions read a row.
@@ -28,6 +30,9 @@ func (e *edit) show(first expr.ColumnID, values sql.Row) { copy(e.run.env.Column
 // assign evaluates an expression into a column, where later expressions see it.
 func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) error {
 	v, err := value.Eval(e.run.env)
+	if err == nil {
+		err = e.run.badValue()
+	}
 	if err != nil {
 		return err
 	}
@@ -54,6 +59,10 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 		return nil
 	}
 	values[ordinal] = expr.ImplicitDefault(e.run.ctx, c.Type)
+	if slices.Contains(e.defaultless, ordinal) {
+		return nil
+	}
+	e.defaultless = append(e.defaultless, ordinal)
 	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // prepareFound is the first stage for one row of the input of an UPDATE or a DELETE.
@@ -108,7 +109,11 @@ func (t *target) assigns(ordinal int) bool {
 
 func (e *edit) applyUpdate(p *pending) error {
 	if p.queued {
-		if exists, err := e.refresh(&p.old, p.row); !exists {
+		exists, err := e.refresh(&p.old, p.row)
+		if !exists && err == nil && len(e.run.edits) > 1 { // another table's cascade has changed its primary key
+			err = sqlerr.RowNotFound.New("Can't find record in '%s'", e.Alias)
+		}
+		if !exists {
 			return err
 		}
 	}

@@ -48,14 +48,15 @@ func (r *run) restoreWarnings() {
 	}
 }
 
-// takeJudged is takeWarnings, but fails a strict write that an expression has warned of a bad value.
-func (r *run) takeJudged() ([]*sql.Warning, error) {
-	err := expr.StrictError(r.env)
-	if r.Ignore {
-		err = nil
+// badValue fails a strict write if an expression has warned of a bad value, and gone on with the nearest good one.
+func (r *run) badValue() error {
+	if err := expr.StrictError(r.env); !r.Ignore {
+		return err
 	}
-	return r.takeWarnings(), err
+	return nil
 }
+
+func (r *run) takeJudged() ([]*sql.Warning, error) { return r.takeWarnings(), r.badValue() }
 
 func (r *run) judgeWarnings() error {
 	taken, err := r.takeJudged()

@@ -75,7 +75,7 @@ func Compile(n *plan.Write, input Input) *Program {
 		scan, bare := n.Input.(*plan.Scan)
 		p.wholeTable = n.Kind == plan.Delete && bare && readsAll(scan) && first.Triggers == nil && !first.Table.Referenced()
 	}
-	p.readsAhead = first.Triggers == nil || p.ignoresTriggers()
+	p.readsAhead = !p.stagesInteract() || p.preparesPurely()
 	return p
 }
 
@@ -119,12 +119,22 @@ func readsAll(scan *plan.Scan) bool {
 	})
 }
 
-// ignoresTriggers reports whether nothing that a trigger does can change how a row is prepared.
-func (p *Program) ignoresTriggers() bool {
+// stagesInteract reports whether applying a row may see what preparing another does, or the reverse:
+// through a trigger, a variable or the order of random numbers.
+func (p *Program) stagesInteract() bool {
+	t := p.Targets[0]
+	observes := slices.ContainsFunc(p.Returning, func(c plan.Assignment) bool { return varies(c.Value) }) ||
+		t.Proposed != 0 && slices.ContainsFunc(t.Set, func(set plan.Set) bool { return varies(set.Value) })
+	return t.Triggers != nil || observes && plan.Volatile(p.Write)
+}
+
+func varies(e expr.Expr) bool { return e != nil && !expr.Deterministic(e) }
+
+// preparesPurely reports whether preparing a row has no effect, and depends on the statement alone.
+func (p *Program) preparesPurely() bool {
 	if p.input != nil || slices.ContainsFunc(p.Fields, func(f plan.Field) bool { return f.Variable != "" }) {
 		return false
 	}
-	varies := func(e expr.Expr) bool { return e != nil && !expr.Deterministic(e) }
 	return !slices.ContainsFunc(p.Rows, func(row []expr.Expr) bool { return slices.ContainsFunc(row, varies) }) &&
 		!slices.ContainsFunc(p.Targets[0].Defaults, func(e expr.Expr) bool { return e != nil && expr.Volatile(e) })
 }
