@@ -84,5 +84,5 @@ load, on an overloaded machine whose page faults are very slow, their median wai
 - A commit is still linked into the memtable under that mutex, at perhaps a third of a microsecond a key. So one
   LOAD DATA of 100 MB stops the database's commits for a tenth of a second or more.
 - LOAD DATA is one transaction on one core, and fails beyond 128 MiB.
-- These still go through the parser: `_binary '...'`, `ON DUPLICATE KEY UPDATE`, prepared statements, and values for generated columns.
-- A LOAD DATA into a table with triggers, and the parents of foreign keys, still read cold keys one at a time.
+- These still go through the parser: `_binary '...'`, `ON DUPLICATE KEY UPDATE`, and prepared statements.
+- A LOAD DATA into a table with triggers still reads cold keys one at a time.

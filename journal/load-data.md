@@ -11,7 +11,7 @@ each in one of six formats into Varve and MariaDB. 168 gave different rows.
 
 - *Rewrite the stream* into a form that the library reads rightly. Not tried: it has no spelling for the text `NULL`.
 - *`encoding/csv`.* Not tried: it has no escapes, and no terminators of several characters.
-- *A reader of our own*, in `mend/delimited.go`. We chose this.
+- *A reader of our own*, in `sql/write/delimited.go`. We chose this.
 
 **Result.** The first version differed on 36 of 900 new files. We had guessed that a terminator just before the end of
 the file starts an empty field, and it does not; and had missed that a doubled quote is an escape even outside
