@@ -14,7 +14,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
-	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // runByLibrary runs the statements that go-mysql-server still binds: those that
@@ -75,9 +74,6 @@ func (s *Session) analyze(ctx *sql.Context, st *statement.Statement, args []sql.
 	node, flags, err := binder.BindOnly(st.AST, st.Text, nil)
 	if err == nil {
 		node, err = s.engine.analyzer.Analyze(ctx, node, nil, flags)
-	}
-	if err == nil {
-		node, err = storage.Correct(ctx, node)
 	}
 	return node, flags, err
 }

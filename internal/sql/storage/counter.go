@@ -130,7 +130,8 @@ func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64
 		if ix.isPrimary() {
 			r, err = decode(ctx, l.whole, value, tx)
 		} else {
-			r, err = ix.decodeEntry(ctx, l.whole, key, value)
+			r = make(sql.Row, len(l.schema))
+			err = ix.decodeEntry(ctx, l.whole, r, key, value)
 		}
 		if err != nil {
 			return err

@@ -184,17 +184,8 @@ func (ix *index) pointsTo(key []byte, value kv.Value, rowKey []byte) bool {
 	return err == nil && bytes.Equal(locator, rowKey[len(ix.table.primary.prefix):])
 }
 
-// decodeEntry returns a row's covered columns.
-func (ix *index) decodeEntry(ctx *sql.Context, d *row.Decoder, key []byte, value kv.Value) (sql.Row, error) {
-	r, err := d.Decode(ctx, nil, nil, nil)
-	if err != nil {
-		return nil, err
-	}
-	return r, ix.decodeEntryInto(ctx, d, r, key, value)
-}
-
-// decodeEntryInto reads a row's covered columns into r.
-func (ix *index) decodeEntryInto(ctx *sql.Context, d *row.Decoder, r sql.Row, key []byte, value kv.Value) error {
+// decodeEntry reads a row's covered columns into r.
+func (ix *index) decodeEntry(ctx *sql.Context, d *row.Decoder, r sql.Row, key []byte, value kv.Value) error {
 	locator, fields, err := ix.splitEntry(key, value)
 	if err == nil {
 		err = d.DecodeInto(ctx, r, fields, nil, nil)

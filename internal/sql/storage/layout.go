@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -126,15 +125,6 @@ func (l *layout) addDecoders() {
 }
 
 func (l *layout) keyless() bool { return len(l.primary.parts) == 0 }
-
-func (l *layout) indexNamed(name string) *index {
-	for _, ix := range l.listed {
-		if strings.EqualFold(ix.ID(), name) {
-			return ix.(*index)
-		}
-	}
-	return nil
-}
 
 func (l *layout) copySchema(ctx *sql.Context) sql.Schema {
 	z := l.zone(ctx)

@@ -27,7 +27,8 @@ type reader struct {
 	virtual []plan.ScanColumn
 	recipe  atomic.Pointer[virtualRecipe] // made on first use, as binding needs a context
 
-	readsComputed bool // see stale.go
+	// readsComputed says that it depends on what a release computed: see stale.go. A virtual column may be made from a stored one.
+	readsComputed bool
 }
 
 type accessPath struct {
@@ -209,7 +210,7 @@ func (r *reader) emit(env *expr.Env, tx *txn.Txn, path *accessPath, f found, yie
 		data, refs := f.value.Split()
 		err = r.decoder.DecodeInto(env.Ctx, env.Columns, data, refs, tx)
 	} else {
-		err = ix.decodeEntryInto(env.Ctx, r.decoder, env.Columns, f.key, f.value)
+		err = ix.decodeEntry(env.Ctx, r.decoder, env.Columns, f.key, f.value)
 		if err == nil && r.scan.RowKey != 0 {
 			f.key, err = ix.rowKey(f.key, f.value)
 		}

@@ -51,17 +51,6 @@ func isStale(t *catalog.Table, expressions int) bool {
 
 var latestExpressions = version.Latest.Expressions()
 
-func (t *table) isStale() bool { return isStale(t.layout.def, t.db.expressionVersion()) }
-
-// readsComputed reports whether a scan depends on what was computed. A virtual column may be made from a stored one.
-func (t *table) readsComputed(ix *index) bool {
-	stores := slices.ContainsFunc(t.layout.schema, isStored)
-	return slices.ContainsFunc(t.Table.Columns, func(c catalog.Column) bool {
-		wanted := t.projection == nil || slices.ContainsFunc(t.projection, func(name string) bool { return strings.EqualFold(name, c.Name) })
-		return c.Generated != "" && (ix.def.Has(c.ID) || wanted && stores)
-	})
-}
-
 // rebuildStatement returns an ALTER TABLE that changes nothing but what is stale.
 func rebuildStatement(t *catalog.Table) string {
 	return fmt.Sprintf("ALTER TABLE %s COMMENT '%s'", quoteName(t.Name), strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(t.Comment))

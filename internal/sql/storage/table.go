@@ -1,41 +1,27 @@
 package storage
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-
-	"github.com/varvedb/varve/internal/sql/row"
-	"github.com/varvedb/varve/internal/txn"
 )
 
-// table is one mention of a table in one plan.
+// table shows a description to go-mysql-server, for the statements that describe a schema. It has no rows.
 type table struct {
 	db *Database
 	*entry
 
-	schema     sql.Schema   // this mention's copy, made on first use
-	projection []string     // nil for all columns
-	decoder    *row.Decoder // of the projection; made on first use
-	demand     int          // how many rows the plan will take from a scan, at least
-
-	// go-mysql-server follows AddColumn with an update of every row, which would
-	// make it anything but instant. There is nothing left to do, so it finds no rows.
-	filled bool
-
-	// A foreign key reads through this mention, and must see the rows that SKIP LOCKED would hide.
-	forConstraint bool
+	schema sql.Schema // this mention's copy, made on first use
 }
 
 var (
-	_ sql.ProjectedTable  = (*table)(nil)
-	_ sql.PrimaryKeyTable = (*table)(nil)
-	_ sql.CommentedTable  = (*table)(nil)
-	_ sql.StatisticsTable = (*table)(nil)
-	_ sql.TemporaryTable  = (*table)(nil)
-	_ sql.Databaseable    = (*table)(nil)
+	_ sql.IndexAddressableTable = (*table)(nil)
+	_ sql.PrimaryKeyTable       = (*table)(nil)
+	_ sql.CommentedTable        = (*table)(nil)
+	_ sql.StatisticsTable       = (*table)(nil)
+	_ sql.TemporaryTable        = (*table)(nil)
+	_ sql.Databaseable          = (*table)(nil)
 )
 
 func newTable(d *Database, e *entry) *table {
@@ -48,64 +34,34 @@ func (t *table) Database() string           { return t.db.name }
 func (t *table) Comment() string            { return t.Table.Comment }
 func (t *table) Collation() sql.CollationID { return t.layout.collation }
 func (t *table) IsTemporary() bool          { return false }
-func (t *table) Projections() []string      { return t.projection }
 
 func (t *table) Schema(ctx *sql.Context) sql.Schema {
 	if t.schema == nil {
-		all := t.layout.copySchema(ctx)
-		if t.schema = all; t.projection != nil {
-			t.schema = make(sql.Schema, len(t.projection))
-			for i, name := range t.projection {
-				t.schema[i] = all[t.Table.ColumnNamed(name)]
-			}
-		}
+		t.schema = t.layout.copySchema(ctx)
 	}
 	return t.schema
 }
 
 func (t *table) PrimaryKeySchema(ctx *sql.Context) sql.PrimaryKeySchema {
 	schema := sql.PrimaryKeySchema{Schema: t.Schema(ctx), PkOrdinals: make([]int, len(t.layout.primary.parts))}
-	if t.projection != nil {
-		schema.Schema = t.layout.copySchema(ctx)
-	}
 	for i, p := range t.layout.primary.parts {
 		schema.PkOrdinals[i] = p.ordinal
 	}
 	return schema
 }
 
-func (t *table) WithProjections(_ *sql.Context, names []string) (sql.Table, error) {
-	if i := slices.IndexFunc(names, func(name string) bool { return t.Table.ColumnNamed(name) < 0 }); i >= 0 {
-		return nil, sql.ErrTableColumnNotFound.New(t.Name(), names[i])
-	}
-	return &table{db: t.db, entry: t.entry, projection: names}, nil
+func (t *table) GetIndexes(*sql.Context) ([]sql.Index, error) {
+	return slices.Clone(t.layout.listed), nil
 }
 
-func (t *table) projectedDecoder() *row.Decoder {
-	if t.projection == nil {
-		return t.layout.whole
-	}
-	if t.decoder == nil {
-		ordinals := make([]int, len(t.projection))
-		for i, name := range t.projection {
-			ordinals[i] = t.Table.ColumnNamed(name)
-		}
-		t.decoder = t.layout.format.Decoder(ordinals)
-	}
-	return t.decoder
-}
+func (t *table) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable { return nil }
+func (t *table) PreciseMatch() bool                                           { return false }
 
-// open returns the session's transaction, having tied it to the description
-// that it returns the table with. A cached plan's own table is never changed.
-func (t *table) open(ctx *sql.Context) (*txn.Txn, *table, error) {
-	tx, err := t.db.txn(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	if stored, err := tx.Get(ctx, t.key, txn.Access{}); err != nil || !t.is(stored) {
-		return nil, nil, cmp.Or(err, errSchemaChanged)
-	}
-	return tx, t, t.layout.suitsZone(ctx)
+var errNoRows = errUnsupported("reading a table inside this statement; use a SELECT")
+
+func (t *table) Partitions(*sql.Context) (sql.PartitionIter, error) { return nil, errNoRows }
+func (t *table) PartitionRows(*sql.Context, sql.Partition) (sql.RowIter, error) {
+	return nil, errNoRows
 }
 
 // estimate is the size of a table, from the counts in the tree's interior pages.

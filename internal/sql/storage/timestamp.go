@@ -33,21 +33,6 @@ func show(z *zone.Zone, schema sql.Schema, r sql.Row) {
 	}
 }
 
-// zonedIter shows the rows that it reads.
-type zonedIter struct {
-	sql.RowIter
-	zone   *zone.Zone
-	schema sql.Schema
-}
-
-func (it *zonedIter) Next(ctx *sql.Context) (sql.Row, error) {
-	r, err := it.RowIter.Next(ctx)
-	if err == nil {
-		show(it.zone, it.schema, r)
-	}
-	return r, err
-}
-
 // conform returns r as it is to be stored.
 func (l *layout) conform(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 	r, err := l.format.Conform(ctx, r)
@@ -85,73 +70,6 @@ func (l *layout) suitsZone(ctx *sql.Context) error {
 		}
 	}
 	return nil
-}
-
-// instantRanges returns ranges of instants that hold all the readings in the given ones.
-// Only where clocks were set back do they hold more, and never for an equality, which
-// a join would not check again. A foreign key asks for the very instant that it has read.
-func (ix *index) instantRanges(ctx *sql.Context, z *zone.Zone, ranges sql.MySQLRangeCollection, exact bool) sql.MySQLRangeCollection {
-	for i, p := range ix.parts {
-		if !types.IsTimestampType(ix.table.schema[p.ordinal].Type) {
-			continue
-		}
-		var converted sql.MySQLRangeCollection
-		for _, r := range ranges {
-			if i >= len(r) {
-				converted = append(converted, r)
-				continue
-			}
-			for _, bounds := range instantBounds(ctx, z, r[i], exact) {
-				converted = append(converted, slices.Concat(r[:i], sql.MySQLRange{bounds}, r[i+1:]))
-			}
-		}
-		ranges = converted
-	}
-	return ranges
-}
-
-func instantBounds(ctx *sql.Context, z *zone.Zone, r sql.MySQLRangeColumnExpr, exact bool) []sql.MySQLRangeColumnExpr {
-	low, hasLow := readingAt(ctx, r.LowerBound)
-	high, hasHigh := readingAt(ctx, r.UpperBound)
-	if first, last, _ := z.Instants(low); hasLow && hasHigh && low.Equal(high) && !first.Equal(last) {
-		at := func(t time.Time) sql.MySQLRangeColumnExpr {
-			return sql.MySQLRangeColumnExpr{LowerBound: moveCut(r.LowerBound, t, true), UpperBound: moveCut(r.UpperBound, t, true), Typ: r.Typ}
-		}
-		if exact {
-			return []sql.MySQLRangeColumnExpr{at(z.Instant(low))}
-		}
-		return []sql.MySQLRangeColumnExpr{at(first), at(last)}
-	}
-	if first, _, shown := z.Instants(low); hasLow {
-		r.LowerBound = moveCut(r.LowerBound, first, shown)
-	}
-	if _, last, shown := z.Instants(high); hasHigh {
-		r.UpperBound = moveCut(r.UpperBound, last, shown)
-	}
-	return []sql.MySQLRangeColumnExpr{r}
-}
-
-// readingAt returns false for a cut that is beyond every TIMESTAMP in every zone.
-func readingAt(ctx *sql.Context, cut sql.MySQLRangeCut) (time.Time, bool) {
-	switch cut.(type) {
-	case sql.Below, sql.Above:
-		key := sql.GetMySQLRangeCutKey(cut)
-		t, ok := key.(time.Time)
-		if !ok {
-			key, _, _ = types.DatetimeMaxPrecision.Convert(ctx, key)
-			t, ok = key.(time.Time)
-		}
-		return t, ok && t.Year() >= 1969 && t.Year() <= 2038
-	}
-	return time.Time{}, false
-}
-
-// moveCut cuts below the instant if the clocks skipped the reading, as they then read later.
-func moveCut(cut sql.MySQLRangeCut, instant time.Time, shown bool) sql.MySQLRangeCut {
-	if _, above := cut.(sql.Above); above && shown {
-		return sql.Above{Key: instant, Typ: types.DatetimeMaxPrecision}
-	}
-	return sql.Below{Key: instant, Typ: types.DatetimeMaxPrecision}
 }
 
 // shiftDefault converts the text of a column's default, if it is a constant TIMESTAMP.

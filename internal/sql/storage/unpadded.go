@@ -2,12 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"io"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 )
@@ -30,37 +28,20 @@ func (w *writer) claimPadded(ctx *sql.Context, ix *index, r sql.Row, ownKey []by
 	if !ix.unpadded {
 		return nil
 	}
-	values := make(sql.MySQLRange, len(ix.parts))
+	values := make([]any, len(ix.parts))
 	for i, p := range ix.parts {
-		values[i] = sql.ClosedRangeColumnExpr(r[p.ordinal], r[p.ordinal], w.schema[p.ordinal].Type)
+		values[i] = r[p.ordinal]
 	}
-	probes, err := ix.probes(ctx, sql.MySQLRangeCollection{values})
-	if err != nil {
-		return err
-	}
-	c := cursor{partition: partition{ix, probes, kv.Ascending}, tx: w.tx, access: forWrite}
-	defer c.close()
-	for err == nil {
-		if err = c.next(ctx); err == nil {
-			err = w.claimAgainst(ctx, ix, r, ownKey, storedRow{c.key, c.value})
+	return ix.eachCandidate(ctx, w.tx, values, forWrite, func(candidate found) error {
+		if bytes.Equal(candidate.key, ownKey) {
+			return nil
 		}
-	}
-	if err == io.EOF {
-		return nil
-	}
-	return err
+		return w.claimAgainst(ctx, ix, r, candidate)
+	})
 }
 
-func (w *writer) claimAgainst(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte, found storedRow) (err error) {
-	if !ix.isPrimary() {
-		if found.key, err = ix.rowKey(found.key, found.value); err == nil {
-			found.value, err = w.tx.Get(ctx, found.key, forWrite)
-		}
-	}
-	if err != nil || bytes.Equal(found.key, ownKey) {
-		return err
-	}
-	other, err := w.decodeIndexed(ctx, found.value, w.tx)
+func (w *writer) claimAgainst(ctx *sql.Context, ix *index, r sql.Row, candidate found) error {
+	other, err := w.decodeIndexed(ctx, candidate.value, w.tx)
 	if err != nil {
 		return err
 	}
@@ -73,5 +54,5 @@ func (w *writer) claimAgainst(ctx *sql.Context, ix *index, r sql.Row, ownKey []b
 			return err
 		}
 	}
-	return w.duplicate(ctx, ix, r, found.key)
+	return w.duplicate(ctx, ix, r, candidate.key)
 }

@@ -168,6 +168,20 @@ func (w *indexWalk) readAhead(from []byte) error {
 // eachMatch visits the rows whose first parts in the index equal some values, which are given
 // as they are stored. A NULL equals nothing. It returns visit's error, unless that is errStop.
 func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
+	err := ix.eachCandidate(ctx, tx, values, access, func(row found) error {
+		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
+			return err
+		}
+		return visit(row.key, row.value)
+	})
+	if err == errStop {
+		return nil
+	}
+	return err
+}
+
+// eachCandidate visits the rows whose keys do not rule out such a match.
+func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(found) error) error {
 	f := make(keyFilter, len(values))
 	for i, v := range values {
 		var err error
@@ -179,16 +193,7 @@ func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access t
 	spans := ix.appendSpans(nil, f, ix.prefix, nil, 1, 1)
 	spans[0].filters = []keyFilter{f}
 	w := indexWalk{accessPath: &accessPath{index: ix, needsRows: !ix.isPrimary()}, ctx: ctx, tx: tx, view: tx.Freeze(), access: access, window: 1}
-	err := w.run(spans, func(row found) error {
-		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
-			return err
-		}
-		return visit(row.key, row.value)
-	})
-	if err == errStop {
-		return nil
-	}
-	return err
+	return w.run(spans, visit)
 }
 
 // hasValues checks a row that a search for the values has led to.
@@ -211,4 +216,13 @@ func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, value
 		}
 	}
 	return true, nil
+}
+
+// lastKey returns the last key in a span, or nil.
+func lastKey(ctx *sql.Context, tx *txn.Txn, span kv.Span) (last []byte, err error) {
+	err = each(tx.Scan(ctx, span, kv.Descending, txn.Access{}), func(key []byte, _ kv.Value) error {
+		last = key
+		return errStop
+	})
+	return last, err
 }
