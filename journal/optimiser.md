@@ -37,7 +37,7 @@ in the only index that applies, has no check. So `user_id = ?` stays on its inde
 | 275 statements written before the first run: within three times MariaDB's rows examined (plus 10) | 270 at once |
 | 116 odder ones, written afterwards to find holes | 104 at once |
 | both, now | 385 of 391; one grows with the table where MariaDB's plan does not |
-| TPC-H's 22, on 300,000 line items | the same answers; geometric mean 1.61, 1.51 and now 1.28 times MariaDB's time; the worst is Q17, at 4.3 |
+| TPC-H's 22, on 300,000 line items | the same answers; geometric mean at first 1.61 times MariaDB's time, and now 1.28 and 1.46 in two runs; the worst of the first was Q17, at 4.3 |
 | 300 scattered cold rows, on a store of 50-200 ms, with planning | 0.7-0.9 s by primary key, 1.2 s through another index |
 
 ## Wrong guesses
