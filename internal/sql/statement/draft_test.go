@@ -18,7 +18,7 @@ func TestWhatTheParserLacks(t *testing.T) {
 		"delete from t where a between 1 and 2 = f(c in (1))":  "delete from t where (a between 1 and 2) = f(c in (1))",
 		"update t set a = b = c = d, e = 1":                    "update t set a = (b = c) = d, e = 1",
 		"delete from t where row(a, b) = row(1, 2)":            "delete from t where (a, b) = (1, 2)",
-		"delete quick from t as x where x.a":                   "delete x from t as x where x.a",
+		"delete quick from t as x where x.a":                   "delete from t as x where x.a",
 		"((select a from t)) order by a limit 1":               "select a from t order by a asc limit 1",
 		"(select a from t limit 5) order by a":                 "select * from (select a from t limit 5) as `varve:query` order by a asc",
 		"select a from t force key for join (i) use index (j)": "select a from t force index (i)",

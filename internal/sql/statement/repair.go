@@ -2,6 +2,7 @@ package statement
 
 import (
 	"slices"
+	"strings"
 )
 
 // repairs each take the token at which the parser failed. If they know why, they change the
@@ -10,7 +11,10 @@ import (
 var repairs = []func(d *draft, at int) bool{
 	(*draft).repairDefault,
 	(*draft).repairChainedComparison,
+	(*draft).repairComparedList,
 	(*draft).repairParenthesizedQuery,
+	(*draft).repairJoin,
+	(*draft).repairFrame,
 	(*draft).repairIndexHint,
 	(*draft).repairFunction,
 	(*draft).repairNoise,
@@ -24,7 +28,7 @@ func (d *draft) repair(at int) bool {
 
 // repairChainedComparison writes a = b = c as (a = b) = c, and so a IS NULL = b and the like.
 func (d *draft) repairChainedComparison(at int) bool {
-	if !d.at(at).Is(comparisons...) || at == 0 {
+	if !d.at(at).Is(comparisons...) && !d.at(at).Is("is") || at == 0 {
 		return false
 	}
 	first := d.startOfComparison(at)
@@ -43,6 +47,64 @@ func (d *draft) repairChainedComparison(at int) bool {
 	d.shown[first].before = d.shown[first].before + "("
 	d.shown[at].before = ") "
 	return true
+}
+
+// repairComparedList writes a = b IN (c) as a = (b IN (c)).
+func (d *draft) repairComparedList(at int) bool {
+	in := at
+	if d.at(in).Is("not") {
+		in++
+	}
+	last, start := d.closing(in+1), d.startOfComparison(at)
+	if !d.at(in).Is("in") || last < 0 || d.shown[last].after != "" {
+		return false
+	}
+	for i := at - 1; i > start; i-- {
+		if d.tokens[i].Is(")") {
+			i = int(d.tokens[i].partner)
+		} else if d.tokens[i].Is(comparisons...) {
+			d.wrap(i+1, last, "(", ")")
+			return true
+		}
+	}
+	return false
+}
+
+// repairJoin writes a JOIN b JOIN c ON x ON y as a JOIN (b JOIN c ON x) ON y. It also makes a
+// plain join of a STRAIGHT_JOIN with USING, since no answer depends on the order of the tables.
+func (d *draft) repairJoin(at int) bool {
+	if !d.at(at).Is("on", "using") {
+		return false
+	}
+	conditions := 0 // that have been passed, and whose joins have not
+	for i := at - 1; i >= 0 && !d.tokens[i].Is("(", "from", "update"); i-- {
+		switch t := d.tokens[i]; {
+		case t.Is(")"):
+			i = int(t.partner)
+		case t.Is("on", "using"):
+			conditions++
+		case !t.Is("join", "straight_join"), d.at(i - 1).Is("natural"), d.at(i - 2).Is("natural"), d.at(i-3).Is("natural") && d.at(i-1).Is("outer"), d.at(i - 1).Is("for"):
+		case conditions > 0:
+			conditions--
+		case t.Is("straight_join") && d.replace(i, i, "join"):
+			return true
+		case i+1 == at || strings.HasPrefix(d.shown[i+1].before, "("):
+			return false
+		default:
+			d.wrap(i+1, at-1, "(", ")")
+			return true
+		}
+	}
+	return false
+}
+
+// repairFrame makes an interval of a frame's distance that is not a whole number, such as 0.5 PRECEDING.
+func (d *draft) repairFrame(at int) bool {
+	t := d.at(at)
+	if t.Kind != Number || !d.at(at+1).Is("preceding", "following") {
+		return false
+	}
+	return d.replace(at, at, "interval "+quote(numberStandIn+t.Text)+" day")
 }
 
 // startOfComparison returns the first token of the left side of the comparison operator at i.
@@ -88,7 +150,7 @@ func (d *draft) repairParenthesizedQuery(at int) bool {
 		hasOwn = hasOwn || d.tokens[i].Is("order", "limit", "with") || !hasTail && d.tokens[i].Is("union", "intersect", "except")
 	}
 	if hasOwn && (hasTail || d.at(at).Is("union", "intersect", "except")) {
-		d.wrap(first, last, "select * from ", " "+backquote("varve:query"))
+		d.wrap(first, last, "select * from ", " "+backquote(queryStandIn))
 		return true
 	}
 	d.replace(first, first, "")
@@ -156,7 +218,12 @@ func (d *draft) repairDefault(at int) bool {
 // repairNoise drops words that add nothing.
 func (d *draft) repairNoise(at int) bool {
 	switch t := d.at(at); {
-	case t.Is("row") && d.at(at+1).Is("("), t.Is("inner") && d.at(at-1).Is("natural"):
+	case t.Is("row") && d.at(at+1).Is("("), t.Is("inner") && d.at(at-1).Is("natural"),
+		t.Is("all") && d.at(at-1).Is("(") && d.at(at-2).Kind == Word:
+		return d.replace(at, at, "")
+	case t.Is("*") && d.at(at-1).Is(".") && d.tokens[0].Is("delete"):
+		return d.replace(at-1, at, "")
+	case t.Is("int") && d.at(at-1).Is("signed", "unsigned"):
 		return d.replace(at, at, "")
 	case t.Is("(") && d.at(at-1).Is("row"):
 		return d.replace(at-1, at-1, "")
@@ -166,7 +233,7 @@ func (d *draft) repairNoise(at int) bool {
 	return false
 }
 
-// repairDeleteAlias writes DELETE FROM t AS x in the form for several tables.
+// repairDeleteAlias passes the alias of DELETE FROM t AS x off as the name of a partition.
 func (d *draft) repairDeleteAlias(at int) bool {
 	from, alias := at-2, at
 	if d.at(from).Is(".") {
@@ -178,14 +245,14 @@ func (d *draft) repairDeleteAlias(at int) bool {
 	if !d.at(from).Is("from") || !d.at(from-1).Is("delete", "quick", "low_priority", "ignore") || d.at(alias).Kind > Name {
 		return false
 	}
-	return d.replace(from, from, d.at(alias).Text+" from")
+	return d.replace(at, alias, "partition ("+backquote(aliasStandIn)+", "+d.at(alias).Text+")")
 }
 
 // overReserved are words that MySQL allows as names and the parser does not, in
 // some places or all. Its names for privileges are too, but nobody wants those.
 // PRIMARY is reserved in MySQL too, except in USE INDEX (PRIMARY).
 var overReserved = []string{
-	"copy", "encrypted", "escape", "exclusive", "format", "inplace", "next", "now", "off", "plan", "primary",
+	"bit_and", "bit_or", "bit_xor", "copy", "encrypted", "escape", "exclusive", "format", "inplace", "next", "now", "off", "plan", "primary",
 	"returning", "shared", "std", "stddev", "substr", "substring", "system_time", "transactional", "variance", "vector", "yes",
 }
 

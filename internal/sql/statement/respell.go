@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -19,6 +20,9 @@ const (
 	literalStandIn = "varve:literal"
 	defaultStandIn = "varve:default"
 	shareStandIn   = "varve:share"
+	queryStandIn   = "varve:query"
+	numberStandIn  = "varve:number"
+	aliasStandIn   = "varve:alias"
 )
 
 var comparisons = []string{"=", "<>", "!=", "<", "<=", ">", ">=", "<=>"}
@@ -40,6 +44,8 @@ func (d *draft) respell() (err error) {
 	assignments := 0
 	for i := 0; i < len(d.tokens) && err == nil; i++ {
 		switch t := d.tokens[i]; {
+		case t.Kind <= Name && !isQuote(t.Text[0]) && strings.ContainsFunc(t.Text, func(c rune) bool { return c > unicode.MaxASCII }):
+			d.replace(i, i, backquote(t.Text))
 		case t.Kind == Word:
 			err = d.respellWord(i)
 		case t.Kind == String && (strings.Contains(t.Text, `\%`) || strings.Contains(t.Text, `\_`)):
@@ -53,6 +59,8 @@ func (d *draft) respell() (err error) {
 				return errTooDeep
 			}
 			d.respellAssignment(i)
+		case t.Is("{", "}"):
+			d.respellEscape(i)
 		case t.Kind == Unclosed && !d.afterRoutine(i):
 			err = d.syntaxError(i, "syntax error")
 		}
@@ -83,6 +91,10 @@ func (d *draft) respellWord(i int) error {
 		d.wrap(i, closing, "(", ")") // which lets it be an operand
 	case t.Is("any", "some", "all") && closing > 0 && before.Is(comparisons...) && d.startsQuery(i+1):
 		d.replace(i, i, "")
+		for extra := 1; d.closing(i+1+extra) == closing-extra; extra++ {
+			d.replace(i+1+extra, i+1+extra, "")
+			d.replace(closing-extra, closing-extra, "")
+		}
 		if t.Is("all") {
 			d.wrap(i+1, closing, backquote(allStandIn)+"(", ")")
 		} else {
@@ -105,6 +117,10 @@ func (d *draft) respellWord(i int) error {
 		d.replace(i, i, backquote(t.Text))
 	case t.Is("ignore") && before.Is("delete", "low_priority", "quick") && slices.ContainsFunc(d.tokens[max(0, i-3):i], isDelete):
 		d.replace(i, i, ignoreComment)
+	case t.Is("interval") && d.hasComma(i+1):
+		d.replace(i, i, backquote(t.Text)) // the function of that name
+	case t.Is("table", "values") && d.mayStartQuery(i):
+		d.respellShortQuery(i)
 	case t.Is("distinctrow"):
 		d.replace(i, i, "distinct")
 	case t.Is("high_priority", "sql_big_result", "sql_small_result", "sql_buffer_result"),
@@ -124,6 +140,51 @@ func (d *draft) startsQuery(i int) bool {
 		i++
 	}
 	return d.at(i).Is("select", "with", "table", "values")
+}
+
+// hasComma reports whether a parenthesis opens a list of more than one.
+func (d *draft) hasComma(open int) bool {
+	for i := open + 1; i < d.closing(open); i = max(i, d.closing(i)) + 1 {
+		if d.tokens[i].Is(",") {
+			return true
+		}
+	}
+	return false
+}
+
+// mayStartQuery reports whether what comes before a token can be followed by a query.
+func (d *draft) mayStartQuery(i int) bool {
+	if d.at(i-1).Is("all", "distinct") {
+		i--
+	}
+	return i == 0 || d.at(i-1).Is("(", "union", "intersect", "except") || d.at(i).Is("table") && d.tokens[0].Is("insert", "replace")
+}
+
+// respellShortQuery writes TABLE t, and VALUES ROW(...), ... as a SELECT.
+func (d *draft) respellShortQuery(i int) {
+	if d.at(i).Is("table") {
+		d.replace(i, i, "select * from")
+		return
+	}
+	last := i
+	for row := i + 1; d.at(row).Is("row") && d.closing(row+1) > 0 && (row == i+1 || d.at(row-1).Is(",")); row = last + 2 {
+		last = d.closing(row + 1)
+	}
+	if last > i {
+		d.wrap(i, last, "select * from (", ") "+backquote(queryStandIn))
+	}
+}
+
+// respellEscape takes a brace of ODBC's {oj a LEFT JOIN b ON c}, {fn f(x)} or {d '2027-01-04'} for a parenthesis.
+func (d *draft) respellEscape(i int) {
+	if d.at(i).Is("}") {
+		d.replace(i, i, ")")
+	} else if d.at(i+1).Kind == Word {
+		d.replace(i, i+1, "(")
+		if kind := map[string]string{"d": "date", "t": "time", "ts": "timestamp"}[strings.ToLower(d.at(i+1).Text)]; kind != "" && d.at(i+2).Kind == String {
+			d.wrap(i+2, i+2, backquote(literalStandIn)+"("+quote(kind)+", ", ")")
+		}
+	}
 }
 
 func (d *draft) startsAssignment(i int) bool {

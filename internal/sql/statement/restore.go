@@ -72,6 +72,8 @@ func (r *restorer) visit(node any) (extraDepth int) {
 		r.nameItems(node)
 	case *sqlparser.Lock:
 		r.restoreLock(node)
+	case *sqlparser.FrameBound:
+		restoreDistance(node)
 	case *sqlparser.BeginEndBlock:
 		return maxTreeDepth / 100 // the parser copies what is inside each
 	case *sqlparser.DDL:
@@ -83,6 +85,10 @@ func (r *restorer) visit(node any) (extraDepth int) {
 	case *sqlparser.Insert:
 		partitions = len(node.Partitions)
 	case *sqlparser.Delete:
+		if len(node.Partitions) == 2 && node.Partitions[0].String() == aliasStandIn && node.Targets == nil {
+			node.TableExprs[0].(*sqlparser.AliasedTableExpr).As = sqlparser.NewTableIdent(node.Partitions[1].String())
+			node.Partitions = nil
+		}
 		partitions = len(node.Partitions)
 	case *sqlparser.Load:
 		partitions = len(node.Partition)
@@ -139,6 +145,14 @@ func typedLiteral(kind string, text *sqlparser.SQLVal) TypedLiteral {
 		to.Length = sqlparser.NewIntVal(fmt.Append(nil, min(span(fraction, isDigit), 6)))
 	}
 	return TypedLiteral{&sqlparser.ConvertExpr{Name: "cast", Expr: text, Type: to}}
+}
+
+func restoreDistance(bound *sqlparser.FrameBound) {
+	if interval, ok := bound.Expr.(*sqlparser.IntervalExpr); ok {
+		if text, ok := interval.Expr.(*sqlparser.SQLVal); ok && strings.HasPrefix(string(text.Val), numberStandIn) {
+			bound.Expr = sqlparser.NewFloatVal(text.Val[len(numberStandIn):])
+		}
+	}
 }
 
 // restoreLock gives FOR SHARE a Type that begins with ForShare.
