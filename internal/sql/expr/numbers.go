@@ -176,7 +176,7 @@ func format(a *Arguments) any {
 		if marks == nil {
 			return a.Fail(sqlerr.Unsupported.New("FORMAT does not support the locale %.20s", locale))
 		}
-		separator, point = marks[1], marks[2]
+		separator, point = strings.ReplaceAll(marks[1], "\u00a0", " "), marks[2]
 	}
 	whole, fraction, _ := strings.Cut(text, ".")
 	for i := len(whole) - 3; i > strings.Count(text, "-"); i -= 3 {

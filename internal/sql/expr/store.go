@@ -134,6 +134,8 @@ func (x value) storedNumber(what string) (value, *Misfit) {
 func (x value) storedWhole() (n integer, fits bool, misfit *Misfit) {
 	if n, ok := toInteger(x.v); ok {
 		return n, true, nil
+	} else if raw, _ := asString(x.v); isHexadecimal(x.t) && len(strings.TrimLeft(raw, "\x00")) > 8 {
+		return integer{abs: math.MaxUint64}, false, nil
 	}
 	x, misfit = x.storedNumber("integer")
 	if _, isText := x.v.(string); isText {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -53,9 +54,20 @@ func (x value) numberWithin(text string, width int) string {
 		full := d.Text('f')
 		return full[:min(len(full), max(width, len(text)))]
 	} else if point := strings.Index(text, "."); kindOf(x.t) == kindFloat && len(text) > width && point >= 0 && !strings.Contains(text, "e") {
-		return floatText(roundFloat(x.float(nil), max(width-point-1, 0), math.RoundToEven), 64)
+		return shortenFloat(x.float(nil), max(width-point-1, 0), width)
 	}
 	return text
+}
+
+// shortenFloat rounds to so many places, unless an exponent leaves room for more digits in the same width.
+func shortenFloat(f float64, places, width int) string {
+	zeros := int(-math.Floor(math.Log10(math.Abs(f)))) - 1 // after the point
+	for digits := width; zeros > 2 && digits > max(places-zeros, 0); digits-- {
+		if text := strings.Replace(strconv.FormatFloat(f, 'e', digits-1, 64), "e-0", "e-", 1); len(text) <= width {
+			return text
+		}
+	}
+	return floatText(roundFloat(f, places, math.RoundToEven), 64)
 }
 
 // wholeCharacters cuts text to at most so many bytes, without splitting a character.
