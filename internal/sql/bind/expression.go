@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -81,10 +83,30 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		return b.defaultOf(s, &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)})
 	case statement.DefaultOf:
 		return b.defaultOf(s, ast.ColName)
-	case *sqlparser.ValuesFuncExpr, statement.Quantified, statement.Rollup:
+	case *sqlparser.IsExpr:
+		return b.isNullOrZeroDate(s, ast)
+	case *sqlparser.ValuesFuncExpr: // outside ON DUPLICATE KEY UPDATE
+		b.scalar(s, ast.Name)
+		return expr.Null
+	case statement.Quantified, statement.Rollup:
 		refuse("%s is not supported here", sqlparser.String(ast))
 	}
 	return nil
+}
+
+// isNullOrZeroDate binds IS NULL in a WHERE, of a DATE or DATETIME column that is declared NOT NULL.
+// As MySQL's manual says, that finds the zero date too. For any other test it returns nil.
+func (b *binder) isNullOrZeroDate(s *scope, ast *sqlparser.IsExpr) expr.Expr {
+	name, ok := unwrap(ast.Expr).(*sqlparser.ColName)
+	if !ok || ast.Operator != sqlparser.IsNullStr || s.block.clause != inWhere || b.localVariable(s, name) != nil {
+		return nil
+	}
+	c := s.visible.find(name, inWhere)
+	if c == nil || c.table == nil || c.table.Schema().Columns[c.ordinal].Nullable || c.T.Type() != sqltypes.Date && c.T.Type() != sqltypes.Datetime {
+		return nil
+	}
+	date := b.use(s, c)
+	return expr.AnyOf(&expr.IsNull{Operand: date}, must(b.build.Compare(expr.NullSafeEqual, date, &expr.Literal{Value: types.ZeroTime, T: c.T})))
 }
 
 func nullable(c *expr.Column) *expr.Column {

@@ -134,6 +134,13 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 			}
 			call.OrderBy = append(call.OrderBy, plan.SortKey{Value: b.scalar(s, key), Descending: o.Direction == sqlparser.DescScr})
 		}
+		if distinct && len(concat.OrderBy) == 0 { // MySQL promises no order, but sorts, and applications have come to expect it
+			for _, arg := range call.Args {
+				if !expr.Contains(arg, isSubquery) && !expr.Volatile(arg) {
+					call.OrderBy = append(call.OrderBy, plan.SortKey{Value: arg})
+				}
+			}
+		}
 	}
 	b.aggregating = b.aggregating[:len(b.aggregating)-1]
 
@@ -168,22 +175,26 @@ func (b *binder) aggregateFunction(s *scope, name string, args sqlparser.SelectE
 
 // aggregateOwner returns the query that an aggregate is computed in. That is the innermost one
 // whose columns it reads, so SUM(outer.a) in a subquery sums over the outer query's rows.
+// If it reads none, or that query allows no aggregate in this place, it is the innermost that does.
 func (b *binder) aggregateOwner(s *scope, reads plan.ColumnSet) *block {
 	admits := func(q *block) bool {
 		return q.scope != nil && (q.clause == inFieldList || q.clause == inHaving || q.clause == inOrderBy || q.clause == inWindow)
 	}
+	var nearest *block // that admits it
 	for at := s; at != nil; at = at.outer {
-		if slices.ContainsFunc(reads.IDs(), func(id expr.ColumnID) bool { return b.owners[id] == at.block }) {
-			if admits(at.block) {
-				return at.block
-			}
+		q := at.block
+		isRead := slices.ContainsFunc(reads.Minus(q.groupColumns()).IDs(), func(id expr.ColumnID) bool { return b.owners[id] == q })
+		if admits(q) && (isRead || nearest == nil) {
+			nearest = q
+		}
+		if isRead {
 			break
 		}
 	}
-	if !admits(s.block) {
+	if nearest == nil {
 		fail(errMisplacedGroup.New("Invalid use of group function"))
 	}
-	return s.block
+	return nearest
 }
 
 func sameAggregate(a, b plan.AggregateCall) bool {
@@ -256,7 +267,7 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 	var computed, above []plan.Assignment
 	node := &plan.Group{Aggregates: q.aggregates}
 	for _, key := range q.keys {
-		if c, ok := key.(*expr.Column); ok && b.owners[c.ID] == q {
+		if c, ok := key.(*expr.Column); ok && b.owners[c.ID] == q && !slices.ContainsFunc(node.Keys, func(k *expr.Column) bool { return k.ID == c.ID }) {
 			node.Keys = append(node.Keys, c)
 		} else {
 			node.Keys = append(node.Keys, b.define(&computed, key.String(), expr.Shown(key)))
@@ -278,6 +289,11 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 			subquery.Value = expr.Replace(subquery.Value, useKeys)
 		}
 		return nil
+	}
+	for _, it := range q.items { // one that is a column of an outer query becomes the key's copy of that
+		if i := keyOf(it.Column); i >= 0 && node.Keys[i].ID != it.ID {
+			it.Column = node.Keys[i]
+		}
 	}
 	for _, e := range q.afterGrouping(having, order) {
 		*e = expr.Replace(*e, useKeys)

@@ -160,6 +160,8 @@ func (t translator) unary(e *sqlparser.UnaryExpr) (expr.Expr, error) {
 	case "-":
 		if number, ok := e.Expr.(*sqlparser.SQLVal); ok && number.Type == sqlparser.FloatVal {
 			return expr.Number("-" + string(number.Val))
+		} else if number, ok := unwrap(e.Expr).(*sqlparser.SQLVal); ok && number.Type == sqlparser.IntVal && number.Val[0] == '-' {
+			return expr.Number(string(number.Val[1:])) // which may be too large for a signed integer
 		}
 		return t.build.Opposite(t.operand(e.Expr)), nil
 	case "~":

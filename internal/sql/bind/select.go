@@ -65,10 +65,14 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	q.scope = s
 
 	having, order := b.selectClauses(s)
-	if q.isGrouped() && len(ast.GroupBy) == 0 && !b.ungrouped(q, having, order).Empty() {
+	oneGroup := q.isGrouped() && len(ast.GroupBy) == 0
+	if oneGroup && !b.ungrouped(q, having, nil).Empty() {
 		// The one row of an empty group has NULL for these, which was not known when they were bound.
 		visible.makeNullable()
 		having, order = b.selectClauses(s)
+	}
+	if oneGroup {
+		order = nil // so it may name any column, as it does when an ORM counts the rows of an ordered query
 	}
 	if q.isGrouped() {
 		node = b.group(q, node, &having, order)
@@ -179,6 +183,10 @@ func itemName(ast *sqlparser.AliasedExpr) string {
 		}
 	case *sqlparser.NullVal:
 		return "NULL"
+	case *sqlparser.FuncExpr:
+		if e.Name.EqualString("name_const") && len(e.Exprs) == 2 {
+			return itemName(&sqlparser.AliasedExpr{Expr: argumentsOf(e.Exprs)[0]})
+		}
 	}
 	if name == "" {
 		name = sqlparser.String(ast.Expr)
