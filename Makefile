@@ -3,7 +3,7 @@ TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|LoadFromMariaDB)$$
 
-.PHONY: build release upgrade dev bench test clients faults conformance enginetest plans race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -41,6 +41,11 @@ plans:
 # go-mysql-server's own tests, and how many pass.
 enginetest:
 	cd internal/sql/conformance && $(GO_TEST)
+
+# The relational part of MariaDB's own tests, played to MariaDB and to Varve. Needs mariadb-server and mariadb-test-data.
+MARIADB_TESTS ?= /usr/share/mysql/mysql-test
+corpus:
+	cd internal/sql/corpus && $(GO_TEST) -timeout 1h -suite $(MARIADB_TESTS) $(FLAGS)
 
 # A cluster of real processes under load, and faults drawn at random for DURATION. SEED repeats the draw.
 DURATION ?= 3m
