@@ -28,6 +28,7 @@ func TestSuite(t *testing.T) {
 	if !ok {
 		t.Skip("TestConformance runs this")
 	}
+	forgetPlansAndWording()
 	run(t, &harness{t: t})
 }
 
@@ -80,7 +81,7 @@ var outcomeLine = regexp.MustCompile(`(?m)^\s*--- (PASS|FAIL|SKIP): TestSuite(\S
 // those that go-mysql-server itself skips. A failure that no case explains, such
 // as that of a script's setup, counts as one.
 func runSuite(t *testing.T, name string) (passed int, failures []string) {
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^TestSuite$")
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^TestSuite$")
 	cmd.Env = append(os.Environ(), suiteVariable+"="+name)
 	out, _ := cmd.CombinedOutput()
 	if tail := out[max(0, len(out)-4096):]; !regexp.MustCompile(`\n(PASS|FAIL)\n`).Match(tail) {

@@ -1,18 +1,16 @@
 package conformance
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/enginetest"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/memory"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -31,10 +29,11 @@ type harness struct {
 }
 
 var (
-	_ enginetest.IndexHarness        = (*harness)(nil)
-	_ enginetest.ForeignKeyHarness   = (*harness)(nil)
-	_ enginetest.KeylessTableHarness = (*harness)(nil)
-	_ enginetest.TransactionHarness  = (*harness)(nil)
+	_ enginetest.IndexHarness            = (*harness)(nil)
+	_ enginetest.ForeignKeyHarness       = (*harness)(nil)
+	_ enginetest.KeylessTableHarness     = (*harness)(nil)
+	_ enginetest.ResultEvaluationHarness = (*harness)(nil)
+	_ enginetest.TransactionHarness      = (*harness)(nil)
 )
 
 func (*harness) SupportsNativeIndexCreation() bool { return true }
@@ -107,7 +106,11 @@ type engine struct {
 	life *lifetime
 }
 
-func (e *engine) EngineAnalyzer() *analyzer.Analyzer       { return e.Analyzer() }
+// EngineAnalyzer returns an analyzer that runs nothing. Some suites must have one to configure.
+func (e *engine) EngineAnalyzer() *analyzer.Analyzer {
+	return analyzer.NewDefault(memory.NewDBProvider(memory.NewDatabase("mydb")))
+}
+
 func (e *engine) EngineEventScheduler() sql.EventScheduler { return nil }
 
 func (e *engine) Close() error {
@@ -117,14 +120,8 @@ func (e *engine) Close() error {
 
 func (e *engine) PrepareQuery(*sql.Context, string) (sql.Node, error) { return nil, nil }
 
-// AnalyzeQuery plans behind the session's back, then has it end the transaction that this began.
-func (e *engine) AnalyzeQuery(ctx *sql.Context, query string) (sql.Node, error) {
-	defer ctx.Session.(*session.Session).Query("select 1")
-	node, _, _, flags, err := planbuilder.New(ctx, e.Analyzer().Catalog, nil).Parse(query, nil, false)
-	if err != nil {
-		return nil, err
-	}
-	return e.Analyzer().Analyze(ctx, node, nil, flags)
+func (e *engine) AnalyzeQuery(*sql.Context, string) (sql.Node, error) {
+	return nil, errors.New("a plan of Varve's is not a node of the library")
 }
 
 func (e *engine) Query(ctx *sql.Context, query string) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
@@ -132,50 +129,30 @@ func (e *engine) Query(ctx *sql.Context, query string) (sql.Schema, sql.RowIter,
 }
 
 func (e *engine) QueryWithBindings(ctx *sql.Context, query string, _ sqlparser.Statement, bindings map[string]sqlparser.Expr, _ *sql.QueryFlags) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	s := ctx.Session.(*session.Session)
-	parse := statement.ParseOne
-	if len(bindings) > 0 {
-		parse = statement.Prepare
-	}
-	st, err := parse(query, s.ParserOptions())
+	result, err := execute(ctx.Session.(*session.Session), query, bindings)
 	if err != nil {
 		return nil, nil, nil, err
+	} else if len(result.Wire.Fields) == 0 {
+		return types.OkResultSchema, sql.RowsToRowIter(sql.Row{result.OK}), nil, nil
+	}
+	return result.Schema, sql.RowsToRowIter(result.Rows...), nil, nil
+}
+
+func execute(s *session.Session, query string, bindings map[string]sqlparser.Expr) (*session.Result, error) {
+	if len(bindings) == 0 {
+		return s.Query(query)
+	}
+	st, err := statement.Prepare(query, s.ParserOptions())
+	if err != nil {
+		return nil, err
 	}
 	args := make([]sqltypes.Value, len(bindings))
 	for i := range args {
 		if args[i], err = argument(bindings[fmt.Sprint("v", i+1)]); err != nil {
-			return nil, nil, nil, err
+			return nil, err
 		}
 	}
-	result, err := s.Execute(st, args, nil)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	totalsAsDoubles(query, result)
-	return result.Schema, sql.RowsToRowIter(result.Rows...), nil, nil
-}
-
-var (
-	mentionsSum = regexp.MustCompile(`(?i)\bsum ?\(`)
-	mentionsAvg = regexp.MustCompile(`(?i)\bavg ?\(`)
-)
-
-// totalsAsDoubles gives a SUM or an AVG of integers as the suites expect it. Varve's,
-// like MySQL's, is a DECIMAL; the suites still check its value.
-func totalsAsDoubles(query string, result *session.Result) {
-	isTotal := func(t sql.Type, scale uint8, mention *regexp.Regexp) bool {
-		return t.Equals(types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)) && mention.MatchString(query)
-	}
-	for i, column := range result.Schema {
-		if isTotal(column.Type, 0, mentionsSum) || isTotal(column.Type, 4, mentionsAvg) {
-			result.Schema = slices.Clone(result.Schema)
-			result.Schema[i] = new(*column)
-			result.Schema[i].Type = types.Float64
-			for _, row := range result.Rows {
-				row[i], _, _ = types.Float64.Convert(context.Background(), row[i])
-			}
-		}
-	}
+	return s.Execute(st, args, nil)
 }
 
 func argument(e sqlparser.Expr) (sqltypes.Value, error) {

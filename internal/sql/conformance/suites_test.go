@@ -1,10 +1,25 @@
 package conformance
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/enginetest"
+	"github.com/dolthub/go-mysql-server/enginetest/queries"
 )
+
+// forgetPlansAndWording takes out of some scripts the plan that the library would make, and its words for a
+// warning. Their answers are still checked, and so are the number and the codes of their warnings.
+func forgetPlansAndWording() {
+	for _, script := range slices.Concat(queries.ScriptTests, queries.GeneratedColumnTests, queries.IndexedExpressionsScriptTests,
+		queries.CharsetCollationEngineTests, queries.IndexPrefixQueries, queries.ForeignKeyTests) {
+		for i := range script.Assertions {
+			a := &script.Assertions[i]
+			a.ExpectedIndexes, a.JoinTypes, a.ExpectedPlan, a.CheckIndexedAccess = nil, nil, "", false
+			a.ExpectedWarningMessageSubstring = ""
+		}
+	}
+}
 
 // suites leaves out those that compare plans with the in-memory engine's, those
 // for its sessions, accounts and transactions, which Varve replaces and tests
