@@ -82,7 +82,7 @@ func (a *Arguments) document(i int) any {
 	return doc
 }
 
-func (a *Arguments) member(i int) any { return a.at(i).member(isCondition(a.call.args[i])) }
+func (a *Arguments) member(i int) any { return a.at(i).member(IsCondition(a.call.args[i])) }
 
 // made returns a document that a function has made, unless it is too large or too deep.
 func (a *Arguments) made(doc any) any {

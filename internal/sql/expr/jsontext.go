@@ -87,11 +87,11 @@ func isFinite(doc any) bool {
 }
 
 // member returns a value as a part of a document. A string is not parsed.
-func (x value) member(isCondition bool) any {
+func (x value) member(IsCondition bool) any {
 	switch k := kindOf(x.t); {
 	case x.v == nil:
 		return nil
-	case isCondition:
+	case IsCondition:
 		return isTrue(x.v)
 	case k == kindFloat:
 		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1e15 {

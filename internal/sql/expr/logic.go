@@ -28,8 +28,8 @@ func isTrue(v any) bool {
 	return n.abs != 0
 }
 
-// isCondition reports whether e is a truth value by the way in which it is written.
-func isCondition(e Expr) bool {
+// IsCondition reports whether e is a truth value by the way in which it is written.
+func IsCondition(e Expr) bool {
 	switch e := e.(type) {
 	case *Comparison, *InList, *Between, *Like, *IsNull, *And, *Or, *Not:
 		return true
@@ -38,9 +38,9 @@ func isCondition(e Expr) bool {
 	case *call:
 		return e.f.Traits&truthValued != 0
 	case *once:
-		return isCondition(e.operand)
+		return IsCondition(e.operand)
 	case *shared:
-		return isCondition(e.body)
+		return IsCondition(e.body)
 	case interface{ Result() Expr }:
 		return e.Result() == nil // EXISTS, or a comparison with a subquery
 	}
@@ -50,7 +50,7 @@ func isCondition(e Expr) bool {
 // Condition returns e as a condition.
 func Condition(e Expr) (Expr, error) {
 	k := kindOf(e.Type())
-	if isCondition(e) || k == kindNull {
+	if IsCondition(e) || k == kindNull {
 		return e, nil
 	} else if !k.isNumber() {
 		e = numeric(e)

@@ -208,8 +208,10 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		return errSpatial
 	}
 	switch ast := req.statement.AST.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *statement.Show:
 		return s.runQuery(ctx, req, out)
+	case *statement.Maintain:
+		return s.maintain(ctx, req, ast, out)
 	case *sqlparser.DDL:
 		if ast.Action == sqlparser.TruncateStr {
 			return s.runQuery(ctx, req, out)

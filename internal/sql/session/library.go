@@ -20,12 +20,8 @@ import (
 // describe a schema, and those on accounts.
 func (s *Session) runByLibrary(ctx *sql.Context, req *request, out *output) (err error) {
 	st := req.statement
-	switch st.AST.(type) {
-	case *sqlparser.Show, *sqlparser.Analyze:
-	default:
-		if s.run.confinedTo != "" {
-			return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
-		}
+	if s.run.confinedTo != "" {
+		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
 	}
 	if req.describe {
 		node, _, err := planbuilder.New(ctx, s.engine.analyzer.Catalog, nil).BindOnly(st.AST, st.Text, nil)

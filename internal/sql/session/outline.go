@@ -11,23 +11,34 @@ import (
 )
 
 // Outline returns a database's schema from its owner, which opens it if need be.
-func (e *Engine) Outline(ctx context.Context, entry system.Database) (outline *storage.Outline, err error) {
+func (e *Engine) Outline(ctx context.Context, entry system.Database) (*storage.Outline, error) {
+	d, err := e.reach(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	return d.Outline(ctx)
+}
+
+// reach returns a database or, if it is on another node, a stand-in. Any goroutine may call it.
+func (e *Engine) reach(ctx context.Context, entry system.Database) (d *storage.Database, err error) {
 	peers := e.cluster.Peers
 	if peers == nil {
-		return e.outlineHere(ctx, entry)
+		return e.catalog.OpenEntry(ctx, entry)
 	}
-	err = peers.Chase(ctx, peers.Self(), func(at peer.ID) (err error) {
+	err = peers.Chase(ctx, peers.Self(), func(at peer.ID) error {
 		if at == peers.Self() {
-			outline, err = e.outlineHere(ctx, entry)
-		} else {
-			outline, err = fetchOutline.Call(ctx, peers, at, entry)
+			d, err = e.catalog.OpenEntry(ctx, entry)
+			return err
 		}
+		outline, err := fetchOutline.Call(ctx, peers, at, entry)
 		if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced) {
 			return peer.ErrNotSent // it only reads, so it may be sent again
+		} else if err == nil {
+			d = storage.NewStandIn(entry.Name, outline, &base.Elsewhere{DB: entry.ID, Node: string(at)})
 		}
 		return err
 	})
-	return outline, err
+	return d, err
 }
 
 func (e *Engine) outlineHere(ctx context.Context, entry system.Database) (*storage.Outline, error) {

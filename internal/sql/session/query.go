@@ -48,6 +48,7 @@ type source struct {
 	values []any // of its placeholders
 	types  []sql.Type
 	rows   *statement.Rows     // of an abridged INSERT
+	show   *statement.Show     // if ast is its query
 	locals procedure.Variables // nil outside a routine
 	more   func(*bind.Options) // may be nil
 }
@@ -58,6 +59,9 @@ func (s *Session) sourceOf(ctx *sql.Context, req *request, ast sqlparser.Stateme
 	src = source{ast: ast, rows: st.Rows, locals: req.locals, key: s.planKey(), reusable: ast == st.AST && (st.Reusable() || req.locals != nil)}
 	if src.key.text, src.key.describe = st.Text, req.describe; st.Text == "" {
 		src.key.node = ast
+	}
+	if show, ok := ast.(*statement.Show); ok {
+		src.ast, src.show, src.reusable = show.Query, show, false
 	}
 	src.values, src.types, err = s.arguments(ctx, req)
 	return src, err
@@ -192,7 +196,7 @@ func (s *Session) bind(ctx *sql.Context, src source) (*query, *expr.Env, error) 
 func (s *Session) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env, err error) {
 	s.engine.planned.Add(1)
 	q, env := &query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
-	names := &resolver{session: s, query: q, presentOnly: src.key.describe && len(src.values) > 0}
+	names := &resolver{session: s, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows}
 	for i, v := range src.values {
 		options.Params = append(options.Params, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
@@ -267,7 +271,7 @@ func (s *Session) runQuery(ctx *sql.Context, req *request, out *output) error {
 	if req.describe {
 		return nil
 	}
-	s.countStatement(ctx, src.ast)
+	s.countStatement(ctx, req.statement.AST)
 	if s.settings.safeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}

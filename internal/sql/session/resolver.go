@@ -8,6 +8,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/system"
 )
@@ -16,7 +19,8 @@ import (
 type resolver struct {
 	session     *Session
 	query       *query
-	presentOnly bool // the time after AS OF may be a placeholder, which has no value yet
+	show        *statement.Show // if the statement is its query
+	presentOnly bool            // the time after AS OF may be a placeholder, which has no value yet
 	unshared    bool
 }
 
@@ -28,8 +32,7 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 	}
 	if !storedDatabase(name.Database) {
 		c.query.readsCatalog = true
-		table, err := s.systemTable(ctx, name)
-		return bind.Relation{Table: table}, err
+		return c.systemTable(ctx, name)
 	}
 	d, err := s.open(ctx, name.Database)
 	if err != nil {
@@ -52,6 +55,22 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 		c.query.homes = append(c.query.homes, d)
 	}
 	return bind.Relation{Table: table}, err
+}
+
+// systemTable returns a table of information_schema or mysql, or the one that a SHOW reads.
+func (c *resolver) systemTable(ctx *sql.Context, name bind.Name) (found bind.Relation, err error) {
+	switch {
+	case c.show != nil && name.Table == statement.ShownTable:
+		if c.unshared = true; c.presentOnly {
+			name.AsOf = nil
+		}
+		found.Table, err = describe.Show(ctx, c.show, name.AsOf)
+	case name.AsOf != nil:
+		err = sqlerr.Unsupported.New("AS OF is not supported for %s", name.Database)
+	default:
+		found.Table, err = describe.Table(ctx, name.Database, name.Table, name.Within)
+	}
+	return found, err
 }
 
 // dependOn notes the version of a database's schema, before anything in it is looked up.

@@ -1,16 +1,14 @@
 package session
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -105,6 +103,9 @@ func (o *output) encode(env *expr.Env, row sql.Row) error {
 		}
 		if err == nil && row[i] != nil && !o.unencoded {
 			values[i], err = expr.Encode(env, row[i], column.Type)
+			if field := o.batch.Wire.Fields[i]; describe.Pads(field) {
+				values[i] = sqltypes.MakeTrusted(values[i].Type(), describe.Pad(values[i].Raw(), field))
+			}
 		}
 		if err != nil {
 			return err
@@ -177,17 +178,8 @@ func (t *tab) settle(ctx *sql.Context) {
 // describeResults returns the columns of a plan's result, or nil for a mere OK.
 func describeResults(ctx *sql.Context, results []plan.Result) (schema sql.Schema, fields []*querypb.Field) {
 	for _, result := range results {
-		column := &sql.Column{Name: result.Name, Type: result.Value.T, Nullable: result.Value.Null, Source: result.Alias}
-		original, table := "", ""
-		if result.Table != nil {
-			of := result.Table.Schema()
-			original, table, column.DatabaseSource = of.Columns[result.Ordinal].Name, of.Name, of.Database
-			column.AutoIncrement = of.Columns[result.Ordinal].AutoIncrement
-			column.PrimaryKey = len(of.Indexes) > 0 && slices.Contains(of.Indexes[0].Parts, result.Ordinal)
-		}
-		field := fieldOf(ctx, column)
-		field.OrgName, field.OrgTable = original, table
-		schema, fields = append(schema, column), append(fields, field)
+		schema = append(schema, &sql.Column{Name: result.Name, Type: result.Value.T, Nullable: result.Value.Null, Source: result.Alias})
+		fields = append(fields, describe.Field(ctx, result))
 	}
 	return schema, fields
 }
@@ -199,56 +191,7 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	}
 	fields := make([]*querypb.Field, len(schema))
 	for i, column := range schema {
-		fields[i] = fieldOf(ctx, column)
+		fields[i] = describe.PlainField(ctx, column)
 	}
 	return fields
-}
-
-func fieldOf(ctx *sql.Context, column *sql.Column) *querypb.Field {
-	field := &querypb.Field{
-		Name: column.Name, OrgName: column.Name,
-		Table: column.Source, OrgTable: column.Source,
-		Database:     column.DatabaseSource,
-		Type:         column.Type.Type(),
-		ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
-		Charset:      uint32(sql.Collation_binary),
-	}
-	// Drivers hand over as bytes any string that has no character set.
-	if text, ok := column.Type.(sql.TypeWithCollation); ok && !types.IsBinaryType(column.Type) {
-		field.Charset = resultCharset(ctx, text.Collation())
-	} else if _, ok := column.Type.(sql.SystemVariableType); ok && sqltypes.IsText(field.Type) {
-		field.Charset = resultCharset(ctx, sql.Collation_Default)
-	}
-	switch t := column.Type.(type) {
-	case sql.NumberType:
-		if t.DisplayWidth() > 0 { // drivers know a BOOLEAN by its width of 1
-			field.ColumnLength = uint32(t.DisplayWidth())
-		}
-	case sql.DecimalType:
-		field.Decimals = uint32(t.Scale())
-	case timespan.Type:
-		field.Decimals = uint32(t.Digits)
-	case sql.DatetimeType:
-		field.Decimals = uint32(t.Precision())
-	}
-	flag := func(is bool, flag querypb.MySqlFlag) {
-		if is {
-			field.Flags |= uint32(flag)
-		}
-	}
-	// Any flag stops the protocol layer from adding those that the type implies.
-	_, implied := sqltypes.TypeToMySQL(field.Type)
-	field.Flags = uint32(implied)
-	flag(!column.Nullable, querypb.MySqlFlag_NOT_NULL_FLAG)
-	flag(column.PrimaryKey, querypb.MySqlFlag_PRI_KEY_FLAG)
-	flag(column.AutoIncrement, querypb.MySqlFlag_AUTO_INCREMENT_FLAG)
-	flag(types.IsUnsigned(column.Type), querypb.MySqlFlag_UNSIGNED_FLAG)
-	return field
-}
-
-func resultCharset(ctx *sql.Context, collation sql.CollationID) uint32 {
-	if results := ctx.GetCharacterSetResults(); results != sql.CharacterSet_Unspecified {
-		return uint32(results)
-	}
-	return uint32(collation.CharacterSet())
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -211,7 +210,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	ctx := s.process.enter(req, s.GetCurrentDatabase())
 	defer func() { s.process.leave(s.GetCurrentDatabase()) }()
 
-	if show, ok := req.statement.AST.(*sqlparser.Show); ok && strings.EqualFold(show.Type, "warnings") {
+	if req.statement.KeepsWarnings() {
 		s.ClearWarningCount()
 	} else {
 		s.ClearWarnings()

@@ -4,6 +4,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // lazyStatus gives a new session no status variables. There are hundreds, which were
@@ -45,7 +47,7 @@ func (s *Session) countStatement(ctx *sql.Context, ast sqlparser.Statement) {
 		name = "Com_update"
 	case *sqlparser.Delete:
 		name = "Com_delete"
-	case *sqlparser.Load, *sqlparser.DDL:
+	case *sqlparser.Load, *sqlparser.DDL, *statement.Show:
 		return
 	}
 	if !s.run.replaying {

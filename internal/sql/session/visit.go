@@ -135,36 +135,27 @@ func (s *Session) look(ctx *sql.Context, name string) (d *storage.Database, err 
 	if err := s.confine(name); err != nil {
 		return nil, err
 	}
-	peers, run := s.engine.cluster.Peers, &s.run
-	if peers == nil {
-		return s.engine.catalog.Open(ctx, name)
-	}
-	if d := run.standIns[system.Fold(name)]; d != nil {
+	if d := s.run.standIns[system.Fold(name)]; d != nil {
 		return d, nil
 	}
-	s.tracker.StallBegan()
-	defer s.tracker.StallEnded()
 	entry, err := s.engine.catalog.Find(ctx, name)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		d, err = s.engine.reach(ctx, entry)
 	}
-	err = peers.Chase(ctx, peers.Self(), func(at peer.ID) error {
-		if at == peers.Self() {
-			d, err = s.engine.catalog.OpenEntry(ctx, entry)
-			return err
-		}
-		outline, err := fetchOutline.Call(ctx, peers, at, entry)
-		if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced) {
-			return peer.ErrNotSent // it only reads, so it may be sent again
-		} else if err != nil {
-			return err
-		}
-		if run.standIns == nil {
-			run.standIns = map[string]*storage.Database{}
-		}
-		d = storage.NewStandIn(entry.Name, outline, &base.Elsewhere{DB: entry.ID, Node: string(at)})
-		run.standIns[system.Fold(name)] = d
-		return nil
-	})
+	if err == nil {
+		err = s.keepStandIn(ctx, d)
+	}
 	return d, err
+}
+
+// keepStandIn has the rest of the statement see the same schema, if d is a stand-in.
+func (s *Session) keepStandIn(ctx context.Context, d *storage.Database) error {
+	if d.Elsewhere() == nil {
+		return nil
+	}
+	if s.run.standIns == nil {
+		s.run.standIns = map[string]*storage.Database{}
+	}
+	s.run.standIns[system.Fold(d.Name())] = d
+	return s.memory.Hold(ctx, d.StandInBytes())
 }

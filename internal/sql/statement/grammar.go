@@ -10,7 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// grammar parses a Definition by recursive descent. Its methods fail by panicking with a
+// grammar parses a Definition or a Show by recursive descent. Its methods fail by panicking with a
 // refusal, which parseDefinition recovers.
 type grammar struct {
 	*draft
@@ -21,9 +21,9 @@ type grammar struct {
 
 type refusal struct{ err error }
 
-// parseDefinition gives s its AST if the tokens begin a Definition.
+// parseDefinition gives s its AST if the tokens begin a Definition or a Show.
 func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
-	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename") {
+	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename", "show", "describe", "desc", "explain", "analyze", "optimize") {
 		return nil
 	}
 	defer func() {
@@ -36,8 +36,12 @@ func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
 		}
 	}()
 	g := &grammar{draft: &draft{text: text, tokens: tokens}, statement: s}
-	ast := g.definition()
-	if ast == nil {
+	var ast sqlparser.Statement
+	if g.isShow() {
+		ast = g.show()
+	} else if tokens[0].Is("analyze", "optimize") {
+		ast = g.maintain()
+	} else if ast = g.definition(); ast == nil {
 		return nil
 	}
 	if g.next < len(tokens) {
@@ -221,13 +225,12 @@ func (g *grammar) integer() int {
 	return int(n)
 }
 
-// parseUpTo has the library's parser read the tokens before end, after a prefix.
-func (g *grammar) parseUpTo(end int, prefix string) sqlparser.Statement {
+// textUpTo takes the tokens before end, and returns them without comments.
+func (g *grammar) textUpTo(end int) string {
 	if end <= g.next || end > len(g.tokens) {
 		g.fail()
 	}
 	var text strings.Builder
-	text.WriteString(prefix)
 	for i := g.next; i < end; i++ {
 		gap := g.text[g.at(i-1).End():g.tokens[i].Start]
 		if strings.TrimSpace(gap) != "" { // it may have half of a version comment
@@ -235,11 +238,16 @@ func (g *grammar) parseUpTo(end int, prefix string) sqlparser.Statement {
 		}
 		text.WriteString(gap + g.tokens[i].Text)
 	}
-	inner, err := parseOne(text.String(), g.statement.origin)
+	g.next = end
+	return text.String()
+}
+
+// parseUpTo has the library's parser read the tokens before end, after a prefix.
+func (g *grammar) parseUpTo(end int, prefix string) sqlparser.Statement {
+	inner, err := parseOne(prefix+g.textUpTo(end), g.statement.origin)
 	if err != nil {
 		panic(refusal{err})
 	}
-	g.next = end
 	g.statement.Params += inner.Params
 	g.statement.Spatial = g.statement.Spatial || inner.Spatial
 	return inner.AST

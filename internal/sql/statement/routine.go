@@ -25,7 +25,8 @@ type Header struct {
 	Definer     Extent // the whole clause
 	IfNotExists Extent
 	Name        Extent // with its database
-	body        int    // the token at which a trigger's body begins
+	parameters  Extent // of a procedure, without their parentheses
+	body        int    // the token at which the body of a trigger or a procedure begins
 }
 
 // Header reads the start of a statement that makes a view, a trigger or a procedure.
@@ -64,8 +65,58 @@ func (d *draft) header() (h Header) {
 	if g.takeOne("follows", "precedes") != "" {
 		g.next++
 	}
+	if h.Object == ProcedureObject && g.closing(g.next+1) > 0 {
+		h.parameters = Extent{g.at(g.next + 1).End(), g.at(g.closing(g.next + 1)).Start}
+		g.next = g.closing(g.next+1) + 1
+		g.skipCharacteristics()
+	}
 	h.body = g.next
 	return h
+}
+
+func (g *grammar) skipCharacteristics() {
+	for {
+		if g.take("comment") {
+			g.next++
+		} else if g.takeOne("language sql", "deterministic", "not deterministic", "contains sql", "no sql", "reads sql data",
+			"modifies sql data", "sql security definer", "sql security invoker") == "" {
+			return
+		}
+	}
+}
+
+// Parts are pieces of the text of a CREATE VIEW, TRIGGER or PROCEDURE.
+type Parts struct {
+	Parameters  string // of a procedure
+	Body        string // or a view's query
+	CheckOption string // of a view: LOCAL, CASCADED or nothing
+}
+
+// Parts takes such a statement apart, for it to be shown.
+func (s *Statement) Parts() (p Parts) {
+	d, h, end := &draft{tokens: s.Tokens}, s.Header(), len(s.Tokens)
+	for d.at(end - 1).Is(";") {
+		end--
+	}
+	if h.Object == ViewObject {
+		h.body += slices.IndexFunc(s.Tokens[h.body:], func(t Token) bool { return t.Is("as") }) + 1
+		if d.at(end-2).Is("check") && d.at(end-1).Is("option") {
+			p.CheckOption = "CASCADED"
+			for end -= 3; !d.at(end).Is("with"); end-- {
+				p.CheckOption = strings.ToUpper(d.at(end).Text)
+			}
+		}
+	}
+	p.Parameters = s.Text[h.parameters.Start:h.parameters.End]
+	p.Body = s.Text[d.at(h.body).Start:d.at(end-1).End()]
+	return p
+}
+
+// Enclosed reports whether one pair of parentheses is around all of an expression.
+func Enclosed(expression string) bool {
+	tokens, err := tokenize(&lexer{text: expression}, nil)
+	return err == nil && (&draft{tokens: tokens}).closing(0) == len(tokens)-1 && len(tokens) > 0 &&
+		tokens[0].Start == 0 && tokens[len(tokens)-1].End() == len(expression)
 }
 
 // respellRoutine hides from the parser what Header reports, and the definitions inside a routine.
@@ -129,10 +180,12 @@ func (d *draft) opensBlock(i int) bool {
 	return !(d.at(i+1).Is("exists") && !d.at(i+2).Is("(") || d.at(i+2).Is("exists") && !d.at(i+3).Is("("))
 }
 
-// respellNested parses each definition in a routine as a statement of its own, and shows a CALL in its place.
+// respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in its place.
 func (d *draft) respellNested(first, last int) error {
 	for i := first; i <= last; i++ {
-		if !d.at(i).Is("create", "alter", "drop", "rename") || d.at(i-1).Is("show", "grant", "revoke", ",") || d.at(i+1).Is("prepare") {
+		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat")) && (&grammar{draft: d, next: i}).isShow()
+		defines := d.at(i).Is("create", "alter", "drop", "rename") && !d.at(i-1).Is("grant", "revoke", ",") && !d.at(i+1).Is("prepare")
+		if !shows && !defines {
 			continue
 		}
 		end := i
@@ -146,7 +199,7 @@ func (d *draft) respellNested(first, last int) error {
 		if err != nil {
 			return err
 		}
-		if inner.Kind == Define {
+		if inner.Kind == Define || shows {
 			clear(d.shown[i : end+1])
 			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
 			d.nested = append(d.nested, inner)

@@ -25,6 +25,9 @@ type TableOutline struct{ Rows, Bytes, LastAutoIncrement uint64 }
 
 // Outline returns the current outline.
 func (d *Database) Outline(ctx context.Context) (o *Outline, err error) {
+	if d.outline != nil {
+		return d.outline, nil
+	}
 	_, err = d.m.Run(ctx, txn.Options{ReadOnly: true}, func(tx *txn.Txn) error {
 		o = &Outline{Tables: map[string]TableOutline{}}
 		return each(tx.Scan(ctx, catalog.Schema, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
@@ -66,6 +69,15 @@ func (d *Database) lastAutoIncrement(ctx context.Context, t *catalog.Table) (uin
 // else it asks the Session for a transaction as usual, which must refuse.
 func NewStandIn(name string, o *Outline, where *base.Elsewhere) *Database {
 	return &Database{name: name, outline: o, elsewhere: where}
+}
+
+// StandInBytes estimates the memory that a stand-in takes once its descriptions are decoded.
+func (d *Database) StandInBytes() (bytes int64) {
+	const perStoredByte = 4
+	for _, description := range d.outline.Descriptions {
+		bytes += perStoredByte * int64(len(description.Value))
+	}
+	return bytes
 }
 
 // Elsewhere says where the database is, if d only stands in for it.

@@ -202,6 +202,14 @@ func (c *Catalog) AllDatabases(open func(*sql.Context, string) (*storage.Databas
 	return all
 }
 
+// Names lists all databases, whoever may see them.
+func (c *Catalog) Names() (names []string) {
+	for _, entry := range c.state.Load().Databases {
+		names = append(names, entry.Name)
+	}
+	return names
+}
+
 // Create makes an empty database. Its objects exist before its name does, so a
 // crash in between leaves only one small manifest that nothing points to.
 func (c *Catalog) Create(ctx context.Context, name string) error {

@@ -1,0 +1,158 @@
+package describe
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
+)
+
+// accountTables returns the tables of the database mysql. A query needs SELECT on them like on any other.
+func accountTables(ctx *sql.Context) map[string]*listing {
+	all := map[string]*listing{}
+	for _, name := range []string{"user", "db", "tables_priv", "procs_priv", "role_edges"} {
+		table, _, _ := hostOf(ctx).Grants().GetTableInsensitive(ctx, name)
+		all[name] = libraryListing(table.Schema(ctx), func(ctx *sql.Context) (sql.RowIter, error) {
+			partitions, err := table.Partitions(ctx)
+			return sql.NewTableRowIter(ctx, table, partitions), err
+		})
+	}
+	return all
+}
+
+func (r *reader) seesAllAccounts() bool { return r.has(system.Name, "", sql.PrivilegeType_Select) }
+
+// ofAccounts makes a listing of the accounts that a reader may see: all, its own, or for stored code none.
+func ofAccounts(list string, rowsOf func(*mysql_db.User) []row) *listing {
+	return &listing{columns: columns(list), ofServer: func(r *reader) (rows []row, _ error) {
+		if r.within != "" {
+			return nil, nil
+		}
+		own, seesAll := r.account(), r.seesAllAccounts()
+		accounts := r.session.Grants().Reader()
+		defer accounts.Close()
+		accounts.VisitUsers(func(user *mysql_db.User) {
+			if seesAll || own != nil && user.User == own.User && user.Host == own.Host {
+				rows = append(rows, rowsOf(user)...)
+			}
+		})
+		slices.SortStableFunc(rows, func(a, b row) int { return strings.Compare(a[0].(string), b[0].(string)) })
+		return rows, nil
+	}}
+}
+
+// privilegeNames returns all but GRANT OPTION, and whether that is there too.
+func privilegeNames(held []sql.PrivilegeType) (names []string, grantable bool) {
+	for _, p := range held {
+		if p != sql.PrivilegeType_GrantOption {
+			names = append(names, p.String())
+		}
+	}
+	return names, len(names) < len(held)
+}
+
+// privilegeRows has a row for each privilege on an object. Every account has at least USAGE on the server.
+func privilegeRows(user *mysql_db.User, held []sql.PrivilegeType, object ...any) (rows []row) {
+	names, grantable := privilegeNames(held)
+	if names == nil && object == nil {
+		names = []string{"USAGE"}
+	}
+	for _, name := range names {
+		rows = append(rows, slices.Concat(row{user.UserHostToString("'"), theCatalog}, object, row{name, yesOrNo(grantable)}))
+	}
+	return rows
+}
+
+var userPrivileges = ofAccounts("GRANTEE TABLE_CATALOG PRIVILEGE_TYPE IS_GRANTABLE", func(user *mysql_db.User) []row {
+	return privilegeRows(user, user.PrivilegeSet.ToSlice())
+})
+
+var schemaPrivileges = ofAccounts("GRANTEE TABLE_CATALOG TABLE_SCHEMA PRIVILEGE_TYPE IS_GRANTABLE", func(user *mysql_db.User) (rows []row) {
+	for _, d := range user.PrivilegeSet.GetDatabases() {
+		rows = append(rows, privilegeRows(user, d.ToSlice(), d.Name())...)
+	}
+	return rows
+})
+
+var privilegesOnTables = ofAccounts("GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NAME PRIVILEGE_TYPE IS_GRANTABLE", func(user *mysql_db.User) (rows []row) {
+	for _, d := range user.PrivilegeSet.GetDatabases() {
+		for _, t := range d.GetTables() {
+			rows = append(rows, privilegeRows(user, t.ToSlice(), d.Name(), t.Name())...)
+		}
+	}
+	return rows
+})
+
+var userAttributes = ofAccounts("USER HOST ATTRIBUTE:text", func(user *mysql_db.User) []row {
+	return []row{{user.User, user.Host, orNull(*cmp.Or(user.Attributes, new("")))}}
+})
+
+var errNoSuchGrant = sqlerr.Code{Number: 1141, State: "42000"}
+
+// grantee returns the account that SHOW GRANTS names. With no host it is the reader's own.
+func (r *reader) grantee(name, host string) (*mysql_db.User, error) {
+	user := r.account()
+	switch {
+	case r.within != "":
+		return nil, sqlerr.Unsupported.New("SHOW GRANTS is not supported in a stored procedure")
+	case user != nil && (host == "" || name == user.User && host == user.Host):
+		return user, nil
+	case !r.seesAllAccounts():
+		return nil, r.deniedDatabase(system.Name)
+	}
+	accounts := r.session.Grants().Reader()
+	defer accounts.Close()
+	user, found := accounts.GetUser(mysql_db.UserPrimaryKey{Host: host, User: name})
+	if !found {
+		return nil, errNoSuchGrant.New("There is no such grant defined for user '%s' on host '%s'", name, host)
+	}
+	return user, nil
+}
+
+// grants returns the statements that would give an account its privileges and roles.
+func (r *reader) grants(user *mysql_db.User) (rows []row) {
+	add := func(names []string, grantable bool, on string) {
+		if names != nil || grantable || rows == nil {
+			rows = append(rows, row{words("GRANT", cmp.Or(strings.Join(names, ", "), "USAGE"), "ON", on, "TO", user.UserHostToString("`"),
+				choose(grantable, "WITH GRANT OPTION", ""))})
+		}
+	}
+	addStatic := func(held []sql.PrivilegeType, on string) {
+		names, grantable := privilegeNames(held)
+		add(names, grantable, on)
+	}
+	addStatic(user.PrivilegeSet.ToSlice(), "*.*")
+	for _, grantable := range []bool{false, true} {
+		if names := user.PrivilegeSet.ToSliceDynamic(grantable); len(names) > 0 {
+			add(names, grantable, "*.*")
+		}
+	}
+	for _, d := range user.PrivilegeSet.GetDatabases() {
+		addStatic(d.ToSlice(), quoteName(d.Name())+".*")
+		for _, t := range d.GetTables() {
+			addStatic(t.ToSlice(), quoteName(d.Name())+"."+quoteName(t.Name()))
+		}
+		for _, routine := range d.GetRoutines() {
+			addStatic(routine.ToSlice(), routine.RoutineType()+" "+quoteName(d.Name())+"."+quoteName(routine.RoutineName()))
+		}
+	}
+	accounts := r.session.Grants().Reader()
+	defer accounts.Close()
+	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToHost: user.Host, ToUser: user.User}) {
+		rows = append(rows, row{words("GRANT", edge.FromString("`"), "TO", user.UserHostToString("`"), choose(edge.WithAdminOption, "WITH ADMIN OPTION", ""))})
+	}
+	return rows
+}
+
+// knownPrivileges is SHOW PRIVILEGES.
+func knownPrivileges() (rows []row) {
+	for p := sql.PrivilegeType_Select; p <= sql.PrivilegeType_DropRole; p++ {
+		rows = append(rows, row{p.String(), choose(slices.Contains(tablePrivileges, p), "Tables", choose(slices.Contains(routinePrivileges, p), "Procedures", "Server Admin")), ""})
+	}
+	return rows
+}

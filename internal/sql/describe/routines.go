@@ -1,0 +1,199 @@
+package describe
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/bind"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// Stored text is always UTF-8, and no session's character set is stored with it.
+var (
+	clientCharset       = catalog.DefaultCollation.CharacterSet().Name()
+	connectionCollation = catalog.DefaultCollation.Name()
+)
+
+// routine is a trigger or a procedure that is being described.
+type routine struct {
+	catalog.Routine
+	in        *database
+	collation string // its database's
+
+	trigger   *sqlparser.TriggerSpec
+	table     string // the trigger's
+	procedure *sqlparser.ProcedureSpec
+	parts     statement.Parts
+}
+
+// routines returns the triggers or the procedures that the account may know of.
+func (d *database) routines(triggers bool) (all []*routine, err error) {
+	if d.stored == nil {
+		return nil, nil
+	}
+	var stored []catalog.Routine
+	if triggers {
+		var inOrder []*storage.Trigger
+		inOrder, err = d.stored.Triggers(d.ctx)
+		for _, t := range inOrder {
+			stored = append(stored, t.Routine)
+		}
+	} else {
+		stored, err = d.stored.Procedures(d.ctx)
+	}
+	collation, failure := d.collation()
+	if err != nil || failure != nil {
+		return nil, cmp.Or(err, failure)
+	}
+	for _, s := range stored {
+		st, err := d.session.ParseStored(s.Create, s.SQLMode)
+		if err != nil {
+			return nil, err
+		}
+		ddl := st.AST.(*sqlparser.DDL)
+		r := &routine{Routine: s, in: d, collation: collation.Name(), trigger: ddl.TriggerSpec, table: ddl.Table.Name.String(), procedure: ddl.ProcedureSpec, parts: st.Parts()}
+		if triggers && d.has(d.name, r.table, sql.PrivilegeType_Trigger) || !triggers && (r.showsBody() || r.allows(routinePrivileges...)) {
+			all = append(all, r)
+		}
+	}
+	return all, nil
+}
+
+func (r *routine) allows(anyOf ...sql.PrivilegeType) bool {
+	own := r.in.privileges.Database(r.in.name).Routine(r.Name, true)
+	return r.in.has(r.in.name, "", anyOf...) || slices.ContainsFunc(anyOf, func(p sql.PrivilegeType) bool { return own.Has(p) })
+}
+
+// showsBody reports whether the account may read a procedure. Release 0.1.0 recorded no
+// definer, so whoever may replace one of its procedures stands in for that.
+func (r *routine) showsBody() bool {
+	return r.in.is(r.Definer) || r.in.privileges.Has(sql.PrivilegeType_Select) || r.in.privileges.Has(sql.PrivilegeType_Super) ||
+		r.Definer == catalog.Account{} && r.allows(sql.PrivilegeType_AlterRoutine)
+}
+
+func listedDefiner(a catalog.Account) string {
+	return choose(a == catalog.Account{}, "", a.User+"@"+a.Host)
+}
+
+func definerClause(a catalog.Account) string {
+	return choose(a == catalog.Account{}, "", "DEFINER="+quoteName(a.User)+"@"+quoteName(a.Host))
+}
+
+// shownTime returns an instant in the session's time zone.
+func (r *routine) shownTime(t time.Time, unit time.Duration) any {
+	if t = t.UTC().Truncate(unit); zone.Of(r.in.ctx) != nil {
+		return zone.Of(r.in.ctx).Show(t)
+	}
+	return t
+}
+
+func (r *routine) createTrigger() string {
+	return words("CREATE", definerClause(r.Definer), "TRIGGER", quoteName(r.Name), strings.ToUpper(r.trigger.Time+" "+r.trigger.Event),
+		"ON", quoteName(r.table), "FOR EACH ROW", r.parts.Body)
+}
+
+var triggers = &listing{
+	columns: columns(`TRIGGER_CATALOG TRIGGER_SCHEMA TRIGGER_NAME EVENT_MANIPULATION EVENT_OBJECT_CATALOG EVENT_OBJECT_SCHEMA EVENT_OBJECT_TABLE
+		ACTION_ORDER:int ACTION_CONDITION ACTION_STATEMENT:text ACTION_ORIENTATION ACTION_TIMING ACTION_REFERENCE_OLD_TABLE ACTION_REFERENCE_NEW_TABLE
+		ACTION_REFERENCE_OLD_ROW ACTION_REFERENCE_NEW_ROW CREATED:time.2 SQL_MODE:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
+	ofDatabase: func(d *database) (rows []row, _ error) {
+		all, err := d.routines(true)
+		slices.SortStableFunc(all, func(a, b *routine) int { return strings.Compare(a.occasion(), b.occasion()) })
+		order := map[string]int{}
+		for _, r := range all {
+			order[r.occasion()]++
+			rows = append(rows, row{theCatalog, d.name, r.Name, strings.ToUpper(r.trigger.Event), theCatalog, d.name, r.table,
+				order[r.occasion()], nil, r.parts.Body, "ROW", strings.ToUpper(r.trigger.Time), nil, nil,
+				"OLD", "NEW", r.shownTime(r.Created, 10*time.Millisecond), r.SQLMode, listedDefiner(r.Definer), clientCharset, connectionCollation, r.collation})
+		}
+		return rows, err
+	},
+}
+
+// occasion is the same for triggers that fire one after another, and sorts as MySQL lists them.
+func (r *routine) occasion() string {
+	rank := map[string]string{"insert": "1", "update": "2", "delete": "3", "before": "1", "after": "2"}
+	return strings.ToLower(r.table) + "\x00" + rank[strings.ToLower(r.trigger.Event)] + rank[strings.ToLower(r.trigger.Time)]
+}
+
+// characteristics is what a procedure says of itself.
+type characteristics struct {
+	access, comment        string
+	deterministic, invoker bool
+}
+
+const containsSQL = "CONTAINS SQL"
+
+func (r *routine) characteristics() characteristics {
+	c := characteristics{access: containsSQL}
+	for _, said := range r.procedure.Characteristics {
+		switch said.Type {
+		case sqlparser.CharacteristicValue_Comment:
+			c.comment = said.Comment
+		case sqlparser.CharacteristicValue_Deterministic, sqlparser.CharacteristicValue_NotDeterministic:
+			c.deterministic = said.Type == sqlparser.CharacteristicValue_Deterministic
+		case sqlparser.CharacteristicValue_SqlSecurityInvoker, sqlparser.CharacteristicValue_SqlSecurityDefiner:
+			c.invoker = said.Type == sqlparser.CharacteristicValue_SqlSecurityInvoker
+		case sqlparser.CharacteristicValue_LanguageSql:
+		default:
+			c.access = strings.ToUpper(string(said.Type))
+		}
+	}
+	return c
+}
+
+func (r *routine) createProcedure() string {
+	c := r.characteristics()
+	return words("CREATE", definerClause(r.Definer), "PROCEDURE", quoteName(r.Name)+"("+r.parts.Parameters+")\n") +
+		choose(c.access != containsSQL, "    "+c.access+"\n", "") +
+		choose(c.deterministic, "    DETERMINISTIC\n", "") +
+		choose(c.invoker, "    SQL SECURITY INVOKER\n", "") +
+		choose(c.comment != "", "    COMMENT "+quoteString(c.comment)+"\n", "") + r.parts.Body
+}
+
+const typeColumns = `DATA_TYPE CHARACTER_MAXIMUM_LENGTH:int CHARACTER_OCTET_LENGTH:int NUMERIC_PRECISION:int NUMERIC_SCALE:int
+	DATETIME_PRECISION:int CHARACTER_SET_NAME COLLATION_NAME DTD_IDENTIFIER:text `
+
+var procedures = &listing{
+	columns: columns(`SPECIFIC_NAME ROUTINE_CATALOG ROUTINE_SCHEMA ROUTINE_NAME ROUTINE_TYPE ` + typeColumns + `ROUTINE_BODY ROUTINE_DEFINITION:text
+		EXTERNAL_NAME EXTERNAL_LANGUAGE PARAMETER_STYLE IS_DETERMINISTIC SQL_DATA_ACCESS SQL_PATH SECURITY_TYPE CREATED:time LAST_ALTERED:time
+		SQL_MODE:text ROUTINE_COMMENT:text DEFINER CHARACTER_SET_CLIENT COLLATION_CONNECTION DATABASE_COLLATION`),
+	ofDatabase: func(d *database) (rows []row, _ error) {
+		all, err := d.routines(false)
+		for _, r := range all {
+			c := r.characteristics()
+			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
+				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.invoker, "INVOKER", "DEFINER"),
+				r.shownTime(r.Created, time.Second), r.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
+				r.SQLMode, c.comment, listedDefiner(r.Definer), clientCharset, connectionCollation, r.collation}))
+		}
+		return rows, err
+	},
+}
+
+var parameters = &listing{
+	columns: columns(`SPECIFIC_CATALOG SPECIFIC_SCHEMA SPECIFIC_NAME ORDINAL_POSITION:int PARAMETER_MODE PARAMETER_NAME ` + typeColumns + `ROUTINE_TYPE`),
+	ofDatabase: func(d *database) (rows []row, _ error) {
+		all, err := d.routines(false)
+		for _, r := range all {
+			collation, _ := catalog.ParseCollation(r.collation)
+			for i, p := range r.procedure.Params {
+				t, err := bind.DeclaredType(p.Type, collation)
+				if err != nil {
+					return nil, err
+				}
+				rows = append(rows, slices.Concat(row{theCatalog, d.name, r.Name, i + 1, strings.ToUpper(string(p.Direction)), p.Name},
+					column{t: t}.typeValues(), row{"PROCEDURE"}))
+			}
+		}
+		return rows, err
+	},
+}
