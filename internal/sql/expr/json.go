@@ -82,7 +82,7 @@ func (a *Arguments) document(i int) any {
 	return doc
 }
 
-func (a *Arguments) member(i int) any { return a.at(i).member(isCondition(a.call.args[i])) }
+func (a *Arguments) member(i int) any { return a.at(i).member(IsCondition(a.call.args[i])) }
 
 // made returns a document that a function has made, unless it is too large or too deep.
 func (a *Arguments) made(doc any) any {
@@ -178,7 +178,7 @@ func jsonObject(a *Arguments) any {
 func extract(a *Arguments) any {
 	doc, plural := a.document(0), len(a.values) > 2
 	var found []any
-	for i := 1; i < len(a.values) && a.reserve(cellBytes*int64(len(found))); i++ {
+	for i := 1; i < len(a.values) && a.proceeds() && a.reserve(cellBytes*int64(len(found))); i++ {
 		path := a.path(i)
 		found, plural = append(found, a.find(doc, path)...), plural || path.Plural()
 	}
@@ -307,78 +307,6 @@ func jsonValid(a *Arguments) any {
 	return truthOf(kindOf(a.at(0).t) == kindJSON || isText && json.Valid(asBytes(text)))
 }
 
-func contains(a *Arguments) any {
-	target, candidate := []any{a.document(0)}, a.document(1)
-	if len(a.values) > 2 {
-		target = a.find(target[0], a.singularPath(2))
-	}
-	if len(target) == 0 {
-		return nil
-	}
-	found := document.Contains(a.Env.Ctx, target[0], candidate)
-	a.Fail(a.Env.Ctx.Err())
-	return truthOf(found)
-}
-
-func containsPath(a *Arguments) any {
-	if a.values[0] == nil || a.values[1] == nil {
-		return nil
-	}
-	doc, all := a.document(0), a.wantsAll()
-	for i := 2; i < len(a.values); i++ {
-		if a.values[i] == nil {
-			return nil
-		} else if found := len(a.find(doc, a.path(i))) > 0; found != all {
-			return truthOf(found)
-		}
-	}
-	return truthOf(all)
-}
-
-// search is JSON_SEARCH(document, 'one' or 'all', pattern, escape, path...).
-func search(a *Arguments) any {
-	const escape, firstPath = 3, 4
-	for i, v := range a.values {
-		if v == nil && i != escape {
-			return nil
-		}
-	}
-	root, all, m := &document.Place{Value: a.document(0)}, a.wantsAll(), matcher{a.call.collation, `\`}
-	if len(a.values) > escape && a.values[escape] != nil && a.Text(escape) != "" {
-		if m.escape = a.Text(escape); utf8.RuneCountInString(m.escape) > 1 {
-			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))
-		}
-	}
-	if a.Fail(a.Env.afford(placeFactor * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
-		return nil
-	}
-	var starts []*document.Place
-	for i := firstPath; i < len(a.values); i++ {
-		starts = append(starts, a.path(i).Find(root)...)
-	}
-	if len(a.values) <= firstPath {
-		starts = append(starts, root)
-	}
-	var found []any
-	var bytes int64
-	for _, place := range document.Within(starts) {
-		text, ok := place.Value.(string)
-		if ok {
-			var err error
-			ok, err = m.match(a.Env.Ctx, text, a.Text(2))
-			a.Fail(err)
-		}
-		if ok {
-			path := string(place.AppendPath(nil))
-			found, bytes = append(found, path), bytes+ValueBytes(path)
-		}
-		if ok && (!all || !a.reserve(bytes)) || a.err != nil {
-			break
-		}
-	}
-	return a.gather(found, len(found) > 1)
-}
-
 func jsonQuote(a *Arguments) any {
 	if !kindOf(a.at(0).t).isString() || !utf8.ValidString(a.Text(0)) {
 		return a.Fail(errNotAString.New("Incorrect type for argument 1 in function json_quote."))
@@ -410,7 +338,7 @@ func (a *Arguments) singularPath(i int) document.Path {
 
 func merge(a *Arguments) any {
 	doc := a.document(0)
-	for i := 1; i < len(a.values); i++ {
+	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		doc = document.Merge(doc, a.document(i))
 	}
 	return a.made(doc)
@@ -421,7 +349,7 @@ func patch(a *Arguments) any {
 	var doc any
 	known := false
 	for i, v := range a.values {
-		if v == nil {
+		if v == nil || !a.proceeds() {
 			known = false
 			continue
 		}
@@ -440,7 +368,7 @@ func patch(a *Arguments) any {
 
 func remove(a *Arguments) any {
 	doc := a.document(0)
-	for i := 1; i < len(a.values) && a.err == nil; i++ {
+	for i := 1; i < len(a.values) && a.proceeds(); i++ {
 		changed, err := document.Remove(doc, a.singularPath(i))
 		a.Fail(err)
 		doc = changed
@@ -455,7 +383,7 @@ func changing(change document.Change) func(*Arguments) any {
 			return nil
 		}
 		doc := a.document(0)
-		for i := 1; i+1 < len(a.values) && a.err == nil; i += 2 {
+		for i := 1; i+1 < len(a.values) && a.proceeds(); i += 2 {
 			if a.values[i] == nil {
 				return nil
 			}

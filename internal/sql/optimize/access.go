@@ -43,19 +43,20 @@ func (o *optimizer) newAccess(scan *plan.Scan, conditions []expr.Expr) *access {
 
 // searchScan picks the cheapest route that meets a goal.
 func (o *optimizer) searchScan(scan *plan.Scan, conditions []expr.Expr, g goal) (choice, bool) {
+	own := outputsOf(scan)
+	if rest, gates := partition(conditions, func(c expr.Expr) bool { return plan.Reads(c).Meets(own) }); len(gates) > 0 {
+		// These also guard the bounds, which are evaluated before any row is read.
+		c, ok := o.searchScan(scan, rest, g)
+		return o.gated(gates, c), ok
+	}
 	a := o.newAccess(scan, conditions)
 	if point, ok := a.uniquePoint(); ok {
 		c := a.choose(point, 1, goal{}, []route{point})
 		c.single = true
 		return c, true
 	}
-	own := outputsOf(scan)
-	if rest, gates := partition(conditions, func(c expr.Expr) bool { return plan.Reads(c).Meets(own) }); len(gates) > 0 && o.may(pushdown) {
-		c, ok := o.searchScan(scan, rest, g)
-		return o.gated(gates, c), ok
-	}
 
-	routes := a.routes()
+	routes := a.routes(g)
 	rows := a.rowsLeft(routes)
 	narrowing, _ := partition(routes, func(r route) bool { return len(r.used) > 0 })
 	var best choice
@@ -88,7 +89,7 @@ func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
 func (r route) narrows() bool { return !every(r.used, func(t *term) bool { return t.vague }) }
 
 func (a *access) applyHints() {
-	a.allowed = a.schema.Indexes
+	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible })
 	var named, ignored []*plan.Index
 	restricted := false
 	for _, hint := range a.scan.Hints {
@@ -120,7 +121,7 @@ func (a *access) uniquePoint() (route, bool) {
 }
 
 // routes lists the ways to read the table. The first reads all its rows.
-func (a *access) routes() []route {
+func (a *access) routes(g goal) []route {
 	whole := route{rows: a.table.rows()}
 	if len(a.schema.Indexes) == 0 {
 		whole.cost = whole.rows
@@ -137,8 +138,11 @@ func (a *access) routes() []route {
 	ors, _ := partition(a.terms, func(t *term) bool { return t.arms != nil })
 	ors = ors[:min(len(ors), maxOrsTried)]
 	for _, index := range a.allowed {
-		if r, used := rangeOf(index, a.terms); len(used) > 0 || index != primary && index.Exact {
-			routes = append(routes, a.newRoute(used, plan.Path{Index: index, Ranges: []plan.Range{r}}))
+		// To cost an index may take a trip to the store, so one that can do no good is not costed.
+		r, used := rangeOf(index, a.terms)
+		path := plan.Path{Index: index, Ranges: []plan.Range{r}}
+		if len(used) > 0 || index != primary && index.Exact && (a.covers(index) || g.wantsOrder() && a.orders(&route{paths: []plan.Path{path}}, g)) {
+			routes = append(routes, a.newRoute(used, path))
 			routes[len(routes)-1].enforced = enforcedBy(index, used)
 		}
 		for _, or := range ors {

@@ -31,8 +31,11 @@ func (o origin) isIndexed() bool {
 // fact is a number that the plan was chosen for, and the way to measure it again.
 type fact struct {
 	was     float64
-	measure func(*expr.Env) float64
+	measure remeasure
 }
+
+// remeasure never waits for the store. It is kept with the plan, so it must not hold on to the optimizer.
+type remeasure func(*expr.Env) (now float64, known bool)
 
 // tableFacts asks a table's statistics each question once, and only when the answer is needed.
 type tableFacts struct {
@@ -66,28 +69,28 @@ func (o *optimizer) factsOf(table plan.Table) *tableFacts {
 	return o.tables[table]
 }
 
-// ask returns at least 1. If the answer is watched, the plan is outdated when that changes greatly.
-func (t *tableFacts) ask(q question, watched bool, measure func(*expr.Env) float64) float64 {
+// ask returns at least 1. With a way to measure again, the answer is a fact whose change outdates the plan.
+func (t *tableFacts) ask(q question, measure func(*expr.Env) float64, again remeasure) float64 {
 	answer, known := t.answers[q]
 	if !known {
 		quietly(t.o.env, func() { answer = max(measure(t.o.env), 1) })
 		t.answers[q] = answer
-		if watched {
-			t.o.facts = append(t.o.facts, fact{answer, measure})
+		if again != nil {
+			t.o.facts = append(t.o.facts, fact{answer, again})
 		}
 	}
 	return answer
 }
 
 func (t *tableFacts) rows() float64 {
-	table := t.table
-	return t.ask(question{about: "rows"}, true, func(env *expr.Env) float64 { return table.Statistics().Rows(env) })
+	statistics := t.table.Statistics()
+	return t.ask(question{about: "rows"}, statistics.Rows, func(env *expr.Env) (float64, bool) { return statistics.Rows(env), true })
 }
 
 func (t *tableFacts) rowsPerPage(index *plan.Index) float64 {
-	return t.ask(question{about: "page", index: index}, false, func(env *expr.Env) float64 {
+	return t.ask(question{about: "page", index: index}, func(env *expr.Env) float64 {
 		return t.table.Statistics().RowsPerPage(env, index)
-	})
+	}, nil)
 }
 
 func (t *tableFacts) rowsPerKey(index *plan.Index, parts int) float64 {
@@ -97,9 +100,9 @@ func (t *tableFacts) rowsPerKey(index *plan.Index, parts int) float64 {
 	if index.Unique && parts >= index.Declared {
 		return 1
 	}
-	return t.ask(question{about: "key", index: index, count: parts}, false, func(env *expr.Env) float64 {
+	return t.ask(question{about: "key", index: index, count: parts}, func(env *expr.Env) float64 {
 		return t.table.Statistics().RowsPerKey(env, index, parts)
-	})
+	}, nil)
 }
 
 // keysIn counts the places in an index at which the reading of some ranges starts.
@@ -151,121 +154,13 @@ func (t *tableFacts) rowsIn(index *plan.Index, ranges []plan.Range) float64 {
 	if len(values) > 0 {
 		q.first, q.last = *values[0], *values[len(values)-1]
 	}
-	table := t.table
-	rows := t.ask(q, true, func(env *expr.Env) float64 { return table.Statistics().RowsIn(env, index, some) })
+	statistics := t.table.Statistics()
+	var again remeasure
+	if warm, ok := statistics.(plan.WarmStatistics); ok {
+		again = func(env *expr.Env) (float64, bool) { return warm.RowsInIfWarm(env, index, some) }
+	}
+	rows := t.ask(q, func(env *expr.Env) float64 { return statistics.RowsIn(env, index, some) }, again)
 	return min(rows*scale, t.rows())
-}
-
-// These are the fractions of rows that meet a condition about which nothing is known.
-const (
-	equalSelectivity   = 0.1
-	boundSelectivity   = 1.0 / 3
-	betweenSelectivity = 0.1
-	unknownSelectivity = 0.5
-)
-
-func boundsSelectivity(r plan.Range) float64 {
-	switch {
-	case len(r.Low) > 0 && len(r.High) > 0:
-		return betweenSelectivity
-	case len(r.Low) > 0 || len(r.High) > 0:
-		return boundSelectivity
-	}
-	return 1
-}
-
-// selectivity guesses the fraction of rows that meet all of some conditions.
-func (e *estimator) selectivity(conditions ...expr.Expr) float64 {
-	fraction := 1.0
-	for _, c := range conditions {
-		fraction *= e.selectivityOf(c)
-	}
-	return fraction
-}
-
-func (e *estimator) selectivityOf(c expr.Expr) float64 {
-	switch c := c.(type) {
-	case *expr.And:
-		return e.selectivity(c.Operands...)
-	case *expr.Or:
-		missed := 1.0
-		for _, operand := range c.Operands {
-			missed *= 1 - e.selectivityOf(operand)
-		}
-		return 1 - missed
-	case *expr.Not:
-		return max(1-e.selectivityOf(c.Operand), equalSelectivity)
-	case *expr.Comparison:
-		switch c.Op {
-		case expr.Equal, expr.NullSafeEqual:
-			return e.equalitySelectivity(c.Left, c.Right)
-		case expr.NotEqual:
-			return 1 - equalSelectivity
-		}
-		return boundSelectivity
-	case *expr.InList:
-		return min(float64(len(c.List))*e.equalitySelectivity(c.Operand, nil), unknownSelectivity)
-	case *expr.Between, *expr.Like:
-		return betweenSelectivity
-	}
-	// IS NULL is among these: applications ask it of columns such as deleted_at, where it is mostly true.
-	return unknownSelectivity
-}
-
-// equalitySelectivity assumes that the side with fewer distinct values has only values of the other.
-func (e *estimator) equalitySelectivity(left, right expr.Expr) float64 {
-	if distinct := max(e.distinctValues(left), e.distinctValues(right)); distinct > 0 {
-		return 1 / distinct
-	}
-	if a, b := e.originOf(left).table, e.originOf(right).table; a != nil && b != nil && a != b {
-		return min(1/min(a.rows(), b.rows()), equalSelectivity)
-	}
-	return equalSelectivity
-}
-
-func (e *estimator) originOf(value expr.Expr) origin {
-	if c, ok := value.(*expr.Column); ok {
-		return e.origins[c.ID]
-	}
-	return origin{}
-}
-
-// distinctValues estimates how many values a column has in its whole table. It is 0 unless an index begins with the column.
-func (e *estimator) distinctValues(value expr.Expr) float64 {
-	from := e.originOf(value)
-	if from.table == nil {
-		return 0
-	}
-	for _, index := range from.table.table.Schema().Indexes {
-		if len(index.Parts) > 0 && index.Parts[0] == from.ordinal {
-			return max(from.table.rows()/from.table.rowsPerKey(index, 1), 1)
-		}
-	}
-	return 0
-}
-
-// groups estimates how many distinct values some keys have among the rows that meet some conditions.
-func (e *estimator) groups(keys []*expr.Column, rows float64, conditions []expr.Expr) float64 {
-	groups := 1.0
-	for _, key := range keys {
-		if slices.ContainsFunc(conditions, func(c expr.Expr) bool { return equates(c, key.ID) }) {
-			continue
-		}
-		if distinct := e.distinctValues(key); distinct > 0 {
-			groups *= distinct
-		} else {
-			groups *= max(rows*unknownSelectivity, 1) // too few would make looking each one up seem cheap
-		}
-	}
-	return min(groups, rows)
-}
-
-func equates(c expr.Expr, id expr.ColumnID) bool {
-	comparison, ok := c.(*expr.Comparison)
-	return ok && comparison.Op == expr.Equal && slices.ContainsFunc(c.Children(), func(side expr.Expr) bool {
-		column, ok := side.(*expr.Column)
-		return ok && column.ID == id
-	})
 }
 
 // sampleOf returns the value of a LIMIT's count or offset in the execution that is being planned.
@@ -273,11 +168,11 @@ func (o *optimizer) sampleOf(e expr.Expr) float64 {
 	if e == nil || !isConstant(e) {
 		return 0
 	}
-	measure := func(env *expr.Env) float64 {
-		v, _ := e.Eval(env) // an error is for the execution to report
-		return asNumber(v)
+	measure := func(env *expr.Env) (float64, bool) {
+		v, err := e.Eval(env) // an error is for the execution to report
+		return asNumber(v), err == nil
 	}
-	value := measure(o.env)
+	value, _ := measure(o.env)
 	if !is[*expr.Literal](e) && !o.limits[e] {
 		o.limits[e] = true
 		o.facts = append(o.facts, fact{value, measure})
@@ -332,8 +227,9 @@ func (e *estimator) outdated() func(*expr.Env) bool {
 		env = scratch(env)
 		quietly(env, func() {
 			outdated = slices.ContainsFunc(facts, func(f fact) bool {
-				was, now := max(f.was, negligibleRows), max(f.measure(env), negligibleRows)
-				return now > was*outdatingFactor || was > now*outdatingFactor
+				now, known := f.measure(env)
+				change := max(now, negligibleRows) / max(f.was, negligibleRows)
+				return known && max(change, 1/change) > outdatingFactor
 			})
 		})
 		return outdated

@@ -57,6 +57,11 @@ type Statistics interface {
 	RowsPerPage(env *expr.Env, index *Index) float64
 }
 
+// WarmStatistics is Statistics whose RowsIn may wait briefly for the store, with a way to ask that never does.
+type WarmStatistics interface {
+	RowsInIfWarm(env *expr.Env, index *Index, ranges []Range) (rows float64, known bool)
+}
+
 // Schema describes a table to the binder and the optimiser.
 type Schema struct {
 	Database, Name string
@@ -84,6 +89,8 @@ type Index struct {
 	Parts    []int
 	Declared int
 	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
+	// Invisible says that no query is to use it.
+	Invisible bool
 	// Exact says that a Read yields just the rows in its ranges, in the order of Parts. Otherwise,
 	// as with an index on a prefix, it may yield others too, and has no useful order.
 	Exact bool
@@ -152,7 +159,9 @@ type Path struct {
 	Ranges     []Range // one with no constraint is the whole index
 	Descending bool
 	// Loose, unless it is 0, lets a Read leap over all but the first of the rows that share so many of the Declared parts.
-	Loose int
+	// With BothEnds it yields the last of them too.
+	Loose    int
+	BothEnds bool
 }
 
 // Range gives values for an index's first parts, and then bounds for the next. Its

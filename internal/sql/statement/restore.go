@@ -40,6 +40,8 @@ func (r *restorer) walk(v reflect.Value, depth int) {
 		r.walk(v.Elem(), depth+1)
 		if call, ok := v.Interface().(*sqlparser.FuncExpr); ok && v.Type() == exprType && v.CanSet() {
 			v.Set(reflect.ValueOf(r.replaceCall(call)))
+		} else if call, ok := v.Interface().(*sqlparser.Call); ok && v.CanSet() {
+			v.Set(reflect.ValueOf(r.restoreNested(call)))
 		}
 	case reflect.Pointer:
 		if !v.IsNil() {
@@ -70,6 +72,8 @@ func (r *restorer) visit(node any) (extraDepth int) {
 		r.nameItems(node)
 	case *sqlparser.Lock:
 		r.restoreLock(node)
+	case *sqlparser.FrameBound:
+		restoreDistance(node)
 	case *sqlparser.BeginEndBlock:
 		return maxTreeDepth / 100 // the parser copies what is inside each
 	case *sqlparser.DDL:
@@ -81,6 +85,10 @@ func (r *restorer) visit(node any) (extraDepth int) {
 	case *sqlparser.Insert:
 		partitions = len(node.Partitions)
 	case *sqlparser.Delete:
+		if len(node.Partitions) == 2 && node.Partitions[0].String() == aliasStandIn && node.Targets == nil {
+			node.TableExprs[0].(*sqlparser.AliasedTableExpr).As = sqlparser.NewTableIdent(node.Partitions[1].String())
+			node.Partitions = nil
+		}
 		partitions = len(node.Partitions)
 	case *sqlparser.Load:
 		partitions = len(node.Partition)
@@ -137,6 +145,14 @@ func typedLiteral(kind string, text *sqlparser.SQLVal) TypedLiteral {
 		to.Length = sqlparser.NewIntVal(fmt.Append(nil, min(span(fraction, isDigit), 6)))
 	}
 	return TypedLiteral{&sqlparser.ConvertExpr{Name: "cast", Expr: text, Type: to}}
+}
+
+func restoreDistance(bound *sqlparser.FrameBound) {
+	if interval, ok := bound.Expr.(*sqlparser.IntervalExpr); ok {
+		if text, ok := interval.Expr.(*sqlparser.SQLVal); ok && strings.HasPrefix(string(text.Val), numberStandIn) {
+			bound.Expr = sqlparser.NewFloatVal(text.Val[len(numberStandIn):])
+		}
+	}
 }
 
 // restoreLock gives FOR SHARE a Type that begins with ForShare.

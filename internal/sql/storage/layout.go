@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -35,7 +34,6 @@ type layout struct {
 	listed                           []sql.Index // as go-mysql-server sees them
 	guardKey                         []byte
 	bounds                           map[int]bounds // by column, for those that have any
-	narrow                           []int          // the columns that cannot hold every character
 	hasTimestamp                     bool
 	generatedColumns, virtualColumns []int
 	auto                             int // the ordinal of the AUTO_INCREMENT column, or -1
@@ -99,9 +97,6 @@ func (l *layout) addColumns() (err error) {
 		if c.Virtual {
 			l.virtualColumns = append(l.virtualColumns, i)
 		}
-		if isNarrow(typ) {
-			l.narrow = append(l.narrow, i)
-		}
 		columns[i] = row.Column{ID: c.ID, Type: typ, Virtual: c.Virtual, Fill: c.Fill}
 		l.schema = append(l.schema, &sql.Column{
 			Name: c.Name, Source: l.def.Name, DatabaseSource: l.database, Type: typ,
@@ -130,15 +125,6 @@ func (l *layout) addDecoders() {
 }
 
 func (l *layout) keyless() bool { return len(l.primary.parts) == 0 }
-
-func (l *layout) indexNamed(name string) *index {
-	for _, ix := range l.listed {
-		if strings.EqualFold(ix.ID(), name) {
-			return ix.(*index)
-		}
-	}
-	return nil
-}
 
 func (l *layout) copySchema(ctx *sql.Context) sql.Schema {
 	z := l.zone(ctx)
@@ -190,4 +176,11 @@ func (l *layout) checkNulls(r sql.Row, virtualToo bool) error {
 		}
 	}
 	return nil
+}
+
+func unresolved(text string) *sql.ColumnDefaultValue {
+	if text == "" {
+		return nil
+	}
+	return sql.NewUnresolvedColumnDefaultValue(text)
 }

@@ -71,31 +71,44 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	return it.Err()
 }
 
-// readLoosely visits the first wanted entry for each value of the index's first parts, and seeks past the others.
+// readLoosely visits the first wanted entry for each value of the index's first parts, and perhaps the last. It seeks past the others.
 func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 	for rest := s.Span; !rest.Empty(); {
-		var group kv.Span
-		err := each(w.view.Scan(w.ctx, rest, w.direction(), w.access), func(key []byte, value kv.Value) error {
-			if !w.index.wants(s, key) {
-				return w.ctx.Err()
-			}
-			after := key[len(w.index.prefix):]
-			for range w.Loose {
-				_, after = sortkey.Cut(after)
-			}
-			group = kv.Prefix(bytes.Clone(key[:len(key)-len(after)]))
-			return cmp.Or(w.step(found{key, value}, visit), errStop)
-		})
-		if err != nil || group.Start == nil {
+		first, err := w.visitFirst(rest, w.direction(), visit)
+		if err != nil || first == nil {
 			return err
 		}
+		after := first[len(w.index.prefix):]
+		for range w.Loose {
+			_, after = sortkey.Cut(after)
+		}
+		group := kv.Prefix(first[:len(first)-len(after)])
+		others, back := kv.Span{Start: kv.Successor(first), End: group.End}, kv.Descending
 		if w.Descending {
+			others, back = kv.Span{Start: group.Start, End: first}, kv.Ascending
 			rest.End = group.Start
 		} else {
 			rest.Start = group.End
 		}
+		if w.BothEnds && s.Overlaps(others) {
+			if _, err := w.visitFirst(s.Intersect(others), back, visit); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// visitFirst visits the first wanted entry of a span, and returns its key, or nil if there is none.
+func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found) error) (first []byte, err error) {
+	err = each(w.view.Scan(w.ctx, span, dir, w.access), func(key []byte, value kv.Value) error {
+		if !w.index.wants(&w.rest[0], key) {
+			return w.ctx.Err()
+		}
+		first = bytes.Clone(key)
+		return cmp.Or(w.step(found{key, value}, visit), errStop)
+	})
+	return first, err
 }
 
 func (w *indexWalk) step(f found, visit func(found) error) (err error) {
@@ -155,6 +168,20 @@ func (w *indexWalk) readAhead(from []byte) error {
 // eachMatch visits the rows whose first parts in the index equal some values, which are given
 // as they are stored. A NULL equals nothing. It returns visit's error, unless that is errStop.
 func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(rowKey []byte, stored kv.Value) error) error {
+	err := ix.eachCandidate(ctx, tx, values, access, func(row found) error {
+		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
+			return err
+		}
+		return visit(row.key, row.value)
+	})
+	if err == errStop {
+		return nil
+	}
+	return err
+}
+
+// eachCandidate visits the rows whose keys do not rule out such a match.
+func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(found) error) error {
 	f := make(keyFilter, len(values))
 	for i, v := range values {
 		var err error
@@ -166,16 +193,7 @@ func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access t
 	spans := ix.appendSpans(nil, f, ix.prefix, nil, 1, 1)
 	spans[0].filters = []keyFilter{f}
 	w := indexWalk{accessPath: &accessPath{index: ix, needsRows: !ix.isPrimary()}, ctx: ctx, tx: tx, view: tx.Freeze(), access: access, window: 1}
-	err := w.run(spans, func(row found) error {
-		if equal, err := ix.hasValues(ctx, tx, row.value, values); err != nil || !equal {
-			return err
-		}
-		return visit(row.key, row.value)
-	})
-	if err == errStop {
-		return nil
-	}
-	return err
+	return w.run(spans, visit)
 }
 
 // hasValues checks a row that a search for the values has led to.
@@ -198,4 +216,13 @@ func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, value
 		}
 	}
 	return true, nil
+}
+
+// lastKey returns the last key in a span, or nil.
+func lastKey(ctx *sql.Context, tx *txn.Txn, span kv.Span) (last []byte, err error) {
+	err = each(tx.Scan(ctx, span, kv.Descending, txn.Access{}), func(key []byte, _ kv.Value) error {
+		last = key
+		return errStop
+	})
+	return last, err
 }
