@@ -15,7 +15,7 @@ import (
 func (r *runner) defineDatabase(ast *statement.DefineDatabase) {
 	given, n := optionsOf(ast.Options), name{Database: ast.Name}
 	given.refuseEncryption()
-	collation := given.collation(catalog.DefaultCollation)
+	collation := given.collation(must(catalog.ParseCollation(must(r.ctx.GetSessionVariable(r.ctx, "collation_server")).(string))))
 	if ast.Alter {
 		n = r.qualify(n, sql.PrivilegeType_Alter)
 		if d := r.open(n); given.namesCollation() {

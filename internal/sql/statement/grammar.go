@@ -190,7 +190,7 @@ var reserved = []string{"check", "constraint", "foreign", "index", "key", "like"
 func (g *grammar) atName() bool { return g.peek().Kind <= Name && !g.peek().Is(reserved...) }
 
 func (g *grammar) name() string {
-	if !g.atName() {
+	if !g.atName() && !g.peek().Is(overReserved...) {
 		g.fail()
 	}
 	return g.token(Word, Name)
