@@ -39,12 +39,15 @@ func (e *edit) successor(oldName string) *catalog.Column {
 	return nil
 }
 
-// changed returns the column that a clause changes. Old names come first, so that two columns can swap theirs.
-func (e *edit) changed(named string) *catalog.Column {
-	if c := e.successor(named); c != nil && !c.ForIndex {
-		return c
+// claim returns the column that a clause changes or renames. As in MySQL, that goes by the
+// name which it had before the statement, so two columns can swap theirs, and each is changed once.
+func (e *edit) claim(oldName string) *catalog.Column {
+	c := e.successor(oldName)
+	if c == nil || c.ForIndex || slices.Contains(e.claimed, c.ID) {
+		fail(errUnknownColumn.New("Unknown column '%s' in '%s'", oldName, e.To.Name))
 	}
-	return e.column(named)
+	e.claimed = append(e.claimed, c.ID)
+	return c
 }
 
 func (e *edit) addColumn(c catalog.Column) *catalog.Column {
@@ -65,7 +68,7 @@ func (e *edit) defineColumns(clauses []statement.Clause) {
 		switch clause := clause.(type) {
 		case *statement.RenameClause:
 			if clause.Object == statement.ColumnObject {
-				e.changed(clause.From).Name = checkColumnName(clause.To)
+				e.claim(clause.From).Name = checkColumnName(clause.To)
 			}
 		case *statement.ColumnClause:
 			defined = append(defined, e.defineColumn(clause))
@@ -107,7 +110,7 @@ func (e *edit) defineColumn(clause *statement.ColumnClause) row.ColumnID {
 	if clause.Old == "" {
 		c.ID = e.addColumn(c).ID
 	} else {
-		old := e.changed(clause.Old)
+		old := e.claim(clause.Old)
 		c.ID, c.Fill = old.ID, old.Fill
 		*old = c
 	}
@@ -168,6 +171,9 @@ func (e *edit) checkColumns() {
 		if c.AutoIncrement {
 			auto++
 		}
+	}
+	if len(e.declared) > 0 {
+		checkRowSize(t)
 	}
 	isIndexed := func(ix catalog.Index) bool { return ix.Has(t.Columns[t.AutoColumn()].ID) }
 	switch {

@@ -29,7 +29,8 @@ type edit struct {
 	// declared has the columns that the statement defines. Their expressions use the new
 	// names of other columns, and are bound once every column is in its place.
 	declared map[row.ColumnID]*statement.ColumnClause
-	neutral  *sql.Context // made on first use
+	claimed  []row.ColumnID // by MODIFY, CHANGE and RENAME
+	neutral  *sql.Context   // made on first use
 }
 
 func (r *runner) newEdit(d *storage.Database, from, to *catalog.Table) *edit {

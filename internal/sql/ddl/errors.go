@@ -33,6 +33,7 @@ var (
 	errNoColumns          = code(1113, "42000")
 	errUnknownCharset     = code(1115, "42000")
 	errTooManyColumns     = code(1117, "HY000")
+	errLargeRow           = code(1118, "42000")
 	errNoTable            = code(1146, "42S02")
 	errColumnName         = code(1166, "42000")
 	errNeedsPrefix        = code(1170, "42000")

@@ -154,7 +154,7 @@ func (e *edit) declareExpressions(defaults []*statement.DefaultClause) {
 		}
 	}
 	for _, clause := range defaults {
-		e.setDefault(e.changed(clause.Column), clause.Value)
+		e.setDefault(e.column(clause.Column), clause.Value)
 	}
 	if len(e.declared) == 0 && len(defaults) == 0 {
 		return
@@ -232,7 +232,7 @@ func (e *edit) setDefault(c *catalog.Column, ast sqlparser.Expr) {
 func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid error) string {
 	t, env, literal := must(c.Type.SQL()), &expr.Env{Ctx: e.ctx}, e.bind(ast)
 	v := must(literal.Eval(env))
-	if types.IsTextBlob(t) || types.IsJSON(t) || types.IsGeometry(t) {
+	if _, isBytes := v.([]byte); types.IsTextBlob(t) && !isBytes || types.IsJSON(t) || types.IsGeometry(t) { // release 0.1.0 took bytes, and dumps them
 		const message = "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value, unless it is in parentheses"
 		e.excuse(v == "" && !sql.LoadSqlMode(e.ctx).Strict(), errLargeDefault.New(message, c.Name))
 		return ""

@@ -144,12 +144,12 @@ func (e *edit) resolve(key *catalog.ForeignKey) {
 		}
 		return
 	}
-	checkParent(key, e.To, parent)
+	e.checkParent(key, e.To, parent)
 	key.Parent, key.Resolved = parent.Name, true
 	parent.FollowColumns(parent, key.ParentColumns)
 }
 
-func checkParent(key *catalog.ForeignKey, child, parent *catalog.Table) {
+func (e *edit) checkParent(key *catalog.ForeignKey, child, parent *catalog.Table) {
 	for _, column := range key.ParentColumns {
 		if i := parent.ColumnNamed(column); i < 0 {
 			fail(errNoParentColumn.New("Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'", column, key.Name, parent.Name))
@@ -157,7 +157,7 @@ func checkParent(key *catalog.ForeignKey, child, parent *catalog.Table) {
 			fail(errVirtualInKey.New("Foreign key '%s' uses virtual column '%s' which is not supported.", key.Name, column))
 		}
 	}
-	checkTypes(key, child, parent)
+	e.checkTypes(key, child, parent)
 	if indexOn(parent, key.ParentColumns) == nil {
 		fail(sqlerr.MissingIndex.New("Failed to add the foreign key constraint. Missing index for constraint '%s' in the referenced table '%s'", key.Name, parent.Name))
 	}
@@ -166,14 +166,15 @@ func checkParent(key *catalog.ForeignKey, child, parent *catalog.Table) {
 // families has the types that a foreign key may join to another than themselves.
 var families = map[string]string{"CHAR": "VARCHAR", "BINARY": "VARBINARY", "TIMESTAMP": "DATETIME"}
 
-func checkTypes(key *catalog.ForeignKey, child, parent *catalog.Table) {
+// checkTypes lets collations differ while foreign_key_checks is off. Release 0.1.0 allowed that, and its dumps must load.
+func (e *edit) checkTypes(key *catalog.ForeignKey, child, parent *catalog.Table) {
 	for i, column := range key.Columns {
 		theirs := parent.ColumnNamed(key.ParentColumns[i])
 		if theirs < 0 {
 			continue
 		}
 		a, b := child.Columns[child.ColumnNamed(column)].Type, parent.Columns[theirs].Type
-		if cmp.Or(families[a.Name], a.Name) != cmp.Or(families[b.Name], b.Name) || a.Collation != b.Collation && a.Members == nil {
+		if cmp.Or(families[a.Name], a.Name) != cmp.Or(families[b.Name], b.Name) || a.Collation != b.Collation && a.Members == nil && e.checksForeignKeys() {
 			fail(errIncompatibleKey.New("Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", column, key.ParentColumns[i], key.Name))
 		}
 	}
@@ -186,7 +187,7 @@ func (e *edit) checkChildren() {
 		switch key.ParentColumns = slices.Clone(key.ParentColumns); {
 		case e.isOwn(key.Table) || child == nil:
 		case e.from.Name == "":
-			checkParent(&key, child, e.To)
+			e.checkParent(&key, child, e.To)
 		case !slices.ContainsFunc(key.ParentColumns, func(column string) bool { return e.from.ColumnNamed(column) < 0 }):
 			e.keepColumns(errParentColumnNeeded, &key, key.ParentColumns)
 			e.To.FollowColumns(e.from, key.ParentColumns)
@@ -221,7 +222,7 @@ func (e *edit) keepTypes(key *catalog.ForeignKey, child, parent *catalog.Table) 
 	if parent == nil || !e.checksForeignKeys() {
 		return
 	}
-	checkTypes(key, child, parent)
+	e.checkTypes(key, child, parent)
 	columns := key.ParentColumns
 	if child == e.To {
 		columns = key.Columns
@@ -229,7 +230,7 @@ func (e *edit) keepTypes(key *catalog.ForeignKey, child, parent *catalog.Table) 
 	for _, column := range columns {
 		c := e.column(column)
 		old := e.from.Columns[e.from.ColumnWithID(c.ID)].Type
-		if !c.Type.Holds(old) && !(strings.HasPrefix(old.Name, "VAR") && c.Type.Name == old.Name) && !(old.Name == "CHAR" && c.Type.Name == "VARCHAR") {
+		if !c.Type.Holds(old) {
 			fail(errKeyColumnChanges.New("Cannot change column '%s': used in a foreign key constraint '%s'", column, key.Name))
 		}
 	}

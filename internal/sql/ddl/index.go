@@ -233,7 +233,7 @@ func (e *edit) checkIndexes() {
 	}
 	for _, p := range t.Indexes[0].Parts {
 		c := e.withID(p.Column)
-		if declared := e.declared[c.ID]; declared != nil && declared.Null {
+		if declared := e.declared[c.ID]; declared != nil && (declared.Null || c.Default == "NULL") {
 			fail(errNullInPrimaryKey.New("All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use UNIQUE instead"))
 		} else if c.Virtual {
 			fail(errNotForGenerated.New("'Defining a virtual generated column as primary key' is not supported for generated columns."))

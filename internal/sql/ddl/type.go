@@ -166,3 +166,17 @@ func (e *edit) convertColumns() {
 		}
 	}
 }
+
+// checkRowSize keeps to MySQL's limit, so that a dump loads there. It counts only the strings that MySQL keeps in the row.
+func checkRowSize(t *catalog.Table) {
+	const maxBytes = 65535
+	var bytes int64
+	for _, c := range t.Columns {
+		if text, ok := must(c.Type.SQL()).(sql.StringType); ok && !types.IsTextBlob(text) && !c.ForIndex {
+			bytes += text.MaxByteLength()
+		}
+	}
+	if bytes > maxBytes {
+		fail(errLargeRow.New("Row size too large. The maximum row size, not counting BLOBs, is %d. You have to change some columns to TEXT or BLOBs", maxBytes))
+	}
+}

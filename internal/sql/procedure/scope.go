@@ -106,13 +106,13 @@ func (s *scope) cursor(name string) (*cursor, error) {
 	if found := innermost(s, name, func(s *scope) map[string]*cursor { return s.cursors }); found != nil {
 		return found, nil
 	}
-	return nil, sql.ErrCursorNotFound.New(name)
+	return nil, code(1324, "42000").New("Undefined CURSOR: %s", name)
 }
 
 func (s *scope) openCursor(name string) (*cursor, error) {
 	found, err := s.cursor(name)
 	if err == nil && found.rest == nil {
-		err = sql.ErrCursorNotOpen.New(name)
+		err = code(1326, "24000").New("Cursor is not open")
 	}
 	return found, err
 }
@@ -122,7 +122,7 @@ func (c *call) open(s *scope, name string) error {
 	if err != nil {
 		return err
 	} else if found.rest != nil {
-		return sql.ErrCursorAlreadyOpen.New(name)
+		return code(1325, "24000").New("Cursor is already open")
 	}
 	r, err := c.host.Run(c.ctx, found.query, found.scope)
 	if err == nil {
@@ -137,7 +137,7 @@ func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
 	case err != nil:
 		return err
 	case len(fetch.Variables) != len(found.rest.Schema):
-		return sql.ErrFetchIncorrectCount.New()
+		return code(1328, "HY000").New("Incorrect number of FETCH variables")
 	case len(found.rest.Rows) == 0:
 		return errNoData
 	}

@@ -162,6 +162,8 @@ func (g *grammar) defaultValue() sqlparser.Expr {
 		return &sqlparser.ParenExpr{Expr: g.parenthesized()}
 	case t.Is(NowSynonyms...):
 		last = max(last, g.closing(last+1))
+	case t.Kind == Word && after.Is("("): // as MariaDB writes it
+		return &sqlparser.ParenExpr{Expr: g.expressionUpTo(g.closing(last+1) + 1)}
 	case t.Is("+", "-") && after.Kind == Number, t.Kind == Word && (after.Kind == String || after.Kind == Bytes) && !t.Is("null"):
 		last++ // a sign, a character set or a type comes first
 	case t.Kind != String && t.Kind != Number && t.Kind != Bytes && !t.Is("null", "true", "false"):

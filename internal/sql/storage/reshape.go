@@ -44,7 +44,7 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 	env, r := &expr.Env{Ctx: ctx}, make(sql.Row, len(s.sources))
 	for i, source := range s.sources {
 		var misfit error
-		if s.converts[i] {
+		if s.converts[i] && !(old[source] == uint16(0) && types.IsEnum(s.to.schema[i].Type) && types.IsEnum(s.from.schema[source].Type)) { // that is no member of either
 			r[i], misfit, err = s.to.convert(env, i, old[source], s.from.schema[source].Type, s.rows)
 		} else if source >= 0 {
 			r[i] = old[source]
