@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -185,7 +186,11 @@ func (h handler) ComPrepare(_ context.Context, conn *mysql.Conn, _ string, data 
 		delete(conn.PrepareData, data.StatementID)
 		return nil, sqlerr.Translate(err)
 	}
-	return fields, nil
+	own := make([]*querypb.Field, len(fields)) // the library writes to these, and sessions share a plan's
+	for i, field := range fields {
+		own[i] = proto.CloneOf(field)
+	}
+	return own, nil
 }
 
 func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
