@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
@@ -18,6 +19,9 @@ func argument(sent querypb.Type, v *querypb.BindVariable) sqltypes.Value {
 		return sqltypes.MakeTrusted(sent, v.Value)
 	case sent == sqltypes.Date, sent == sqltypes.Datetime, sent == sqltypes.Timestamp, sent == sqltypes.Time:
 		return sqltypes.NewVarChar(padTime(string(v.Value)))
+	case (sent == sqltypes.Char || sent == sqltypes.VarChar) && utf8.Valid(v.Value):
+		// Only the BLOB types mean bytes, though some drivers send those as strings too.
+		return sqltypes.MakeTrusted(sqltypes.VarChar, v.Value)
 	}
 	return sqltypes.MakeTrusted(v.Type, v.Value)
 }

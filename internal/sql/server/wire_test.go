@@ -88,6 +88,7 @@ func TestPreparedStatements(t *testing.T) {
 	r, c := withTable(t, server.Config{})
 	c.expect("(:v1 10)", "select ':v1', v from t where id = ? for share", 1)
 	c.expect("(18446744073709551615 -1 1.5 NULL é)", "select ?, ?, ?, ?, ?", uint64(1<<64-1), -1, 1.5, nil, "é")
+	c.expect("(É 1 FF)", "select upper(?), char_length(?), hex(?)", "é", "é", []byte{0xff}) // a string is text, if it can be
 	c.expect("error 1064", "selec ?", 1)
 	c.expect("error 1146", "select ? from nowhere", 1)
 
