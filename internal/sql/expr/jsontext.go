@@ -104,6 +104,8 @@ func (x value) member(IsCondition bool) any {
 		n, _ := toInteger(x.v)
 		v, _ := n.as(!n.negative && n.abs > math.MaxInt64)
 		return v
+	case k == kindSpan:
+		return value{x.v, timespan.Of(timespan.MaxDigits)}.text()
 	case k == kindMoment:
 		return value{x.v, types.DatetimeMaxPrecision}.text()
 	}

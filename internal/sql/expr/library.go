@@ -47,6 +47,9 @@ func instantiate(ctx *sql.Context, name string, args []value, use func(sql.Expre
 func (a *Arguments) library(name string, args ...value) (result any) {
 	a.Fail(instantiate(a.Env.Ctx, name, args, func(instance sql.Expression) (err error) {
 		result, err = instance.Eval(a.Env.Ctx, nil)
+		if sqlerr.Failed.Is(err) { // it has read nothing but its arguments, so they are to blame
+			return sqlerr.WrongArguments.New("Incorrect arguments to %s: %.200s", name, err)
+		}
 		return err
 	}))
 	return result
