@@ -3,7 +3,9 @@ package optimize
 import (
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -81,7 +83,7 @@ func (o *optimizer) indexedExpressionsOf(scan *plan.Scan) (found []indexedExpres
 		}
 		// What a TIMESTAMP reads as depends on the session's zone, and the stored value does not.
 		value := table.Generated(o.env.Ctx, ordinal)
-		if value == nil || len(value.Children()) == 0 || !interchangeable(c.Type, value.Type()) || !expr.Deterministic(value) ||
+		if value == nil || len(value.Children()) == 0 || !holdsAll(c.Type, value.Type()) || !expr.Deterministic(value) ||
 			expr.Contains(value, func(e expr.Expr) bool { return types.IsTimestampType(e.Type()) }) {
 			continue
 		}
@@ -89,6 +91,20 @@ func (o *optimizer) indexedExpressionsOf(scan *plan.Scan) (found []indexedExpres
 		found = append(found, indexedExpression{column, substitute(value, asRead)})
 	}
 	return found
+}
+
+// holdsAll reports whether a column keeps every value of a type as it is. One that is
+// too narrow has whatever INSERT IGNORE cut the value down to, and a CHAR drops trailing spaces.
+func holdsAll(column, value sql.Type) bool {
+	switch {
+	case !interchangeable(column, value):
+		return false
+	case isInteger(column):
+		return column.Type() == sqltypes.Int64 || column.Type() == sqltypes.Uint64 || column.Type() == value.Type()
+	case types.IsTextOnly(column):
+		return column.Type() != sqltypes.Char && column.(sql.StringType).MaxCharacterLength() >= value.(sql.StringType).MaxCharacterLength()
+	}
+	return true
 }
 
 func columnFor(e expr.Expr, known []indexedExpression) *expr.Column {

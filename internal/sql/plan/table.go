@@ -91,6 +91,8 @@ type Index struct {
 	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
 	// Invisible says that no query is to use it.
 	Invisible bool
+	// Zoned says that a Declared part is a TIMESTAMP. When clocks are set back, two keys then read alike.
+	Zoned bool
 	// Exact says that a Read yields just the rows in its ranges, in the order of Parts. Otherwise,
 	// as with an index on a prefix, it may yield others too, and has no useful order.
 	Exact bool
@@ -100,7 +102,7 @@ type Index struct {
 
 // FindsOneForEachKey reports whether each combination of a range's values is a whole unique key.
 func (index *Index) FindsOneForEachKey(r Range) bool {
-	if !index.Unique || index.Declared == 0 || len(r.Equal) < index.Declared {
+	if !index.Unique || index.Zoned || index.Declared == 0 || len(r.Equal) < index.Declared {
 		return false
 	}
 	return !slices.ContainsFunc(r.Equal, func(points []Point) bool { return points[0].MatchesNull })

@@ -104,6 +104,7 @@ func (ix *index) describe(covered []int) *plan.Index {
 			ix.planned.Parts = append(ix.planned.Parts, p.ordinal)
 		}
 		ix.keyParts = append(ix.keyParts, keyPart{p, types.IsTimestampType(l.schema[p.ordinal].Type), repeats})
+		ix.planned.Zoned = ix.planned.Zoned || i < len(ix.parts) && ix.keyParts[i].zoned
 	}
 	return ix.planned
 }
