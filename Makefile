@@ -3,7 +3,7 @@ TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|LoadFromMariaDB)$$
 
-.PHONY: build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -46,6 +46,11 @@ enginetest:
 MARIADB_TESTS ?= /usr/share/mysql/mysql-test
 corpus:
 	cd internal/sql/corpus && $(GO_TEST) -timeout 1h -suite $(MARIADB_TESTS) $(FLAGS)
+
+# Random statements, 600 to a seed, against the unoptimised plan and MariaDB: see docs/testing.md.
+fuzz: SEEDS = 120
+fuzz:
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sql/differential/fuzz -mariadb -first $(FIRST) -seeds $(SEEDS)
 
 # A cluster of real processes under load, and faults drawn at random for DURATION. SEED repeats the draw.
 DURATION ?= 3m

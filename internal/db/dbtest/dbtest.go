@@ -24,7 +24,13 @@ func Unpaced() db.Options {
 // inside and outside testing/synctest.
 func NewEnv(t testing.TB, bucket objstore.Bucket) *db.Env {
 	t.Helper()
-	c, err := cache.New(cache.Config{MemoryBytes: 64 << 20})
+	return NewEnvWithCache(t, bucket, 64<<20)
+}
+
+// NewEnvWithCache is NewEnv with a cache of a given size.
+func NewEnvWithCache(t testing.TB, bucket objstore.Bucket, memoryBytes int64) *db.Env {
+	t.Helper()
+	c, err := cache.New(cache.Config{MemoryBytes: memoryBytes})
 	if err != nil {
 		t.Fatal(err)
 	}

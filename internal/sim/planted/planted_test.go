@@ -4,6 +4,7 @@
 //	# What the bug is.
 //	sim REGEXP           the simulation must report a failure that matches
 //	seasons REGEXP       so must the simulation of history
+//	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
 //	test PACKAGE NAME    this test must fail
 //	invariant PACKAGE OF the package's tests must trip an expensive check of package OF
 //	drill RULE: NAME     varve verify must find this rule broken, in this drill
@@ -25,6 +26,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/varvedb/varve/internal/sql/optimize"
 )
 
 var (
@@ -69,6 +72,14 @@ func TestPatchesApply(t *testing.T) {
 	must(t, err)
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) { plant(t, "../..", parse(t, file).edits) })
+	}
+}
+
+func TestEachOptimizerPassHasABug(t *testing.T) {
+	for _, pass := range optimize.Passes {
+		if _, err := os.Stat("testdata/optimizer-" + pass.Name); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -122,6 +133,9 @@ func parse(t *testing.T, path string) (b bug) {
 		case verb == "seasons":
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
+		case verb == "fuzz":
+			flags := []string{"-seeds=400", "-cpu=2", "-shrink=false"}
+			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
 			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+test+` `))

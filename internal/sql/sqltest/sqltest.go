@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/db/dbtest"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
@@ -34,14 +35,21 @@ func NewEngine(t testing.TB) *session.Engine {
 // starts with empty caches, and takes over each database that it is asked for.
 func NewEngineOn(t testing.TB, bucket objstore.Bucket) (*session.Engine, *node.Node) {
 	t.Helper()
-	host, cache := newNode(t, bucket)
+	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
+	return newEngine(t, host, cache, session.Cluster{}), host
+}
+
+// NewColdEngine is NewEngine with a cache too small to keep a page, so that all which has been checkpointed is read from the store.
+func NewColdEngine(t testing.TB) (*session.Engine, *node.Node) {
+	t.Helper()
+	host, cache := newNode(t, dbtest.NewEnvWithCache(t, simstore.NewMemory(), 1))
 	return newEngine(t, host, cache, session.Cluster{}), host
 }
 
 // NewForwardingEngine is NewEngineOn for two nodes, of which the second owns every database.
 func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *session.Engine, _ *node.Node) {
 	t.Helper()
-	host, cache := newNode(t, bucket)
+	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
 	near, far := peertest.Listen(t), peertest.Listen(t)
 	owner = newEngine(t, host, cache, session.Cluster{Peers: far, Limits: remote.Limits{Visits: 1000, OrderBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
@@ -57,9 +65,8 @@ func (a Absent) Open(_ context.Context, id base.DatabaseID) (*txn.Manager, error
 	return nil, &base.Elsewhere{DB: id, Node: string(a.Owner)}
 }
 
-func newNode(t testing.TB, bucket objstore.Bucket) (*node.Node, *system.Cache) {
+func newNode(t testing.TB, env *db.Env) (*node.Node, *system.Cache) {
 	t.Helper()
-	env := dbtest.NewEnv(t, bucket)
 	options := dbtest.Unpaced()
 	options.Sizes.Partition = catalog.Partition
 	host := node.New(node.Config{Env: env, Options: options})

@@ -1,0 +1,178 @@
+package fuzz
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+// client is one session on one server.
+type client struct {
+	ctx       context.Context
+	pool      *sql.DB
+	conn      *sql.Conn
+	isMariaDB bool
+	prepares  bool
+}
+
+func connect(ctx context.Context, address string, isMariaDB bool) (*client, error) {
+	name := "root@" + address + "/"
+	if isMariaDB {
+		name += "?readTimeout=8s" // some statements hang it beyond the reach of max_statement_time
+	}
+	pool, err := sql.Open("mysql", name)
+	if err != nil {
+		return nil, err
+	}
+	c := &client{ctx: ctx, pool: pool, isMariaDB: isMariaDB}
+	if c.conn, err = pool.Conn(ctx); err != nil {
+		return nil, err
+	}
+	return c, c.exec("set names utf8mb4 collate "+collations[0][0], "set time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES'")
+}
+
+func (c *client) close() {
+	c.conn.Close()
+	c.pool.Close()
+}
+
+var indexHint = regexp.MustCompile(` (force|use|ignore) index \(\w+\)`)
+
+// dialect respells a statement for MariaDB, whose tables have no indexes but their constraints.
+func (c *client) dialect(text string) string {
+	if !c.isMariaDB {
+		return text
+	}
+	for _, pair := range collations {
+		text = strings.ReplaceAll(text, pair[0], pair[1])
+	}
+	if strings.Contains(text, " index (") {
+		text = indexHint.ReplaceAllString(text, "")
+	}
+	return text
+}
+
+func (c *client) exec(statements ...string) error {
+	for _, text := range statements {
+		if _, err := c.conn.ExecContext(c.ctx, c.dialect(text)); err != nil {
+			return fmt.Errorf("%.2000s: %w", text, err)
+		}
+	}
+	return nil
+}
+
+// answer is a reply in a form that depends on neither the protocol nor the server. For a write, it has the tables' rows afterwards.
+type answer struct {
+	rows []string
+	err  error
+}
+
+// code is 0 for success, and -1 for an error that did not come from the server.
+func (a answer) code() int {
+	if refusal, ok := errors.AsType[*mysql.MySQLError](a.err); ok {
+		return int(refusal.Number)
+	} else if a.err != nil {
+		return -1
+	}
+	return 0
+}
+
+func (a answer) equals(b answer) bool {
+	return a.code() == b.code() && (a.err != nil || slices.Equal(a.rows, b.rows))
+}
+
+func (a answer) String() string {
+	if a.err != nil {
+		return a.err.Error()
+	}
+	return fmt.Sprintf("%d rows: %.600s", len(a.rows), strings.Join(a.rows, " "))
+}
+
+// ask runs a statement. It rolls a write back.
+func (c *client) ask(s statement) (a answer) {
+	text, args := c.dialect(s.String()), []any(nil)
+	if c.prepares {
+		text, args = s.prepared()
+	}
+	if s.targets == nil {
+		return c.query(s.ordered(), text, args...)
+	}
+	if a.err = c.exec("begin"); a.err != nil {
+		return a
+	}
+	defer c.exec("rollback")
+	if _, a.err = c.conn.ExecContext(c.ctx, text, args...); a.err != nil {
+		return a
+	}
+	for _, t := range s.targets {
+		dump := c.query(false, "select * from "+t.name)
+		a.rows, a.err = append(a.rows, dump.rows...), errors.Join(a.err, dump.err)
+	}
+	slices.Sort(a.rows)
+	return a
+}
+
+func (c *client) query(ordered bool, text string, args ...any) answer {
+	rows, err := c.fields(text, args...)
+	a := answer{each(rows, func(row []string) string { return "(" + strings.Join(row, ",") + ")" }), err}
+	if !ordered {
+		slices.Sort(a.rows)
+	}
+	return a
+}
+
+// fields returns a query's values as literals.
+func (c *client) fields(text string, args ...any) (all [][]string, _ error) {
+	rows, err := c.conn.QueryContext(c.ctx, text, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	columns, err := rows.ColumnTypes()
+	values, targets := make([]sql.NullString, len(columns)), make([]any, len(columns))
+	for i := range values {
+		targets[i] = &values[i]
+	}
+	for err == nil && rows.Next() {
+		err = rows.Scan(targets...)
+		row := make([]string, len(values))
+		for i, v := range values {
+			row[i] = canonical(v, columns[i].DatabaseTypeName())
+		}
+		all = append(all, row)
+	}
+	return all, errors.Join(err, rows.Err())
+}
+
+// canonical drops the zeros at the end of a fraction, since the servers' types differ in their scales.
+func canonical(v sql.NullString, typeName string) string {
+	switch {
+	case !v.Valid:
+		return "null"
+	case typeName == "DOUBLE" || typeName == "FLOAT":
+		f, _ := strconv.ParseFloat(v.String, 64)
+		if f == 0 {
+			return "0" // whatever its sign
+		}
+		return strconv.FormatFloat(f, 'f', -1, 64)
+	case typeName == "DECIMAL" || strings.HasSuffix(typeName, "INT"):
+		return withoutZeros(v.String)
+	case strings.Contains(typeName, "TIME"):
+		return "'" + strings.TrimSuffix(withoutZeros(v.String), " 00:00:00") + "'"
+	}
+	return "'" + v.String + "'"
+}
+
+func withoutZeros(number string) string {
+	if !strings.Contains(number, ".") {
+		return number
+	}
+	return strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+}

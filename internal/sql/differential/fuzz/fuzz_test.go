@@ -1,0 +1,200 @@
+package fuzz
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/sqltest"
+)
+
+var (
+	firstSeed   = flag.Uint64("first", 1, "the first seed to run")
+	seeds       = flag.Uint64("seeds", 4, "how many seeds to run, each of 600 statements")
+	withMariaDB = flag.Bool("mariadb", false, "compare with MariaDB too")
+	maxFailures = flag.Int64("failures", 1, "stop after so many failures")
+	shrinks     = flag.Bool("shrink", true, "shrink each failure")
+)
+
+const (
+	shapesPerSeed = 200
+	drawsPerShape = 3
+	coldSeeds     = 8 // one in so many
+)
+
+// tally counts what became of the statements.
+type tally struct {
+	mu       sync.Mutex
+	counts   map[string]int
+	failures atomic.Int64
+}
+
+func (t *tally) add(format string, args ...any) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.counts[fmt.Sprintf(format, args...)]++
+}
+
+func (t *tally) String() string {
+	return strings.Join(each(slices.Sorted(maps.Keys(t.counts)), func(what string) string { return fmt.Sprintf("%9d  %s", t.counts[what], what) }), "\n")
+}
+
+func (t *tally) enough() bool { return t.failures.Load() >= *maxFailures }
+
+func TestRandomStatements(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	total := &tally{counts: map[string]int{}}
+	var started atomic.Uint64
+	var workers sync.WaitGroup
+	for range min(uint64(runtime.GOMAXPROCS(0)), *seeds) {
+		var mariaDB *sqltest.MariaDB
+		if *withMariaDB {
+			if mariaDB = sqltest.StartMariaDB(t); mariaDB == nil {
+				t.Fatal("mariadbd is not installed")
+			}
+		}
+		workers.Go(func() {
+			for n := started.Add(1); n <= *seeds && !total.enough(); n = started.Add(1) {
+				seed := *firstSeed + n - 1
+				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+					r := &trial{servers: startServers(t, mariaDB, seed%coldSeeds == 0), tally: total, dice: dice{rand.New(rand.NewPCG(seed, 0))}}
+					r.run()
+				})
+			}
+		})
+	}
+	workers.Wait()
+	t.Log("\n", total)
+}
+
+// trial is the run of one seed.
+type trial struct {
+	*servers
+	*tally
+	dice
+	db *schema
+}
+
+func (r *trial) run() {
+	r.db = newSchema(r.dice)
+	r.must(r.load(r.db, r.mariaDB != nil))
+	for shape := 0; shape < shapesPerSeed && !r.enough(); shape++ {
+		st := r.fruitfulStatement()
+		ways := []way{{"optimized", "", r.plain.ask}, {"prepared", "", r.prepared.ask}, r.skipping(r.somePasses()), r.spilling(int64(100 << r.IntN(7)))}
+		r.add("shapes")
+		sound := true
+		for draw := 0; draw < drawsPerShape && sound; draw++ {
+			if draw > 0 {
+				st.drawConstants(r.Rand)
+			}
+			sound = r.check(st, ways)
+		}
+		if sound && len(st.targets) == 1 && r.oneIn(2) {
+			r.commit(st)
+		}
+	}
+}
+
+// fruitfulStatement passes over most queries that return nothing, since even a wrong plan is likely to get those right.
+func (r *trial) fruitfulStatement() statement {
+	for {
+		st := newStatement(r.dice, r.db)
+		if st.targets != nil || r.oneIn(4) {
+			return st
+		}
+		if a := r.plain.ask(st); a.err != nil || len(a.rows) > 0 {
+			return st
+		}
+	}
+}
+
+// commit keeps a write, so that later statements read the indexes as it left them, unless that spoils the table.
+func (r *trial) commit(st statement) {
+	t := st.targets[0]
+	r.must(r.plain.exec("begin"))
+	failed := r.plain.exec(st.String())
+	rows, err := r.plain.fields("select " + namesOf(t.stored()) + " from " + t.name + " order by id")
+	r.must(err)
+	ids := each(rows, func(row []string) string { return row[0] })
+	if failed != nil || len(rows) <= t.size/2 || len(rows) > t.size+2 || len(slices.Compact(ids)) < len(rows) {
+		r.must(r.plain.exec("rollback"))
+		return
+	}
+	r.must(r.plain.exec("commit"))
+	r.add("writes kept")
+	t.rows = rows
+	if r.mariaDB != nil {
+		r.must(r.theirs.exec("delete from "+t.name, t.insert()))
+	}
+}
+
+func (r *trial) somePasses() []string {
+	names := each(optimize.Passes, func(p optimize.Pass) string { return p.Name })
+	return some(r.dice, 1+r.IntN(1+r.IntN(len(names)/2)), names)
+}
+
+// check reports whether all went well.
+func (r *trial) check(st statement, ways []way) bool {
+	r.add("statements")
+	want := r.unoptimized.ask(st)
+	switch {
+	case isFault(want):
+		return r.fail(st, way{"unoptimized", "", r.unoptimized.ask}, func(st statement) bool { return isFault(r.unoptimized.ask(st)) })
+	case want.err != nil:
+		r.add("statements that fail with error %d", want.code())
+	case st.targets != nil:
+		r.add("statements that write")
+	case len(want.rows) > 0:
+		r.add("statements that return rows")
+	}
+	for _, w := range ways {
+		switch got := w.ask(st); {
+		case got.equals(want):
+			r.add("%s: same", w.name)
+		case dependsOnPlan(got, want):
+			r.add("%s: excused, as error %d depends on which rows are evaluated", w.name, max(got.code(), want.code()))
+		default:
+			return r.fail(st, w, func(st statement) bool {
+				a, b := w.ask(st), r.unoptimized.ask(st)
+				return !a.equals(b) && a.code() == got.code() && b.code() == want.code()
+			})
+		}
+	}
+	return r.mariaDB == nil || r.checkWithMariaDB(st, want)
+}
+
+func isFault(a answer) bool {
+	return a.code() < 0 || a.code() == 1105 || a.code() == 1815 || a.code() >= 50000
+}
+
+// valueErrors are raised by an expression for some values: one that is out of range, a bad argument, a bad pattern or path.
+var valueErrors = []int{1690, 1210, 1411, 1525, 3020, 3141, 3143, 3144, 3146, 3154, 3158, 3513, 3685, 3686, 3854}
+
+// dependsOnPlan reports whether two answers differ only in that one plan has evaluated something that the other had no need to.
+func dependsOnPlan(a, b answer) bool {
+	return (a.err == nil || slices.Contains(valueErrors, a.code())) && (b.err == nil || slices.Contains(valueErrors, b.code())) && a.code() != b.code()
+}
+
+// fail shrinks a case that still fails, reports it, and puts the database back.
+func (r *trial) fail(st statement, w way, fails func(statement) bool) bool {
+	db := r.shrink(st, false, fails)
+	r.report(db, st, w)
+	r.must(r.load(r.db, r.mariaDB != nil))
+	return false
+}
+
+func (r *trial) report(db *schema, st statement, w way) {
+	r.failures.Add(1)
+	r.add("%s: WRONG", w.name)
+	script := each(db.script(true), func(text string) string { return fmt.Sprintf("%.1500s;\n", text) })
+	r.t.Errorf("wrong answer (%s %s)\n%s%v;\nunoptimized: %v\n%s: %v", w.name, w.detail, strings.Join(script, ""), st.node, r.unoptimized.ask(st), w.name, w.ask(st))
+}
