@@ -16,6 +16,7 @@ import (
 
 type simstoreOptions struct {
 	listen, dir   string
+	profile       string
 	sync          bool
 	seed          uint64
 	faults        simstore.Faults
@@ -45,6 +46,9 @@ their flags, at /_simstore/faults. Counts and costs are at /_simstore/stats.`,
 			if !cmd.Flags().Changed("seed") {
 				options.seed = rand.Uint64()
 			}
+			if err := options.applyProfile(cmd.Flags()); err != nil {
+				return err
+			}
 			return runSimstore(cmd.Context(), cmd.OutOrStdout(), options)
 		},
 	}
@@ -54,8 +58,25 @@ their flags, at /_simstore/faults. Counts and costs are at /_simstore/stats.`,
 	flags.StringVar(&options.dir, "dir", "", "`directory` of the objects (required)")
 	flags.BoolVar(&options.sync, "sync", false, "sync every write, to survive power loss as well as kill -9")
 	flags.Uint64Var(&options.seed, "seed", 0, "seed of the faults (default random)")
+	flags.StringVar(&options.profile, "profile", "typical", "`kind` of latency: typical, quick (5 ms) or correlated (one for each quarter second)")
 	addFaultFlags(flags, &options)
 	return cmd
+}
+
+// applyProfile sets the latencies that no flag has set.
+func (o *simstoreOptions) applyProfile(flags *pflag.FlagSet) error {
+	profiles := map[string]simstore.Faults{"typical": simstore.Typical(), "quick": simstore.Quick(), "correlated": simstore.Correlated()}
+	profile, found := profiles[o.profile]
+	if !found {
+		return usageError("unknown profile %q: want typical, quick or correlated", o.profile)
+	}
+	if !flags.Changed("latency") {
+		o.faults.Latency = profile.Latency
+	}
+	if !flags.Changed("latency-period") {
+		o.faults.LatencyPeriod = profile.LatencyPeriod
+	}
+	return nil
 }
 
 func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
@@ -65,10 +86,11 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	share := func(p *float64, name, usage string) { flags.Float64Var(p, name, *p, "`share` of "+usage) }
 
 	delay(&f.Latency, "latency", "`delay` of a whole round trip, bandwidth aside")
+	delay(&f.LatencyPeriod, "latency-period", "`time` for which all requests share one latency; 0 gives each its own")
 	share(&f.Slow, "slow", "requests that take --slow-by longer")
 	delay(&f.SlowBy, "slow-by", "extra `delay` of a slow request")
 	bandwidth(&f.ConnectionBandwidth, "connection-bandwidth", "`bytes` a second for each request, on top of latency; 0 is no limit")
-	bandwidth(&f.TotalBandwidth, "total-bandwidth", "`bytes` a second for all requests together; 0 is no limit")
+	bandwidth(&f.TotalBandwidth, "total-bandwidth", "`bytes` a second for all requests together, such as a link of 300Mbit; 0 is no limit")
 	flags.IntVar(&f.PrefixWrites, "prefix-writes", f.PrefixWrites, "writes a second to one directory before 503 SlowDown; 0 is no limit")
 	flags.IntVar(&f.PrefixReads, "prefix-reads", f.PrefixReads, "reads a second from one directory before 503 SlowDown; 0 is no limit")
 	share(&f.Throttled, "throttled", "requests that get 503 SlowDown whatever their rate")

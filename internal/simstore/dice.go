@@ -3,6 +3,7 @@ package simstore
 import (
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -19,6 +20,11 @@ type dice struct {
 	mu       sync.Mutex
 	attempts map[uint64]uint32 // by hash of the request
 	round    uint32            // how often attempts was emptied
+}
+
+// rollFor gives every caller the same numbers for the same moment.
+func (d *dice) rollFor(moment time.Time) *rand.Rand {
+	return rand.New(rand.NewPCG(d.seed, xxh3.HashStringSeed("period", uint64(moment.UnixNano()))))
 }
 
 func (d *dice) roll(client string, op operation, name string, offset int64) *rand.Rand {

@@ -18,6 +18,9 @@ type Faults struct {
 	// Latency is the whole round trip, bandwidth aside. A request takes effect
 	// at a random point within it.
 	Latency Delay `json:"latency"`
+	// LatencyPeriod, unless it is zero, makes latencies move together: all the
+	// requests that arrive in one such period share one draw of Latency.
+	LatencyPeriod Delay `json:"latency-period"`
 	// Slow is the share of requests that take SlowBy longer.
 	Slow   float64 `json:"slow"`
 	SlowBy Delay   `json:"slow-by"`
@@ -78,6 +81,21 @@ func Typical() Faults {
 	}
 }
 
+// Quick is Typical with the latency of a store in the same zone, such as S3 Express.
+func Quick() Faults {
+	f := Typical()
+	f.Latency = Fixed(5 * time.Millisecond)
+	return f
+}
+
+// Correlated is Typical with latencies that move together, so that sending a
+// request twice seldom makes it quicker.
+func Correlated() Faults {
+	f := Typical()
+	f.LatencyPeriod = Fixed(250 * time.Millisecond)
+	return f
+}
+
 // Hostile is Typical with some of every fault that Varve must ride out, other
 // than outages.
 func Hostile() Faults {
@@ -95,7 +113,7 @@ func (f *Faults) Validate() error {
 	for _, outage := range f.ClientOutages {
 		errs = append(errs, outage.validate())
 	}
-	for _, d := range []Delay{f.Latency, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.Cached404s} {
+	for _, d := range []Delay{f.Latency, f.LatencyPeriod, f.SlowBy, f.LateBy, f.StaleListings, f.StaleOverwrites, f.Cached404s} {
 		if d.Min < 0 || d.Max < d.Min || d.Max > maxDelay {
 			errs = append(errs, fmt.Errorf("delay %v-%v: want 0 <= min <= max <= %v", d.Min, d.Max, maxDelay))
 		}
@@ -104,6 +122,9 @@ func (f *Faults) Validate() error {
 		if !(share >= 0 && share <= 1) {
 			errs = append(errs, fmt.Errorf("share %v: want a number from 0 to 1", share))
 		}
+	}
+	if f.LatencyPeriod.Min != f.LatencyPeriod.Max {
+		errs = append(errs, errors.New("the latency period cannot be a range"))
 	}
 	if f.PrefixWrites < 0 || f.PrefixReads < 0 || f.ConnectionBandwidth < 0 || f.TotalBandwidth < 0 {
 		errs = append(errs, errors.New("a rate cannot be negative"))
@@ -182,7 +203,7 @@ func (d *Delay) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Bandwidth is in bytes a second. As text it is "90MB" or "1GiB".
+// Bandwidth is in bytes a second. As text it is "90MB", "1GiB" or "300Mbit".
 type Bandwidth int64
 
 func (b Bandwidth) timeFor(bytes int) time.Duration {
@@ -202,9 +223,13 @@ func (b Bandwidth) MarshalText() ([]byte, error) {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bandwidth) UnmarshalText(text []byte) error {
-	bytes, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
+	amount, inBits := strings.CutSuffix(strings.TrimSuffix(string(text), "/s"), "bit")
+	bytes, err := humanize.ParseBytes(amount)
+	if inBits {
+		bytes /= 8
+	}
 	if err != nil || bytes > math.MaxInt64 {
-		return fmt.Errorf("bandwidth %q: want bytes a second, such as 90MB", text)
+		return fmt.Errorf("bandwidth %q: want bytes a second, such as 90MB or 300Mbit", text)
 	}
 	*b = Bandwidth(bytes)
 	return nil

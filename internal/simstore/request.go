@@ -61,7 +61,7 @@ func (r *request) send(ctx context.Context, effect func() error) error {
 	if r.arrived != nil {
 		r.arrived()
 	}
-	latency := r.drawLatency()
+	latency := r.drawLatency(arrival)
 	effectAt := arrival.Add(Delay{0, latency}.draw(r.rng))
 	replyAt := arrival.Add(latency)
 
@@ -86,8 +86,12 @@ func (r *request) send(ctx context.Context, effect func() error) error {
 	return r.reply(ctx, replyAt, result)
 }
 
-func (r *request) drawLatency() time.Duration {
-	latency := r.faults.Latency.draw(r.rng)
+func (r *request) drawLatency(arrival time.Time) time.Duration {
+	rng := r.rng
+	if period := r.faults.LatencyPeriod.Min; period > 0 {
+		rng = r.store.dice.rollFor(arrival.Truncate(period))
+	}
+	latency := r.faults.Latency.draw(rng)
 	if r.suffers(r.faults.Slow, "slow") {
 		latency += r.faults.SlowBy.draw(r.rng)
 	}
