@@ -11,9 +11,42 @@ p50 of 125 ms and a p99 of 198 ms, so this asks to be quicker than the store, wh
 because a commit is durable when the first of several PUTs lands. After that come CPU per commit (within
 1.5 times MariaDB's) and dollars per commit. [The baseline](baseline.md) is where we started.
 
-## The workload
+## The mix
 
-`varve bench` runs it (`make bench` starts a store and a node first). A sale is six round trips:
+Our first workload was [the simple sale](#the-simple-sale), and we tuned for it. It never locks its row or reads its
+counter, so Varve can defer its update to COMMIT, and its client was on the server's machine. A mix written without
+sight of the code had a p99 of up to 391 ms there, and collapsed to 2,000 commits/s from 1 ms away. So `varve bench` now runs
+such a mix (`make bench` starts a store and a node first), at 5,000 transactions and 5,000 reads a second.
+
+Four transactions in five are sales, which hold the photo's row for five round trips:
+
+    BEGIN
+    SELECT owner, price, title, sold FROM photos WHERE id = ? FOR UPDATE   -- Zipf 0.95 over a million
+    UPDATE photos SET sold = ?  WHERE id = ?                               -- one more than it read
+    INSERT INTO orders (...) VALUES (...)                                  -- numbered by that count; two indexes
+    UPDATE accounts SET balance = balance + ? WHERE id = ?                 -- the photo's owner
+    UPDATE customers SET spent = spent + ? WHERE id = ?
+    COMMIT
+
+The hottest photo takes 4.9% of them, or 195 a second. One transaction in 500 also inserts an image while it has the photo locked.
+The fifth is an ORM's edit: load a customer with no lock, save it `WHERE lock_version = ?`, and insert a revision.
+Half of the reads join a photo to its owner. The rest are pages of a gallery joined to their photos (15%), a photo's
+latest orders (20%), and the ORM's lookup (15%).
+
+- **One pool for everything**, with one queue. That is how a hot row's queue comes to stall reads. A request that pauses between
+  tries gives its connection back. Statements are prepared beforehand, as they would be in a pool that has been up for a while.
+- **Only work that a server may rightly have no room for is ever dropped**: an image, or a sale of the flooded row, after three
+  refusals. The report counts them, and the audit checks that they left nothing behind. All else is retried until it commits.
+- **The audit finds lost updates.** Each order carries the count that its sale read, and a photo's orders must be numbered 1 to n.
+  The ORM's version check keeps the mix right at MariaDB's default isolation too.
+- **`--distance` is a delay line in the client.** A proxy would double the system calls, and `time.Sleep` is rounded up to a
+  millisecond when the process is idle. One queue and one timerfd hold each request for the round trip, and the report gives the delay as measured.
+- **`one-row` and `flooded-row` leave the owner's account out** of the contended sale, which would otherwise have two rows equally hot.
+  A flooded sale works for 5 ms while it has the lock, so 400 a second is at least twice what the row can take on any machine.
+
+## The simple sale
+
+`--workload sales` is kept for comparison with the baseline. A sale is six round trips:
 
     BEGIN
     SELECT owner, price, title FROM photos WHERE id = ?       -- Zipf 0.99 over a million

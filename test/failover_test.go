@@ -24,7 +24,7 @@ var roughStore = []string{"--throttled", "0.02", "--failed", "0.01", "--lost-rep
 // Each call of its argument waits until a new sale has been acknowledged. The
 // books are audited when the script is done, however slow the machine is.
 func underLoad(t *testing.T, servers []string, script func(awaitSales func())) {
-	cfg := fernleaf.Default()
+	cfg := fernleaf.Default(fernleaf.Sales)
 	cfg.Servers, cfg.Seed, cfg.Keep = servers, uint64(rand.Uint32()), true
 	cfg.Photos, cfg.Accounts, cfg.Connections = 5000, 500, 100
 	cfg.Rate, cfg.ReadRate, cfg.ImageShare, cfg.ImageMax = 100, 50, 0.03, 2_000_000

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -14,28 +15,37 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	cfg, asJSON := fernleaf.Default(), false
+	cfg := fernleaf.Default(fernleaf.Mix)
+	var asJSON, useTLS bool
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Sell photos through a stock MySQL driver, and check every answer",
 		Long: `Sell photos through a stock MySQL driver, against Varve or any other MySQL server.
 
-A sale is BEGIN, read a photo (Zipf 0.99), count the sale on it, credit its owner's account, insert
-an indexed licence, COMMIT. Sales arrive at random whether or not the server keeps up, and each
-wait counts from when the sale was due, retries included. Each run makes its own databases from
-a new seed, checks every answer, balances the books at the end, and drops what it made.
+The mix is what an application sends. Four transactions in five are sales: lock a photo FOR UPDATE
+(the most popular is in 5% of them), write back its counter, insert an order, credit the owner,
+charge the buyer, COMMIT. A few insert an image too. The fifth is an ORM's edit of a customer.
+As many reads go alongside: joins, pages of an index, and lookups. All share one pool.
+
+Requests arrive at random whether or not the server keeps up, and each wait counts from when the
+request was due, retries included. Each run makes its own databases from a new seed, checks every
+answer, balances the books at the end, and drops what it made.
 
 Workloads:
-  sales         as above
-  hot-row       every sale is of the same photo
-  read-counter  a sale reads the photo's counter, and writes back one more
+  mix           as above
+  one-row       the mix, with every sale of one photo: half lock it first, half update it first
+  flooded-row   the mix, and --flood more sales a second of one photo, reported apart
+  sales         a simple sale that locks nothing and never reads its counter, with 1,000 point reads a second
+  hot-row       every simple sale is of the same photo
+  read-counter  a simple sale reads the photo's counter, and writes back one more
   point-reads   only reads of photos, at --rate
   scans         ranges of the archive's index, then the whole archive
   load          only fill the tables, and keep them for a run with --loaded and the same --seed
 
 The password is taken from VARVE_ROOT_PASSWORD.`,
 		Example: `  varve bench --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
-  varve bench --images 0.01 --json
+  varve bench --distance 1ms --tls
+  varve bench --workload sales --images 0.01 --json
   varve bench --archive-rows 10000000 --cold 0.05
   varve bench --rate 0 --connections 8000
   varve bench --server a:3306,b:3306 --databases 100 --photos 10000 --interval 1s --timeout 3s`,
@@ -47,6 +57,10 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 				}
 				cfg.Seed = uint64(rand.Uint32())
 			}
+			applyWorkloadDefaults(cmd.Flags(), &cfg)
+			if useTLS {
+				cfg.TLS = &tls.Config{InsecureSkipVerify: true}
+			}
 			if err := cfg.Validate(); err != nil {
 				return usageError("%w", err)
 			}
@@ -54,8 +68,20 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 		},
 	}
 	addBenchFlags(cmd.Flags(), &cfg)
+	cmd.Flags().BoolVar(&useTLS, "tls", false, "encrypt the connections, to measure what that costs; the certificate is not checked")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with its timeline")
 	return cmd
+}
+
+// applyWorkloadDefaults fills in the settings whose defaults depend on the workload.
+func applyWorkloadDefaults(flags *pflag.FlagSet, cfg *fernleaf.Config) {
+	usual := fernleaf.Default(cfg.Workload)
+	if !flags.Changed("reads") {
+		cfg.ReadRate = usual.ReadRate
+	}
+	if !flags.Changed("images") {
+		cfg.ImageShare = usual.ImageShare
+	}
 }
 
 func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
@@ -67,14 +93,16 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 
 	flags.StringVar((*string)(&cfg.Workload), "workload", string(cfg.Workload), "`name` of the workload")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "arrivals a second; 0 keeps every connection busy, to find the ceiling")
-	flags.Float64Var(&cfg.ReadRate, "reads", cfg.ReadRate, "point reads a second alongside the sales")
+	flags.Float64Var(&cfg.ReadRate, "reads", cfg.ReadRate, "reads a second alongside the transactions; 1000 unless the workload is a mix")
 	flags.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long to measure")
 	flags.DurationVar(&cfg.Warmup, "warmup", cfg.Warmup, "how long to run before that")
 	flags.DurationVar(&cfg.Drain, "drain", cfg.Drain, "how long to go on with a backlog after that")
-	flags.Float64Var(&cfg.ImageShare, "images", 0, "`share` of sales that insert an image after updating the photo")
+	flags.Float64Var(&cfg.ImageShare, "images", cfg.ImageShare, "`share` of transactions that insert an image after updating the photo; 0 unless the workload is a mix")
 	flags.Var((*byteSize)(&cfg.ImageMin), "image-min", "smallest image")
 	flags.Var((*byteSize)(&cfg.ImageMax), "image-max", "largest image; each doubling of size in between is equally likely")
-	flags.Float64Var(&cfg.ColdShare, "cold", 0, "`share` of sales that read any row of the archive after updating the photo")
+	flags.Float64Var(&cfg.ColdShare, "cold", 0, "`share` of transactions that read any row of the archive after updating the photo")
+	flags.Float64Var(&cfg.FloodRate, "flood", cfg.FloodRate, "sales a second of the flooded row, on top of --rate")
+	flags.DurationVar(&cfg.FloodHold, "flood-hold", cfg.FloodHold, "how long each of those works while it has the row locked")
 
 	flags.IntVar(&cfg.Databases, "databases", cfg.Databases, "databases, which share the traffic with a Zipf skew")
 	flags.Int64Var(&cfg.Photos, "photos", cfg.Photos, "photos in each database")
@@ -85,7 +113,9 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.BoolVar(&cfg.Loaded, "loaded", false, "use the tables that --workload load left, with the same seed and sizes")
 	flags.BoolVar(&cfg.Keep, "keep", false, "do not drop the databases")
 
-	flags.IntVar(&cfg.Connections, "connections", cfg.Connections, "most sales at once; it takes rate times wait to keep up")
+	flags.IntVar(&cfg.Connections, "connections", cfg.Connections, "size of the pool; it takes rate times wait to keep up")
+	flags.DurationVar(&cfg.Distance, "distance", 0, "time to add to every round trip, as if the server were that far away")
+	flags.StringArrayVar(&cfg.SessionSetup, "session", nil, "`statement` for each connection to run first; may be repeated")
 	flags.BoolVar(&cfg.Text, "text", false, "send statements as text instead of preparing them")
 	flags.DurationVar(&cfg.Timeout, "timeout", cfg.Timeout, "silence after which to try another server")
 	flags.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long one request may keep failing before the run does")

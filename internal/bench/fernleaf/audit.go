@@ -9,21 +9,28 @@ import (
 
 const auditRows = 10_000 // to a statement
 
+// auditStep checks the ids from 1 to ids of one table, a batch at a time.
+type auditStep struct {
+	what  string
+	ids   int64
+	batch int64
+	check func(c *conn, t *tenant, first, last int64) error
+}
+
 // audit balances the books: the tables must hold every sale that was made, whole
 // and once, and nothing else.
 func (r *run) audit(ctx context.Context) error {
-	for _, step := range []struct {
-		what  string
-		ids   int64
-		batch int64
-		check func(c *conn, t *tenant, first, last int64) error
-	}{
+	steps := []auditStep{
 		{"photos", r.Photos, auditRows, r.auditPhotos},
 		{"the index of licences", r.Photos, auditRows, r.auditIndex},
 		{"accounts", r.Accounts, auditRows, r.auditAccounts},
 		{"licences", r.sales.Load(), auditRows, r.auditLicences},
 		{"images", r.sales.Load(), r.imageBatch(), r.auditImages},
-	} {
+	}
+	if r.Workload.isMix() {
+		steps = r.mixAudit()
+	}
+	for _, step := range steps {
 		err := r.inBatches(ctx, step.ids, step.batch, func(ctx context.Context, t *tenant, first, last int64) error {
 			return r.retry(ctx, t.pool, func(c *conn) error { return step.check(c, t, first, last) })
 		})
@@ -110,15 +117,24 @@ func (r *run) auditLicences(c *conn, t *tenant, first, last int64) error {
 	})
 }
 
+// imageIn returns the image that a transaction has put in this database, or nil.
+func (r *run) imageIn(t *tenant, number int64) []byte {
+	if r.Workload.isMix() {
+		if tx, committed := r.committed(t, number); committed {
+			return tx.image
+		}
+	} else if s := r.sale(number); r.tenants[s.database] == t {
+		return s.image
+	}
+	return nil
+}
+
 func (r *run) auditImages(c *conn, t *tenant, first, last int64) error {
 	var image sql.RawBytes
-	here := func(id int64) bool {
-		s := r.sale(id)
-		return s.image != nil && r.tenants[s.database] == t
-	}
+	here := func(id int64) bool { return r.imageIn(t, id) != nil }
 	const query = "SELECT licence, image FROM images WHERE licence BETWEEN ? AND ? ORDER BY licence"
 	return expectRows(c, query, first, last, here, []any{&image}, func(id int64) error {
-		if !bytes.Equal(image, r.sale(id).image) {
+		if !bytes.Equal(image, r.imageIn(t, id)) {
 			return wrong("the image of licence %d has other bytes", id)
 		}
 		return nil

@@ -1,12 +1,13 @@
 // Package fernleaf is the workload of a photo-licensing service, sent over the
 // MySQL wire by a stock driver, so that it runs against any MySQL server.
 //
-// Every row and every sale is a function of the run's seed and its own number.
+// Every row and every transaction is a function of the run's seed and its own number.
 // That lets the client check each answer, and the books at the end, while
 // remembering only a few counters.
 package fernleaf
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,10 +18,19 @@ import (
 type Workload string
 
 const (
-	// Sales is the main job: read a photo, count the sale, credit the photo's
-	// owner, insert a licence, commit.
+	// Mix is the main job, written as an application would write it: sales that
+	// lock a popular row and go on for several statements, an ORM's edits, joins,
+	// pages of an index, and images, all through one pool of connections.
+	Mix Workload = "mix"
+	// OneRow is the mix with every sale of the same photo. Half lock it and then
+	// update it, and half update it and then read it.
+	OneRow Workload = "one-row"
+	// FloodedRow is the mix, and beside it more sales of one photo than its row can take.
+	FloodedRow Workload = "flooded-row"
+	// Sales is the simple sale of the baseline, which takes no lock and never reads
+	// its counter: read a photo, count the sale, credit the owner, insert a licence.
 	Sales Workload = "sales"
-	// HotRow sells one and the same photo every time.
+	// HotRow is Sales of one and the same photo every time.
 	HotRow Workload = "hot-row"
 	// ReadCounter reads the photo's counter, and writes back one more than it read.
 	ReadCounter Workload = "read-counter"
@@ -32,14 +42,19 @@ const (
 	Load Workload = "load"
 )
 
-var workloads = []Workload{Sales, HotRow, ReadCounter, PointReads, Scans, Load}
+var workloads = []Workload{Mix, OneRow, FloodedRow, Sales, HotRow, ReadCounter, PointReads, Scans, Load}
+
+func (w Workload) isMix() bool { return w == Mix || w == OneRow || w == FloodedRow }
 
 // Config describes a run. Start from Default.
 type Config struct {
 	Servers        []string // HOST:PORT; any must serve any database
 	User, Password string
-	Text           bool // send statements as text instead of preparing them
-	Connections    int  // most transactions at once
+	Text           bool          // send statements as text instead of preparing them
+	Connections    int           // most transactions at once; in a mix, reads count too
+	TLS            *tls.Config   // or nil
+	Distance       time.Duration // added to every round trip
+	SessionSetup   []string      // statements that each connection runs first
 	// Timeout is how long a server may be silent before its connection is given
 	// up, and Patience how long one request may go on failing before the run is.
 	Timeout, Patience time.Duration
@@ -53,12 +68,16 @@ type Config struct {
 
 	Workload           Workload
 	Rate               float64 // a second, over all databases; zero is a closed loop
-	ReadRate           float64 // point reads a second, alongside the sales
+	ReadRate           float64 // reads a second, alongside the transactions
 	Warmup, Duration   time.Duration
 	Drain              time.Duration // how long after the end a backlog may still be started
-	ImageShare         float64       // of sales that insert an image
+	ImageShare         float64       // of transactions that insert an image
 	ImageMin, ImageMax int64
-	ColdShare          float64 // of sales that read a row of the archive
+	ColdShare          float64 // of transactions that read a row of the archive
+	// FloodedRow offers FloodRate sales a second of one photo, on top of Rate. Each
+	// holds the row for FloodHold, so the row's limit hardly depends on the machine.
+	FloodRate float64
+	FloodHold time.Duration
 
 	MetricsAddrs []string // the --http addresses of Varve's nodes
 	PID          int      // of any other server, if it runs on this machine
@@ -71,14 +90,19 @@ type Config struct {
 	OnPhase  func(string)  // optional
 }
 
-// Default returns the main job, without a seed.
-func Default() Config {
-	return Config{
+// Default returns the usual settings of a workload, without a seed.
+func Default(workload Workload) Config {
+	cfg := Config{
 		Servers: []string{"127.0.0.1:3306"}, User: "root", Connections: 2000, Timeout: 30 * time.Second, Patience: 2 * time.Minute,
 		Databases: 1, Photos: 1_000_000, Accounts: 100_000,
-		Workload: Sales, Rate: 5000, ReadRate: 1000, Warmup: 5 * time.Second, Duration: 30 * time.Second, Drain: 10 * time.Second,
+		Workload: workload, Rate: 5000, ReadRate: 1000, Warmup: 5 * time.Second, Duration: 30 * time.Second, Drain: 10 * time.Second,
 		ImageMin: 100_000, ImageMax: 8_000_000, Interval: 5 * time.Second,
+		FloodRate: 400, FloodHold: 5 * time.Millisecond,
 	}
+	if workload.isMix() {
+		cfg.ReadRate, cfg.ImageShare = 5000, 0.002
+	}
+	return cfg
 }
 
 // Validate returns what is wrong with the settings, if anything.
@@ -92,12 +116,14 @@ func (c Config) Validate() error {
 		return errors.New("connections, databases, photos and accounts must each be at least 1")
 	case min(c.Duration, c.Interval, c.Timeout, c.Patience) <= 0:
 		return errors.New("the duration, the interval, the timeout and the patience must be positive")
-	case min(c.Rate, c.ReadRate) < 0 || min(c.Warmup, c.Drain) < 0 || min(c.ArchiveRows, c.StatementBytes) < 0:
+	case min(c.Rate, c.ReadRate, c.FloodRate) < 0 || min(c.Warmup, c.Drain, c.Distance, c.FloodHold) < 0 || min(c.ArchiveRows, c.StatementBytes) < 0:
 		return errors.New("rates, times and sizes cannot be negative")
 	case min(c.ImageShare, c.ColdShare) < 0 || c.ImageShare+c.ColdShare > 1:
 		return errors.New("the shares of images and cold reads must be from 0 to 1, together")
 	case c.ImageMin < 1 || c.ImageMax < c.ImageMin:
 		return errors.New("the smallest image must have at least a byte, and be no larger than the largest")
+	case c.Workload == FloodedRow && c.Rate == 0:
+		return errors.New("a flood needs a rate for the other transactions")
 	case c.ArchiveRows == 0 && (c.ColdShare > 0 || c.Workload == Scans):
 		return errors.New("cold reads and scans need an archive: give it some rows")
 	}

@@ -3,11 +3,15 @@ package fernleaf
 import (
 	"context"
 	"database/sql"
+	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/bench/load"
 )
 
 const (
@@ -33,6 +37,19 @@ func (c *conn) statement(query string) (stmt *sql.Stmt, err error) {
 		}
 	}
 	return stmt, err
+}
+
+// prepare readies statements ahead of their first use, unless they go as text.
+func (c *conn) prepare(queries []string) error {
+	if c.prepared == nil {
+		return nil
+	}
+	for _, query := range queries {
+		if _, err := c.statement(query); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conn) exec(query string, args ...any) (sql.Result, error) {
@@ -107,19 +124,27 @@ type server struct {
 type pool struct {
 	servers []*server
 	text    bool
+	setup   []string
 	turn    atomic.Uint64
 
 	mu   sync.Mutex
 	idle []*conn
 }
 
-func newPool(cfg Config, database string) (*pool, error) {
+func newPool(cfg Config, database string, distance *load.Distance) (*pool, error) {
 	p := &pool{text: cfg.Text}
+	if database != "" {
+		p.setup = cfg.SessionSetup
+	}
 	for _, address := range cfg.Servers {
 		c := mysql.NewConfig()
 		c.Addr, c.User, c.Passwd, c.DBName = address, cfg.User, cfg.Password, database
 		c.ReadTimeout, c.WriteTimeout, c.MaxAllowedPacket = cfg.Timeout, cfg.Timeout, maxPacket
 		c.InterpolateParams, c.Logger = cfg.Text, &mysql.NopLogger{}
+		c.TLS = cfg.TLS
+		if distance != nil {
+			c.DialFunc = dialAt(distance)
+		}
 		if cfg.Workload == ReadCounter {
 			// The only workload that a server's default isolation may get wrong.
 			c.Params = map[string]string{"tx_isolation": "'SERIALIZABLE'"}
@@ -133,6 +158,16 @@ func newPool(cfg Config, database string) (*pool, error) {
 		p.servers = append(p.servers, &server{db: db})
 	}
 	return p, nil
+}
+
+func dialAt(distance *load.Distance) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return distance.Wrap(c), nil
+	}
 }
 
 func (p *pool) take(ctx context.Context) (*conn, error) {
@@ -172,6 +207,12 @@ func (p *pool) connect(ctx context.Context) (*conn, error) {
 	c := &conn{raw: raw, server: s, opened: time.Now()}
 	if !p.text {
 		c.prepared = map[string]*sql.Stmt{}
+	}
+	for _, statement := range p.setup {
+		if _, err := c.exec(statement); err != nil {
+			raw.Close()
+			return nil, fmt.Errorf("%s: %w", statement, err)
+		}
 	}
 	return c, nil
 }

@@ -34,13 +34,16 @@ const (
 	saleStream
 	readStream
 	poolStream
+	customerStream
+	addressStream
+	listingStream
 )
 
 // world makes up the data. Ids start at 1.
 type world struct {
 	Config
-	words              []string
-	photoOf, databases *load.Zipf
+	words                         []string
+	photoOf, galleryOf, databases *load.Zipf
 	// Images are cut from the pool, since making 8 MB of random bytes would add
 	// several milliseconds to the wait that is being measured.
 	pool []byte
@@ -48,6 +51,9 @@ type world struct {
 
 func newWorld(cfg Config) *world {
 	w := &world{Config: cfg, photoOf: load.NewZipf(uint64(cfg.Photos), skew), databases: load.NewZipf(uint64(cfg.Databases), skew)}
+	if cfg.Workload.isMix() {
+		w.photoOf, w.galleryOf = load.NewZipf(uint64(cfg.Photos), mixSkew), load.NewZipf(uint64(w.galleries()), mixSkew)
+	}
 	random := w.random(poolStream, 0)
 	// A vocabulary of this size makes text compress about as well as prose does.
 	w.words = make([]string, 8192)
@@ -106,7 +112,13 @@ func (w *world) pick(random *rand.Rand) (database int, photoID int64) {
 	return database, 1 + int64(w.photoOf.Draw(random))
 }
 
-// sale is what one transaction does. Its number is the id of its licence.
+// image draws its size so that each doubling is as likely as any other.
+func (w *world) image(random *rand.Rand) []byte {
+	size := int(float64(w.ImageMin) * math.Pow(float64(w.ImageMax)/float64(w.ImageMin), random.Float64()))
+	return w.pool[random.IntN(len(w.pool)-size):][:size]
+}
+
+// sale is what one transaction of the simple workloads does. Its number is the id of its licence.
 type sale struct {
 	number, photoID, buyer int64
 	database               int
@@ -120,9 +132,7 @@ func (w *world) sale(number int64) sale {
 	s.database, s.photoID = w.pick(random)
 	switch x := random.Float64(); {
 	case x < w.ImageShare:
-		// Each doubling of the size is as likely as any other.
-		size := int(float64(w.ImageMin) * math.Pow(float64(w.ImageMax)/float64(w.ImageMin), random.Float64()))
-		s.image = w.pool[random.IntN(len(w.pool)-size):][:size]
+		s.image = w.image(random)
 	case x < w.ImageShare+w.ColdShare:
 		s.archiveID = 1 + random.Int64N(w.ArchiveRows)
 	}

@@ -15,6 +15,7 @@ import (
 type tally struct {
 	commits, reads               atomic.Int64
 	conflicts, failures, unknown atomic.Int64
+	retried, turnedAway          atomic.Int64
 	lastFailure                  atomic.Pointer[error]
 }
 
@@ -25,12 +26,16 @@ type Counts struct {
 	Conflicts int64 `json:"conflicts"` // returned to the client, which retried
 	Failures  int64 `json:"failures"`  // other errors that were retried
 	Unknown   int64 `json:"unknown_outcomes"`
+	// Only a mix counts these.
+	Retried    int64 `json:"retried"`     // commits that took more than one try
+	TurnedAway int64 `json:"turned_away"` // images and sales of a flooded row that the client gave up on
 }
 
 func (t *tally) since(old Counts) Counts {
 	return Counts{
 		t.commits.Load() - old.Commits, t.reads.Load() - old.Reads,
 		t.conflicts.Load() - old.Conflicts, t.failures.Load() - old.Failures, t.unknown.Load() - old.Unknown,
+		t.retried.Load() - old.Retried, t.turnedAway.Load() - old.TurnedAway,
 	}
 }
 
@@ -40,9 +45,9 @@ type driver struct {
 	*run
 	start, from, to time.Time
 
-	plain, image, cold, read load.Waits
-	recent                   load.Waits // of the workload's main kind, since the last tick
-	unsent                   atomic.Int64
+	plain, image, cold, flooded, read load.Waits
+	recent                            load.Waits // of the workload's main kind, since the last tick
+	unsent                            atomic.Int64
 }
 
 func (r *run) drive(ctx context.Context) (*Traffic, error) {
@@ -58,6 +63,9 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	send := func(rate float64, seed uint64, do func(context.Context, time.Time) error) {
 		schedule := load.Schedule{PerSecond: rate, Duration: r.Warmup + r.Duration, Workers: r.Connections, Seed: seed, Finish: r.Finish}
+		if r.Workload.isMix() && rate > 0 {
+			schedule.Workers *= handlersPerConnection
+		}
 		group.Go(func() error {
 			return schedule.Run(ctx, func(_ int, due time.Time) error {
 				if time.Since(d.to) > r.Drain {
@@ -68,10 +76,8 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 			})
 		})
 	}
-	if r.Workload == PointReads {
-		send(r.Rate, r.Seed, d.sendRead)
-	} else if send(r.Rate, r.Seed, d.sendSale); r.ReadRate > 0 {
-		send(r.ReadRate, r.Seed+1, d.sendRead)
+	for i, s := range d.streams() {
+		send(s.rate, r.Seed+uint64(i), s.send)
 	}
 	group.Go(func() error { return d.measure(ctx, traffic) })
 	err := group.Wait()
@@ -79,8 +85,34 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 	ticker.Wait()
 
 	traffic.Unsent = d.unsent.Load()
-	traffic.Sales, traffic.Images, traffic.Cold, traffic.PointReads = take(&d.plain), take(&d.image), take(&d.cold), take(&d.read)
+	traffic.Plain, traffic.Images, traffic.Cold = take(&d.plain), take(&d.image), take(&d.cold)
+	traffic.Flooded, traffic.ReadWaits = take(&d.flooded), take(&d.read)
+	if r.distance != nil {
+		traffic.DistanceMs = milliseconds(r.distance.Mean())
+	}
 	return traffic, err
+}
+
+// stream is one kind of arrival.
+type stream struct {
+	rate float64
+	send func(ctx context.Context, due time.Time) error
+}
+
+func (d *driver) streams() []stream {
+	main, reads := stream{d.Rate, d.sendSale}, stream{d.ReadRate, d.sendRead}
+	switch d.Workload {
+	case PointReads:
+		return []stream{{d.Rate, d.sendRead}}
+	case Mix, OneRow:
+		main.send, reads.send = d.sendTransaction, d.sendView
+	case FloodedRow:
+		main, reads.send = stream{d.Rate + d.FloodRate, d.sendTransaction}, d.sendView
+	}
+	if reads.rate == 0 {
+		return []stream{main}
+	}
+	return []stream{main, reads}
 }
 
 func (d *driver) sendSale(ctx context.Context, due time.Time) error {

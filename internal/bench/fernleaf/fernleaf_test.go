@@ -33,7 +33,7 @@ func small(t *testing.T) (Config, *sql.DB) {
 	}
 	t.Cleanup(func() { db.Close() })
 
-	cfg := Default()
+	cfg := Default(Sales)
 	cfg.Servers, cfg.MetricsAddrs = []string{p.MySQLAddr.String()}, []string{p.HTTPAddr.String()}
 	cfg.Photos, cfg.Accounts, cfg.Connections, cfg.Rate, cfg.ReadRate = 200, 20, 8, 300, 100
 	cfg.ImageMin, cfg.ImageMax = 1000, 200_000
@@ -51,6 +51,10 @@ func TestWorkloads(t *testing.T) {
 		{func(c *Config) { c.ArchiveRows, c.ColdShare, c.Databases = 50, 0.3, 3 }, "with cold read"},
 		{func(c *Config) { c.Workload, c.Rate = HotRow, 0 }, "books balance"},
 		{func(c *Config) { c.Workload = ReadCounter }, "books balance"},
+		{func(c *Config) { c.Workload, c.ImageShare = Mix, 0.1 }, "transactions  "},
+		{func(c *Config) { c.Workload, c.Text, c.Databases, c.Distance = Mix, true, 2, time.Millisecond }, "distance"},
+		{func(c *Config) { c.Workload, c.SessionSetup = OneRow, []string{"SET time_zone = '+01:00'"} }, "books balance"},
+		{func(c *Config) { c.Workload, c.FloodRate = FloodedRow, 100 }, "flooded row"},
 		{func(c *Config) { c.Workload = PointReads }, "point reads"},
 		{func(c *Config) { c.Workload, c.ArchiveRows = Scans, 2001 }, "table scan"},
 	} {
@@ -97,8 +101,40 @@ func TestAuditFindsEveryKindOfDamage(t *testing.T) {
 	}
 }
 
+func TestAuditOfTheMixFindsEveryKindOfDamage(t *testing.T) {
+	for _, damage := range []string{
+		"UPDATE orders SET edition = edition + 1 LIMIT 1",
+		"UPDATE orders SET buyer = buyer + 1 LIMIT 1",
+		"DELETE FROM orders LIMIT 1",
+		"UPDATE customers SET spent = spent + 1 WHERE id = 3",
+		"UPDATE customers SET address = '' WHERE id = 3",
+		"INSERT INTO revisions VALUES (1000000, 20, 1)",
+		"DELETE FROM revisions LIMIT 1",
+	} {
+		cfg, db := small(t)
+		cfg.Workload, cfg.Rate, cfg.Duration = Mix, 5000, 10*time.Millisecond
+		cfg.OnPhase = func(phase string) {
+			if phase == Auditing {
+				if _, err := db.Exec("USE fernleaf_0_0; " + damage); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		if _, err := Run(t.Context(), cfg); !errors.Is(err, ErrWrongAnswer) {
+			t.Errorf("after %s: %v", damage, err)
+		}
+	}
+}
+
 func TestUnknownOutcomesAreResolved(t *testing.T) {
+	for _, workload := range []Workload{Sales, Mix} {
+		t.Run(string(workload), func(t *testing.T) { testUnknownOutcomes(t, workload) })
+	}
+}
+
+func testUnknownOutcomes(t *testing.T, workload Workload) {
 	cfg, _ := small(t)
+	cfg.Workload = workload
 	cfg.Servers[0], cfg.ReadRate, cfg.Connections = cutAtCommits(t, cfg.Servers[0]), 0, 2
 	report, err := Run(t.Context(), cfg)
 	if err != nil {

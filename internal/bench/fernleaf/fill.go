@@ -55,11 +55,7 @@ func (r *run) drop(ctx context.Context, t *tenant) error {
 // fill loads the tables as a dump would, with many rows to a statement. The
 // archive goes first, so that it does not push the photos out of the cache.
 func (r *run) fill(ctx context.Context) (*Throughput, error) {
-	tables := []struct {
-		name      string
-		rows      int64
-		appendRow func(to []byte, id int64) []byte
-	}{
+	return r.fillTables(ctx, []tableFill{
 		{"archive", r.ArchiveRows, func(to []byte, id int64) []byte {
 			return fmt.Appendf(to, "(%d,%d,'%s'),", id, id%r.shelves(), r.notes(id))
 		}},
@@ -70,7 +66,17 @@ func (r *run) fill(ctx context.Context) (*Throughput, error) {
 			p := r.photo(id)
 			return fmt.Appendf(to, "(%d,%d,%d,0,'%s','%s'),", id, p.owner, p.price, p.title, r.caption(id))
 		}},
-	}
+	})
+}
+
+// tableFill gives the rows of a table, with ids from 1, as the text of an INSERT.
+type tableFill struct {
+	name      string
+	rows      int64
+	appendRow func(to []byte, id int64) []byte
+}
+
+func (r *run) fillTables(ctx context.Context, tables []tableFill) (*Throughput, error) {
 	var rows, bytes atomic.Int64
 	start := time.Now()
 	for _, table := range tables {

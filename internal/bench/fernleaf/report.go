@@ -42,12 +42,15 @@ type Traffic struct {
 	// there are any, the waits are too low.
 	Unsent int64 `json:"unsent"`
 
-	Sales      Waits  `json:"sales,omitzero"` // with no image and no cold read
-	Images     Waits  `json:"sales_with_image,omitzero"`
-	Cold       Waits  `json:"sales_with_cold_read,omitzero"`
-	PointReads Waits  `json:"point_reads,omitzero"`
-	Cost       *Cost  `json:"cost,omitzero"`
-	Timeline   []Tick `json:"timeline"`
+	DistanceMs float64 `json:"distance_ms,omitzero"` // the mean that was in fact added to a round trip
+
+	Plain     Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
+	Images    Waits  `json:"sales_with_image,omitzero"`
+	Cold      Waits  `json:"sales_with_cold_read,omitzero"`
+	Flooded   Waits  `json:"sales_of_flooded_row,omitzero"`
+	ReadWaits Waits  `json:"point_reads,omitzero"`
+	Cost      *Cost  `json:"cost,omitzero"`
+	Timeline  []Tick `json:"timeline"`
 }
 
 // Waits are counted from when a request was due, and include its retries.
@@ -93,7 +96,7 @@ func (r *Report) Print(out io.Writer) {
 	r.Scan.print(out, "table scan")
 	if r.Traffic != nil {
 		r.Traffic.print(out, r.Workload)
-		fmt.Fprintf(out, "audit           the books balance: %d sales, checked in %.1f s\n", r.Audited, r.AuditSeconds)
+		fmt.Fprintf(out, "audit           the books balance: %d transactions, checked in %.1f s\n", r.Audited, r.AuditSeconds)
 	}
 }
 
@@ -108,12 +111,31 @@ func (t *Traffic) print(out io.Writer, workload Workload) {
 	if t.Unsent > 0 {
 		fmt.Fprintf(out, "FELL BEHIND     %d arrivals were never sent, so the waits are too low\n", t.Unsent)
 	}
-	t.Sales.print(out, "sales")
+	if t.DistanceMs > 0 {
+		fmt.Fprintf(out, "distance        %.2f ms a round trip, as measured\n", t.DistanceMs)
+	}
+	t.printWaits(out, workload)
+	t.printCost(out, workload)
+}
+
+func (t *Traffic) printWaits(out io.Writer, workload Workload) {
+	plain, reads := "sales", "point reads"
+	if workload.isMix() {
+		plain, reads = "transactions", "reads"
+	}
+	t.Plain.print(out, plain)
+	t.Flooded.print(out, "flooded row")
 	t.Images.print(out, "with image")
 	t.Cold.print(out, "with cold read")
-	t.PointReads.print(out, "point reads")
+	t.ReadWaits.print(out, reads)
 	fmt.Fprintf(out, "retries         %d after conflicts (%.2f%% of commits), %d after failures, %d unknown outcomes resolved\n",
 		t.Conflicts, 100*float64(t.Conflicts)/float64(max(t.Commits, 1)), t.Failures, t.Unknown)
+	if workload.isMix() {
+		fmt.Fprintf(out, "retried         %.2f%% of commits; %d others were turned away\n", 100*float64(t.Retried)/float64(max(t.Commits, 1)), t.TurnedAway)
+	}
+}
+
+func (t *Traffic) printCost(out io.Writer, workload Workload) {
 	c, unit, perSecond := t.Cost, "commit", t.CommitsPerSecond
 	if c == nil {
 		return

@@ -21,8 +21,9 @@ func wrong(format string, args ...any) error {
 
 // Codes of MySQL's that sqlerr has no need to name.
 const (
-	duplicateKey   = 1062
-	serverShutdown = 1053
+	duplicateKey     = 1062
+	serverShutdown   = 1053
+	lockNotAvailable = 3572
 )
 
 // remedy is what a client does about an error.

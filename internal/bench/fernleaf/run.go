@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/bench/load"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -16,11 +17,14 @@ const Auditing = "auditing"
 
 type run struct {
 	*world
-	admin   *pool // of connections with no database
-	tenants []*tenant
+	admin    *pool // of connections with no database
+	tenants  []*tenant
+	distance *load.Distance // or nil
+	inUse    chan struct{}  // has an element for each connection that a mix is using
 
-	sales, reads atomic.Int64 // how many have been begun, and so the number of the last
-	tally        tally
+	sales, reads   atomic.Int64 // how many have been begun, and so the number of the last
+	neverCommitted numberSet    // transactions of a mix that were dropped
+	tally          tally
 }
 
 // Run fills new databases, runs a workload on them, and audits them. It fails
@@ -30,7 +34,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
-	r := &run{world: newWorld(cfg)}
+	r := &run{world: newWorld(cfg), inUse: make(chan struct{}, cfg.Connections)}
 	defer r.close()
 	if err := r.open(ctx); err != nil {
 		return nil, err
@@ -43,15 +47,21 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 }
 
 func (r *run) open(ctx context.Context) (err error) {
-	if r.admin, err = newPool(r.Config, ""); err != nil {
+	if r.Distance > 0 {
+		if r.distance, err = load.NewDistance(r.Distance, r.Connections); err != nil {
+			return err
+		}
+	}
+	if r.admin, err = newPool(r.Config, "", r.distance); err != nil {
 		return err
 	}
 	for i := range r.Databases {
 		t := &tenant{
 			name:   fmt.Sprintf("fernleaf_%d_%d", r.Seed, i),
-			counts: make([]photoCount, r.Photos+1), revenue: make([]atomic.Int64, r.Accounts+1),
+			counts: make([]counter, r.Photos+1), revenue: make([]atomic.Int64, r.Accounts+1),
+			customers: make([]customerBooks, r.Accounts+1),
 		}
-		if t.pool, err = newPool(r.Config, t.name); err != nil {
+		if t.pool, err = newPool(r.Config, t.name, r.distance); err != nil {
 			return err
 		}
 		r.tenants = append(r.tenants, t)
@@ -72,6 +82,9 @@ func (r *run) close() {
 	}
 	if r.admin != nil {
 		r.admin.close()
+	}
+	if r.distance != nil {
+		r.distance.Close()
 	}
 }
 
@@ -101,6 +114,11 @@ func (r *run) perform(ctx context.Context, report *Report) (err error) {
 }
 
 func (r *run) trade(ctx context.Context, report *Report) (err error) {
+	if r.Workload.isMix() {
+		if err := r.prepareMix(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.connectAll(ctx); err != nil {
 		return err
 	}
@@ -123,10 +141,8 @@ func (r *run) connectAll(ctx context.Context) error {
 		t.pool.closeIdle()
 		for range max(1, r.Connections/r.Databases) {
 			group.Go(func() error {
-				c, err := t.pool.connect(ctx)
-				if err == nil {
-					t.pool.give(c)
-				} else if remedyFor(err) == giveUp || codeOf(err) == sqlerr.TooManyConnections.Number {
+				err := r.addConnection(ctx, t.pool)
+				if err != nil && (remedyFor(err) == giveUp || codeOf(err) == sqlerr.TooManyConnections.Number) {
 					return fmt.Errorf("opening %d connections: %w", r.Connections, err)
 				}
 				return nil // one server being down is no reason to stop
@@ -134,6 +150,21 @@ func (r *run) connectAll(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+func (r *run) addConnection(ctx context.Context, p *pool) error {
+	c, err := p.connect(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Workload.isMix() {
+		if err := c.prepare(mixStatements); err != nil {
+			c.raw.Close()
+			return err
+		}
+	}
+	p.give(c)
+	return nil
 }
 
 func (r *run) announce(format string, args ...any) {

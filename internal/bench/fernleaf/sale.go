@@ -19,37 +19,33 @@ const (
 
 // tenant is one database, and what the client knows must be in it.
 type tenant struct {
-	name    string
-	pool    *pool
-	counts  []photoCount // by id
-	revenue []atomic.Int64
+	name      string
+	pool      *pool
+	counts    []counter // of each photo's sales, by id
+	revenue   []atomic.Int64
+	customers []customerBooks
 }
 
-// photoCount bounds a photo's counter: acknowledged <= sold <= begun.
-type photoCount struct{ begun, acknowledged atomic.Uint32 }
+// counter bounds a count that the server keeps: acknowledged <= count <= begun.
+type counter struct{ begun, acknowledged atomic.Uint32 }
 
-// sell returns once the sale has happened exactly once. After a commit whose
-// outcome is unknown it runs the sale again: the licence's key is then either
-// free or a duplicate, and no late arrival of the first try can make it both.
+// least returns the lowest count that a read which begins now may see.
+func (c *counter) least() int64 { return int64(c.acknowledged.Load()) }
+
+// check judges a count that has just been read, given what least returned before the read.
+func (c *counter) check(what string, id, least, got int64) error {
+	if most := int64(c.begun.Load()); got < least || got > most {
+		return wrong("there were %d %s %d, not from %d to %d", got, what, id, least, most)
+	}
+	return nil
+}
+
+// sell returns once the sale has happened exactly once.
 func (r *run) sell(ctx context.Context, s sale) error {
 	t, p, inDoubt := r.tenants[s.database], r.photo(s.photoID), false
 	t.counts[s.photoID].begun.Add(1)
 	err := r.retry(ctx, t.pool, func(c *conn) error {
-		err := r.write(c, s)
-		if codeOf(err) == duplicateKey {
-			if !inDoubt {
-				return wrong("it is there, though every try was refused: %v", err)
-			}
-			_, err = c.exec("ROLLBACK") // what a transaction saw is provisional until it has ended
-			return err
-		} else if err != nil {
-			return err
-		}
-		if _, err = c.exec("COMMIT"); mayHaveCommitted(err) {
-			inDoubt = true
-			r.tally.unknown.Add(1)
-		}
-		return err
+		return r.commitOnce(c, &inDoubt, func() error { return r.write(c, s) })
 	})
 	if err != nil {
 		return fmt.Errorf("sale %d: %w", s.number, err)
@@ -59,12 +55,34 @@ func (r *run) sell(ctx context.Context, s sale) error {
 	return nil
 }
 
-// write runs a sale up to its commit. The slow extras come just after the
-// update of the photo, where they hurt most: others may be waiting for that row.
-func (r *run) write(c *conn, s sale) error {
+// commitOnce is one try at a transaction whose statements insert a row under its
+// number. After a commit whose outcome is unknown the caller tries again: that key
+// is then either free or a duplicate, and no late arrival of the first try can make it both.
+func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error {
 	if _, err := c.exec("BEGIN"); err != nil {
 		return err
 	}
+	err := statements()
+	if codeOf(err) == duplicateKey {
+		if !*inDoubt {
+			return wrong("it is there, though every try was refused: %v", err)
+		}
+		_, err = c.exec("ROLLBACK") // what a transaction saw is provisional until it has ended
+		return err
+	} else if err != nil {
+		return err
+	}
+	_, err = c.exec("COMMIT")
+	if mayHaveCommitted(err) {
+		*inDoubt = true
+		r.tally.unknown.Add(1)
+	}
+	return err
+}
+
+// write runs the statements of a sale. The slow extras come just after the
+// update of the photo, where they hurt most: others may be waiting for that row.
+func (r *run) write(c *conn, s sale) error {
 	p, err := r.updatePhoto(c, s)
 	if err == nil && s.archiveID != 0 {
 		err = r.readNotes(c, s.archiveID)
@@ -83,7 +101,7 @@ func (r *run) write(c *conn, s sale) error {
 
 func (r *run) updatePhoto(c *conn, s sale) (p photo, err error) {
 	if r.Workload == ReadCounter {
-		p, sold, err := r.readCounter(c, r.tenants[s.database], s.photoID)
+		p, sold, err := r.readCounter(c, r.tenants[s.database], selectCounter, s.photoID)
 		if err != nil {
 			return p, err
 		}
@@ -99,13 +117,13 @@ func (r *run) updatePhoto(c *conn, s sale) (p photo, err error) {
 }
 
 // readCounter reads a photo, which must show every sale acknowledged before.
-func (r *run) readCounter(c *conn, t *tenant, id int64) (p photo, sold int64, err error) {
-	least := int64(t.counts[id].acknowledged.Load())
-	if err := c.get(selectCounter, id, &p.owner, &p.price, &p.title, &sold); err != nil {
+func (r *run) readCounter(c *conn, t *tenant, query string, id int64) (p photo, sold int64, err error) {
+	least := t.counts[id].least()
+	if err := c.get(query, id, &p.owner, &p.price, &p.title, &sold); err != nil {
 		return p, 0, err
 	}
-	if most := int64(t.counts[id].begun.Load()); sold < least || sold > most {
-		return p, 0, wrong("photo %d was sold %d times, not from %d to %d", id, sold, least, most)
+	if err := t.counts[id].check("sales of photo", id, least, sold); err != nil {
+		return p, 0, err
 	}
 	return p, sold, r.checkPhoto(id, p)
 }
@@ -137,7 +155,7 @@ func (r *run) browse(ctx context.Context, number int64) error {
 	database, id := r.pick(r.random(readStream, number))
 	t := r.tenants[database]
 	return r.retry(ctx, t.pool, func(c *conn) error {
-		_, _, err := r.readCounter(c, t, id)
+		_, _, err := r.readCounter(c, t, selectCounter, id)
 		return err
 	})
 }

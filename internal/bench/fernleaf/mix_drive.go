@@ -1,0 +1,57 @@
+package fernleaf
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// handlersPerConnection bounds the requests that wait for the pool, each in a
+// goroutine. Later arrivals wait for a handler, and that time counts too.
+const handlersPerConnection = 10
+
+func (d *driver) sendTransaction(ctx context.Context, due time.Time) error {
+	tx := d.transaction(d.sales.Add(1))
+	flooding := tx.featured && d.Workload == FloodedRow
+	req := request{sheddable: flooding || tx.image != nil, lastStart: d.to.Add(d.Drain)}
+	if err := d.transact(ctx, tx, &req); err != nil {
+		return d.countDropped(err)
+	}
+	d.tally.commits.Add(1)
+	if req.tries > 1 {
+		d.tally.retried.Add(1)
+	}
+	switch {
+	case flooding:
+		d.record(&d.flooded, due)
+	case tx.image != nil:
+		d.record(&d.image, due)
+	case tx.archiveID != 0:
+		d.record(&d.cold, due)
+	default:
+		d.recent.Record(d.record(&d.plain, due))
+	}
+	return nil
+}
+
+func (d *driver) sendView(ctx context.Context, due time.Time) error {
+	if err := d.view(ctx, d.reads.Add(1), &request{lastStart: d.to.Add(d.Drain)}); err != nil {
+		return d.countDropped(err)
+	}
+	d.tally.reads.Add(1)
+	d.record(&d.read, due)
+	return nil
+}
+
+// countDropped returns err unless it only says that a request never happened.
+func (d *driver) countDropped(err error) error {
+	switch {
+	case errors.Is(err, errUnsent):
+		d.unsent.Add(1)
+	case errors.Is(err, errTurnedAway):
+		d.tally.turnedAway.Add(1)
+	default:
+		return err
+	}
+	return nil
+}
