@@ -44,6 +44,16 @@ a view, trigger or procedure reaches only its own, and has no global privilege. 
 But seven separate passes over the text had grown up around the parser, each with the library's tokenizer. One lexer now serves them all, and the parser
 is shown only a draft made from its tokens. Syntax that the parser lacks travels through it as a call of a function with a reserved name.
 
+## What it cost the main job
+The old sale at 5,000 commits/s, four runs of 15 s of each in turn, on a 32-core machine that ran nothing else. The books balanced in all.
+
+| | 0.1.0, with direct plans | the new planner, as first finished |
+|---|---|---|
+| the node's CPU for each commit, µs | 981, 833, 894, 850 | 927, 857, 914, 798 |
+| p99, ms | 166, 159, 164, 165 | 161, 160, 159, 166 |
+
+So one general path costs what the special one did, to within the spread of these runs.
+
 ## Wrong guesses
 - We thought that the parser only refused things. Writing the lexer showed that it also misreads: `SET a = a--1` was `SET a = a` and a comment,
   and `N'x'` was a column `n` with an alias. Neither had been reported.
