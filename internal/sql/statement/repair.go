@@ -223,6 +223,8 @@ func (d *draft) repairNoise(at int) bool {
 		return d.replace(at, at, "")
 	case t.Is("*") && d.at(at-1).Is(".") && d.tokens[0].Is("delete"):
 		return d.replace(at-1, at, "")
+	case t.Is(".") && d.at(at+1).Is("*") && d.tokens[0].Is("delete"):
+		return d.replace(at, at+1, "")
 	case t.Is("int") && d.at(at-1).Is("signed", "unsigned"):
 		return d.replace(at, at, "")
 	case t.Is("(") && d.at(at-1).Is("row"):
@@ -254,6 +256,13 @@ func (d *draft) repairDeleteAlias(at int) bool {
 var overReserved = []string{
 	"bit_and", "bit_or", "bit_xor", "copy", "encrypted", "escape", "exclusive", "format", "inplace", "next", "now", "off", "plan", "primary",
 	"returning", "shared", "std", "stddev", "substr", "substring", "system_time", "transactional", "variance", "vector", "yes",
+	"group_concat", "json_arrayagg", "json_objectagg", "stddev_pop", "stddev_samp", "var_pop", "var_samp",
+}
+
+// neverAliases are further words that MySQL does not reserve, and that the parser takes for a column but not for a table's alias.
+var neverAliases = []string{
+	"account", "attribute", "comment", "contained", "execute", "extract", "file", "first", "full", "identified", "none",
+	"password", "process", "reload", "shutdown", "super", "versions", "view",
 }
 
 // repairName quotes a name that the parser has no right to reserve. It looks at the two tokens
@@ -266,7 +275,8 @@ func (d *draft) repairName(at int) bool {
 	ofDatabase := d.at(before).Is("database", "schema") // where the parser takes no keyword at all for a name
 	for i := at; i > at-3; i-- {
 		t := d.at(i)
-		isName := t.Is(overReserved...) || i == at && ofDatabase && t.Kind == Word || t.Kind == Name && !isQuote(t.Text[0])
+		isName := t.Is(overReserved...) || i == at && (ofDatabase && t.Kind == Word || t.Is(neverAliases...)) ||
+			t.Kind == Name && !isQuote(t.Text[0])
 		if isName && d.replace(i, i, backquote(t.Text)) {
 			return true
 		}

@@ -44,7 +44,7 @@ func (d *draft) respell() (err error) {
 	assignments := 0
 	for i := 0; i < len(d.tokens) && err == nil; i++ {
 		switch t := d.tokens[i]; {
-		case t.Kind <= Name && !isQuote(t.Text[0]) && strings.ContainsFunc(t.Text, func(c rune) bool { return c > unicode.MaxASCII }):
+		case t.Kind <= Name && !isQuote(t.Text[0]) && strings.ContainsFunc(t.Text, func(c rune) bool { return c > unicode.MaxASCII || c == '$' }):
 			d.replace(i, i, backquote(t.Text))
 		case t.Kind == Word:
 			err = d.respellWord(i)
