@@ -240,11 +240,15 @@ func week(a *Arguments, withYear bool) any {
 	if len(a.values) > 1 {
 		mode = int(a.bits(1) % 8)
 	}
+	shift := 0
+	if t.Year() == 0 && t.Month() <= time.February && !isZeroDate(t) { // MySQL's year 0 is no leap year, and begins on the same day as 2006
+		t, shift = t.AddDate(2006, 0, 0), 2006
+	}
 	if !ok {
 		return nil
 	} else if withYear {
 		year, n := weekOf(t, mode|2)
-		return int64(100*year + n)
+		return int64(100*(year-shift) + n)
 	}
 	_, n := weekOf(t, mode)
 	return int64(n)

@@ -65,7 +65,11 @@ func borrowed(names, operands string, result Result, traits Traits) *Function {
 	return &Function{names, operands, result, traits | MayBeNull, times(expansion), func(a *Arguments) any {
 		args := make([]value, len(a.values))
 		for i := range args {
-			switch args[i] = a.at(i); a.call.letters[i] {
+			args[i] = a.at(i)
+			if a.values[i] == nil {
+				continue
+			}
+			switch a.call.letters[i] {
 			case 's':
 				args[i] = value{a.Text(i), types.LongText}
 			case 'i':
@@ -116,8 +120,8 @@ func spatial(name string) *Function {
 var libraryFunctions = sync.OnceValue(func() []*Function {
 	all := []*Function{
 		borrowed("get_format", "ss", ReturnsText(32), 0),
-		borrowed("uuid_to_bin", "s[i", returnsBytes(16), 0),
-		borrowed("bin_to_uuid", "x[i", ReturnsText(36), 0),
+		borrowed("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
+		borrowed("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
 		borrowed("uuid_short", "", Returns(types.Uint64), Varies),
 		borrowed("gtid_subtract", "ss", ReturnsText(unbounded), 0),
 		borrowed("is_binary", "x", toInt64, truthValued|TakesNull),

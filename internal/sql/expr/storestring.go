@@ -53,17 +53,29 @@ func (x value) numberWithin(text string, width int) string {
 	if d, ok := x.v.(*apd.Decimal); ok && hasHiddenPlaces(x.t) && int(-d.Exponent) > scaleOf(x.t) {
 		full := d.Text('f')
 		return full[:min(len(full), max(width, len(text)))]
-	} else if point := strings.Index(text, "."); kindOf(x.t) == kindFloat && len(text) > width && point >= 0 && !strings.Contains(text, "e") {
-		return shortenFloat(x.float(nil), max(width-point-1, 0), width)
+	} else if kindOf(x.t) == kindFloat && len(text) > width {
+		return shortenFloat(x.float(nil), width)
 	}
 	return text
 }
 
-// shortenFloat rounds to so many places, unless an exponent leaves room for more digits in the same width.
-func shortenFloat(f float64, places, width int) string {
-	zeros := int(-math.Floor(math.Log10(math.Abs(f)))) - 1 // after the point
-	for digits := width; zeros > 2 && digits > max(places-zeros, 0); digits-- {
-		if text := strings.Replace(strconv.FormatFloat(f, 'e', digits-1, 64), "e-0", "e-", 1); len(text) <= width {
+// shortenFloat writes as many digits as fit in a width, with an exponent if that leaves room for more.
+// If none fits, what it returns is too long.
+func shortenFloat(f float64, width int) string {
+	const mostDigits = 17
+	whole := len(strconv.FormatFloat(math.Trunc(f), 'f', 0, 64))
+	places := max(width-whole-1, 0)
+	plainDigits := int(math.Floor(math.Log10(math.Abs(f)))) + 1 + places
+	if whole > width {
+		plainDigits = 0
+	}
+	for digits := min(width, mostDigits); digits > max(plainDigits, 0); digits-- {
+		mantissa, exponent, _ := strings.Cut(strconv.FormatFloat(f, 'e', digits-1, 64), "e")
+		if digits > 1 {
+			mantissa = strings.TrimSuffix(strings.TrimRight(mantissa, "0"), ".")
+		}
+		power, _ := strconv.Atoi(exponent)
+		if text := mantissa + "e" + strconv.Itoa(power); len(text) <= width {
 			return text
 		}
 	}
