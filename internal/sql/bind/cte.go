@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // cte is a common table expression. As in MySQL, it is bound only when something reads it.
@@ -93,9 +94,13 @@ func (b *binder) readCTE(s *scope, c *cte, alias string) *source {
 }
 
 func (b *binder) bindCTE(c *cte) {
+	subquery, ok := c.ast.Expr.(*sqlparser.Subquery)
+	if !ok {
+		fail(sqlerr.Syntax.New("Each row after VALUES must be written as ROW(...)"))
+	}
 	b.enter()
 	c.binding = true
-	query := c.ast.Expr.(*sqlparser.Subquery).Select
+	query := subquery.Select
 	for inner, ok := query.(*sqlparser.ParenSelect); ok; inner, ok = query.(*sqlparser.ParenSelect) {
 		query = inner.Select
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -158,7 +159,9 @@ func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 			*it.column = *c
 		}
 	}
-	it.name = cmp.Or(ast.As.String(), itemName(ast))
+	if it.aliased || it.source == nil || !strings.EqualFold(it.source.database, sql.InformationSchemaDatabaseName) {
+		it.name = cmp.Or(ast.As.String(), itemName(ast)) // MySQL 8.0 names those of information_schema in capitals, however they are written
+	}
 	var defined []plan.Assignment // the block makes its own list, once grouping has had its say
 	it.Column = b.asColumn(&defined, it.name, it.value)
 	it.windowed = plan.Reads(it.value).Meets(s.block.windowColumns())

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -232,7 +233,9 @@ func (e *edit) setDefault(c *catalog.Column, ast sqlparser.Expr) {
 func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid error) string {
 	t, env, literal := must(c.Type.SQL()), &expr.Env{Ctx: e.ctx}, e.bind(ast)
 	v := must(literal.Eval(env))
-	if _, isBytes := v.([]byte); types.IsTextBlob(t) && !isBytes || types.IsJSON(t) || types.IsGeometry(t) { // release 0.1.0 took bytes, and dumps them
+	if text, isText := v.(string); isText && (types.IsTextBlob(t) || types.IsJSON(t) && json.Valid([]byte(text))) {
+		return "(" + sqlparser.String(sqlparser.NewStrVal([]byte(text))) + ")" // MariaDB and release 0.1.0 need no parentheses
+	} else if _, isBytes := v.([]byte); types.IsTextBlob(t) && !isBytes || types.IsJSON(t) || types.IsGeometry(t) { // release 0.1.0 took bytes, and dumps them
 		const message = "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value, unless it is in parentheses"
 		e.excuse(v == "" && !sql.LoadSqlMode(e.ctx).Strict(), errLargeDefault.New(message, c.Name))
 		return ""

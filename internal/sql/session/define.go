@@ -22,6 +22,7 @@ func (s *Session) define(ctx *sql.Context, req *request, out *output) error {
 	}
 	result, err := ddl.Run(ctx, definitionHost{s, req}, req.statement)
 	if err == nil {
+		s.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
 		out.addOK(result)
 	}
 	return err
