@@ -78,6 +78,8 @@ func inShuffled(text string) string {
 	return strings.NewReplacer("`test`.", "", "test.", "").Replace(indexHint.ReplaceAllString(text, ""))
 }
 
+var takesSome = pattern(`\blimit\b|:=`)
+
 var insertsQuery = pattern(`^(?:insert|replace)\s+(?:ignore\s+)?(?:into\s+)?\x60?(\w+).*\bselect\b`)
 
 // takesRowsInOrder reports whether a write is an INSERT ... SELECT whose outcome depends on an order
@@ -88,5 +90,5 @@ func (p *pair) takesRowsInOrder(text string) bool {
 		return false
 	}
 	numbered := p.maria.run("show columns from `" + target[1] + "` where extra = 'auto_increment'")
-	return len(numbered.rows) > 0 || pattern(`\blimit\b|:=`).MatchString(text)
+	return len(numbered.rows) > 0 || takesSome.MatchString(text)
 }

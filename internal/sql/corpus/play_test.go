@@ -78,6 +78,8 @@ var (
 	prepares = pattern(`^prepare\s+(\w+)\s+from\s+["']([^?\\]*)["']$`)
 	executes = pattern(`^execute\s+(\w+)$`)
 
+	replacesTable = pattern(`^create\s+or\s+replace\s+table\s+(\w+)`)
+
 	// ofMariaDB matches what says how MariaDB is to store a table or run a statement, and is left out.
 	ofMariaDB   = pattern(`\bengine\s*=?\s*(myisam|innodb|aria|maria|memory|heap)\b|\btemporary\b|^set\s+statement\s.*?\sfor\s`)
 	otherEngine = pattern(`\bengine\s*=\s*(merge|mrg_myisam)\b`) // whose tables have the rows of others
@@ -119,9 +121,13 @@ func (p *pair) play(s statement) {
 	case prepares.MatchString(s.text):
 		parts := prepares.FindStringSubmatch(s.text)
 		p.prepared[parts[1]] = strings.TrimSpace(parts[2])
-	case isShared.MatchString(s.text):
+	case isShared.MatchString(s.text), s.repeated && isWrite.MatchString(s.text):
 		p.both(s.text)
 		p.known = nil
+	case replacesTable.MatchString(s.text): // which only MariaDB can do in one statement
+		p.both("drop table if exists " + replacesTable.FindStringSubmatch(s.text)[1])
+		s.text, p.known = replacesTable.ReplaceAllString(s.text, "create table $1"), nil
+		p.define(s)
 	case isDefine.MatchString(s.text):
 		p.define(s)
 	case ofServer.MatchString(s.text):
@@ -196,11 +202,14 @@ func (p *pair) write(s statement) {
 // define keeps account of what only one of the servers has defined.
 func (p *pair) define(s statement) {
 	v, want, got := p.change(s)
-	if name := defined.FindStringSubmatch(strings.ToLower(s.text)); name != nil && (want.err == nil) != (got.err == nil) && v != wrong {
-		p.unlike[name[1]] = true
-	}
-	if ofServer.MatchString(s.text) && v == wrong {
+	if ofServer.MatchString(s.text) && v != crashed {
 		v = unset
+	} else if v == wrong && len(want.rows) == len(got.rows) && takesSome.MatchString(s.text) && !isOrdered(s.text) {
+		v = open
+	}
+	name := defined.FindStringSubmatch(strings.ToLower(s.text))
+	if name != nil && (v == refused || v == accepted || v == unset && (want.err == nil || got.err == nil)) {
+		p.unlike[name[1]] = true
 	}
 	p.record(s, define, v, want, got)
 	p.resynchronize(s.text)
@@ -226,8 +235,9 @@ func (p *pair) change(s statement) (v verdict, want, got reply) {
 	}
 	for _, name := range p.tablesOf(s.text) {
 		if t := p.known[name]; !t.alike && t.view == "" {
-			want, got = p.both("select * from `" + name + "`")
-			return wrong, want, got
+			if rows, others := p.both("select * from `" + name + "`"); rows.err == nil {
+				return wrong, rows, others
+			}
 		}
 	}
 	return same, want, got

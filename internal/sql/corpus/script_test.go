@@ -12,8 +12,9 @@ import (
 
 // statement is one statement of a test file.
 type statement struct {
-	text string
-	line int
+	text     string
+	line     int
+	repeated bool // it comes from a loop, and not from its first round
 }
 
 // id names a statement without quoting it, and still does if lines are added before it.
@@ -25,11 +26,12 @@ type script struct {
 	root       string
 	delimiter  string
 	variables  map[string]string
+	repeating  bool
 	statements []statement
 }
 
 const (
-	maxRounds     = 200 // of one loop
+	maxRounds     = 1100 // of one loop
 	maxStatements = 20_000
 	maxIncludes   = 4 // one inside another
 )
@@ -70,10 +72,12 @@ func (s *script) run(text string, at, depth int, live bool) int {
 		} else if rest[0] == '#' {
 			at += len(firstLine)
 		} else if block := blockStart.FindStringSubmatch(rest); block != nil {
-			body := at + len(block[0])
+			body, wasRepeating := at+len(block[0]), s.repeating
 			for round := 0; live && round < maxRounds && s.holds(block[2]) && (round == 0 || block[1] == "while"); round++ {
+				s.repeating = wasRepeating || round > 0
 				s.run(text, body, depth, true)
 			}
+			s.repeating = wasRepeating
 			at = s.run(text, body, depth, false)
 		} else if here := hereText.FindString(rest); here != "" {
 			at += len(here)
@@ -83,7 +87,7 @@ func (s *script) run(text string, at, depth int, live bool) int {
 				command, length = s.untilDelimiter(rest)
 			}
 			at += length
-			s.command(statement{strings.TrimSpace(command), line}, depth, live)
+			s.command(statement{strings.TrimSpace(command), line, s.repeating}, depth, live)
 		}
 	}
 	return len(text)
@@ -129,7 +133,7 @@ func (s *script) command(st statement, depth int, live bool) {
 	case word == "source" && !strings.HasSuffix(argument, ".test"): // another test runs by itself
 		s.include(strings.TrimSuffix(argument, ";"), depth+1)
 	case word == "eval":
-		s.statements = append(s.statements, statement{s.expand(argument), st.line})
+		s.statements = append(s.statements, statement{s.expand(argument), st.line, st.repeated})
 	default:
 		s.statements = append(s.statements, st)
 	}
@@ -151,6 +155,6 @@ func (s *script) holds(condition string) bool {
 	return n != 0
 }
 
-var word = regexp.MustCompile(`\w+`)
+var word = regexp.MustCompile(`[\w\pL$]+`)
 
 func firstWord(text string) string { return strings.ToLower(word.FindString(text)) }

@@ -27,7 +27,7 @@ func startMariaDB(t *testing.T, daemon string) (address string) {
 	start(t, "unix", socket, daemon, "--no-defaults", "--user=root", "--datadir="+dir, "--tmpdir="+dir, "--socket="+socket,
 		"--skip-networking", "--skip-grant-tables", "--debug-no-sync", "--lower-case-table-names=1", "--max-statement-time=10",
 		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=16M", "--innodb-stats-persistent=0",
-		"--innodb-autoinc-lock-mode=0", "--innodb-strict-mode=0",
+		"--max-allowed-packet=64M", "--innodb-strict-mode=0",
 		"--innodb-file-per-table=0", "--innodb-use-native-aio=0", "--innodb-flush-method=nosync")
 	return "unix(" + socket + ")"
 }
@@ -41,7 +41,7 @@ func startVarve(t *testing.T, binary string) (address string) {
 	address = listener.Addr().String()
 	if binary != "" {
 		listener.Close()
-		start(t, "tcp", address, binary, "serve", "--store=file://"+t.TempDir(), "--listen="+address, "--http=127.0.0.1:0", "--pace=1000", "--memory=2GiB")
+		start(t, "tcp", address, binary, "serve", "--store=file://"+t.TempDir(), "--listen="+address, "--http=127.0.0.1:0", "--pace=200", "--memory=2GiB")
 		return "tcp(" + address + ")"
 	}
 	s, err := server.Start(listener, server.Config{Engine: sqltest.NewEngine(t), PacketBytes: 64 << 20, MaxConnections: 10, Logger: slog.Default()})
