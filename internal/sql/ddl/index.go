@@ -56,6 +56,9 @@ func (e *edit) carryIndexes(renames []*statement.RenameClause) {
 	}
 	for i := len(e.To.Indexes) - 1; i >= 0; i-- {
 		ix := &e.To.Indexes[i]
+		for at := range ix.Parts {
+			e.replaceDropped(ix, &ix.Parts[at])
+		}
 		ix.Parts = slices.DeleteFunc(ix.Parts, func(p catalog.Part) bool { return e.withID(p.Column) == nil })
 		for at := range ix.Parts {
 			e.carryPart(ix, at)
@@ -63,6 +66,17 @@ func (e *edit) carryIndexes(renames []*statement.RenameClause) {
 		if len(ix.Parts) == 0 {
 			e.dropIndex(i)
 		}
+	}
+}
+
+// replaceDropped keeps an index on a column that the statement drops and adds again, as MySQL does.
+func (e *edit) replaceDropped(ix *catalog.Index, p *catalog.Part) {
+	if e.withID(p.Column) != nil {
+		return
+	}
+	i := e.find(statement.ColumnObject, e.from.Columns[e.from.ColumnWithID(p.Column)].Name)
+	if i >= 0 && e.To.Columns[i].ID > e.from.LastColumn {
+		p.Column, p.Prefix = e.To.Columns[i].ID, checkPart(ix, &e.To.Columns[i], p.Prefix)
 	}
 }
 

@@ -95,9 +95,10 @@ func definitionTrial(r *rand.Rand) []statement {
 
 // dialects has our error number and MariaDB's, where its rules are not MySQL's or we allow more than either.
 var dialects = [][2]uint16{
-	{1091, 0}, {1054, 0}, // MariaDB drops and changes what the same statement adds
+	{1091, 0}, {1054, 0}, {1067, 0}, // MariaDB drops and changes what the same statement adds
 	{1221, 0}, {3105, 0}, // and takes a default, or NULL, for a generated column
 	{0, 1176}, {0, 1302}, // it refuses a clause that is repeated
-	{0, 1364},                       // after DROP DEFAULT, even a nullable column has none
-	{0, 1901}, {0, 1907}, {0, 4029}, // it has more limits on expressions
+	{0, 1054},                                  // it sets no default of a column that the statement renames
+	{0, 1364},                                  // after DROP DEFAULT, even a nullable column has none
+	{0, 1901}, {0, 1903}, {0, 1907}, {0, 4029}, // it has more limits on expressions
 }

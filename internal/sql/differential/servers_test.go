@@ -16,7 +16,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/server"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
-	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // startMariaDB returns the address of a new server, or "" if none is installed.
@@ -78,9 +77,9 @@ func startVarve(t *testing.T, bucket objstore.Bucket) *varve {
 func (v *varve) checkpoint(t *testing.T, name string) {
 	s := v.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{ID: 1 << 30})
 	defer s.Close()
-	d, err := v.engine.Analyzer().Catalog.DbProvider.Database(sql.NewContext(t.Context(), sql.WithSession(s)), name)
+	d, err := v.engine.Open(sql.NewContext(t.Context(), sql.WithSession(s)), name)
 	if err == nil {
-		err = d.(*storage.Database).Manager().DB().Checkpoint(t.Context())
+		err = d.Manager().DB().Checkpoint(t.Context())
 	}
 	if err != nil {
 		t.Fatal(err)

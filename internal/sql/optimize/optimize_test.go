@@ -13,7 +13,6 @@ import (
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
-	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // rowsRead runs a statement, and returns how many rows its scans yielded.
@@ -118,9 +117,9 @@ func TestColdLookupsShareTheirTrips(t *testing.T) {
 }
 
 func (c *client) database(engine *session.Engine) *db.DB {
-	d, err := engine.Analyzer().Catalog.DbProvider.Database(sql.NewContext(c.t.Context(), sql.WithSession(c.Session)), "d")
+	d, err := engine.Open(sql.NewContext(c.t.Context(), sql.WithSession(c.Session)), "d")
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	return d.(*storage.Database).Manager().DB()
+	return d.Manager().DB()
 }

@@ -9,9 +9,6 @@ import (
 	"testing"
 	"time"
 
-	gms "github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
-
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/server"
 	"github.com/varvedb/varve/internal/txn"
@@ -19,18 +16,7 @@ import (
 
 // PANICS(x) stands for a bug in a function.
 func init() {
-	function.BuiltIns = append(function.BuiltIns, gms.Function1{Name: "panics", Fn: func(_ *gms.Context, e gms.Expression) gms.Expression { return panics{e} }})
 	expr.Define(&expr.Function{Name: "panics", Operands: "x", Result: expr.ReturnsText(1), Eval: func(*expr.Arguments) any { panic("a bug") }})
-}
-
-type panics struct{ gms.Expression }
-
-func (p panics) String() string                        { return "panics(" + p.Expression.String() + ")" }
-func (p panics) Children() []gms.Expression            { return []gms.Expression{p.Expression} }
-func (panics) Eval(*gms.Context, gms.Row) (any, error) { panic("a bug") }
-
-func (panics) WithChildren(_ *gms.Context, children ...gms.Expression) (gms.Expression, error) {
-	return panics{children[0]}, nil
 }
 
 // TestScripts runs the scenarios in testdata, each on a new server that has the

@@ -80,7 +80,7 @@ func (s *Session) takeSnapshot(ctx *sql.Context) error {
 		return err
 	}
 	s.run.executing = true
-	_, err = d.GetTableNames(ctx)
+	_, err = d.SchemaVersion(ctx)
 	return err
 }
 
@@ -129,8 +129,7 @@ func (s *Session) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 }
 
 func (s *Session) use(ctx *sql.Context, name string) error {
-	catalog := s.engine.analyzer.Catalog
-	if err := catalog.AuthHandler.CheckDatabase(ctx, nil, name); err != nil {
+	if err := s.engine.library.AuthHandler.CheckDatabase(ctx, nil, name); err != nil {
 		return err
 	}
 	name, err := s.spell(ctx, name)
@@ -150,7 +149,7 @@ func (s *Session) spell(ctx *sql.Context, name string) (string, error) {
 		entry, err := s.engine.catalog.Find(ctx, name)
 		return entry.Name, err
 	}
-	d, err := s.engine.analyzer.Catalog.Database(ctx, name)
+	d, err := s.engine.library.Database(ctx, name)
 	if err != nil {
 		return "", err
 	}

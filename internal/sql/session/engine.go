@@ -1,30 +1,23 @@
-// Package session runs SQL statements in transactions. go-mysql-server parses,
-// plans and executes a statement; everything around that is decided here: when
-// a transaction begins and commits, what a failed statement leaves behind, what
-// must be confirmed before a reply, and when statements are replayed.
-//
-// A Session is deliberately not a sql.TransactionSession, so go-mysql-server
-// never commits or rolls back anything.
+// Package session runs SQL statements in transactions. Other packages parse, plan and
+// execute a statement; everything around that is decided here: when a transaction
+// begins and commits, what a failed statement leaves behind, what must be confirmed
+// before a reply, and when statements are replayed.
 package session
 
 import (
 	"cmp"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/memo"
-	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/spill"
@@ -63,10 +56,9 @@ type Engine struct {
 	log           *slog.Logger
 	system        *system.Cache
 	catalog       *tenant.Catalog
-	analyzer      *analyzer.Analyzer
+	library       *analyzer.Catalog // go-mysql-server's, which has the accounts
 	statements    *statement.Cache
 	plans         planCache
-	functions     map[string]sql.Function
 	commands      map[string]Command
 	cluster       Cluster
 	host          *remote.Host // nil outside a cluster
@@ -121,17 +113,7 @@ func NewEngine(cfg Config) *Engine {
 	}
 	e.spill = cfg.Spill
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
-	e.functions = e.defineFunctions()
-
-	mend.Install()
-	installRangeLimit()
-	a := analyzer.NewDefault(provider{e})
-	storage.Configure(a)
-	a.Catalog.AuthHandler = authorizer{a.Catalog.AuthHandler}
-	a.Catalog.InfoSchema = unsharedTables{a.Catalog.InfoSchema}
-	a.Catalog.StatsProvider = noHistograms{a.Catalog.StatsProvider}
-	a.ExecBuilder.PriorityBuilder = builder{next: a.ExecBuilder.PriorityBuilder}
-	e.analyzer = a
+	e.library = analyzer.NewCatalog(namesOnly{e}, sql.EngineOverrides{})
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	if cfg.Cluster.Peers != nil {
 		e.servePeers()
@@ -142,11 +124,13 @@ func NewEngine(cfg Config) *Engine {
 // cacheBytes is the size of the cache of parsed statements, and of that of plans.
 func cacheBytes(workBytes int64) int64 { return min(max(workBytes/8, 16<<20), 256<<20) }
 
-// Analyzer returns the planner.
-func (e *Engine) Analyzer() *analyzer.Analyzer { return e.analyzer }
+// Open returns a database that this node owns, or can take.
+func (e *Engine) Open(ctx *sql.Context, name string) (*storage.Database, error) {
+	return e.catalog.Open(ctx, name)
+}
 
 // Grants returns the accounts as of the last Sync.
-func (e *Engine) Grants() *mysql_db.MySQLDb { return e.analyzer.Catalog.MySQLDb }
+func (e *Engine) Grants() *mysql_db.MySQLDb { return e.library.MySQLDb }
 
 // Accounts returns what Grants was loaded from, or something earlier.
 func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
@@ -164,54 +148,3 @@ func (e *Engine) Close() {
 	e.moments.Close()
 	e.catalog.Close()
 }
-
-// provider gives go-mysql-server the engine's databases and functions.
-type provider struct{ engine *Engine }
-
-func (p provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
-	d, err := sessionOf(ctx).open(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return d, nil
-}
-
-func (p provider) HasDatabase(ctx *sql.Context, name string) bool {
-	return p.engine.catalog.HasDatabase(ctx, name)
-}
-
-// AllDatabases lists nothing to the planner, which asks once for each table of
-// every SELECT but uses the answer only for information_schema.
-func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
-	if run := &sessionOf(ctx).run; !run.executing && !run.readsCatalog {
-		return nil
-	}
-	s := sessionOf(ctx)
-	return slices.DeleteFunc(p.engine.catalog.AllDatabases(s.look), func(d sql.Database) bool { return s.confine(d.Name()) != nil })
-}
-
-func (p provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	f, ok := p.engine.functions[strings.ToLower(name)]
-	return f, ok
-}
-
-// unsharedTables gives each statement tables of information_schema of its own. The
-// planner writes to them, even the list of procedures that its session may see.
-type unsharedTables struct{ sql.Database }
-
-func (unsharedTables) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
-	t, ok, err := information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
-	if columns, ok := t.(*information_schema.ColumnsTable); ok {
-		mend.ListDigits(columns)
-	}
-	return t, ok, err
-}
-
-// noHistograms makes ANALYZE TABLE do nothing. The planner's estimates come from
-// the tree, and go-mysql-server's histograms sit in a map that has no lock.
-type noHistograms struct{ sql.StatsProvider }
-
-func (noHistograms) AnalyzeTable(*sql.Context, sql.Table, string) error        { return nil }
-func (noHistograms) SetStats(*sql.Context, sql.Statistic) error                { return nil }
-func (noHistograms) DropStats(*sql.Context, sql.StatQualifier, []string) error { return nil }
-func (noHistograms) DropDbStats(*sql.Context, string, string, bool) error      { return nil }

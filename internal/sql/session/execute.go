@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -31,12 +32,10 @@ type execution struct {
 	irreversible bool // it has had an effect that no rollback can reach
 	streamed     bool // the client has some of its rows
 
-	definer         *definer // nil while the session has its own privileges
-	confinedTo      string   // the database of the trigger or procedure that is running
-	views           int      // that the plan being made has expanded
-	earlierWarnings int      // than the latest statement
-	procedures      procedureState
-	standIns        map[string]*storage.Database // by folded name
+	definer    *definer // nil while the session has its own privileges
+	confinedTo string   // the database of the trigger or procedure that is running
+	procedures procedureState
+	standIns   map[string]*storage.Database // by folded name
 }
 
 // transact runs a statement in the open transaction, or in one of its own.
@@ -170,11 +169,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	s.reads.failed.Store(nil)
 	start := s.tx.mark()
 	defer func() {
-		switch r := recover().(type) {
-		case nil:
-		case unwinding:
-			err = r.err
-		default:
+		if r := recover(); r != nil {
 			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
 			err = sqlerr.Internal.New("Internal error: %v", r)
 		}
@@ -203,7 +198,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 
 // runStatement plans a statement and runs it to its end.
 func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
-	s.run.executing, s.run.views, s.run.earlierWarnings = false, 0, int(s.WarningCount())
+	s.run.executing = false
 	if req.statement.Spatial && !s.holds(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
@@ -224,6 +219,12 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		return s.explain(ctx, req, ast, out)
 	case *sqlparser.Call:
 		return s.call(ctx, req, ast, out)
+	case *sqlparser.Signal:
+		if out.begin(nil, nil); req.describe {
+			return nil
+		}
+		_, err := procedure.Call(ctx, routineHost{s}, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil)
+		return err
 	case *sqlparser.Set:
 		if out.begin(nil, nil); req.describe {
 			return nil
@@ -238,9 +239,6 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	}
 	return s.runByLibrary(ctx, req, out)
 }
-
-// EarlierWarnings implements storage.Session.
-func (s *Session) EarlierWarnings() int { return s.run.earlierWarnings }
 
 func (s *Session) savepointStatement(ast sqlparser.Statement) error {
 	switch ast := ast.(type) {

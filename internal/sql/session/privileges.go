@@ -141,3 +141,15 @@ func (s *Session) privilegesOf(account catalog.Account) (_ mysql_db.PrivilegeSet
 	}
 	return all, true
 }
+
+// require checks a privilege on a whole database.
+func (s *Session) require(ctx *sql.Context, database string, privilege sql.PrivilegeType) error {
+	return s.authorize(ctx, []plan.Privilege{{Type: privilege, Database: database}})
+}
+
+var errNoFiles = sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")
+
+// go-mysql-server allocates whatever the counts in a geometry's bytes say, so 13
+// bytes can end the process, and there are too many ways to make it convert bytes
+// for each to be guarded. Only an account that is trusted anyway may make geometries.
+var errSpatial = sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for spatial types and functions")

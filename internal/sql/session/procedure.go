@@ -125,13 +125,13 @@ func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger
 // enterRoutine makes a routine's database the current one, and confines the session to it.
 func (s *Session) enterRoutine(d *storage.Database, isTrigger bool) (leave func()) {
 	run, state := &s.run, &s.run.procedures
-	database, confinedTo, definer, warnings, before := s.GetCurrentDatabase(), run.confinedTo, run.definer, run.earlierWarnings, *state
+	database, confinedTo, definer, before := s.GetCurrentDatabase(), run.confinedTo, run.definer, *state
 	s.SetCurrentDatabase(d.Name())
 	run.confinedTo, state.inTrigger, state.insideWrite = d.Name(), isTrigger, state.insideWrite || isTrigger
 	state.depth++
 	return func() {
 		s.SetCurrentDatabase(database)
-		run.confinedTo, run.definer, run.earlierWarnings, run.executing = confinedTo, definer, warnings, true
+		run.confinedTo, run.definer, run.executing = confinedTo, definer, true
 		state.inTrigger, state.insideWrite, state.depth = before.inTrigger, before.insideWrite, before.depth
 	}
 }
@@ -166,7 +166,7 @@ func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
 	default:
 		if s.run.procedures.inTrigger {
-			return procedure.Result{}, errInTrigger
+			return procedure.Result{}, sqlerr.Unsupported.New("This statement is not supported inside a trigger")
 		}
 	}
 	defer func(caller *statement.Statement) { s.run.statement = caller }(s.run.statement)

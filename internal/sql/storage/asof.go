@@ -14,32 +14,12 @@ import (
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
-var _ sql.VersionedDatabase = (*Database)(nil)
-
 // In returns the database as a view of its past has it, schema and all. It is read-only.
 func (d *Database) In(view *db.View) *Database {
 	past := &Database{name: d.name, m: d.m.In(view)}
 	past.ctx, past.cancel = context.WithCancel(context.Background())
 	past.builds.Store(new([]*build))
 	return past
-}
-
-// GetTableInsensitiveAsOf implements sql.VersionedDatabase.
-func (d *Database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf any) (sql.Table, bool, error) {
-	past, err := d.AsOf(ctx, asOf)
-	if err != nil {
-		return nil, false, err
-	}
-	return past.GetTableInsensitive(ctx, name)
-}
-
-// GetTableNamesAsOf implements sql.VersionedDatabase.
-func (d *Database) GetTableNamesAsOf(ctx *sql.Context, asOf any) ([]string, error) {
-	past, err := d.AsOf(ctx, asOf)
-	if err != nil {
-		return nil, err
-	}
-	return past.GetTableNames(ctx)
 }
 
 // AsOf returns the database as it was at a time, for the running statement to read.

@@ -7,11 +7,10 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // bounds are what DOUBLE(5,2) and DECIMAL UNSIGNED say, and go-mysql-server's types cannot.
-// They are kept as they were written, in brackets at the end of a column's Extra: see mend.Columns.
+// They are kept as they were written: see catalog.Column.Bounds.
 type bounds struct {
 	text           string
 	digits, places int
@@ -58,23 +57,4 @@ func (b bounds) applyToFloat(f float64) (_ float64, fits bool) {
 	f = whole + math.RoundToEven((f-whole)*scale)/scale
 	most := math.Pow10(b.digits-b.places) - 1/scale
 	return max(min(f, most), -most), math.Abs(f) <= most
-}
-
-// boundedIter adds the bounds to the text of SHOW CREATE TABLE.
-type boundedIter struct {
-	sql.RowIter
-	layout *layout
-}
-
-func (it boundedIter) Next(ctx *sql.Context) (sql.Row, error) {
-	r, err := it.RowIter.Next(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for i, b := range it.layout.bounds {
-		c := it.layout.schema[i]
-		declared := "\n  " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(c.Name) + " " + c.Type.String()
-		r[1] = strings.Replace(r[1].(string), declared, declared+b.text, 1)
-	}
-	return r, nil
 }

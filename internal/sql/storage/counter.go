@@ -89,14 +89,6 @@ func counterValue(v any) uint64 {
 	return counterValue(n)
 }
 
-func (t *table) PeekNextAutoIncrementValue(ctx *sql.Context) (uint64, error) {
-	if t.layout.auto < 0 {
-		return 0, nil
-	}
-	last, err := t.db.lastAutoIncrement(ctx, t.Table)
-	return min(last, counterLimit(t.layout.schema[t.layout.auto].Type)-1) + 1, err
-}
-
 // Reserve returns the same numbers when the statement is replayed, since the client has seen them.
 func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	if err := w.join(); err != nil {
@@ -119,8 +111,8 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 
 func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64, err error) {
 	ix, sorted := l.primary, false
-	for _, listed := range l.listed {
-		if candidate := listed.(*index); candidate.parts[0].ordinal == l.auto {
+	for _, candidate := range append([]*index{l.primary}, l.secondaries...) {
+		if len(candidate.parts) > 0 && candidate.parts[0].ordinal == l.auto {
 			ix, sorted = candidate, true
 			break
 		}

@@ -141,6 +141,12 @@ func (d *Database) SetView(ctx *sql.Context, name string, v *catalog.View) error
 	return touch(ctx, tx, catalog.RoutineVersionKey)
 }
 
+// Procedure returns the stored procedure of a name, or nil.
+func (d *Database) Procedure(ctx *sql.Context, name string) (p *catalog.Routine, err error) {
+	err = d.read(ctx, catalog.ProcedureKey(name), &p)
+	return p, err
+}
+
 // SetProcedure stores a procedure, or drops it if p is nil.
 func (d *Database) SetProcedure(ctx *sql.Context, name string, p *catalog.Routine) error {
 	if p == nil {

@@ -1,5 +1,5 @@
 // Package storage keeps SQL tables in a transactional key-value database, behind
-// the interfaces that go-mysql-server plans and executes against.
+// the interfaces of package plan.
 //
 // Nothing here holds a transaction: each call asks the Session for it. The
 // schema is read through that transaction like any other data, so there are no
@@ -29,14 +29,8 @@ type Session interface {
 	// Past returns d as it was at a time, for the running statement to read.
 	Past(ctx *sql.Context, d *Database, at base.Timestamp) (*Database, error)
 
-	// EnterView is asked before the planner expands a view, which it would do without end.
-	EnterView(ctx *sql.Context) error
-
 	// Fire runs a trigger of d on a row. It may change now, which like old may be nil.
 	Fire(ctx *sql.Context, d *Database, t *Trigger, schema sql.Schema, old, now sql.Row) error
-
-	// EarlierWarnings returns how many of the warnings are from before the running statement.
-	EarlierWarnings() int
 
 	// Access says how the running statement reads a table.
 	Access(table string) txn.Access
@@ -71,11 +65,6 @@ type Database struct {
 	background sync.WaitGroup
 }
 
-var (
-	_ sql.Database         = (*Database)(nil)
-	_ sql.CollatedDatabase = (*Database)(nil)
-)
-
 // NewDatabase returns the SQL view of m's data, of which there must be only one.
 // In the background, it removes what an earlier owner's unfinished DDL left.
 func NewDatabase(name string, m *txn.Manager) *Database {
@@ -88,7 +77,7 @@ func NewDatabase(name string, m *txn.Manager) *Database {
 	return d
 }
 
-// Name implements sql.Database.
+// Name returns the name that the database was opened under.
 func (d *Database) Name() string { return d.name }
 
 // Manager returns the manager of d's transactions.
@@ -138,27 +127,8 @@ func (d *Database) SchemaVersion(ctx *sql.Context) (uint64, error) {
 	return catalog.Stamp(routines) ^ catalog.Stamp(entries), err
 }
 
-// GetTableInsensitive implements sql.Database.
-func (d *Database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table, bool, error) {
-	e, err := d.entry(ctx, name)
-	if err != nil || e.layout == nil {
-		return nil, false, err
-	}
-	return newTable(d, e), true, nil
-}
-
-// GetTableNames implements sql.Database.
-func (d *Database) GetTableNames(ctx *sql.Context) (names []string, err error) {
-	err = d.eachEntry(ctx, func(e *entry) {
-		if e.Table != nil {
-			names = append(names, e.Table.Name)
-		}
-	})
-	return names, err
-}
-
-// GetCollation implements sql.CollatedDatabase, which has no way to report an
-// error. The session's next read or its commit meets the same one.
+// GetCollation returns the default for new tables and variables. If it cannot be
+// read, the session's next read or its commit meets the same error.
 func (d *Database) GetCollation(ctx *sql.Context) sql.CollationID {
 	var name string
 	if err := d.read(ctx, catalog.CollationKey, &name); err == nil && name != "" {
@@ -169,7 +139,7 @@ func (d *Database) GetCollation(ctx *sql.Context) sql.CollationID {
 	return catalog.DefaultCollation
 }
 
-// SetCollation implements sql.CollatedDatabase.
+// SetCollation changes that default.
 func (d *Database) SetCollation(ctx *sql.Context, collation sql.CollationID) error {
 	return d.write(ctx, catalog.CollationKey, collation.Name(), catalog.EntryVersionKey)
 }

@@ -50,11 +50,11 @@ func (f *fixture) connectWith(conn session.Conn) *client {
 func (f *fixture) db() *db.DB {
 	f.t.Helper()
 	f.exec("use d")
-	d, err := f.engine.Analyzer().Catalog.DbProvider.Database(sql.NewContext(f.t.Context(), sql.WithSession(f.Session)), "d")
+	d, err := f.engine.Open(sql.NewContext(f.t.Context(), sql.WithSession(f.Session)), "d")
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return d.(*storage.Database).Manager().DB()
+	return d.Manager().DB()
 }
 
 // crash stops the database where it is, and starts another node with an empty cache.

@@ -15,12 +15,10 @@ import (
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/mend"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // index maps rows to keys. A row's locator is its primary key's parts, or a
@@ -45,9 +43,8 @@ type index struct {
 	carried []int // the ordinals of the fields
 	covered []int // the ordinals of all columns that an entry holds
 
-	expressions []string
-	prefixes    []uint16 // nil unless some part is a prefix
-	unpadded    bool     // trailing spaces count in its keys, but not in their collation
+	prefixes []uint16 // nil unless some part is a prefix
+	unpadded bool     // trailing spaces count in its keys, but not in their collation
 }
 
 type part struct {
@@ -75,7 +72,6 @@ func newIndex(l *layout, def *catalog.Index) (*index, error) {
 		}
 		ix.unpadded = ix.unpadded || stored.Loose()
 		ix.parts = append(ix.parts, part{i, p.Prefix, keyCodec, stored})
-		ix.expressions = append(ix.expressions, l.def.Name+"."+c.Name)
 		ix.prefixes = append(ix.prefixes, uint16(p.Prefix))
 	}
 	if !slices.ContainsFunc(ix.parts, func(p part) bool { return p.prefix > 0 }) {
@@ -241,73 +237,4 @@ func quoteKeyPart(ctx *sql.Context, v any, t sql.Type, prefix int) string {
 		}
 	}
 	return string(quoted)
-}
-
-var _ sql.OrderedIndex = (*index)(nil)
-
-func (ix *index) ID() string                                 { return ix.def.Name }
-func (ix *index) Database() string                           { return ix.table.database }
-func (ix *index) Table() string                              { return ix.table.def.Name }
-func (ix *index) Expressions() []string                      { return slices.Clone(ix.expressions) }
-func (ix *index) IsUnique() bool                             { return ix.def.Unique }
-func (ix *index) IsSpatial() bool                            { return false }
-func (ix *index) IsFullText() bool                           { return false }
-func (ix *index) IsVector() bool                             { return false }
-func (ix *index) IsGenerated() bool                          { return false }
-func (ix *index) Comment() string                            { return ix.def.Comment }
-func (ix *index) IndexType() string                          { return "BTREE" }
-func (ix *index) PrefixLengths() []uint16                    { return ix.prefixes }
-func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool { return true }
-func (ix *index) CanSupportOrderBy(sql.Expression) bool      { return false }
-func (ix *index) Reversible(*sql.Context) bool               { return !ix.coarse() }
-
-func (ix *index) Order(*sql.Context) sql.IndexOrder {
-	if ix.coarse() {
-		return sql.IndexOrderNone
-	}
-	return sql.IndexOrderAsc
-}
-
-func (ix *index) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType {
-	columns := make([]sql.ColumnExpressionType, len(ix.parts))
-	for i, p := range ix.parts {
-		columns[i] = sql.ColumnExpressionType{Type: boundType(ix.table.schema[p.ordinal].Type), Expression: ix.expressions[i]}
-	}
-	return columns
-}
-
-// boundType returns the type that the planner is to convert bounds to. In the
-// column's own, day < '2020-01-02 10:00' would leave out the second of January.
-func boundType(column sql.Type) sql.Type {
-	switch {
-	case types.IsTime(column):
-		return anyTime{types.DatetimeMaxPrecision}
-	case timespan.Is(column):
-		return types.Time
-	case types.IsFloat(column):
-		return types.Float64
-	case types.IsDecimal(column):
-		return anyDecimal{types.InternalDecimalType, column.(sql.DecimalType).Scale()}
-	case types.IsText(column):
-		return mend.Padded(column.Promote())
-	}
-	return column
-}
-
-// A foreign key refuses every row if its parent's index is of another time type
-// or scale than the child's column. These bound types give it nothing to object to.
-type (
-	anyTime    struct{ sql.DatetimeType }
-	anyDecimal struct {
-		sql.DecimalType
-		scale uint8
-	}
-)
-
-func (d anyDecimal) Scale() uint8 { return d.scale }
-
-func (ix *index) CoversColumns(names []string) bool {
-	return ix.isPrimary() || !slices.ContainsFunc(names, func(name string) bool {
-		return !slices.Contains(ix.covered, ix.table.def.ColumnNamed(name))
-	})
 }

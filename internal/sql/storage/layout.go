@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,7 +21,7 @@ import (
 type layout struct {
 	def       *catalog.Table
 	database  string
-	schema    sql.Schema // go-mysql-server modifies the schemas that it is given, so it gets copies
+	schema    sql.Schema
 	collation sql.CollationID
 	format    *row.Format
 
@@ -31,7 +30,6 @@ type layout struct {
 
 	primary                          *index
 	secondaries                      []*index
-	listed                           []sql.Index // as go-mysql-server sees them
 	guardKey                         []byte
 	bounds                           map[int]bounds // by column, for those that have any
 	hasTimestamp                     bool
@@ -42,7 +40,6 @@ type layout struct {
 	indexed      *row.Decoder // full rows, with only what the secondary indexes need
 	indexVirtual bool         // some index needs a virtual column
 
-	size atomic.Pointer[estimate]
 }
 
 func newLayout(database string, def *catalog.Table) (l *layout, err error) {
@@ -69,13 +66,6 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 	}
 	l.addDecoders()
 	l.describe()
-	for _, ix := range l.secondaries {
-		l.listed = append(l.listed, ix)
-	}
-	slices.SortFunc(l.listed, func(a, b sql.Index) int { return cmp.Compare(a.ID(), b.ID()) })
-	if !l.keyless() {
-		l.listed = slices.Insert(l.listed, 0, sql.Index(l.primary))
-	}
 	return l, nil
 }
 
@@ -125,23 +115,6 @@ func (l *layout) addDecoders() {
 }
 
 func (l *layout) keyless() bool { return len(l.primary.parts) == 0 }
-
-func (l *layout) copySchema(ctx *sql.Context) sql.Schema {
-	z := l.zone(ctx)
-	columns, schema := make([]sql.Column, len(l.schema)), make(sql.Schema, len(l.schema))
-	for i, c := range l.schema {
-		columns[i], schema[i] = *c, &columns[i]
-		if z != nil {
-			columns[i].Default = unresolved(shiftDefault(ctx, c.Type, l.def.Columns[i].Default, z.Clock))
-		}
-		for _, e := range [...]**sql.ColumnDefaultValue{&columns[i].Default, &columns[i].OnUpdate, &columns[i].Generated} {
-			if *e != nil {
-				*e = new(**e)
-			}
-		}
-	}
-	return schema
-}
 
 func decode(ctx *sql.Context, d *row.Decoder, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
 	data, refs := stored.Split()

@@ -71,15 +71,3 @@ func (l *layout) suitsZone(ctx *sql.Context) error {
 	}
 	return nil
 }
-
-// shiftDefault converts the text of a column's default, if it is a constant TIMESTAMP.
-func shiftDefault(ctx *sql.Context, t sql.Type, text string, shift func(time.Time) time.Time) string {
-	if !types.IsTimestampType(t) || !strings.HasPrefix(text, "'") {
-		return text
-	}
-	v, _, err := types.DatetimeMaxPrecision.Convert(ctx, strings.Trim(text, "'"))
-	if err != nil || v == types.ZeroTime {
-		return text
-	}
-	return "'" + shift(v.(time.Time)).Format(sql.TimestampDatetimeLayout) + "'"
-}

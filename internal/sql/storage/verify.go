@@ -156,9 +156,9 @@ func (v *verifier) checkIndex(l *layout, i int, rows int64, want tally) error {
 		return err
 	}
 	if found.entries != rows {
-		v.problem("table %s, index %s: %d entries for %d rows", ix.Table(), ix.ID(), found.entries, rows)
+		v.problem("table %s, index %s: %d entries for %d rows", ix.table.def.Name, ix.def.Name, found.entries, rows)
 	} else {
-		v.problem("table %s, index %s: its entries are not those of the rows", ix.Table(), ix.ID())
+		v.problem("table %s, index %s: its entries are not those of the rows", ix.table.def.Name, ix.def.Name)
 	}
 	return v.nameWrongEntries(l, i)
 }
@@ -224,7 +224,7 @@ func (v *verifier) lookUp(entries []indexEntry) error {
 		if found, err := v.view.Get(v.ctx, e.Key); err != nil {
 			return err
 		} else if !bytes.Equal(found, e.Value) {
-			v.problem("table %s, index %s: entry %x is %x and should be %x", e.index.Table(), e.index.ID(), e.Key, found, e.Value)
+			v.problem("table %s, index %s: entry %x is %x and should be %x", e.index.table.def.Name, e.index.def.Name, e.Key, found, e.Value)
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -187,19 +186,10 @@ func (c *Catalog) adopt(entry system.Database, manager *txn.Manager) (*storage.D
 	return d, nil
 }
 
-// HasDatabase implements sql.DatabaseProvider.
+// HasDatabase reports whether a name is taken.
 func (c *Catalog) HasDatabase(ctx *sql.Context, name string) bool {
 	_, err := c.Find(ctx, name)
 	return err == nil
-}
-
-// AllDatabases lists the databases. Each is passed to open only if it is looked into.
-func (c *Catalog) AllDatabases(open func(*sql.Context, string) (*storage.Database, error)) (all []sql.Database) {
-	databases := c.state.Load().Databases
-	for _, name := range slices.Sorted(maps.Keys(databases)) {
-		all = append(all, listed{open, databases[name].Name})
-	}
-	return all
 }
 
 // Names lists all databases, whoever may see them.
