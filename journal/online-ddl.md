@@ -55,7 +55,6 @@ change of type too.
 
 ADD COLUMN with a constant default, virtual columns, DROP COLUMN (unless it shares an index), renames,
 moves, wider integers, strings and decimals, more ENUM members, DROP INDEX, DROP TABLE and TRUNCATE.
-go-mysql-server follows ADD COLUMN with an update of every row, so the table shows it none.
 
 ## In a real process
 
@@ -92,8 +91,8 @@ and fails within the first few if children are not linked to their parents.
 
 ## Known limits
 
-- ADD CHECK and ADD FOREIGN KEY are checked by go-mysql-server in one transaction. On a busy table that
-  conflicts, and then holds writers off while it reads.
+- ADD FOREIGN KEY is checked in the statement's own transaction, which holds the table's writers off while it reads.
+  ADD CHECK is tested by the build, like NOT NULL: see [definitions](ddl.md).
 - Once a statement has changed a description, other DDL in its database waits for it to end.
 - DDL does not wait for open transactions. One that used the table is replayed, or gets error 1213.
 - A dropped column's large values are kept until their rows are next written.

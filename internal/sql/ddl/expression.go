@@ -39,6 +39,9 @@ func (u use) fail(number int, owner, problem string, args ...any) {
 	fail(code(number, "HY000").New("%s '%s' %s.", u.what, owner, fmt.Sprintf(problem, args...)))
 }
 
+// maxExpressionBytes bounds the literals of an expression, with a byte for each node. Printing copies them at every level.
+const maxExpressionBytes = 256 << 10
+
 // sessionFunctions wait, or act on the session. Not even a default may call one, as any account's INSERT would run it.
 var sessionFunctions = []string{
 	"sleep", "benchmark", "get_lock", "release_lock", "release_all_locks", "is_free_lock", "is_used_lock", "last_insert_id", "row_count", "found_rows",
@@ -46,6 +49,7 @@ var sessionFunctions = []string{
 
 // bind binds an expression as storage will, against the table's new columns and with the stock settings.
 func (e *edit) bind(ast sqlparser.Expr) expr.Expr {
+	check(e.ctx.Err())
 	if e.neutral == nil {
 		e.neutral = storage.NeutralContext(e.ctx)
 	}
@@ -58,7 +62,12 @@ func (e *edit) bind(ast sqlparser.Expr) expr.Expr {
 
 // expression checks an expression of the statement, and returns the text to store for it.
 func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr.Expr) {
+	size := 0
 	statement.Inspect(ast, func(node any) {
+		literal, _ := node.(sqlparser.SQLVal)
+		if size += 1 + len(literal.Val); size > maxExpressionBytes {
+			fail(sqlerr.TooLarge.New("%s '%s' is too large", u.what, owner))
+		}
 		call, isCall := node.(sqlparser.FuncExpr)
 		column, isColumn := node.(sqlparser.ColName)
 		_, isSubquery := node.(sqlparser.Subquery)

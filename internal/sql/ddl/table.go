@@ -173,15 +173,17 @@ func (r *runner) drop(ast *statement.Drop) (result types.OkResult) {
 func (r *runner) dropTables(ast *statement.Drop) {
 	var names []name
 	var missing []string
+	listed := map[string]bool{} // by lower-case name, as all must be in one database
 	for _, n := range ast.Names {
 		n = r.qualify(n, sql.PrivilegeType_Drop)
-		if slices.Contains(names, n) {
+		if listed[strings.ToLower(n.Name)] && strings.EqualFold(n.Database, names[0].Database) {
 			fail(errNamedTwice.New("Not unique table/alias: '%s'", n.Name))
 		}
-		names = append(names, n)
+		names, listed[strings.ToLower(n.Name)] = append(names, n), true
 	}
 	for _, n := range names {
-		if ast.Temporary || !r.dropTable(ast.Object, n, names) {
+		sameDatabase(names[0], n)
+		if ast.Temporary || !r.dropTable(ast.Object, n, listed) {
 			missing = append(missing, n.Database+"."+n.Name)
 		}
 	}
@@ -194,7 +196,7 @@ func (r *runner) dropTables(ast *statement.Drop) {
 }
 
 // dropTable reports whether there was anything to drop.
-func (r *runner) dropTable(object statement.Object, n name, alongWith []name) bool {
+func (r *runner) dropTable(object statement.Object, n name, alongWith map[string]bool) bool {
 	d, err := r.host.Open(r.ctx, n.Database)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return false
@@ -207,7 +209,7 @@ func (r *runner) dropTable(object statement.Object, n name, alongWith []name) bo
 		check(d.SetView(r.ctx, n.Name, nil))
 	case e.Table != nil:
 		for _, key := range e.Children {
-			if r.checksForeignKeys() && !slices.ContainsFunc(alongWith, func(n name) bool { return strings.EqualFold(n.Name, key.Table) }) {
+			if r.checksForeignKeys() && !alongWith[strings.ToLower(key.Table)] {
 				fail(errTableHasChildren.New("Cannot drop table '%s' referenced by a foreign key constraint '%s' on table '%s'.", n.Name, key.Name, key.Table))
 			}
 		}

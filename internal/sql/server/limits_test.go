@@ -86,7 +86,9 @@ func TestRunawayStatementsStop(t *testing.T) {
 
 func TestTenantCannotEndTheProcess(t *testing.T) {
 	_, root, c := withTenant(t, server.Config{})
-	c.must("create view a as select 1 x", "create view b as select * from a", "create or replace view a as select * from b")
+	c.must("create view a as select 1 x", "create view b as select * from a")
+	c.expect("error 1462", "create or replace view a as select * from b")
+	c.must("create view c as select * from b", "drop view a", "rename table c to a")
 	c.expect("error 1462", "select * from a")
 	c.run("select * from information_schema.columns")
 	c.must("drop view a")

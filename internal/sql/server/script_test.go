@@ -110,7 +110,7 @@ func (a *actor) step(r *rig, root *client, query, want string) string {
 
 func TestDigitsOfATimeAreDumped(t *testing.T) {
 	c := newRig(t, server.Config{}).dial("root@/d").must("create table s (a time, b time(3) default '1:2:3.4567')")
-	if got := c.run("show create table s"); !strings.Contains(got, "`a` time,") || !strings.Contains(got, "`b` time(3) DEFAULT '01:02:03.457'") {
+	if got := c.run("show create table s"); !strings.Contains(got, "`a` time DEFAULT NULL,") || !strings.Contains(got, "`b` time(3) DEFAULT '01:02:03.457'") {
 		t.Error(got)
 	}
 }

@@ -160,13 +160,26 @@ func (g *grammar) fail() { panic(refusal{g.syntaxError(g.next, "syntax error")})
 
 func (g *grammar) refuse(message string) { panic(refusal{sqlerr.Unsupported.New("%s", message)}) }
 
-func (g *grammar) add(clause Clause) { g.clauses = append(g.clauses, clause) }
+// These bound the work of a statement, some of which grows with the square of its lists. The second is the most members of an ENUM.
+const (
+	maxClauses = 16_384
+	maxItems   = 65_535
+)
+
+func (g *grammar) add(clause Clause) {
+	if g.clauses = append(g.clauses, clause); len(g.clauses) > maxClauses {
+		panic(refusal{sqlerr.TooDeep.New("A statement can have only %d columns, keys and options", maxClauses)})
+	}
+}
 
 // list parses items with commas between them.
 func (g *grammar) list(item func()) {
-	for item(); g.take(","); {
-		item()
+	for range maxItems {
+		if item(); !g.take(",") {
+			return
+		}
 	}
+	panic(refusal{sqlerr.TooDeep.New("A list can have only %d items", maxItems)})
 }
 
 func (g *grammar) parenthesizedList(item func()) {

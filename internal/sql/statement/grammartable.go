@@ -26,6 +26,9 @@ func (g *grammar) createTable() Definition {
 	g.partitioning()
 	c.Ignore, c.Replace = g.take("ignore"), g.take("replace")
 	if g.take("as") || g.startsQuery(g.next) || c.Ignore || c.Replace {
+		if !g.startsQuery(g.next) {
+			g.fail()
+		}
 		if c.Query, _ = g.parseUpTo(len(g.tokens), "").(sqlparser.SelectStatement); c.Query == nil || c.Query.GetInto() != nil {
 			g.fail()
 		}

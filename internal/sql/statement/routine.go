@@ -148,26 +148,20 @@ func (e Extent) has(t Token) bool { return e.Start <= t.Start && t.Start < e.End
 
 // endOfStatement returns the last token of a statement that may be compound.
 func (d *draft) endOfStatement(i int) int {
-	for depth := 0; i < len(d.tokens); i++ {
-		switch t, before := d.tokens[i], d.at(i-1); {
+	for depth, sawCase := 0, false; i < len(d.tokens); i++ {
+		t, before := d.tokens[i], d.at(i-1)
+		sawCase = sawCase && !t.Is(";") || t.Is("case") // or else END may be a column
+		switch {
 		case t.Is(";") && depth <= 0:
 			return i - 1
 		case t.nested || before.Is("end"):
-		case t.Is("end") && (d.at(i+1).Is(";", "if", "case", "loop", "while", "repeat") || before.Is(";", "begin") || d.endsCase(i)):
+		case t.Is("end") && (d.at(i+1).Is(";", "if", "case", "loop", "while", "repeat") || before.Is(";", "begin") || sawCase):
 			depth--
 		case t.Is("begin") && !d.at(i+1).Is(";"), t.Is("case", "loop", "while"), t.Is("if", "repeat") && d.opensBlock(i):
 			depth++
 		}
 	}
 	return len(d.tokens) - 1
-}
-
-// endsCase reports whether the END at i has a CASE in its own statement.
-func (d *draft) endsCase(i int) bool {
-	for i--; i >= 0 && !d.at(i).Is(";", "case"); {
-		i--
-	}
-	return d.at(i).Is("case")
 }
 
 // opensBlock tells the statements IF and REPEAT from the functions, and from IF EXISTS in a definition.
@@ -263,12 +257,13 @@ func (s *Statement) Normalize() Edits {
 // routines. Only the parser can tell shop.t from shop.id, so it is shown a marker in place of each.
 func (s *Statement) Unqualified(database string) (string, error) {
 	const marker = "varve_marker_"
-	markers, extents, edits := Edits{}, map[string]Extent{}, Edits{}
+	markers, positions, edits := Edits{}, map[string]int{}, Edits{}
 	d := &draft{tokens: s.Tokens}
+	hidden := d.cteNames()
 	for i, t := range s.Tokens {
-		if t.Kind <= Name && strings.EqualFold(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !d.namesCTE(d.at(i+2)) {
+		if t.Kind <= Name && strings.EqualFold(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
 			markers[Extent{t.Start, t.End()}] = " " + marker + strconv.Itoa(i)
-			extents[marker+strconv.Itoa(i)] = Extent{t.Start, d.at(i + 1).End()}
+			positions[marker+strconv.Itoa(i)] = i
 		}
 	}
 	if len(markers) == 0 {
@@ -279,30 +274,24 @@ func (s *Statement) Unqualified(database string) (string, error) {
 		return "", err
 	}
 	for _, name := range Databases(marked.AST) {
-		edits[extents[name]] = ""
-	}
-	for i, t := range s.Tokens { // a keyword is a name only after a dot
-		if e := (Extent{d.at(i - 2).Start, d.at(i - 1).End()}); i >= 2 && t.Kind <= Name && !isQuote(t.Text[0]) && hasKey(edits, e) {
-			edits[Extent{t.Start, t.End()}] = backquote(t.Text)
+		if i, ok := positions[name]; ok {
+			named := d.at(i + 2) // in quotes, since a keyword is a name only after a dot
+			edits[Extent{d.at(i).Start, named.End()}] = backquote(named.Value())
 		}
 	}
 	return edits.Apply(s.Text), nil
 }
 
-func hasKey(edits Edits, e Extent) bool {
-	_, ok := edits[e]
-	return ok
-}
-
-// namesCTE reports whether the statement may have a common table expression of a name, which would hide a table.
-func (d *draft) namesCTE(name Token) bool {
+// cteNames lists, in lower case, what may be the names of common table expressions. One would hide a table of its name.
+func (d *draft) cteNames() map[string]bool {
+	names := map[string]bool{}
 	for i, t := range d.tokens {
 		as := max(i, d.closing(i+1)) + 1
-		if d.at(as).Is("as") && d.at(as+1).Is("(") && d.at(i-1).Is("with", "recursive", ",") && strings.EqualFold(t.Value(), name.Value()) {
-			return true
+		if d.at(as).Is("as") && d.at(as+1).Is("(") && d.at(i-1).Is("with", "recursive", ",") {
+			names[strings.ToLower(t.Value())] = true
 		}
 	}
-	return false
+	return names
 }
 
 // Databases lists the databases that a tree names.
