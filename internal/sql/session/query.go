@@ -235,7 +235,9 @@ func (s *Session) execute(q *query, env *expr.Env, yield func() error) error {
 		return err
 	}
 	err := q.program.Run(env, yield)
-	s.rowsRead += uint64(env.Examined)
+	if len(q.homes) > 0 { // or SHOW STATUS would count the rows that it lists
+		s.rowsRead += uint64(env.Examined)
+	}
 	return err
 }
 
