@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/spill"
 )
 
@@ -27,9 +26,6 @@ type page struct {
 	values []any // nil if it is on disk
 	block  spill.Block
 }
-
-// NewRows returns an empty list, for an operator that is running in env. The caller must Close it.
-func NewRows(env *expr.Env, width int) *Rows { return newRows(env.Executor.(*execution), width) }
 
 func newRows(x *execution, width int) *Rows { return &Rows{memory: charge{x: x}, width: width} }
 

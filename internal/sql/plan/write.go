@@ -133,12 +133,3 @@ func (n *Write) Outputs() (ids []expr.ColumnID) {
 	return ids
 }
 
-// WriteOf returns the Write of a statement, or nil if it is a query.
-func WriteOf(s *Statement) *Write {
-	root := s.Root
-	if with, ok := root.(*With); ok {
-		root = with.Input
-	}
-	w, _ := root.(*Write)
-	return w
-}

@@ -40,15 +40,6 @@ func Parse(name string) (*time.Location, error) {
 	return location, nil
 }
 
-// Changes reports whether a location's clocks have ever been set forward or back.
-func Changes(location *time.Location) bool {
-	if location == nil {
-		return false
-	}
-	_, end := time.Unix(0, 0).In(location).ZoneBounds()
-	return !end.IsZero()
-}
-
 // Zone is a time zone as one statement uses it. A nil Zone is UTC.
 type Zone struct {
 	location *time.Location
