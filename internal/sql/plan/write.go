@@ -132,4 +132,3 @@ func (n *Write) Outputs() (ids []expr.ColumnID) {
 	}
 	return ids
 }
-
