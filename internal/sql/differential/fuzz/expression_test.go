@@ -100,7 +100,7 @@ func (g *generator) literal(k kind) *node {
 var formulas = map[kind][]string{
 	integer: words("($i + $i)|($i + $#)|(cast($i as signed) - $#)|($i * $#)|($i % 3)|($i div 2)|abs($i)|(- $i)|sign($e)|floor($e)|char_length($s)|" +
 		"year($d)|dayofmonth($d)|datediff($d, $d)|$?|$?|greatest($i, $i)|least($i, $#)|field($i, 1, 2, 3)|locate('b', $s)|case $i when $# then $i when $i then $# end"),
-	exact:  words("($e + $e)|($e - $i)|($e * $#)|round($e, 1)|abs($e)|cast($i as decimal(20,2))|coalesce($e, $i)|greatest($e, $e)"),
+	exact:  words("($e + $e)|($e - $i)|($e * $#)|round($e, 1)|abs($e)|cast($i as decimal(20,2))|coalesce($e, $i)|greatest($e, $e)|($e / 4)|($i / 2)"),
 	float:  words("($f + $f)|($f * $#)|($f + $i)|abs($f)|cast($i as double)"),
 	text:   words("concat($s, $s)|concat($s, $i)|upper($s)|lower($s)|left($s, $#)|substring($s, 2)|concat_ws('-', $s, $i)|trim($s)|replace($s, 'a', 'b')"),
 	folded: words("coalesce($c, 'a')"),

@@ -24,7 +24,9 @@ func (g *generator) aggregate(s *scope, k kind) value {
 	case k == exact && g.oneIn(6):
 		v.node = sqlf("round(avg($), 2)", operand)
 	case k == text && g.oneIn(5):
-		v.node = sqlf("left(group_concat($concat($) order by concat($)), 20)", g.word("|distinct "), operand, operand)
+		distinct := g.word("|distinct ")
+		v.node = sqlf("left(group_concat($concat($) order by concat($)), 20)", distinct, operand, operand).
+			inSQLite("substr(group_concat($$), 1, 20)", distinct, operand)
 	default:
 		v.node = sqlf(g.word(names), operand)
 	}
@@ -51,6 +53,11 @@ func (g *generator) having(s *scope, depth int) *node {
 		return nothing()
 	}
 	return sqlf(" having $", g.condition(s, depth)).optional()
+}
+
+func (g *generator) havingAliases(q *query) *node {
+	aliases := each(q.columns, func(c value) value { return value{node: sqlf(c.name), kind: c.kind} })
+	return sqlf(" having $", g.condition(&scope{own: filter(aliases, func(v value) bool { return v.kind != folded }), flat: true}, 1)).optional()
 }
 
 // total aggregates all the rows into one.
@@ -87,9 +94,10 @@ func (g *generator) group(b *body, kinds []kind, depth int) {
 			b.items = append(b.items, pick(g.dice, key).copy())
 		case n == 4 && b.rollup != nil && k == integer:
 			b.items = append(b.items, sqlf("grouping($)", keys[0].node).notInMariaDB("ROLLUP with ORDER BY or GROUPING"))
-		case n == 4 && b.rollup == nil && len(ofKind(rows.own, k)) > 0:
+		case n == 4 && b.rollup == nil && k != folded && len(ofKind(rows.own, k)) > 0:
 			computed := sqlf("coalesce($, $)", pick(g.dice, ofKind(rows.own, k)).node, g.expression(rows.local(), k, 1))
-			b.items, by = append(b.items, computed), append(by, computed)
+			b.items = append(b.items, computed)
+			by = append(by, pick(g.dice, []*node{computed, computed, sqlf("$", len(b.items)).inSQLite("$", computed)}))
 			b.identity = append(slices.Clip(b.identity), value{node: computed, kind: k})
 		case n < 8 || b.rollup != nil:
 			b.items = append(b.items, g.directAggregate(rows, k))
@@ -100,7 +108,8 @@ func (g *generator) group(b *body, kinds []kind, depth int) {
 	if b.rollup == nil && len(by) == len(keys) && g.oneIn(8) {
 		b.items[0] = g.window(b, kinds[0])
 	}
-	b.clauses = sqlf(" group by $$$", tuple(by), suffix, g.having(b.scope, depth))
+	having := g.having(b.scope, depth)
+	b.clauses, b.filtersAliases = sqlf(" group by $$$", tuple(by), suffix, having), having.text == "" && b.rollup == nil && g.oneIn(5)
 }
 
 // alongIndex groups by an index's first columns and aggregates its next, so that a few of its entries may be enough. It returns the kinds selected.
@@ -129,6 +138,7 @@ const (
 )
 
 func (g *generator) window(b *body, k kind) *node {
+	b.windowed = true
 	partition, key := nothing(), pick(g.dice, b.own)
 	if g.oneIn(2) {
 		partition = sqlf("partition by $ ", pick(g.dice, b.own).node).optional()
@@ -156,6 +166,9 @@ func (g *generator) window(b *body, k kind) *node {
 			function = sqlf(g.word("row_number()|row_number()|ntile(3)"))
 		} else if n == 5 {
 			function = sqlf(g.word("lag($)|lead($)|lead($, 2)"), operand)
+			if g.oneIn(4) {
+				function = sqlf("lag($, 1, $)", operand, g.literal(k)).notInMariaDB("a default for LAG")
+			}
 		} else if frame = g.word(rowFrames); n == 6 {
 			function = sqlf(g.word("first_value($)|last_value($)|nth_value($, 2)"), operand)
 		}

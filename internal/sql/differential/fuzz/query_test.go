@@ -97,7 +97,11 @@ func (g *generator) setOperation(s *scope, kinds []kind, depth int, use usage) *
 	var branches []*query
 	for range g.between(2, 3) {
 		g.room = room / 2
-		branch := g.selection(s, kinds, depth-1, branchUse)
+		own := slices.Clone(kinds)
+		if own[0] == exact && len(branches) > 0 && g.oneIn(2) {
+			own[0] = integer
+		}
+		branch := g.selection(s, own, depth-1, branchUse)
 		rows += room / 2 / g.room
 		if use == top {
 			branch.node = sqlf("($)", branch.node).inSQLite("$", branch.node)
@@ -145,6 +149,7 @@ func (g *generator) selection(enclosing *scope, kinds []kind, depth int, use usa
 		g.group(b, kinds, depth)
 	default:
 		b.items = each(kinds, func(k kind) *node { return g.item(b, k, depth) })
+		b.filtersAliases = g.oneIn(15)
 	}
 	return g.finish(b, kinds, from, use)
 }
@@ -162,6 +167,9 @@ type body struct {
 	rollup  *rollup
 	// numbered says that a window function has told apart rows that may be alike. Another might do so in another order.
 	numbered bool
+	windowed bool
+	// filtersAliases asks for a HAVING on the select list.
+	filtersAliases bool
 }
 
 func (g *generator) item(b *body, k kind, depth int) *node {
@@ -179,6 +187,10 @@ func (g *generator) finish(b *body, kinds []kind, from *node, use usage) *query 
 		}
 		q.columns = append(q.columns, value{name: g.newName("x"), kind: kinds[i]})
 		b.items[i] = sqlf("$ as $", item, q.columns[i].name)
+	}
+	if b.filtersAliases && !b.windowed {
+		having := g.havingAliases(q)
+		b.clauses = sqlf("$$", b.clauses, having)
 	}
 	distinct, hidden := nothing(), b.scope
 	if b.rollup == nil && g.oneIn(7) {
@@ -207,10 +219,16 @@ func (g *generator) sort(q *query, hidden *scope, use usage, rollup bool) {
 			keys = each(hidden.indexed[:g.between(1, len(hidden.indexed))], value.copy)
 		}
 	}
+	if hidden != nil && len(hidden.own) > 0 && !rollup && g.oneIn(8) {
+		v := pick(g.dice, hidden.own)
+		keys = append(keys, sqlf("coalesce($, $)", v.node, g.expression(hidden, v.kind, 1)))
+	}
 	if hidden != nil && len(hidden.identity) == 1 && hidden.identity[0].stored && g.oneIn(2) {
 		keys = append(keys, hidden.identity[0].copy()) // an index may have this order, and it is total
 	} else {
-		keys = append(keys, each(some(g.dice, len(q.columns), q.columns), func(c value) *node { return sqlf(c.name) })...)
+		keys = append(keys, each(g.Perm(len(q.columns)), func(i int) *node {
+			return pick(g.dice, []*node{sqlf(q.columns[i].name), sqlf("$", i+1)})
+		})...)
 	}
 	direction := g.word("|| desc")
 	for i, key := range keys {

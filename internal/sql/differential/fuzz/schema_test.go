@@ -26,10 +26,10 @@ func (k kind) isNumber() bool { return k == integer || k == exact || k == float 
 type family struct{ types, values, probes []string }
 
 var families = map[kind]family{
-	integer: {words("int|int|int|tinyint|bigint|smallint|int unsigned|bigint unsigned|tinyint unsigned"), words("0|1|1|2|2|3|3|4|5|7|100"), words("-1|-3|6|127|128|300|70000")},
+	integer: {words("int|int|int|tinyint|bigint|smallint|int unsigned|bigint unsigned|tinyint unsigned"), words("0|1|1|2|2|3|3|4|5|7|100"), words("-1|-3|6|6|127|128|300|70000|9223372036854775807|18446744073709551615|-9223372036854775808")},
 	exact:   {words("decimal(6,2)|decimal(6,2)|decimal(12,1)|decimal(20,4)"), words("0.0|1.0|1.5|2.0|2.5|3.0|-1.5|100.0"), words("1.499|1.501|-0.001|2.50|0.25|99999.5")},
-	float:   {words("double|double|float"), words("0e0|1e0|1.5e0|2e0|3e0|-2.5e0|0.25e0"), words("0.5e0|-1e0|1024e0")},
-	text:    {words("varchar(8)|varchar(8)|varchar(20)|text|enum('b','a','ab','A','','abc','1','2','ba')"), words("'a'|'a'|'b'|'A'|'ab'|'abc'|'ba'|''|'1'|'2'"), words("'a '|'aa'|'z'|'B'|'abcdefghijkl'|'01'")},
+	float:   {words("double|double|float"), words("0e0|1e0|1.5e0|2e0|3e0|-2.5e0|0.25e0"), words("0.5e0|-1e0|1024e0|0.1e0|1e30")},
+	text:    {words("varchar(8)|varchar(8)|varchar(20)|text|enum('b','a','ab','A','','abc','1','2','ba')"), words("'a'|'a'|'b'|'A'|'ab'|'abc'|'ba'|''|'1'|'2'"), words("'a '|'aa'|'z'|'B'|'abcdefghijkl'|'01'|'é'|'a\t'")},
 	folded:  {words("varchar(8)|varchar(12)|char(4)|text"), words("'a'|'A'|'a '|'b'|'B'|'ab'|'Ab'|'abc'|''|'1'"), words("'AB'|'b '|'aa'|'z'|' '")},
 	binary:  {words("varbinary(8)|varbinary(8)|blob"), words("'a'|'A'|'a '|'b'|'ab'|'abc'|''"), words("'aa'|'z'|'B'")},
 	moment: {words("date|datetime|datetime|datetime(3)|timestamp"), words("'2020-01-01'|'2020-01-02'|'2020-02-29'|'2021-01-01'|'1999-12-31'"),

@@ -75,6 +75,7 @@ func sqliteDialect(text string) string {
 var sqliteFormulas = map[string]string{
 	"concat($s, $s)": "($ || $)", "concat($s, $i)": "($ || $)", "concat($b, $b)": "($ || $)", "left($s, $#)": "substr($, 1, $)", "left($b, $#)": "substr($, 1, $)",
 	"year($d)": "(0 + strftime('%Y', $))", "dayofmonth($d)": "(0 + strftime('%d', $))", "locate('b', $s)": "instr($, 'b')",
+	"($e / 4)": "($ / 4.0)", "($i / 2)": "($ / 2.0)",
 	"field($i, 1, 2, 3)": "(case $ when 1 then 1 when 2 then 2 when 3 then 3 else 0 end)",
 }
 

@@ -33,6 +33,9 @@ func newStatement(d dice, s *schema) statement {
 	} else {
 		q = g.selection(&scope{}, nil, depth, top)
 	}
+	if g.oneIn(20) && strings.HasPrefix(q.String(), "select") { // a read that locks takes other paths
+		q.node = sqlf("$$", q.node, sqlf(" for update").inSQLite("").optional())
+	}
 	return statement{node: q.node, order: q.order}
 }
 
