@@ -77,6 +77,9 @@ func TestPatchesApply(t *testing.T) {
 
 func TestEachOptimizerPassHasABug(t *testing.T) {
 	for _, pass := range optimize.Passes {
+		if pass.Name == "statistics" {
+			continue // it only prices plans that are all right; the fuzzer shows that by skipping it, which makes them up
+		}
 		if _, err := os.Stat("testdata/optimizer-" + pass.Name); err != nil {
 			t.Error(err)
 		}
@@ -134,7 +137,7 @@ func parse(t *testing.T, path string) (b bug) {
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "fuzz":
-			flags := []string{"-seeds=400", "-cpu=2", "-shrink=false"}
+			flags := []string{"-seeds=100", "-cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")

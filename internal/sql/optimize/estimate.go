@@ -1,6 +1,8 @@
 package optimize
 
 import (
+	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 
@@ -16,6 +18,7 @@ type estimator struct {
 	facts []fact
 	// contested says that other facts could have led to another plan.
 	contested bool
+	dice      *rand.Rand // for made-up statistics
 }
 
 // origin is the column of a table that a column of the statement is read from.
@@ -69,8 +72,19 @@ func (o *optimizer) factsOf(table plan.Table) *tableFacts {
 	return o.tables[table]
 }
 
+// invent returns a number of rows from 1 to 10 million. The same statement gets the same ones each time.
+func (o *optimizer) invent(*expr.Env) float64 {
+	if o.dice == nil {
+		o.dice = rand.New(rand.NewPCG(uint64(len(o.origins)), uint64(o.st.NewColumn())))
+	}
+	return math.Pow(10, 7*o.dice.Float64())
+}
+
 // ask returns at least 1. With a way to measure again, the answer is a fact whose change outdates the plan.
 func (t *tableFacts) ask(q question, measure func(*expr.Env) float64, again remeasure) float64 {
+	if !t.o.may(realStatistics) {
+		measure, again = t.o.invent, nil
+	}
 	answer, known := t.answers[q]
 	if !known {
 		quietly(t.o.env, func() { answer = max(measure(t.o.env), 1) })

@@ -44,6 +44,7 @@ const (
 	streamingGroups   = "streaming-groups"
 	minMax            = "min-max"
 	looseScans        = "loose-scans"
+	realStatistics    = "statistics"
 )
 
 // Passes lists the passes in the order in which they run.
@@ -71,6 +72,7 @@ var Passes = []Pass{
 	{streamingGroups, nil},
 	{minMax, nil},
 	{looseScans, nil},
+	{realStatistics, nil}, // without it they are made up, so that tests on small tables meet the plans for large ones
 	{"search", (*optimizer).searchStatement},
 
 	{"prune", (*optimizer).prune}, // again, for the columns that only an exact range reads

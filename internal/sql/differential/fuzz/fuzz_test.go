@@ -139,7 +139,11 @@ func (r *trial) commit(st statement) {
 
 func (r *trial) somePasses() []string {
 	names := each(optimize.Passes, func(p optimize.Pass) string { return p.Name })
-	return some(r.dice, 1+r.IntN(1+r.IntN(len(names)/2)), names)
+	if r.oneIn(3) {
+		return some(r.dice, r.between(1, len(names)/2), names)
+	}
+	// Made-up statistics lead to the plans that only large tables would get.
+	return append(some(r.dice, r.IntN(3), names), "statistics")
 }
 
 // check reports whether all went well.

@@ -141,7 +141,7 @@ func (g *generator) selection(enclosing *scope, kinds []kind, depth int, use usa
 	}
 	b := &body{scope: &r.scope, clauses: nothing()}
 	switch n := g.IntN(12); {
-	case n == 4 && free && len(r.indexed) > 0:
+	case (n == 4 || n == 5 && !r.isJoin) && free && len(r.indexed) > 0:
 		kinds = g.alongIndex(b)
 	case n == 0, use == oneRow && n < 7:
 		g.total(b, kinds, depth)
