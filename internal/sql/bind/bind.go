@@ -240,7 +240,7 @@ func (b *binder) define(list *[]plan.Assignment, name string, e expr.Expr) *expr
 	c := b.newColumn(name, e.Type(), e.Nullable())
 	c.Of = e
 	if same, ok := e.(*expr.Column); ok {
-		c.Of = same.Of
+		c.Of, c.Padding = same.Of, same.Padding
 	}
 	*list = append(*list, plan.Assignment{ID: c.ID, Value: e})
 	b.dependencies = append(b.dependencies, dependency{on: e, columns: []expr.ColumnID{c.ID}})

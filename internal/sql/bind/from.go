@@ -214,6 +214,7 @@ func (b *binder) scan(table plan.Table, alias string) *source {
 	found, schema := &source{alias: alias, scan: scan, node: scan}, table.Schema()
 	for i, described := range schema.Columns {
 		c := b.newColumn(alias+"."+described.Name, described.Type, described.Nullable)
+		c.Padding = described.Padding
 		scan.Columns = append(scan.Columns, plan.ScanColumn{ID: c.ID, Ordinal: i})
 		if !described.Internal {
 			found.columns = append(found.columns, &column{Column: c, name: described.Name, source: found, hidden: described.Hidden, table: table, ordinal: i})

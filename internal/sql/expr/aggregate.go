@@ -85,6 +85,9 @@ func (b *Builder) Aggregate(name string, args []Expr) (*Aggregate, error) {
 		return nil, sqlerr.Unsupported.New("%s is not supported on binary strings; use CONV(HEX(...), 16, 10)", strings.ToUpper(name))
 	}
 	a := &Aggregate{Name: name, Args: slices.Clone(args), Null: true, Separator: ","}
+	for i := 0; name == "group_concat" && i < len(args); i++ {
+		a.Args[i] = b.asText(args[i])
+	}
 	f.settle(b, a)
 	return a, nil
 }

@@ -163,6 +163,7 @@ var (
 // ConvertString returns CAST(e AS CHAR(length)) in a collation, which may be the binary
 // one. That is also CONVERT(e USING ...). The length is negative if there is none.
 func (b *Builder) ConvertString(e Expr, collation sql.CollationID, length int) (Expr, error) {
+	e = b.asText(e)
 	if collation == sql.Collation_Unspecified {
 		collation = b.connection()
 	}

@@ -173,6 +173,11 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 		return nil, errArgumentCount.New("Incorrect parameter count in the call to native function '%s'", d.name())
 	}
 	d.letters = letters
+	for i, letter := range letters {
+		if letter == 's' || letter == 'S' {
+			d.args[i] = b.asText(args[i])
+		}
+	}
 	common := b.derive(d.strings()...)
 	d.collation, d.level = common.collation, common.level
 	if d.t = f.Result.settle(d); d.instead != nil || d.err != nil {

@@ -23,6 +23,7 @@ type Like struct {
 
 // Like returns a *Like. The escape is nil if there is no ESCAPE clause.
 func (b *Builder) Like(operand, pattern, escape Expr) (Expr, error) {
+	operand = b.asText(operand)
 	collation, err := b.comparingCollation("like", operand, pattern)
 	if err != nil {
 		return nil, err

@@ -220,7 +220,7 @@ func parseSpan(text string) (span time.Duration, ok, trailing bool) {
 func CheckLiteral(kind, text string) error {
 	trimmed := value{text, types.LongText}.spelled()
 	r := parseMoment(trimmed, nil)
-	ok := r.ok && !r.trailing
+	ok := r.ok && !r.trailing && r.timed == (kind == "DATETIME")
 	if kind == "TIME" {
 		span, isSpan, trailing := parseSpan(trimmed)
 		ok = isSpan && !trailing && span.Abs() <= timespan.Max

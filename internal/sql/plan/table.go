@@ -76,8 +76,9 @@ type TableColumn struct {
 	Type          sql.Type
 	Nullable      bool
 	AutoIncrement bool
-	Hidden        bool   // * leaves it out
-	Internal      bool   // it exists for an index on an expression, and has no name that SQL can use
+	Hidden        bool // * leaves it out
+	Internal      bool // it exists for an index on an expression, and has no name that SQL can use
+	Padding       expr.Padding
 	Generated     string // the SQL that computes it, if any does
 }
 

@@ -85,7 +85,7 @@ func (s *scope) handlerOf(condition *mysql.SQLError) (general *sqlparser.Declare
 	for _, h := range s.handlers {
 		for _, wanted := range h.ConditionValues {
 			if code := wanted.MysqlErrorCode; code != nil && string(code.Val) == strconv.Itoa(condition.Num) ||
-				cmp.Or(s.state(wanted.String), wanted.String) == condition.State {
+				cmp.Or(s.state(wanted.String), wanted.String) == condition.State || s.state(wanted.String) == numbered+strconv.Itoa(condition.Num) {
 				return h
 			} else if wanted.ValueType == class {
 				general = h
@@ -94,6 +94,9 @@ func (s *scope) handlerOf(condition *mysql.SQLError) (general *sqlparser.Declare
 	}
 	return general
 }
+
+// numbered begins the state of a condition that is declared for an error's number. SIGNAL takes it for no SQLSTATE.
+const numbered = "error "
 
 func (s *scope) state(condition string) string {
 	return innermost(s, condition, func(s *scope) map[string]string { return s.conditions })

@@ -76,6 +76,8 @@ func (c *call) declare(s *scope, name string, declared sqlparser.ColumnType) (*V
 
 func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
 	switch {
+	case d.Condition != nil && d.Condition.MysqlErrorCode != nil:
+		put(&s.conditions, d.Condition.Name, numbered+string(d.Condition.MysqlErrorCode.Val))
 	case d.Condition != nil:
 		put(&s.conditions, d.Condition.Name, d.Condition.SqlStateValue)
 	case d.Cursor != nil:

@@ -16,7 +16,7 @@ import (
 func (s *Session) runByLibrary(ctx *sql.Context, req *request, out *output) error {
 	st := req.statement
 	if _, flushes := st.AST.(*sqlparser.Flush); !flushes && st.Kind != statement.Account {
-		return sqlerr.Unsupported.New("This statement is not supported: %.80s", sqlparser.String(st.AST))
+		return sqlerr.Unsupported.New("This statement is not supported: %.80s", st.Text) // the library cannot print every tree
 	} else if s.run.confinedTo != "" {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
 	}

@@ -17,6 +17,7 @@ var repairs = []func(d *draft, at int) bool{
 	(*draft).repairFrame,
 	(*draft).repairIndexHint,
 	(*draft).repairFunction,
+	(*draft).repairArgument,
 	(*draft).repairNoise,
 	(*draft).repairDeleteAlias,
 	(*draft).repairName,
@@ -215,6 +216,33 @@ func (d *draft) repairDefault(at int) bool {
 	return false
 }
 
+// repairArgument puts a condition in parentheses, where it is an argument of a function with a syntax of its own.
+func (d *draft) repairArgument(at int) bool {
+	if !d.at(at).Is(comparisons...) && !d.at(at).Is("is", "in", "not", "like", "between", "regexp", "and", "or") {
+		return false
+	}
+	ends := func(t Token) bool { return t.Is(",", "from", "for", "as", "using") }
+	first, open := -1, at-1
+	for ; open >= 0 && !d.at(open).Is("("); open-- {
+		if d.at(open).Is(")") {
+			open = int(d.at(open).partner)
+		} else if first < 0 && ends(d.at(open)) {
+			first = open + 1
+		}
+	}
+	first = max(first, open+1)
+	if !d.at(open-1).Is("trim", "substring", "substr", "mid", "extract", "timestampadd", "timestampdiff", "position") ||
+		first == at || d.shown[first].before != "" {
+		return false
+	}
+	end := at
+	for end < d.closing(open) && !ends(d.at(end)) {
+		end = max(end, d.closing(end)) + 1
+	}
+	d.wrap(first, end-1, "(", ")")
+	return true
+}
+
 // repairNoise drops words that add nothing.
 func (d *draft) repairNoise(at int) bool {
 	switch t := d.at(at); {
@@ -225,11 +253,13 @@ func (d *draft) repairNoise(at int) bool {
 		return d.replace(at-1, at, "")
 	case t.Is(".") && d.at(at+1).Is("*") && d.tokens[0].Is("delete"):
 		return d.replace(at, at+1, "")
+	case t.Is("nulls") && d.at(at-1).Is("respect"):
+		return d.replace(at-1, at, "")
 	case t.Is("int") && d.at(at-1).Is("signed", "unsigned"):
 		return d.replace(at, at, "")
 	case t.Is("(") && d.at(at-1).Is("row"):
 		return d.replace(at-1, at-1, "")
-	case t.Is("using") && d.at(at+1).Is("btree", "hash"):
+	case t.Is("using") && d.at(at+1).Is("btree", "hash"), t.Is("respect") && d.at(at+1).Is("nulls"):
 		return d.replace(at, at+1, "")
 	}
 	return false

@@ -52,6 +52,8 @@ func (d *draft) respell() (err error) {
 			d.replace(i, i, quote(t.Value())) // the parser would drop the backslash
 		case t.Kind == Name && strings.HasPrefix(t.Value(), "@") && !d.at(i-1).Is("as"):
 			err = sqlerr.Unsupported.New("A name that begins with @ is not supported")
+		case t.Kind == Bytes && strings.HasPrefix(t.Text, "0b"):
+			d.replace(i, i, "b'"+t.Text[len("0b"):]+"'")
 		case t.Kind == AtName:
 			err = d.respellVariable(i)
 		case t.Is(":=") && d.at(i-1).Kind == AtName && !(t.clause == inSet && d.startsAssignment(i-1)):

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -73,7 +75,7 @@ func (l *layout) describe() {
 		all = append(all, i)
 		l.planned.Columns = append(l.planned.Columns, plan.TableColumn{
 			Name: c.Name, Type: l.schema[i].Type, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
-			Hidden: c.Hidden || c.ForIndex, Internal: c.ForIndex, Generated: c.Generated,
+			Hidden: c.Hidden || c.ForIndex, Internal: c.ForIndex, Generated: c.Generated, Padding: paddingOf(&c, l.schema[i].Type),
 		})
 	}
 	l.planned.Indexes = append(l.planned.Indexes, l.primary.describe(all))
@@ -115,4 +117,17 @@ func (l *layout) indexOf(planned *plan.Index) *index {
 		return l.secondaries[i-1]
 	}
 	return l.primary
+}
+
+func paddingOf(c *catalog.Column, t sql.Type) (padding expr.Padding) {
+	width := c.Width
+	if decimal, ok := t.(sql.DecimalType); ok {
+		width = int(decimal.Precision() + min(decimal.Scale(), 1))
+	} else if types.IsFloat(t) {
+		fmt.Sscanf(c.Bounds(), "(%d,%d)", &width, &padding.Places) // which leaves them alone if there are no bounds
+	}
+	if c.Zerofill {
+		padding.Width = width
+	}
+	return padding
 }
