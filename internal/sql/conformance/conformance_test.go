@@ -17,7 +17,8 @@ import (
 const (
 	suiteVariable = "VARVE_CONFORMANCE_SUITE"
 	knownFile     = "testdata/known_failures.txt"
-	leastPassRate = 97
+	leastPassRate = 98 // in percent, of the cases in which the library does as MySQL does
+	notMySQL      = "[The library differs from MySQL]"
 )
 
 // TestSuite runs one suite, with nothing excused. To look at a failure:
@@ -60,8 +61,15 @@ func TestConformance(t *testing.T) {
 			})
 		}
 	})
-	rate := 100 * float64(passed) / float64(passed+failed)
-	fmt.Printf("enginetest: %d of %d cases pass (%.2f%%)\n", passed, passed+failed, rate)
+	ours := failed
+	for _, k := range known {
+		if k.notMySQL {
+			ours -= k.seen
+		}
+	}
+	rate := 100 * float64(passed) / float64(passed+ours)
+	fmt.Printf("enginetest: %d of %d cases pass (%.2f%%); without the %d in which the library differs from MySQL, %.2f%%\n",
+		passed, passed+failed, 100*float64(passed)/float64(passed+failed), failed-ours, rate)
 	if ran < len(suites) {
 		return
 	}
@@ -107,6 +115,7 @@ func runSuite(t *testing.T, name string) (passed int, failures []string) {
 
 type knownFailure struct {
 	suite, prefix string
+	notMySQL      bool // it is listed under that heading
 	seen          int
 }
 
@@ -120,9 +129,12 @@ func readKnownFailures(t *testing.T) (known []*knownFailure) {
 		t.Fatal(err)
 	}
 	defer f.Close()
+	heading := ""
 	for lines := bufio.NewScanner(f); lines.Scan(); {
-		if suite, prefix, ok := strings.Cut(lines.Text(), " "); ok && suite != "#" {
-			known = append(known, &knownFailure{suite: suite, prefix: prefix})
+		if strings.HasPrefix(lines.Text(), "[") {
+			heading = lines.Text()
+		} else if suite, prefix, ok := strings.Cut(lines.Text(), " "); ok && suite != "#" {
+			known = append(known, &knownFailure{suite: suite, prefix: prefix, notMySQL: heading == notMySQL})
 		}
 	}
 	return known
