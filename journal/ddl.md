@@ -57,6 +57,9 @@ called shop. We put a marker in place of each candidate, parse that, and see whi
 MySQL refuses a `DEFINER` of another account without `SUPER`, which is the commonest reason why a dump does not load. We make the maker
 the definer and warn. That never gives more than the maker has.
 
+In MySQL a procedure runs with its definer's privileges unless it says otherwise. Here it must say so, because grants belong to a database's
+name: in a branch or a restored copy the definer has none, and every procedure would fail, even for root.
+
 ## Against MariaDB
 
 `differential` TestSameDefinitions writes alterations blindly, of up to three clauses, and compares what is taken and the rows after each.

@@ -174,9 +174,9 @@ const (
 		CREATE PROCEDURE stock@@(k INT) INSERT INTO item@@ (kind, price) VALUES (k, 2.5);
 		INSERT INTO kind@@ VALUES (1, 'kept'); INSERT INTO item@@ (kind, name, price) VALUES (1, 'first', 1);
 		ALTER TABLE item@@ ADD COLUMN weight INT DEFAULT 7, ADD INDEX (doubled)`
-	keptWrites = `BEGIN; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ () VALUES ()`
-	keptQuery  = `SELECT CONCAT_WS(' ', (SELECT GROUP_CONCAT(name, doubled) FROM dear@@), name, doubled, doc, size, weight,
-		(SELECT CONCAT_WS(' ', a, e, s, b + 0, raw, t, at, nulls, sign) FROM odd@@)) FROM item@@ WHERE shout = 'FIRST'`
+	keptWrites = `BEGIN; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ () VALUES ();
+		SELECT CONCAT_WS(' ', a, e, s, b + 0, raw, t, at, nulls, sign) INTO @odd FROM odd@@`
+	keptQuery  = `SELECT CONCAT_WS(' ', (SELECT GROUP_CONCAT(name, doubled) FROM dear@@), name, doubled, doc, size, weight, @odd) FROM item@@ WHERE shout = 'FIRST'`
 	keptAnswer = `noname5.00 first 2.00 {"kind": 1} s 7 -1 1 q 5 ab it's\ 2020-01-02 03:04:05 1 -`
 	keptUndo   = `DELETE FROM kind@@ WHERE id = 2; DELETE FROM odd@@; COMMIT`
 )

@@ -152,7 +152,7 @@ func (e *edit) addSelected(result plan.Result) {
 			c.Default = original.Default
 		}
 	}
-	c.Name, c.Nullable = checkColumnName(result.Name), result.Value.Null || result.Table == nil
+	c.Name, c.Nullable = checkColumnName(result.Name), result.Value.Null
 	e.addColumn(c)
 }
 

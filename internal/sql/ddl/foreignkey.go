@@ -106,9 +106,9 @@ func (e *edit) foreignKeyName(given string) string {
 // indexOn returns an index that begins with some whole columns, or nil. As in InnoDB, the primary key counts as the end of each.
 func indexOn(t *catalog.Table, columns []string) *catalog.Index {
 	for i, ix := range t.Indexes {
-		parts := ix.Parts
+		parts := slices.Clone(ix.Parts)
 		if !ix.Unique && !slices.ContainsFunc(slices.Concat(parts, t.Indexes[0].Parts), func(p catalog.Part) bool { return p.Prefix > 0 }) {
-			parts = slices.Concat(parts, t.Indexes[0].Parts)
+			parts = append(parts, slices.DeleteFunc(slices.Clone(t.Indexes[0].Parts), func(p catalog.Part) bool { return ix.Has(p.Column) })...)
 		}
 		matches := func(p catalog.Part, column string) bool {
 			return p.Prefix == 0 && t.ColumnNamed(column) == t.ColumnWithID(p.Column)

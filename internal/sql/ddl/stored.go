@@ -39,9 +39,8 @@ func (r *runner) createStoredCode(ast *sqlparser.DDL) {
 	}
 }
 
-// newStoredCode settles the definer, who like the maker must hold the privileges that the code uses.
-// A dump names accounts that the maker may have no right to speak for, or that do not exist here.
-// The maker then becomes the definer, with a warning, which never gives the code more than the maker has.
+// newStoredCode settles the definer. A dump names accounts that the maker may have no right to speak for, or that
+// do not exist here. The maker then becomes the definer, which never gives the code more than the maker has.
 func (r *runner) newStoredCode(n name) *storedCode {
 	header := r.st.Header()
 	named := catalog.Account{User: header.User, Host: header.Host}
@@ -49,13 +48,32 @@ func (r *runner) newStoredCode(n name) *storedCode {
 	c := &storedCode{runner: r, db: r.open(n), edits: r.st.Normalize(), definer: own, ifNotExists: header.IfNotExists.End > 0}
 	switch {
 	case header.User == "" || named == own:
-	case exists && r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) == nil:
-		c.definer = named
+	case r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) != nil:
+		c.takeOver("you need the SUPER privilege to name another")
+	case !exists && header.Object != statement.ProcedureObject: // whose definer is looked up when it runs
+		c.takeOver("the account that was named does not exist")
 	default:
-		c.edits[header.Definer] = ""
-		r.ctx.Warn(errNoDefiner.Number, "The definer is '%s'@'%s', since '%s'@'%s' does not exist or you lack the SUPER privilege", own.User, own.Host, named.User, named.Host)
+		c.definer = named
 	}
 	return c
+}
+
+// takeOver makes the maker the definer.
+func (c *storedCode) takeOver(why string) {
+	c.definer, _ = c.host.Account(catalog.Account{})
+	c.edits[c.st.Header().Definer] = ""
+	c.ctx.Warn(errNoDefiner.Number, "The definer is '%s'@'%s', since %s", c.definer.User, c.definer.Host, why)
+}
+
+// authorize checks the privileges of a view or a trigger, which both its maker and its definer must hold.
+// A dump, which turns foreign_key_checks off, may be loaded before its definers are granted anything.
+func (c *storedCode) authorize(needed []plan.Privilege) {
+	check(c.host.Authorize(c.ctx, catalog.Account{}, needed...))
+	if err := c.host.Authorize(c.ctx, c.definer, needed...); err != nil && c.checksForeignKeys() {
+		fail(err)
+	} else if err != nil {
+		c.takeOver("the account that was named lacks the privileges")
+	}
 }
 
 // routine returns what is to be stored, and its tree.
@@ -135,7 +153,7 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 		}
 	}
 	query := must(c.host.Bind(c.ctx, spec.ViewExpr, options, nil))
-	check(c.host.Authorize(c.ctx, c.definer, query.Privileges...))
+	c.authorize(query.Privileges)
 }
 
 // renameView puts the new name in the view's text too, which is what a dump has.

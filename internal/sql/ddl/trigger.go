@@ -66,7 +66,7 @@ func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schem
 	checker := &triggerChecker{storedCode: c, spec: spec, table: table}
 	checker.need(table.Name, sql.PrivilegeType_Trigger)
 	check(procedure.WalkTrigger(c.ctx, spec.Body, schema, checker))
-	check(c.host.Authorize(c.ctx, c.definer, checker.needed...))
+	c.authorize(checker.needed)
 }
 
 func (c *triggerChecker) need(table string, privileges ...sql.PrivilegeType) {

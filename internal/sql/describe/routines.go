@@ -126,8 +126,9 @@ func (r *routine) occasion() string {
 
 // characteristics is what a procedure says of itself.
 type characteristics struct {
-	access, comment        string
-	deterministic, invoker bool
+	access, comment string
+	deterministic   bool
+	security        string // as it was said, since without it a procedure has its caller's privileges
 }
 
 const containsSQL = "CONTAINS SQL"
@@ -141,7 +142,7 @@ func (r *routine) characteristics() characteristics {
 		case sqlparser.CharacteristicValue_Deterministic, sqlparser.CharacteristicValue_NotDeterministic:
 			c.deterministic = said.Type == sqlparser.CharacteristicValue_Deterministic
 		case sqlparser.CharacteristicValue_SqlSecurityInvoker, sqlparser.CharacteristicValue_SqlSecurityDefiner:
-			c.invoker = said.Type == sqlparser.CharacteristicValue_SqlSecurityInvoker
+			c.security = strings.ToUpper(string(said.Type))
 		case sqlparser.CharacteristicValue_LanguageSql:
 		default:
 			c.access = strings.ToUpper(string(said.Type))
@@ -155,7 +156,7 @@ func (r *routine) createProcedure() string {
 	return words("CREATE", definerClause(r.Definer), "PROCEDURE", quoteName(r.Name)+"("+r.parts.Parameters+")\n") +
 		choose(c.access != containsSQL, "    "+c.access+"\n", "") +
 		choose(c.deterministic, "    DETERMINISTIC\n", "") +
-		choose(c.invoker, "    SQL SECURITY INVOKER\n", "") +
+		choose(c.security != "", "    "+c.security+"\n", "") +
 		choose(c.comment != "", "    COMMENT "+quoteString(c.comment)+"\n", "") + r.parts.Body
 }
 
@@ -171,7 +172,7 @@ var procedures = &listing{
 		for _, r := range all {
 			c := r.characteristics()
 			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
-				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.invoker, "INVOKER", "DEFINER"),
+				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.security == "SQL SECURITY INVOKER", "INVOKER", "DEFINER"),
 				r.shownTime(r.Created, time.Second), r.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
 				r.SQLMode, c.comment, listedDefiner(r.Definer), clientCharset, connectionCollation, r.collation}))
 		}

@@ -28,6 +28,7 @@ type procedureState struct {
 }
 
 var (
+	errNoProcedure   = sqlerr.Code{Number: 1305, State: "42000"}
 	errArgumentCount = sqlerr.Code{Number: 1318, State: "42000"}
 	errNotVariable   = sqlerr.Code{Number: 1414, State: "42000"}
 )
@@ -88,7 +89,7 @@ func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *stora
 	}
 	stored, err := d.Procedure(ctx, name)
 	if err != nil || stored == nil {
-		return nil, nil, definer, cmp.Or(err, error(sql.ErrStoredProcedureDoesNotExist.New(name)))
+		return nil, nil, definer, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
 	definition, err := s.definition(stored.Create, stored.SQLMode)
 	if err != nil {

@@ -115,13 +115,17 @@ func (l *layout) indexOn(ordinals []int) (_ *index, order []int) {
 	for _, planned := range l.planned.Indexes {
 		ix := l.indexOf(planned)
 		order = order[:0]
-		for _, p := range ix.keyParts[:min(len(ordinals), len(ix.keyParts))] {
-			if at := slices.Index(ordinals, p.ordinal); at >= 0 && !slices.Contains(order, at) {
-				order = append(order, at)
+		missing := len(ordinals)
+		for _, p := range ix.keyParts {
+			at := slices.Index(ordinals, p.ordinal)
+			if at < 0 {
+				break
+			} else if !slices.Contains(order, at) { // the primary key that follows an index's own parts may repeat one
+				missing--
 			}
-		}
-		if len(order) == len(ordinals) {
-			return ix, order
+			if order = append(order, at); missing == 0 {
+				return ix, order
+			}
 		}
 	}
 	return nil, nil
