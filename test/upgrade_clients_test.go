@@ -165,7 +165,7 @@ const (
 			price DECIMAL(8, 2) CHECK (price >= 0), doubled DECIMAL(9, 2) AS (price * 2) STORED, shout VARCHAR(40) AS (UPPER(name)) VIRTUAL,
 			doc JSON, size ENUM('s', 'l') DEFAULT 's', seen TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6) ON UPDATE CURRENT_TIMESTAMP(6),
 			KEY (shout), FOREIGN KEY (kind) REFERENCES kind@@ (id) ON DELETE CASCADE);
-		CREATE TABLE odd@@ (a INT DEFAULT -1, e ENUM('2', '1') DEFAULT '1', s SET('p', 'q') DEFAULT 'q', b BIT(4) DEFAULT b'101', raw VARBINARY(2) DEFAULT 'ab',
+		CREATE TABLE odd@@ (id INT, a INT DEFAULT -1, e ENUM('2', '1') DEFAULT '1', s SET('p', 'q') DEFAULT 'q', b BIT(4) DEFAULT b'101', raw VARBINARY(2) DEFAULT 'ab',
 			t VARCHAR(9) DEFAULT 'it''s\\', at TIMESTAMP DEFAULT '2020-01-02 03:04:05', nulls INT AS ((a IS NULL) + (t IS NOT NULL)) STORED,
 			sign CHAR(1) AS (CASE WHEN a BETWEEN -5 AND -1 THEN '-' ELSE '+' END), CHECK (a <> 0 AND t NOT LIKE 'x!%' ESCAPE '!'));
 		CREATE UNIQUE INDEX negated ON odd@@ ((-a));
@@ -174,7 +174,7 @@ const (
 		CREATE PROCEDURE stock@@(k INT) INSERT INTO item@@ (kind, price) VALUES (k, 2.5);
 		INSERT INTO kind@@ VALUES (1, 'kept'); INSERT INTO item@@ (kind, name, price) VALUES (1, 'first', 1);
 		ALTER TABLE item@@ ADD COLUMN weight INT DEFAULT 7, ADD INDEX (doubled)`
-	keptWrites = `BEGIN; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ () VALUES ();
+	keptWrites = `BEGIN; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ (id) VALUES (1);
 		SELECT CONCAT_WS(' ', a, e, s, b + 0, raw, t, at, nulls, sign) INTO @odd FROM odd@@`
 	keptQuery  = `SELECT CONCAT_WS(' ', (SELECT GROUP_CONCAT(name, doubled) FROM dear@@), name, doubled, doc, size, weight, @odd) FROM item@@ WHERE shout = 'FIRST'`
 	keptAnswer = `noname5.00 first 2.00 {"kind": 1} s 7 -1 1 q 5 ab it's\ 2020-01-02 03:04:05 1 -`

@@ -98,7 +98,8 @@ var dialects = [][2]uint16{
 	{1091, 0}, {1054, 0}, {1067, 0}, // MariaDB drops and changes what the same statement adds
 	{1221, 0}, {3105, 0}, // and takes a default, or NULL, for a generated column
 	{0, 1176}, {0, 1302}, // it refuses a clause that is repeated
-	{0, 1054},                                  // it sets no default of a column that the statement renames
+	{0, 1054},            // it sets no default of a column that the statement renames
+	{3773, 0}, {0, 1089}, // and takes a column for another that had its name before the statement
 	{0, 1364},                                  // after DROP DEFAULT, even a nullable column has none
 	{0, 1901}, {0, 1903}, {0, 1907}, {0, 4029}, // it has more limits on expressions
 }

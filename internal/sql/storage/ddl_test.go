@@ -135,6 +135,7 @@ func TestWriterSpoilsABuild(t *testing.T) {
 		{"create unique index u on t (u)", "insert into t values (0, 0, 1, '')", "error 1062"},
 		{"create unique index u on t (u)", fmt.Sprintf("insert into t values (%d, 0, %d, '')", 2*bigRows, bigRows), "error 1062"},
 		{"alter table t modify k int not null", "update t set k = null where id = 1", "error 1138"},
+		{"alter table t add n int default 0, add check (k + n >= 0)", "update t set k = -1 where id = 1", "error 3819"},
 	} {
 		for _, delay := range []time.Duration{0, 250 * time.Millisecond} {
 			onSlowStore(t, func(f *fixture, store *simstore.Store) {
