@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -198,14 +199,8 @@ func (tx *transaction) releaseSavepoint(name string) error {
 func (s *Session) confirm(ctx context.Context) error {
 	s.tracker.StallBegan()
 	defer s.tracker.StallEnded()
-	for _, guest := range s.tx.guests {
-		confirm := guest.Confirm // nothing later will
-		if s.run.request.describe {
-			confirm = guest.ConfirmLease // some drivers prepare every statement, and must not wait for the log
-		}
-		if err := confirm(ctx); err != nil {
-			return err
-		}
+	if err := s.confirmGuests(ctx); err != nil {
+		return err
 	}
 	switch home := s.tx.home; {
 	case home == nil || !s.run.touched:
@@ -215,6 +210,25 @@ func (s *Session) confirm(ctx context.Context) error {
 	default:
 		return home.Confirm(ctx)
 	}
+}
+
+// confirmGuests confirms the other databases that the statement has looked at, since nothing later will. An
+// idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
+func (s *Session) confirmGuests(ctx context.Context) error {
+	confirm := (*txn.Txn).Confirm
+	if len(s.tx.guests) == 0 {
+		return nil
+	} else if s.run.request.describe {
+		confirm = (*txn.Txn).ConfirmLease // some drivers prepare every statement, and must not wait for the log
+	}
+	if len(s.tx.guests) == 1 {
+		return confirm(s.tx.guests[0].Txn, ctx)
+	}
+	var sideBySide errgroup.Group
+	for _, guest := range s.tx.guests {
+		sideBySide.Go(func() error { return confirm(guest.Txn, ctx) })
+	}
+	return sideBySide.Wait()
 }
 
 // tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
