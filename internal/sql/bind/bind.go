@@ -13,6 +13,7 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -191,6 +192,9 @@ func resultsOf(columns []*column) []plan.Result {
 		results[i] = plan.Result{Name: c.name, Value: c.Column, Table: c.table, Ordinal: c.ordinal}
 		if c.source != nil {
 			results[i].Alias = c.source.alias
+		}
+		if view := &results[i].View; c.source != nil && c.source.table != "" && c.source.scan == nil {
+			view.Database, view.Name, view.Column = c.source.database, c.source.table, strings.TrimPrefix(c.Column.Name, c.source.alias+".")
 		}
 	}
 	return results

@@ -5,17 +5,20 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/timespan"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // column is one of a table, a view or a result.
@@ -67,7 +70,7 @@ var numberTypes = map[querypb.Type]struct {
 }{
 	sqltypes.Int8: {"tinyint", 3, 4}, sqltypes.Uint8: {"tinyint", 3, 3},
 	sqltypes.Int16: {"smallint", 5, 6}, sqltypes.Uint16: {"smallint", 5, 5},
-	sqltypes.Int24: {"mediumint", 7, 9}, sqltypes.Uint24: {"mediumint", 7, 8},
+	sqltypes.Int24: {"mediumint", 7, 9}, sqltypes.Uint24: {"mediumint", 8, 8},
 	sqltypes.Int32: {"int", 10, 11}, sqltypes.Uint32: {"int", 10, 10},
 	sqltypes.Int64: {"bigint", 19, 20}, sqltypes.Uint64: {"bigint", 20, 20},
 	sqltypes.Float32: {"float", 12, 12}, sqltypes.Float64: {"double", 22, 22},
@@ -81,7 +84,8 @@ var sizesOfBlobs = []struct {
 
 func sizeOfBlob(t sql.StringType) (prefix string, bytes int64) {
 	for _, size := range sizesOfBlobs {
-		if prefix, bytes = size.prefix, size.bytes; t.MaxByteLength() <= bytes {
+		prefix, bytes = size.prefix, size.bytes
+		if t.MaxByteLength() <= bytes {
 			break
 		}
 	}
@@ -263,9 +267,10 @@ func (c column) clock() string {
 	return "CURRENT_TIMESTAMP" + choose(c.fractionDigits() > 0, fmt.Sprintf("(%d)", c.fractionDigits()), "")
 }
 
-// constant returns a constant default as the column would show it.
+// constant returns a constant default as the column would show it. It binds no other expression of the
+// table, so that one which this release refuses does not hide the table from whoever has to repair it.
 func (c column) constant(ctx *sql.Context) (string, error) {
-	e, err := c.table.Default(ctx, c.ordinal)
+	e, err := bind.TableExpression(ctx, &plan.Schema{}, c.Default)
 	if err != nil {
 		return "", err
 	}
@@ -274,15 +279,17 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 	if err != nil || v == nil {
 		return "", err
 	}
-	if !e.Type().Equals(c.t) { // such as -1, which is bound as an operation
-		if stored, err := expr.Store(env, v, e.Type(), c.t); err == nil {
-			v, e = stored, &expr.Literal{T: c.t}
-		}
+	stored, misfit := expr.Store(env, v, e.Type(), c.t)
+	if misfit != nil { // such as a zero date, which the session's sql_mode forbids
+		return expr.Text(env, v, e.Type())
 	}
-	if bits, ok := v.(uint64); ok && c.t.Type() == sqltypes.Bit {
+	if instant, ok := stored.(time.Time); ok && c.t.Type() == sqltypes.Timestamp && zone.Of(ctx) != nil {
+		stored = zone.Of(ctx).Show(instant)
+	}
+	if bits, ok := stored.(uint64); ok && c.t.Type() == sqltypes.Bit {
 		return fmt.Sprintf("b'%b'", bits), nil
 	}
-	text, err := expr.Text(env, v, e.Type())
+	text, err := expr.Text(env, stored, c.t)
 	return string(Pad([]byte(text), c.field(ctx))), err
 }
 
@@ -303,10 +310,11 @@ func (c column) listedDefault(ctx *sql.Context) (any, error) {
 	return nil, nil
 }
 
-// extra returns the value of EXTRA.
-func (c column) extra() string {
+// extra returns the value of EXTRA. Only SHOW COLUMNS marks a computed default, which Rails needs.
+// mydumper 0.10 leaves out of a backup, in silence, any column that information_schema calls %GENERATED%.
+func (c column) extra(inShow bool) string {
 	return words(
-		choose(c.defaultKind() >= clockDefault, "DEFAULT_GENERATED", ""),
+		choose(inShow && c.defaultKind() >= clockDefault, "DEFAULT_GENERATED", ""),
 		choose(c.OnUpdate != "", "on update "+c.clock(), ""),
 		choose(c.AutoIncrement, "auto_increment", ""),
 		choose(c.Generated != "", choose(c.Virtual, "VIRTUAL", "STORED")+" GENERATED", ""),

@@ -184,15 +184,17 @@ func selectionOf(env *expr.Env, scan *plan.Scan) (selection, error) {
 	}
 	for part := range names {
 		slices.Sort(names[part])
-		if names[part] = slices.Compact(names[part]); open[part] {
+		names[part] = slices.Compact(names[part])
+		if open[part] {
 			names[part] = nil
 		}
 	}
 	return selection{names[0], names[1]}, nil
 }
 
-// The estimates need only rank a whole cluster, a database and a table, so that an index is used if one can be.
-var rowsByPartsGiven = [...]float64{1e6, 1e3, 10}
+// These are the estimates for a whole cluster, a database and a table. The first stands for the cost of opening
+// every database, so that a join rather looks one up for each of its outer rows.
+var rowsByPartsGiven = [...]float64{1e9, 1e3, 10}
 
 func (t *table) Rows(*expr.Env) float64 {
 	if t.ofServer != nil {

@@ -25,26 +25,34 @@ const anyDecimals = 31
 func Field(ctx *sql.Context, result plan.Result) *querypb.Field {
 	c := resultColumn(result)
 	field := c.field(ctx)
-	if field.Table = result.Alias; result.Table != nil {
+	field.Table = result.Alias
+	if view := result.View; view.Name != "" {
+		field.Database, field.OrgTable, field.OrgName = view.Database, view.Name, view.Column
+	} else if result.Table != nil {
 		of := result.Table.Schema()
 		field.Database, field.OrgTable, field.OrgName = of.Database, of.Name, of.Columns[result.Ordinal].Name
-		return field
 	}
-	if field.Table != "" { // it is computed by a view or a derived table
-		field.OrgName = field.Name
+	if result.Table == nil {
+		markComputed(field, result.Value.Of)
 	}
-	if _, scale := c.digits(); !sqltypes.IsQuoted(field.Type) || scale >= 0 || c.collation() == sql.Collation_binary {
+	return field
+}
+
+// markComputed makes the changes by which MySQL describes an expression otherwise than a column of its type.
+func markComputed(field *querypb.Field, e expr.Expr) {
+	if field.Charset == uint32(sql.Collation_binary) {
 		field.Flags |= uint32(querypb.MySqlFlag_BINARY_FLAG)
 	}
 	if sqltypes.IsText(field.Type) || sqltypes.IsBinary(field.Type) {
 		field.Decimals = anyDecimals
 	}
-	if literal, ok := result.Value.Of.(*expr.Literal); ok && sqltypes.IsIntegral(field.Type) && literal.Value != nil {
+	if literal, ok := e.(*expr.Literal); ok && sqltypes.IsIntegral(field.Type) && literal.Value != nil {
 		field.ColumnLength = uint32(len(fmt.Sprint(literal.Value)))
-	} else if expr.IsCondition(result.Value.Of) {
+	} else if expr.IsCondition(e) {
 		field.ColumnLength = 1
+	} else if field.Type == sqltypes.Int64 || field.Type == sqltypes.Uint64 || field.Type == sqltypes.Float64 {
+		field.ColumnLength++ // MySQL always leaves room for a sign
 	}
-	return field
 }
 
 // PlainField is Field for a column that is no plan's.
@@ -67,7 +75,8 @@ func (c column) field(ctx *sql.Context) *querypb.Field {
 	case base == sqltypes.Bit:
 		length = int64(precision)
 	case precision >= 0:
-		if length, field.Decimals = int64(c.width()), uint32(scale); scale < 0 {
+		length, field.Decimals = int64(c.width()), uint32(scale)
+		if scale < 0 {
 			field.Decimals = anyDecimals
 		}
 	default:

@@ -27,6 +27,7 @@ type reader struct {
 	privileges sql.PrivilegeSet
 	within     string // the only database that it may see, if it is stored code that reads
 	inTrigger  bool
+	inShow     bool // it is for a SHOW, and not for a query of information_schema
 
 	// wants reports whether a column is read. One that costs a trip to the store is otherwise left NULL.
 	wants func(column string) bool
@@ -128,7 +129,8 @@ func (r *reader) databases(names []string, open bool) (all []*database, _ error)
 	var namesToOpen []string
 	for _, name := range names {
 		d := &database{reader: r, name: name}
-		if all = append(all, d); open && !isSystem(name) {
+		all = append(all, d)
+		if open && !isSystem(name) {
 			toOpen, namesToOpen = append(toOpen, d), append(namesToOpen, name)
 		}
 	}

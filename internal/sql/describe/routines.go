@@ -16,17 +16,22 @@ import (
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
-// Stored text is always UTF-8, and no session's character set is stored with it.
-var (
-	clientCharset       = catalog.DefaultCollation.CharacterSet().Name()
-	connectionCollation = catalog.DefaultCollation.Name()
-)
+// settings returns the client's character set, the connection's collation and the database's, which
+// a dump sets before it makes stored code again. None is stored with the code, whose text is always UTF-8.
+func (d *database) settings() (row, error) {
+	own, err := d.collation()
+	connection := catalog.DefaultCollation
+	if own.CharacterSet() == connection.CharacterSet() {
+		connection = own // which another server knows too, if the dump is to load there at all
+	}
+	return row{connection.CharacterSet().Name(), connection.Name(), own.Name()}, err
+}
 
 // routine is a trigger or a procedure that is being described.
 type routine struct {
 	catalog.Routine
-	in        *database
-	collation string // its database's
+	in       *database
+	settings row
 
 	trigger   *sqlparser.TriggerSpec
 	table     string // the trigger's
@@ -49,7 +54,7 @@ func (d *database) routines(triggers bool) (all []*routine, err error) {
 	} else {
 		stored, err = d.stored.Procedures(d.ctx)
 	}
-	collation, failure := d.collation()
+	settings, failure := d.settings()
 	if err != nil || failure != nil {
 		return nil, cmp.Or(err, failure)
 	}
@@ -59,7 +64,7 @@ func (d *database) routines(triggers bool) (all []*routine, err error) {
 			return nil, err
 		}
 		ddl := st.AST.(*sqlparser.DDL)
-		r := &routine{Routine: s, in: d, collation: collation.Name(), trigger: ddl.TriggerSpec, table: ddl.Table.Name.String(), procedure: ddl.ProcedureSpec, parts: st.Parts()}
+		r := &routine{Routine: s, in: d, settings: settings, trigger: ddl.TriggerSpec, table: ddl.Table.Name.String(), procedure: ddl.ProcedureSpec, parts: st.Parts()}
 		if triggers && d.has(d.name, r.table, sql.PrivilegeType_Trigger) || !triggers && (r.showsBody() || r.allows(routinePrivileges...)) {
 			all = append(all, r)
 		}
@@ -89,8 +94,9 @@ func definerClause(a catalog.Account) string {
 
 // shownTime returns an instant in the session's time zone.
 func (r *routine) shownTime(t time.Time, unit time.Duration) any {
-	if t = t.UTC().Truncate(unit); zone.Of(r.in.ctx) != nil {
-		return zone.Of(r.in.ctx).Show(t)
+	t = t.UTC().Truncate(unit)
+	if z := zone.Of(r.in.ctx); z != nil {
+		return z.Show(t)
 	}
 	return t
 }
@@ -112,7 +118,7 @@ var triggers = &listing{
 			order[r.occasion()]++
 			rows = append(rows, row{theCatalog, d.name, r.Name, strings.ToUpper(r.trigger.Event), theCatalog, d.name, r.table,
 				order[r.occasion()], nil, r.parts.Body, "ROW", strings.ToUpper(r.trigger.Time), nil, nil,
-				"OLD", "NEW", r.shownTime(r.Created, 10*time.Millisecond), r.SQLMode, listedDefiner(r.Definer), clientCharset, connectionCollation, r.collation})
+				"OLD", "NEW", r.shownTime(r.Created, 10*time.Millisecond), r.SQLMode, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]})
 		}
 		return rows, err
 	},
@@ -174,7 +180,7 @@ var procedures = &listing{
 			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
 				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.security == "SQL SECURITY INVOKER", "INVOKER", "DEFINER"),
 				r.shownTime(r.Created, time.Second), r.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
-				r.SQLMode, c.comment, listedDefiner(r.Definer), clientCharset, connectionCollation, r.collation}))
+				r.SQLMode, c.comment, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]}))
 		}
 		return rows, err
 	},
@@ -185,7 +191,7 @@ var parameters = &listing{
 	ofDatabase: func(d *database) (rows []row, _ error) {
 		all, err := d.routines(false)
 		for _, r := range all {
-			collation, _ := catalog.ParseCollation(r.collation)
+			collation, _ := catalog.ParseCollation(r.settings[2].(string))
 			for i, p := range r.procedure.Params {
 				t, err := bind.DeclaredType(p.Type, collation)
 				if err != nil {

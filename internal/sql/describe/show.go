@@ -38,6 +38,7 @@ type shower struct {
 // Show returns the table that a SHOW's query reads. It has all its rows, so it serves one execution.
 func Show(ctx *sql.Context, show *statement.Show, asOf any) (plan.Table, error) {
 	s := &shower{reader: newReader(ctx, ""), Show: show, asOf: asOf}
+	s.inShow = true
 	err := s.fill()
 	if invalid, ok := err.(invalidView); ok {
 		return nil, invalid.error
@@ -82,7 +83,8 @@ func (s *shower) fill() (err error) {
 	case "status":
 		s.set(nameAndValue, status(s.ctx, s.Global)...)
 	case "warnings", "errors":
-		if s.set("Level Code:int Message:text", warnings(s.ctx, s.Subject == "errors")...); s.Count {
+		s.set("Level Code:int Message:text", warnings(s.ctx, s.Subject == "errors")...)
+		if s.Count {
 			s.set("@@session."+strings.TrimSuffix(s.Subject, "s")+"_count:int", row{len(s.rows)})
 		}
 	case "grants":
@@ -205,7 +207,8 @@ func (s *shower) open() (d *database, err error) {
 	if d.stored, err = s.session.OpenToShow(s.ctx, d.name); err != nil {
 		return nil, err
 	}
-	if d.name = d.stored.Name(); s.asOf != nil {
+	d.name = d.stored.Name()
+	if s.asOf != nil {
 		d.stored, err = d.stored.AsOf(s.ctx, s.asOf)
 	}
 	return d, err
@@ -280,10 +283,10 @@ func (s *shower) createRoutine(d *database) error {
 	}
 	if r := all[i]; isTrigger {
 		s.set("Trigger sql_mode:text SQL+Original+Statement:text"+settings+" Created:time.2",
-			row{r.Name, r.SQLMode, r.createTrigger(), clientCharset, connectionCollation, r.collation, r.shownTime(r.Created, 10*time.Millisecond)})
+			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.settings[2], r.shownTime(r.Created, 10*time.Millisecond)})
 	} else {
 		s.set("Procedure sql_mode:text Create+Procedure:text"+settings,
-			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), clientCharset, connectionCollation, r.collation})
+			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), r.settings[0], r.settings[1], r.settings[2]})
 	}
 	return nil
 }
@@ -330,6 +333,7 @@ func (s *shower) aboutObject() error {
 		return s.deniedTable("SHOW VIEW", o.name)
 	}
 	text, err := o.createView()
-	s.set("View Create+View:text character_set_client collation_connection", row{o.name, text, clientCharset, connectionCollation})
-	return err
+	settings, failure := o.in.settings()
+	s.set("View Create+View:text character_set_client collation_connection", row{o.name, text, settings[0], settings[1]})
+	return cmp.Or(err, failure)
 }

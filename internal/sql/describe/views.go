@@ -43,7 +43,8 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 		return bind.Relation{Table: table}, err
 	}
 	found, err := c.stored.Object(ctx, name.Table)
-	switch c.failure = cmp.Or(c.failure, err); {
+	c.failure = cmp.Or(c.failure, err)
+	switch {
 	case found.Table != nil:
 		return bind.Relation{Table: found.Table}, nil
 	case found.View == nil:
@@ -123,8 +124,9 @@ var views = &listing{
 		if err != nil {
 			return nil, err
 		}
+		settings, err := o.in.settings()
 		return []row{{theCatalog, o.in.name, o.name, choose(o.showsQuery() || o.in.is(o.View.Definer), parts.Body, ""), cmp.Or(parts.CheckOption, "NONE"),
-			"NO", listedDefiner(o.View.Definer), security(spec), clientCharset, connectionCollation}}, nil
+			"NO", listedDefiner(o.View.Definer), security(spec), settings[0], settings[1]}}, err
 	},
 }
 

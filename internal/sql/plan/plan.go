@@ -80,6 +80,9 @@ type Result struct {
 	Alias   string
 	Table   Table
 	Ordinal int
+
+	// View names the view that it is simply a column of, if it is. Table is then the one under the view.
+	View struct{ Database, Name, Column string }
 }
 
 // Privilege is one that an account needs in order to run a statement. The binder lists

@@ -56,7 +56,8 @@ func (h descriptionHost) LookInto(ctx *sql.Context, names []string) ([]*storage.
 	s, found := h.s, make([]*storage.Database, len(names))
 	entries := map[int]system.Database{}
 	for i, name := range names {
-		if found[i] = s.run.standIns[system.Fold(name)]; found[i] != nil {
+		found[i] = s.run.standIns[system.Fold(name)]
+		if found[i] != nil {
 			continue
 		}
 		entry, err := s.engine.catalog.Find(ctx, name)

@@ -136,6 +136,10 @@ func (s *Session) Parse(text string, several bool) (st *statement.Statement, arg
 		st, args, rest, err = s.parse(text, several)
 		return err
 	})
+	if err != nil {
+		s.ClearWarnings()
+		s.noteError(err)
+	}
 	return st, args, rest, err
 }
 
@@ -229,7 +233,18 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		// given its collation. To run that again would do it twice.
 		err = sqlerr.UnknownOutcome.New("An earlier part of this work was committed; check before running it again (the rest: %s)", sqlerr.Translate(err).Message)
 	}
+	if err != nil && !goesOn {
+		s.noteError(err)
+	}
 	return result, err
+}
+
+// noteError keeps a statement's error for SHOW WARNINGS, unless the node that it was forwarded to has.
+func (s *Session) noteError(err error) {
+	told := sqlerr.Translate(err)
+	if earlier := s.Warnings(); len(earlier) == 0 || earlier[0].Level != "Error" || earlier[0].Code != told.Num {
+		s.Warn(&sql.Warning{Level: "Error", Code: told.Num, Message: told.Message})
+	}
 }
 
 // sit counts the session against a database's limits.

@@ -49,9 +49,15 @@ func NewColdEngine(t testing.TB) (*session.Engine, *node.Node) {
 // NewForwardingEngine is NewEngineOn for two nodes, of which the second owns every database.
 func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *session.Engine, _ *node.Node) {
 	t.Helper()
+	return NewWatchedEngines(t, bucket, func(host tenant.Host) tenant.Host { return host })
+}
+
+// NewWatchedEngines is NewForwardingEngine with something between the owner and its node.
+func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host) (front, owner *session.Engine, _ *node.Node) {
+	t.Helper()
 	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
 	near, far := peertest.Listen(t), peertest.Listen(t)
-	owner = newEngine(t, host, cache, session.Cluster{Peers: far, Limits: remote.Limits{Visits: 1000, OrderBytes: 64 << 20}})
+	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: remote.Limits{Visits: 1000, OrderBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
 }
 

@@ -243,16 +243,9 @@ func (g *grammar) textUpTo(end int) string {
 	if end <= g.next || end > len(g.tokens) {
 		g.fail()
 	}
-	var text strings.Builder
-	for i := g.next; i < end; i++ {
-		gap := g.text[g.at(i-1).End():g.tokens[i].Start]
-		if strings.TrimSpace(gap) != "" { // it may have half of a version comment
-			gap = " "
-		}
-		text.WriteString(gap + g.tokens[i].Text)
-	}
+	text := " " + portableText(g.text, g.tokens[g.next:end])
 	g.next = end
-	return text.String()
+	return text
 }
 
 // parseUpTo has the library's parser read the tokens before end, after a prefix.

@@ -109,7 +109,30 @@ func (s *Statement) Parts() (p Parts) {
 	}
 	p.Parameters = s.Text[h.parameters.Start:h.parameters.End]
 	p.Body = s.Text[d.at(h.body).Start:d.at(end-1).End()]
+	if h.Object == ViewObject {
+		p.Body = portableText(s.Text, s.Tokens[h.body:end])
+	}
 	return p
+}
+
+// portableText returns some tokens without comments, and with no name in the quotes of ANSI_QUOTES. A dump
+// puts a view inside a comment of its own, and does not set the sql_mode that the view was made under.
+func portableText(text string, tokens []Token) string {
+	var out strings.Builder
+	for i, t := range tokens {
+		if i > 0 {
+			gap := text[tokens[i-1].End():t.Start]
+			if strings.TrimSpace(gap) != "" {
+				gap = " "
+			}
+			out.WriteString(gap)
+		}
+		if t.Kind == Name && t.Text[0] == '"' {
+			t.Text = backquote(t.Value())
+		}
+		out.WriteString(t.Text)
+	}
+	return out.String()
 }
 
 // Enclosed reports whether one pair of parentheses is around all of an expression.
@@ -128,6 +151,8 @@ func (d *draft) respellRoutine() error {
 	for i, t := range d.tokens[:min(h.body, len(d.tokens))] {
 		if h.User == "" && h.Definer.has(t) || h.IfNotExists.has(t) {
 			d.replace(i, i, "")
+		} else if t.Kind == Word && h.Object == TriggerObject && (h.Name.has(t) || i == h.body-1 && !t.Is("row")) {
+			d.replace(i, i, backquote(t.Text)) // the parser takes no keyword for a trigger's name
 		}
 	}
 	if h.Object == ViewObject && d.at(0).Is("alter") {

@@ -152,6 +152,10 @@ var statementsThatRead = []string{
 	"drop table parent",
 	"call constraining()",
 	"show create table parent",
+	"describe lengths",
+	"show triggers where `Table` = 'none'",
+	"show procedure status like 'none'",
+	"select count(table_rows), count(auto_increment) from information_schema.tables",
 	"select count(*) from information_schema.columns where table_schema = 'd'",
 }
 

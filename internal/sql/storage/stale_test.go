@@ -29,3 +29,14 @@ func TestAnswersOfAnotherReleaseAreNotTrusted(t *testing.T) {
 		f.verify()
 	}
 }
+
+// Whoever has to rewrite an expression that this release refuses needs to see it.
+func TestATableThatCannotBeBoundIsStillShown(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, n int default 7, check (n > 0))")
+	f.redescribe("t", func(t *catalog.Table) { t.Checks[0].Expression = "no_such_function(n)" })
+	f.expect("select column_default from information_schema.columns where table_name = 't' and column_name = 'n'", "7")
+	if shown := f.answer("show create table t"); !strings.Contains(shown, "no_such_function(n)") {
+		t.Error(shown)
+	}
+}
