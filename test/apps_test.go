@@ -18,10 +18,14 @@ const (
 // applications are the programs in testdata/apps. Each checks its own answers, and
 // passes on MariaDB 10.11 too.
 var applications = map[string]struct{ installed, command []string }{
-	"sqlalchemy": {[]string{python, "-c", "import pymysql, sqlalchemy"}, []string{python, "-B", "with_sqlalchemy.py"}},
-	"django":     {[]string{python, "-c", "import django, MySQLdb"}, []string{python, "-B", "with_django"}},
-	"mysql2":     {[]string{"node", "-e", "require('mysql2')"}, []string{"node", "with_mysql2.js"}},
-	"jdbc":       {[]string{"javap", "-cp", jdbcJar, "org.mariadb.jdbc.Driver"}, []string{"java", "-Dfile.encoding=UTF-8", "-cp", jdbcJar, "WithJDBC.java"}},
+	"sqlalchemy":   {[]string{python, "-c", "import pymysql, sqlalchemy"}, []string{python, "-B", "with_sqlalchemy.py"}},
+	"django":       {[]string{python, "-c", "import django, MySQLdb"}, []string{python, "-B", "with_django"}},
+	"mysql2":       {[]string{"node", "-e", "require('mysql2')"}, []string{"node", "with_mysql2.js"}},
+	"knex":         {[]string{"node", "-e", "require('knex')"}, []string{"node", "with_knex.js"}},
+	"sequelize":    {[]string{"node", "-e", "require('sequelize')"}, []string{"node", "with_sequelize.js"}},
+	"activerecord": {[]string{"ruby", "-e", "require 'active_record'; require 'mysql2'"}, []string{"ruby", "with_activerecord.rb"}},
+	"gorm":         {[]string{"go", "-C", "with_gorm", "mod", "download"}, []string{"go", "-C", "with_gorm", "run", "."}},
+	"jdbc":         {[]string{"javap", "-cp", jdbcJar, "org.mariadb.jdbc.Driver"}, []string{"java", "-Dfile.encoding=UTF-8", "-cp", jdbcJar, "WithJDBC.java"}},
 }
 
 // tenant is a database, and an account of the same name that may use nothing else.

@@ -174,3 +174,20 @@ func TestSysbench(t *testing.T) {
 	}
 	sysbench("cleanup")
 }
+
+// TestMydumper dumps with several connections at once, and loads with several.
+func TestMydumper(t *testing.T) {
+	c := startTools(t, "mariadb", "mariadb-dump", "mydumper", "myloader")
+	c.load("shop", readFile(t, "testdata/shop.sql"))
+	dir, login := t.TempDir(), []string{"--host", c.host, "--port", c.port, "--user", "root", "--threads", "3"}
+	c.run("", "mydumper", append(login, "--database", "shop", "--outputdir", dir, "--triggers", "--routines", "--no-locks", "--verbose", "1")...)
+	c.run("", "myloader", append(login, "--database", "reloaded", "--directory", dir)...)
+	dump := func(database string) string {
+		text := c.mariadb("", "mariadb-dump", "--routines", "--skip-comments", database)
+		return strings.ReplaceAll(text, "; \n", ";\n") // mydumper puts that space in the body of a routine
+	}
+	if diff := diffLines(dump("shop"), dump("reloaded")); diff != "" {
+		t.Errorf("the dump (-original +reloaded):\n%.3000s", diff)
+	}
+	c.checkShop("reloaded")
+}
