@@ -111,8 +111,8 @@ func (c *cluster) expectNewFeaturesOff() {
 	}
 }
 
-// checkStoreWith runs one build's varve check on each of the tellers' databases. With so short a
-// retention the collector may overtake it, so it also checks a branch of each, which holds still.
+// checkStoreWith runs one build's varve check on each of the tellers' databases. That of release 0.1.0
+// gives up if the writer archives its log meanwhile, so it also checks a branch of each, which holds still.
 func (c *cluster) checkStoreWith(build string) {
 	c.rig.UseBuild("check", build)
 	check := func(database string, mayBeOvertaken bool) {
@@ -131,7 +131,7 @@ func (c *cluster) checkStoreWith(build string) {
 		c.must(err)
 		var made struct{ ID string } // a listing may be too stale for the check to find it by name
 		c.must(json.Unmarshal(out, &made))
-		checks.Go(func() { check(source, true) })
+		checks.Go(func() { check(source, build != thisBuild) })
 		checks.Go(func() { check(made.ID, false) })
 	}
 }

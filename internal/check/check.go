@@ -106,8 +106,9 @@ func Run(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool) (Repor
 }
 
 func (c *checker) run(ctx context.Context) error {
-	m, err := manifest.Newest(ctx, c.env.Store, c.report.DB)
-	if err != nil {
+	// The slots come first, since a writer keeps them for only seconds.
+	m, err := c.readRecentLog(ctx)
+	if m == nil || c.note(err) != nil {
 		return err
 	}
 	c.log = wal.Log{Store: c.env.Store, Blobs: blob.NewStore(c.env.Store, c.env.Cache, m.Lineage), Lineage: m.Lineage}
@@ -115,10 +116,6 @@ func (c *checker) run(ctx context.Context) error {
 	c.report.Manifest, c.report.Horizon, c.report.Pins, c.timeline.Manifest = m.Number, m.Horizon, len(m.Pins), m
 	if m.Purged {
 		return c.measure(ctx)
-	}
-	// The slots come first, since a writer keeps them for only seconds.
-	if c.state, c.report.Last, err = db.Peek(ctx, c.env, m); c.note(err) != nil {
-		return err
 	}
 	if c.timeline, err = history.Load(ctx, c.pages, m); err != nil {
 		return err
@@ -132,6 +129,29 @@ func (c *checker) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// readRecentLog returns the manifest to check, and sets the state from the log after it. A slot may be
+// missing because the writer has archived it since, so then it starts again from a newer manifest.
+func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error) {
+	const tries = 5
+	m, err := manifest.Newest(ctx, c.env.Store, c.report.DB)
+	for try := 1; err == nil && !m.Purged; try++ {
+		var failure error
+		c.state, c.report.Last, failure = db.Peek(ctx, c.env, m)
+		if !errors.Is(failure, objstore.ErrNotFound) || try == tries {
+			return m, failure
+		}
+		tried := m
+		m, err = manifest.After(ctx, c.env.Store, tried)
+		if err == nil && m.Number == tried.Number {
+			return tried, failure
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
 }
 
 // describe says what is damaged and, if it is a pack, which tables and indexes suffer.

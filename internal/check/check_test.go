@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,4 +121,37 @@ func TestWhatTheCollectorDeletesMeanwhileIsNotDamage(t *testing.T) {
 			t.Errorf("got %v, and %q", err, report.Problems)
 		}
 	})
+}
+
+// A writer deletes slots when it has archived its log twice more, and each branch makes it archive.
+func TestACheckOutlastsTheArchivingOfTheLog(t *testing.T) {
+	for n := range int64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, bucket := t.Context(), simstore.NewMemory()
+			d := dbtest.OpenIn(t, dbtest.NewEnv(t, bucket), base.NewDatabaseID(), db.Options{})
+			commit := func() {
+				if _, err := d.Commit(ctx, kv.Batch{}); err != nil {
+					t.Error(err)
+				}
+			}
+			commit()
+			commit()
+			var slotsRead atomic.Int64
+			late := readOnly{bucket, func(name string) {
+				if !strings.Contains(name, "/log/") || slotsRead.Add(1) != n+1 {
+					return
+				}
+				for range 3 {
+					commit()
+					if _, err := d.Branch(ctx, base.NewDatabaseID()); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(time.Millisecond)
+				}
+			}}
+			if report, err := check.Run(ctx, dbtest.NewEnv(t, late), d.ID(), false); err != nil || len(report.Problems) > 0 {
+				t.Errorf("slot %d: got %v, and %q", n, err, report.Problems)
+			}
+		})
+	}
 }
