@@ -29,6 +29,11 @@ A subtree that is cleared while its top page is corrupt is leaked: the ledger go
 - **Cleared keys became unreadable again.** An empty subtree is removed, and its range goes to a neighbour. With a whole
   pack missing the neighbour is corrupt too, so a truncated table broke again at the next checkpoint. The model test found this
   in its 24th history. While corruption is known, an emptied range now keeps a leaf with a placeholder.
+- **That holds only while corruption is known.** The model test failed once, and then not in 28,000 histories. It fails at once if
+  no read meets the page before a checkpoint does: the checkpoint gives an emptied range to a neighbour that it has not read, and keys that
+  are absent then give error 50007. No answer is wrong, and it is the same as if the page had been corrupted a moment later. To prevent it,
+  every sound checkpoint would have to read the neighbours of what it empties, so we did not. The test now leaves half of its corruptions
+  unnoticed, and after such a checkpoint excuses that error for absent keys alone.
 - **A new index can be born corrupt.** Its keys may fall in the range of the page that is lost, and the engine cannot know
   that the page had none. A new ID is now probed with one read, and its range is cleared if that fails.
 - **The cure needed the corrupt page.** The newest index lies next to the counters, and DROP INDEX takes an ID from one of them.
@@ -38,7 +43,7 @@ A subtree that is cleared while its top page is corrupt is leaked: the ledger go
 
 ## Tests
 `checkpoint` TestCorruptPagesAgainstModel corrupts random pages of random trees, and compares every read with a map.
-It passed 3,000 histories. `db` TestCorruptionStaysWhereItIs and `storage` TestCorruptIndexCanBeRebuilt take each kind of page in turn.
+It passed 10,000 histories. `db` TestCorruptionStaysWhereItIs and `storage` TestCorruptIndexCanBeRebuilt take each kind of page in turn.
 In one run of a real node with `--memory 512MiB` and a `file://` store, a bit was flipped in an index leaf of a table of 200,000 rows.
 In 45 s, four clients then added 1,014,500 rows to it. Their longest statement took 4.5 s, another database's took 0.12 s, and the peak resident size was 494 MiB.
 

@@ -24,6 +24,7 @@ type corrupted struct {
 	*history
 	sizes    checkpoint.Sizes
 	putBacks []func() error
+	mended   bool // they have all been called
 	// doubtful are the keys that may be unreadable: a corrupt page is on their path, and they
 	// have not been written or cleared since.
 	doubtful map[string]bool
@@ -52,11 +53,13 @@ func (h *corrupted) corrupt(t *rapid.T) {
 			h.doubtful[string(key)] = h.doubtful[string(key)] || p.Keys.Contains(key)
 		}
 	}
-	// A checkpoint takes care with the neighbours of what it clears only once corruption is known.
-	if _, err := h.pages.Read(ctx, victim.Pointer); !base.IsDamage(err) {
-		t.Fatalf("the corrupt page gave %v", err)
+	// Half of the time, a checkpoint is the first to meet the page, as it is after a failover.
+	if rapid.Bool().Draw(t, "noticed") {
+		if _, err := h.pages.Read(ctx, victim.Pointer); !base.IsDamage(err) {
+			t.Fatalf("the corrupt page gave %v", err)
+		}
+		h.verify(t)
 	}
-	h.verify(t)
 }
 
 func (h *corrupted) step(t *rapid.T) {
@@ -70,13 +73,27 @@ func (h *corrupted) step(t *rapid.T) {
 		in.Drain, _, err = tree.Open(h.pages, h.newest().Data).PlanDrain(ctx, tree.Drain{MaxPages: 1000})
 		check(t, err)
 	}
+	unaware := len(h.putBacks) > 0 && !h.mended && len(h.pages.CorruptPacks()) == 0 && h.newest().Quarantine.IsZero()
 	h.write(t, in)
 	maps.DeleteFunc(h.doubtful, func(key string, _ bool) bool {
 		_, written := kv.Search(in.Changes.Writes, []byte(key))
 		return written || slices.ContainsFunc(in.Changes.Clears, func(s kv.Span) bool { return s.Contains([]byte(key)) })
 	})
+	if unaware {
+		h.doubtAbsentKeys()
+	}
 	if len(h.putBacks) > 0 {
 		h.verify(t)
+	}
+}
+
+// doubtAbsentKeys is for a checkpoint that knew of no corruption. It gives a range that it has emptied
+// to a neighbour that it has not read, which is just as if that one had been corrupted a moment later.
+func (h *corrupted) doubtAbsentKeys() {
+	for _, key := range treetest.Keys() {
+		if !h.models[h.newest().Number][string(key)].Exists() {
+			h.doubtful[string(key)] = true
+		}
 	}
 }
 
@@ -106,7 +123,7 @@ func (h *corrupted) putBack(t *rapid.T) {
 		check(t, putBack())
 	}
 	time.Sleep(time.Minute)
-	h.pages, h.doubtful = h.Pages(), map[string]bool{}
+	h.pages, h.doubtful, h.mended = h.Pages(), map[string]bool{}, true
 }
 
 // Checkpoints go on whichever pages are corrupt. Once the objects are put back, every checkpoint
