@@ -20,6 +20,9 @@ const appendGrace = 3 * time.Second
 // ErrClockSkew means that this node has no time of day that it can trust.
 var ErrClockSkew = errors.New("the time of day is in doubt")
 
+// ErrClockOverdue is the ErrClockSkew of a process that was paused on its way to a commit.
+var ErrClockOverdue = fmt.Errorf("%w: a check against the store is overdue", ErrClockSkew)
+
 // CheckClock returns ErrClockSkew if the time of day is disputed between this machine
 // and the store, and otherwise whether the store has told its time.
 func (e *Env) CheckClock() (vouched bool, _ error) {
@@ -43,7 +46,7 @@ func (e *Env) syncClock(ctx context.Context) error {
 // checkClockIsFresh catches a process that was paused between Prepare and Append.
 func (e *Env) checkClockIsFresh() error {
 	if overdue := -e.Store.Clock().FreshFor(); overdue > appendGrace {
-		return fmt.Errorf("%w: a check against the store is %v overdue", ErrClockSkew, overdue.Round(time.Second))
+		return fmt.Errorf("%w by %v", ErrClockOverdue, overdue.Round(time.Second))
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (c *client) operate(ctx context.Context) error {
 
 // excuses are the errors that faults and contention can explain.
 var excuses = []error{
-	context.Canceled, context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrSnapshotExpired, db.ErrClockSkew,
+	context.Canceled, context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrSnapshotExpired, db.ErrClockOverdue,
 	txn.ErrConflict, txn.ErrDeadlock, txn.ErrLockTimeout, txn.ErrLocked,
 }
 
