@@ -46,6 +46,23 @@ func TestHungryStatementsFailAlone(t *testing.T) {
 	c.expect("(NULL NULL 0)", "select group_concat(v), max(v), count(*) from t where id < 0")
 }
 
+// With a disk, such a statement may finish instead. Either way it must stay within its budget, and give all of it back.
+func TestHungryStatementsMaySpill(t *testing.T) {
+	r, _, c := withTenant(t, server.Config{})
+	c.must("set @v = cast(repeat('x', 1e6) as binary)")
+	const rows = "(select i, concat(i, @v) v from n limit 300) x"
+	for query, want := range map[string]string{
+		"select max(i) from (select i from " + rows + " order by v limit 299) y":                "(300)",
+		"select count(length(l)) from (select lead(v) over (order by i) l from " + rows + ") y": "(299)",
+	} {
+		if got := c.run(thousand + query); got != want && got != "error 3170" {
+			t.Errorf("%s: %s", query, got)
+		}
+	}
+	c.must("set @v = null")
+	eventually(t, "all memory is given back", func() bool { return r.engine.Stats().WorkBytes == 0 })
+}
+
 func TestWhatSessionsKeepIsCounted(t *testing.T) {
 	r, root, _ := withTenant(t, server.Config{})
 	root.must("create table w (id int primary key, s varchar(2000), b longblob)", "insert into w values (0, '', repeat('x', 8e6))")

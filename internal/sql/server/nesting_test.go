@@ -92,3 +92,36 @@ func TestNestingEndsAtMostItsStatement(t *testing.T) {
 		}
 	}
 }
+
+// The test above kills a statement before it can have grown much. Nobody kills these, so planning must end by itself.
+func TestNestingIsPlannedOrRefused(t *testing.T) {
+	r, _, _ := withTenant(t, server.Config{})
+	const depth = 40 // what doubled at each level would never end
+	all := repeated(depth)
+	for _, pattern := range nestedValues {
+		all = append(all, "select "+nest(pattern, "v", depth)+" from t")
+	}
+	for _, pattern := range nestedQueries {
+		all = append(all, nest(pattern, "select v from t", depth))
+	}
+	for _, query := range all {
+		for _, explain := range []string{"explain ", "explain format=tree "} {
+			s := r.engine.NewSession(sql.Client{User: "u", Address: "%"}, session.Conn{})
+			s.SetCurrentDatabase("d")
+			ended := make(chan error, 1)
+			go func() {
+				_, err := s.Query(explain + query)
+				ended <- err
+			}()
+			select {
+			case err := <-ended:
+				if sqlerr.Internal.Is(err) {
+					t.Errorf("%.120s: %v", explain+query, err)
+				}
+			case <-time.After(patience):
+				t.Fatalf("this was never planned: %.120s", explain+query)
+			}
+			s.Close()
+		}
+	}
+}

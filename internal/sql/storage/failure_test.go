@@ -214,7 +214,11 @@ func runWithBadSpot(t *testing.T, original objstore.Bucket, query string, n int,
 		bucket.arm(n)
 		o.reply = f.answer(query)
 		o.struck = bucket.heal()
-		o.stored = reopen(t, bucket).contents() // another node, as this one remembers a corrupt page
+		time.Sleep(10 * time.Second) // for which a node remembers a corrupt page
+		o.stored = f.contents()
+		if elsewhere := reopen(t, bucket).contents(); elsewhere != o.stored {
+			t.Errorf("read %d: this node shows %.200q, and its successor %.200q", n, o.stored, elsewhere)
+		}
 	})
 	return o
 }
