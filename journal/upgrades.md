@@ -35,8 +35,15 @@ not mistaken for one that has today's formats.
 
 *Stored answers.* A table is stamped with the version of the expressions that computed it, and one with another stamp is
 [refused](procedures.md). Had the stamp followed the build, the first upgraded node would have refused every such table, and
-a rollback every table made since. It follows the cluster version. The cost is that both evaluators write one table until
-the upgrade is finalised; the alternative was to keep the old evaluator for a release. Finalising then rebuilds the table.
+a rollback every table made since. It follows the cluster version. So both evaluators write one table until
+the upgrade is finalised, and finalising rebuilds it. The alternative was to keep the old evaluator for a release.
+
+That was not safe as first built. Of some 280 generated columns that we tried on both releases, 15 or so got different values,
+with no error: `'2020-02-29'` for `'2020-02-29 00:00:00'`, `1e30` for thirty zeros, 0.333333333 for 0.3333. An index on one of those
+would keep entries that its rows no longer have, and a rollback would never rebuild it. Refusing every such table makes each upgrade an outage
+for it. Not using its indexes mends reads, but not uniqueness, nor the rollback. So there is an allow-list of expressions, which
+`TestUpgradeMixesNoAnswers` compares with the previous release's program, and only tables off the list are refused. Agreement
+is tested on sample values, not proved.
 
 **Measured**, by `make upgrade` on a store as slow as S3: through nine replacements and a finalisation, nine clients made 12,173
 commits. Two transactions were refused with 50001, none had an unknown outcome, and the longest request took 1.3 s. They

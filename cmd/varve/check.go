@@ -87,6 +87,9 @@ func describeCheck(r check.Report) string {
 	usage("fences", r.Fences)
 	usage("ancestors'", r.Shared)
 	table.Flush()
+	for _, name := range r.Unportable {
+		fmt.Fprintf(&text, "table %s keeps answers of another release, so this build will refuse it until it is rebuilt\n", name)
+	}
 	if len(r.Problems) == 0 {
 		return text.String() + "no damage found"
 	}

@@ -50,6 +50,8 @@ type Report struct {
 	// Shared is what it needs of its ancestors' objects.
 	Shared Usage `json:"shared"`
 
+	// Unportable are the tables that this build refuses until they are rebuilt: see docs/upgrading.md.
+	Unportable []string `json:"unportable,omitempty"`
 	// Problems name what is damaged.
 	Problems []string `json:"problems"`
 }
@@ -196,6 +198,7 @@ func (c *checker) checkRows(ctx context.Context) error {
 	}
 	found, err := storage.Verify(ctx, c.state, c.log.Blobs.Read)
 	c.report.Tables, c.report.Rows, c.report.Entries = found.Tables, found.Rows, found.Entries
+	c.report.Unportable = found.Unportable
 	c.report.Problems = append(c.report.Problems, found.Problems...)
 	return err
 }

@@ -132,8 +132,20 @@ func (c *change) compareColumns(ctx *sql.Context) error {
 		}
 	}
 	c.checks = c.checks || c.Regenerates
-	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && (c.Regenerates || isStale(c.from.def, c.db.expressionVersion()))
+	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && c.Regenerates
+	c.stamp()
 	return nil
+}
+
+// stamp gives the table the expression version of its computed values, and has them all computed again if
+// that changes. It reads the cluster version once, since an upgrade may be finalised at any moment.
+func (c *change) stamp() {
+	old := c.from.def
+	expressions := max(c.db.expressionVersion(), min(old.Semantics, latestExpressions))
+	c.To.Semantics = stampFor(c.To, expressions)
+	if keepsAny(c.To) && keepsAny(old) && (c.from.isStale(expressions) || c.To.Semantics != old.Semantics) {
+		c.rewrites = true
+	}
 }
 
 // addColumn finds the existing rows their value for a new column. If that is the same for all,

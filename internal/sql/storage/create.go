@@ -30,6 +30,7 @@ func (d *Database) CreateTable(ctx *sql.Context, t *catalog.Table, nextAutoValue
 	if err != nil {
 		return err
 	}
+	t.Semantics = stampFor(t, d.expressionVersion())
 	if _, err := d.allocateIndexes(ctx, tx, t); err != nil {
 		return err
 	}
@@ -44,10 +45,8 @@ func (d *Database) CreateTable(ctx *sql.Context, t *catalog.Table, nextAutoValue
 	return d.replaceTable(ctx, &catalog.Table{}, t)
 }
 
-// allocateIndexes gives an ID to each index that has none, and returns those. It is
-// for a table whose computed values will all be this release's.
+// allocateIndexes gives an ID to each index that has none, and returns those.
 func (d *Database) allocateIndexes(ctx *sql.Context, tx *txn.Txn, t *catalog.Table) (ids []catalog.ID, err error) {
-	markComputed(t, d.expressionVersion())
 	for i := range t.Indexes {
 		if ix := &t.Indexes[i]; ix.ID == 0 {
 			if ix.ID, err = d.newKeyspace(ctx, tx, catalog.ID.DataPrefix); err != nil {

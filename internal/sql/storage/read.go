@@ -112,7 +112,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	if err != nil {
 		return err
 	}
-	if r.readsComputed && isStale(t.Table, t.db.expressionVersion()) {
+	if r.readsComputed && t.isStale() {
 		return errStale(t.Table)
 	}
 	if r.paths[0].point {

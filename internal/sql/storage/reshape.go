@@ -26,6 +26,7 @@ type reshaper struct {
 }
 
 func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
+	from = from.unshared() // its computed values will not be kept
 	s := &reshaper{from: from, to: to, numbers: to.auto >= 0 && to.def.Counter.ID == 0, lastAuto: lastAuto}
 	for i, c := range to.def.Columns {
 		source := from.def.ColumnWithID(c.ID)

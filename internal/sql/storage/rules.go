@@ -22,6 +22,8 @@ import (
 type rules struct {
 	defaults, generated []expr.Expr // by ordinal; nil for a column that has none
 	violations          []expr.Expr // the negation of each check, or nil if it is not enforced
+
+	sharedMembers map[int][]expr.Expr // see bindSharedMembers
 }
 
 func (l *layout) rules(ctx *sql.Context) (*rules, error) {
@@ -55,6 +57,9 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 			condition, failure = violation(condition)
 		}
 		bound.violations = append(bound.violations, condition)
+	}
+	if failure == nil {
+		bound.sharedMembers, failure = l.bindSharedMembers(neutral)
 	}
 	if failure != nil {
 		return nil, failure
@@ -168,6 +173,9 @@ func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber 
 	}
 	defer leave(env, enter(env, r))
 	for _, i := range ordinals {
+		if err := l.checkSharedMembers(env, bound.sharedMembers[i]); err != nil {
+			return nil, err
+		}
 		v, err := bound.generated[i].Eval(env)
 		if err != nil {
 			return nil, err

@@ -15,9 +15,8 @@ import (
 // that computed them. If this release's may differ the table is stale: nothing that was
 // computed is read, and no row is written, until an ALTER TABLE has computed it all again.
 //
-// Which answers count as this release's follows the cluster version, not the build. Until
-// an upgrade is finalised, tables are stamped with the previous release's expression version
-// and none becomes stale, so the previous release can still serve every one of them.
+// Until an upgrade is finalised, a table whose expressions are portable has the previous release's
+// stamp, and both releases serve it. Any other table is served only by the release that built it.
 
 // expressionVersion returns the stamp for values that are computed in d now.
 func (d *Database) expressionVersion() int {
@@ -36,17 +35,35 @@ func keepsAny(t *catalog.Table) bool {
 	return slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return keeps(t, c) })
 }
 
-// markComputed is for a table whose computed values will all be this release's.
-func markComputed(t *catalog.Table, expressions int) {
-	t.Semantics = 0
-	if keepsAny(t) {
-		t.Semantics = expressions
+// stampFor returns the stamp of a table whose computed values this release makes at an expression version.
+func stampFor(t *catalog.Table, expressions int) int {
+	switch {
+	case !keepsAny(t):
+		return 0
+	case expressions < latestExpressions && isPortable(t):
+		return expressions
 	}
+	return latestExpressions
 }
 
 // isStale accepts a later stamp that this build knows, as another node may have heard of a finalisation first.
 func isStale(t *catalog.Table, expressions int) bool {
 	return (t.Semantics < expressions || t.Semantics > latestExpressions) && keepsAny(t)
+}
+
+// isStale reports whether the table is stale now.
+func (t *Table) isStale() bool { return t.layout.isStale(t.db.expressionVersion()) }
+
+func (l *layout) isStale(expressions int) bool {
+	if !l.shared {
+		expressions = latestExpressions
+	}
+	return isStale(l.def, expressions)
+}
+
+// isShared reports whether a table has the previous release's stamp, and may keep it until the upgrade is finalised.
+func isShared(t *catalog.Table) bool {
+	return t.Semantics == latestExpressions-1 && keepsAny(t) && isPortable(t)
 }
 
 var latestExpressions = version.Latest.Expressions()

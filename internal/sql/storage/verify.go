@@ -35,6 +35,7 @@ func (read BlobSource) BlobReader(ref base.BlobRef) func(context.Context) ([]byt
 type Report struct {
 	Tables, Rows, Entries int64
 	Jobs                  int      // of DDL, running or waiting to be reaped
+	Unportable            []string // tables that the previous release computed, and that this one refuses until they are rebuilt
 	Problems              []string // the first maxProblems
 }
 
@@ -104,6 +105,9 @@ func (v *verifier) checkEntry(key []byte, stored kv.Value) error {
 		return nil
 	}
 	v.Tables++
+	if e.layout.isStale(latestExpressions - 1) {
+		v.Unportable = append(v.Unportable, e.Table.Name)
+	}
 	v.own(e.Table.Counter.ID)
 	for _, ix := range e.Table.Indexes {
 		v.own(ix.ID)

@@ -15,7 +15,7 @@ import (
 // Generated implements plan.Generator. Whatever reads or writes the column reports why it cannot be bound.
 func (t *Table) Generated(ctx *sql.Context, ordinal int) expr.Expr {
 	bound, err := t.layout.rules(ctx)
-	if err != nil || isStale(t.Table, t.db.expressionVersion()) {
+	if err != nil || t.isStale() {
 		return nil
 	}
 	return bound.generated[ordinal]

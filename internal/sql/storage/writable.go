@@ -39,7 +39,7 @@ func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isStale(t.Table, t.db.expressionVersion()) {
+	if t.isStale() {
 		return nil, errStale(t.Table)
 	}
 	w := &tableWriter{writer: writer{db: t.db, tx: tx, layout: t.layout}, table: t, env: env, ctx: env.Ctx, zone: t.layout.zone(env.Ctx)}
