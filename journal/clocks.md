@@ -52,5 +52,8 @@ agree, over a second.
 
 ## What is not covered
 
+The bounds widen while a node hears nothing. After ten idle minutes they admit a date that is 30 s out, so then one reply
+from a server with a wrong clock does move the estimate, until three others have outvoted it.
+
 A `file://` store tells no time. `varve verify` makes a clock wrong inside the process, so libraries that read the time
 themselves, such as TLS and etcd's client, do not see its faults.

@@ -41,6 +41,10 @@ A subtree that is cleared while its top page is corrupt is leaked: the ledger go
 - **Nobody was told of a missing object.** A statement gives up on the store after 30 s, and a read needs a little longer to
   be sure of a 404, so every client got "safe to retry". An abandoned read now leaves its count for the next.
 
+## What cutting pages between indexes costs
+Thirty checkpoints of random updates, three runs each way on a busy machine. With 20 indexes of 25,000 rows, they wrote 3 to 5% more
+and took 3 to 12% more CPU. With 3,000 indexes of 10 rows, the tree was 1.8 times the size, and they wrote 9% more in no more CPU.
+
 ## Tests
 `checkpoint` TestCorruptPagesAgainstModel corrupts random pages of random trees, and compares every read with a map.
 It passed 10,000 histories. `db` TestCorruptionStaysWhereItIs and `storage` TestCorruptIndexCanBeRebuilt take each kind of page in turn.
