@@ -154,6 +154,26 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 	}
 	query := must(c.host.Bind(c.ctx, spec.ViewExpr, options, nil))
 	c.authorize(query.Privileges)
+	c.dropModes()
+}
+
+// dropModes makes a view's text mean the same under every sql_mode, since a dump does not record a view's.
+func (c *storedCode) dropModes() {
+	pipesAsConcat := sql.LoadSqlMode(c.ctx).ParserOptions().PipesAsConcat
+	editEnds, editedUpTo := map[int]int{}, 0 // what is replaced already must be left alone
+	for edited := range c.edits {
+		editEnds[edited.Start] = max(editEnds[edited.Start], edited.End)
+	}
+	for _, t := range c.st.Tokens {
+		at := statement.Extent{Start: t.Start, End: t.End()}
+		editedUpTo = max(editedUpTo, editEnds[at.Start])
+		switch {
+		case t.Is("||") && pipesAsConcat:
+			fail(sqlerr.Unsupported.New("|| as concatenation is not supported in a view, which a dump would reload with OR in its place; write CONCAT()"))
+		case t.Kind == statement.Name && t.Text[0] == '"' && at.Start >= editedUpTo:
+			c.edits[at] = quoteName(t.Value())
+		}
+	}
 }
 
 // renameView puts the new name in the view's text too, which is what a dump has.

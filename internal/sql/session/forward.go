@@ -97,7 +97,7 @@ func (s *Session) staysHome(req *request) bool {
 	case *statement.End, *sqlparser.Use:
 		return !bound
 	}
-	return false
+	return !bound && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
 func (s *Session) goTo(ctx context.Context, node peer.ID) error {
