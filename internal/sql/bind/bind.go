@@ -53,7 +53,8 @@ type View struct {
 	Columns sqlparser.Columns // none, if they are named by the query
 	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise
 	// those of its maker were checked when it was made.
-	Invoker bool
+	Invoker  bool
+	ReadOnly bool // see IsReadOnly
 }
 
 // Options is what a statement's meaning depends on, other than its text and the catalog.

@@ -206,7 +206,12 @@ func (b *binder) expandView(s *scope, name Name, view *View, alias string) *sour
 		namespace: &namespace{database: name.Database, confined: true, trusted: s.trusted || !view.Invoker, asOf: name.AsOf, views: append(slices.Clip(s.views), name.Table)},
 		block:     &block{nesting: s.block.nesting},
 	}
-	return b.derive(alias, b.query(inside, view.Query), view.Columns)
+	rel := b.query(inside, view.Query)
+	found := b.derive(alias, rel, view.Columns)
+	if !view.ReadOnly {
+		found.under = underlying(rel)
+	}
+	return found
 }
 
 func (b *binder) scan(table plan.Table, alias string) *source {

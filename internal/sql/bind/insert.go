@@ -20,7 +20,8 @@ func (b *binder) insertion(s *scope, table sqlparser.TableName, replaces, upsert
 		privileges = append(privileges, sql.PrivilegeType_Update)
 	}
 	t := b.namedTarget(s, table, kind, privileges...)
-	return &plan.Write{Kind: kind, Targets: []*plan.Target{t.Target}}, t
+	isCounted := func(c *column) bool { return t.Table.Schema().Columns[c.ordinal].AutoIncrement }
+	return &plan.Write{Kind: kind, Targets: []*plan.Target{t.Target}, KeepsInsertID: !slices.ContainsFunc(t.row.columns, isCounted)}, t
 }
 
 func (b *binder) insert(top *scope, ast *sqlparser.Insert) {

@@ -28,7 +28,8 @@ type source struct {
 	database, table string // if it is in the catalog
 	columns         []*column
 
-	scan    *plan.Scan // nil unless it is a table
+	scan    *plan.Scan // nil unless it is a table, or a view that is written
+	under   *source    // the table that a write to this view goes to, if there is one
 	node    plan.Node
 	past    bool // it is read AS OF a time
 	read    bool // a name has been resolved to one of its columns

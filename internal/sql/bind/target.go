@@ -37,6 +37,9 @@ func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.Pr
 	table := writable(found, kind)
 	for _, privilege := range privileges {
 		b.need(privilege, found.database, found.table)
+		if found.under != nil { // the view's maker was checked only for SELECT
+			b.need(privilege, found.under.database, found.under.table)
+		}
 	}
 	found.written = true
 	t := &target{Target: &plan.Target{Table: table, Alias: found.alias, Triggers: must(table.Triggers(b.ctx))}, found: found}
@@ -65,7 +68,7 @@ func writable(found *source, kind plan.WriteKind) plan.Writable {
 	case found.scan == nil && kind == plan.Truncate:
 		fail(sql.ErrTableNotFound.New(found.table))
 	case found.scan == nil && found.table != "":
-		refuse("Writing through view '%s' is not supported; name its table", found.table)
+		throughView(found, kind)
 	case found.scan == nil:
 		fail(errNotUpdatable.New("The target table %s of the %s is not updatable", found.alias, kind))
 	}
@@ -89,6 +92,9 @@ func (b *binder) rowOf(found *source) (first expr.ColumnID, row *source) {
 		if !described.Internal {
 			row.columns = append(row.columns, &column{Column: c, name: described.Name, source: row, hidden: described.Hidden, table: table, ordinal: i})
 		}
+	}
+	if found.under != nil {
+		row.columns = asViewed(found, row)
 	}
 	return first, row
 }

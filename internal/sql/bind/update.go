@@ -25,6 +25,9 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 		if c.source == nil {
 			fail(errAmbiguous.New("Column '%s' in field list is ambiguous", c.name))
 		}
+		if c.source.under != nil && c.table == nil {
+			fail(errNotAColumn.New("Column '%s' is not updatable", c.name))
+		}
 		t := targets[c.source]
 		if t == nil {
 			t = b.target(c.source, plan.Update, sql.PrivilegeType_Update)

@@ -54,7 +54,7 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	return bind.Relation{View: &bind.View{Query: spec.ViewExpr, Columns: spec.Columns}}, nil
+	return bind.Relation{View: &bind.View{Query: spec.ViewExpr, Columns: spec.Columns, ReadOnly: bind.IsReadOnly(spec)}}, nil
 }
 
 func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, statement.Parts, error) {
@@ -80,6 +80,14 @@ func (o *object) bindView() (*plan.Statement, error) {
 	}
 	return nil, invalidView{errInvalidView.New("View '%s.%s' references invalid table(s) or column(s) or function(s): %s",
 		o.in.name, o.name, sqlerr.Translate(err).Message)}
+}
+
+// isUpdatable reports whether a DELETE from the view can be bound.
+func (o *object) isUpdatable() (bool, error) {
+	names := &viewCatalog{database: o.in}
+	from := sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: sqlparser.TableName{Name: sqlparser.NewTableIdent(o.name)}}}
+	_, err := bind.Statement(o.in.ctx, names, &sqlparser.Delete{TableExprs: from}, bind.Options{Database: o.in.name, Confined: true})
+	return err == nil, cmp.Or(names.failure, o.in.ctx.Err())
 }
 
 func (o *object) viewColumns() (all []column, _ error) {
@@ -124,9 +132,13 @@ var views = &listing{
 		if err != nil {
 			return nil, err
 		}
+		updatable, err := o.isUpdatable()
+		if err != nil {
+			return nil, err
+		}
 		settings, err := o.in.settings()
 		return []row{{theCatalog, o.in.name, o.name, choose(o.showsQuery() || o.in.is(o.View.Definer), parts.Body, ""), cmp.Or(parts.CheckOption, "NONE"),
-			"NO", listedDefiner(o.View.Definer), security(spec), settings[0], settings[1]}}, err
+			choose(updatable, "YES", "NO"), listedDefiner(o.View.Definer), security(spec), settings[0], settings[1]}}, err
 	},
 }
 

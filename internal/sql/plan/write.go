@@ -44,8 +44,9 @@ type Write struct {
 	Literals Literals
 	File     *File
 
-	SetsInsertID bool // an assignment calls LAST_INSERT_ID(x), whose value the client is then sent
-	Returning    []Assignment
+	KeepsInsertID bool // it goes through a view that hides the AUTO_INCREMENT column, so LAST_INSERT_ID() does not change
+	SetsInsertID  bool // an assignment calls LAST_INSERT_ID(x), whose value the client is then sent
+	Returning     []Assignment
 }
 
 // Target is a table that a Write changes.

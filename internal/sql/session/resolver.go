@@ -110,7 +110,9 @@ func (s *Session) view(ctx *sql.Context, d *storage.Database, name string) (bind
 		return bind.Relation{}, err
 	}
 	spec := definition.ViewSpec
-	return bind.Relation{View: &bind.View{Query: spec.ViewExpr, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker")}}, nil
+	return bind.Relation{View: &bind.View{
+		Query: spec.ViewExpr, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker"), ReadOnly: bind.IsReadOnly(spec),
+	}}, nil
 }
 
 // definition parses the stored statement that made a view or a procedure.

@@ -63,7 +63,7 @@ func (r *run) report() {
 	if r.inserted+r.changed == 0 {
 		ok.InsertID = 0
 	}
-	if r.generated {
+	if r.generated && !r.KeepsInsertID {
 		last.LastInsertId.Store(int64(r.insertID))
 	} else if r.SetsInsertID && r.matched > 0 {
 		ok.InsertID = uint64(last.LastInsertId.Load())

@@ -1,0 +1,69 @@
+package bind
+
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/plan"
+)
+
+// A write to a view goes to the one table under it. The view's plan finds the rows, as it would for a
+// query, and the key of each comes up through that plan from the table's scan.
+
+var (
+	errNotAColumn    = code(1348, "HY000")
+	errNotInsertable = code(1471, "HY000")
+)
+
+// IsReadOnly reports whether a view's options forbid writes through it. WITH CHECK OPTION does, since nothing makes the check.
+func IsReadOnly(view *sqlparser.ViewSpec) bool {
+	return view.CheckOption != "" || strings.EqualFold(view.Algorithm, "temptable")
+}
+
+// underlying returns the table of which each row of a view is one row, or nil if there is no such table.
+func underlying(rel relation) *source {
+	if rel.from == nil || len(rel.from.visible.sources) != 1 || rel.limit != nil || plan.Volatile(rel.node) {
+		return nil
+	}
+	q, only := rel.from.block, rel.from.visible.sources[0]
+	switch {
+	case q.isGrouped() || len(q.windows) > 0 || q.ast.QueryOpts.Distinct || q.ast.Having != nil || only.past:
+		return nil
+	case only.scan != nil:
+		return only
+	}
+	return only.under
+}
+
+// throughView makes a view stand for the table under it.
+func throughView(view *source, kind plan.WriteKind) {
+	if view.under == nil {
+		refuse("A write through view '%s' is not supported: it must read one table, and have no grouping, DISTINCT, LIMIT, "+
+			"CHECK OPTION or ALGORITHM = TEMPTABLE. Name its table", view.table)
+	}
+	seen := map[int]bool{}
+	for _, c := range view.columns {
+		if (kind == plan.Insert || kind == plan.Replace) && (c.table == nil || seen[c.ordinal]) {
+			fail(errNotInsertable.New("The target table %s of the %s is not insertable-into", view.alias, kind))
+		}
+		seen[c.ordinal] = true
+	}
+	view.scan = view.under.scan
+}
+
+// asViewed returns a view's columns, given those of a row of its table. One that the view
+// computes keeps the value that it had before the statement.
+func asViewed(view, row *source) (columns []*column) {
+	for _, c := range view.columns {
+		own := *c
+		own.source = row
+		for _, stored := range row.columns {
+			if c.table != nil && c.ordinal == stored.ordinal {
+				own.Column = stored.Column
+			}
+		}
+		columns = append(columns, &own)
+	}
+	return columns
+}
