@@ -26,6 +26,7 @@ type Config struct {
 type Client struct {
 	bucket       Bucket
 	scheduler    *scheduler
+	link         *link
 	silence      *silence
 	misses       *missCounts
 	clock        *clock.Checked
@@ -41,8 +42,8 @@ func NewClient(b Bucket, cfg Config) *Client {
 	root := newTenant()
 	return &Client{
 		bucket: b, scheduler: newScheduler(cfg.Seed), silence: &silence{start: time.Now()}, tenant: root, root: root,
-		misses: new(missCounts),
-		clock:  clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
+		link: newLink(), misses: new(missCounts),
+		clock: clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
 	}
 }
 

@@ -40,8 +40,7 @@ func PriorityOf(ctx context.Context) Priority {
 // laneShape is the room that one priority has on a node.
 type laneShape struct {
 	requests int
-	// bytes is what keeps bulk transfers from filling the network's queues,
-	// where the log would wait behind them.
+	// bytes bounds the lane on the widest link. For a narrower one, see link.go.
 	bytes int64
 	// floor is how many requests each tenant keeps however hard it is throttled.
 	floor int

@@ -122,8 +122,12 @@ func (r *request) describe(err error) error {
 	return fmt.Errorf("%s %s: %w", r.kind, r.name, err)
 }
 
-// try sends r under a deadline.
+// try sends r under a deadline, which starts once the link has room.
 func (c *Client) try(ctx context.Context, r *request, t *ticket) reply {
+	if err := c.link.enter(ctx, c.tenant, r); err != nil {
+		return reply{err: r.abandoned(ctx, nil)}
+	}
+	defer c.link.leave(r)
 	tryCtx, cancel := context.WithTimeout(ctx, c.scheduler.deadline(r))
 	defer cancel()
 	var got reply
@@ -183,8 +187,28 @@ func (c *Client) sendHedge(ctx context.Context, r *request) reply {
 		return reply{err: errNoHedge}
 	}
 	defer c.scheduler.leave(r, t)
+	if !c.link.tryEnter(r) {
+		return reply{err: errNoHedge}
+	}
+	defer c.link.leave(r)
 	c.count(countHedges, 1)
 	return c.send(ctx, r, t)
+}
+
+// call calls the Bucket, and tells the link how long the log had to wait.
+func (c *Client) call(ctx context.Context, r *request) reply {
+	if !r.isProbe() {
+		return r.call(c.awaitingDate(ctx))
+	}
+	p, start := c.link.beginProbe(), time.Now()
+	got := r.call(c.awaitingDate(ctx))
+	latency := time.Since(start)
+	// On a link that is full enough, every probe times out. The store is then still answering others.
+	crowdedOut := errors.Is(ctx.Err(), context.DeadlineExceeded) && c.Silence() < latency/2
+	if got.answered() || crowdedOut && !p.quiet {
+		c.link.endProbe(p, latency)
+	}
+	return got
 }
 
 // send calls the Bucket and learns from its reply.
@@ -194,7 +218,7 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 		c.count(countBytesWritten, r.bytes)
 	}
 	c.silence.asked()
-	got := r.call(c.awaitingDate(ctx))
+	got := c.call(ctx, r)
 	if got.answered() {
 		c.silence.answered()
 	}

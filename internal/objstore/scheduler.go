@@ -29,6 +29,8 @@ type tenant struct {
 	// Guarded by scheduler.mu.
 	flows  [priorities]flow
 	hedges float64 // how many it may send
+	// finishTags, of the last transfer in each flow, are guarded by link.mu.
+	finishTags [priorities][kinds]int64
 }
 
 func newScheduler(seed uint64) *scheduler {

@@ -1,0 +1,163 @@
+package objstore
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Nobody can tell a node how wide its link to the store is, but a full link
+// shows: the log's PUTs take longer. So the bytes of bulk transfers in flight are
+// held to a limit that follows the log's latency. This is delay-based congestion
+// control, as in FAST TCP and LEDBAT, with the log as its probe:
+//
+//	limit *= (usual latency + targetDelay) / latest latency
+//
+// There is no limit until the log has been seen to suffer, so a wide link has no slow start.
+
+const (
+	// targetDelay is how much bulk transfers may add to the log's latency.
+	targetDelay = 30 * time.Millisecond
+	// At minLimitBytes the link counts as quiet, and the log's latency as its usual one.
+	// So a store that has itself become slower is soon recognised, and the limit rises again.
+	minLimitBytes = 2 << 20
+	noLimit       = math.MaxInt64
+
+	// A round ends after roundProbes, or after longestRound with at least fewestProbes.
+	roundProbes, fewestProbes = 32, 5
+	longestRound              = 2 * time.Second
+	// One round changes the limit by a factor between these.
+	deepestCut, fastestGrowth = 0.125, 1.5
+	// A store has slow moments of its own, so a round whose factor is above beyondChance
+	// cuts the limit only if the round before was slow too.
+	beyondChance = 0.6
+	// briskGrowth is the least factor while there is no sign of a queue at all.
+	briskGrowth = 1.25
+	// idleGrowth slowly forgets a limit that nothing is pressing on.
+	idleGrowth = 1.01
+	// remeasureAfter bounds the age of the usual latency while the limit is in use.
+	// If the store became quicker, a queue of ours would otherwise take up the difference.
+	remeasureAfter = 30 * time.Second
+)
+
+// probe is what the link was doing when one of the log's PUTs was sent.
+type probe struct {
+	quiet bool
+	// stale is set while more is in flight than a limit that has just been cut.
+	// Such a probe says nothing about whether the cut was enough.
+	stale bool
+}
+
+// congestion decides the limit. It neither waits nor tells the time, and its caller serializes calls.
+type congestion struct {
+	limit int64 // Invariant: minLimitBytes <= limit.
+
+	usual       [128]time.Duration // the latest probes on a quiet link
+	usualCount  int
+	measuredAt  time.Time
+	remeasuring bool // the link is being kept quiet for a round
+
+	round   round
+	wasSlow bool // the last round
+}
+
+// round gathers what has happened since the limit was last decided.
+type round struct {
+	began     time.Time
+	latencies []time.Duration
+	quiet     int   // of those
+	peakBytes int64 // in flight
+	pressed   bool  // a transfer has had to wait
+}
+
+func newCongestion(now time.Time) congestion {
+	return congestion{limit: noLimit, measuredAt: now, round: round{began: now}}
+}
+
+// allowedBytes returns how much may be in flight now.
+func (c *congestion) allowedBytes() int64 {
+	if c.remeasuring {
+		return minLimitBytes
+	}
+	return c.limit
+}
+
+// observe takes in how long a probe took.
+func (c *congestion) observe(now time.Time, p probe, latency time.Duration) {
+	if p.stale {
+		c.round.began = now // the log is not idle
+		return
+	}
+	if p.quiet {
+		c.usual[c.usualCount%len(c.usual)] = latency
+		c.usualCount++
+		c.round.quiet++
+	}
+	c.round.latencies = append(c.round.latencies, latency)
+	n := len(c.round.latencies)
+	if n >= roundProbes || n >= fewestProbes && now.Sub(c.round.began) >= longestRound {
+		c.endRound(now)
+	}
+}
+
+func (c *congestion) endRound(now time.Time) {
+	quiet := 2*c.round.quiet > len(c.round.latencies)
+	if quiet {
+		c.measuredAt = now
+	}
+	if !c.remeasuring {
+		c.adjust(quiet)
+	}
+	old := now.Sub(c.measuredAt) > remeasureAfter
+	c.remeasuring = !quiet && (c.usualCount < fewestProbes || old && c.round.pressed)
+	c.round = round{began: now, latencies: c.round.latencies[:0]}
+}
+
+func (c *congestion) adjust(quiet bool) {
+	if c.usualCount < fewestProbes {
+		return
+	}
+	scratch := c.usual
+	usual := median(scratch[:min(c.usualCount, len(scratch))])
+	latest := median(c.round.latencies)
+	factor := float64(usual+targetDelay) / float64(max(latest, 1))
+	slowBefore := c.wasSlow
+	c.wasSlow = factor < 1 && !quiet
+	switch {
+	case c.wasSlow && (slowBefore || factor < beyondChance):
+		c.limit = min(c.limit, c.round.peakBytes)
+		c.scale(max(factor, deepestCut))
+	case latest <= usual && c.round.pressed:
+		c.scale(min(max(factor, briskGrowth), fastestGrowth))
+	case factor > 1 && c.round.pressed:
+		c.scale(min(factor, fastestGrowth))
+	case factor > 1:
+		c.scale(idleGrowth)
+	}
+}
+
+// idle is called as transfers end. If the log is sending too little to fill a
+// round, there is hardly anything to protect, and the limit doubles.
+func (c *congestion) idle(now time.Time) {
+	if now.Sub(c.round.began) < 2*longestRound || !c.round.pressed {
+		return
+	}
+	c.scale(2)
+	c.remeasuring = false
+	c.round = round{began: now.Add(-longestRound), latencies: c.round.latencies[:0]}
+}
+
+func (c *congestion) scale(factor float64) {
+	const beyondAllLanes = 2 << 30
+	if limit := float64(c.limit) * factor; limit < beyondAllLanes {
+		c.limit = max(int64(limit), minLimitBytes)
+	} else {
+		c.limit = noLimit
+	}
+}
+
+// median sorts its argument. Unlike a mean it is not moved by the odd request that is stuck.
+func median(latencies []time.Duration) time.Duration {
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}

@@ -1,0 +1,126 @@
+package objstore_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/simstore"
+)
+
+// sink is a Bucket that keeps nothing, so that a test can move many gigabytes.
+type sink struct{ *simstore.Memory }
+
+func (sink) Create(context.Context, string, []byte) error { return nil }
+
+// linkTraffic is what a link carried once it had had time to settle.
+type linkTraffic struct {
+	logP99                   time.Duration // of single PUTs
+	images, packs, neighbour float64       // MB/s
+}
+
+// fillLink sends a busy log, and beside it all the images and packs that the Client will take.
+// Halfway through the time to settle, the store's faults change from before to after.
+func fillLink(t *testing.T, before, after simstore.Faults) (got linkTraffic) {
+	const settle, measured = 20 * time.Second, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		store := simstore.New(sink{simstore.NewMemory()}, 1)
+		defer store.Close()
+		store.SetFaults(before)
+		time.AfterFunc(settle/2, func() { store.SetFaults(after) })
+		client := objstore.NewClient(store.Bucket("node"), objstore.Config{Seed: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), settle+measured)
+		defer cancel()
+		from, data := time.Now().Add(settle), make([]byte, 4<<20)
+
+		var (
+			all       sync.WaitGroup
+			mu        sync.Mutex
+			names     atomic.Int64
+			latencies []time.Duration
+		)
+		create := func(tenant string, p objstore.Priority, bytes int, record func(took time.Duration)) {
+			start := time.Now()
+			err := client.For(tenant).Create(objstore.WithPriority(ctx, p), fmt.Sprint(names.Add(1), "/x"), data[:bytes], nil)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && time.Now().After(from) {
+				record(time.Since(start))
+			}
+		}
+		bulk := func(tenant string, p objstore.Priority, workers, bytes int, rate *float64) {
+			for range workers {
+				all.Go(func() {
+					for time.Sleep(time.Second); ctx.Err() == nil; {
+						create(tenant, p, bytes, func(time.Duration) { *rate += float64(bytes) / 1e6 / measured.Seconds() })
+					}
+				})
+			}
+		}
+		bulk("a", objstore.PriorityQuery, 48, 1<<20, &got.images)
+		bulk("a", objstore.PriorityCheckpoint, 8, 4<<20, &got.packs)
+		bulk("b", objstore.PriorityQuery, 2, 1<<20, &got.neighbour)
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			all.Go(func() {
+				create("a", objstore.PriorityLog, 60<<10, func(took time.Duration) { latencies = append(latencies, took) })
+			})
+		}
+		all.Wait()
+		slices.Sort(latencies)
+		got.logP99 = latencies[len(latencies)*99/100]
+	})
+	t.Logf("log p99 %v; images %.1f, packs %.1f, a neighbour's images %.1f MB/s", got.logP99.Round(time.Millisecond), got.images, got.packs, got.neighbour)
+	return got
+}
+
+func withLink(f simstore.Faults, bytesPerSecond simstore.Bandwidth) simstore.Faults {
+	f.TotalBandwidth = bytesPerSecond
+	return f
+}
+
+func TestANarrowLinkIsSharedAndTheLogGoesFirst(t *testing.T) {
+	narrow := withLink(simstore.Typical(), 37_500_000)
+	for name, before := range map[string]simstore.Faults{"always": narrow, "suddenly": simstore.Typical()} {
+		t.Run(name, func(t *testing.T) {
+			got := fillLink(t, before, narrow)
+			if got.logP99 > 300*time.Millisecond {
+				t.Error("the log waits behind bulk transfers")
+			}
+			if got.images+got.packs+got.neighbour < 25 { // the log takes 6
+				t.Error("the link is underused")
+			}
+			if got.packs < 10 || got.images < 4 || got.neighbour < 3 {
+				t.Error("the link is not shared fairly")
+			}
+		})
+	}
+}
+
+func TestAWideLinkIsNotHeldBack(t *testing.T) {
+	typical, slower, rough := simstore.Typical(), simstore.Typical(), simstore.Typical()
+	slower.Latency = simstore.Between(200*time.Millisecond, 400*time.Millisecond)
+	rough.Slow = 0.01
+	for _, c := range []struct {
+		name          string
+		before, after simstore.Faults
+		least         float64 // MB/s: with no limit at all there are about 580, or 265 from the slower store
+	}{
+		{"typical", typical, typical, 550},
+		{"rough", rough, rough, 520},
+		{"correlated", simstore.Correlated(), simstore.Correlated(), 450},
+		{"once narrow", withLink(typical, 37_500_000), typical, 520},
+		{"now slower", typical, slower, 200},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if got := fillLink(t, c.before, c.after); got.images+got.packs+got.neighbour < c.least {
+				t.Errorf("want %v MB/s", c.least)
+			}
+		})
+	}
+}
