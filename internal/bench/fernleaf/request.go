@@ -73,20 +73,19 @@ func (r *run) tryInTurn(ctx context.Context, p *pool, req *request, try func(*co
 		return errUnsent
 	}
 	req.tries++
-	var refusal error
-	err := attempt(ctx, p, func(c *conn) error {
-		err := try(c)
-		if !isRefusal(err) {
-			return err
-		}
-		refusal = err
-		_, err = c.exec("ROLLBACK") // which keeps the connection fit for use
-		return err
-	})
+	c, err := p.take(ctx)
 	if err != nil {
 		return err
 	}
-	return refusal
+	err = try(c)
+	if !isRefusal(err) {
+		p.finish(c, err)
+	} else if _, failure := c.exec("ROLLBACK"); failure == nil {
+		p.give(c)
+	} else {
+		c.raw.Close() // a server that refuses a packet hangs up, but has not failed
+	}
+	return err
 }
 
 func isConflict(err error) bool {

@@ -96,7 +96,14 @@ func attempt(ctx context.Context, p *pool, try func(*conn) error) error {
 	if err != nil {
 		return err
 	}
-	switch err = try(c); {
+	err = try(c)
+	p.finish(c, err)
+	return err
+}
+
+// finish disposes of a connection whose use ended with err.
+func (p *pool) finish(c *conn, err error) {
+	switch {
 	case err == nil || remedyFor(err) == repeat:
 		p.give(c)
 	case remedyFor(err) == reconnect:
@@ -105,5 +112,4 @@ func attempt(ctx context.Context, p *pool, try func(*conn) error) error {
 	default:
 		c.raw.Close() // which ends its transaction, if the error did not
 	}
-	return err
 }
