@@ -27,12 +27,8 @@ type Upload struct {
 // stores data in the background. The caller must not modify data afterwards.
 func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 	room := min(int64(len(data)), d.env.UploadBytes)
-	if !d.env.uploadRoom.TryAcquire(room) {
-		end := base.Stall(ctx)
-		err := d.env.uploadRoom.Acquire(ctx, room)
-		if end(); err != nil {
-			return nil, context.Cause(ctx)
-		}
+	if err := base.AcquireOrStall(ctx, d.env.uploadRoom, room); err != nil {
+		return nil, err
 	}
 	u := &Upload{Ref: blob.Describe(d.newID(), data), db: d, done: make(chan struct{})}
 	u.data.Store(&data)

@@ -112,3 +112,16 @@ func (s *Seat) Borrow(ctx context.Context, bytes int64) (repay func(), _ error) 
 	}
 	return func() { packets.Release(bytes) }, nil
 }
+
+// TryBorrow is Borrow if that needs no wait, and otherwise returns nil.
+func (s *Seat) TryBorrow(bytes int64) (repay func()) {
+	packets := s.tenant.packets
+	if packets == nil {
+		return func() {}
+	}
+	bytes = min(bytes, s.shares.limits.PacketBytes)
+	if !packets.TryAcquire(bytes) {
+		return nil
+	}
+	return func() { packets.Release(bytes) }
+}

@@ -148,6 +148,16 @@ func (t *Table) admitLocked(w *waiter) bool {
 	return true
 }
 
+// Waiters returns how many requests are waiting for any of span.
+func (t *Table) Waiters(span kv.Span) (n int) {
+	t.mu.Lock()
+	defer t.unlock()
+	for e := range t.index.overlapping(span) {
+		n += len(e.queue)
+	}
+	return n
+}
+
 // Crowded reports whether span has a queue that moves but does not drain: it is
 // wanted faster than its holders can pass it on.
 func (t *Table) Crowded(span kv.Span) bool {

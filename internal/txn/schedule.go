@@ -29,6 +29,7 @@ type schedule struct {
 	childDeadlocked atomic.Bool // one of its children has lost a deadlock on its behalf
 	stubborn        atomic.Bool // keeps its locks through a stall
 	guesses         []guess
+	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is stubborn
 
 	admitted bool // it has waited for a ticket, which it does only once
 	ticket   ticket
@@ -121,6 +122,7 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 	}
 	if access.Explicit {
 		r.Grip = lock.Firm
+		t.noteExplicit(span)
 	}
 	deferrable := !access.Explicit && !r.NoWait
 	if t.optimistic && deferrable && len(t.deferred) < maxDeferredLocks {

@@ -101,7 +101,8 @@ func (t *Txn) report(err error) error {
 type Access struct {
 	Mode Mode
 	Wait Wait
-	// Explicit is for a lock that the client asked for. It is never taken away.
+	// Explicit is for a lock that the client asked for. It is never taken away, but
+	// the transaction may give it up and restart rather than hold it through an upload: see room.go.
 	Explicit bool
 }
 
@@ -233,4 +234,5 @@ func (t *Txn) forget() {
 	t.reads.reset()
 	t.recalled = recalled{}
 	t.writes = writeSet{}
+	t.explicit = nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,7 @@ type upload struct {
 
 // Upload starts to store data, which the transaction keeps, as a blob. Commit
 // waits for it. Bytes that an attempt which did not commit has sent are not sent again.
+// It returns ErrConflict if it had to give up the transaction's locks to wait for memory.
 func (t *Txn) Upload(ctx context.Context, data []byte) (base.BlobRef, error) {
 	switch {
 	case t.ended:
@@ -47,16 +49,24 @@ func (t *Txn) Upload(ctx context.Context, data []byte) (base.BlobRef, error) {
 		u = nil
 	}
 	if u == nil {
-		w := t.watch(ctx)
-		defer w.close()
-		started, err := t.m.db.Upload(w.observed, data)
-		if err != nil {
-			return base.BlobRef{}, w.explain(err)
-		}
-		u = &upload{Upload: started, digest: digest}
+		return t.startUpload(ctx, data, digest)
 	}
 	t.uploads = append(t.uploads, u)
 	return u.Ref, nil
+}
+
+func (t *Txn) startUpload(ctx context.Context, data []byte, digest xxh3.Uint128) (ref base.BlobRef, _ error) {
+	if len(t.uploads) == 0 && t.m.uploads.overdue.Load() >= maxOverdue {
+		return ref, ErrUploadBacklog
+	}
+	err := t.awaitOrGiveWay(ctx, false, func(ctx context.Context) error {
+		started, err := t.m.db.Upload(ctx, data)
+		if err == nil {
+			ref, t.uploads = started.Ref, append(t.uploads, &upload{Upload: started, digest: digest})
+		}
+		return err
+	})
+	return ref, err
 }
 
 func (u *upload) failed(ctx context.Context) bool {
@@ -105,34 +115,38 @@ func (t *Txn) awaitUploads(ctx context.Context, batch kv.Batch) error {
 	}
 	t.stopwatch.start()
 	defer t.stopwatch.lap(ForUploads)
+	used := t.uploadsIn(batch)
+	return t.awaitOrGiveWay(ctx, t.locksRowWithBlob(batch), func(ctx context.Context) error {
+		for _, u := range used {
+			if err := u.await(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (t *Txn) uploadsIn(batch kv.Batch) []*upload {
 	used := map[base.ObjectID]bool{}
 	for _, w := range batch.Writes {
 		for _, ref := range w.Value.Blobs() {
 			used[ref.ID] = true
 		}
 	}
-	for _, u := range t.uploads {
-		if used[u.Ref.ID] {
-			if err := t.awaitUpload(ctx, u); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(t.uploads), func(u *upload) bool { return !used[u.Ref.ID] })
 }
 
-func (t *Txn) awaitUpload(ctx context.Context, u *upload) error {
-	w := t.watch(ctx)
-	defer w.close()
+func (u *upload) await(ctx context.Context) error {
 	if _, pending := u.Pending(); pending {
-		defer base.Stall(w.observed)()
+		defer base.Stall(ctx)()
 	}
-	return w.explain(u.Wait(w))
+	return u.Wait(ctx)
 }
 
 // uploadPool holds the spare uploads of transactions that did not commit.
 type uploadPool struct {
-	seed uint64 // secret, so that nobody can craft two values with one digest
+	seed    uint64       // secret, so that nobody can craft two values with one digest
+	overdue atomic.Int32 // transactions that have long been waiting for room
 
 	mu     sync.Mutex
 	spares []*upload

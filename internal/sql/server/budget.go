@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base"
 )
 
 // budget bounds the memory that large packets take, node-wide.
@@ -43,11 +45,11 @@ func (l *loan) grow(ctx context.Context, n int64) (err error) {
 	case l.overdrawn:
 		return nil
 	case l.bytes == 0 && n <= b.bytes:
-		if err := b.room.Acquire(ctx, n); err != nil {
+		if err := base.AcquireOrStall(ctx, b.room, n); err != nil {
 			return err
 		}
 	case !b.room.TryAcquire(n):
-		err := b.overdraft.Acquire(ctx, 1)
+		err := base.AcquireOrStall(ctx, b.overdraft, 1)
 		l.overdrawn = err == nil
 		return err
 	}

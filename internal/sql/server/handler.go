@@ -95,6 +95,7 @@ func (c *client) startSession() {
 			Collation: sql.CollationID(c.conn.CharacterSet),
 		}))
 	c.packets.loan.borrow = c.session.Load().Borrow
+	c.packets.awaitMemory = c.session.Load().AwaitMemory
 	c.updateStatus()
 }
 

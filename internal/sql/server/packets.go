@@ -15,6 +15,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 const (
@@ -46,6 +47,8 @@ type packets struct {
 	closed context.Context
 	// longData returns how much the library holds of parameters that were sent ahead.
 	longData func() int
+	// awaitMemory, if it is set, is told of each wait for memory: see Session.AwaitMemory.
+	awaitMemory func(context.Context, func(context.Context) error) error
 
 	pending []byte // to be read before anything else
 	left    int    // of the current packet, header included
@@ -161,12 +164,23 @@ func (p *packets) admit(size int) *mysql.SQLError {
 	if !p.loan.held() {
 		left = stallLimit
 	}
-	if err := p.loan.grow(ctx, int64(size)); err != nil {
+	err := p.borrow(ctx, int64(size))
+	if errors.Is(err, txn.ErrHoldingUp) {
+		return sqlerr.Translate(err)
+	} else if err != nil {
 		return sqlerr.OutOfResources.New("The server had no memory for this packet for %v; nothing was changed, so try again", budgetLimit)
 	}
 	p.due = time.Now().Add(left + time.Duration(size)*slowestByte)
 	p.SetReadDeadline(p.due)
 	return nil
+}
+
+func (p *packets) borrow(ctx context.Context, bytes int64) error {
+	grow := func(ctx context.Context) error { return p.loan.grow(ctx, bytes) }
+	if p.awaitMemory == nil || p.inFile { // a file is read in the middle of a statement
+		return grow(ctx)
+	}
+	return p.awaitMemory(ctx, grow)
 }
 
 // refuse ends the connection with an error. It first skips the rest of the

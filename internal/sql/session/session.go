@@ -257,7 +257,20 @@ func (s *Session) sit(database string) error {
 
 // Borrow waits until the current database's share of memory has room for a large statement.
 func (s *Session) Borrow(ctx context.Context, bytes int64) (repay func(), _ error) {
+	if repay := s.seat.TryBorrow(bytes); repay != nil {
+		return repay, nil
+	}
+	defer base.Stall(ctx)()
 	return s.seat.Borrow(ctx, bytes)
+}
+
+// AwaitMemory calls wait, which gets memory for the next statement. If that
+// stalls, the open transaction does not keep others waiting for its rows.
+func (s *Session) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
+	if s.tx.home == nil {
+		return wait(ctx)
+	}
+	return s.tx.home.AwaitMemory(ctx, wait)
 }
 
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {

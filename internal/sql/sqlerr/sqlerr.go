@@ -121,6 +121,8 @@ var engineErrors = []struct {
 	{txn.ErrLocked, Locked, "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set"},
 	{txn.ErrReadOnly, ReadOnly, "Cannot execute statement in a READ ONLY transaction"},
 	{fair.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
+	{txn.ErrUploadBacklog, OutOfResources, "The link to the store is full. The statement changed nothing; roll back, and retry after a pause"},
+	{txn.ErrHoldingUp, OutOfResources, "Nothing was changed; reconnect, and retry after a pause"},
 	{workmem.ErrExhausted, OutOfMemory, "Out of memory; the statement changed nothing. Make it handle fewer rows or smaller values at once"},
 	{spill.ErrFull, OutOfResources, "The statement changed nothing. Make it sort or group fewer rows at once, or raise --spill-size"},
 	{spill.ErrFailed, OutOfResources, "The node's disk failed the statement, which changed nothing; safe to retry"},

@@ -1,0 +1,181 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/lock"
+)
+
+// A transaction with a large value may have to wait for room: in memory, or on the
+// link to the store. Its implicit locks can be taken meanwhile, as in any stall. A
+// lock that the client asked for cannot, so if others queue for one of those the
+// transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
+// finishes waiting, and is replayed. Between statements there is nothing to replay
+// it for, so there the wait fails instead.
+
+const (
+	// A queue of minCrowd ends the wait at once. So does a single waiter after roomPatience,
+	// or while some other wait is overdue, which shows that this one will be long.
+	minCrowd     = 4
+	roomPatience = time.Second
+	// crowdPoll is how often to look. Waits for room are too few to be worth a hook in the lock table.
+	crowdPoll = 10 * time.Millisecond
+
+	// While maxOverdue transactions have each waited overdueAfter for room, no other
+	// may begin to upload. Each holds a connection, and they must not take the whole pool.
+	maxOverdue   = 32
+	overdueAfter = 2 * time.Second
+)
+
+var (
+	// ErrUploadBacklog means that large values are arriving faster than the store
+	// takes them. The transaction may go on.
+	ErrUploadBacklog = errors.New("too many transactions are waiting to upload large values")
+
+	// ErrHoldingUp means that the transaction had to wait for memory while others
+	// queued for a row that it has locked. It may go on.
+	ErrHoldingUp = errors.New("there is no memory for a large statement, and others are waiting for a row that this transaction has locked")
+)
+
+// roomWait observes one call that may wait for room, and cancels it if that holds others up.
+type roomWait struct {
+	m       *Manager
+	spans   []kv.Span // explicitly locked
+	patient bool      // not even a crowd ends the wait before roomPatience
+	next    base.StallObserver
+	cancel  context.CancelCauseFunc
+
+	mu      sync.Mutex
+	began   time.Time
+	timer   *time.Timer // nil unless it is waiting
+	overdue bool
+}
+
+// awaitRoom calls wait, whose stalls must not overlap, and passes them on to next.
+func (t *Txn) awaitRoom(ctx context.Context, patient bool, next base.StallObserver, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// One whose last replay failed may never get through unless it keeps its locks.
+	w := &roomWait{m: t.m, patient: patient || t.opts.Wary, next: next, cancel: cancel}
+	if !t.stubborn.Load() {
+		w.spans = t.explicit
+	}
+	err := wait(base.WithStallObserver(ctx, w))
+	if err != nil && context.Cause(ctx) == ErrHoldingUp {
+		return ErrHoldingUp
+	}
+	return err
+}
+
+// awaitOrGiveWay calls wait. If that holds others up it releases every lock, calls
+// wait again, and then returns ErrConflict, so that a replay takes the locks back in
+// their proper order. Should the replay fail, the client's retry will find the uploads spare.
+func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) error {
+	w := t.watch(ctx)
+	defer w.close()
+	err := t.awaitRoom(w, patient, w, wait)
+	if err != ErrHoldingUp {
+		return w.explain(err)
+	}
+	t.locks.Release(lock.Firm)
+	t.explicit = nil
+	if err := t.awaitRoom(w, patient, w, wait); err != nil {
+		return w.explain(err)
+	}
+	return ErrConflict
+}
+
+// AwaitMemory calls wait, which gets memory for the transaction's next statement
+// and reports any waiting with base.Stall. It may end that with ErrHoldingUp.
+func (t *Txn) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
+	if t.ended || t.opts.ReadOnly || t.stubborn.Load() {
+		return wait(ctx)
+	}
+	return t.awaitRoom(ctx, false, revocable{t}, wait)
+}
+
+// revocable lets a transaction's implicit locks be taken during a stall.
+type revocable struct{ t *Txn }
+
+func (r revocable) StallBegan() { r.t.locks.Stall() }
+func (r revocable) StallEnded() { r.t.locks.Resume() }
+
+// StallBegan implements base.StallObserver.
+func (w *roomWait) StallBegan() {
+	w.next.StallBegan()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.began.IsZero() {
+		w.began = time.Now()
+	}
+	w.timer = time.AfterFunc(crowdPoll, w.review)
+	w.reviewLocked()
+}
+
+// StallEnded implements base.StallObserver.
+func (w *roomWait) StallEnded() {
+	w.mu.Lock()
+	w.timer.Stop()
+	w.timer = nil
+	if w.overdue {
+		w.overdue = false
+		w.m.uploads.overdue.Add(-1)
+	}
+	w.mu.Unlock()
+	w.next.StallEnded()
+}
+
+func (w *roomWait) review() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer != nil {
+		w.reviewLocked()
+	}
+}
+
+func (w *roomWait) reviewLocked() {
+	waited := time.Since(w.began)
+	if waited >= overdueAfter && !w.overdue {
+		w.overdue = true
+		w.m.uploads.overdue.Add(1)
+	}
+	switch {
+	case w.holdsUpOthers(waited):
+		w.cancel(ErrHoldingUp)
+	case len(w.spans) > 0:
+		w.timer.Reset(crowdPoll)
+	case !w.overdue:
+		w.timer.Reset(overdueAfter - waited)
+	}
+}
+
+func (w *roomWait) holdsUpOthers(waited time.Duration) bool {
+	enough := minCrowd
+	if waited >= roomPatience || w.m.uploads.overdue.Load() > 0 {
+		enough = 1
+	} else if w.patient {
+		return false
+	}
+	return slices.ContainsFunc(w.spans, func(span kv.Span) bool { return w.m.locks.Waiters(span) >= enough })
+}
+
+// locksRowWithBlob reports whether a blob is for a row that the client has locked.
+// Those who queue for that row are likely to be doing the same, and letting
+// them in would only make all but one of them fail.
+func (t *Txn) locksRowWithBlob(batch kv.Batch) bool {
+	return len(t.explicit) > 0 && slices.ContainsFunc(batch.Writes, func(w kv.Write) bool {
+		return len(w.Value.Blobs()) > 0 && slices.ContainsFunc(t.explicit, func(span kv.Span) bool { return span.Contains(w.Key) })
+	})
+}
+
+func (t *Txn) noteExplicit(span kv.Span) {
+	if len(t.explicit) < maxRevocableLocks {
+		t.explicit = append(t.explicit, span)
+	}
+}

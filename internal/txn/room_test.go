@@ -1,0 +1,164 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/db/dbtest"
+)
+
+// buy has n transactions lock a row and change it, and returns how long the last waited for the lock.
+func (w *world) buy(n int, key string) (wait func() time.Duration) {
+	var buyers sync.WaitGroup
+	start, waits := time.Now(), make(chan time.Duration, n)
+	for i := range n {
+		buyers.Go(func() {
+			t := w.Begin(Options{})
+			w.get(t, key, explicit)
+			waits <- time.Since(start)
+			w.put(t, key, fmt.Sprint("buyer", i))
+			w.commit(t)
+		})
+	}
+	return func() (longest time.Duration) {
+		buyers.Wait()
+		for range n {
+			longest = max(longest, <-waits)
+		}
+		return longest
+	}
+}
+
+func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		opts          Options
+		imageKey      string
+		buyers        int
+		upload, waits time.Duration // the buyers wait for about this long
+		want          error
+	}{
+		{"a crowd", Options{}, "image", minCrowd, 300 * ms, 0, ErrConflict},
+		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
+		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, roomPatience, ErrConflict},
+		{"a retry", Options{Wary: true}, "image", minCrowd, 300 * ms, 300 * ms, nil},
+		{"the row is the image's", Options{}, "row", minCrowd, 300 * ms, 300 * ms, nil},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.set("row", "0")
+				w.setLatency(c.upload)
+				txn, image := w.Begin(c.opts), noise(1000)
+				w.get(txn, "row", explicit)
+				w.must(putImage(w.Context(), txn, c.imageKey, image))
+				wait := w.buy(c.buyers, "row")
+				_, err := txn.Commit(w.Context())
+				if waited := wait(); !errors.Is(err, c.want) || waited < c.waits || waited > c.waits+2*crowdPoll {
+					w.Fatalf("got %v, and others waited %v", err, waited)
+				}
+				if err == nil {
+					return
+				}
+				w.setLatency(0)
+				ref := txn.uploads[0].Ref
+				txn.Restart()
+				w.get(txn, "row", explicit)
+				w.must(putImage(w.Context(), txn, c.imageKey, image))
+				if len(txn.uploads) != 1 || txn.uploads[0].Ref.ID != ref.ID {
+					w.Error("the replay sent the image again")
+				}
+				w.commit(txn)
+				w.wantImage(w.Begin(Options{}), c.imageKey, image)
+			})
+		})
+	}
+}
+
+func TestAWaitForMemoryHoldsUpNobody(t *testing.T) {
+	noMemory := func(ctx context.Context) error {
+		defer base.Stall(ctx)()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Minute):
+			return nil
+		}
+	}
+	inWorld(t, func(w *world) {
+		w.set("row", "0")
+		locker := w.Begin(Options{})
+		w.get(locker, "row", explicit)
+		w.must(locker.AwaitMemory(w.Context(), noMemory)) // nobody else wants the row yet
+		wait := w.buy(minCrowd, "row")
+		if err := locker.AwaitMemory(w.Context(), noMemory); err != ErrHoldingUp {
+			w.Errorf("got %v", err)
+		}
+		if w.locks.Stats().Waiting != minCrowd {
+			w.Error("the lock was taken from a client that is still using it")
+		}
+		locker.Abort()
+		if waited := wait(); waited > 2*crowdPoll {
+			w.Errorf("others waited %v for an explicit lock", waited)
+		}
+
+		writer := w.Begin(Options{})
+		defer writer.Abort()
+		w.put(writer, "row", "1")
+		wait = w.buy(1, "row")
+		w.must(writer.AwaitMemory(w.Context(), noMemory))
+		if waited := wait(); waited > 0 {
+			w.Errorf("another waited %v for an implicit lock", waited)
+		}
+	})
+}
+
+func TestUploadsAreRefusedWhileManyAreOverdue(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.set("row", "0")
+		w.setLatency(overdueAfter + 500*ms)
+		var uploaders sync.WaitGroup
+		for i := range maxOverdue {
+			uploaders.Go(func() {
+				txn := w.Begin(Options{})
+				w.must(putImage(w.Context(), txn, fmt.Sprint("image", i), noise(1000)))
+				w.commit(txn)
+			})
+		}
+		begun, late := w.Begin(Options{}), w.Begin(Options{})
+		w.upload(begun, noise(1000))
+		time.Sleep(overdueAfter + ms)
+		w.upload(begun, noise(1000)) // or its first would be wasted
+		if _, err := late.Upload(w.Context(), noise(1000)); err != ErrUploadBacklog {
+			w.Errorf("got %v", err)
+		}
+		uploaders.Wait()
+		w.upload(late, noise(1000))
+		begun.Abort()
+		late.Abort()
+	})
+}
+
+func TestAnUploadWithNoMemoryLetsGoOfALockedRow(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.set("row", "0")
+		cfg := w.env().EnvConfig
+		cfg.UploadBytes = 1000
+		w.reopen(db.NewEnv(cfg), dbtest.Unpaced())
+		txn := w.Begin(Options{})
+		defer txn.Abort()
+		w.get(txn, "row", explicit)
+		w.setLatency(300 * ms)
+		w.upload(txn, noise(1000))
+		wait := w.buy(minCrowd, "row")
+		_, err := txn.Upload(w.Context(), noise(1000))
+		if waited := wait(); err != ErrConflict || waited > 2*crowdPoll || len(txn.uploads) != 2 {
+			w.Errorf("got %v with %d uploads, and others waited %v", err, len(txn.uploads), waited)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+# Commits go before bytes
+
+On a link of 300 Mbit/s, with 90 MB/s of images offered, commits that had no image waited 30 s. The log had a lane of
+its own in [the store client](store-client.md), but the lanes were sized for a wide link, and all shared the network's
+queues. To see it: `STORE="--total-bandwidth 300Mbit" scripts/bench --images 0.01`.
+
+There were three causes. The log queued behind uploads. Transactions kept their rows locked while they waited to upload. And
+the uploads that could never catch up took all of the application's connections.
+
+## Finding the link's width
+
+Requests over 64 KiB, other than the log's, now wait in the node for a place within a limit on bytes in flight. Nobody can tell the node
+what that should be. `objstore`'s link tests, on virtual time, send 100 log PUTs a second beside 82 MB of images and packs that never let up.
+These are the ten seconds after twenty to settle, with one seed. A change comes ten seconds before them. One PUT's p99 is 199 ms on an empty link.
+
+| limit | 300 Mbit/s: a PUT's p99, ms | its bulk, MB/s | wide link, MB/s | latencies that move together | was narrow | store now 200-400 ms |
+|---|---|---|---|---|---|---|
+| none | 438 | 33, of which packs 7 | 584 | 569 | 577 | 267 |
+| a fixed 8 MiB | 213 | 24 | 47 | 49 | 48 | 22 |
+| halve when the log is slow, else add 1 MiB | 224 | 28 | 264 | 347 | 172 | 63 |
+| multiply by (usual + 30 ms) / latest latency | 229 | 32 | 582 | 477 | 576 | 175 |
+| **the same, cutting only after two slow rounds, growing by at least a quarter with no queue** | 233 | 32 | 581 | 518 | 578 | 247 |
+
+A round is the median of 32 of the log's PUTs. The usual latency is that of PUTs sent while at most one transfer, or 2 MiB, was in flight.
+
+- **TCP's rule was the wrong guess.** Among latencies of 50-200 ms a round is now and then slow by chance. Halving for that, and climbing
+  back by steps, cost half of a wide link. A cut in proportion to the delay makes a small mistake small.
+- **There is no limit until the log suffers**, so a wide link has no slow start. The price is the first flood on a narrow one, which delays the log until it has drained.
+- **A slower store looks like a full link.** The limit then falls to its floor, where the log's latency counts as usual, and it rises again.
+  Latencies that move together fool it for a moment at a time, and cost 9%.
+- **Those that wait take turns** by tenant, priority and direction, with checkpoints weighted 4, queries 2 and prefetching 1. Strict priority would starve one of them.
+  With no limit the shares went by the number of requests: packs got 7 MB/s and a neighbour's images 1. They now get 19 and 4.
+- One limit covers both directions. A link that is full only downwards holds back uploads too, for no gain.
+
+## Rows
+
+Implicit locks could always be taken from a transaction that waits for the store. `FOR UPDATE` could not, and the wait for a packet's memory was not
+reported at all. Logging the commit before its image had landed would free the row, but put the log behind the image. So the transaction gives way, [by these
+rules](../docs/sessions.md#large-values). It is replayed like the loser of a deadlock, so the worst that its client sees is a 1213.
+We first failed a statement that had to wait for upload memory. The simulation rightly took that for an error with no need, and it now gives way too.
+
+At first a lone waiter, or any queue behind a session that was retrying, waited a second. On a full link that was common enough to keep the others' p99 at
+0.2 to 2.2 s from one two seconds to the next. Now nobody is that patient once any upload is overdue, and the same figure was 200 to 420 ms. (Both at 2,500 commits/s, on an overloaded machine,
+and the second with three times the photos.)
+
+## Connections
+
+A wait that is bounded only by `varve_store_timeout` lets 50 images a second hold 1,500 connections. Refusing by the time that a backlog would take needs the link's
+width, and would fail a lone loader on a slow link, who harms nobody. So we count transactions that have waited two seconds, and refuse new uploads while there are 32.
+
+## Still waiting with a row
+
+- A commit of many rows waits for room in the memtable, and for its own log to be uploaded, with its locks held.
+- So does a forwarded statement that waits for a packet's memory, on either node, and a transaction with over 256 locks.
