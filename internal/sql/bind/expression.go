@@ -70,7 +70,7 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		if len(rel.columns) != 1 {
 			fail(operandColumns(1))
 		}
-		return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: nullable(rel.columns[0].Column)}
+		return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column))}
 	case *sqlparser.ExistsExpr:
 		return &plan.Subquery{Kind: plan.Exists, Plan: b.subquery(s, ast.Subquery).node}
 	case *sqlparser.ComparisonExpr:

@@ -109,7 +109,7 @@ func rowOf(rel relation) (o operand) {
 
 // quantify binds left op ANY (subquery), or ALL, which holds unless some row fails it.
 func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Subquery, all bool) expr.Expr {
-	rel := b.shown(b.subquery(s, ast))
+	rel := b.subquery(s, ast) // its quotients keep their hidden places, as those on the left do
 	if !all {
 		return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: b.compare(op, left, rowOf(rel))}
 	}

@@ -211,8 +211,8 @@ func (t *total) Result(*Env) (any, error) {
 func (t *total) Bytes() int64 { return 4 * cellBytes }
 
 func settleExtreme(_ *Builder, a *Aggregate) {
-	if e := a.Args[0]; kindOf(e.Type()).hasMembers() && a.Name != "any_value" { // they go by their text here
-		a.Args[0] = coerce(e, stringType(collationOf(e.Type()), widthOf(e)))
+	if e := a.Args[0]; kindOf(e.Type()).hasMembers() && a.Name != "any_value" {
+		a.Args[0] = WithoutMembers(e)
 	} else if isHexadecimal(e.Type()) {
 		a.Args[0] = Shown(e)
 	}

@@ -207,6 +207,14 @@ func Shown(e Expr) Expr {
 	return e
 }
 
+// WithoutMembers returns an ENUM or a SET as its text, which is how a function yields one, and anything else as it is.
+func WithoutMembers(e Expr) Expr {
+	if !kindOf(e.Type()).hasMembers() {
+		return e
+	}
+	return coerce(e, stringType(collationOf(e.Type()), widthOf(e)))
+}
+
 // extremeOf is GREATEST or LEAST.
 func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) {
 	return func(b *Builder, args []Expr) (Expr, error) {
