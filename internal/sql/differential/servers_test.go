@@ -3,12 +3,7 @@ package differential
 import (
 	"log/slog"
 	"net"
-	"os/exec"
-	"path/filepath"
-	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -20,37 +15,12 @@ import (
 
 // startMariaDB returns the address of a new server, or "" if none is installed.
 func startMariaDB(t *testing.T) string {
-	daemon, err := exec.LookPath("mariadbd")
-	if err != nil {
-		if daemon, err = exec.LookPath("/usr/sbin/mariadbd"); err != nil {
-			t.Log("mariadbd is not installed, so Varve is compared only with itself")
-			return ""
-		}
+	m := sqltest.StartMariaDB(t)
+	if m == nil {
+		t.Log("mariadbd is not installed, so Varve is compared only with itself")
+		return ""
 	}
-	// With no grant tables to read, it starts on an empty directory.
-	dir := t.TempDir()
-	socket := filepath.Join(dir, "socket")
-	cmd := exec.Command(daemon, "--no-defaults", "--user=root", "--datadir="+dir, "--tmpdir="+dir, "--socket="+socket, "--skip-networking", "--skip-grant-tables",
-		"--character-set-server=utf8mb4", "--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=16M", "--innodb-stats-persistent=0", "--debug-no-sync")
-	var log strings.Builder
-	cmd.Stderr = &log
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	stop := sync.OnceFunc(func() {
-		cmd.Process.Kill()
-		cmd.Wait()
-	})
-	t.Cleanup(stop)
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if conn, err := net.Dial("unix", socket); err == nil {
-			conn.Close()
-			return "unix(" + socket + ")"
-		}
-	}
-	stop()
-	t.Fatalf("mariadbd did not start:\n%s", &log)
-	return ""
+	return m.Address
 }
 
 // varve is a node that starts with empty caches.

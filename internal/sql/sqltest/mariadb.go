@@ -43,7 +43,8 @@ func (m *MariaDB) Restart() {
 	// With no grant tables to read, it starts on an empty directory.
 	cmd := exec.Command(m.daemon, "--no-defaults", "--user=root", "--datadir="+m.dir, "--tmpdir="+m.dir, "--socket="+socket,
 		"--skip-networking", "--skip-grant-tables", "--skip-stack-trace", "--character-set-server=utf8mb4", "--debug-no-sync",
-		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=16M", "--innodb-stats-persistent=0")
+		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=16M", "--innodb-stats-persistent=0",
+		"--tmp-disk-table-size=256M") // some statements make it fill a temporary table for ever
 	var log strings.Builder
 	cmd.Stderr = &log
 	if err := cmd.Start(); err != nil {
