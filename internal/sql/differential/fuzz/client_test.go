@@ -25,7 +25,7 @@ type client struct {
 func connect(ctx context.Context, address string, isMariaDB bool) (*client, error) {
 	name := "root@" + address + "/"
 	if isMariaDB {
-		name += "?readTimeout=8s" // some statements hang it beyond the reach of max_statement_time
+		name += "?readTimeout=4s" // some statements hang it beyond the reach of max_statement_time
 	}
 	pool, err := sql.Open("mysql", name)
 	if err != nil {

@@ -64,7 +64,7 @@ func (g *generator) comparison(s *scope, v value) *node {
 	case 2:
 		return sqlf("($ $between $ and $)", v.copy(), not, operand(), operand())
 	case 3, 4:
-		return sqlf("($ $in ($))", v.copy(), not, listOf(", ", times(g.between(1, 4), operand)))
+		return sqlf("($ $in ($))", v.copy(), not, listOf(", ", times(pick(g.dice, []int{1, 2, 2, 3, 4, 9}), operand)))
 	case 5:
 		if v.kind == text || v.kind == binary || v.kind == folded && v.stored {
 			return sqlf("($ $like $)", v.copy(), not, g.oneOf("'a%'|'A%'|'ab%'|'a_'|'%b'|'a'|'%'|''|'a %'|'b%'"))
@@ -123,6 +123,11 @@ func (g *generator) scalarSubquery(s *scope, k kind, depth int) *node {
 
 func (g *generator) subqueryTest(s *scope, depth int) *node {
 	v, not := g.anyValue(s), g.word("|not ")
+	if g.oneIn(5) {
+		v = value{node: g.expression(s, v.kind, depth+1), kind: v.kind}
+	} else if g.tablesLeft > 1 && g.oneIn(8) {
+		v = value{node: g.scalarSubquery(s, v.kind, 0).or(v.node), kind: v.kind}
+	}
 	switch g.IntN(10) {
 	case 0, 1, 2:
 		return sqlf("($exists ($))", not, g.subquery(s, g.kinds(), depth, nested))
@@ -135,7 +140,7 @@ func (g *generator) subqueryTest(s *scope, depth int) *node {
 		return quantified(v.copy(), g.word("=|<>|<|<=|>|>="), g.word("any|all"), g.subquery(s, []kind{v.kind}, depth, unlimited))
 	case 8:
 		if w := g.anyValue(s); g.oneIn(3) {
-			return sqlf("(($, $) $ ($))", v.copy(), w.copy(), g.word("=|<>|<|>="), g.subquery(s, []kind{v.kind, w.kind}, depth, oneRow))
+			return sqlf("(($, $) $ ($))", w.copy(), v.copy(), g.word("=|<>|<|>="), g.subquery(s, []kind{w.kind, v.kind}, depth, oneRow))
 		}
 	}
 	return sqlf("($ $ $)", v.copy(), g.word(comparators), g.scalarSubquery(s, v.kind, depth))

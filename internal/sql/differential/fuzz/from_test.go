@@ -16,8 +16,7 @@ type generator struct {
 	ctes          []view
 	names         int
 	callsAnything bool
-	writes        bool
-	forbidden     []*table // the targets of an UPDATE or a DELETE, which its subqueries may not read
+	writes        bool // it may be part of a write, in which strict mode fails on text that is no number
 }
 
 func newGenerator(d dice, s *schema, room float64) *generator {
@@ -41,10 +40,9 @@ func (g *generator) spend(rows float64) { g.room /= max(rows, 1) }
 
 // pickTable prefers the larger of the tables that there is room for.
 func (g *generator) pickTable() *table {
-	allowed := filter(g.tables, func(t *table) bool { return !slices.Contains(g.forbidden, t) })
-	fitting := filter(allowed, func(t *table) bool { return float64(len(t.rows)) <= g.room/float64(max(g.tablesLeft*g.tablesLeft, 1)) })
+	fitting := filter(g.tables, func(t *table) bool { return float64(len(t.rows)) <= g.room/float64(max(g.tablesLeft*g.tablesLeft, 1)) })
 	if len(fitting) < 2 {
-		fitting = allowed[:2]
+		fitting = g.tables[:2]
 	}
 	return fitting[max(g.IntN(len(fitting)), g.IntN(len(fitting)))]
 }
@@ -85,7 +83,7 @@ func named(n *node, q *query, alias string) relation {
 // source returns one table, view, CTE or derived table. A lateral one may read the values to its left.
 func (g *generator) source(outer, left []value, depth int) relation {
 	alias, known := g.newName("a"), g.ctes
-	if len(known) == 0 && !g.writes && g.oneIn(6) {
+	if len(known) == 0 && g.oneIn(6) {
 		known = g.views
 	}
 	known = filter(known, func(v view) bool { return v.rows <= max(g.room, 4) })
@@ -137,7 +135,7 @@ func (g *generator) join(left relation, how string, right relation, outer []valu
 	r.own, r.outer, r.identity = slices.Concat(left.own, right.own), columnsOf(outer), slices.Concat(left.identity, right.identity)
 	r.indexed = pick(g.dice, []relation{left, right}).indexed
 	if right.isJoin {
-		right.node = sqlf("($)", right.node).or(right.node)
+		right.node = parenthesized(right.node)
 	}
 	common := filter(left.star, func(v value) bool { return count(right.star, v.name) > 0 })
 	unambiguous := filter(common, func(v value) bool { return count(r.star, v.name) == 2 })

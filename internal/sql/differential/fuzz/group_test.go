@@ -2,8 +2,8 @@ package fuzz
 
 import "slices"
 
-// aggregate reads only its own query's columns. A subquery that names it thus makes it an outer aggregate.
-func (g *generator) aggregate(s *scope, k kind) value {
+// aggregate reads a column of its own query, so it stays there even if a subquery names it. One that is direct will not be named by any, and may hold one.
+func (g *generator) aggregate(s *scope, k kind, direct bool) value {
 	v := value{kind: k, isAggregate: true}
 	own := ofKind(s.own, k)
 	if len(own) == 0 || k == integer && g.oneIn(3) {
@@ -16,6 +16,8 @@ func (g *generator) aggregate(s *scope, k kind) value {
 	operand, names := pick(g.dice, own).node, "min($)|max($)"
 	if g.oneIn(6) {
 		operand = sqlf("coalesce($, $)", operand, g.expression(s.local(), k, 1)).or(operand)
+	} else if g.oneIn(12) && k != text { // the first argument keeps it in its own query
+		operand = sqlf("coalesce(nullif($, $), $)", operand, g.literal(k), g.expression(&scope{own: s.own, outer: columnsOf(s.outer), flat: !direct}, k, 2)).or(operand)
 	}
 	if k.isNumber() {
 		names += "|min($)|max($)|sum($)|sum($)|sum(distinct $)"
@@ -38,13 +40,13 @@ func (g *generator) directAggregate(s *scope, k kind) *node {
 	if k == integer && g.oneIn(3) {
 		return sqlf("count(*)")
 	}
-	return g.aggregate(s, k).node
+	return g.aggregate(s, k, true).node
 }
 
 // grouped returns the scope above a grouping.
 func (g *generator) grouped(rows *scope, keys []value) *scope {
 	keys = each(keys, func(v value) value { return value{node: v.node, kind: v.kind, name: v.name} })
-	aggregates := times(g.between(1, 2), func() value { return g.aggregate(rows, pick(g.dice, rows.own).kind) })
+	aggregates := times(g.between(1, 2), func() value { return g.aggregate(rows, pick(g.dice, rows.own).kind, false) })
 	return &scope{own: slices.Concat(keys, aggregates), outer: rows.outer, identity: keys}
 }
 
@@ -112,9 +114,23 @@ func (g *generator) group(b *body, kinds []kind, depth int) {
 	b.clauses, b.filtersAliases = sqlf(" group by $$$", tuple(by), suffix, having), having.text == "" && b.rollup == nil && g.oneIn(5)
 }
 
+// onOneIndex returns a query that an index may answer alone, which chance would seldom make.
+func (g *generator) onOneIndex(t *table) *query {
+	r := g.scan(t, g.newName("a"))
+	if len(r.indexed) == 0 {
+		r.indexed = r.identity
+	}
+	where, b := nothing(), &body{scope: &r.scope, clauses: nothing()}
+	if v := pick(g.dice, r.indexed); g.oneIn(2) {
+		where = sqlf(" where $", g.comparison(&scope{}, v)).optional()
+	}
+	from := sqlf("from $$", r.node, where)
+	return g.finish(b, g.alongIndex(b), from, top)
+}
+
 // alongIndex groups by an index's first columns and aggregates its next, so that a few of its entries may be enough. It returns the kinds selected.
 func (g *generator) alongIndex(b *body) (kinds []kind) {
-	n := g.IntN(len(b.indexed))
+	n := max(g.IntN(len(b.indexed)), g.IntN(len(b.indexed)))
 	keys, next := b.indexed[:n], b.indexed[n]
 	b.scope, b.items = &scope{outer: b.outer}, each(keys, value.copy)
 	kinds = each(keys, func(v value) kind { return v.kind })
@@ -144,6 +160,9 @@ func (g *generator) window(b *body, k kind) *node {
 		partition = sqlf("partition by $ ", pick(g.dice, b.own).node).optional()
 	}
 	order, operand := sqlf("order by $$", key.node, g.word("| desc")), g.leaf(b.local(), k)
+	if g.oneIn(6) {
+		operand = g.expression(b.scope, k, 1)
+	}
 	aggregates := "min($)|max($)"
 	if k.isNumber() {
 		aggregates += "|sum($)|sum($)"

@@ -78,7 +78,7 @@ func (g *generator) with(s *scope, kinds []kind, depth int, use usage) *query {
 func (g *generator) recursion(name string) *query {
 	level, reached := g.newName("x"), g.newName("x")
 	q := &query{columns: []value{{name: level, kind: integer}, {name: reached, kind: integer}}}
-	t := pick(g.dice, filter(g.tables[:4], func(t *table) bool { return !slices.Contains(g.forbidden, t) }))
+	t := pick(g.dice, g.tables[:4])
 	seed, step, last := g.scan(t, g.newName("a")), g.scan(t, g.newName("a")), named(sqlf(name), q, g.newName("a"))
 	q.rows = float64(3 * len(t.rows))
 	step.outer, step.flat = last.own, true
@@ -190,13 +190,20 @@ func (g *generator) finish(b *body, kinds []kind, from *node, use usage) *query 
 	}
 	if b.filtersAliases && !b.windowed {
 		having := g.havingAliases(q)
+		if b.clauses.text == "" {
+			having.asWhereInSQLite(from.kids[1])
+		}
 		b.clauses = sqlf("$$", b.clauses, having)
 	}
 	distinct, hidden := nothing(), b.scope
 	if b.rollup == nil && g.oneIn(7) {
 		distinct, hidden = sqlf("distinct ").optional(), nil
 	}
-	q.node = sqlf("select $$ $$", distinct, listOf(", ", b.items), from, b.clauses)
+	items := listOf(", ", b.items)
+	if b.single { // only if its first item stays
+		items = tuple(b.items)
+	}
+	q.node = sqlf("select $$ $$", distinct, items, from, b.clauses)
 	if b.rollup != nil {
 		q.node = b.rollup.over(q.node)
 	}

@@ -29,9 +29,10 @@ var families = map[kind]family{
 	integer: {words("int|int|int|tinyint|bigint|smallint|int unsigned|bigint unsigned|tinyint unsigned"), words("0|1|1|2|2|3|3|4|5|7|100"), words("-1|-3|6|6|127|128|300|70000|9223372036854775807|18446744073709551615|-9223372036854775808")},
 	exact:   {words("decimal(6,2)|decimal(6,2)|decimal(12,1)|decimal(20,4)"), words("0.0|1.0|1.5|2.0|2.5|3.0|-1.5|100.0"), words("1.499|1.501|-0.001|2.50|0.25|99999.5")},
 	float:   {words("double|double|float"), words("0e0|1e0|1.5e0|2e0|3e0|-2.5e0|0.25e0"), words("0.5e0|-1e0|1024e0|0.1e0|1e30")},
-	text:    {words("varchar(8)|varchar(8)|varchar(20)|text|enum('b','a','ab','A','','abc','1','2','ba')"), words("'a'|'a'|'b'|'A'|'ab'|'abc'|'ba'|''|'1'|'2'"), words("'a '|'aa'|'z'|'B'|'abcdefghijkl'|'01'|'é'|'a\t'")},
-	folded:  {words("varchar(8)|varchar(12)|char(4)|text"), words("'a'|'A'|'a '|'b'|'B'|'ab'|'Ab'|'abc'|''|'1'"), words("'AB'|'b '|'aa'|'z'|' '")},
-	binary:  {words("varbinary(8)|varbinary(8)|blob"), words("'a'|'A'|'a '|'b'|'ab'|'abc'|''"), words("'aa'|'z'|'B'")},
+	text: {words("varchar(8)|varchar(8)|varchar(20)|text|" +
+		"enum('b','a','ab','A','','abc','1','2','ba')|enum('b','a','ab','A','abc','1','2','ba')|set('b','a','ab','A','abc','1','2','ba')"), words("'a'|'a'|'b'|'A'|'ab'|'abc'|'ba'|''|'1'|'2'"), words("'a '|'aa'|'z'|'B'|'abcdefghijkl'|'01'|'é'|'a\t'")},
+	folded: {words("varchar(8)|varchar(12)|char(4)|text"), words("'a'|'A'|'a '|'b'|'B'|'ab'|'Ab'|'abc'|''|'1'"), words("'AB'|'b '|'aa'|'z'|' '")},
+	binary: {words("varbinary(8)|varbinary(8)|blob"), words("'a'|'A'|'a '|'b'|'ab'|'abc'|''"), words("'aa'|'z'|'B'")},
 	moment: {words("date|datetime|datetime|datetime(3)|timestamp"), words("'2020-01-01'|'2020-01-02'|'2020-02-29'|'2021-01-01'|'1999-12-31'"),
 		words("'2020-01-01 12:00:00'|'2020-01-01 00:00:00'|'2020-01-02 00:00:00.5'|'2030-01-01'")},
 	span: {words("time|time(2)"), words("'00:00:00'|'01:00:00'|'12:30:00'|'-01:00:00'|'25:00:00'"), words("'00:00:01'|'12:30:00.5'")},
@@ -110,7 +111,7 @@ func newSchema(d dice) *schema {
 	}
 	for i := range 3 {
 		g := newGenerator(d, s, 60)
-		g.tablesLeft = 2
+		g.tablesLeft, g.names, g.writes = 2, 100*(i+1), true
 		if q := g.query(&scope{}, g.kinds(), 1, nested); q.whyForeign() == "" {
 			s.views = append(s.views, view{fmt.Sprint("v", i), q})
 		}
@@ -147,7 +148,7 @@ func (s *schema) newTable(d dice, name string) *table {
 }
 
 func (t *table) addKeys(d dice) {
-	keyable := filter(t.columns[1:], func(c *column) bool { return !c.isLarge() && !strings.HasPrefix(c.typ, "enum") })
+	keyable := filter(t.columns[1:], func(c *column) bool { return !c.isLarge() && !c.hasMembers() })
 	switch c := pick(d, keyable); d.IntN(6) {
 	case 0:
 	case 1:
@@ -166,6 +167,8 @@ func (t *table) addKeys(d dice) {
 		t.constraints = append(t.constraints, "unique key ("+namesOf(parts)+")")
 	}
 }
+
+func (c *column) hasMembers() bool { return strings.HasSuffix(c.typ, "')") }
 
 func (c *column) isLarge() bool { return strings.HasPrefix(c.typ, "text") || c.typ == "blob" }
 
@@ -200,7 +203,11 @@ func (c *column) value(d dice) string {
 	if i := slices.IndexFunc(extras, func(e [2]string) bool { return strings.HasPrefix(c.typ, e[0]) }); i >= 0 && d.oneIn(8) {
 		return d.word(extras[i][1])
 	}
-	return pick(d, families[c.kind].values)
+	for {
+		if v := pick(d, families[c.kind].values); !strings.HasPrefix(c.typ, "enum") || strings.Contains(c.typ, v) {
+			return v
+		}
+	}
 }
 
 // script returns the statements that make the schema. Without indexes it has only the constraints.

@@ -71,8 +71,8 @@ func (s *servers) connectToMariaDB() {
 	switches, err := s.naive.fields("select @@optimizer_switch")
 	s.must(err)
 	off := strings.Replace(strings.ReplaceAll(switches[0][0], "=on", "=off"), "in_to_exists=off", "in_to_exists=on", 1)
-	s.must(s.naive.exec("set max_statement_time = 5, join_cache_level = 0, optimizer_switch = " + off))
-	s.must(s.theirs.exec("set max_statement_time = 5"))
+	s.must(s.naive.exec("set max_statement_time = 3, join_cache_level = 0, optimizer_switch = " + off))
+	s.must(s.theirs.exec("set max_statement_time = 3"))
 }
 
 // load replaces the database. MariaDB is spared that unless it is going to be asked.
@@ -100,7 +100,14 @@ func loadInto(db *schema, clients ...*client) error {
 	if err != nil {
 		return err
 	}
-	return clients[0].exec(db.script(!clients[0].isMariaDB)...)
+	c := clients[0]
+	for _, text := range db.script(!c.isMariaDB) {
+		// If MariaDB refuses a view, it just has no answer to the statements that read it.
+		if err := c.exec(text); err != nil && !(c.isMariaDB && strings.HasPrefix(text, "create view")) {
+			return err
+		}
+	}
+	return nil
 }
 
 // askMariaDB starts it again if the statement has crashed it.

@@ -22,7 +22,7 @@ func (r *trial) shrink(st statement, inMariaDB bool, fails func(statement) bool)
 		r.t.Log("the failure depends on an earlier statement, most likely through the plan cache")
 		return db
 	}
-	db.views = filter(db.views, func(v view) bool { return mentions(st.String(), v.name) })
+	shrinkList(&db.views, failsAfresh)
 	views := strings.Join(each(db.views, view.String), " ")
 	db.tables = filter(db.tables, func(t *table) bool {
 		return mentions(st.String()+" "+views, t.name) || slices.ContainsFunc(st.targets, func(u *table) bool { return u.name == t.name })

@@ -13,7 +13,7 @@ import (
 // This file says in SQLite's dialect what SQLite lacks. The translation is imperfect, above all for types and
 // collations. That is safe: a bad one loses us a vote, and is most unlikely to give the very rows that we do.
 
-// askSQLite has an error for its answer if sqlite3 is not installed.
+// askSQLite turns off its optimisations, which share some of MariaDB's faults. It has an error for its answer if sqlite3 is not installed.
 func askSQLite(db *schema, st statement) (a answer) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
@@ -25,7 +25,7 @@ func askSQLite(db *schema, st statement) (a answer) {
 	for _, t := range st.targets {
 		script = append(script, "select * from "+t.name)
 	}
-	cmd := exec.CommandContext(ctx, "sqlite3", "-bail", "-quote", "-cmd", "pragma case_sensitive_like = on")
+	cmd := exec.CommandContext(ctx, "sqlite3", "-bail", "-quote", "-cmd", ".testctrl optimizations 0xffffffff", "-cmd", "pragma case_sensitive_like = on")
 	cmd.Stdin = strings.NewReader(sqliteDialect(strings.Join(script, ";\n")))
 	out, err := cmd.CombinedOutput()
 	if err != nil {
@@ -55,7 +55,7 @@ var (
 		"greatest(", "max(", "least(", "min(", "char_length(", "length(", "substring(", "substr(", "union distinct", "union",
 		"insert ignore", "insert or ignore", "on duplicate key update", "on conflict do update set", "unique key", "unique", " unsigned", "", " 00:00:00'", "'",
 		" as signed", " as integer", " as datetime", " as text", " as date", " as text", " as time", " as text", " as binary", " as text")
-	sqliteTypes = regexp.MustCompile(`(enum|varbinary)\([^)]*\)|blob| collate \w+`)
+	sqliteTypes = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\)|blob| collate \w+`)
 )
 
 func sqliteDialect(text string) string {
@@ -76,7 +76,10 @@ var sqliteFormulas = map[string]string{
 	"concat($s, $s)": "($ || $)", "concat($s, $i)": "($ || $)", "concat($b, $b)": "($ || $)", "left($s, $#)": "substr($, 1, $)", "left($b, $#)": "substr($, 1, $)",
 	"year($d)": "(0 + strftime('%Y', $))", "dayofmonth($d)": "(0 + strftime('%d', $))", "locate('b', $s)": "instr($, 'b')",
 	"($e / 4)": "($ / 4.0)", "($i / 2)": "($ / 2.0)",
-	"field($i, 1, 2, 3)": "(case $ when 1 then 1 when 2 then 2 when 3 then 3 else 0 end)",
+	"datediff($d, $d)": "cast(julianday(date($)) - julianday(date($)) as integer)", "(cast($i as signed) - $#)": "($ - $)",
+	"($d + interval $# day)": "date($, $ || ' days')", "last_day($d)": "date($, 'start of month', '1 month', '-1 day')",
+	"($d - interval 1 month)": "date($, '-1 month')",
+	"field($i, 1, 2, 3)":      "(case $ when 1 then 1 when 2 then 2 when 3 then 3 else 0 end)",
 }
 
 func (n *node) inSQLite(text string, kids ...any) *node {
@@ -90,6 +93,29 @@ func (n *node) spellForSQLite() string {
 	}
 	kids := each(n.kids, func(kid *node) *node { return &node{text: kid.spellForSQLite()} })
 	return (&node{text: n.text, isList: n.isList, kids: kids}).String()
+}
+
+// asWhereInSQLite is for a HAVING without groups. SQLite refuses that, but lets a WHERE name aliases.
+func (n *node) asWhereInSQLite(where *node) {
+	condition := n.kids[0]
+	n.sqlite = func() string {
+		if where.text == "" {
+			return " where " + condition.spellForSQLite()
+		}
+		return " and " + condition.spellForSQLite()
+	}
+}
+
+// parenthesized drops its parentheses for SQLite once the shrinker has left only a table in them, whose alias they would hide.
+func parenthesized(join *node) *node {
+	n := sqlf("($)", join)
+	n.sqlite = func() string {
+		if len(join.simpler) < 2 {
+			return join.spellForSQLite()
+		}
+		return "(" + join.spellForSQLite() + ")"
+	}
+	return n
 }
 
 // quantified is ANY or ALL, which SQLite is told by their definition in three-valued logic.

@@ -52,8 +52,11 @@ func (r *trial) checkWithMariaDB(st statement, ours answer) bool {
 
 // excuse returns why MariaDB is no guide to a shrunken case, or "".
 func excuse(db *schema, st statement, ours answer) string {
-	if askSQLite(db, st).equals(ours) {
+	switch vote := askSQLite(db, st); {
+	case vote.equals(ours):
 		return "SQLite agrees with us on the shrunken case"
+	case vote.err != nil && strings.Contains(vote.err.Error(), "misuse of aggregate"):
+		return "MariaDB often errs on an outer query's aggregate in a subquery, and SQLite refuses one"
 	}
 	script := strings.Join(db.script(false), ";") + ";" + st.String()
 	for _, known := range knownFaults {
@@ -68,4 +71,9 @@ func excuse(db *schema, st statement, ours answer) string {
 var knownFaults = []struct{ why, pattern string }{
 	{"MariaDB tests IN, ANY and ALL before it computes their subquery's windows", `(in|any|all) \(select .* over \(`},
 	{"MariaDB drops the DISTINCT under EXISTS in spite of an OFFSET, as SQLite does", `exists \(select distinct .* offset`},
+	{"MariaDB ignores an OFFSET after a DISTINCT of constants", `select distinct ([\d.e'-]+|cast\([^)]*\)) as \w+ from .* offset`},
+	{"MariaDB takes the MIN or MAX of an ENUM or a SET for a number once it has stored it", `(enum|set)\('.*(min|max)\(a\d+\.s\d\)`},
+	{"MariaDB compares an ENUM with a subquery's numbers by its text, and with others by its number", `(enum|set)\('.*\.s\d (not )?in \(select`},
+	// The shrinker leaves two assignments only if one reads the other.
+	{"MariaDB makes an UPDATE's assignments all at once if a subquery reads its table", `;update t\d set \w+ = (.*select.*, \w+ = |.*, \w+ = .*select)`},
 }

@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"slices"
 	"strings"
 )
 
@@ -27,6 +28,10 @@ func newStatement(d dice, s *schema) statement {
 		return pick(d, []func() statement{g.update, g.update, g.delete, g.joinedWrite, g.joinedWrite, g.insert, g.insert})()
 	}
 	g.callsAnything = g.oneIn(10)
+	if indexed := filter(s.tables, func(t *table) bool { return len(t.indexes) > 0 && t.size > 6 }); len(indexed) > 0 && g.oneIn(12) {
+		q := g.onOneIndex(pick(d, indexed))
+		return statement{node: q.node, order: q.order}
+	}
 	var q *query
 	if depth := g.between(1, 3); g.oneIn(3) {
 		q = g.query(&scope{}, g.kinds(), depth, top)
@@ -45,7 +50,6 @@ func (g *generator) target() *table {
 	for len(t.rows) > 200 && !g.oneIn(10) {
 		t = g.pickTable()
 	}
-	g.forbidden = append(g.forbidden, t)
 	return t
 }
 
@@ -55,7 +59,7 @@ func (g *generator) storable(c *column, e *node) *node {
 	switch {
 	case c.kind.isNumber():
 		e = sqlf("(abs(floor($)) % 20)", e)
-	case strings.HasPrefix(c.typ, "enum"):
+	case c.hasMembers():
 		return fallback
 	case c.kind == folded:
 		e = sqlf("upper(rtrim($))", e)
@@ -110,7 +114,7 @@ func (g *generator) delete() statement {
 // joinedWrite gives a row a value that depends on that row alone, as it is not defined which of several matches counts.
 func (g *generator) joinedWrite() statement {
 	g.tablesLeft = max(g.tablesLeft, 2)
-	targets := times(g.between(1, 2), g.target)
+	targets := slices.Compact(times(g.between(1, 2), g.target))
 	var aliases, set []*node
 	var r relation
 	for i, t := range targets {
@@ -138,7 +142,7 @@ func (g *generator) joinedWrite() statement {
 // insert may read its own table. The rows come in a known order, since that decides which of two duplicates stays.
 func (g *generator) insert() statement {
 	t := g.target()
-	g.forbidden, g.room = nil, min(g.room, 300)
+	g.room = min(g.room, 300)
 	columns, alias := t.stored(), g.newName("a")
 	q := g.query(&scope{}, g.kinds(), 2, nested)
 	r := named(sqlf("($)", q.node), q, alias)
