@@ -1,0 +1,49 @@
+# Fuzzing the planner
+
+**The problem.** Under go-mysql-server's planner about one random statement in 500 had a wrong answer, and our own
+generator had missed that: it knew two tables and one level of subquery. The [new planner](planner.md) needed a test that
+could have found those faults, and proof that it could. [testing.md](../docs/testing.md#the-planners-fuzzer) says what was built.
+
+## What was found
+
+| fault | found by |
+|---|---|
+| A string sent as a parameter was bytes, so `UPPER(?)` changed nothing. | prepared against text |
+| `UUID_TO_BIN('a')` and the vector functions failed with 1105, as if the fault were ours. | the table of functions |
+| `FIRST_VALUE(e)` and `(SELECT e)` of an ENUM sorted by number, not by text. | MariaDB, with SQLite agreeing |
+| `id/3 IN (SELECT id/3 ...)` was false, as only the inner side was rounded. | a case written by hand, against MariaDB |
+| A generated column stood for its expression, though `INSERT IGNORE` had cut its value down. | reading the optimiser |
+| A left join on a unique TIMESTAMP was dropped, though two keys read alike when clocks are set back. | reading the optimiser |
+| A TIME in JSON lacked its six places. | a case kept from release 0.1.0 |
+
+Comparing optimised with unoptimised plans found no wrong rows at all. Both faults of the optimiser lay in data that the
+generator does not make. So a run without failures says little by itself, and each pass has a planted bug.
+
+## The options
+
+**The second vote.** MariaDB 10.11 is wrong on about one statement in 200: on rows compared above an outer join, on ALL and NOT IN over
+aggregates, windows and EXCEPT ALL, on ROLLUP, and on joined updates.
+
+| what decides a disagreement | left for a person to judge |
+|---|---|
+| MariaDB again, with its optimisations off | nearly all: it settled 5 of 271 |
+| SQLite too, with a few words replaced | about 1 in 1,000 statements |
+| SQLite, with ANY, ALL, ROLLUP, EXCEPT ALL and joined writes spelled out by their definitions | 5 in 90,000 |
+
+SQLite's own optimisations are off, since it shares MariaDB's fault with `(a, b) NOT IN` above an outer join.
+
+**Reaching the plans of large tables.** The unoptimised plan is nested loops, so most tables must be tiny, and on those the
+optimiser never chooses some plans. A loose index scan pays from about 4,000 rows, and a bug planted there survived over three minutes of search.
+Larger tables would have cost most of the throughput. Instead, skipping the pass `statistics` makes the numbers up. That alone was not enough
+(60,000 statements missed the bug); with one query in twelve shaped after an index, it is caught in ten seconds.
+
+**Shrinking.** Each node of a statement's tree lists its simpler forms, and rows and indexes go by delta debugging. A form that
+is no longer valid SQL fails differently, and is rejected, so the shrinker needs to know nothing of scopes.
+
+## Wrong guesses
+
+- That the optimiser's rules would be where the faults were. Five of the seven were in types and in the protocol.
+- That MariaDB without its optimisations would be a reference. Its faults are mostly in rewrites that have no switch.
+- That random conditions would leave rows. Three queries in five returned none, so most of those are now passed over.
+- That `max_statement_time` bounds MariaDB. Some statements crash it, and two made it write temporary tables of 51 and 70 GB, until the
+  machine ran out of memory. It is now restarted when it does not answer, and those tables are bounded.
