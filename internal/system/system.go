@@ -77,6 +77,10 @@ type State struct {
 // Fold returns the form in which database names are compared.
 func Fold(name string) string { return strings.ToLower(name) }
 
+// SameName reports whether two names are one database's. strings.EqualFold must not be used for
+// that: it takes "ſ" for "s" and "ς" for "σ", where Fold, and so the catalog and the grants, do not.
+func SameName(a, b string) bool { return a == b || Fold(a) == Fold(b) }
+
 // Lookup finds a database by name.
 func (s *State) Lookup(name string) (Database, bool) {
 	d, ok := s.Databases[Fold(name)]

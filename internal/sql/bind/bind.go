@@ -226,7 +226,10 @@ func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (_ e
 
 // need records that the statement needs a privilege.
 func (b *binder) need(privilege sql.PrivilegeType, database, table string) {
-	p := plan.Privilege{Type: privilege, Database: database, Table: table}
+	b.needs(plan.Privilege{Type: privilege, Database: database, Table: table})
+}
+
+func (b *binder) needs(p plan.Privilege) {
 	if !slices.Contains(b.out.Privileges, p) {
 		b.out.Privileges = append(b.out.Privileges, p)
 	}

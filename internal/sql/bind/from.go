@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -36,7 +37,7 @@ func (b *binder) from(s *scope, list sqlparser.TableExprs, before tables) (node 
 func joinTables(left, right tables) tables {
 	for _, r := range right.sources {
 		clashes := func(l *source) bool {
-			return strings.EqualFold(l.alias, r.alias) && (l.database == "" || r.database == "" || strings.EqualFold(l.database, r.database))
+			return strings.EqualFold(l.alias, r.alias) && (l.database == "" || r.database == "" || system.SameName(l.database, r.database))
 		}
 		if slices.ContainsFunc(left.sources, clashes) {
 			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", r.alias))
@@ -162,7 +163,7 @@ func (b *binder) qualify(s *scope, table sqlparser.TableName) Name {
 	}
 	if s.confined {
 		name.Within = s.database
-		if !strings.EqualFold(name.Database, s.database) && !strings.EqualFold(name.Database, sql.InformationSchemaDatabaseName) {
+		if !system.SameName(name.Database, s.database) && !system.SameName(name.Database, sql.InformationSchemaDatabaseName) {
 			fail(errOtherDatabase.New("A view, trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database",
 				s.database, name.Database))
 		}

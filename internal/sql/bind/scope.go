@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // column is a column together with the names that lead to it.
@@ -96,7 +97,7 @@ func (s *scope) inner(visible tables) *scope {
 // names reports whether a qualifier, which is not empty, means this source.
 func (s *source) names(qualifier sqlparser.TableName) bool {
 	return strings.EqualFold(s.alias, qualifier.Name.String()) &&
-		(qualifier.DbQualifier.IsEmpty() || s.database == "" || strings.EqualFold(s.database, qualifier.DbQualifier.String()))
+		(qualifier.DbQualifier.IsEmpty() || s.database == "" || system.SameName(s.database, qualifier.DbQualifier.String()))
 }
 
 // find returns the column that a name means, or nil.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // clause is a part of a query, named as MySQL's errors name it.
@@ -159,7 +160,7 @@ func (b *binder) selectItem(s *scope, ast *sqlparser.AliasedExpr) *item {
 			*it.column = *c
 		}
 	}
-	if it.aliased || it.source == nil || !strings.EqualFold(it.source.database, sql.InformationSchemaDatabaseName) {
+	if it.aliased || it.source == nil || !system.SameName(it.source.database, sql.InformationSchemaDatabaseName) {
 		it.name = cmp.Or(ast.As.String(), itemName(ast)) // MySQL 8.0 names those of information_schema in capitals, however they are written
 	}
 	var defined []plan.Assignment // the block makes its own list, once grouping has had its say

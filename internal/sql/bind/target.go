@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // These are MySQL's codes for mistakes in a write.
@@ -38,7 +39,7 @@ func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.Pr
 	for _, privilege := range privileges {
 		b.need(privilege, found.database, found.table)
 		if found.under != nil { // the view's maker was checked only for SELECT
-			b.need(privilege, found.under.database, found.under.table)
+			b.needs(plan.Privilege{Type: privilege, Database: found.under.database, Table: found.under.table, UnderView: true})
 		}
 	}
 	found.written = true
@@ -61,7 +62,7 @@ func (b *binder) namedTarget(s *scope, name sqlparser.TableName, kind plan.Write
 
 func writable(found *source, kind plan.WriteKind) plan.Writable {
 	switch {
-	case strings.EqualFold(found.database, sql.InformationSchemaDatabaseName):
+	case system.SameName(found.database, sql.InformationSchemaDatabaseName):
 		fail(errOtherDatabase.New("Access denied to database 'information_schema', which is read-only"))
 	case found.past:
 		fail(sqlerr.ReadOnly.New("Table '%s' cannot be written AS OF a time", found.alias))

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 func (r *runner) checksForeignKeys() bool {
@@ -61,7 +62,7 @@ func (e *edit) described(table string) *catalog.Table {
 
 func (e *edit) addForeignKey(clause *statement.ForeignKeyClause) {
 	parent := e.qualify(name{Database: cmp.Or(clause.Parent.Database, e.db.Name()), Name: clause.Parent.Name}, sql.PrivilegeType_References)
-	if !strings.EqualFold(parent.Database, e.db.Name()) {
+	if !system.SameName(parent.Database, e.db.Name()) {
 		refuse("Foreign keys between databases are not supported")
 	}
 	key := catalog.ForeignKey{

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // storedCode is a view, a trigger or a procedure that is being made. Each is stored as the text of
@@ -95,7 +96,7 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 // confine refuses a body that names another database.
 func (c *storedCode) confine(body sqlparser.Statement) {
 	for _, database := range statement.Databases(body) {
-		if !strings.EqualFold(database, c.db.Name()) && !strings.EqualFold(database, sql.InformationSchemaDatabaseName) {
+		if !system.SameName(database, c.db.Name()) && !system.SameName(database, sql.InformationSchemaDatabaseName) {
 			fail(errOtherDatabase.New("A view, trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", c.db.Name(), database))
 		}
 	}

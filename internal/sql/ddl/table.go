@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 func (r *runner) createTable(ast *statement.CreateTable) (result types.OkResult) {
@@ -127,7 +128,7 @@ func (r *runner) mayRename(from, to name) (_, _ name) {
 }
 
 func sameDatabase(a, b name) {
-	if !strings.EqualFold(a.Database, b.Database) {
+	if !system.SameName(a.Database, b.Database) {
 		fail(sqlerr.TwoDatabases.New("Tables cannot be renamed from one database to another, or changed in two at once"))
 	}
 }
@@ -176,7 +177,7 @@ func (r *runner) dropTables(ast *statement.Drop) {
 	listed := map[string]bool{} // by lower-case name, as all must be in one database
 	for _, n := range ast.Names {
 		n = r.qualify(n, sql.PrivilegeType_Drop)
-		if listed[strings.ToLower(n.Name)] && strings.EqualFold(n.Database, names[0].Database) {
+		if listed[strings.ToLower(n.Name)] && system.SameName(n.Database, names[0].Database) {
 			fail(errNamedTwice.New("Not unique table/alias: '%s'", n.Name))
 		}
 		names, listed[strings.ToLower(n.Name)] = append(names, n), true

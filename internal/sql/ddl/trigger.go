@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 func (r *runner) createTrigger(ast *sqlparser.DDL) {
@@ -21,7 +22,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 	named, database := spec.TrigName.Name.String(), spec.TrigName.Qualifier.String()
 	table.Database = cmp.Or(table.Database, database)
 	table = r.qualify(table, sql.PrivilegeType_Trigger)
-	if !strings.EqualFold(cmp.Or(database, r.ctx.GetCurrentDatabase(), table.Database), table.Database) {
+	if !system.SameName(cmp.Or(database, r.ctx.GetCurrentDatabase(), table.Database), table.Database) {
 		fail(errTriggerElsewhere.New("Trigger in wrong schema"))
 	}
 	c := r.newStoredCode(table)

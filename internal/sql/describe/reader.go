@@ -70,7 +70,7 @@ func (r *reader) has(database, table string, anyOf ...sql.PrivilegeType) bool {
 }
 
 func (r *reader) reaches(database string) bool {
-	return r.within == "" || strings.EqualFold(r.within, database)
+	return r.within == "" || system.SameName(r.within, database)
 }
 
 // knowsOf reports whether the account may know that a database exists.

@@ -13,13 +13,14 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // This file lists the system's tables, and has those that describe the server and not a schema.
 
 // systemTables returns those of information_schema or mysql, by name.
 func systemTables(ctx *sql.Context, database string) map[string]*listing {
-	if database != informationSchema {
+	if database == system.Name {
 		return accountTables(ctx)
 	}
 	registered.Do(func() { registered.tables = informationSchemaTables(ctx) })

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/system"
 )
 
 var errInvalidView = sqlerr.Code{Number: 1356, State: "HY000"}
@@ -38,7 +39,7 @@ type viewCatalog struct {
 }
 
 func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
-	if strings.EqualFold(name.Database, informationSchema) {
+	if system.SameName(name.Database, informationSchema) {
 		table, err := Table(ctx, name.Database, name.Table, name.Within)
 		return bind.Relation{Table: table}, err
 	}

@@ -90,4 +90,5 @@ type Result struct {
 type Privilege struct {
 	Type            sql.PrivilegeType
 	Database, Table string // both are empty for a global privilege
+	UnderView       bool   // the table is written through a view
 }

@@ -77,12 +77,14 @@ func Assign(ctx *sql.Context, in Variables, name string, value any, t sql.Type) 
 		}
 		return err
 	}
+	return AssignLocal(ctx, in, "", name, value, t)
+}
+
+// AssignLocal sets a routine's variable or, with a qualifier, a column of a trigger's row. A dot
+// within name is no qualifier, or `new.a` would get past the check of the trigger's privileges.
+func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, value any, t sql.Type) error {
 	if in != nil {
-		qualifier, column, qualified := strings.Cut(name, ".")
-		if !qualified {
-			qualifier, column = "", name
-		}
-		if v := in.Find(qualifier, column); v != nil {
+		if v := in.Find(qualifier, name); v != nil {
 			return v.set(ctx, value, t)
 		}
 	}

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -13,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // define runs a statement that defines something.
@@ -88,7 +87,7 @@ func (h definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	}
 	err := s.engine.catalog.Drop(ctx, name)
 	s.run.irreversible = s.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
-	if err == nil && strings.EqualFold(s.GetCurrentDatabase(), name) {
+	if err == nil && system.SameName(s.GetCurrentDatabase(), name) {
 		s.SetCurrentDatabase("")
 	}
 	return err

@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -44,7 +43,7 @@ func (h descriptionHost) ParseStored(text, sqlMode string) (*statement.Statement
 func (h descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
 	s := h.s
 	d, err := s.open(ctx, name)
-	if err == nil && s.tx.open && s.tx.readOnly && s.tx.home == nil && d.Elsewhere() == nil && strings.EqualFold(name, s.GetCurrentDatabase()) {
+	if err == nil && s.tx.open && s.tx.readOnly && s.tx.home == nil && d.Elsewhere() == nil && system.SameName(name, s.GetCurrentDatabase()) {
 		_, err = s.txnOn(d, true)
 	}
 	return d, err

@@ -1,32 +1,32 @@
 package session
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // A trigger or a procedure is written by a tenant, and may be set off by anybody, root
 // included. So while one runs the session is confined to its database: it can open no other,
 // and has no global privilege. Within that database a procedure has the privileges of its
 // caller, or of its definer if it says SQL SECURITY DEFINER. A trigger has all,
-// since those of its maker were checked when it was made.
+// since those of its maker were checked when it was made. What that check could not see, a procedure
+// that the trigger calls and the table under a view that it writes, needs the privileges of its definer.
 
 // confine refuses a database that the running routine may not reach.
 func (s *Session) confine(database string) error {
-	if own := s.run.confinedTo; own != "" && !strings.EqualFold(own, database) && !isInformationSchema(database) {
+	if own := s.run.confinedTo; own != "" && !system.SameName(own, database) && !isInformationSchema(database) {
 		return sqlerr.DatabaseDenied.New("A trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", own, database)
 	}
 	return nil
 }
 
 func isInformationSchema(database string) bool {
-	return strings.EqualFold(database, sql.InformationSchemaDatabaseName)
+	return system.SameName(database, sql.InformationSchemaDatabaseName)
 }
 
 // mayKnowOf refuses a table, or a database if that is empty, on which the account has no
@@ -55,6 +55,10 @@ func (s *Session) authorize(ctx *sql.Context, needed []plan.Privilege) error {
 			if !s.holds(ctx, p.Type) {
 				return sqlerr.NeedsPrivilege.New("Access denied; you need the %s privilege for this operation", p.Type)
 			}
+		case s.run.procedures.inTrigger && p.UnderView:
+			if err := s.authorizeTriggerDefiner(ctx, p); err != nil {
+				return err
+			}
 		case s.run.procedures.inTrigger && s.confine(p.Database) == nil, s.has(ctx, p):
 		case p.Type == sql.PrivilegeType_Select && isInformationSchema(p.Database): // it shows each account only what that may see
 		default:
@@ -68,6 +72,23 @@ func (s *Session) authorize(ctx *sql.Context, needed []plan.Privilege) error {
 		}
 	}
 	return nil
+}
+
+func (s *Session) authorizeTriggerDefiner(ctx *sql.Context, p plan.Privilege) error {
+	defer s.actAs(s.run.procedures.triggerDefiner)()
+	if !s.has(ctx, p) {
+		return sqlerr.TableDenied.New("%s command denied to the trigger's definer, '%s', for table '%s'", p.Type, s.actor().User, p.Table)
+	}
+	return nil
+}
+
+// actAsTriggerDefiner is for a procedure that a trigger has just called. If the definer is a stranger
+// to the database, as in a restored copy, it keeps the privileges of whoever set the trigger off.
+func (s *Session) actAsTriggerDefiner(database string) {
+	account := s.run.procedures.triggerDefiner
+	if privileges, _ := s.privilegesOf(account); privileges.Count() > 0 || privileges.Database(database).HasPrivileges() {
+		s.run.definer = &definer{account, privileges}
+	}
 }
 
 func (s *Session) has(ctx *sql.Context, p plan.Privilege) bool {

@@ -21,15 +21,17 @@ const maxProcedureDepth = 64
 // procedureState is what an execution knows of the procedures that it has called.
 type procedureState struct {
 	depth           int
-	insideWrite     bool  // a trigger made the call, so nothing may commit
-	inTrigger       bool  // the statement is in the body of one
-	crossedBoundary bool  // one began or ended a transaction
-	fatal           error // ended the transaction, so no handler may swallow it
+	insideWrite     bool            // a trigger made the call, so nothing may commit
+	inTrigger       bool            // the statement is in the body of one
+	triggerDefiner  catalog.Account // of the innermost trigger; zero if release 0.1.0 made that
+	crossedBoundary bool            // one began or ended a transaction
+	fatal           error           // ended the transaction, so no handler may swallow it
 }
 
 var (
 	errNoProcedure   = sqlerr.Code{Number: 1305, State: "42000"}
 	errArgumentCount = sqlerr.Code{Number: 1318, State: "42000"}
+	errDynamicSQL    = sqlerr.Code{Number: 1336, State: "0A000"}
 	errNotVariable   = sqlerr.Code{Number: 1414, State: "42000"}
 )
 
@@ -50,15 +52,18 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 		}
 	}
 	collation := d.GetCollation(ctx)
+	calledByTrigger := s.run.procedures.inTrigger
 	leave := s.enterRoutine(d, false)
 	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
 		s.actAs(definer) // until it leaves
+	} else if calledByTrigger {
+		s.actAsTriggerDefiner(d.Name())
 	}
 	result, err := procedure.Call(ctx, routineHost{s}, spec, collation, args)
 	leave()
 	for i := 0; i < len(args) && err == nil; i++ {
 		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
-			err = procedure.Assign(ctx, req.locals, variableName(ast.Params[i], req.locals), args[i].Value, args[i].Type)
+			err = assignArgument(ctx, req.locals, ast.Params[i].(*sqlparser.ColName), args[i])
 		}
 	}
 	if err != nil {
@@ -101,7 +106,15 @@ func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *stora
 	return d, definition.ProcedureSpec, stored.Definer, nil
 }
 
-// variableName returns what procedure.Assign calls the variable that an argument is, or "".
+// assignArgument gives the value of an OUT parameter to the variable that was its argument.
+func assignArgument(ctx *sql.Context, locals procedure.Variables, to *sqlparser.ColName, from procedure.Variable) error {
+	if name := variableName(to, locals); strings.HasPrefix(name, "@") {
+		return procedure.Assign(ctx, nil, name, from.Value, from.Type)
+	}
+	return procedure.AssignLocal(ctx, locals, to.Qualifier.Name.String(), to.Name.String(), from.Value, from.Type)
+}
+
+// variableName returns the whole name of the variable that an argument is, or "".
 func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
 	e, ok := argument.(*sqlparser.ColName)
 	if !ok {
@@ -120,6 +133,7 @@ func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger
 	info := s.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
 	defer s.enterRoutine(d, true)()
+	s.run.procedures.triggerDefiner = t.Routine.Definer
 	return procedure.Fire(ctx, routineHost{s}, t.Body, d.GetCollation(ctx), schema, old, now)
 }
 
@@ -134,6 +148,7 @@ func (s *Session) enterRoutine(d *storage.Database, isTrigger bool) (leave func(
 		s.SetCurrentDatabase(database)
 		run.confinedTo, run.definer, run.executing = confinedTo, definer, true
 		state.inTrigger, state.insideWrite, state.depth = before.inTrigger, before.insideWrite, before.depth
+		state.triggerDefiner = before.triggerDefiner
 	}
 }
 
@@ -198,6 +213,13 @@ func (h routineHost) Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in 
 
 func (s *Session) runInProcedure(ctx *sql.Context, req *request, out *output) error {
 	st := req.statement
+	switch st.AST.(type) {
+	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
+		// Whoever set the trigger off would go on to execute, unconfined, whatever it had prepared.
+		if s.run.procedures.insideWrite {
+			return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
+		}
+	}
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		if err := s.resolveExecute(req, execute); err != nil {
 			return err

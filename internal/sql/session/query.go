@@ -106,8 +106,8 @@ func (s *Session) plan(ctx *sql.Context, src source) (*query, *expr.Env, error) 
 			if !ok {
 				continue
 			}
-			if err := s.authorize(ctx, q.Privileges); err != nil {
-				return nil, nil, err
+			if s.authorize(ctx, q.Privileges) != nil {
+				break // the plan may be out of date, and its error would tell that somebody had run the statement
 			}
 			holds, err := s.schemaHolds(ctx, &q.dependence)
 			if err != nil {

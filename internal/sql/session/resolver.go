@@ -126,5 +126,5 @@ func (s *Session) definition(text, sqlMode string) (*sqlparser.DDL, error) {
 
 // storedDatabase reports whether a name is that of a tenant's database, and not of one that the node makes up.
 func storedDatabase(name string) bool {
-	return !strings.EqualFold(name, system.Name) && !isInformationSchema(name)
+	return !system.SameName(name, system.Name) && !isInformationSchema(name)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // Views, triggers and procedures are stored as the statements that made them. This file has
@@ -286,7 +287,7 @@ func (s *Statement) Unqualified(database string) (string, error) {
 	d := &draft{tokens: s.Tokens}
 	hidden := d.cteNames()
 	for i, t := range s.Tokens {
-		if t.Kind <= Name && strings.EqualFold(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
+		if t.Kind <= Name && system.SameName(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
 			markers[Extent{t.Start, t.End()}] = " " + marker + strconv.Itoa(i)
 			positions[marker+strconv.Itoa(i)] = i
 		}
