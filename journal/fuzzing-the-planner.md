@@ -37,6 +37,10 @@ optimiser never chooses some plans. A loose index scan pays from about 4,000 row
 Larger tables would have cost most of the throughput. Instead, skipping the pass `statistics` makes the numbers up. That alone was not enough
 (60,000 statements missed the bug); with one query in twelve shaped after an index, it is caught in ten seconds.
 
+Two other first choices of a bug were too slow for CI, and were replaced by blunter ones: a copy of a ROLLUP key that is blanked with it,
+and a leading semi-join that keeps its duplicates. Each was caught within about a minute by an earlier generator, and not in three by this one.
+So faults as narrow as those need a long run.
+
 **Shrinking.** Each node of a statement's tree lists its simpler forms, and rows and indexes go by delta debugging. A form that
 is no longer valid SQL fails differently, and is rejected, so the shrinker needs to know nothing of scopes.
 
