@@ -48,6 +48,20 @@ and the second with three times the photos.)
 A wait that is bounded only by `varve_store_timeout` lets 50 images a second hold 1,500 connections. Refusing by the time that a backlog would take needs the link's
 width, and would fail a lone loader on a slow link, who harms nobody. So we count transactions that have waited two seconds, and refuse new uploads while there are 32.
 
+## Where it stands
+
+The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s. **It has been met only at half that rate.** All rows have 90 MB/s of images offered to 300 Mbit/s.
+
+| | machine | p50 ms | p99 ms |
+|---|---|---|---|
+| before, 5,000 commits/s, one run | quiet | 6,443 | 14,688, and fell behind |
+| now, 2,500 commits/s, one run | two to four times overloaded | 143 | 244 |
+| now, 5,000 commits/s, two runs | the same | 363, 1,551 | 5,878, 10,945 |
+
+In the last row it is the hottest row's queue that grows. A trace of one such run had plain sales holding that row for 5.6 ms each, which
+allows fewer than are offered; images and refused tries made up 7% of the time that it was held. We take the machine to be the cause, but
+have not run this on a quiet one. A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with it.
+
 ## Still waiting with a row
 
 - A commit of many rows waits for room in the memtable, and for its own log to be uploaded, with its locks held.
