@@ -50,6 +50,10 @@ func (t *Table) breakLocked(cycle []edge) {
 			return
 		}
 	}
+	if w := follower(cycle); w != nil {
+		t.dismissLocked(w, ErrYield)
+		return
+	}
 	t.stats.Deadlocks++
 	t.dismissLocked(victim(cycle))
 }
@@ -102,11 +106,16 @@ func (t *Table) findCycleLocked(origin *waiter) []edge {
 // nil if it is an earlier waiter. It leaves out waiters who lead nowhere new.
 func (t *Table) awaitedLocked(w *waiter) iter.Seq2[*Owner, *hold] {
 	return func(yield func(*Owner, *hold) bool) {
+		if w.behind != nil {
+			for h := w.behind.leader(); h != nil && yield(h.owner, h); h = h.leader() {
+			}
+			return
+		}
 		oneQueue := true
 		for e := range t.index.overlapping(w.Span) {
 			oneQueue = oneQueue && (e == w.entry || len(e.queue) == 0)
 			for _, h := range e.holds {
-				if w.conflicts(h) && !yield(h.owner, h) {
+				if w.excludes(h) && !yield(h.owner, h) { // even if it may follow h, it cannot commit first
 					return
 				}
 			}

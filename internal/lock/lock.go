@@ -65,6 +65,8 @@ type Request struct {
 	// NoWait fails with ErrLocked instead of waiting. Such a request takes Soft
 	// locks at once, since a guess must not fail it, and takes no others.
 	NoWait bool
+	// Follows lets an Exclusive request for one key be granted behind retired locks: see chain.go.
+	Follows bool
 	// Timeout bounds the wait. Zero means no bound.
 	Timeout time.Duration
 
@@ -112,6 +114,8 @@ type Owner struct {
 	waiting    *waiter
 	childWaits []*waiter
 	stalls     int
+
+	chains
 }
 
 // NewOwner returns an owner who is younger than all before it.
@@ -208,6 +212,7 @@ func (o *Owner) Stall() {
 	t.mu.Lock()
 	defer t.unlock()
 	o.stalls++
+	o.reviewChainsLocked()
 	for _, h := range o.contested {
 		if h.entry != nil {
 			t.changed = append(t.changed, h.entry.span)
@@ -220,6 +225,7 @@ func (o *Owner) Resume() {
 	o.table.mu.Lock()
 	defer o.table.unlock()
 	o.stalls--
+	o.reviewChainsLocked()
 }
 
 // Lost returns the Revocable locks that were taken from the owner. A request
@@ -246,7 +252,7 @@ func (o *Owner) Pass(span kv.Span) {
 	}
 }
 
-// Release gives up every lock whose grip is upTo or looser.
+// Release gives up every lock whose grip is upTo or looser. Only Firm gives up a place in a chain.
 func (o *Owner) Release(upTo Grip) {
 	const releasesPerTurn = 256 // so that a huge transaction holds up nobody else for long
 
@@ -257,7 +263,7 @@ func (o *Owner) Release(upTo Grip) {
 	t.mu.Lock()
 	defer t.unlock()
 	for i, h := range o.holds {
-		if h.entry != nil && h.grip <= upTo {
+		if h.entry != nil && h.grip <= upTo && (upTo == Firm || !h.chained()) {
 			t.dropLocked(h)
 		}
 		if i%releasesPerTurn == releasesPerTurn-1 {

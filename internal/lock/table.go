@@ -21,6 +21,8 @@ type Table struct {
 	searches uint64
 	stats    Stats
 
+	leaderSearches uint64
+
 	_      cpu.CacheLinePad
 	owners atomic.Uint64
 }
@@ -32,6 +34,9 @@ type Stats struct {
 	Waits       uint64 // requests that have had to wait
 	Deadlocks   uint64
 	Revocations uint64 // Revocable locks taken from stalled owners
+	Follows     uint64 // locks granted behind a retired one
+	Oustings    uint64 // followers who lost such a lock, because what they inherited was withdrawn
+	Evictions   uint64 // leaders who lost a retired lock by being slow
 }
 
 // Stats returns the current counts.
@@ -69,6 +74,8 @@ type hold struct {
 	// one of them contested. So dropping any other hold need wake nobody.
 	contested bool
 	expiry    *time.Timer // ends a contested Soft hold's grace
+
+	link
 }
 
 // claim is an owner's request, whether or not it has to wait.
@@ -80,11 +87,16 @@ type claim struct {
 	regains bool // is for a lock that was taken from the owner
 }
 
-func (c *claim) conflicts(h *hold) bool { return !h.owner.related(c.owner) && c.Mode.conflicts(h.mode) }
+// excludes reports whether c and h could not both be in use at once.
+func (c *claim) excludes(h *hold) bool { return !h.owner.related(c.owner) && c.Mode.conflicts(h.mode) }
+
+func (c *claim) conflicts(h *hold) bool { return c.excludes(h) && !(h.retired && c.mayFollow(h)) }
 
 func (c *claim) mayTake(h *hold) bool {
 	switch {
-	case h.grip == Firm:
+	case c.Grip != Soft && c.leads(h):
+		return true
+	case h.grip == Firm, h.retired && len(h.entry.holds) > 1:
 		return false
 	case c.NoWait:
 		return h.grip == Soft
@@ -124,6 +136,10 @@ func (t *Table) tryLocked(c *claim) bool {
 			if h.mode >= c.Mode && h.grip >= c.Grip && e.span.Covers(c.Span) {
 				return true
 			}
+			if h.chained() && e.span.Covers(c.Span) {
+				h.tighten(c.Mode, c.Grip)
+				return true
+			}
 			c.jumps = true // those in the queue may be waiting for h
 		}
 		if parent := c.owner.parent; parent != nil && e.holdOf(parent) != nil {
@@ -131,6 +147,7 @@ func (t *Table) tryLocked(c *claim) bool {
 		}
 	}
 	if !alone {
+		c.jumps = c.jumps || t.heldByFollowerLocked(c)
 		if t.blockedLocked(c) {
 			return false
 		}
@@ -200,7 +217,7 @@ func (t *Table) takeLocked(c *claim) {
 			}
 		}
 	}
-	for _, h := range taken {
+	for _, h := range slices.Backward(taken) { // so that a follower goes before its leader could oust it
 		t.revokeLocked(h)
 	}
 }
@@ -236,6 +253,9 @@ func (t *Table) grantLocked(c *claim) {
 	*h = hold{owner: o, entry: e, mode: c.Mode, grip: c.Grip, since: time.Now(), grace: c.Grace}
 	e.holds = append(e.holds, h)
 	o.holds = append(o.holds, h)
+	if n := len(e.holds); c.Follows && n > 1 && e.holds[n-2].retired {
+		t.joinChainLocked(h)
+	}
 	if !c.Span.IsPoint() {
 		o.ranges = append(o.ranges[max(0, len(o.ranges)+1-openScans):], h)
 	}
@@ -273,6 +293,10 @@ func (h *hold) stopExpiry() {
 }
 
 func (t *Table) dropLocked(h *hold) {
+	if h.chained() {
+		t.leaveChainLocked(h)
+		return
+	}
 	if h.contested {
 		t.changed = append(t.changed, h.entry.span)
 	}

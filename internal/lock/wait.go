@@ -12,6 +12,7 @@ import (
 type waiter struct {
 	claim
 	entry    *entry // nil once it has left the queue
+	behind   *hold  // if set, it is in no queue, but waits for that hold's leaders
 	outcome  error  // set as it leaves
 	done     chan struct{}
 	tangled  bool   // as it began to wait, so did an owner in its way
@@ -36,11 +37,14 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 		w.entry.jumpers = append(w.entry.jumpers, w)
 	}
 	if h := t.holdInWayLocked(&c); h != nil {
-		w.tangled = h.owner.waiting != nil
+		w.tangled = h.owner.waiting != nil && !h.chained()
 	}
 	w.owner.noteWaitLocked(w)
 	t.stats.Waits++
 	t.stats.Waiting++
+	if holds := w.entry.holds; len(holds) > 0 && holds[0].retired {
+		t.changed = append(t.changed, c.Span) // the queue may now be long enough to evict it
+	}
 	t.breakCyclesLocked(w)
 	return w, nil
 }
@@ -103,6 +107,10 @@ func (t *Table) abandon(w *waiter, err error) error {
 }
 
 func (t *Table) dismissLocked(w *waiter, outcome error) {
+	if w.behind != nil {
+		t.dismissBehindLocked(w, outcome)
+		return
+	}
 	e := w.entry
 	e.queue = without(e.queue, w)
 	if w.jumps {
@@ -129,6 +137,7 @@ func (t *Table) wakeLocked(span kv.Span) {
 		}
 	}
 	for _, e := range awaited {
+		t.evictSlowHeadLocked(e)
 		for _, w := range slices.Clone(e.jumpers) {
 			t.admitLocked(w)
 		}
