@@ -58,6 +58,9 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	if err := t.lockToCommit(ctx); err != nil {
 		return base.Commit{}, err
 	}
+	if err := t.settle(ctx); err != nil {
+		return base.Commit{}, err
+	}
 	prepared, err := t.prepare(ctx, batch)
 	if err != nil {
 		return base.Commit{}, err

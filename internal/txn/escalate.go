@@ -56,6 +56,7 @@ func (t *Txn) escalate() {
 	if t.childDeadlocked.Swap(false) {
 		t.deadlocked = true
 	}
+	t.restartPipeline()
 	if t.deadlocked {
 		t.locks.Release(lock.Firm)
 	} else if len(t.locks.Lost()) > 0 {

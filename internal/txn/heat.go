@@ -44,6 +44,9 @@ type heat struct {
 
 	readers, writers optimism
 	crowds           crowds
+
+	piped    crowds // keys that clients read, and that are being handed on
+	setbacks setbacks
 }
 
 // guess is a plain read that has not been followed by a write of its key.
@@ -117,6 +120,7 @@ func (t *Txn) anticipateWrite(ctx context.Context, span kv.Span) error {
 	if g.hot {
 		r.Mode, r.Grace, r.Patience = lock.Exclusive, r.Patience, gracesOfPatience*r.Patience
 	}
+	r.Follows = t.mayFollow(r)
 	var err error
 	if g.waited = !t.locks.TryAcquire(r); g.waited {
 		err = t.acquire(ctx, r)

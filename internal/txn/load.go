@@ -49,9 +49,17 @@ func (t *Txn) lockInBatch(ctx context.Context, r lock.Request) error {
 	return nil
 }
 
-// EndStatement takes the locks that a load has put off, so that others wait for
-// its rows while the client thinks.
+// EndStatement follows each statement that succeeds, and settles what others
+// must wait for while the client thinks.
 func (t *Txn) EndStatement(ctx context.Context) error {
+	if err := t.endLoad(ctx); err != nil {
+		return err
+	}
+	return t.handOn(ctx)
+}
+
+// endLoad takes the locks that a load has put off, so that others wait for its rows.
+func (t *Txn) endLoad(ctx context.Context) error {
 	if t.vacancies = 0; t.optimistic || len(t.deferred) == 0 {
 		return nil
 	}

@@ -86,6 +86,9 @@ func (m *Manager) Begin(opts Options) *Txn {
 	if !opts.ReadOnly {
 		t.locks = m.locks.NewOwner()
 	}
+	if opts.Pipelined && !opts.ReadOnly && !opts.OneShot {
+		t.pipeline = new(pipeline)
+	}
 	return t
 }
 

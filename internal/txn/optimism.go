@@ -51,6 +51,13 @@ func (o *optimism) allows() bool {
 	return true
 }
 
+// failing reports whether failed replays outweigh the good ones.
+func (o *optimism) failing() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.balance < 0
+}
+
 // doubt hears that a replay has failed for some other reason than optimism. That
 // counts only while nothing better is known.
 func (o *optimism) doubt() {
@@ -111,6 +118,9 @@ func (c *crowds) has(span kv.Span) bool {
 func (t *Txn) tryOptimism(span kv.Span, reads bool) bool {
 	if t.opts.OneShot || t.opts.Wary || t.restarts > 0 || t.stubborn.Load() {
 		return false
+	}
+	if !reads && t.isPiped(span) {
+		return false // its client may be about to read what it writes
 	}
 	if crowds := &t.m.heat.crowds; !crowds.has(span) {
 		if !t.m.locks.Crowded(span) {

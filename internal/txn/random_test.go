@@ -54,6 +54,8 @@ type attempt struct {
 	seq     base.Seq // zero unless it committed writes
 	after   base.Seq // was acknowledged before it began
 	before  base.Seq // was the last commit appended when it ended
+	// provisional means that it read a leader's write, and then failed. Nothing is promised of such reads.
+	provisional bool
 }
 
 func (a *attempt) did(redo func(*solo) bool, format string, args ...any) {
@@ -94,7 +96,7 @@ func checkSerial(t *testing.T, attempts []*attempt) table {
 	}
 	for _, a := range attempts {
 		explains := func(state table) bool { _, same := a.redo(state); return same }
-		if a.seq == 0 && !slices.ContainsFunc(states[a.after:a.before+1], explains) {
+		if a.seq == 0 && !a.provisional && !slices.ContainsFunc(states[a.after:a.before+1], explains) {
 			t.Fatalf("saw no state that existed while it ran: %v", a)
 		}
 	}
@@ -110,6 +112,8 @@ type fuzzer struct {
 	attempt *attempt
 	saved   Savepoint
 	cursors [2]kv.Iterator
+
+	inherited bool // in this attempt
 }
 
 func (f *fuzzer) key() string { return fmt.Sprintf("k%02d", f.IntN(f.keys)) }
@@ -167,7 +171,12 @@ func (f *fuzzer) act() error {
 
 func (f *fuzzer) get() error {
 	key, access := f.key(), f.access()
+	return f.getKey(key, access)
+}
+
+func (f *fuzzer) getKey(key string, access Access) error {
 	v, err := f.txn.Get(f.ctx, []byte(key), access)
+	f.inherited = f.inherited || f.txn.Follows() && f.txn.Pipelined() && access.Wait == Block // nobody else may
 	if err == nil {
 		f.attempt.did(func(s *solo) bool { return s.data[key] == string(v.Data()) }, "get %s %v: %s", key, access, v.Data())
 	}
@@ -232,6 +241,9 @@ func (f *fuzzer) clear() error {
 // try makes one attempt. Like a careless client, it sometimes ignores a conflict.
 func (f *fuzzer) try(think bool) (base.Commit, error) {
 	f.saved, f.cursors = f.txn.Savepoint(), [2]kv.Iterator{}
+	if f.txn.Pipelined() {
+		return f.tryPipelined(think)
+	}
 	for range 1 + f.IntN(10) {
 		if think {
 			time.Sleep(time.Duration(f.IntN(2000)) * time.Microsecond)
@@ -252,11 +264,11 @@ func TestRandomTransactionsAreStrictlySerializable(t *testing.T) {
 		seeds = 12
 	}
 	for seed := range seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { inWorld(t, func(w *world) { fuzz(w, seed) }) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { inWorld(t, func(w *world) { fuzz(w, seed, false) }) })
 	}
 }
 
-func fuzz(w *world, seed uint64) {
+func fuzz(w *world, seed uint64, pipelined bool) {
 	opts := dbtest.Unpaced()
 	opts.CheckpointBytes = 8 << 10
 	w.reopen(w.env(), opts)
@@ -274,12 +286,13 @@ func fuzz(w *world, seed uint64) {
 	)
 	record := func(f *fuzzer) error {
 		mu.Lock()
-		f.attempt = &attempt{after: acked}
+		f.attempt, f.inherited = &attempt{after: acked}, false
 		mu.Unlock()
 		commit, err := f.try(think)
 		mu.Lock()
 		defer mu.Unlock()
 		f.attempt.seq, f.attempt.before = commit.Seq, w.db.Stats().Appended
+		f.attempt.provisional = f.inherited && err != nil
 		attempts, acked = append(attempts, f.attempt), max(acked, commit.Seq)
 		return err
 	}
@@ -287,7 +300,7 @@ func fuzz(w *world, seed uint64) {
 		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, client)), ctx: w.Context(), keys: []int{6, 20, 60, 99, 40}[seed%5]}
 		wg.Go(func() {
 			for range 40 {
-				f.txn = w.Begin(Options{ReadOnly: f.IntN(10) == 0})
+				f.txn = w.Begin(Options{ReadOnly: f.IntN(10) == 0, Pipelined: pipelined && f.IntN(10) > 0})
 				if !f.txn.opts.ReadOnly && f.IntN(5) == 0 {
 					f.txn.optimistic = true
 				}

@@ -31,11 +31,15 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 }
 
 func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
+	t.noteShown(key, access)
 	if value, ok := writes.get(key); ok {
 		if access.Explicit && access.Mode != Plain {
 			return value, t.lock(ctx, kv.Point(key), access)
 		}
 		return value, nil
+	}
+	if a := t.assumptionOf(key); a != nil {
+		return t.getAssumed(ctx, *a, access)
 	}
 	if read := t.recalled.find(key); read != nil {
 		if access = t.escalated(read.span, access); access.Mode == Plain {
@@ -59,6 +63,13 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 	} else {
 		t.noteVacancy(value)
 		err = t.lockToRead(ctx, span, access)
+	}
+	if err == nil && t.locks.HasFollowed() {
+		var inherited kv.Value
+		inherited, err = t.inherit(span)
+		if inherited != nil {
+			return inherited, nil
+		}
 	}
 	for err == nil && !t.reads.add(span) {
 		err = t.advance()
@@ -103,7 +114,7 @@ func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, er
 // there. Calling it before each statement makes conflicts rarer.
 func (t *Txn) Refresh() {
 	t.forgetLoad()
-	if t.snap != nil && !t.opts.ReadOnly {
+	if t.snap != nil && !t.opts.ReadOnly && !t.locks.Ousted() {
 		_ = t.advance() // the old snapshot is still right, and Confirm will report a closed database
 	}
 }

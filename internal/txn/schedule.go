@@ -31,6 +31,8 @@ type schedule struct {
 	guesses         []guess
 	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is stubborn
 
+	pipeline *pipeline // nil unless it may lead and follow
+
 	admitted bool // it has waited for a ticket, which it does only once
 	ticket   ticket
 
@@ -98,6 +100,9 @@ func (t *Txn) lockToWrite(ctx context.Context, span kv.Span) error {
 // lockToCommit takes the locks that were put off or lost. Validation might pass
 // without them, but only at the cost of whoever holds them now.
 func (t *Txn) lockToCommit(ctx context.Context) error {
+	if err := t.takeTurnToCommit(ctx); err != nil { // first, since a leader may want the same locks
+		return err
+	}
 	if err := t.lockDeferred(ctx); err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func (t *Txn) lockToCommit(ctx context.Context) error {
 	if !t.valid() {
 		return ErrConflict
 	}
-	return nil
+	return t.takeTurnToCommit(ctx) // those locks may have given it new leaders
 }
 
 func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
@@ -124,6 +129,10 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 		r.Grip = lock.Firm
 		t.noteExplicit(span)
 	}
+	if r.NoWait && t.hasLeaderIn(span) {
+		return ErrLocked
+	}
+	r.Follows = t.mayFollow(r)
 	deferrable := !access.Explicit && !r.NoWait
 	if t.optimistic && deferrable && len(t.deferred) < maxDeferredLocks {
 		if !t.justDeferred(r) {
@@ -188,7 +197,7 @@ func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
 		t.parent.childDeadlocked.Store(true)
 		return err
 	}
-	if t.deadlocked = true; len(t.locks.Lost()) > 0 {
+	if t.deadlocked = true; len(t.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
 		return ErrConflict // the order of the client's statements is not at fault
 	}
 	return err
@@ -216,6 +225,7 @@ func (t *Txn) lockDeferred(ctx context.Context) error {
 
 // unschedule releases the locks, and learns from how the transaction ended.
 func (t *Txn) unschedule(appended bool) {
+	t.leavePipeline(appended)
 	t.locks.Release(lock.Firm)
 	failed := !appended && (t.restarts > 0 || t.stale() && (t.Wrote() || t.requests > 0))
 	if failed {

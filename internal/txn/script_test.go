@@ -19,8 +19,9 @@ import (
 // TestScripts runs the interleavings in testdata. Each "run" has a new database
 // that holds its arguments, and each line is one step of a named transaction:
 //
-//	begin read-only | get K | scan A-B | open A-B | next | lock A-B | put K V | delete K |
-//	clear A-B | refresh | savepoint | undo | stall | resume | restart | commit | rollback
+//	begin read-only | begin pipelined | get K | scan A-B | open A-B | next | lock A-B | put K V | delete K |
+//	clear A-B | refresh | savepoint | undo | stall | resume | restart | commit | rollback |
+//	amend K V | end (of a statement) | confirm
 //
 // Reads take the flags share, update, explicit, nowait, skip-locked, reverse and
 // limit=N. A step that is not done within a second is shown as waiting, and shown
@@ -58,6 +59,7 @@ func runScript(w *world, script string, out *strings.Builder) {
 		select {
 		case result := <-a.result:
 			fmt.Fprintf(out, "%s: %s\n", a.pending, result)
+			a.pending = ""
 			return true
 		default:
 			return false
@@ -70,9 +72,13 @@ func runScript(w *world, script string, out *strings.Builder) {
 		} else {
 			a := actors[words[0]]
 			if a == nil {
-				opts := Options{ReadOnly: slices.Contains(words, "read-only"), LockTimeout: scriptLockTimeout}
+				opts := Options{ReadOnly: slices.Contains(words, "read-only"), Pipelined: slices.Contains(words, "pipelined"), LockTimeout: scriptLockTimeout}
 				a = &actor{Txn: w.Begin(opts), w: w, result: make(chan string, 1)}
 				actors[words[0]] = a
+			}
+			if a.pending != "" { // a transaction is for one goroutine at a time
+				fmt.Fprintf(out, "%s: still waits\n", words[0])
+				continue
 			}
 			a.pending = strings.Join(words, " ")
 			go func() { a.result <- a.step(words[1], words[2:]) }()
@@ -86,7 +92,11 @@ func runScript(w *world, script string, out *strings.Builder) {
 			report(actors[name])
 		}
 	}
-	for _, a := range actors {
+	for _, name := range slices.Sorted(maps.Keys(actors)) {
+		a := actors[name]
+		if a.pending != "" {
+			fmt.Fprintf(out, "%s: at last %s\n", a.pending, <-a.result)
+		}
 		a.Abort()
 	}
 	final := w.Begin(Options{ReadOnly: true})
@@ -117,6 +127,12 @@ func (a *actor) step(verb string, args []string) string {
 		err = a.Lock(ctx, parseSpan(args[0]), access)
 	case "put":
 		err = a.Put(ctx, []byte(args[0]), value(args[1]))
+	case "amend":
+		err = a.Amend(ctx, []byte(args[0]), value(args[1]))
+	case "end":
+		err = a.EndStatement(ctx)
+	case "confirm":
+		err = a.Confirm(ctx)
 	case "delete":
 		err = a.Delete(ctx, []byte(args[0]))
 	case "clear":

@@ -7,12 +7,13 @@
 // of that. Commit checks once more and appends, under one mutex. So a transaction
 // that writes behaves as if it ran alone at its commit, and one that does not,
 // as if it ran at its snapshot. The whole of that argument is in history.go,
-// lastwrite.go, readset.go, spanset.go, read.go, recall.go, quiet.go, scan.go and commit.go.
+// lastwrite.go, readset.go, spanset.go, read.go, recall.go, quiet.go, scan.go, follow.go
+// and commit.go.
 //
 // The rest (schedule.go, heat.go, optimism.go, admission.go, load.go, escalate.go,
-// package lock) only puts transactions in an order in which validation will pass. A
-// mistake there costs time, never a right answer, and so it is free to guess, and to
-// take locks away.
+// pipeline.go, package lock) only puts transactions in an order in which validation will
+// pass. A mistake there costs time, never a right answer, and so it is free to guess, and
+// to take locks away.
 package txn
 
 import (
@@ -67,6 +68,10 @@ type Options struct {
 	// Wary says that this client's last replay failed, so that it had better
 	// queue for a crowded row than count on another. It too is only a hint.
 	Wary bool
+	// Pipelined lets the transaction hand a key on as soon as it has amended it, and take one from
+	// another that does. It may then read a write that never commits, and lose an Explicit lock.
+	// ReadOnly and OneShot override it.
+	Pipelined bool
 	// LockTimeout bounds each wait for a lock.
 	LockTimeout time.Duration
 	// StoreTimeout bounds each wait for the store.
@@ -101,8 +106,8 @@ func (t *Txn) report(err error) error {
 type Access struct {
 	Mode Mode
 	Wait Wait
-	// Explicit is for a lock that the client asked for. It is never taken away, but
-	// the transaction may give it up and restart rather than hold it through an upload: see room.go.
+	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined,
+	// but the transaction may give it up and restart rather than hold it through an upload: see room.go.
 	Explicit bool
 }
 
@@ -145,6 +150,7 @@ type Txn struct {
 	scans    []*scan      // those that have a source open
 	reads    readSet
 	recalled recalled
+	assumed  []assumption
 	writes   writeSet
 	uploads  []*upload
 
@@ -171,7 +177,12 @@ func (t *Txn) Restart() {
 
 // Confirm waits until all that has been read is durable, and checks that this
 // node still had the right to serve it.
-func (t *Txn) Confirm(ctx context.Context) error { return t.confirm(ctx, t.seen) }
+func (t *Txn) Confirm(ctx context.Context) error {
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	return t.confirm(ctx, t.seen)
+}
 
 // ConfirmLease checks that this node still had the right to serve what has been
 // read, but does not wait for that to be durable.
@@ -193,12 +204,18 @@ var noWait = func() context.Context {
 	return ctx
 }()
 
-// Rollback ends the transaction, then confirms its reads.
+// Rollback ends the transaction, then confirms its reads. If it has read a leader's write it first
+// waits for that leader. It may then fail with a Restartable error, which leaves it open.
 func (t *Txn) Rollback(ctx context.Context) error {
 	read := t.snap != nil || t.restarts > 0
+	t.renounceWrites()
+	err := t.settle(ctx)
+	if Restartable(err) {
+		return err
+	}
 	t.Abort()
-	if !read {
-		return nil
+	if err != nil || !read {
+		return err
 	}
 	return t.Confirm(ctx)
 }
@@ -232,7 +249,7 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
-	t.recalled = recalled{}
+	t.recalled, t.assumed = recalled{}, nil
 	t.writes = writeSet{}
 	t.explicit = nil
 }

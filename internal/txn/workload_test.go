@@ -34,6 +34,15 @@ type workload struct {
 	misses    float64       // the share whose account is on a cold page
 	quitters  float64       // the share whose client gives up at COMMIT, or saw the counter after all
 	browsers  float64       // the share that only read the photo, and do not say so
+
+	pipelined  bool
+	locksFirst bool    // the client reads the photo FOR UPDATE, and sees its counter
+	mixed      bool    // every other client instead updates the photo, and then reads it
+	hotAccount bool    // a fifth of sales update the same account
+	eitherWay  bool    // a tenth update their account first, and all see its counter
+	rewrites   float64 // the share that update the photo again at the end
+	rollbacks  float64 // the share that end with ROLLBACK
+	dawdles    float64 // the share of statements that come up to 100 ms late
 }
 
 const (
@@ -81,7 +90,16 @@ func increment(ctx context.Context, t *Txn, key []byte) error {
 	if err != nil {
 		return err
 	}
-	return t.Put(ctx, key, kv.NewValue(binary.AppendUvarint(nil, counterOf(v)+1)))
+	return t.Amend(ctx, key, kv.NewValue(binary.AppendUvarint(nil, counterOf(v)+1)))
+}
+
+// touch changes a key's bytes, but not its counter.
+func touch(ctx context.Context, t *Txn, key []byte) error {
+	v, err := t.Get(ctx, key, forUpdate)
+	if err != nil {
+		return err
+	}
+	return t.Amend(ctx, key, kv.NewValue(append(binary.AppendUvarint(nil, counterOf(v)), 0)))
 }
 
 // statement returns what its client sees.
@@ -96,6 +114,8 @@ type sale struct {
 	stalls     bool
 	browses    bool
 	quits      bool
+	rollsBack  bool
+	pipelined  bool
 	retries    int
 }
 
@@ -104,6 +124,13 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 	photo, account := rowKey('p', 0), rowKey('a', rng.IntN(100_000))
 	if !wl.oneRow {
 		photo = rowKey('p', zipfRank(rng))
+	}
+	s.pipelined, s.dawdles, s.rollsBack = wl.pipelined, wl.dawdles, wl.rollbacks > 0 && rng.Float64() < wl.rollbacks
+	if wl.hotAccount && rng.IntN(5) == 0 {
+		account = rowKey('a', 0)
+	}
+	if wl.mixed && id%2 == 0 {
+		wl.locksFirst, wl.readAfter = false, true
 	}
 	if wl.quitters > 0 && rng.Float64() < wl.quitters {
 		s.quits, wl.readPrice, wl.readFirst = id%2 == 0, false, true
@@ -121,6 +148,12 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 	if s.browses {
 		return s
 	}
+	if wl.locksFirst {
+		s.statements = append(s.statements, func(ctx context.Context, t *Txn) (uint64, error) {
+			v, err := t.Get(ctx, photo, explicit)
+			return counterOf(v), err
+		})
+	}
 	s.statements = append(s.statements, func(ctx context.Context, t *Txn) (uint64, error) { return 0, increment(ctx, t, photo) })
 	if wl.readAfter {
 		s.statements = append(s.statements, read)
@@ -132,7 +165,11 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 			cold = false
 			stallFor(ctx, t, 50*ms+time.Duration(rng.Int64N(int64(150*ms))))
 		}
-		return 0, increment(ctx, t, account)
+		if err := increment(ctx, t, account); err != nil || !wl.eitherWay {
+			return 0, err
+		}
+		v, err := t.Get(ctx, account, Access{})
+		return counterOf(v), err
 	}, func(ctx context.Context, t *Txn) (uint64, error) {
 		licence := value("licence")
 		if hasImage {
@@ -144,6 +181,12 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 		}
 		return 0, t.Put(ctx, rowKey('l', id), licence)
 	})
+	if n := len(s.statements); wl.eitherWay && id%10 == 0 {
+		s.statements = slices.Concat(s.statements[n-2:], s.statements[:n-2])
+	}
+	if wl.rewrites > 0 && rng.Float64() < wl.rewrites {
+		s.statements = append(s.statements, func(ctx context.Context, t *Txn) (uint64, error) { return 0, touch(ctx, t, photo) })
+	}
 	return s
 }
 
@@ -173,13 +216,21 @@ func (s *sale) attempt(ctx context.Context, t *Txn) error {
 			if s.quits {
 				return nil
 			}
-			if _, err = t.Commit(ctx); err == nil {
+			if s.rollsBack {
+				err = t.Rollback(ctx)
+			} else {
+				_, err = t.Commit(ctx)
+			}
+			if err == nil {
 				return nil
 			}
 		} else {
 			t.Refresh()
 			result, err = s.statements[next](ctx, t)
 			s.compute()
+			if err == nil {
+				err = t.EndStatement(ctx)
+			}
 		}
 		switch {
 		case errors.Is(err, ErrDeadlock) && t.restarts == 0:
@@ -207,7 +258,7 @@ func (s *sale) compute() {
 
 func (s *sale) run(ctx context.Context, m *Manager) error {
 	for ; ctx.Err() == nil; s.retries++ {
-		if err := s.attempt(ctx, m.Begin(Options{Wary: s.retries > 0})); err != ErrConflict {
+		if err := s.attempt(ctx, m.Begin(Options{Wary: s.retries > 0, Pipelined: s.pipelined})); err != ErrConflict {
 			return err
 		}
 	}
@@ -254,7 +305,7 @@ func (wl workload) run(w *world, seed uint64, length time.Duration) outcome {
 	wg.Wait()
 	checkBooks(w)
 	stats := w.Stats()
-	if stats.HeldBack > 0 {
+	if stats.HeldBack > 0 && !wl.eitherWay {
 		w.Errorf("%d sales were held back, though they take their locks in one order", stats.HeldBack)
 	}
 	return outcome{

@@ -68,6 +68,7 @@ func (t *Txn) RollbackTo(sp Savepoint) {
 		panic("txn: savepoint is from before a restart") // its writes rest on reads that are forgotten
 	}
 	t.writes = sp.writes
+	t.reclaimChanged()
 }
 
 // writeSet is a batch in the making: the clears happen first, then the writes.
