@@ -3,11 +3,14 @@ package test
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/rig/rigtest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -221,6 +224,12 @@ func (k *keptSchemas) exercise(through, database string) error {
 		return err
 	}
 	defer conn.Close()
+	// The previous release lacks this variable. It may refuse it, but the session must go on wherever it is forwarded.
+	const codeUnknownName = 1054
+	_, err = conn.ExecContext(ctx, "SET varve_pipeline_hot_rows = ON")
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); err != nil && (!ok || refusal.Number != codeUnknownName) {
+		return err
+	}
 	if _, err := conn.ExecContext(ctx, "SET time_zone = '+01:00', @kept = 1.5; "+numbered(keptSchema, k.made)); err != nil {
 		return err
 	}

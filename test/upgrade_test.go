@@ -104,6 +104,7 @@ func (c *cluster) expectNewFeaturesOff() {
 	_, err := c.varve(names[0], "upgrade", "--dry-run")
 	c.must(err)
 	c.expectFailure("varve upgrade", "retain", "--default", "1h")
+	c.expectFailure("varve upgrade", "pipeline", tellerDatabase(names[0]), "on")
 	for _, statement := range []string{"SET GLOBAL read_only = ON", "ALTER DATABASE " + tellerDatabase(names[0]) + " READ ONLY = 1"} {
 		if _, err := rigtest.Connect(c.t, c.members[names[0]].mysql, "").Exec(statement); !hasCode(err, sqlerr.Unsupported) {
 			c.t.Errorf("%s, before finalising: %v", statement, err)

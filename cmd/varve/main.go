@@ -83,7 +83,7 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD.`,
 		}
 	}
 	group("Run", newDevCommand(), newServeCommand())
-	group("Operate", newStatusCommand(), newMoveCommand(), newDrainCommand(), newSuspensionsCommand(), newPaceCommand(), newUpgradeCommand())
+	group("Operate", newStatusCommand(), newMoveCommand(), newDrainCommand(), newSuspensionsCommand(), newPaceCommand(), newPipelineCommand(), newUpgradeCommand())
 	group("Go back in time", newHistoryCommand(), newRestoreCommand(), newBranchCommand(), newUndropCommand(), newRenameCommand(), newRetainCommand())
 	group("Examine a store, with no node", newDoctorCommand(), newCheckCommand(), newInspectCommand())
 	group("Test and measure", newBenchCommand(), newVerifyCommand(), newSoakCommand(), newSimstoreCommand(), newEtcdCommand())

@@ -75,6 +75,8 @@ not wait for their leases.`,
 	options.Retention = system.DefaultRetention
 	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
+	flags.BoolVar(&options.PipelineHotRows, "pipeline-hot-rows", false, "hand hot rows on before COMMIT, unless \"varve pipeline\" has chosen for the database; "+
+		"a transaction may then see a write that never commits, and FOR UPDATE is no mutex for work outside the database")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")
 	flags.DurationVar(&options.IdleAfter, "idle-after", 5*time.Minute, "how long an unused database stays open; 0 for ever")

@@ -55,6 +55,8 @@ type Config struct {
 	MemoryBytes  int64
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
+	// PipelineHotRows is for the databases that have no such setting of their own.
+	PipelineHotRows bool
 
 	RootPassword   string // for a new store
 	TLS            *tls.Config
@@ -322,7 +324,8 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
-		Spill: openSpill(cfg),
+		PipelineHotRows: cfg.PipelineHotRows,
+		Spill:           openSpill(cfg),
 	})
 	p.onClose(p.engine.Close)
 	watching, stop := context.WithCancel(context.Background())

@@ -65,6 +65,7 @@ func (p *Process) report() status.Report {
 func (p *Process) addOperatorCommands(commands map[string]session.Command) map[string]session.Command {
 	commands["status"] = session.Command{Columns: []string{"json"}, Run: p.describe}
 	commands["set_pace"] = session.Command{Args: 2, Run: coded(p.setPace)}
+	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
 	return commands
 }
 

@@ -96,6 +96,7 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 		d := all[name]
 		s.addDatabase(d, cmp.Or(state.Settings[d.ID].Pace, g.Pace), members, reports)
 		s.Databases[len(s.Databases)-1].ReadOnly = state.Settings[d.ID].ReadOnly
+		s.Databases[len(s.Databases)-1].PipelineHotRows = string(state.Settings[d.ID].PipelineHotRows)
 	}
 	return s
 }

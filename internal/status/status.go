@@ -65,6 +65,8 @@ type Database struct {
 	CachedBytes int64  `json:"cached_bytes"`
 	Pace        int    `json:"pace"`
 	ReadOnly    bool   `json:"read_only,omitempty"`
+	// PipelineHotRows is "on" or "off" if the database has that setting of its own.
+	PipelineHotRows string `json:"pipeline_hot_rows,omitempty"`
 	Figures
 	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
 	Rates                []int   `json:"rates,omitempty"` // commits a second in each step of the last minute

@@ -49,6 +49,11 @@ func (s *Steward) SetPace(ctx context.Context, name string, pace int) error {
 	return s.configure(ctx, name, func(settings *system.Settings) { settings.Pace = pace })
 }
 
+// SetPipelineHotRows gives a database that setting of its own, or with an empty one the node's.
+func (s *Steward) SetPipelineHotRows(ctx context.Context, name string, setting system.Switch) error {
+	return s.configure(ctx, name, func(settings *system.Settings) { settings.PipelineHotRows = setting })
+}
+
 func (s *Steward) configure(ctx context.Context, name string, edit func(*system.Settings)) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, err := find(state, name, present)
@@ -61,6 +66,9 @@ func (s *Steward) configure(ctx context.Context, name string, edit func(*system.
 		for _, t := range state.DroppedAs(d.ID.String()) {
 			touch(&change, t)
 		}
-		return change, err
+		if err != nil {
+			return change, err
+		}
+		return change, state.ClusterVersion().Require(change.Needs(), "This setting of a database")
 	})
 }

@@ -54,7 +54,17 @@ type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	Pace      int           `json:"pace,omitempty"`     // the most log requests a second
 	ReadOnly  bool          `json:"readOnly,omitempty"` // needs version.StoredSettings
+
+	PipelineHotRows Switch `json:"pipelineHotRows,omitempty"` // needs version.PipelinedHotRows
 }
+
+// Switch is a setting that is On, Off, or if it is empty left to the node.
+type Switch string
+
+const On, Off Switch = "on", "off"
+
+// Or reports whether the switch is on, given what the node would choose.
+func (s Switch) Or(node bool) bool { return s == On || s == "" && node }
 
 // Accounts holds every account and grant, in a form that only SQL understands.
 type Accounts struct {

@@ -41,6 +41,9 @@ func (c Change) Needs() version.Cluster {
 		if settings.ReadOnly {
 			needs = max(needs, version.StoredSettings)
 		}
+		if settings.PipelineHotRows != "" {
+			needs = max(needs, version.PipelinedHotRows)
+		}
 	}
 	return needs
 }

@@ -17,16 +17,19 @@ const (
 	Suspension
 	// OwnPlanner evaluates expressions without go-mysql-server's planner, and lets a schema use what release 0.1.0 cannot read.
 	OwnPlanner
+	// PipelinedHotRows adds a session variable, and a database's stored setting, of that name.
+	PipelinedHotRows
 
 	end
 )
 
 var features = [end]Feature{
-	Initial:        {Release: "0.1.0", Summary: "the first formats"},
-	StoredSettings: {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
-	Quarantine:     {Release: "0.2.0", Summary: "checkpoints that go on when a page is corrupt"},
-	Suspension:     {Release: "0.2.0", Summary: "suspension of accounts whose statements end nodes (already in force)"},
-	OwnPlanner:     {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
+	Initial:          {Release: "0.1.0", Summary: "the first formats"},
+	StoredSettings:   {Release: "0.2.0", Summary: "a stored default retention, and read-only databases and clusters"},
+	Quarantine:       {Release: "0.2.0", Summary: "checkpoints that go on when a page is corrupt"},
+	Suspension:       {Release: "0.2.0", Summary: "suspension of accounts whose statements end nodes (already in force)"},
+	OwnPlanner:       {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
+	PipelinedHotRows: {Release: "0.2.0", Summary: "a database's own setting for pipelining hot rows"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -52,6 +52,9 @@ type Visit struct {
 	file    *file // the last that the running statement asked for
 }
 
+// Peer returns the node that the client is connected to.
+func (v *Visit) Peer() peer.ID { return v.conn.Peer }
+
 // refuse answers the first order, and leaves the session as that found it.
 func (v *Visit) refuse(why error) {
 	if data, err := v.conn.Receive(); err == nil {

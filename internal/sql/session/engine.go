@@ -34,6 +34,8 @@ type Config struct {
 	System *system.Cache
 	// Retention is how far back AS OF reaches, in a database that has none of its own.
 	Retention time.Duration
+	// PipelineHotRows is varve_pipeline_hot_rows where neither the session nor the database has chosen.
+	PipelineHotRows bool
 	// ReplayBytes bounds the memory, over all sessions, that keeps large
 	// statements for replay. A transaction that gets none cannot be replayed.
 	ReplayBytes int64
@@ -73,6 +75,8 @@ type Engine struct {
 	retention     time.Duration
 	moments       past.Cache
 
+	pipelineHotRows bool
+
 	sessions sync.Map // ID to *Session. Statements never touch it.
 	lastID   atomic.Uint32
 	swept    atomic.Uint64 // the catalog's version when sessions were last checked against accounts
@@ -94,17 +98,18 @@ func NewEngine(cfg Config) *Engine {
 	defineVariables()
 	shownSystem.Store(cfg.System)
 	e := &Engine{
-		retention:    cfg.Retention,
-		now:          cfg.Now,
-		log:          cfg.Logger,
-		system:       cfg.System,
-		commands:     cfg.Commands,
-		cluster:      cfg.Cluster,
-		shares:       cmp.Or(cfg.Shares, fair.New(fair.Limits{})),
-		namedLocks:   namedLocks{held: map[lockName]*namedLock{}},
-		memory:       sql.NewMemoryManager(sql.ProcessMemory),
-		replayBudget: semaphore.NewWeighted(cfg.ReplayBytes),
-		workMemory:   workmem.NewPool(cfg.WorkBytes),
+		retention:       cfg.Retention,
+		now:             cfg.Now,
+		log:             cfg.Logger,
+		system:          cfg.System,
+		commands:        cfg.Commands,
+		cluster:         cfg.Cluster,
+		shares:          cmp.Or(cfg.Shares, fair.New(fair.Limits{})),
+		namedLocks:      namedLocks{held: map[lockName]*namedLock{}},
+		memory:          sql.NewMemoryManager(sql.ProcessMemory),
+		pipelineHotRows: cfg.PipelineHotRows,
+		replayBudget:    semaphore.NewWeighted(cfg.ReplayBytes),
+		workMemory:      workmem.NewPool(cfg.WorkBytes),
 	}
 	e.statements = statement.NewCache(cacheBytes(cfg.WorkBytes))
 	e.plans.plans = memo.New[planKey, []*query](cacheBytes(cfg.WorkBytes))

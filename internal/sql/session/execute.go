@@ -193,7 +193,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if s.tx.home == nil {
 		return nil
 	}
-	return s.tx.home.EndStatement(ctx)
+	return s.endStatement(ctx)
 }
 
 // runStatement plans a statement and runs it to its end.

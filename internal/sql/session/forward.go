@@ -143,7 +143,7 @@ func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result
 	}
 	order := remote.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
 	if s.away.stale {
-		order.State = new(s.export())
+		order.State = new(s.export(s.away.link.Peer()))
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it

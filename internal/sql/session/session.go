@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/fair"
+	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -63,7 +64,8 @@ type Session struct {
 	lastOpened   *storage.Database // by the running statement
 
 	// These matter only in a cluster.
-	visiting bool // its client is connected to another node
+	visiting bool    // its client is connected to another node
+	origin   peer.ID // that node
 	away     away
 	changes  changes
 	locking  locking

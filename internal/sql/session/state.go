@@ -10,8 +10,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -56,7 +58,8 @@ func (tx *transaction) addBareSavepoint(name string) {
 	tx.savepoints, tx.history.lost = append(tx.savepoints, savepoint{name: name}), true
 }
 
-func (s *Session) export() remote.State {
+// export returns what another node needs in order to carry on the session.
+func (s *Session) export(to peer.ID) remote.State {
 	tx, info, next := &s.tx, s.GetLastQueryInfo(), s.nextReadOnly
 	state := remote.State{
 		Flags: remote.Flags(0).With(remote.Open, tx.open).With(remote.Explicit, tx.explicit).With(remote.ReadOnly, tx.open && tx.readOnly).
@@ -64,7 +67,7 @@ func (s *Session) export() remote.State {
 			With(remote.NextReadOnly, next != nil && *next).With(remote.NextReadWrite, next != nil && !*next).
 			With(remote.Bound, tx.home != nil).With(remote.Wrote, tx.wrote()).
 			With(remote.Locking, s.locking.pin != nil).With(remote.Released, s.released),
-		Database: s.GetCurrentDatabase(), LastCommit: s.lastCommit, Variables: s.exportVariables(),
+		Database: s.GetCurrentDatabase(), LastCommit: s.lastCommit, Variables: s.exportVariables(to),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
 	for i := 0; i < len(tx.savepoints) && tx.home == nil; i++ {
@@ -101,14 +104,26 @@ type portable struct {
 	AsText           bool // Value is as a client would get it
 }
 
-func (s *Session) exportVariables() []byte {
+// newVariables are the system variables that release 0.1.0 lacks, each with the cluster version that added it.
+// A node that is told of one which it does not know fails the statement, so it is not told, and does without.
+var newVariables = map[string]version.Cluster{
+	skipPassesVariable: version.OwnPlanner,
+	pipelineVariable:   version.PipelinedHotRows,
+}
+
+func (x variable) knownTo(node peer.ID) bool {
+	since, isNew := newVariables[x.name]
+	return !x.system || !isNew || node.Supports(since)
+}
+
+func (s *Session) exportVariables(to peer.ID) []byte {
 	c := &s.changes
 	if c.told == c.count {
 		return nil
 	}
 	var all []portable
 	for x, at := range c.at {
-		if at > c.told {
+		if at > c.told && x.knownTo(to) {
 			all = append(all, s.portable(x))
 		}
 	}

@@ -101,6 +101,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		ReadOnly:     s.tx.readOnly,
 		OneShot:      !s.tx.open,
 		Wary:         s.replayFailed,
+		Pipelined:    s.tx.open && s.pipelines(d),
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
 		Stalls:       (*storeWaits)(s),
@@ -274,7 +275,14 @@ func (s *Session) rollback(ctx context.Context) error {
 	if s.tx.home == nil {
 		return nil
 	}
-	return s.tx.home.Rollback(ctx)
+	err := s.tx.home.Rollback(ctx)
+	for isConflict(err) { // it has read a write that did not commit
+		if err = s.restart(ctx, err); err != nil {
+			return err
+		}
+		err = s.tx.home.Rollback(ctx)
+	}
+	return err
 }
 
 // abort ends the transaction at once. It is harmless if that has ended.

@@ -55,6 +55,7 @@ var defineVariables = sync.OnceFunc(func() {
 	seconds(storeTimeoutVariable, 30)
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
+	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
 		"collation_connection":  catalog.DefaultCollation.Name(),
@@ -87,6 +88,7 @@ const Version = "8.0.33-Varve"
 type settings struct {
 	planning      string // the values of all those that a plan depends on
 	skippedPasses []string
+	pipeline      string
 
 	autocommit, readOnly, durableReads bool
 	safeUpdates                        bool
@@ -118,6 +120,7 @@ func (s *Session) loadSettings() {
 		autocommit:   on(sql.AutoCommitSessionVar),
 		readOnly:     on("transaction_read_only") || on("tx_read_only"),
 		durableReads: on(durableReadsVariable),
+		pipeline:     get(pipelineVariable).(string),
 		safeUpdates:  on("sql_safe_updates"),
 		lockTimeout:  seconds(lockTimeoutVariable),
 		storeTimeout: seconds(storeTimeoutVariable),

@@ -39,7 +39,7 @@ const fetchOutline peer.Method[system.Database, *storage.Outline] = "outline/1"
 func (e *Engine) servePeers() {
 	e.host = remote.Serve(e.cluster.Peers, e.cluster.Limits, func(v *remote.Visit) remote.Session {
 		s := e.NewSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile})
-		s.visiting = true
+		s.visiting, s.origin = true, v.Peer()
 		for _, x := range s.customised() {
 			s.set(x, value{v: stockVariables[x.name]})
 		}
@@ -94,7 +94,7 @@ func (s *Session) Obey(order *remote.Order, stream func(*sqltypes.Result) error)
 	if s.WarningCount() > 0 {
 		reply.Warnings = s.Warnings()
 	}
-	reply.State, reply.Progress = s.export(), req.Progress
+	reply.State, reply.Progress = s.export(s.origin), req.Progress
 	return reply
 }
 

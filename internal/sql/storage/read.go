@@ -166,8 +166,10 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 	}
 	value, err := tx.Get(ctx, key, r.scan.Access)
 	if err == nil && value.Exists() && path.needsRows {
+		entryKey := key
 		key, err = ix.rowKey(key, value)
 		if err == nil {
+			tx.NoteSignpost(entryKey, key, r.scan.Access)
 			value, err = tx.Get(ctx, key, r.scan.Access)
 		}
 	}

@@ -69,13 +69,25 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	if old.value.Exists() && !bytes.Equal(key, old.key) {
 		writes = append(writes, kv.Write{Key: old.key})
 	}
-	if err := w.apply(ctx, append(writes, kv.Write{Key: key, Value: value}), old, storedRow{key, value}); err != nil {
+	if len(writes) == 0 && w.amends(old, value) {
+		err = w.tx.Amend(ctx, key, value)
+	} else {
+		err = w.apply(ctx, append(writes, kv.Write{Key: key, Value: value}), old, storedRow{key, value})
+	}
+	if err != nil || w.counter == nil {
 		return err
 	}
-	if w.counter == nil {
-		return nil
-	}
 	return w.counter.Use(ctx, w.tx, counterValue(r[w.auto]), counterLimit(w.schema[w.auto].Type))
+}
+
+// amends reports whether a row whose key and index entries stay as they are may be handed on with this value.
+func (w *writer) amends(old storedRow, value kv.Value) bool {
+	return w.tx.Pipelined() && old.value.Exists() && len(w.builds) == 0 && sameBlobs(old.value, value)
+}
+
+// sameBlobs compares the references with which two values begin.
+func sameBlobs(a, b kv.Value) bool {
+	return bytes.Equal(a[:len(a)-len(a.Data())], b[:len(b)-len(b.Data())])
 }
 
 func (w *writer) delete(ctx *sql.Context, old storedRow) error {
