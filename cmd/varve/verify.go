@@ -61,6 +61,7 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 	flags.SortFlags = false
 	flags.DurationVar(&cfg.Duration, "duration", 3*time.Minute, "how long to go on starting faults")
 	flags.Float64Var(&cfg.Rate, "rate", 500, "commits a second; reads come on top")
+	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")
 	flags.StringSliceVar(&cfg.Faults, "faults", nil, "`names` of the faults to draw from, or none (default all but long-outage)")

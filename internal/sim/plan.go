@@ -21,6 +21,8 @@ type plan struct {
 	keys           int
 	// transactional sends clients through package txn, not straight to package db.
 	transactional bool
+	// pipelined has most of those transactions hand hot keys on before they commit.
+	pipelined bool
 	// blobs and large are the shares of values that have a blob, and that are large
 	// enough for the log to spill.
 	blobs, large float64
@@ -44,6 +46,7 @@ func drawPlan(d dice) plan {
 		faults:        4 + d.IntN(12),
 		faultGap:      oneOf(d, time.Second, 4*time.Second, 8*time.Second),
 		clocks:        oneOf(d, unchecked, unchecked, checked, checked, right),
+		pipelined:     d.chance(0.4),
 	}
 }
 

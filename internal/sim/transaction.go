@@ -26,6 +26,7 @@ func (c *client) transact(ctx context.Context, writes bool) (err error) {
 		OneShot:      c.dice.chance(0.5),
 		LockTimeout:  oneOf(c.dice, 0, 300*ms),
 		StoreTimeout: oneOf(c.dice, 0, 5*time.Second),
+		Pipelined:    c.world.plan.pipelined && c.dice.chance(0.9),
 	})
 	defer t.Abort()
 	for range maxAttempts {
@@ -41,6 +42,12 @@ func (c *client) transact(ctx context.Context, writes bool) (err error) {
 
 func (a *attempt) run(ctx context.Context, writes bool) error {
 	commits := writes && a.dice.chance(0.9)
+	if a.txn.Pipelined() {
+		if err := a.sell(ctx, writes); err != nil {
+			a.end(a.op, unconfirmed)
+			return err
+		}
+	}
 	// One that will not commit starts with a read, or there may be nothing to confirm.
 	if !commits || a.dice.chance(0.8) {
 		if err := a.read(ctx, a.drawRead()); err != nil {
@@ -49,7 +56,11 @@ func (a *attempt) run(ctx context.Context, writes bool) error {
 		}
 	}
 	for range a.dice.IntN(6) {
-		if err := a.step(ctx, writes); err != nil {
+		err := a.step(ctx, writes)
+		if err == nil && a.txn.Pipelined() {
+			err = a.txn.EndStatement(ctx)
+		}
+		if err != nil {
 			a.end(a.op, unconfirmed)
 			return err
 		}

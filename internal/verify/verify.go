@@ -29,18 +29,19 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Binary   string // the varve program
-	Dir      string // new or empty
-	Password string
-	Seed     uint64
-	Duration time.Duration
-	Rate     float64
-	Crowded  bool
-	Faults   []string
-	Drills   []string // if any, they take the place of the load and the faults
-	Lease    time.Duration
-	Patience time.Duration
-	Out      io.Writer
+	Binary    string // the varve program
+	Dir       string // new or empty
+	Password  string
+	Seed      uint64
+	Duration  time.Duration
+	Rate      float64
+	Crowded   bool
+	Pipelined bool
+	Faults    []string
+	Drills    []string // if any, they take the place of the load and the faults
+	Lease     time.Duration
+	Patience  time.Duration
+	Out       io.Writer
 
 	// For a cluster of our own.
 	Nodes     int
@@ -114,7 +115,7 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 		defer r.cluster.Close()
 	}
 	load, err := workload.New(workload.Config{
-		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Duration: r.Duration,
+		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Pipelined: r.Pipelined, Duration: r.Duration,
 		Seed: r.Seed, Patience: r.Patience, Record: r.record,
 	})
 	if err != nil {

@@ -141,7 +141,8 @@ func parse(t *testing.T, path string) (b bug) {
 			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
-			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+test+` `))
+			top, _, _ := strings.Cut(test, "/")
+			b.catchers = append(b.catchers, failingTest(pkg, test, `--- FAIL: `+top+` `))
 		case verb == "invariant":
 			pkg, of, _ := strings.Cut(rest, " ")
 			c := failingTest(pkg, "Test.*", of+`: invariant broken.*`)

@@ -83,6 +83,9 @@ func (c *client) connect() (err error) {
 	if c.durable {
 		err = c.say("SET varve_durable_reads = 1")
 	}
+	if err == nil && c.w.Pipelined && !c.scripted && c.random.Float64() < pipelinedSessions {
+		err = c.say("SET varve_pipeline_hot_rows = ON")
+	}
 	if err != nil {
 		c.moveOn()
 	}

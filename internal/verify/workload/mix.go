@@ -30,6 +30,10 @@ var mix = []struct {
 const writingShare = 0.79
 
 func (c *client) doSomething() {
+	if c.w.Pipelined && c.random.Float64() < salesShare {
+		c.sell()
+		return
+	}
 	part := c.random.IntN(1000)
 	for _, m := range mix {
 		if part -= m.parts; part < 0 {

@@ -27,15 +27,16 @@ type Node struct {
 
 // Config is what the clients need.
 type Config struct {
-	Nodes    []Node
-	Password string // root's
-	Database string // which must not exist
-	Rate     float64
-	Crowded  bool          // keep to a few thousand keys, whatever the rate
-	Duration time.Duration // roughly
-	Seed     uint64
-	Patience time.Duration
-	Record   *record.Writer
+	Nodes     []Node
+	Password  string // root's
+	Database  string // which must not exist
+	Rate      float64
+	Crowded   bool          // keep to a few thousand keys, whatever the rate
+	Pipelined bool          // see pipeline.go
+	Duration  time.Duration // roughly
+	Seed      uint64
+	Patience  time.Duration
+	Record    *record.Writer
 }
 
 // Workload is a set of clients, and the little that they tell each other.
