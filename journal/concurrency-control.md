@@ -153,5 +153,5 @@ is held (p99 154 ms), and 5,000/s is not: 4,351/s over 30 s, with p99 8 s as its
 read and the update last in the transaction there are two round trips: 477/s on one row, and 5,000/s with p99 157 ms.
 
 Only one of those round trips is inherent. The next reader could be shown the new value as soon as the UPDATE arrives, but
-that is a write which may yet be rolled back, and one slow client would then fail all who came after it. We have not built
-that. The cures are the client's: `n = n + 1`, the hot row last, or a procedure.
+that is a write which may yet be rolled back, and one slow client would then fail all who came after it. That is now
+[a setting](pipelined-hot-rows.md). Without it the cures are the client's: `n = n + 1`, the hot row last, or a procedure.
