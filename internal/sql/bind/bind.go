@@ -74,10 +74,11 @@ type Options struct {
 }
 
 // These limits keep any statement from taking a node's stack, memory or time. The first
-// two are MySQL's.
+// three are MySQL's.
 const (
 	maxNesting = 63      // of queries
 	maxTables  = 61      // in one FROM
+	maxWindows = 127     // that one query names, and that differ in their partitions or order
 	maxDepth   = 10_000  // of expressions, through views too
 	maxColumns = 500_000 // in all, which views that each use the one before twice soon reach
 )
@@ -97,6 +98,7 @@ type binder struct {
 	aggregating  []*scope // those of the aggregates whose arguments are being bound
 	depth        int
 	repeated     int
+	starred      int // the columns that * has stood for
 }
 
 type failure struct{ err error }
@@ -237,10 +239,15 @@ func (b *binder) needs(p plan.Privilege) {
 
 // newColumn returns a column that nothing defines yet.
 func (b *binder) newColumn(name string, t sql.Type, nullable bool) *expr.Column {
-	if b.out.Columns > maxColumns {
+	b.stopIfKilled()
+	checkColumns(int(b.out.Columns))
+	return &expr.Column{ID: b.out.NewColumn(), Name: name, T: t, Null: nullable}
+}
+
+func checkColumns(n int) {
+	if n > maxColumns {
 		fail(sqlerr.TooDeep.New("The statement is too large, with its views written out"))
 	}
-	return &expr.Column{ID: b.out.NewColumn(), Name: name, T: t, Null: nullable}
 }
 
 // define returns a new column with e as its value, and adds that to a list for a Project.

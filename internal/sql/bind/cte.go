@@ -32,13 +32,14 @@ func (b *binder) with(s *scope, ast *sqlparser.With) *scope {
 		return s
 	}
 	inside := s.inner(tables{})
-	for _, def := range ast.Ctes {
+	for _, def := range ast.Ctes { // each sees a prefix of the one list, as copies would take quadratic memory
+		b.stopIfKilled()
 		if slices.ContainsFunc(inside.ctes, func(c *cte) bool { return c.named(def.As.String()) }) {
 			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", def.As))
 		}
 		c := &cte{ast: def, scope: s.inner(tables{}), recursive: ast.Recursive}
 		c.scope.ctes = inside.ctes
-		if inside.ctes = append(slices.Clip(inside.ctes), c); ast.Recursive {
+		if inside.ctes = append(inside.ctes, c); ast.Recursive {
 			c.scope.ctes = inside.ctes
 		}
 	}

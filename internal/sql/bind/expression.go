@@ -26,7 +26,15 @@ func (b *binder) scalar(s *scope, ast sqlparser.Expr) expr.Expr {
 	return e
 }
 
+// stopIfKilled belongs in every step that a statement can repeat at will, since many search a list that grows with it.
+func (b *binder) stopIfKilled() {
+	if err := b.ctx.Err(); err != nil {
+		fail(err)
+	}
+}
+
 func (b *binder) enter() {
+	b.stopIfKilled()
 	if b.depth++; b.depth > maxDepth {
 		fail(sqlerr.TooDeep.New("The statement is nested more than %d deep", maxDepth))
 	}

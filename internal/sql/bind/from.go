@@ -139,9 +139,7 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 	if asOf != nil {
 		name.AsOf = b.moment(s, asOf)
 	}
-	if err := b.ctx.Err(); err != nil {
-		fail(err)
-	}
+	b.stopIfKilled()
 	var found *source
 	if relation := must(b.catalog.Relation(b.ctx, name)); relation.View != nil {
 		found = b.expandView(s, name, relation.View, alias)

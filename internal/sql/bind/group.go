@@ -56,6 +56,7 @@ func (b *binder) groupKeys(s *scope, keys sqlparser.GroupBy) {
 	q := s.block
 	q.clause = inGroupBy
 	for _, ast := range keys {
+		b.stopIfKilled()
 		if i := position(ast, len(q.items), inGroupBy); i >= 0 {
 			q.keys = append(q.keys, b.useItem(q, q.items[i]))
 		} else if it := q.onlySelected(ast); it != nil && b.localVariable(s, ast.(*sqlparser.ColName)) == nil {
@@ -267,6 +268,7 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 	var computed, above []plan.Assignment
 	node := &plan.Group{Aggregates: q.aggregates}
 	for _, key := range q.keys {
+		b.stopIfKilled()
 		if c, ok := key.(*expr.Column); ok && b.owners[c.ID] == q && !slices.ContainsFunc(node.Keys, func(k *expr.Column) bool { return k.ID == c.ID }) {
 			node.Keys = append(node.Keys, c)
 		} else {
@@ -276,6 +278,7 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 	}
 	node.Input = project(input, computed)
 	keyOf := func(e expr.Expr) int {
+		b.stopIfKilled()
 		return slices.IndexFunc(q.keys, func(key expr.Expr) bool { return key == e || expr.Same(key, e) })
 	}
 	var useKeys func(e expr.Expr) expr.Expr

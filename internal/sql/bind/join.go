@@ -27,7 +27,7 @@ func (b *binder) join(s *scope, ast *sqlparser.JoinTableExpr, before tables) (pl
 
 	var pairs [][2]*column
 	if is("natural") || len(ast.Condition.Using) > 0 {
-		pairs = commonColumns(left, right, ast.Condition.Using)
+		pairs = b.commonColumns(left, right, ast.Condition.Using)
 		for _, pair := range pairs {
 			join.On = append(join.On, must(b.build.Compare(expr.Equal, b.use(s, pair[0]), b.use(s, pair[1]))))
 		}
@@ -54,14 +54,16 @@ func (b *binder) join(s *scope, ast *sqlparser.JoinTableExpr, before tables) (pl
 
 // commonColumns pairs the columns that USING names or, for a natural join, all that are
 // named alike. They come in the order of the left side.
-func commonColumns(left, right tables, using sqlparser.Columns) (pairs [][2]*column) {
+func (b *binder) commonColumns(left, right tables, using sqlparser.Columns) (pairs [][2]*column) {
 	for _, name := range using {
+		b.stopIfKilled()
 		reference := &sqlparser.ColName{Name: name}
 		if left.find(reference, inFrom) == nil || right.find(reference, inFrom) == nil {
 			fail(errUnknownColumn.New("Unknown column '%s' in 'from clause'", name))
 		}
 	}
 	for _, l := range left.columns {
+		b.stopIfKilled()
 		reference := &sqlparser.ColName{Name: sqlparser.NewColIdent(l.name)}
 		if len(using) > 0 && !slices.ContainsFunc(using, reference.Name.Equal) {
 			continue
@@ -85,6 +87,7 @@ func (b *binder) mergeColumns(left, right tables, pairs [][2]*column, full bool,
 		columns = append(columns, merged)
 	}
 	for _, c := range slices.Concat(left.columns, right.columns) {
+		b.stopIfKilled()
 		if !slices.ContainsFunc(pairs, func(pair [2]*column) bool { return c == pair[0] || c == pair[1] }) {
 			columns = append(columns, c)
 		}

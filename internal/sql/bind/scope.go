@@ -212,6 +212,8 @@ func (b *binder) expandStar(s *scope, star *sqlparser.StarExpr) []*column {
 		fail(errNoTables.New("No tables used"))
 	}
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c *column) bool { return c.hidden })
+	b.starred += len(columns)
+	checkColumns(b.starred)
 	for _, c := range columns {
 		b.use(s, c)
 	}

@@ -294,6 +294,7 @@ func (q *block) computeEarly(it *item) {
 
 // orderKey binds one key of a SELECT's ORDER BY, where a bare name is first of all an alias.
 func (b *binder) orderKey(s *scope, ast sqlparser.Expr) expr.Expr {
+	b.stopIfKilled()
 	q := s.block
 	if i := position(ast, len(q.items), inOrderBy); i >= 0 {
 		return expr.Shown(q.items[i].Column)

@@ -45,6 +45,7 @@ func (b *binder) windowCall(s *scope, name string, ast *sqlparser.FuncExpr) expr
 	q.inWindow = true
 	call, nullable := b.windowFunction(s, name, ast.Exprs)
 	q.clause = inWindow
+	checkWindows(len(q.ast.Window))
 	def := q.inherit((*sqlparser.WindowDef)(ast.Over), 0)
 	window := &plan.Window{OrderBy: b.sortKeys(s, def.OrderBy)}
 	for _, e := range def.PartitionBy {
@@ -60,8 +61,15 @@ func (b *binder) windowCall(s *scope, name string, ast *sqlparser.FuncExpr) expr
 	} else {
 		q.windows = append(q.windows, window)
 	}
+	checkWindows(len(q.windows))
 	window.Calls = append(window.Calls, call)
 	return expr.Shown(c)
+}
+
+func checkWindows(n int) {
+	if n > maxWindows {
+		fail(sqlerr.TooDeep.New("Too many windows; a query can have only %d", maxWindows))
+	}
 }
 
 func sameWindow(a, b *plan.Window) bool {

@@ -94,6 +94,8 @@ type optimizer struct {
 	nullIsFalse map[*plan.Subquery]bool
 	// aggregatesOnly has the groups whose input's columns are not read above them.
 	aggregatesOnly map[*plan.Group]bool
+	// copied counts the nodes of the conditions that have been copied into unions.
+	copied int
 
 	estimator
 	memo

@@ -50,10 +50,41 @@ func (o *optimizer) pushThrough(n plan.Node, conditions []expr.Expr) (down, stay
 		return onKeys(keys)
 	case *plan.SetOp:
 		if n.Kind == plan.UnionAll && every(n.Branches, func(b plan.Branch) bool { return every(b.Values, copyable) }) {
-			return partition(conditions, copyable)
+			return o.copiedInto(len(n.Branches), conditions)
 		}
 	}
 	return nil, conditions
+}
+
+// maxPushedIntoUnions bounds the nodes of the conditions that one statement copies into the branches of its unions.
+const maxPushedIntoUnions = 1_000_000
+
+// weight counts an expression's nodes. A long value counts for many, since each copy is made into a key.
+func weight(c expr.Expr) (nodes int) {
+	const bytesPerNode = 128
+	expr.Walk(c, func(e expr.Expr) bool {
+		nodes++
+		switch e := e.(type) {
+		case *expr.Literal:
+			nodes += int(expr.ValueBytes(e.Value) / bytesPerNode)
+		case *expr.Param:
+			nodes += int(expr.ValueBytes(e.Sample) / bytesPerNode)
+		}
+		return true
+	})
+	return nodes
+}
+
+// copiedInto picks the conditions of which each of so many branches gets a copy.
+func (o *optimizer) copiedInto(branches int, conditions []expr.Expr) (down, stay []expr.Expr) {
+	return partition(conditions, func(c expr.Expr) bool {
+		copies := branches * weight(c)
+		if !copyable(c) || o.copied+copies > maxPushedIntoUnions {
+			return false
+		}
+		o.copied += copies
+		return true
+	})
 }
 
 // sameForEqualKeys reports whether a condition reads no columns of a node but its keys, and cannot tell apart rows whose

@@ -33,8 +33,11 @@ type shownToken struct {
 	start, end          int // in the text that was last shown, with before and after
 }
 
-// maxRepairs bounds how often one statement is parsed.
-const maxRepairs = 64
+// These bound how often one statement is parsed, and the tokens that are parsed again, since KILL cannot stop that.
+const (
+	maxRepairs        = 64
+	maxReparsedTokens = 2_000_000
+)
 
 func newDraft(text string, tokens []Token, options sqlparser.ParserOptions) *draft {
 	d := &draft{text: text, tokens: tokens, shown: make([]shownToken, len(tokens)), options: options}
@@ -119,7 +122,7 @@ func (d *draft) parse() (_ sqlparser.Statement, tokens int, _ error) {
 		if !ok {
 			return nil, 0, sqlerr.Syntax.New("%v", err)
 		}
-		if at := d.endingAt(syntax.Position - 1); repairs == maxRepairs || !d.repair(at) {
+		if at := d.endingAt(syntax.Position - 1); repairs == maxRepairs || repairs*len(d.tokens) > maxReparsedTokens || !d.repair(at) {
 			return nil, 0, d.syntaxError(at, syntax.Message)
 		}
 	}

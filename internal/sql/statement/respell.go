@@ -40,8 +40,8 @@ func quote(text string) string {
 
 // respell rewrites all that needs it whether or not the parser would complain.
 func (d *draft) respell() (err error) {
-	const maxAssignments = 1024 // each looks ahead for its end
-	assignments := 0
+	const maxAssignments, maxLookahead = 1024, 1 << 20 // each looks ahead for its end, and they may overlap
+	assignments, lookahead := 0, 0
 	for i := 0; i < len(d.tokens) && err == nil; i++ {
 		switch t := d.tokens[i]; {
 		case t.Kind <= Name && !isQuote(t.Text[0]) && strings.ContainsFunc(t.Text, func(c rune) bool { return c > unicode.MaxASCII || c == '$' }):
@@ -57,10 +57,10 @@ func (d *draft) respell() (err error) {
 		case t.Kind == AtName:
 			err = d.respellVariable(i)
 		case t.Is(":=") && d.at(i-1).Kind == AtName && !(t.clause == inSet && d.startsAssignment(i-1)):
-			if assignments++; assignments > maxAssignments {
+			if assignments++; assignments > maxAssignments || lookahead > len(d.tokens)+maxLookahead {
 				return errTooDeep
 			}
-			d.respellAssignment(i)
+			lookahead += d.respellAssignment(i) - i
 		case t.Is("{", "}"):
 			d.respellEscape(i)
 		case t.Kind == Unclosed && !d.afterRoutine(i):
@@ -229,7 +229,8 @@ func (d *draft) respellVariable(i int) error {
 }
 
 // respellAssignment makes a call of @a := x. That operator binds least of all, so x ends only where an operand is followed by no operator.
-func (d *draft) respellAssignment(i int) {
+// It returns the last token of x.
+func (d *draft) respellAssignment(i int) int {
 	last, wantsOperand, openCases, openIntervals := i, true, 0, 0
 scan:
 	for j := i + 1; j < len(d.tokens); last, j = j, j+1 {
@@ -258,4 +259,5 @@ scan:
 	d.replace(i, i, ",")
 	d.shown[i-1].before += backquote(assignStandIn) + "("
 	d.shown[last].after += ")"
+	return last
 }
