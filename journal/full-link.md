@@ -38,6 +38,8 @@ Implicit locks could always be taken from a transaction that waits for the store
 reported at all. Logging the commit before its image had landed would free the row, but put the log behind the image. So the transaction gives way, [by these
 rules](../docs/sessions.md#large-values). It is replayed like the loser of a deadlock, so the worst that its client sees is a 1213.
 We first failed a statement that had to wait for upload memory. The simulation rightly took that for an error with no need, and it now gives way too.
+A review then showed that replaying such a statement hid the loss of a `FOR UPDATE` lock from a client that was still using it, and that `KILL QUERY` left the transaction
+open with no locks. So only `COMMIT` is replayed after giving way; an earlier statement gets 1213.
 
 At first a lone waiter, or any queue behind a session that was retrying, waited a second. On a full link that was common enough to keep the others' p99 at
 0.2 to 2.2 s from one two seconds to the next. Now nobody is that patient once any upload is overdue, and the same figure was 200 to 420 ms. (Both at 2,500 commits/s, on an overloaded machine,

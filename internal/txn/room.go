@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ import (
 // link to the store. Its implicit locks can be taken meanwhile, as in any stall. A
 // lock that the client asked for cannot, so if others queue for one of those the
 // transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
-// finishes waiting, and is replayed. Between statements there is nothing to replay
+// finishes waiting, and is restarted. Between statements there is nothing to restart
 // it for, so there the wait fails instead.
 
 const (
@@ -37,6 +38,10 @@ var (
 	// ErrUploadBacklog means that large values are arriving faster than the store
 	// takes them. The transaction may go on.
 	ErrUploadBacklog = errors.New("too many transactions are waiting to upload large values")
+
+	// ErrGaveWay is an ErrConflict which means that the transaction has let go of its Explicit locks. If its
+	// client may still be relying on them, end the transaction: a replay would hide that others have had them.
+	ErrGaveWay = fmt.Errorf("%w that wanted a locked row during a wait to upload", ErrConflict)
 
 	// ErrHoldingUp means that the transaction had to wait for memory while others
 	// queued for a row that it has locked. It may go on.
@@ -73,22 +78,19 @@ func (t *Txn) awaitRoom(ctx context.Context, patient bool, next base.StallObserv
 	return err
 }
 
-// awaitOrGiveWay calls wait. If that holds others up it releases every lock, calls
-// wait again, and then returns ErrConflict, so that a replay takes the locks back in
-// their proper order. Should the replay fail, the client's retry will find the uploads spare.
-func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) error {
+// awaitOrGiveWay calls wait. If that holds others up it releases every lock, and calls wait
+// again. The transaction must then restart, so as to take the locks back in their proper
+// order, or end. If it ends, the client's retry will find the uploads spare.
+func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) (gaveWay bool, _ error) {
 	w := t.watch(ctx)
 	defer w.close()
 	err := t.awaitRoom(w, patient, w, wait)
 	if err != ErrHoldingUp {
-		return w.explain(err)
+		return false, w.explain(err)
 	}
 	t.locks.Release(lock.Firm)
 	t.explicit = nil
-	if err := t.awaitRoom(w, patient, w, wait); err != nil {
-		return w.explain(err)
-	}
-	return ErrConflict
+	return true, w.explain(t.awaitRoom(w, patient, w, wait))
 }
 
 // AwaitMemory calls wait, which gets memory for the transaction's next statement

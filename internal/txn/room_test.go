@@ -157,7 +157,7 @@ func TestAnUploadWithNoMemoryLetsGoOfALockedRow(t *testing.T) {
 		w.upload(txn, noise(1000))
 		wait := w.buy(minCrowd, "row")
 		_, err := txn.Upload(w.Context(), noise(1000))
-		if waited := wait(); err != ErrConflict || waited > 2*crowdPoll || len(txn.uploads) != 2 {
+		if waited := wait(); err != ErrGaveWay || waited > 2*crowdPoll || len(txn.uploads) != 2 {
 			w.Errorf("got %v with %d uploads, and others waited %v", err, len(txn.uploads), waited)
 		}
 	})

@@ -30,7 +30,7 @@ type upload struct {
 
 // Upload starts to store data, which the transaction keeps, as a blob. Commit
 // waits for it. Bytes that an attempt which did not commit has sent are not sent again.
-// It returns ErrConflict if it had to give up the transaction's locks to wait for memory.
+// It returns ErrGaveWay if it had to give up the transaction's locks to wait for memory.
 func (t *Txn) Upload(ctx context.Context, data []byte) (base.BlobRef, error) {
 	switch {
 	case t.ended:
@@ -59,13 +59,16 @@ func (t *Txn) startUpload(ctx context.Context, data []byte, digest xxh3.Uint128)
 	if len(t.uploads) == 0 && t.m.uploads.overdue.Load() >= maxOverdue {
 		return ref, ErrUploadBacklog
 	}
-	err := t.awaitOrGiveWay(ctx, false, func(ctx context.Context) error {
+	gaveWay, err := t.awaitOrGiveWay(ctx, false, func(ctx context.Context) error {
 		started, err := t.m.db.Upload(ctx, data)
 		if err == nil {
 			ref, t.uploads = started.Ref, append(t.uploads, &upload{Upload: started, digest: digest})
 		}
 		return err
 	})
+	if gaveWay { // even if the wait failed, since after most errors the transaction may go on
+		return ref, ErrGaveWay
+	}
 	return ref, err
 }
 
@@ -116,7 +119,7 @@ func (t *Txn) awaitUploads(ctx context.Context, batch kv.Batch) error {
 	t.stopwatch.start()
 	defer t.stopwatch.lap(ForUploads)
 	used := t.uploadsIn(batch)
-	return t.awaitOrGiveWay(ctx, t.locksRowWithBlob(batch), func(ctx context.Context) error {
+	gaveWay, err := t.awaitOrGiveWay(ctx, t.locksRowWithBlob(batch), func(ctx context.Context) error {
 		for _, u := range used {
 			if err := u.await(ctx); err != nil {
 				return err
@@ -124,6 +127,10 @@ func (t *Txn) awaitUploads(ctx context.Context, batch kv.Batch) error {
 		}
 		return nil
 	})
+	if gaveWay && err == nil {
+		return ErrConflict // a client that has asked to commit has finished with its locks
+	}
+	return err
 }
 
 func (t *Txn) uploadsIn(batch kv.Batch) []*upload {

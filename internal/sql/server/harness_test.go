@@ -53,6 +53,12 @@ func startOn(t testing.TB, store *simstore.Store, name string, cfg server.Config
 		r.engine, r.node = sqltest.NewEngineOn(t, store.Bucket(name))
 		cfg.Engine = r.engine
 	}
+	r.listen(cfg)
+	return r
+}
+
+func (r *rig) listen(cfg server.Config) {
+	t := r.t
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -64,7 +70,6 @@ func startOn(t testing.TB, store *simstore.Store, name string, cfg server.Config
 	}
 	t.Cleanup(r.server.Close)
 	r.addr = listener.Addr().String()
-	return r
 }
 
 // client is one connection, through go-sql-driver.

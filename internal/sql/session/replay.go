@@ -186,6 +186,11 @@ func (s *Session) restart(ctx context.Context, cause error) error {
 	if errors.Is(sqlerr.Cause(cause), txn.ErrDeadlock) && len(h.requests) > 0 && h.restarts == 0 {
 		return cause
 	}
+	// A client that has lost a FOR UPDATE lock is told, as it may be using that as a mutex.
+	if errors.Is(sqlerr.Cause(cause), txn.ErrGaveWay) && len(h.requests) > 0 {
+		s.replayFailed = true // so that its retry keeps the lock for longer
+		return cause
+	}
 	for isConflict(cause) && !h.lost && h.restarts < maxRestarts {
 		h.restarts++
 		s.engine.restarts.Add(1)

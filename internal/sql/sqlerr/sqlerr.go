@@ -115,6 +115,7 @@ var engineErrors = []struct {
 	{version.ErrNotFinalised, Unsupported, "The upgrade of this cluster has not been finalised"},
 	{base.ErrTooLarge, TooLarge, "Over a size limit; nothing was changed"},
 	{txn.ErrDeadlock, Conflict, "Deadlock found when trying to get lock; try restarting transaction"},
+	{txn.ErrGaveWay, Conflict, "This transaction was rolled back, because others wanted a row that it had locked; try restarting transaction"},
 	{txn.ErrConflict, Conflict, "Another transaction changed what this one read; try restarting transaction"},
 	{base.ErrNotCommitted, NotCommitted, "Not committed; safe to retry"},
 	{txn.ErrLockTimeout, LockTimeout, "Lock wait timeout exceeded; try restarting transaction"},

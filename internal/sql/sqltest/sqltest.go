@@ -35,14 +35,19 @@ func NewEngine(t testing.TB) *session.Engine {
 // starts with empty caches, and takes over each database that it is asked for.
 func NewEngineOn(t testing.TB, bucket objstore.Bucket) (*session.Engine, *node.Node) {
 	t.Helper()
-	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
-	return newEngine(t, host, cache, session.Cluster{}), host
+	return NewEngineIn(t, dbtest.NewEnv(t, bucket))
 }
 
 // NewColdEngine is NewEngine with a cache too small to keep a page, so that all which has been checkpointed is read from the store.
 func NewColdEngine(t testing.TB) (*session.Engine, *node.Node) {
 	t.Helper()
-	host, cache := newNode(t, dbtest.NewEnvWithCache(t, simstore.NewMemory(), 1))
+	return NewEngineIn(t, dbtest.NewEnvWithCache(t, simstore.NewMemory(), 1))
+}
+
+// NewEngineIn is NewEngineOn for a node with other limits than the usual.
+func NewEngineIn(t testing.TB, env *db.Env) (*session.Engine, *node.Node) {
+	t.Helper()
+	host, cache := newNode(t, env)
 	return newEngine(t, host, cache, session.Cluster{}), host
 }
 
