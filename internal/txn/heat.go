@@ -123,7 +123,7 @@ func (t *Txn) anticipateWrite(ctx context.Context, span kv.Span) error {
 	r.Follows = t.mayFollow(r)
 	var err error
 	if g.waited = !t.locks.TryAcquire(r); g.waited {
-		err = t.acquire(ctx, r)
+		err = t.acquireOrShed(ctx, r)
 	}
 	if err == nil && g.hot && g.waited && t.passIfCrowded(span, true) {
 		return t.advance()

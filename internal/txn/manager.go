@@ -25,6 +25,7 @@ type Manager struct {
 	locks     lock.Table
 	heat      heat
 	admission admission
+	hotRows   hotRows
 	uploads   uploadPool
 
 	begun, ended, commits, restarts atomic.Uint64
@@ -67,6 +68,7 @@ type Stats struct {
 	Commits      uint64 // appended to the log
 	Restarts     uint64
 	HeldBack     uint64 // transactions that had to wait to be admitted
+	Shed         uint64 // transactions that were turned away from a hot row
 	Locks        lock.Stats
 }
 
@@ -74,7 +76,7 @@ type Stats struct {
 func (m *Manager) Stats() Stats {
 	return Stats{
 		Ended: m.ended.Load(), Begun: m.begun.Load(), Commits: m.commits.Load(), Restarts: m.restarts.Load(),
-		HeldBack: m.admission.waited(), Locks: m.locks.Stats(),
+		HeldBack: m.admission.waited(), Shed: m.hotRows.shed.Load(), Locks: m.locks.Stats(),
 	}
 }
 
@@ -82,6 +84,7 @@ func (m *Manager) Stats() Stats {
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	m.begun.Add(1)
+	opts.Client.begin()
 	t := &Txn{m: m, opts: opts, marks: m.marks.Load()}
 	if !opts.ReadOnly {
 		t.locks = m.locks.NewOwner()

@@ -36,6 +36,8 @@ type schedule struct {
 	admitted bool // it has waited for a ticket, which it does only once
 	ticket   ticket
 
+	shedAtWrite *hotRow // it has read this row without queueing, and may not write it
+
 	// An optimistic transaction puts off its implicit locks until Commit.
 	optimistic bool
 	optimism   *optimism // that allowed it, if it has ever been optimistic
@@ -133,6 +135,9 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 		return ErrLocked
 	}
 	r.Follows = t.mayFollow(r)
+	if err := t.noteLock(ctx, r); err != nil {
+		return err
+	}
 	deferrable := !access.Explicit && !r.NoWait
 	if t.optimistic && deferrable && len(t.deferred) < maxDeferredLocks {
 		if !t.justDeferred(r) {
@@ -164,14 +169,14 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 		return ErrConflict // do not queue for nothing
 	}
 	if !deferrable {
-		return t.acquire(ctx, r)
+		return t.acquireOrShed(ctx, r)
 	}
 	return t.acquireOrDefer(ctx, r)
 }
 
 func (t *Txn) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	if _, read := t.reads.spans.overlapping(r.Span); !t.tryOptimism(r.Span, read) {
-		if err := t.acquire(ctx, r); err != nil || !t.passIfCrowded(r.Span, read) {
+		if err := t.acquireOrShed(ctx, r); err != nil || !t.passIfCrowded(r.Span, read) {
 			return err
 		}
 	}

@@ -13,7 +13,8 @@
 // The rest (schedule.go, heat.go, optimism.go, admission.go, load.go, escalate.go,
 // pipeline.go, package lock) only puts transactions in an order in which validation will
 // pass. A mistake there costs time, never a right answer, and so it is free to guess, and
-// to take locks away.
+// to take locks away. Likewise shed.go, hotrow.go and client.go only choose whom to turn
+// away from a row that has too long a queue.
 package txn
 
 import (
@@ -72,6 +73,9 @@ type Options struct {
 	// another that does. It may then read a write that never commits, and lose an Explicit lock.
 	// ReadOnly and OneShot override it.
 	Pipelined bool
+	// Client, if it is not nil, is the connection that the transaction is for. Only
+	// a transaction that has one can fail with ErrShed.
+	Client *Client
 	// LockTimeout bounds each wait for a lock.
 	LockTimeout time.Duration
 	// StoreTimeout bounds each wait for the store.
@@ -95,7 +99,7 @@ type FailureObserver interface {
 
 // report returns the error of a read, having shown it to the observer unless it is only about locks.
 func (t *Txn) report(err error) error {
-	if err != nil && t.opts.Failures != nil && !Restartable(err) && !errors.Is(err, ErrLockTimeout) && !errors.Is(err, ErrLocked) {
+	if err != nil && t.opts.Failures != nil && !Restartable(err) && !errors.Is(err, ErrLockTimeout) && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrShed) {
 		t.opts.Failures.ReadFailed(err)
 	}
 	return err
@@ -229,6 +233,7 @@ func (t *Txn) end(appended bool) {
 	}
 	t.ended = true
 	t.m.ended.Add(1)
+	t.opts.Client.reportSequel()
 	if !t.opts.ReadOnly {
 		t.unschedule(appended)
 	}

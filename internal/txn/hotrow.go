@@ -1,0 +1,213 @@
+package txn
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/lock"
+)
+
+const (
+	// A queue is watched from this length. Shorter ones cannot take much of any pool.
+	minStandingWaiters = 16
+	// It is judged in windows, each of which lasts for windowTime and for windowTurns. So
+	// a queue that does not move, as behind one long holder, is never judged at all.
+	windowTime, windowTurns = 200 * time.Millisecond, 16
+	// It is standing after this many windows in a row in which it has not been draining.
+	windowsToStand = 3
+	// targetWait is the wait that a standing queue must exceed, and that shedding cuts it down to.
+	targetWait = 100 * time.Millisecond
+
+	// A standing queue is a threat once one in threatShare of the database's connections waits for a lock,
+	// there or elsewhere. The pool that it starves may be a small part of those, so it is also one after threatTime.
+	threatShare, threatTime = 3, 5 * time.Second
+	// It is never one while its wait is under threatWait, which is what a closed loop of a few hundred clients makes.
+	threatWait = 250 * time.Millisecond
+	// The queue that is left has no more than one in keptShare of the connections, but always
+	// room for minKeptWaiters, so that random gaps between arrivals do not leave the row idle.
+	keptShare, minKeptWaiters = 8, 8
+	// Its connections count as shared if one arrival in sharedEvery shows signs of that.
+	sharedEvery = 8
+	// A row is forgotten, and shedding ends, when its queue has been short for this long.
+	forgetTime = 2 * time.Second
+
+	// shedInterval spaces the errors out. Clients that retry at once would otherwise take
+	// every processor, and so slow down the row's holder and everyone else.
+	shedInterval = 50 * time.Microsecond
+
+	// Shedding is futile if under one in futileEvery of the connections that it frees goes on to
+	// other work. That is judged on minSequels of them over trialTime, or sooner on maxSequels.
+	futileEvery, minSequels, maxSequels, trialTime = 256, 256, 2048, time.Second
+	// It then pauses, for twice as long each time.
+	minFutilePause, maxFutilePause = 10 * time.Second, 5 * time.Minute
+)
+
+// hotRow is what is known of one row that has lately had a long queue. It is driven by the
+// transactions that arrive at the queue, and has no timer.
+type hotRow struct {
+	id   rowID
+	key  []byte
+	shed atomic.Uint64
+
+	mu       sync.Mutex
+	since    time.Time // its queue has been long, or held down by shedding
+	lastLong time.Time
+	waiters  int // at the latest arrival
+	turns    int // likewise
+	window   queueWindow
+	lastGap  int
+
+	// From the windows that have closed.
+	undrained int                 // how many of the latest, in a row
+	lengths   [windowsToStand]int // of the queue at their ends, the oldest first
+	grown     bool                // it is no shorter than it was before those windows
+	perSecond float64             // turns
+	shared    bool
+
+	shedding bool
+	nextShed time.Time
+	trial    trial
+	pause    time.Duration
+	paused   time.Time // until
+}
+
+// queueWindow counts what has happened at a queue lately.
+type queueWindow struct {
+	began           time.Time
+	arrivals, turns int
+	irregular       int // arrivals whose connections seem to do other work too
+}
+
+// trial counts what connections did next after they were turned away.
+type trial struct {
+	began          time.Time
+	sequels, freed int
+}
+
+// arrival is a transaction that is about to wait for a row.
+type arrival struct {
+	lock.Queue
+	gap         int // see Client.gap
+	connections int
+	expendable  bool
+}
+
+// admit reports whether an arrival may join the queue.
+func (h *hotRow) admit(now time.Time, a arrival) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now.Sub(h.lastLong) > forgetTime || !h.shedding && a.Waiters < minStandingWaiters {
+		h.resetLocked(now, a.Queue)
+	}
+	h.countLocked(now, a)
+	if !h.shedding && a.expendable && h.threatensLocked(now, a) {
+		h.shedding, h.trial = true, trial{began: now}
+	}
+	full := h.shedding && a.Waiters >= h.limitLocked(a.connections)
+	if full || !h.shedding && a.Waiters >= minStandingWaiters {
+		h.lastLong = now
+	}
+	return !full || !a.expendable
+}
+
+func (h *hotRow) resetLocked(now time.Time, q lock.Queue) {
+	h.since, h.window, h.turns = now, queueWindow{began: now}, q.Turns
+	h.undrained, h.lengths, h.shedding = 0, [windowsToStand]int{}, false
+}
+
+func (h *hotRow) countLocked(now time.Time, a arrival) {
+	w := &h.window
+	w.arrivals++
+	w.turns += max(0, a.Turns-h.turns) // the count starts again whenever the row falls free
+	h.waiters, h.turns = a.Waiters, a.Turns
+
+	// A worker's loop comes back to the row after the same number of transactions each time.
+	// A connection from a shared pool comes back at random, or not for a long while.
+	if a.gap != unknownGap {
+		if a.gap == longGap || a.gap != h.lastGap {
+			w.irregular++
+		}
+		h.lastGap = a.gap
+	}
+	if now.Sub(w.began) >= windowTime && w.turns >= windowTurns {
+		h.closeWindowLocked(now)
+	}
+}
+
+func (h *hotRow) closeWindowLocked(now time.Time) {
+	w := h.window
+	h.undrained++
+	if w.arrivals < w.turns-w.turns/8 { // the margin is for chance
+		h.undrained = 0
+	}
+	// A queue that drains slowly passes that test now and then, but hardly ever this one too.
+	h.grown = h.waiters >= h.lengths[0]
+	copy(h.lengths[:], h.lengths[1:])
+	h.lengths[windowsToStand-1] = h.waiters
+
+	h.perSecond, h.shared = float64(w.turns)/now.Sub(w.began).Seconds(), w.irregular*sharedEvery >= w.arrivals
+	h.window = queueWindow{began: now}
+}
+
+func (h *hotRow) standingLocked() bool {
+	return h.undrained >= windowsToStand && h.waiters > h.turnsInTargetLocked()
+}
+
+func (h *hotRow) threatensLocked(now time.Time, a arrival) bool {
+	large := a.AllWaiters*threatShare >= a.connections || now.Sub(h.since) >= threatTime
+	slow := float64(h.waiters) > h.perSecond*threatWait.Seconds()
+	return h.standingLocked() && h.grown && large && slow && h.shared && !now.Before(h.paused)
+}
+
+func (h *hotRow) turnsInTargetLocked() int { return int(h.perSecond * targetWait.Seconds()) }
+
+func (h *hotRow) limitLocked(connections int) int {
+	return max(min(h.turnsInTargetLocked(), connections/keptShare), minKeptWaiters)
+}
+
+// pace returns how long the next transaction that is turned away must wait for its error.
+func (h *hotRow) pace(now time.Time) time.Duration {
+	const burst = 200 * shedInterval
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.nextShed.Before(now) {
+		h.nextShed = now
+	}
+	h.nextShed = h.nextShed.Add(shedInterval)
+	return h.nextShed.Sub(now) - burst
+}
+
+// noteSequel hears whether the next transaction of a connection that was turned away wanted the row again.
+func (h *hotRow) noteSequel(cameBack bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t, now := &h.trial, time.Now()
+	t.sequels++
+	if !cameBack {
+		t.freed++
+	}
+	if !h.shedding || t.sequels < minSequels || t.sequels < maxSequels && now.Sub(t.began) < trialTime {
+		return
+	}
+	if t.freed*futileEvery < t.sequels {
+		h.pause = min(max(2*h.pause, minFutilePause), maxFutilePause)
+		h.shedding, h.paused = false, now.Add(h.pause)
+	}
+	h.trial = trial{began: now}
+}
+
+// forgotten reports whether there is nothing left to remember of the row.
+func (h *hotRow) forgotten(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now.Sub(h.lastLong) > forgetTime && !now.Before(h.paused)
+}
+
+// describe returns false unless the row has a standing queue.
+func (h *hotRow) describe(now time.Time) (HotRow, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return HotRow{Key: h.key, Waiters: h.waiters, PerSecond: h.perSecond, Shedding: h.shedding, Shed: h.shed.Load()},
+		now.Sub(h.lastLong) <= forgetTime && (h.shedding || h.standingLocked())
+}
