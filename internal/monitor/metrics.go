@@ -34,6 +34,7 @@ func (m *Monitor) Collect(s Series) {
 		id := manager.DB().ID()
 		s := s.with("database", strings.ToValidUTF8(cmp.Or(names[id], id.String()), "?"))
 		s.database(manager)
+		s.hotRows(m.hotRowsOf(id))
 		s.store(env.StoreFor(id).Stats())
 		s.cache(pages.Databases[id], traffic[id])
 	}
@@ -83,6 +84,7 @@ func (s Series) database(manager *txn.Manager) {
 	s.Counter("lock_waits_total", "Requests for locks that had to queue.", float64(t.Locks.Waits))
 	s.Gauge("lock_waiters", "Requests for locks that are queueing now.", float64(t.Locks.Waiting))
 	s.Counter("held_back_total", "Transactions that waited to begin, because those already open were in each other's way.", float64(t.HeldBack))
+	s.Counter("shed_total", "Transactions that were turned away from a hot row.", float64(t.Shed))
 	s.Counter("deadlocks_total", "Deadlocks that were broken.", float64(t.Locks.Deadlocks))
 
 	d := manager.DB().Stats()

@@ -31,6 +31,8 @@ type Config struct {
 	Open func() map[base.DatabaseID]*txn.Manager
 	// Names returns what databases are called, without waiting.
 	Names func() map[base.DatabaseID]string
+	// NameRow says which row of which table a key belongs to.
+	NameRow func(ctx context.Context, state db.Reader, key []byte) (table, row string)
 }
 
 // Monitor is safe for concurrent use.
@@ -60,6 +62,9 @@ type watched struct {
 	used       time.Time // when it last began a transaction
 	complained time.Time
 	timeline   Timeline
+
+	hotRows      []HotRow
+	hotRowLogged time.Time
 }
 
 // Start returns a Monitor that samples until Close.
@@ -70,7 +75,7 @@ func Start(cfg Config) *Monitor {
 	m.sampler.Go(func() {
 		// On the clock's even seconds, so that all nodes' steps cover the same time.
 		for clock.Sleep(ctx, time.Until(time.Now().Truncate(Step).Add(Step))) == nil {
-			m.sample()
+			m.sample(m.findHotRows(ctx))
 		}
 	})
 	return m
@@ -82,7 +87,7 @@ func (m *Monitor) Close() {
 	m.sampler.Wait()
 }
 
-func (m *Monitor) sample() {
+func (m *Monitor) sample(hotRows map[base.DatabaseID][]HotRow) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	open, now, dollars := m.cfg.Open(), time.Now(), m.cfg.Env.Store.Stats().Dollars()
@@ -103,6 +108,7 @@ func (m *Monitor) sample() {
 		}
 		step.Waits = step.Waits.Plus(m.databases[id].sample(now, step.Elapsed, spent))
 		m.databases[id].complain(m.cfg.Env.Logger, now)
+		m.noteHotRows(m.databases[id], hotRows[id], now)
 	}
 	m.sampled, m.dollars, m.waits = now, dollars, m.waits.Plus(step.Waits)
 	m.timeline = m.timeline.then(step, NodeSteps)

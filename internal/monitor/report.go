@@ -74,6 +74,7 @@ type DatabaseReport struct {
 	Warm             bool
 	// Corruption has a sentence for each table or index that cannot be read in full.
 	Corruption []string `json:",omitempty"`
+	HotRows    []HotRow `json:",omitempty"`
 }
 
 // Report returns what has been sampled.
@@ -85,7 +86,7 @@ func (m *Monitor) Report() Report {
 		stats := w.manager.DB().Stats()
 		d := DatabaseReport{Recent: w.timeline.Last(WaitsOver), Spending: w.timeline.Last(CostOver), CheckpointLag: stats.CheckpointLag, Warm: stats.Warm}
 		d.Spending.Waits = txn.Waits{}
-		d.Corruption = describeCorruption(w.manager.DB())
+		d.Corruption, d.HotRows = describeCorruption(w.manager.DB()), w.hotRows
 		for _, step := range w.timeline {
 			d.Rates = append(d.Rates, int(math.Ceil(step.PerSecond(float64(step.Waits.Commits.Total())))))
 		}

@@ -10,12 +10,13 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/monitor"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/version"
 )
 
 // startMonitor comes before the node serves, so that one that stands by has metrics too.
 func (p *Process) startMonitor(mux *http.ServeMux, env *db.Env) {
-	p.monitor = monitor.Start(monitor.Config{Env: env, Open: p.node.All, Names: p.databaseNames})
+	p.monitor = monitor.Start(monitor.Config{Env: env, Open: p.node.All, Names: p.databaseNames, NameRow: storage.NameRow})
 	p.onClose(p.monitor.Close)
 
 	build := prometheus.NewGauge(prometheus.GaugeOpts{

@@ -161,7 +161,7 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 	d := Database{
 		Name: named.Name, ID: named.ID.String(), State: "open", Owner: members.NameOf(at.Owner), Standby: members.NameOf(at.Standby),
 		Load: at.Load, CachedBytes: reports[at.Owner].CachedBytes[named.ID], Pace: pace,
-		Figures: figuresOf(r.Recent, r.Spending), CheckpointLagSeconds: round(r.CheckpointLag.Seconds()), Rates: r.Rates,
+		Figures: figuresOf(r.Recent, r.Spending), CheckpointLagSeconds: round(r.CheckpointLag.Seconds()), Rates: r.Rates, HotRows: r.HotRows,
 	}
 	switch {
 	case at.Owner == "":
@@ -174,6 +174,9 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 	s.Databases = append(s.Databases, d)
 	for _, corruption := range r.Corruption {
 		s.warn("%s: %s", d.Name, corruption)
+	}
+	for _, row := range r.HotRows {
+		s.warn("%s: %v", d.Name, row)
 	}
 	if d.FailedCommits > 0 {
 		s.warn("%s: %d commits have failed in the last %v", d.Name, d.FailedCommits, monitor.WaitsOver)

@@ -68,8 +68,9 @@ type Database struct {
 	// PipelineHotRows is "on" or "off" if the database has that setting of its own.
 	PipelineHotRows string `json:"pipeline_hot_rows,omitempty"`
 	Figures
-	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
-	Rates                []int   `json:"rates,omitempty"` // commits a second in each step of the last minute
+	CheckpointLagSeconds float64          `json:"checkpoint_lag_seconds"`
+	HotRows              []monitor.HotRow `json:"hot_rows,omitempty"`
+	Rates                []int            `json:"rates,omitempty"` // commits a second in each step of the last minute
 }
 
 // Window is the times to which a database can be restored.
