@@ -79,6 +79,7 @@ not wait for their leases.`,
 		"a transaction may then see a write that never commits, and FOR UPDATE is no mutex for work outside the database")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")
+	flags.BoolVar(&options.QueueHotRows, "queue-hot-rows", false, "never turn a transaction away from a hot row, even if the row's queue takes every connection")
 	flags.DurationVar(&options.IdleAfter, "idle-after", 5*time.Minute, "how long an unused database stays open; 0 for ever")
 	flags.StringVar(&options.tlsCert, "tls-cert", "", "PEM `file` of the certificate chain to offer clients")
 	flags.StringVar(&options.tlsKey, "tls-key", "", "PEM `file` of its private key")

@@ -83,6 +83,16 @@ func (s *Seat) Move(name string) error {
 	return nil
 }
 
+// Neighbours returns how many seats the seat's tenant has, this one included.
+func (s *Seat) Neighbours() int {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	if s.tenant == nil {
+		return 0
+	}
+	return s.tenant.seats
+}
+
 // Close gives the seat up. It is harmless to do so twice.
 func (s *Seat) Close() {
 	s.shares.mu.Lock()

@@ -64,10 +64,12 @@ type Config struct {
 	MaxConnections int
 	// MaxPerDatabase bounds the sessions on one database, forwarded ones included.
 	MaxPerDatabase int
-	IdleAfter      time.Duration
-	Cluster        ClusterConfig
-	Clock          clock.Clock // the machine's, unless a test gives another
-	Logger         *slog.Logger
+	// QueueHotRows turns load shedding off in the databases that this node serves.
+	QueueHotRows bool
+	IdleAfter    time.Duration
+	Cluster      ClusterConfig
+	Clock        clock.Clock // the machine's, unless a test gives another
+	Logger       *slog.Logger
 }
 
 // Process is a running node.
@@ -325,6 +327,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 		PipelineHotRows: cfg.PipelineHotRows,
+		QueueHotRows:    cfg.QueueHotRows,
 		Spill:           openSpill(cfg),
 	})
 	p.onClose(p.engine.Close)

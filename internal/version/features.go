@@ -19,6 +19,8 @@ const (
 	OwnPlanner
 	// PipelinedHotRows adds a session variable, and a database's stored setting, of that name.
 	PipelinedHotRows
+	// Shedding adds the variable varve_shed_hot_rows to the sessions that nodes forward. It stores nothing.
+	Shedding
 
 	end
 )
@@ -30,6 +32,7 @@ var features = [end]Feature{
 	Suspension:       {Release: "0.2.0", Summary: "suspension of accounts whose statements end nodes (already in force)"},
 	OwnPlanner:       {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
 	PipelinedHotRows: {Release: "0.2.0", Summary: "a database's own setting for pipelining hot rows"},
+	Shedding:         {Release: "0.2.0", Summary: "load shedding at hot rows (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

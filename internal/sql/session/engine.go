@@ -48,6 +48,8 @@ type Config struct {
 	// Shares divides the node between its tenants. If it is nil, none has any limit.
 	Shares  *fair.Shares
 	Cluster Cluster
+	// QueueHotRows turns load shedding off, whatever a session's varve_shed_hot_rows says.
+	QueueHotRows bool
 	// Now gives the time of day at the start of a statement. The default is the machine's.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -73,6 +75,7 @@ type Engine struct {
 	spill         *spill.Dir
 	operatorBytes atomic.Int64
 	retention     time.Duration
+	queueHotRows  bool
 	moments       past.Cache
 
 	pipelineHotRows bool
@@ -108,6 +111,7 @@ func NewEngine(cfg Config) *Engine {
 		namedLocks:      namedLocks{held: map[lockName]*namedLock{}},
 		memory:          sql.NewMemoryManager(sql.ProcessMemory),
 		pipelineHotRows: cfg.PipelineHotRows,
+		queueHotRows:    cfg.QueueHotRows,
 		replayBudget:    semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:      workmem.NewPool(cfg.WorkBytes),
 	}

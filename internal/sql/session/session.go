@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Conn is what a session needs of its client's connection. The zero Conn suits
@@ -61,6 +62,7 @@ type Session struct {
 	counts       map[string]uint64               // added to its status variables
 	rowsRead     uint64
 	seat         *fair.Seat
+	client       txn.Client
 	lastOpened   *storage.Database // by the running statement
 
 	// These matter only in a cluster.

@@ -109,6 +109,7 @@ type portable struct {
 var newVariables = map[string]version.Cluster{
 	skipPassesVariable: version.OwnPlanner,
 	pipelineVariable:   version.PipelinedHotRows,
+	shedVariable:       version.Shedding,
 }
 
 func (x variable) knownTo(node peer.ID) bool {

@@ -102,6 +102,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		OneShot:      !s.tx.open,
 		Wary:         s.replayFailed,
 		Pipelined:    s.tx.open && s.pipelines(d),
+		Client:       s.shedClient(),
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,
 		Stalls:       (*storeWaits)(s),

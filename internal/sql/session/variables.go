@@ -56,6 +56,7 @@ var defineVariables = sync.OnceFunc(func() {
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
+	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
 		"collation_connection":  catalog.DefaultCollation.Name(),
@@ -91,7 +92,7 @@ type settings struct {
 	pipeline      string
 
 	autocommit, readOnly, durableReads bool
-	safeUpdates                        bool
+	safeUpdates, shedHotRows           bool
 	lockTimeout, storeTimeout          time.Duration
 	schemaLockTimeout                  time.Duration
 	asciiOnly                          bool // the client has said that it sends some encoding other than UTF-8
@@ -122,6 +123,7 @@ func (s *Session) loadSettings() {
 		durableReads: on(durableReadsVariable),
 		pipeline:     get(pipelineVariable).(string),
 		safeUpdates:  on("sql_safe_updates"),
+		shedHotRows:  on(shedVariable),
 		lockTimeout:  seconds(lockTimeoutVariable),
 		storeTimeout: seconds(storeTimeoutVariable),
 		selectLimit:  get("sql_select_limit").(int64),

@@ -117,6 +117,7 @@ var engineErrors = []struct {
 	{txn.ErrDeadlock, Conflict, "Deadlock found when trying to get lock; try restarting transaction"},
 	{txn.ErrGaveWay, Conflict, "This transaction was rolled back, because others wanted a row that it had locked; try restarting transaction"},
 	{txn.ErrConflict, Conflict, "Another transaction changed what this one read; try restarting transaction"},
+	{txn.ErrShed, Conflict, "Too many transactions want the same row, so this one was rolled back; try restarting transaction after a pause. varve status names the row"},
 	{base.ErrNotCommitted, NotCommitted, "Not committed; safe to retry"},
 	{txn.ErrLockTimeout, LockTimeout, "Lock wait timeout exceeded; try restarting transaction"},
 	{txn.ErrLocked, Locked, "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set"},

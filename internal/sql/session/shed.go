@@ -1,0 +1,15 @@
+package session
+
+import "github.com/varvedb/varve/internal/txn"
+
+// shedVariable is off in a session that would rather wait in a hot row's queue than be turned away.
+const shedVariable = "varve_shed_hot_rows"
+
+// shedClient returns what tells load shedding about this connection, as its settings are now.
+func (s *Session) shedClient() *txn.Client {
+	if s.client.Connections == nil {
+		s.client.Connections = s.seat.Neighbours
+	}
+	s.client.Patient = s.engine.queueHotRows || !s.settings.shedHotRows
+	return &s.client
+}
