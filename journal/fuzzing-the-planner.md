@@ -19,6 +19,35 @@ could have found those faults, and proof that it could. [testing.md](../docs/tes
 Comparing optimised with unoptimised plans found no wrong rows at all. Both faults of the optimiser lay in data that the
 generator does not make. So a run without failures says little by itself, and each pass has a planted bug.
 
+## A million statements
+
+After those fixes, seeds 20,000 to 21,679 took 19 minutes on 12 cores of a busy machine. They made 1,005,961 statements, of 335,540 shapes.
+207,827 wrote, 530,180 returned rows, and 5,787 failed in the unoptimised plan, mostly on a duplicate key. None was refused as unsupported.
+
+| against the unoptimised plan | same | only one raised a value's error | wrong |
+|---|---|---|---|
+| optimised, and spilling | 1,005,609 | 352 | 0 |
+| prepared | 1,005,611 | 350 | 0 |
+| with passes skipped | 1,005,688 | 273 | 0 |
+
+| against MariaDB | |
+|---|---|
+| the same | 922,295 |
+| the same once its optimisations were off | 189 |
+| not asked, as it lacks LATERAL and the like, or any function was drawn | 69,078 |
+| it refused, crashed or hung | 10,138 |
+| SQLite agreed with us | 4,129 |
+| one of its known faults, or an overflow in one plan | 33 |
+| shrunk, and judged by a person | 93 |
+
+So the test itself failed, 93 times. 63 were UPDATEs of two columns with a subquery on their own table, which MySQL refuses and in which MariaDB
+stops assigning from left to right. They were told by their shape, after the first few had been read. The other 30 were each worked out by hand, and in none were we found wrong.
+Seven of those turn on whether an ENUM is still one after MIN, MAX or IN: we follow MySQL's manual, but had no MySQL to ask.
+A fault of the shrinker, since fixed, ended 6 more seeds at a disagreement with MariaDB that was thus never judged.
+
+Afterwards `knownFaults` grew by the commonest of these, SQLite's translation was mended, and queries shaped after an index were added.
+That version has run only the 72,000 statements of `make fuzz`.
+
 ## The options
 
 **The second vote.** MariaDB 10.11 is wrong on about one statement in 200: on rows compared above an outer join, on ALL and NOT IN over
