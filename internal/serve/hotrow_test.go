@@ -120,3 +120,16 @@ func TestSheddingCanBeTurnedOff(t *testing.T) {
 		})
 	}
 }
+
+// A procedure holds the row for no round trip, and may have committed part of its work already.
+func TestAProceduresOwnTransactionIsNotShed(t *testing.T) {
+	t.Parallel()
+	f := startFlood(t, false, "")
+	must(t, exec(f.Process, "root", `use shop; create procedure sell() begin
+		start transaction; update photos set sold = sold + 1 where name = 'heron'; commit;
+		start transaction; select sold into @sold from photos where name = 'heron' for update; commit; end`))
+	eventually(t, "shedding", func() bool { return f.shed.Load() > 0 })
+	for range 8 {
+		must(t, exec(f.Process, "root", "use shop; call sell()"))
+	}
+}

@@ -10,6 +10,7 @@ func (s *Session) shedClient() *txn.Client {
 	if s.client.Connections == nil {
 		s.client.Connections = s.seat.Neighbours
 	}
-	s.client.Patient = s.engine.queueHotRows || !s.settings.shedHotRows
+	// A procedure's own transaction holds the row for no round trip, and its CALL may have committed others already.
+	s.client.Patient = s.engine.queueHotRows || !s.settings.shedHotRows || s.run.procedures.crossedBoundary
 	return &s.client
 }
