@@ -96,3 +96,17 @@ neither could be interrupted. Subqueries that each use the previous alias twice 
 become [our own](trailing-spaces.md), and such subqueries are refused. But while statements
 run inside a library in our own process, this list will not be empty. The cure is a process for each group of tenants,
 or patches to the library.
+
+## The new SQL layer, reviewed as a tenant
+
+Somebody who had written none of the planner read its checks, and sent some 150 hostile statements to nodes of 1 GiB. The
+suspects were the shared caches, and no way to another's data was found in them. The holes were elsewhere.
+
+- **Two ways to compare names.** Checks used Unicode's case folding, and the catalog lower-casing. They disagree on `ſ`, so
+  `information_ſchema.user` passed as public, and was then served from `mysql`. Names of databases now have one comparison.
+- **State that outlives confinement.** A trigger's procedure replaced a prepared statement, which root then executed.
+- **Checks made once.** A trigger is checked when it is made, so a later view, a called procedure and a variable named `new.v` each got past.
+- **Width, where the tests had tried depth.** Long lists made binding quadratic and deaf to `KILL`, and a short text over a large view
+  had a plan of megabytes for which the cache charged kilobytes.
+
+Planning is still not paid for from working memory. Several statements took the process to its `--memory` before the watchdog or a `KILL` stopped them.

@@ -73,3 +73,23 @@ func TestBindingCanBeKilled(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A short text can have a large plan. The cache must charge for the plan, or it fills the heap for good.
+func TestCachedPlansTakeBoundedMemory(t *testing.T) {
+	_, _, c := withTenant(t, server.Config{})
+	large := "select v from t where v + 0 in (" + series("#", ",", 20_000) + ")"
+	c.must("create view w as " + large)
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := heap()
+	for i := range 40 {
+		c.must("select v, " + strconv.Itoa(i) + " from w")
+	}
+	if grown := (heap() - before) >> 20; grown > 32 {
+		t.Errorf("the heap grew by %d MiB", grown)
+	}
+}

@@ -247,6 +247,11 @@ func (s *Session) savepointStatement(ast sqlparser.Statement) error {
 	case *sqlparser.ReleaseSavepoint:
 		return s.tx.releaseSavepoint(ast.Identifier)
 	}
-	s.tx.setSavepoint(ast.(*sqlparser.Savepoint).Identifier)
+	const maxNameBytes = 256 // no budget pays for them
+	name := ast.(*sqlparser.Savepoint).Identifier
+	if len(name) > maxNameBytes {
+		return sqlerr.Code{Number: 1059, State: "42000"}.New("Identifier name '%.100s' is too long", name)
+	}
+	s.tx.setSavepoint(name)
 	return nil
 }

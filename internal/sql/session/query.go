@@ -158,6 +158,39 @@ func (q *query) bytes(src source) int64 {
 	for _, p := range q.Params {
 		bytes += perParam + expr.ValueBytes(p.Sample)
 	}
+	// The text says nothing of the views that it names, or of the conditions that the optimiser has copied.
+	bytes += expressionBytes(q.Root)
+	if src.key.node != nil {
+		bytes += syntaxBytes(src.ast)
+	}
+	return bytes
+}
+
+const bytesPerNode = 160
+
+func expressionBytes(root plan.Node) (bytes int64) {
+	plan.Walk(root, func(n plan.Node) {
+		for _, e := range n.Exprs() {
+			expr.Walk(*e, func(e expr.Expr) bool {
+				bytes += bytesPerNode
+				if literal, ok := e.(*expr.Literal); ok {
+					bytes += expr.ValueBytes(literal.Value)
+				}
+				return true
+			})
+		}
+	})
+	return bytes
+}
+
+// syntaxBytes is for the part of a routine's tree that a plan's key keeps alive.
+func syntaxBytes(ast sqlparser.Statement) (bytes int64) {
+	statement.Inspect(ast, func(node any) {
+		bytes += bytesPerNode
+		if literal, ok := node.(sqlparser.SQLVal); ok {
+			bytes += int64(len(literal.Val))
+		}
+	})
 	return bytes
 }
 
