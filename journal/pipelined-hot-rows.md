@@ -93,6 +93,9 @@ with 3,000 clients 51,000-69,000 and 53,000-69,000. It makes the same number of 
 - A row that is found through a unique index could never have passed, since the queue forms at the index entry. That lock is now retired along with the row's.
 - A follower that rolled back ousted those behind it, though it had passed on only what it inherited. A text scenario showed it.
   The oracle cannot: a needless conflict is no wrong answer.
+- A review found four more faults outside the proof. Any queue evicted a slow leader, even one of sessions that had the setting off.
+  A leader that could not be replayed was evicted on every try. A follower's `COMMIT` that timed out gave error 1205, which invites
+  the client to send it again. And `SET ... = DEFAULT` did not turn pipelining off. The figures above are from before those fixes.
 
 ## Limits
 - A transaction that may not follow waits for the whole chain, and those behind it wait too. That includes a foreign key's

@@ -26,8 +26,8 @@ import (
 const (
 	// maxChain bounds how many transactions one rollback can send back.
 	maxChain = 16
-	// A chain's head is evicted if evictionQueue requests are waiting, and it
-	// has been the head for leaderPatience or is waiting for the store.
+	// A chain's head is evicted if evictionQueue requests are waiting, of which the first would
+	// follow but that the head is waiting for the store, or has kept a full chain for leaderPatience.
 	evictionQueue  = 4
 	leaderPatience = 250 * time.Millisecond
 )
@@ -326,11 +326,11 @@ func (t *Table) oustLocked(h *hold) {
 // evictSlowHeadLocked breaks up e's chain if a queue has formed behind a slow head.
 // If the head is not yet slow, it arranges to look again.
 func (t *Table) evictSlowHeadLocked(e *entry) {
-	if len(e.queue) < evictionQueue || len(e.holds) == 0 {
+	if len(e.queue) < evictionQueue || len(e.holds) == 0 || !e.queue[0].Follows {
 		return
 	}
 	head := e.holds[0]
-	if !head.retired || !head.evictable {
+	if !head.retired || !head.evictable || head.owner.stalls == 0 && len(e.holds) < maxChain {
 		return
 	}
 	left := leaderPatience - time.Since(head.since)

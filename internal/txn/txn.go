@@ -218,8 +218,11 @@ func (t *Txn) Rollback(ctx context.Context) error {
 		return err
 	}
 	t.Abort()
-	if err != nil || !read {
-		return err
+	if err != nil { // it must not look like a statement's timeout, after which a client may send COMMIT again
+		return fmt.Errorf("%w: %w", base.ErrNotCommitted, err)
+	}
+	if !read {
+		return nil
 	}
 	return t.Confirm(ctx)
 }

@@ -31,7 +31,7 @@ func (s *Session) pipelines(d *storage.Database) bool {
 // endStatement ends a statement that has succeeded. It may have been a SET that turned pipelining off.
 func (s *Session) endStatement(ctx context.Context) error {
 	home := s.tx.home
-	if home.Pipelined() && (s.settings.durableReads || s.settings.pipeline == pipelineOff) {
+	if home.Pipelined() && !s.pipelines(home.database) {
 		if err := home.StopPipelining(ctx); err != nil {
 			return err
 		}

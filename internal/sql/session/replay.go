@@ -200,6 +200,9 @@ func (s *Session) restart(ctx context.Context, cause error) error {
 		}
 		cause = s.replay(ctx)
 	}
+	if h.lost && isConflict(cause) && s.tx.home != nil && s.tx.home.Pipelined() {
+		s.replayFailed = true // or a slow leader that cannot be replayed would be evicted on every try
+	}
 	return cause
 }
 
