@@ -2,12 +2,12 @@ package bind
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -59,7 +59,7 @@ func (s *scope) defineCTEs(input plan.Node) plan.Node {
 	return with
 }
 
-func (c *cte) named(name string) bool { return strings.EqualFold(c.ast.As.String(), name) }
+func (c *cte) named(name string) bool { return catalog.SameName(c.ast.As.String(), name) }
 
 func (s *scope) findCTE(table sqlparser.TableName) *cte {
 	for ; s != nil && table.DbQualifier.IsEmpty(); s = s.outer {

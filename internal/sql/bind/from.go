@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -37,7 +38,7 @@ func (b *binder) from(s *scope, list sqlparser.TableExprs, before tables) (node 
 func joinTables(left, right tables) tables {
 	for _, r := range right.sources {
 		clashes := func(l *source) bool {
-			return strings.EqualFold(l.alias, r.alias) && (l.database == "" || r.database == "" || system.SameName(l.database, r.database))
+			return catalog.SameName(l.alias, r.alias) && (l.database == "" || r.database == "" || system.SameName(l.database, r.database))
 		}
 		if slices.ContainsFunc(left.sources, clashes) {
 			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", r.alias))
@@ -198,7 +199,7 @@ func isSubquery(e expr.Expr) bool {
 }
 
 func (b *binder) expandView(s *scope, name Name, view *View, alias string) *source {
-	if slices.ContainsFunc(s.views, func(v string) bool { return strings.EqualFold(v, name.Table) }) {
+	if slices.ContainsFunc(s.views, func(v string) bool { return catalog.SameName(v, name.Table) }) {
 		fail(errViewRecursion.New("`%s`.`%s` contains view recursion", name.Database, name.Table))
 	}
 	inside := &scope{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/system"
@@ -96,7 +97,7 @@ func (s *scope) inner(visible tables) *scope {
 
 // names reports whether a qualifier, which is not empty, means this source.
 func (s *source) names(qualifier sqlparser.TableName) bool {
-	return strings.EqualFold(s.alias, qualifier.Name.String()) &&
+	return catalog.SameName(s.alias, qualifier.Name.String()) &&
 		(qualifier.DbQualifier.IsEmpty() || s.database == "" || system.SameName(s.database, qualifier.DbQualifier.String()))
 }
 

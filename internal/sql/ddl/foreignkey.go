@@ -50,7 +50,7 @@ func (e *edit) defineForeignKeys(clauses []*statement.ForeignKeyClause) {
 	slices.SortFunc(t.ForeignKeys, func(a, b catalog.ForeignKey) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-func (e *edit) isOwn(table string) bool { return strings.EqualFold(table, e.To.Name) }
+func (e *edit) isOwn(table string) bool { return catalog.SameName(table, e.To.Name) }
 
 // described returns a table as it is to be, or nil.
 func (e *edit) described(table string) *catalog.Table {

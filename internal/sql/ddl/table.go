@@ -135,7 +135,7 @@ func sameDatabase(a, b name) {
 
 func (r *runner) checkNewName(d *storage.Database, from, to string) {
 	checkName(errTableName, statement.TableObject, to)
-	if !strings.EqualFold(from, to) && r.isTaken(d, to) {
+	if !catalog.SameName(from, to) && r.isTaken(d, to) {
 		fail(errTableExists.New("Table '%s' already exists", to))
 	}
 }
@@ -148,7 +148,7 @@ func (r *runner) rename(d *storage.Database, from, to string) {
 	}
 	t := r.table(d, from)
 	r.checkNewName(d, from, to)
-	if !strings.EqualFold(from, to) { // foreign keys may be waiting for a table of that name
+	if !catalog.SameName(from, to) { // foreign keys may be waiting for a table of that name
 		adopted := t.Description()
 		adopted.Name = to
 		r.newEdit(d, &catalog.Table{}, adopted).checkChildren()

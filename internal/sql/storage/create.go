@@ -118,7 +118,7 @@ func (t *Table) Rename(ctx *sql.Context, name string) error {
 	for i := range now.ForeignKeys {
 		key := &now.ForeignKeys[i]
 		renumber(&key.Name, ForeignKeyInfix)
-		if key.Table = name; strings.EqualFold(key.Parent, from) {
+		if key.Table = name; catalog.SameName(key.Parent, from) {
 			key.Parent = name
 		}
 	}
@@ -167,7 +167,7 @@ func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) error {
 // moveTriggers keeps triggers on a table that is renamed, or drops them if to is empty.
 func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
 	all, err := d.Triggers(ctx)
-	isOwn := func(t *Trigger) bool { return strings.EqualFold(t.Table, from) }
+	isOwn := func(t *Trigger) bool { return catalog.SameName(t.Table, from) }
 	if err != nil || !slices.ContainsFunc(all, isOwn) {
 		return err
 	}

@@ -81,7 +81,7 @@ func (l *layout) ordinalsOf(names []string) []int {
 	return ordinals
 }
 
-func (ref *reference) isSelfReference() bool { return strings.EqualFold(ref.Table, ref.Parent) }
+func (ref *reference) isSelfReference() bool { return catalog.SameName(ref.Table, ref.Parent) }
 
 // resolve finds the other table, and an index of it to search.
 func (w *tableWriter) resolve(ref *reference, toParent bool) error {
@@ -208,7 +208,7 @@ func (ref *reference) action(change *cascade) string {
 		return ""
 	}
 	for c := change; c != nil && (change.updates || action == setNullAction); c = c.cause {
-		if c.updates && strings.EqualFold(c.table.Table.Name, ref.Table) {
+		if c.updates && catalog.SameName(c.table.Table.Name, ref.Table) {
 			return ""
 		}
 	}

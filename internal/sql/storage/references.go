@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -62,7 +61,7 @@ func keysNotIn(keys, others []catalog.ForeignKey) []catalog.ForeignKey {
 // editChildren edits the foreign keys by which other tables refer to a parent.
 func (d *Database) editChildren(ctx *sql.Context, parent *entry, edit func(*catalog.ForeignKey)) error {
 	for _, key := range parent.Children {
-		if strings.EqualFold(key.Table, parent.Table.Name) {
+		if catalog.SameName(key.Table, parent.Table.Name) {
 			continue
 		}
 		child, err := d.Table(ctx, key.Table)

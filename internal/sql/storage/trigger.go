@@ -83,7 +83,7 @@ func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
 	all, err := t.db.Triggers(ctx)
 	own := &tableTriggers{t, map[plan.Moment][]*Trigger{}}
 	for _, trigger := range all {
-		if strings.EqualFold(trigger.Table, t.Table.Name) {
+		if catalog.SameName(trigger.Table, t.Table.Name) {
 			at := plan.Moment{After: trigger.Time == sqlparser.AfterStr, Event: triggerEvents[trigger.Event]}
 			own.byMoment[at] = append(own.byMoment[at], trigger)
 		}
