@@ -55,7 +55,7 @@ fuzz:
 # A cluster of real processes under load, and faults drawn at random for DURATION. SEED repeats the draw.
 DURATION ?= 3m
 faults:
-	$(GO_TEST) -count=1 -timeout 0 ./test -run TestRandomFaults -v -faults $(DURATION) $(if $(SEED),-seed $(SEED))
+	$(GO_TEST) -count=1 -timeout 0 ./test -run 'TestRandomFaults|NotBlamedForFailures' -v -faults $(DURATION) $(if $(SEED),-seed $(SEED))
 
 # A cluster of the previous release rolls to this build under load, back, and forward again: see docs/upgrading.md.
 upgrade:

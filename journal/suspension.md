@@ -55,3 +55,16 @@ row, and point statements. Nodes were killed 20 times in about two minutes, most
 Nor did any in three minutes of `varve verify`, with 26 faults.
 
 A statement that is fatal at once is tested only in the tracker's unit test, since we know of none.
+
+## An innocent index
+
+On separate machines, one owner lost power and the next was killed 18 s later. Each was building the index that `varve verify`
+makes again and again, so root was suspended, and with it all 5,000 commits a second. In another run, an account that did nothing
+but alter tables was suspended after three such deaths. The tests above had missed it because their builds took a moment, and these took 3 to 12 s.
+
+The rule assumed that unusual work is brief. A build is unusual on every node, and lasts as long as its table is large, so
+the largest tenants would have been the likeliest victims. Exempting all DDL would have let a fatal generated column through.
+So a build now counts as waiting if it only moves stored values, in batches of a bounded size (`storage/routine.go`).
+
+A long query can still be blamed in the same way. Refusing only its shape after two deaths, and the whole account after three,
+would make that mistake cheaper. It has not been tried.

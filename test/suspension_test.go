@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -79,5 +80,37 @@ func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 				return err == nil
 			})
 		}
+	})
+}
+
+// Machines fail by themselves, and an index takes long enough to build to be under way when two do.
+func TestAnAccountThatBuildsAnIndexIsNotBlamedForFailures(t *testing.T) {
+	if *faultsFor == 0 {
+		t.Skip("make faults runs this")
+	}
+	c := startCluster(t)
+	first, second, third := c.members[names[0]], c.members[names[1]], c.members[names[2]]
+	execute(t, rigtest.Connect(t, third.mysql, ""), "CREATE DATABASE d")
+	root := rigtest.Connect(t, third.mysql, "d")
+	execute(t, root, "CREATE TABLE t (id INT PRIMARY KEY, k INT)")
+	execute(t, root, `INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 399)
+		SELECT a.n * 400 + b.n, b.n FROM r a, r b`)
+	for _, owner := range []*member{first, second} {
+		c.await("the database has moved", func() bool {
+			_, err := c.varve(third.Name, "move", "d", "--to", owner.Name)
+			return err == nil
+		})
+		root.Exec("DROP INDEX k ON t") // in case the last build outran its kill
+		execute(t, root, "SELECT SUM(k) FROM t")
+		go root.Exec("CREATE INDEX k ON t (k)")
+		time.Sleep(500 * time.Millisecond)
+		owner.Kill()
+	}
+	c.await("the last node serves", func() bool {
+		_, err := root.Exec("SELECT SUM(k) FROM t")
+		if isSuspended(err) {
+			t.Fatal(err)
+		}
+		return err == nil
 	})
 }

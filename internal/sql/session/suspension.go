@@ -65,6 +65,12 @@ func changesSystemDatabase(st *statement.Statement) bool {
 	return onDatabase || st.Kind == statement.Account
 }
 
+// BeginRoutineWork implements storage.Session. To the tracker, such work is as harmless as waiting.
+func (s *Session) BeginRoutineWork() (end func()) {
+	s.tracker.StallBegan()
+	return s.tracker.StallEnded
+}
+
 // asWait returns a stream whose time, which is the client's, does not count as the statement's work.
 func (s *Session) asWait(stream func(*Result) error) func(*Result) error {
 	if stream == nil || s.tracker == nil {

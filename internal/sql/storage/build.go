@@ -44,6 +44,9 @@ const (
 
 // run returns once tx can describe the new indexes.
 func (b *build) run(ctx *sql.Context, tx *txn.Txn) error {
+	if b.isRoutine() {
+		defer session(ctx).BeginRoutineWork()()
+	}
 	rows := b.from.primary.span()
 	if first, err := b.nextBatch(ctx, rows, batchRows); err != nil {
 		return err

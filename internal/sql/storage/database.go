@@ -38,6 +38,9 @@ type Session interface {
 	// AutoIncrement returns the numbers that the session wants its new rows to have.
 	AutoIncrement() sequence.Series
 
+	// BeginRoutineWork says that if the node dies before end is called, the statement is not to blame.
+	BeginRoutineWork() (end func())
+
 	// Draw returns next(), or, while the session replays statements after a
 	// conflict, what the same call returned the first time. Values are never
 	// replayed for another counter than the one they came from.
