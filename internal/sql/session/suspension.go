@@ -1,8 +1,6 @@
 package session
 
 import (
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -61,8 +59,13 @@ func (s *Session) endWait(st *statement.Statement) {
 
 // changesSystemDatabase tells the statements that do little but wait for other nodes, longest when one has died.
 func changesSystemDatabase(st *statement.Statement) bool {
-	_, onDatabase := st.AST.(*sqlparser.DBDDL)
-	return onDatabase || st.Kind == statement.Account
+	switch ast := st.AST.(type) {
+	case *statement.DefineDatabase:
+		return true
+	case *statement.Drop:
+		return ast.Object == statement.DatabaseObject
+	}
+	return st.Kind == statement.Account
 }
 
 // BeginRoutineWork implements storage.Session. To the tracker, such work is as harmless as waiting.
