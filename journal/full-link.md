@@ -26,11 +26,27 @@ A round is the median of 32 of the log's PUTs. The usual latency is that of PUTs
 - **TCP's rule was the wrong guess.** Among latencies of 50-200 ms a round is now and then slow by chance. Halving for that, and climbing
   back by steps, cost half of a wide link. A cut in proportion to the delay makes a small mistake small.
 - **There is no limit until the log suffers**, so a wide link has no slow start. The price is the first flood on a narrow one, which delays the log until it has drained.
-- **A slower store looks like a full link.** The limit then falls to its floor, where the log's latency counts as usual, and it rises again.
-  Latencies that move together fool it for a moment at a time, and cost 9%.
+- **A slower store looks like a full link.** The limit then falls to its floor, where the log is seen to be as slow as before, and the cuts are undone.
+  Latencies that move together fool it for a moment at a time, and cost 8%.
 - **Those that wait take turns** by tenant, priority and direction, with checkpoints weighted 4, queries 2 and prefetching 1. Strict priority would starve one of them.
   With no limit the shares went by the number of requests: packs got 7 MB/s and a neighbour's images 1. They now get 19 and 4.
 - One limit covers both directions. A link that is full only downwards holds back uploads too, for no gain.
+
+### One seed was not one run
+
+Goroutines take their draws in no fixed order, so the table above is one sample. When a test failed by chance we ran each column hundreds of times,
+and found two faults in the usual latency. After the store slowed, it stuck between the old value and the new. And where latencies move together,
+128 probes are only four draws, whose median could be 76 ms where the truth was 125. The tests were left as they were.
+
+| | store now 200-400 ms: runs under 200 MB/s | latencies that move together: runs under 450 MB/s |
+|---|---|---|
+| as above | 21 of 192, the worst 70 | 5 of 780, the worst 69 |
+| forget the old probes at the floor | 10 of 416: the climb back is too slow | not run |
+| undo cuts that did not help, as TCP undoes a spurious timeout, and measure afresh | 0 of 780 | 8 of 780 |
+| **that, and no quiet round may count as slow** | 0 of 988, the worst 261 | 0 of 988, the worst 530 |
+
+On the narrow link the worst p99 of the log went from 245 to 252 ms. The price is that one slow spell on a quiet link raises the usual
+latency until 128 more quiet probes have replaced it. Under an unbroken flood that takes two minutes, in which the log is less well protected.
 
 ## Rows
 
@@ -52,17 +68,16 @@ width, and would fail a lone loader on a slow link, who harms nobody. So we coun
 
 ## Where it stands
 
-The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s. **It has been met only at half that rate.** All rows have 90 MB/s of images offered to 300 Mbit/s.
+The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s, with 90 MB/s of images offered to 300 Mbit/s. **It is missed.**
+These are three runs each in turn on a quiet machine of 32 cores, before the last two changes to the usual latency.
 
-| | machine | p50 ms | p99 ms |
-|---|---|---|---|
-| before, 5,000 commits/s, one run | quiet | 6,443 | 14,688, and fell behind |
-| now, 2,500 commits/s, one run | two to four times overloaded | 143 | 244 |
-| now, 5,000 commits/s, two runs | the same | 363, 1,551 | 5,878, 10,945 |
+| | p99 ms | |
+|---|---|---|
+| before | 23,233, 24,117, 23,036 | |
+| now | 331, 292, 281 | about 4,930 commits/s; most transactions with an image were turned away, 504 to 655 a run |
 
-In the last row it is the hottest row's queue that grows. A trace of one such run had plain sales holding that row for 5.6 ms each, which
-allows fewer than are offered; images and refused tries made up 7% of the time that it was held. We take the machine to be the cause, but
-have not run this on a quiet one. A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with it.
+We have not traced the rest of the wait. On a machine that was two to four times overloaded, p99 was 244 ms at 2,500 commits/s but 6 to 11 s at 5,000,
+where the hottest row's queue grew. A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with it.
 
 ## Still waiting with a row
 

@@ -38,6 +38,8 @@ const (
 	// remeasureAfter bounds the age of the usual latency while the limit is in use.
 	// If the store became quicker, a queue of ours would otherwise take up the difference.
 	remeasureAfter = 30 * time.Second
+	// relearnRounds of a quiet link replace the usual latency once the store has become slower.
+	relearnRounds = 4
 )
 
 // probe is what the link was doing when one of the log's PUTs was sent.
@@ -55,10 +57,24 @@ type congestion struct {
 	usual       [128]time.Duration // the latest probes on a quiet link
 	usualCount  int
 	measuredAt  time.Time
-	remeasuring bool // the link is being kept quiet for a round
+	remeasuring int // rounds for which the link is still to be kept quiet
 
 	round   round
 	wasSlow bool // the last round
+	retreat retreat
+}
+
+// retreat describes the cuts since the limit last grew, so that they can be undone if they were in vain.
+type retreat struct {
+	fromBytes int64
+	usual     time.Duration // before the first cut
+	worst     time.Duration // of the rounds' latencies
+}
+
+// inVain reports whether a round that took latest on a quiet link shows that it is the store that has
+// become slower: the delay is beyond chance, and emptying the link took away less than half of it.
+func (r retreat) inVain(latest time.Duration) bool {
+	return r.fromBytes > 0 && float64(r.usual+targetDelay) < beyondChance*float64(latest) && latest > (r.usual+r.worst)/2
 }
 
 // round gathers what has happened since the limit was last decided.
@@ -76,7 +92,7 @@ func newCongestion(now time.Time) congestion {
 
 // allowedBytes returns how much may be in flight now.
 func (c *congestion) allowedBytes() int64 {
-	if c.remeasuring {
+	if c.remeasuring > 0 {
 		return minLimitBytes
 	}
 	return c.limit
@@ -105,11 +121,15 @@ func (c *congestion) endRound(now time.Time) {
 	if quiet {
 		c.measuredAt = now
 	}
-	if !c.remeasuring {
+	if c.remeasuring > 0 {
+		c.remeasuring--
+	} else {
 		c.adjust(quiet)
 	}
 	old := now.Sub(c.measuredAt) > remeasureAfter
-	c.remeasuring = !quiet && (c.usualCount < fewestProbes || old && c.round.pressed)
+	if !quiet && (c.usualCount < fewestProbes || old && c.round.pressed) {
+		c.remeasuring = max(c.remeasuring, 1)
+	}
 	c.round = round{began: now, latencies: c.round.latencies[:0]}
 }
 
@@ -117,15 +137,21 @@ func (c *congestion) adjust(quiet bool) {
 	if c.usualCount < fewestProbes {
 		return
 	}
-	scratch := c.usual
-	usual := median(scratch[:min(c.usualCount, len(scratch))])
-	latest := median(c.round.latencies)
+	usual, latest := c.usualLatency(), median(c.round.latencies)
 	factor := float64(usual+targetDelay) / float64(max(latest, 1))
 	slowBefore := c.wasSlow
 	c.wasSlow = factor < 1 && !quiet
 	switch {
+	case quiet && c.retreat.inVain(latest):
+		// Climbing back by steps would take many seconds, and with a blend of old and new as the usual latency, longer.
+		c.limit, c.remeasuring = max(c.retreat.fromBytes, minLimitBytes), relearnRounds
+		c.retreat = retreat{}
 	case c.wasSlow && (slowBefore || factor < beyondChance):
 		c.limit = min(c.limit, c.round.peakBytes)
+		if c.retreat.fromBytes == 0 {
+			c.retreat = retreat{fromBytes: c.limit, usual: usual}
+		}
+		c.retreat.worst = max(c.retreat.worst, latest)
 		c.scale(max(factor, deepestCut))
 	case latest <= usual && c.round.pressed:
 		c.scale(min(max(factor, briskGrowth), fastestGrowth))
@@ -134,6 +160,23 @@ func (c *congestion) adjust(quiet bool) {
 	case factor > 1:
 		c.scale(idleGrowth)
 	}
+	if factor > 1 {
+		c.retreat = retreat{}
+	}
+}
+
+// usualLatency is the median of the quiet probes, raised if need be so that no round of them would count
+// as slow. Where latencies move together the probes are really only a few, and their median may be far too low.
+func (c *congestion) usualLatency() time.Duration {
+	scratch := c.usual
+	probes := scratch[:min(c.usualCount, len(scratch))]
+	var slowestRound time.Duration
+	for round := range slices.Chunk(probes, roundProbes) {
+		if len(round) == roundProbes {
+			slowestRound = max(slowestRound, median(round))
+		}
+	}
+	return max(median(probes), slowestRound-targetDelay)
 }
 
 // idle is called as transfers end. If the log is sending too little to fill a
@@ -143,7 +186,7 @@ func (c *congestion) idle(now time.Time) {
 		return
 	}
 	c.scale(2)
-	c.remeasuring = false
+	c.remeasuring = 0
 	c.round = round{began: now.Add(-longestRound), latencies: c.round.latencies[:0]}
 }
 
