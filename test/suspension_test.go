@@ -85,6 +85,15 @@ func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 
 // Machines fail by themselves, and an index takes long enough to build to be under way when two do.
 func TestAnAccountThatBuildsAnIndexIsNotBlamedForFailures(t *testing.T) {
+	killTwoOwnersDuring(t, "CREATE INDEX k ON t (k)")
+}
+
+// So does the opening of a past moment. One that is a little ahead is waited for in the same place.
+func TestAnAccountThatReadsThePastIsNotBlamedForFailures(t *testing.T) {
+	killTwoOwnersDuring(t, "SELECT k FROM t AS OF CAST(NOW() + INTERVAL 2 SECOND AS DATETIME) WHERE id = 1")
+}
+
+func killTwoOwnersDuring(t *testing.T, statement string) {
 	if *faultsFor == 0 {
 		t.Skip("make faults runs this")
 	}
@@ -102,7 +111,7 @@ func TestAnAccountThatBuildsAnIndexIsNotBlamedForFailures(t *testing.T) {
 		})
 		root.Exec("DROP INDEX k ON t") // in case the last build outran its kill
 		execute(t, root, "SELECT SUM(k) FROM t")
-		go root.Exec("CREATE INDEX k ON t (k)")
+		go root.Exec(statement)
 		time.Sleep(500 * time.Millisecond)
 		owner.Kill()
 	}

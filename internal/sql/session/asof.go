@@ -25,6 +25,7 @@ func (s *Session) Past(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	if err != nil {
 		return nil, err
 	}
+	defer s.BeginRoutineWork()() // the first visit to a moment replays the log, which can take minutes
 	visit, err := s.engine.moments.Visit(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention),
 		txn.Options{Stalls: (*storeWaits)(s), Failures: s})
 	if err != nil {
