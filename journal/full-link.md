@@ -69,12 +69,13 @@ width, and would fail a lone loader on a slow link, who harms nobody. So we coun
 ## Where it stands
 
 The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s, with 90 MB/s of images offered to 300 Mbit/s. **It is missed.**
-These are three runs each in turn on a quiet machine of 32 cores, before the last two changes to the usual latency.
+The first two rows are three runs each in turn on a quiet machine of 32 cores. The third was run apart, so we cannot say whether its rise is chance.
 
 | | p99 ms | |
 |---|---|---|
 | before | 23,233, 24,117, 23,036 | |
-| now | 331, 292, 281 | about 4,930 commits/s; most transactions with an image were turned away, 504 to 655 a run |
+| with the limit | 331, 292, 281 | about 4,930 commits/s; most transactions with an image were turned away, 504 to 655 a run |
+| after the two changes to the usual latency | 351, 338, 294 | 666 to 690 turned away; in the second run 11 arrivals were never sent |
 
 We have not traced the rest of the wait. On a machine that was two to four times overloaded, p99 was 244 ms at 2,500 commits/s but 6 to 11 s at 5,000,
 where the hottest row's queue grew. A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with it.
