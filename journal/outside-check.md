@@ -81,6 +81,19 @@ These runs kept one or five minutes of history. With 14 days, a jump of an hour 
 object. Each time it had been replaced without knowing, as the writer of a dropped copy, which its successor had then collected.
 No client saw it, but the line is a false alarm: it should first ask whether it has been replaced.
 
+## A second client
+`varve verify` sends simple SQL, so when the planner was replaced a second client ran beside it. That was a throwaway, and is not in the
+repository. Each of its 64 workers kept an exact model of its own orders, and settled every commit in doubt by a unique key, as
+[errors.md](../docs/errors.md) advises. They used five-table joins, secondary indexes, cascades, upserts, triggers, statements that fail half way,
+inserts of many rows whose ids must be consecutive, and images of up to 2.5 MB. Others queued for one hot row, built indexes and rewrote tables,
+revoked grants, made a database read-only, and had root set off a tenant's triggers that reach for another database.
+Every read, and every table at the end, matched the model.
+
+What the two clients found was [suspension of the innocent](suspension.md#an-innocent-index), by three routes: an index build, `AS OF`, and
+`DROP DATABASE`, whose exemption had been lost when its syntax tree changed. The last never led to a suspension by itself. In each a long wait, or the
+server's own work, counted as the statement's. Such time is blamed unless somebody has thought to exempt it, so there are probably more.
+A pipelined `SELECT ... FOR UPDATE` was a suspect at one death, and we have not found out why.
+
 ## The load is dear
 
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on

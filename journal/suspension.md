@@ -66,5 +66,7 @@ The rule assumed that unusual work is brief. A build is unusual on every node, a
 the largest tenants would have been the likeliest victims. Exempting all DDL would have let a fatal generated column through.
 So a build now counts as waiting if it only moves stored values, in batches of a bounded size (`storage/routine.go`).
 
+The next run suspended root again, for two reads `AS OF` that were waiting for their replay of the log. That now counts as waiting too.
+
 A long query can still be blamed in the same way. Refusing only its shape after two deaths, and the whole account after three,
 would make that mistake cheaper. It has not been tried.
