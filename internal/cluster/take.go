@@ -61,7 +61,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	}
 	c.beginTenure(id, old.Usage)
 	if standby := c.claimStandby(id); standby != nil {
-		return standby.Promote(ctx, last)
+		return standby.Promote(ctx, last, nil)
 	}
 	return db.Open(ctx, c.env, id, c.cfg.Node.Options)
 }

@@ -34,11 +34,29 @@ func Create(ctx context.Context, env *Env, id base.DatabaseID) error {
 	return manifest.Start(ctx, env.StoreFor(id), env.Clock, manifest.Manifest{Lineage: layout.Lineage{DB: id}})
 }
 
-// Claim is what the newest manifest says of a database's writer.
+// Claim is what a manifest says of a database's writer.
 type Claim struct {
+	Epoch      base.Epoch
 	Owner      string
 	Released   bool // Owner has handed it over, or nobody has ever had it
 	Unfinished int  // takeovers begun since one last completed
+}
+
+func claimIn(m *manifest.Manifest) Claim {
+	return Claim{Epoch: m.Epoch, Owner: m.Owner, Released: m.Released(), Unfinished: m.Unfinished}
+}
+
+// A Guard returns nil if this node may replace the writer that made a claim. A takeover calls it
+// before each try of its own claim, and that try loses if any manifest has been created since. So
+// however stale its view, or long its pause, a node never replaces a writer that it has not judged.
+// Safety does not depend on this. The nil Guard allows everything.
+type Guard func(context.Context, Claim) error
+
+func (g Guard) check(ctx context.Context, m *manifest.Manifest) error {
+	if g == nil {
+		return nil
+	}
+	return g(ctx, claimIn(m))
 }
 
 // LastOwner suggests whom to ask before taking a database over. It may be stale.
@@ -47,7 +65,7 @@ func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error)
 	if err != nil {
 		return Claim{}, err
 	}
-	return Claim{Owner: m.Owner, Released: m.Released(), Unfinished: m.Unfinished}, nil
+	return claimIn(m), nil
 }
 
 // Open makes this process the one writer of an existing database, whatever
@@ -61,8 +79,17 @@ func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error)
 // The log is replayed meanwhile. Open may die at any point: its claim leaves the
 // next successor all that it needs.
 func Open(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*DB, error) {
+	return OpenGuarded(ctx, env, id, opts, nil)
+}
+
+// OpenGuarded is Open, but gives up with the guard's error if that returns one.
+func OpenGuarded(ctx context.Context, env *Env, id base.DatabaseID, opts Options, guard Guard) (*DB, error) {
 	m, err := find(ctx, env, id, &opts)
 	if err != nil {
+		return nil, err
+	}
+	// Ask before waiting for memory, which makes other databases checkpoint.
+	if err := guard.check(ctx, m); err != nil {
 		return nil, err
 	}
 	r := newReplica(env, m)
@@ -71,7 +98,7 @@ func Open(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*DB,
 		return nil, fmt.Errorf("waiting for memory to open database %v: %w", id, err)
 	}
 	defer replayed()
-	return open(ctx, r, m, opts)
+	return open(ctx, r, m, opts, guard)
 }
 
 // find completes opts, and returns a recent manifest to start from.
@@ -88,9 +115,9 @@ func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*ma
 
 // open takes a database over, given any of its manifests and a replica that may
 // already hold much of its log.
-func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (*DB, error) {
+func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, guard Guard) (*DB, error) {
 	env, id := r.env, m.DB
-	chain, err := claimEpoch(ctx, r, m, opts)
+	chain, err := claimEpoch(ctx, r, m, opts, guard)
 	if err != nil {
 		r.room.close()
 		return nil, fmt.Errorf("claiming database %v: %w", id, err)
@@ -120,14 +147,15 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (
 
 // claimEpoch starts the next epoch. After a handover every round trip keeps clients
 // waiting, so the last of the log is read meanwhile, in case m is the newest.
-func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options) (*manifest.Chain, error) {
+func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, guard Guard) (*manifest.Chain, error) {
 	var reading sync.WaitGroup
 	readCtx, stop := context.WithCancel(ctx)
 	defer stop()
 	if m.Released() {
 		reading.Go(func() { r.catchUp(readCtx, m) }) // takeOver does it again, and minds errors
 	}
-	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease})
+	check := func(previous *manifest.Manifest) error { return guard.check(ctx, previous) }
+	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease}, check)
 	if err != nil || chain.Current().Number != m.Number+1 {
 		stop()
 	}

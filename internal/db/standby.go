@@ -70,13 +70,13 @@ func (s *Standby) Warm(ctx context.Context) error {
 	}
 }
 
-// Promote ends the standby and opens its database, as Open would. The zero Parting will do.
-func (s *Standby) Promote(ctx context.Context, p Parting) (*DB, error) {
+// Promote ends the standby and opens its database, as OpenGuarded would. The zero Parting will do.
+func (s *Standby) Promote(ctx context.Context, p Parting, guard Guard) (*DB, error) {
 	s.stop()
 	s.workers.Wait()
 	r := s.replica
 	s.replica, r.given = nil, p.Archive
-	return open(ctx, r, p.after(s.newest), s.opts)
+	return open(ctx, r, p.after(s.newest), s.opts, guard)
 }
 
 // Close ends the standby. After Promote it does nothing.

@@ -20,7 +20,7 @@ func (w *world) follow(env *db.Env, opts db.Options) *db.Standby {
 }
 
 func (w *world) promote(s *db.Standby, p db.Parting) *db.DB {
-	d, err := s.Promote(w.Context(), p)
+	d, err := s.Promote(w.Context(), p, nil)
 	w.must(err)
 	w.Cleanup(d.Abort)
 	return d

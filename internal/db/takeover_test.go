@@ -175,3 +175,34 @@ func TestDamagedLogIsAnErrorThatNamesIt(t *testing.T) {
 		}
 	}
 }
+
+// The hazard: a node decides to take over, and another does so first.
+func TestAGuardSeesEveryClaimThatWouldBeReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		openAs := func(node string, guard db.Guard) (*db.DB, error) {
+			env := w.env(node)
+			env.Owner = node
+			return db.OpenGuarded(w.Context(), env, w.id, db.Options{}, guard)
+		}
+		dead, err := openAs("a", nil)
+		w.must(err)
+		dead.Abort()
+
+		var successor *db.DB
+		errServed := errors.New("b serves it")
+		_, err = openAs("c", func(_ context.Context, claim db.Claim) (err error) {
+			if claim.Owner == "b" {
+				return errServed
+			}
+			if successor == nil {
+				successor, err = openAs("b", nil)
+			}
+			return err
+		})
+		if !errors.Is(err, errServed) {
+			w.Errorf("the slower successor got %v", err)
+		}
+		defer successor.Abort()
+		w.commit(successor, set("k", ""))
+	})
+}

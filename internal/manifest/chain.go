@@ -41,12 +41,16 @@ func Start(ctx context.Context, store *objstore.Client, c clock.Clock, first Man
 // its log or its lease: the claim inherits every epoch not yet ended and every
 // lease not yet waited out, since the last successor may have died at any step.
 //
-// It starts from previous, which need not be the newest manifest.
-func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous *Manifest, owner string, e wal.Epoch) (*Chain, error) {
+// It starts from previous, which need not be the newest manifest. Before each try it calls
+// guard with the manifest that the claim would follow, and gives up if that returns an error.
+func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous *Manifest, owner string, e wal.Epoch, guard func(*Manifest) error) (*Chain, error) {
 	var err error
 	for lost := 0; err == nil; lost++ {
 		if previous.Purged {
 			return nil, ErrPurged
+		}
+		if err := guard(previous); err != nil {
+			return nil, err
 		}
 		claim := previous.clone()
 		claim.Number++

@@ -34,7 +34,7 @@ func claim(t *testing.T, store *objstore.Client, lease time.Duration) *Chain {
 	if err != nil {
 		t.Error(err)
 	}
-	chain, err := Claim(t.Context(), store, clock.Runtime(), listed, "node", wal.Epoch{Window: 4, Lease: lease})
+	chain, err := Claim(t.Context(), store, clock.Runtime(), listed, "node", wal.Epoch{Window: 4, Lease: lease}, func(*Manifest) error { return nil })
 	if err != nil {
 		t.Error(err)
 	}
