@@ -40,8 +40,23 @@ history, and stamped commits that no later one could precede. So a large differe
 the two clocks were once close, and the store's has kept step with the monotonic clock since. Otherwise the node
 stands down. A frozen virtual machine looks just like a store that jumped, and standing down is right for it too.
 
-One reply never moves the estimate against the others, since a store has many servers. It takes three in a row that
-agree, over a second.
+## One reply is never enough
+
+A store has many servers, and one may have a wrong clock. At first only a reply that *contradicted* the estimate had to be
+confirmed. But the bounds widen by 5% of idle time, so after ten idle minutes a date that was 30 s out contradicted nothing.
+It was adopted, and commits were stamped 30 s out until three others had outvoted it. The very first reply was trusted too.
+
+| option | |
+|---|---|
+| Stop widening the bounds | A clock that really drifted would then look like a store that jumped, and after twenty idle minutes the node would stand down. |
+| Poll the store | An idle node is meant to send nothing. |
+| Always ask three times after a pause | Every first commit after 10 s would wait for two more round trips, to guard against a rare fault. |
+| **Ask what the reply would change** | Chosen. |
+
+A reply that bears out the machine's time has a second witness, and is taken at once, so right clocks pay nothing. One that would make the node
+abandon the machine's time, or shift a corrected time by over a second, is set aside until three in a row agree. If drift cannot
+explain them, they must also span a second. A commit waits for up to six replies meanwhile. A test tries 2,000 wrong dates of up to an hour,
+after up to two idle days: none moves a right clock at all.
 
 ## Wrong guesses
 
@@ -52,8 +67,7 @@ agree, over a second.
 
 ## What is not covered
 
-The bounds widen while a node hears nothing. After ten idle minutes they admit a date that is 30 s out, so then one reply
-from a server with a wrong clock does move the estimate, until three others have outvoted it.
+Three replies in a row may all come from the same wrong server, since connections are reused. They are then taken for the store's time.
 
 A `file://` store tells no time. `varve verify` makes a clock wrong inside the process, so libraries that read the time
 themselves, such as TLS and etcd's client, do not see its faults.

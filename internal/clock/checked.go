@@ -17,8 +17,9 @@ const (
 	quickReply = time.Second
 	freshFor   = 10 * time.Second
 
-	// Replies that contradict the estimate replace it only when this many in a row have
-	// agreed with each other, over this long. One server of a store may have a wrong clock.
+	// One server of a store may have a wrong clock, so a reply that would move the time of day
+	// is set aside until rivalReplies in a row have agreed with each other. If drift cannot
+	// explain the move, they must also span rivalSpan.
 	rivalReplies = 3
 	rivalSpan    = time.Second
 )
@@ -68,7 +69,7 @@ type belief struct {
 	freshUntil   Instant
 }
 
-// rival is a run of replies that agree with each other, but not with the belief.
+// rival is a run of replies that agree with each other, and have been set aside.
 type rival struct {
 	estimate
 	since   Instant
@@ -112,12 +113,22 @@ func (c *Checked) read() (wall time.Time, _ Status) {
 }
 
 // FreshFor returns how much longer the estimate can go without a reply from the store.
-// It is negative once one is overdue. An Unchecked clock never needs one.
+// It is negative once one is overdue. A clock that has never had a reply needs none.
 func (c *Checked) FreshFor() time.Duration {
 	if b := c.belief.Load(); b != nil {
 		return b.freshUntil.Sub(c.machine.Now())
 	}
+	if c.Contested() {
+		return -time.Nanosecond
+	}
 	return freshFor
+}
+
+// Contested reports whether the latest reply was set aside, so that more would settle the matter.
+func (c *Checked) Contested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rival.replies > 0
 }
 
 // Extend has the estimate count as fresh for d more, for want of a better. If replies
@@ -132,6 +143,8 @@ func (c *Checked) Extend(d time.Duration) {
 		extended := *b
 		extended.freshUntil = c.machine.Now().Add(d)
 		c.belief.Store(&extended)
+	} else {
+		c.rival = rival{} // the store's dates are of no use yet, so go by the machine's
 	}
 }
 
@@ -141,13 +154,11 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	defer c.mu.Unlock()
 	now, wall := c.machine.Now(), c.machine.Wall()
 	reply := estimateFrom(date.Round(0), sent, now)
-	next := belief{estimate: reply, freshUntil: now}
-	if old := c.belief.Load(); old != nil {
-		var accepted bool
-		if next, accepted = c.reviseLocked(*old, reply); !accepted {
-			return
-		}
+	next, accepted := c.reviseLocked(c.belief.Load(), reply, wall)
+	if !accepted {
+		return
 	}
+	c.rival = rival{}
 	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
 	if now.Sub(sent) <= quickReply {
 		next.freshUntil = now.Add(freshFor)
@@ -156,21 +167,62 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 }
 
 // reviseLocked returns the belief after a reply, or false if the reply is set aside for now.
-func (c *Checked) reviseLocked(b belief, reply estimate) (_ belief, accepted bool) {
-	if narrowed, agrees := b.narrow(reply); agrees {
-		b.estimate, c.rival = narrowed, rival{}
-		return b, true
+// The old belief is nil before the first.
+func (c *Checked) reviseLocked(old *belief, reply estimate, wall time.Time) (_ belief, accepted bool) {
+	next, agrees := old.with(reply)
+	if agrees && !moves(old, next, wall) {
+		return next, true
 	}
-	if narrowed, agrees := c.rival.narrow(reply); agrees && c.rival.replies > 0 {
-		c.rival.estimate, c.rival.replies = narrowed, c.rival.replies+1
-	} else {
-		c.rival = rival{estimate: reply, since: reply.at, replies: 1}
+	c.rival.add(reply)
+	if c.rival.replies < rivalReplies {
+		return belief{}, false
 	}
-	if c.rival.replies < rivalReplies || reply.at.Sub(c.rival.since) < rivalSpan {
-		return b, false
+	next, agrees = old.with(c.rival.estimate)
+	if agrees {
+		return next, true
 	}
-	jump := c.rival.midpoint(reply.at).Sub(b.midpoint(reply.at))
-	b.corroborated = b.corroborated && jump.Abs() <= MaxUnexplained
-	b.estimate, c.rival = c.rival.estimate, rival{}
-	return b, true
+	if reply.at.Sub(c.rival.since) < rivalSpan {
+		return belief{}, false
+	}
+	jump := c.rival.midpoint(reply.at).Sub(old.midpoint(reply.at))
+	next.estimate = c.rival.estimate
+	next.corroborated = old.corroborated && jump.Abs() <= MaxUnexplained
+	return next, true
+}
+
+// with returns b narrowed by newer evidence, or false if the two contradict each other even
+// allowing for drift. A nil belief agrees with anything.
+func (b *belief) with(newer estimate) (next belief, agrees bool) {
+	if b == nil {
+		return belief{estimate: newer, freshUntil: newer.at}, true
+	}
+	next = *b
+	next.estimate, agrees = b.narrow(newer)
+	return next, agrees
+}
+
+// moves reports whether adopting next would abandon the machine's time of day, or shift a
+// corrected one by more than a date's resolution. To agree with the old belief proves little,
+// since the allowance for drift grows to 30 s in ten idle minutes.
+func moves(old *belief, next belief, wall time.Time) bool {
+	now := next.at
+	switch {
+	case next.admits(wall, now):
+		return false // the machine's clock is a second witness
+	case old == nil || old.admits(wall, now):
+		return true
+	}
+	return next.midpoint(now).Sub(old.midpoint(now)).Abs() > dateResolution
+}
+
+// add extends the run with a reply, or starts a new run if the reply disagrees with it.
+// A run also ends at a gap of freshFor, across which nearly any two dates would agree.
+func (r *rival) add(reply estimate) {
+	narrowed, agrees := r.narrow(reply)
+	if !agrees || r.replies == 0 || reply.at.Sub(r.at) > freshFor {
+		*r = rival{estimate: reply, since: reply.at, replies: 1}
+		return
+	}
+	r.estimate = narrowed
+	r.replies++
 }

@@ -108,8 +108,11 @@ func TestAFreshClockIsNeverOutByMoreThanMaxError(t *testing.T) {
 			if b.FreshFor() < 0 || b.random.IntN(2) == 0 {
 				b.ask(1)
 			}
+			for more := 0; more < 2 && b.FreshFor() < 0; more++ {
+				b.ask(1) // one reply alone may not move the time
+			}
 			if b.FreshFor() < 0 {
-				t.Fatalf("seed %d: a true reply was set aside", seed)
+				t.Fatalf("seed %d: three true replies were set aside", seed)
 			}
 			worst = max(worst, b.Wall().Sub(b.truth()).Abs())
 		}
@@ -123,6 +126,10 @@ func TestAMachineThatStartsWrong(t *testing.T) {
 	b := newBench(t, 1)
 	b.machine.Set(-50*time.Second, 0)
 	b.ask(1)
+	if b.FreshFor() >= 0 {
+		t.Error("a clock that the only reply contradicts is fit to stamp a commit")
+	}
+	b.ask(2)
 	b.expect(clock.Corrected, 700*ms)
 
 	b = newBench(t, 1)
@@ -141,6 +148,35 @@ func TestOneWrongServerOfTheStoreIsIgnored(t *testing.T) {
 		b.storeSkew = 30 * time.Second
 		b.ask(3)
 		b.expect(clock.Agreed, 0)
+	}
+}
+
+// The allowance for drift grows while a node is idle, until it admits a date that is far out.
+func TestOneWrongDateNeverMovesTheTime(t *testing.T) {
+	for seed := range uint64(2000) {
+		b := newBench(t, seed)
+		state, within := clock.Agreed, time.Duration(0)
+		if earlier := b.random.IntN(20); earlier > 0 { // or else the wrong date is the very first
+			b.ask(earlier)
+			if b.random.IntN(2) == 0 {
+				b.machine.Set(5*time.Hour, 0)
+				state, within = clock.Corrected, clock.MaxError
+			}
+		}
+		b.elapsed += b.upTo([]time.Duration{10 * time.Second, 20 * time.Minute, 48 * time.Hour}[b.random.IntN(3)])
+		b.storeSkew = b.upTo([]time.Duration{3 * time.Second, time.Minute, time.Hour}[b.random.IntN(3)])
+		if b.random.IntN(2) == 0 {
+			b.storeSkew = -b.storeSkew
+		}
+		b.ask(1)
+		if b.Status().State != clock.Unchecked {
+			b.expect(state, within)
+		}
+		b.storeSkew = 0
+		for range 20 {
+			b.ask(1)
+			b.expect(state, within)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ const (
 	clockName = probePrefix + "clock"
 	// syncTries is how many replies SyncClock waits for. If none of them renews the
 	// estimate, the old one must do for syncGrace: a slow store must not stop commits.
+	// It waits for twice as many while they are being set aside, which outvotes one wrong date.
 	syncTries = 3
 	syncGrace = 30 * time.Second
 )
@@ -33,7 +34,7 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 		return context.Cause(ctx)
 	}
 	for try := 0; c.clock.FreshFor() <= d; try++ {
-		if try == syncTries {
+		if try >= syncTries && !c.clock.Contested() || try == 2*syncTries {
 			c.clock.Extend(syncGrace)
 			return nil
 		}

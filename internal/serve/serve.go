@@ -270,6 +270,9 @@ func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
 	if err := p.store.Probe(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
 	}
+	if err := p.store.SyncClock(probing, 0); err != nil {
+		return fmt.Errorf("asking the store for the time: %w", err)
+	}
 	if _, err := env.CheckClock(); err != nil {
 		return err
 	}

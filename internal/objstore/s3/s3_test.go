@@ -219,6 +219,9 @@ func TestClockSkew(t *testing.T) {
 		t.Error("the skew is known before any reply")
 	}
 	_, _ = c.Peek(t.Context(), "x", objstore.Range{}, nil)
+	if err := c.SyncClock(t.Context(), 0); err != nil { // one reply proves nothing, so this asks again
+		t.Fatal(err)
+	}
 	if status := c.Clock().Status(); status.State != clock.Disputed || (status.Skew-time.Hour).Abs() > 2*time.Second {
 		t.Errorf("the clock is %+v", status)
 	}
