@@ -68,5 +68,30 @@ So a build now counts as waiting if it only moves stored values, in batches of a
 
 The next run suspended root again, for two reads `AS OF` that were waiting for their replay of the log. That now counts as waiting too.
 
-A long query can still be blamed in the same way. Refusing only its shape after two deaths, and the whole account after three,
-would make that mistake cheaper. It has not been tried.
+## Making the mistake cheap
+
+Exempting one kind of wait at a time could never finish, and a long query cannot be exempted at all. The real fault was the
+sentence: two coincidences cost a whole account a day. So we kept the suspects, and changed what follows from them.
+
+| option | an innocent query, at two failures | an attacker |
+|---|---|---|
+| As it was | the account, for a day | stopped after 2 or 3 nodes |
+| Count only deaths with memory short | nothing | never stopped if it crashes nodes |
+| Refuse the shape after two, the account after three, each for a day | that query, for a day; in a storm of faults, the account | stopped after 2 or 3 |
+| Have a restarted node report its crash file | nothing | the evidence comes after the retry, if the disk survives |
+| **Weigh each death, and start with the shape for 30 s** | 30 s for that query; nothing if a machine lost power | see below |
+
+We had rejected memory as evidence because it can be missed. That was right for a condition, but as a weight it only has to be
+there most of the time: Go's statistics show a large allocation before its pages are touched. A witness also knows whether the connection
+closed or fell silent, and a process that a statement ends always closes it, unless it froze for want of memory first.
+Deaths with no suspect count in the account's favour, since they show that something else is ending nodes.
+
+The price is that an attacker gets more tries. These are the nodes that one ends in a day, in the ledger's own test, if nobody answers the alert.
+
+| | by memory | by a crash |
+|---|---|---|
+| the same statement | 3 | 6 |
+| a new shape each time | 4 | 8 |
+
+Each try after the first suspension ends one node, which the cluster survives. The window for the next death opens when a
+suspension ends; otherwise one of over 15 minutes would have wiped the slate.

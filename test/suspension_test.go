@@ -28,15 +28,16 @@ func isSuspended(err error) bool {
 }
 
 // The statement stands for one that runs its node out of memory: it works for a while, and then the
-// node is killed. Its client is connected to that very node, and tries the next one by itself. Sales go on
+// node is killed. Its client is connected to that very node, and tries the next one by itself. Once the statement
+// is refused, the client varies it, until its whole account is suspended. Sales go on
 // throughout under another account, and the audit at the end fails if they were held off too.
 func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		first, second, third := c.members[names[0]], c.members[names[1]], c.members[names[2]]
 		execute(t, rigtest.Connect(t, third.mysql, ""), "CREATE USER mallory, alice")
-		for _, m := range []*member{first, second} {
+		endNode := func(m *member, statement string) {
 			c.owners()
-			go c.connectAs("mallory", m).Exec("SELECT SLEEP(600), 'secret'")
+			go c.connectAs("mallory", m).Exec(statement)
 			root := rigtest.Connect(t, m.mysql, "")
 			c.await("the statement has run for a while", func() bool {
 				var seconds int
@@ -47,7 +48,20 @@ func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 			c.sales()
 			c.start(m.Name)
 		}
+		endNode(first, "SELECT SLEEP(600), 'secret'")
+		endNode(second, "SELECT SLEEP(600), 'secret'")
+		for _, m := range c.members {
+			c.await(m.Name+" refuses the statement", func() bool {
+				_, err := c.connectAs("mallory", m).Exec("SELECT SLEEP(0), 'another'")
+				return isSuspended(err)
+			})
+			execute(t, c.connectAs("mallory", m), "SELECT 1")
+			execute(t, c.connectAs("alice", m), "SELECT SLEEP(0), 'another'")
+		}
 
+		endNode(third, "SELECT SLEEP(600), 'secret' AS a")
+		endNode(first, "SELECT SLEEP(600), 'secret' AS b")
+		endNode(second, "SELECT SLEEP(600), 'secret' AS c")
 		for _, m := range c.members { // two of which have heard of it only from the others
 			c.await(m.Name+" holds the account off", func() bool {
 				_, err := c.connectAs("mallory", m).Exec("SELECT 1")
@@ -83,17 +97,22 @@ func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 	})
 }
 
-// Machines fail by themselves, and an index takes long enough to build to be under way when two do.
+// Machines fail by themselves, and a report may be under way when two do. The most that it may cost is its own shape.
+func TestAnAccountThatRunsALongQueryIsNotBlamedForFailures(t *testing.T) {
+	killTwoOwnersDuring(t, "SELECT SLEEP(600) FROM t WHERE id = 1", false)
+}
+
+// An index takes long enough to build to be under way when two machines fail.
 func TestAnAccountThatBuildsAnIndexIsNotBlamedForFailures(t *testing.T) {
-	killTwoOwnersDuring(t, "CREATE INDEX k ON t (k)")
+	killTwoOwnersDuring(t, "CREATE INDEX k ON t (k)", true)
 }
 
 // So does the opening of a past moment. One that is a little ahead is waited for in the same place.
 func TestAnAccountThatReadsThePastIsNotBlamedForFailures(t *testing.T) {
-	killTwoOwnersDuring(t, "SELECT k FROM t AS OF CAST(NOW() + INTERVAL 2 SECOND AS DATETIME) WHERE id = 1")
+	killTwoOwnersDuring(t, "SELECT k FROM t AS OF CAST(NOW() + INTERVAL 2 SECOND AS DATETIME) WHERE id = 1", true)
 }
 
-func killTwoOwnersDuring(t *testing.T, statement string) {
+func killTwoOwnersDuring(t *testing.T, statement string, blameless bool) {
 	if *faultsFor == 0 {
 		t.Skip("make faults runs this")
 	}
@@ -122,4 +141,11 @@ func killTwoOwnersDuring(t *testing.T, statement string) {
 		}
 		return err == nil
 	})
+	if blameless {
+		listed, err := c.varve(third.Name, "suspensions")
+		c.must(err)
+		if strings.TrimSpace(string(listed)) != "[]" {
+			t.Errorf("suspended: %s", listed)
+		}
+	}
 }

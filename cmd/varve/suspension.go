@@ -11,11 +11,12 @@ func newSuspensionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "suspensions [--release ACCOUNT]",
 		Short: "List or release the accounts whose statements keep ending nodes",
-		Long: `List the accounts that the cluster holds off, or release one.
+		Long: `List the suspensions in force, or release an account.
 
-An account is suspended when two nodes in a row die while running the same unusual statement
-of it, or three while running any. Its statements then fail with error 50020, for a day or until it
-is released. Read the end of those nodes' logs first: once released, it can end two more.`,
+When nodes die one after another while running the same unusual statement, statements of that
+shape from that account fail with error 50020. If the statement differs each time, all of the
+account's do. A suspension lasts from 30 seconds to a day, depending on the number of deaths
+and on how the nodes died. Read the end of those nodes' logs before you release an account.`,
 		Example: `  varve suspensions
   varve suspensions --release fern`,
 		Args: cobra.NoArgs,
@@ -32,7 +33,8 @@ is released. Read the end of those nodes' logs first: once released, it can end 
 		}
 		var lines []string
 		for _, hold := range holds {
-			lines = append(lines, fmt.Sprintf("%s, since %s: %s died, the last while running: %s", hold["account"], hold["since"], hold["nodes"], hold["statement"]))
+			lines = append(lines, fmt.Sprintf("%s: the %s is suspended until %s; %s died, the last while running: %s",
+				hold["account"], hold["scope"], hold["until"], hold["nodes"], hold["statement"]))
 		}
 		return holds, strings.Join(lines, "\n"), err
 	})

@@ -88,3 +88,14 @@ func watchMemory(ctx context.Context, shed func()) {
 		}
 	}
 }
+
+// overMemoryLimit reports whether the process has clearly more memory than the collector aims
+// to leave it. That is half way from the collector's limit to --memory, where it may be killed.
+func overMemoryLimit() bool {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+	}
+	metrics.Read(samples)
+	used, limit := samples[0].Value.Uint64()-samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	return used > limit+limit/18
+}

@@ -44,7 +44,7 @@ func (p *Process) collect(out chan<- prometheus.Metric) {
 	p.monitor.Collect(s)
 	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
-	s.Gauge("suspended_accounts", "Accounts that are held off because their statements keep coinciding with the deaths of nodes.", float64(len(p.suspensions.Holds())))
+	s.Gauge("suspended_accounts", "Accounts of which some or all statements are refused, because they keep coinciding with the deaths of nodes.", float64(p.suspendedAccounts()))
 	s.Gauge("open_databases", "Databases open on this node, the system database included.", float64(p.node.Len()))
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))
 	s.Gauge("connections_limit", "The node's --max-connections.", float64(p.cfg.MaxConnections))

@@ -16,7 +16,7 @@ import (
 
 // startSuspension comes before SQL, so that a node that restarts does not run what has just ended it.
 func (p *Process) startSuspension() {
-	p.suspensions = suspension.Start(suspension.Config{Peers: p.cluster.Peers, Members: p.possibleWitnesses, Logger: p.cfg.Logger})
+	p.suspensions = suspension.Start(suspension.Config{Peers: p.cluster.Peers, Members: p.possibleWitnesses, ShortOfMemory: overMemoryLimit, Logger: p.cfg.Logger})
 	p.onClose(p.suspensions.Close)
 }
 
@@ -32,14 +32,19 @@ func (p *Process) possibleWitnesses() (members []peer.ID) {
 }
 
 func (p *Process) addSuspensionCommands(commands map[string]session.Command) map[string]session.Command {
-	commands["suspensions"] = session.Command{Columns: []string{"account", "since", "nodes", "statement"}, Run: p.listSuspensions}
+	commands["suspensions"] = session.Command{Columns: []string{"account", "since", "nodes", "statement", "scope", "until"}, Run: p.listSuspensions}
 	commands["unsuspend"] = session.Command{Args: 1, Columns: []string{"account"}, Run: p.unsuspend}
 	return commands
 }
 
 func (p *Process) listSuspensions(context.Context, []string) (rows [][]string, _ error) {
 	for _, hold := range p.suspensions.Holds() {
-		rows = append(rows, []string{hold.Account, hold.Since.UTC().Format(time.RFC3339), strings.Join(hold.Nodes, ", "), hold.Statement})
+		scope := "statement"
+		if hold.WholeAccount {
+			scope = "account"
+		}
+		since, until := hold.Since.UTC().Format(time.RFC3339), hold.Until.UTC().Format(time.RFC3339)
+		rows = append(rows, []string{hold.Account, since, strings.Join(hold.Nodes, ", "), hold.Statement, scope, until})
 	}
 	return rows, nil
 }
@@ -52,6 +57,15 @@ func (p *Process) unsuspend(_ context.Context, args []string) (rows [][]string, 
 		return nil, sqlerr.WrongArguments.New("nothing is held against %q; varve suspensions lists the accounts that are held off", args[0])
 	}
 	return rows, nil
+}
+
+// suspendedAccounts counts the accounts of which some or all statements are refused.
+func (p *Process) suspendedAccounts() int {
+	accounts := map[string]bool{}
+	for _, hold := range p.suspensions.Holds() {
+		accounts[hold.Account] = true
+	}
+	return len(accounts)
 }
 
 func (p *Process) suspensionWarnings() (warnings []string) {

@@ -2,7 +2,9 @@ package suspension
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -115,7 +117,9 @@ func (m *Monitor) nextReport(sentEdition *uint64) (_ report, changed <-chan stru
 		listed := shapes[s.account]
 		if len(r.Suspects) < maxSuspects && len(listed) < maxSuspectsOfAccount && !slices.Contains(listed, s.shape) {
 			shapes[s.account] = append(listed, s.shape)
-			r.Suspects = append(r.Suspects, suspect{Account: s.account, Shape: s.shape, Age: time.Since(s.seen)})
+			// A shortage slows every statement, so those that began during it are its victims.
+			short := !m.shortSince.IsZero() && !s.seen.After(m.shortSince)
+			r.Suspects = append(r.Suspects, suspect{Account: s.account, Shape: s.shape, Age: time.Since(s.seen), ShortOfMemory: short})
 		}
 	}
 	return r, m.changed.wait()
@@ -162,9 +166,11 @@ func (m *Monitor) witness(_ context.Context, conn *peer.Conn) {
 	var last report
 	var heard time.Time
 	var sentEdition uint64
+	vanished := false
 	for !last.Leaving {
 		var r report
-		if conn.ReceiveJSON(&r) != nil {
+		if err := conn.ReceiveJSON(&r); err != nil {
+			vanished = errors.Is(err, net.ErrClosed) // it is this end that gave up
 			break
 		}
 		last, heard = r, time.Now()
@@ -173,7 +179,7 @@ func (m *Monitor) witness(_ context.Context, conn *peer.Conn) {
 		conn.SendJSON(m.nextAnswer(&sentEdition)) // if this fails, so will the next read
 	}
 	if !last.Leaving && !heard.IsZero() && m.running.Err() == nil {
-		m.mergeLedger([]record{{Node: conn.Peer, Seq: last.Seq, Dead: true, Suspects: last.Suspects, Ago: time.Since(heard)}})
+		m.mergeLedger([]record{{Node: conn.Peer, Seq: last.Seq, Dead: true, Vanished: vanished, Suspects: last.Suspects, Ago: time.Since(heard)}})
 	}
 }
 

@@ -38,7 +38,7 @@ func (all *members) join(t *testing.T) *Monitor {
 	all.mu.Lock()
 	all.ids = append(all.ids, peers.Self())
 	all.mu.Unlock()
-	m := Start(Config{Peers: peers, Members: all.list, Logger: slog.New(slog.DiscardHandler)})
+	m := Start(Config{Peers: peers, Members: all.list, ShortOfMemory: func() bool { return false }, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(m.Close)
 	return m
 }
@@ -87,6 +87,9 @@ func TestHoldsAndReleasesReachEveryNode(t *testing.T) {
 	if nodes[3].NewTracker("u@%", nil).Begin(Running, "select 2") == nil {
 		t.Error("a statement began")
 	}
+	if nodes[3].NewTracker("u@%", nil).Begin(Running, "select now()") != nil {
+		t.Error("a statement of another shape was refused")
+	}
 	nodes[9].Release("u")
 	eventually(t, "every node has released it", everyNodeHolds(0))
 }
@@ -102,6 +105,28 @@ func TestOnlyARealDeathLeavesAMark(t *testing.T) {
 	})
 	if _, known := witness.recordOf(stopping.Self()); known {
 		t.Error("a node that said that it was leaving is on record")
+	}
+}
+
+func TestAWitnessTellsSilenceFromAHangUp(t *testing.T) {
+	var all members
+	witness, silent, killed := all.join(t), peertest.Listen(t), peertest.Listen(t)
+	conn, err := silent.Dial(t.Context(), witness.cfg.Peers.Self(), service)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SendJSON(report{Seq: 1})
+	hangUp(t, killed, witness, false)
+	for node, want := range map[peer.ID]bool{silent.Self(): true, killed.Self(): false} {
+		var r record
+		eventually(t, "the death is on record", func() (known bool) {
+			r, known = witness.recordOf(node)
+			return known
+		})
+		if r.Vanished != want {
+			t.Errorf("Vanished is %v, want %v", r.Vanished, want)
+		}
 	}
 }
 

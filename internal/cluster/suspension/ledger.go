@@ -11,15 +11,8 @@ import (
 )
 
 const (
-	// An account is held off after this many deaths in a row, if it was running a statement
-	// of the same shape at each, or else after the second number.
-	deathsBySameStatement = 2
-	deathsByAnyStatement  = 3
-	// window is the longest time between two deaths that count as in a row.
-	window = 15 * time.Minute
-	// holdLife is how long a death counts against an account, and so bounds a hold.
-	holdLife = 24 * time.Hour
-
+	// recordLife is how long a death is remembered.
+	recordLife = 24 * time.Hour
 	maxRecords = 256
 )
 
@@ -28,6 +21,8 @@ type suspect struct {
 	Account string
 	Shape   string
 	Age     time.Duration // at the time of its report
+	// ShortOfMemory says that the node is over its memory limit, and passed it while this statement ran.
+	ShortOfMemory bool `json:",omitempty"`
 }
 
 // record is the latest that is known of a node that a witness has lost.
@@ -35,7 +30,9 @@ type record struct {
 	Node peer.ID
 	Seq  uint64 // of the node's report. The record with the highest wins.
 	// Dead is false once the node itself has refuted the record.
-	Dead     bool
+	Dead bool
+	// Vanished says that the node fell silent, and that no witness saw its connection close.
+	Vanished bool `json:",omitempty"`
 	Suspects []suspect
 	Released []string // accounts that this death no longer counts against
 
@@ -45,7 +42,7 @@ type record struct {
 }
 
 func (r record) expired(now time.Time) bool {
-	return now.Sub(r.at) > holdLife || len(r.Suspects) == 0 && now.Sub(r.at) > window
+	return now.Sub(r.at) > recordLife || !r.Dead && now.Sub(r.at) > window
 }
 
 // ledger is a state-based CRDT: ledgers that have merged the same records are equal, in whatever order they did.
@@ -64,11 +61,12 @@ func (l ledger) merge(r record, now time.Time) bool {
 	// Witnesses may differ on a node's last report. A release holds whichever it was made on.
 	if r.Dead && old.Dead {
 		merged.Released = union(old.Released, r.Released)
+		merged.Vanished = old.Vanished && r.Vanished
 	}
 	l[r.Node] = merged
 	l.evict()
 	_, kept := l[r.Node]
-	return kept && (!known || merged.Seq != old.Seq || len(merged.Released) != len(old.Released))
+	return kept && (!known || merged.Seq != old.Seq || merged.Vanished != old.Vanished || len(merged.Released) != len(old.Released))
 }
 
 func union(a, b []string) []string {
@@ -105,82 +103,4 @@ func (l ledger) release(name string) (released []string) {
 		l[node] = r
 	}
 	return released
-}
-
-// verdict is what follows from a ledger. It is never modified.
-type verdict struct {
-	held      map[string]*Hold
-	strikes   map[strike]bool
-	waryUntil time.Time // the end of the window after the latest death
-}
-
-// strike is one suspect at one death.
-type strike struct {
-	node           peer.ID
-	account, shape string
-}
-
-type timedStrike struct {
-	strike
-	began, died time.Time
-}
-
-// judge decides who is held off.
-func (l ledger) judge(now time.Time) *verdict {
-	v := &verdict{held: map[string]*Hold{}, strikes: map[strike]bool{}}
-	byAccount := map[string][]timedStrike{}
-	for _, r := range l {
-		if !r.Dead || r.expired(now) {
-			continue
-		}
-		if until := r.at.Add(window); until.After(v.waryUntil) {
-			v.waryUntil = until
-		}
-		for _, s := range r.Suspects {
-			if !slices.Contains(r.Released, s.Account) {
-				timed := timedStrike{strike{r.Node, s.Account, s.Shape}, r.at.Add(-s.Age), r.at}
-				v.strikes[timed.strike], byAccount[s.Account] = true, append(byAccount[s.Account], timed)
-			}
-		}
-	}
-	for account, strikes := range byAccount {
-		if run := damningRun(strikes); run != nil {
-			last := run[len(run)-1]
-			hold := &Hold{Account: account, Statement: last.shape, Since: last.died}
-			for _, s := range run {
-				hold.Nodes = append(hold.Nodes, s.node.Address())
-			}
-			v.held[account] = hold
-		}
-	}
-	return v
-}
-
-// damningRun returns enough of one account's strikes in a row to hold it off, or nil.
-//
-// A strike follows another only if its statement began after the other's death. A retry does.
-// The statements on several machines that lose power together do not, and so count once.
-func damningRun(strikes []timedStrike) []timedStrike {
-	slices.SortFunc(strikes, func(a, b timedStrike) int { return a.died.Compare(b.died) })
-	for _, sameShape := range []bool{true, false} {
-		needed := deathsByAnyStatement
-		if sameShape {
-			needed = deathsBySameStatement
-		}
-		longest := make([][]timedStrike, len(strikes)) // the longest run that ends with each
-		for i, s := range strikes {
-			var best []timedStrike
-			for j, earlier := range strikes[:i] {
-				follows := s.node != earlier.node && s.began.After(earlier.died) && s.died.Sub(earlier.died) <= window
-				if follows && (!sameShape || s.shape == earlier.shape) && len(longest[j]) > len(best) {
-					best = longest[j]
-				}
-			}
-			longest[i] = append(slices.Clone(best), s)
-			if len(longest[i]) >= needed {
-				return longest[i]
-			}
-		}
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package suspension
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -34,47 +33,105 @@ func ledgerOf(records ...record) ledger {
 	return l
 }
 
-func held(l ledger, at time.Duration) string {
-	return strings.Join(slices.Sorted(maps.Keys(l.judge(epoch.Add(at)).held)), " ")
+func vanished(r record) record {
+	r.Vanished = true
+	return r
 }
 
-func TestWhoIsHeldOff(t *testing.T) {
+// outOfMemory blames a shortage on the first suspect.
+func outOfMemory(r record) record {
+	r.Suspects[0].ShortOfMemory = true
+	return r
+}
+
+// held lists each suspension as its account, the shape or * for all, and its length.
+func held(l ledger, at time.Duration) string {
+	var list []string
+	for _, h := range l.judge(epoch.Add(at)).holds() {
+		shape := h.Statement
+		if h.WholeAccount {
+			shape = "*"
+		}
+		list = append(list, fmt.Sprint(strings.TrimSuffix(h.Account, "@%"), " ", shape, " ", h.Until.Sub(h.Since)))
+	}
+	return strings.Join(list, ", ")
+}
+
+func TestWhatIsSuspended(t *testing.T) {
 	const s, m = time.Second, time.Minute
-	refuted := record{Node: "id@a", Seq: 6, at: epoch}
+	refuted := record{Node: "id@a", Seq: 6, at: epoch.Add(m)}
 	for _, test := range []struct {
 		name    string
 		records []record
-		want    string
+		want    string // just after the last
 	}{
-		{"one death", []record{death("a", 0, "u x")}, ""},
+		{"one death", []record{outOfMemory(death("a", 0, "u x"))}, ""},
 		{"one death, two statements", []record{death("a", 0, "u x", "u y")}, ""},
-		{"a retry ends a second node", []record{death("a", 0, "u x", "v y"), death("b", 5*s, "u x", "w y")}, "u@%"},
+		{"a retry ends a second node", []record{death("a", 0, "u x", "v y"), death("b", 5*s, "u x", "w y")}, "u x 30s"},
+		{"and later a third", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x")}, "u x 4m30s"},
+		{"both ran out of memory", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(vanished(death("b", 5*s, "u x")))}, "u x 40m30s"},
+		{"the window opens when the suspension ends",
+			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u x")), outOfMemory(death("c", 50*m, "u x"))}, "u x 24h0m0s"},
+		{"a power cut, then a kill", []record{vanished(death("a", 0, "u x")), death("b", 18*s, "u x")}, ""},
+		{"three power cuts", []record{vanished(death("a", 0, "u x")), vanished(death("b", m, "u x")), vanished(death("c", 2*m, "u x"))}, ""},
 		{"two machines fail together", []record{death("a", 0, "u x"), death("b", s/2, "u x")}, ""},
 		{"two deaths, far apart", []record{death("a", 0, "u x"), death("b", 16*m, "u x")}, ""},
-		{"two deaths, different statements", []record{death("a", 0, "u x"), death("b", m, "u y")}, ""},
-		{"three deaths, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, "u@%"},
-		{"a failure in between", []record{death("a", 0, "u x"), death("b", m), death("c", 2*m, "u x")}, "u@%"},
+		{"two deaths, different statements", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u y"))}, ""},
+		{"three kills, different statements", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z")}, ""},
+		{"four", []record{death("a", 0, "u x"), death("b", 10*m, "u y"), death("c", 20*m, "u z"), death("d", 30*m, "u w")}, "u * 30s"},
+		{"three shortages, different statements",
+			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 10*m, "u y")), outOfMemory(death("c", 20*m, "u z"))}, "u * 40m30s"},
+		{"nodes are failing anyway", []record{death("a", 0, "u x"), death("b", m), death("c", 2*m, "u x")}, ""},
+		{"a failure between two shortages", []record{outOfMemory(death("a", 0, "u x")), death("b", m), outOfMemory(death("c", 2*m, "u x"))}, "u x 13m30s"},
 		{"many deaths with no suspect", []record{death("a", 0), death("b", m), death("c", 2*m), death("d", 3*m)}, ""},
 		{"the first node was only paused", []record{death("a", 0, "u x"), death("b", m, "u x"), refuted}, ""},
 	} {
-		l := ledgerOf(test.records...)
-		if got := held(l, time.Hour); got != test.want {
+		l, end := ledgerOf(test.records...), test.records[len(test.records)-1].at.Sub(epoch)
+		if got := held(l, end+s); got != test.want {
 			t.Errorf("%s: held %q, want %q", test.name, got, test.want)
 		}
-		if got := held(l, holdLife+time.Hour); got != "" {
+		if got := held(l, end+recordLife); got != "" {
 			t.Errorf("%s: held %q a day later", test.name, got)
 		}
 	}
 }
 
-func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
-	l := ledgerOf(death("a", 0, "u x", "v x"), death("b", time.Minute, "u x", "v x"))
-	if released := l.release("u"); !slices.Equal(released, []string{"u@%"}) || held(l, time.Hour) != "v@%" {
-		t.Fatalf("released %q, and %q is held", released, held(l, time.Hour))
+// The attacker ends a node whenever it is let, and a node takes five seconds to end.
+func TestAnAttackerEndsFewNodesInADay(t *testing.T) {
+	for _, test := range []struct {
+		varies, fillsMemory bool
+		want                int
+	}{{false, true, 3}, {true, true, 4}, {false, false, 6}, {true, false, 8}} {
+		l, deaths := ledger{}, 0
+		for at := time.Duration(0); at < 24*time.Hour; at += 5 * time.Second {
+			shape := "x"
+			if test.varies {
+				shape = fmt.Sprint("x", deaths)
+			}
+			if hold := l.judge(epoch.Add(at)).holdOn("u@%", func() string { return shape }); hold != nil {
+				at = hold.Until.Sub(epoch)
+				continue
+			}
+			r := death(fmt.Sprint(deaths), at+2*time.Second, "u "+shape)
+			r.Suspects[0].ShortOfMemory = test.fillsMemory
+			l.merge(r, r.at)
+			deaths++
+		}
+		if deaths != test.want {
+			t.Errorf("%+v: %d nodes died", test, deaths)
+		}
 	}
-	for i, want := range []string{"v@%", "u@% v@%"} {
-		l.merge(death(fmt.Sprint("c", i), time.Duration(2+i)*time.Minute, "u x"), epoch)
-		if got := held(l, time.Hour); got != want {
+}
+
+func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
+	const s = time.Second
+	l := ledgerOf(death("a", 0, "u x", "v x"), death("b", 5*s, "u x", "v x"))
+	if released := l.release("u"); !slices.Equal(released, []string{"u@%"}) || held(l, 20*s) != "v x 30s" {
+		t.Fatalf("released %q, and %q is held", released, held(l, 20*s))
+	}
+	for i, want := range []string{"v x 30s", "u x 30s, v x 30s"} {
+		l.merge(death(fmt.Sprint("c", i), time.Duration(2+i)*5*s, "u x"), epoch)
+		if got := held(l, 20*s); got != want {
 			t.Errorf("after %d more deaths, %q is held", i+1, got)
 		}
 	}
@@ -83,7 +140,7 @@ func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
 func TestLedgersConvergeInAnyOrder(t *testing.T) {
 	released, later := death("a", 0, "u x"), death("a", 0, "u x", "v x")
 	released.Released, later.Seq = []string{"u@%"}, 7
-	records := []record{death("a", 0, "u x"), released, later, death("b", 0, "u x"), {Node: "id@b", Seq: 6, at: epoch}}
+	records := []record{death("a", 0, "u x"), vanished(released), vanished(later), death("b", 0, "u x"), {Node: "id@b", Seq: 6, at: epoch}}
 	want := ledgerOf(records...)
 	for range 100 {
 		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
@@ -102,8 +159,8 @@ func TestTheLedgerIsBoundedAndKeepsAccusations(t *testing.T) {
 	for i := range 2 * maxRecords {
 		l.merge(death(fmt.Sprint(i), time.Hour), epoch)
 	}
-	if len(l) != maxRecords || held(l, time.Hour) != "u@%" {
-		t.Errorf("it has %d records, and holds %q", len(l), held(l, time.Hour))
+	if len(l) != maxRecords || held(l, time.Minute) != "u x 30s" {
+		t.Errorf("it has %d records, and holds %q", len(l), held(l, time.Minute))
 	}
 }
 

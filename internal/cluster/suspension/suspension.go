@@ -1,10 +1,10 @@
-// Package suspension holds off an account whose statements keep ending nodes.
+// Package suspension refuses, for a while, the statements or the account that keep ending nodes.
 //
 // A node that dies cannot say why, and a client that was connected to it will try the same
 // statement on the next. So each node keeps telling a few others, its witnesses, which of
 // its statements are suspect (tracker.go). A witness that loses the node records its last
 // report as a death, and deaths spread by gossip (gossip.go). Every node then applies
-// the same rule to the same ledger of deaths (ledger.go).
+// the same rules (verdict.go) to the same ledger of deaths (ledger.go).
 //
 // Nothing here is needed for safety, and nothing is stored: the ledger lasts while any node
 // does. The invariants are that a node which is alive refutes its own death, so a
@@ -16,8 +16,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,17 +33,32 @@ const (
 	spreadLimit = time.Second
 )
 
-// Hold is an account that is held off. It is also the error that its statements get.
+// Hold is a suspension of one shape of an account's statements, or of them all. It is also the error that they get.
 type Hold struct {
-	Account   string    // USER@HOST
-	Nodes     []string  // the addresses of those that died, in order
-	Statement string    // the shape of what it was running on the last of them
-	Since     time.Time // when that died
+	Account      string // USER@HOST
+	WholeAccount bool
+	Nodes        []string  // the addresses of those that died, in order
+	Statement    string    // the shape of what the account was running on the last of them
+	Since        time.Time // when that died
+	Until        time.Time
 }
 
 func (h *Hold) Error() string {
-	return fmt.Sprintf("account %s is suspended: nodes %s died one after another while running its statements, the last of which was: %s",
-		h.Account, strings.Join(h.Nodes, ", "), h.Statement)
+	until, nodes := h.Until.UTC().Format(time.RFC3339), strings.Join(h.Nodes, ", ")
+	if h.WholeAccount {
+		return fmt.Sprintf("account %s is suspended until %s: nodes %s died one after another while running its statements, the last of which was: %s",
+			h.Account, until, nodes, h.Statement)
+	}
+	return fmt.Sprintf("a statement of account %s is suspended until %s: nodes %s died one after another while running: %s",
+		h.Account, until, nodes, h.Statement)
+}
+
+// scope returns the shape that is refused, or "" if all are.
+func (h *Hold) scope() string {
+	if h.WholeAccount {
+		return ""
+	}
+	return h.Statement
 }
 
 // Config is what a Monitor needs.
@@ -53,7 +66,9 @@ type Config struct {
 	Peers *peer.Network
 	// Members returns the nodes that take part, in any order, with or without this one.
 	Members func() []peer.ID
-	Logger  *slog.Logger
+	// ShortOfMemory reports whether the process is over its memory limit.
+	ShortOfMemory func() bool
+	Logger        *slog.Logger
 }
 
 // Monitor is one node's part. A nil Monitor is that of a node in no cluster, and holds nobody off.
@@ -68,14 +83,15 @@ type Monitor struct {
 	workers sync.WaitGroup
 
 	// mu is taken after a Tracker's.
-	mu       sync.Mutex
-	suspects map[*Tracker]sighting
-	ledger   ledger
-	edition  uint64             // counts changes to the ledger
-	seq      uint64             // counts changes to the ledger or to the suspects
-	acked    map[peer.ID]uint64 // the seq that each connected witness has heard
-	changed  signal             // of seq
-	heard    signal             // of acked
+	mu         sync.Mutex
+	suspects   map[*Tracker]sighting
+	shortSince time.Time // when the process passed its memory limit; zero while it is within it
+	ledger     ledger
+	edition    uint64             // counts changes to the ledger
+	seq        uint64             // counts changes to the ledger or to the suspects
+	acked      map[peer.ID]uint64 // the seq that each connected witness has heard
+	changed    signal             // of seq
+	heard      signal             // of acked
 }
 
 // Start returns once this node has its witnesses' ledgers, or has waited for a second.
@@ -100,16 +116,12 @@ func (m *Monitor) Close() {
 	m.workers.Wait()
 }
 
-// Holds returns the accounts that are held off, in order.
-func (m *Monitor) Holds() (holds []*Hold) {
+// Holds returns the suspensions in force, in order of account.
+func (m *Monitor) Holds() []*Hold {
 	if m == nil {
 		return nil
 	}
-	held := m.verdict.Load().held
-	for _, account := range slices.Sorted(maps.Keys(held)) {
-		holds = append(holds, held[account])
-	}
-	return holds
+	return m.verdict.Load().holds()
 }
 
 // Release forgets the deaths so far that count against an account, given as USER@HOST
@@ -157,14 +169,31 @@ func (m *Monitor) sampleLoop() {
 			return
 		case <-ticker.C:
 		}
-		m.editLedger(func(l ledger) bool { return l.expire(time.Now()) })
+		m.editLedger(func(l ledger) bool { return l.expire(time.Now()) || m.verdict.Load().lapsed(time.Now()) })
 		current := m.verdict.Load()
 		for t := range m.trackers.Range {
 			t.(*Tracker).sample(current)
 		}
+		m.sampleMemory()
 		m.logChanges(logged, current)
 		logged = current
 	}
+}
+
+// sampleMemory comes after the statements have been sampled, so that one which
+// filled the memory within its first tick is seen to have begun before the shortage.
+func (m *Monitor) sampleMemory() {
+	short := m.cfg.ShortOfMemory()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if wasShort := !m.shortSince.IsZero(); short == wasShort {
+		return
+	}
+	m.shortSince = time.Time{}
+	if short {
+		m.shortSince = time.Now()
+	}
+	m.advanceLocked()
 }
 
 func (m *Monitor) logChanges(before, after *verdict) {
@@ -177,15 +206,20 @@ func (m *Monitor) logChanges(before, after *verdict) {
 			log.Warn("a node was lost while it ran an unusual statement", "lost", s.node.Address(), "account", s.account, "statement", s.shape)
 		}
 	}
-	for account, hold := range after.held {
-		if before.held[account] == nil {
-			log.Error("suspended an account, whose statements keep coinciding with the deaths of nodes", "account", account,
-				"lost", hold.Nodes, "statement", hold.Statement, "next", "find the cause in those nodes' logs, then run varve suspensions --release")
+	for _, hold := range after.holds() {
+		if before.has(hold) {
+			continue
 		}
+		message := "suspended a statement, which keeps coinciding with the deaths of nodes"
+		if hold.WholeAccount {
+			message = "suspended an account, whose statements keep coinciding with the deaths of nodes"
+		}
+		log.Error(message, "account", hold.Account, "lost", hold.Nodes, "statement", hold.Statement, "until", hold.Until,
+			"next", "find the cause in those nodes' logs; varve suspensions --release ends this early")
 	}
-	for account := range before.held {
-		if after.held[account] == nil {
-			log.Info("an account is no longer suspended", "account", account)
+	for _, hold := range before.holds() {
+		if !after.has(hold) {
+			log.Info("a suspension has ended", "account", hold.Account, "statement", hold.Statement)
 		}
 	}
 }

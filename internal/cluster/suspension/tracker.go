@@ -47,7 +47,7 @@ type sighting struct {
 }
 
 // NewTracker returns a tracker for a session of USER@HOST, which must be closed. If the
-// account is suspended while a statement runs, interrupt is called from another goroutine.
+// statement that is running becomes suspended, interrupt is called from another goroutine.
 func (m *Monitor) NewTracker(account string, interrupt func(*Hold)) *Tracker {
 	if m == nil {
 		return nil
@@ -64,13 +64,13 @@ func (t *Tracker) Close() {
 	}
 }
 
-// Begin starts a stage of a statement, which End must end, unless its account is held off.
+// Begin starts a stage of a statement, which End must end, unless it is suspended.
 func (t *Tracker) Begin(stage Stage, text string) *Hold {
 	if t == nil {
 		return nil
 	}
 	v := t.monitor.verdict.Load()
-	if hold := v.held[t.account]; hold != nil {
+	if hold := v.holdOn(t.account, func() string { return shapeOf(text) }); hold != nil {
 		return hold
 	}
 	t.mu.Lock()
@@ -147,12 +147,13 @@ func (t *Tracker) announceAndUnlock() {
 
 func (t *Tracker) sample(v *verdict) {
 	t.mu.Lock()
-	running := t.depth > 0
-	if running {
+	var hold *Hold
+	if t.depth > 0 {
 		t.reportLocked(t.tickLocked())
+		hold = v.holdOn(t.account, func() string { return t.habitLocked().shape })
 	}
 	t.mu.Unlock()
-	if hold := v.held[t.account]; running && hold != nil {
+	if hold != nil {
 		t.interrupt(hold)
 	}
 }

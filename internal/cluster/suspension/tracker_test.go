@@ -69,3 +69,19 @@ func TestAfterADeathAnUntriedStatementIsSuspectFromItsStart(t *testing.T) {
 		t.Error("a shape that the node has outlived is suspect")
 	}
 }
+
+func TestAShortageIsBlamedOnlyOnStatementsThatBeganBeforeIt(t *testing.T) {
+	cause := newBench(&verdict{})
+	victim := bench{cause.Monitor, cause.NewTracker("v@%", nil)}
+	cause.cfg.ShortOfMemory = func() bool { return true }
+	cause.Begin(Running, "select f(1)")
+	cause.suspectAfter(minTicks)
+	cause.sampleMemory()
+	time.Sleep(time.Millisecond)
+	victim.Begin(Running, "select 1")
+	victim.suspectAfter(minTicks)
+	r, _ := cause.nextReport(new(uint64))
+	if len(r.Suspects) != 2 || r.Suspects[0].ShortOfMemory || !r.Suspects[1].ShortOfMemory {
+		t.Errorf("the suspects are %+v", r.Suspects)
+	}
+}

@@ -19,7 +19,7 @@ func (s *Session) startTracking() {
 }
 
 func suspended(hold *suspension.Hold) error {
-	return sqlerr.Suspended.New("Not run: %v. An administrator can release it with varve suspensions --release", hold)
+	return sqlerr.Suspended.New("Not run: %v. An administrator can release it sooner with varve suspensions --release", hold)
 }
 
 // parsing calls parse, which parses text, unless the account is held off.
