@@ -3,7 +3,6 @@ package bind
 import (
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -142,7 +141,11 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 	c.seed(b.combine(plan.UnionAll, seeds, min(distinct, first)))
 	c.bound.Distinct = distinct > first
 	for i, own := range c.columns {
-		c.bound.Types[i] = widened(own.T)
+		// As in MySQL, later rounds must fit the seed's types, and a computed integer such as 1 is a BIGINT.
+		computed := slices.ContainsFunc(seeds, func(seed relation) bool { return seed.columns[i].table == nil })
+		if computed && types.IsInteger(own.T) && own.T != types.Uint64 {
+			c.bound.Types[i] = types.Int64
+		}
 		c.bound.Seed.Values[i] = b.build.Cast(own.Column, c.bound.Types[i], own.name)
 		own.Column = b.newColumn(own.name, c.bound.Types[i], true)
 	}
@@ -150,16 +153,6 @@ func (b *binder) bindRecursion(c *cte, union *sqlparser.SetOp) {
 		c.bound.Steps = append(c.bound.Steps, b.recursiveStep(c, query))
 	}
 	_, c.bound.Limit = b.limit(c.scope, nil, union.Limit)
-}
-
-// widened leaves room for what later rounds make of a seed such as 1.
-func widened(t sql.Type) sql.Type {
-	if types.IsInteger(t) && t != types.Uint64 {
-		return types.Int64
-	} else if text, ok := t.(sql.StringType); ok && types.IsTextOnly(t) {
-		return types.CreateLongText(text.Collation())
-	}
-	return t
 }
 
 func (b *binder) recursiveStep(c *cte, query sqlparser.SelectStatement) plan.Branch {
