@@ -21,6 +21,8 @@ const (
 	PipelinedHotRows
 	// Shedding adds the variable varve_shed_hot_rows to the sessions that nodes forward. It stores nothing.
 	Shedding
+	// ResultSets lets the reply to a forwarded CALL have several result sets. It stores nothing.
+	ResultSets
 
 	end
 )
@@ -33,6 +35,7 @@ var features = [end]Feature{
 	OwnPlanner:       {Release: "0.2.0", Summary: "expressions computed by the new planner, invisible columns, and new syntax in views and routines", ChangesExpressions: true},
 	PipelinedHotRows: {Release: "0.2.0", Summary: "a database's own setting for pipelining hot rows"},
 	Shedding:         {Release: "0.2.0", Summary: "load shedding at hot rows (already in force)"},
+	ResultSets:       {Release: "0.2.0", Summary: "procedures that return several result sets (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -69,14 +69,15 @@ func CutID(span kv.Span, key []byte) (_ ID, prefix []byte) {
 }
 
 func named(prefix, name string) []byte {
-	return append(append(make([]byte, 0, len(prefix)+len(name)), prefix...), fold(name)...)
+	return append(append(make([]byte, 0, len(prefix)+len(name)), prefix...), Fold(name)...)
 }
 
-func fold(name string) string { return strings.ToLower(name) }
+// Fold returns the form in which names are compared.
+func Fold(name string) string { return strings.ToLower(name) }
 
 // SameName reports whether two names are one table's. It has to agree with the keys below, which
 // strings.EqualFold does not: that takes "ſ" for "s" and "ς" for "σ".
-func SameName(a, b string) bool { return a == b || fold(a) == fold(b) }
+func SameName(a, b string) bool { return a == b || Fold(a) == Fold(b) }
 
 // EntryKey holds the Entry with this name.
 func EntryKey(name string) []byte { return named("cn", name) }

@@ -21,6 +21,9 @@ type Result struct {
 	Schema sql.Schema
 	Rows   []sql.Row
 	OK     types.OkResult
+
+	// Earlier has the result sets that a CALL returned before this one.
+	Earlier []Result
 }
 
 // Host runs the SQL in a routine.
@@ -28,6 +31,8 @@ type Host interface {
 	Run(ctx *sql.Context, statement sqlparser.Statement, in Variables) (Result, error)
 	// Evaluate, in strict mode, fails on a bad value in an expression whose result is to be stored.
 	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, toStore bool) (any, sql.Type, error)
+	// Retain accounts for a result set that is kept until the statement ends.
+	Retain(ctx *sql.Context, set Result) error
 	// Set assigns to a user variable or a system variable.
 	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
 }
@@ -47,7 +52,7 @@ type call struct {
 }
 
 // Call runs a procedure with a value for each parameter, and leaves in args those that the
-// parameters end with. It returns the last result set, or else the reply to the last statement.
+// parameters end with. It returns its result sets, or else the reply to the last statement.
 func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation sql.CollationID, args []Variable) (Result, error) {
 	c, parameters := &call{ctx: ctx, host: host, collation: collation}, &scope{}
 	for i, p := range spec.Params {
@@ -104,14 +109,32 @@ func NoData(ctx *sql.Context, in Variables) error {
 func (c *call) execute(s *scope, statement sqlparser.Statement) error {
 	earlier := c.ctx.WarningCount()
 	r, err := c.host.Run(c.ctx, statement, s)
-	if err == nil && (r.Schema != nil || c.result.Schema == nil) {
-		c.result = r
+	if err == nil {
+		err = c.keep(r)
 	}
 	if err == nil && c.ctx.WarningCount() > earlier && s.hasHandlers() {
 		latest := c.ctx.Warnings()[0]
 		return warning{error: code(latest.Code, warningClass+"000").New("%s", latest.Message), given: true}
 	}
 	return err
+}
+
+// keep adds a statement's reply to the procedure's.
+func (c *call) keep(r Result) error {
+	if c.result.Schema == nil {
+		c.result = r
+		return nil
+	}
+	if r.Schema == nil {
+		return nil
+	}
+	last := Result{Schema: c.result.Schema, Rows: c.result.Rows}
+	r.Earlier = append(append(c.result.Earlier, last), r.Earlier...)
+	c.result = r
+	if err := c.host.Retain(c.ctx, last); err != nil {
+		return unhandled{err}
+	}
+	return nil
 }
 
 // set runs each assignment in turn, as a later one sees those before it.

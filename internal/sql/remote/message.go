@@ -86,6 +86,8 @@ type Reply struct {
 	Err       *mysql.SQLError
 	Elsewhere *base.Elsewhere
 	Result    sqltypes.Result
+	// Earlier has the result sets of a CALL before its last. It needs version.ResultSets.
+	Earlier []sqltypes.Result
 }
 
 // The first byte of a frame says what it is.
@@ -99,6 +101,7 @@ const (
 	wantFileTag // the name of a file for LOAD DATA LOCAL
 	fileTag     // a piece of it; an empty one is its end
 	noFileTag   // it could not be read
+	resultsTag  // like resultTag, with earlier result sets first
 )
 
 // frame appends fields. Numbers are uvarints, and strings and lists have their length in front.
@@ -216,6 +219,12 @@ func (f frame) reply(reply *Reply) frame {
 		f = append(append(f, elsewhereTag), reply.Elsewhere.DB[:]...).text(reply.Elsewhere.Node)
 	case reply.Err != nil:
 		f = append(f, errorTag).length(reply.Err.Num).text(reply.Err.State).text(reply.Err.Message)
+	case len(reply.Earlier) > 0:
+		f = append(f, resultsTag).length(len(reply.Earlier))
+		for i := range reply.Earlier {
+			f = f.result(&reply.Earlier[i])
+		}
+		f = f.result(&reply.Result)
 	default:
 		f = append(f, resultTag).result(&reply.Result)
 	}
@@ -234,6 +243,9 @@ func (r reader) reply(tag byte) (reply Reply) {
 		reply.Elsewhere.Node = r.text()
 	case errorTag:
 		reply.Err = &mysql.SQLError{Num: int(r.Uvarint()), State: r.text(), Message: r.text()}
+	case resultsTag:
+		reply.Earlier = readList(r, r.result)
+		reply.Result = r.result()
 	case resultTag:
 		reply.Result = r.result()
 	default:

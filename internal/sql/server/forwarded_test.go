@@ -25,6 +25,7 @@ func TestForwarded(t *testing.T) {
 		"HalfAFileIsNotLoaded":             TestHalfAFileIsNotLoaded,
 		"RunawayStatementsStop":            TestRunawayStatementsStop,
 		"Timeouts":                         TestTimeouts,
+		"SeveralResultSets":                TestSeveralResultSets,
 		"Images":                           TestImages,
 	} {
 		t.Run(name, test)

@@ -70,7 +70,7 @@ type packets struct {
 // interpose puts a packets below c. The library reads through a buffer that it
 // does not export, and which would read ahead of any budget, so that is taken over.
 func interpose(c *mysql.Conn, b *budget, closed context.Context) *packets {
-	buffer := (**bufio.Reader)(unsafe.Pointer(reflect.ValueOf(c).Elem().FieldByName("bufferedReader").UnsafeAddr()))
+	buffer := unexported[*bufio.Reader](c, "bufferedReader")
 	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, loan: loan{budget: b}}
 	p.longData = func() (n int) {
 		for _, prepared := range c.PrepareData {
@@ -82,6 +82,12 @@ func interpose(c *mysql.Conn, b *budget, closed context.Context) *packets {
 	}
 	c.Conn, *buffer = p, nil
 	return p
+}
+
+// unexported returns a field of the library's connection. It panics if an upgrade has changed that field.
+func unexported[T any](c *mysql.Conn, name string) *T {
+	field := reflect.ValueOf(c).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T)
 }
 
 func (p *packets) Read(b []byte) (n int, err error) {

@@ -31,9 +31,7 @@ func (s *Session) control(ctx *sql.Context, st *statement.Statement) error {
 	case *sqlparser.LockTables:
 		return s.lockTables(ctx, ast)
 	case *sqlparser.UnlockTables:
-		if s.tx.tableLocks {
-			return s.commit(ctx)
-		}
+		return s.unlockTables(ctx)
 	case *sqlparser.Use:
 		return s.use(ctx, ast.DBName.String())
 	case *sqlparser.Kill:
@@ -57,6 +55,7 @@ func (s *Session) begin(ctx *sql.Context, begin *statement.Begin) error {
 	if err := s.commit(ctx); err != nil {
 		return err
 	}
+	s.releaseTables()
 	readOnly := begin.ReadOnly || !begin.ReadWrite && s.defaultReadOnly()
 	s.tx = transaction{open: true, explicit: true, readOnly: readOnly}
 	if !begin.Snapshot {
@@ -111,21 +110,6 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 		}
 	}
 	return nil
-}
-
-// lockTables holds off nobody. READ locks get a snapshot, which gives a dump the
-// consistent view that it locks for. WRITE locks, which dumps take to load
-// faster, get a warning.
-func (s *Session) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
-	for _, table := range lock.Tables {
-		if table.Lock != sqlparser.LockRead && table.Lock != sqlparser.LockReadLocal {
-			ctx.Warn(sqlerr.Unsupported.Number, "LOCK TABLES ... WRITE does not hold off other sessions; use a transaction")
-			return s.commit(ctx)
-		}
-	}
-	err := s.begin(ctx, &statement.Begin{ReadOnly: true})
-	s.tx.tableLocks = err == nil
-	return err
 }
 
 func (s *Session) use(ctx *sql.Context, name string) error {

@@ -93,7 +93,7 @@ func (s *Session) staysHome(req *request) bool {
 	case *statement.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
 		return true
 	case *statement.Begin:
-		return !bound && !ast.Snapshot
+		return !bound && !ast.Snapshot && !s.away.flags.Has(remote.Locking) // it ends LOCK TABLES
 	case *statement.End, *sqlparser.Use:
 		return !bound
 	}
@@ -106,7 +106,7 @@ func (s *Session) goTo(ctx context.Context, node peer.ID) error {
 		return nil
 	}
 	if s.away.flags.Has(remote.Locking) {
-		return sqlerr.Unsupported.New("Release this session's named locks before it uses another database")
+		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
 	s.comeHome()
 	if node == peers.Self() {
@@ -178,7 +178,7 @@ func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result
 	case rows != nil:
 		reply.Result.Rows = append(rows, reply.Result.Rows...)
 	}
-	return &Result{Wire: reply.Result}, nil
+	return &Result{Wire: reply.Result, EarlierWire: reply.Earlier}, nil
 }
 
 // mayCommit reports whether running a request could make anything durable.
@@ -233,7 +233,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		unbound := s.tx.home == nil
 		s.run, s.lastOpened = execution{}, nil
 		result, err := s.dispatch(ctx, req, stream)
-		s.watchNamedLocks()
+		s.watchLocks()
 		if !sqlerr.EndsTransaction(err) {
 			return result, err
 		}
@@ -264,8 +264,11 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 
 // commitsFirst reports whether a statement ends the open transaction before it looks for a database.
 func commitsFirst(st *statement.Statement) bool {
-	_, begins := st.AST.(*statement.Begin)
-	return begins || st.Kind == statement.Define
+	switch st.AST.(type) {
+	case *statement.Begin, *sqlparser.LockTables:
+		return true
+	}
+	return st.Kind == statement.Define
 }
 
 // databaseHasLeft reports whether the statement failed because its database was

@@ -5,15 +5,18 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// Named locks are in the memory of the node that owns the current database, where
+// Named locks and table locks are in the memory of the node that owns their database, where
 // all who want one are sent. They cannot move with it, so their holders are then
 // disconnected: that is how a MySQL client expects to lose one.
 type locking struct {
-	database *storage.Database // of the last GET_LOCK or its kin
+	database *storage.Database // of the last LOCK TABLES, GET_LOCK or its kin
+	tables   *tablelock.Lock   // nil unless LOCK TABLES has asked for WRITE
 	pin      *txn.Txn          // keeps the database from being closed as idle
 	unwatch  context.CancelFunc
 }
@@ -30,17 +33,20 @@ func (s *Session) findNamedLocks(ctx *sql.Context) (err error) {
 	} else if d.Elsewhere() != nil {
 		return s.needs(d.Elsewhere())
 	}
+	if s.locking.tables != nil && s.locking.database != d {
+		return sqlerr.Unsupported.New("Unlock this session's tables before it takes named locks in another database")
+	}
 	s.locking.database = d
 	return nil
 }
 
-// watchNamedLocks follows each statement.
-func (s *Session) watchNamedLocks() {
+// watchLocks follows each statement.
+func (s *Session) watchLocks() {
 	l := &s.locking
 	if l.database == nil {
 		return
 	}
-	held := len(s.heldLocks) > 0
+	held := len(s.heldLocks) > 0 && s.engine.cluster.Peers != nil || l.tables != nil
 	switch {
 	case held && l.pin == nil:
 		manager := l.database.Manager()

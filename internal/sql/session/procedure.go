@@ -10,10 +10,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/version"
 )
 
 const maxProcedureDepth = 64
@@ -74,7 +76,10 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 		out.addOK(result.OK)
 		return nil
 	}
-	return out.addAll(ctx, result.Schema, result.Rows)
+	if len(result.Earlier) > 0 && s.visiting && !s.origin.Supports(version.ResultSets) {
+		return sqlerr.Unsupported.New("This procedure returns several result sets, which the node that the client is connected to cannot pass on until it is upgraded")
+	}
+	return out.addResultSets(ctx, result)
 }
 
 func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *storage.Database, _ *sqlparser.ProcedureSpec, definer catalog.Account, _ error) {
@@ -192,7 +197,19 @@ func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure
 	err := h.nested(ctx, func(ctx *sql.Context) error {
 		return s.runInProcedure(ctx, &request{statement: s.run.statement, locals: in}, &out)
 	})
-	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK}, err
+	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier}, err
+}
+
+// Retain implements procedure.Host.
+func (h routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
+	const perColumn, perValue = 256, 24
+	bytes := int64(perColumn * len(set.Schema))
+	for _, row := range set.Rows {
+		for _, v := range row {
+			bytes += perValue + expr.ValueBytes(v)
+		}
+	}
+	return h.s.memory.Hold(ctx, bytes)
 }
 
 // Evaluate implements procedure.Host.

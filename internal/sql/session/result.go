@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -23,6 +24,10 @@ type Result struct {
 	Schema sql.Schema
 	Rows   []sql.Row
 	OK     types.OkResult
+
+	// A CALL that returns several result sets has all but the last here, in the same two forms. It is not streamed.
+	EarlierWire []sqltypes.Result
+	Earlier     []procedure.Result
 }
 
 // output gathers a statement's result.
@@ -57,6 +62,23 @@ func (o *output) addAll(ctx *sql.Context, schema sql.Schema, rows []sql.Row) (er
 	for i := 0; i < len(rows) && err == nil; i++ {
 		err = o.add(env, rows[i])
 	}
+	return err
+}
+
+// addResultSets is addAll for the reply to a CALL.
+func (o *output) addResultSets(ctx *sql.Context, r procedure.Result) error {
+	if len(r.Earlier) > 0 {
+		o.stream = nil
+	}
+	var wire []sqltypes.Result
+	for i := 0; i < len(r.Earlier) && !o.unencoded; i++ {
+		if err := o.addAll(ctx, r.Earlier[i].Schema, r.Earlier[i].Rows); err != nil {
+			return err
+		}
+		wire = append(wire, o.batch.Wire)
+	}
+	err := o.addAll(ctx, r.Schema, r.Rows)
+	o.batch.EarlierWire, o.batch.Earlier = wire, r.Earlier
 	return err
 }
 

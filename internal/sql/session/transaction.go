@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -39,6 +40,15 @@ type leg struct {
 	*txn.Txn
 	database *storage.Database
 	origin   txn.Savepoint
+
+	uses          tablelock.Uses
+	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
+}
+
+// Abort ends the transaction, if that has not ended, and stops it from holding off LOCK TABLES.
+func (l *leg) Abort() {
+	l.Txn.Abort()
+	l.database.TableLocks.Finish(&l.uses)
 }
 
 // mark is a point to roll back to. The zero mark is the beginning.
@@ -110,7 +120,7 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		Queues:       s.tracker,
 		Afford:       s.onWrites,
 	})
-	return &leg{Txn: t, database: d, origin: t.Savepoint()}
+	return &leg{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
 
 // settle makes a guest the home.
@@ -132,14 +142,6 @@ func (tx *transaction) dismissGuests() {
 		visit.End()
 	}
 	tx.guests, tx.visits = nil, nil
-}
-
-// Access implements storage.Session.
-func (s *Session) Access(table string) txn.Access {
-	if s.tx.readOnly {
-		return txn.Access{}
-	}
-	return txn.Access{}
 }
 
 func (tx *transaction) wrote() bool {

@@ -89,7 +89,7 @@ func (s *Session) Obey(order *remote.Order, stream func(*sqltypes.Result) error)
 	} else if err != nil {
 		reply.Err = sqlerr.Translate(err)
 	} else {
-		reply.Result = result.Wire
+		reply.Result, reply.Earlier = result.Wire, result.EarlierWire
 	}
 	if s.WarningCount() > 0 {
 		reply.Warnings = s.Warnings()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -64,7 +65,7 @@ func (t *Table) Description() *catalog.Table {
 // Alter makes a change in the session's transaction, where it takes effect at the commit or not at all.
 // It reads the table's rows at most once, and once more if there are new foreign keys.
 func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
-	tx, err := t.open(ctx)
+	tx, err := t.open(ctx, tablelock.Write)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -91,6 +92,9 @@ func (d *Database) replaceTable(ctx *sql.Context, old, now *catalog.Table) error
 
 // Drop drops the table and its triggers. The foreign keys that refer to it go on referring to its name.
 func (t *Table) Drop(ctx *sql.Context) error {
+	if err := t.use(ctx, tablelock.Write); err != nil {
+		return err
+	}
 	if err := t.db.moveTriggers(ctx, t.Table.Name, ""); err != nil {
 		return err
 	}
@@ -105,6 +109,9 @@ const (
 
 // Rename gives the table a name that is free. Its triggers, its children and the constraints that are named after it follow.
 func (t *Table) Rename(ctx *sql.Context, name string) error {
+	if err := t.use(ctx, tablelock.Write); err != nil {
+		return err
+	}
 	from, now := t.Table.Name, t.Description()
 	renumber := func(constraint *string, infix string) {
 		if number, ok := strings.CutPrefix(*constraint, from+infix); ok {

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -32,8 +33,8 @@ type Session interface {
 	// Fire runs a trigger of d on a row. It may change now, which like old may be nil.
 	Fire(ctx *sql.Context, d *Database, t *Trigger, schema sql.Schema, old, now sql.Row) error
 
-	// Access says how the running statement reads a table.
-	Access(table string) txn.Access
+	// UseTable waits for any LOCK TABLES that is in the way, and holds off later ones until the transaction ends.
+	UseTable(ctx *sql.Context, d *Database, c tablelock.Claim) error
 
 	// AutoIncrement returns the numbers that the session wants its new rows to have.
 	AutoIncrement() sequence.Series
@@ -51,6 +52,8 @@ type Session interface {
 type Database struct {
 	name string
 	m    *txn.Manager
+
+	TableLocks tablelock.Manager
 
 	// A stand-in has these instead of m.
 	outline   *Outline

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -108,7 +109,7 @@ func (ix *index) isOneKey(ranges []plan.Range) bool {
 
 func (r *reader) read(env *expr.Env, yield func() error) error {
 	t := r.table
-	tx, err := t.open(env.Ctx)
+	tx, err := t.open(env.Ctx, tablelock.Read)
 	if err != nil {
 		return err
 	}

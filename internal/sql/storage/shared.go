@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -52,7 +53,10 @@ func (t *Table) Database() *Database { return t.db }
 
 // open returns the session's transaction, with the table's description in its read set.
 // It reports a conflict if that is no longer the description which the plan was made from.
-func (t *Table) open(ctx *sql.Context) (*txn.Txn, error) {
+func (t *Table) open(ctx *sql.Context, mode tablelock.Mode) (*txn.Txn, error) {
+	if err := t.use(ctx, mode); err != nil {
+		return nil, err
+	}
 	tx, err := t.db.txn(ctx)
 	if err != nil {
 		return nil, err
@@ -65,6 +69,10 @@ func (t *Table) open(ctx *sql.Context) (*txn.Txn, error) {
 		return nil, errSchemaChanged
 	}
 	return tx, t.layout.suitsZone(ctx)
+}
+
+func (t *Table) use(ctx *sql.Context, mode tablelock.Mode) error {
+	return ctx.Session.(Session).UseTable(ctx, t.db, tablelock.Claim{Table: catalog.Fold(t.layout.def.Name), Mode: mode})
 }
 
 // describe makes the plan.Schema.

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -35,7 +36,7 @@ type tableWriter struct {
 func (t *Table) Writer(env *expr.Env) (plan.Writer, error) { return t.newWriter(env) }
 
 func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
-	tx, err := t.open(env.Ctx)
+	tx, err := t.open(env.Ctx, tablelock.Write)
 	if err != nil {
 		return nil, err
 	}

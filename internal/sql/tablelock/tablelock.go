@@ -1,0 +1,200 @@
+// Package tablelock implements LOCK TABLES for one database, in the way of MySQL's metadata locks.
+//
+// A transaction notes each table that it uses, and keeps those notes until it ends. LOCK TABLES waits
+// until no transaction's use conflicts with it, and then holds off every use that would. Transactions
+// never hold off each other here: their serializability is the business of package txn.
+//
+// The locks are in the memory of the node that owns the database. They are all granted at once, so two
+// LOCK TABLES cannot deadlock.
+package tablelock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+)
+
+// Mode is how a table is used or locked. Only two Reads are compatible.
+type Mode int
+
+// The modes.
+const (
+	Read Mode = iota
+	Write
+)
+
+// Claim names a table, by its folded name, and a mode.
+type Claim struct {
+	Table string
+	Mode  Mode
+}
+
+func (c Claim) conflictsWith(other Claim) bool {
+	return c.Table == other.Table && (c.Mode == Write || other.Mode == Write)
+}
+
+var (
+	// ErrTimeout means that a wait ran out of time.
+	ErrTimeout = errors.New("timed out waiting for a table lock")
+	// ErrLockedForRead means that a session tried to write a table on which it has itself a Read lock.
+	ErrLockedForRead = errors.New("the table was locked with a READ lock")
+)
+
+// Manager has the table locks of one database. The zero Manager is ready for use.
+type Manager struct {
+	mu       sync.Mutex
+	uses     map[Claim]int // how many transactions have each
+	locks    []*Lock       // granted or waiting
+	releases atomic.Uint64 // of granted locks
+	changed  chan struct{} // closed when a waiter may be able to go on; nil if none waits
+}
+
+// Lock is what one LOCK TABLES statement asked for.
+type Lock struct {
+	manager *Manager
+	claims  []Claim
+	granted bool // guarded by the manager's mutex
+}
+
+func (l *Lock) conflictsWith(c Claim) bool { return slices.ContainsFunc(l.claims, c.conflictsWith) }
+
+// Lock waits until it can take all the claims. A timeout of zero means none.
+func (m *Manager) Lock(ctx context.Context, claims []Claim, timeout time.Duration) (*Lock, error) {
+	l := &Lock{manager: m, claims: claims}
+	m.mu.Lock()
+	m.locks = append(m.locks, l)
+	err := m.awaitLocked(ctx, timeout, func() bool { return m.canGrantLocked(l) })
+	l.granted = err == nil
+	m.mu.Unlock()
+	if err != nil {
+		l.Release()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (m *Manager) canGrantLocked(l *Lock) bool {
+	earlier := true
+	for _, other := range m.locks {
+		if other == l {
+			earlier = false
+		} else if (earlier || other.granted) && slices.ContainsFunc(l.claims, other.conflictsWith) {
+			return false
+		}
+	}
+	for use := range m.uses {
+		if l.conflictsWith(use) {
+			return false
+		}
+	}
+	return true
+}
+
+// Release gives up the lock.
+func (l *Lock) Release() {
+	m := l.manager
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.locks = slices.DeleteFunc(m.locks, func(other *Lock) bool { return other == l })
+	if l.granted {
+		m.releases.Add(1)
+	}
+	m.wakeLocked()
+}
+
+// Uses is the tables that one transaction has used. The zero Uses is empty.
+type Uses struct {
+	claims []Claim
+	few    [4]Claim // the first backing array of claims
+}
+
+// Has reports whether the transaction has made a use already.
+func (u *Uses) Has(c Claim) bool { return slices.Contains(u.claims, c) }
+
+// Use waits until no lock but own, which may be nil, is in the way of a new use, and adds that to a transaction's.
+func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, timeout time.Duration) error {
+	if own != nil && c.Mode == Write && own.conflictsWith(c) && !slices.Contains(own.claims, c) {
+		return ErrLockedForRead
+	}
+	// A new transaction queues behind a lock that is waiting, or that would starve. One that has used a table, or
+	// whose session has a lock, goes ahead of it, since it may be what that lock is waiting for.
+	isNew := len(u.claims) == 0 && own == nil
+	inTheWay := func(l *Lock) bool { return l != own && (l.granted || isNew) && l.conflictsWith(c) }
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.awaitLocked(ctx, timeout, func() bool { return !slices.ContainsFunc(m.locks, inTheWay) }); err != nil {
+		return err
+	}
+	if m.uses == nil {
+		m.uses = map[Claim]int{}
+	}
+	if u.claims == nil {
+		u.claims = u.few[:0]
+	}
+	m.uses[c]++
+	u.claims = append(u.claims, c)
+	return nil
+}
+
+// Finish forgets a transaction's uses.
+func (m *Manager) Finish(u *Uses) {
+	if len(u.claims) == 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range u.claims {
+		m.uses[c]--
+		if m.uses[c] == 0 {
+			delete(m.uses, c)
+		}
+	}
+	u.claims = nil
+	m.wakeLocked()
+}
+
+// Releases counts the locks that have been given up. If it has changed since a snapshot was taken,
+// that snapshot may show the work of a lock's holder half done.
+func (m *Manager) Releases() uint64 { return m.releases.Load() }
+
+func (m *Manager) wakeLocked() {
+	if m.changed != nil {
+		close(m.changed)
+		m.changed = nil
+	}
+}
+
+// awaitLocked releases the mutex while it waits for ready to be true.
+func (m *Manager) awaitLocked(ctx context.Context, timeout time.Duration, ready func() bool) error {
+	if ready() {
+		return nil
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, ErrTimeout)
+		defer cancel()
+	}
+	for !ready() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if m.changed == nil {
+			m.changed = make(chan struct{})
+		}
+		changed := m.changed
+		m.mu.Unlock()
+		endStall := base.Stall(ctx)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		endStall()
+		m.mu.Lock()
+	}
+	return nil
+}
