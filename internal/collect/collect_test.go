@@ -245,3 +245,28 @@ func TestOpenReadersHoldWhatHasExpired(t *testing.T) {
 		})
 	}
 }
+
+func TestALongReaderHoldsItsLogBeyondTheRetention(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.env.MemtableBytes = 4 << 20
+		f.set("older", kv.NewValue([]byte("in the tree")))
+		f.must(f.db.Checkpoint(f.ctx))
+		f.set("newer", kv.NewValue([]byte("in the log")))
+		reader, err := f.db.Snapshot()
+		f.must(err)
+		defer reader.Close()
+		for i := range 12 { // other readers, until the first has lost its memtable
+			f.set([]string{"older", "newer"}[i%2], kv.NewValue(make([]byte, 400<<10)))
+			other, _ := f.db.Latest()
+			defer other.Close()
+			f.must(f.db.Checkpoint(f.ctx))
+		}
+		time.Sleep(2 * retention)
+		f.rounds(3)
+		for key, want := range map[string]string{"older": "in the tree", "newer": "in the log"} {
+			if got, err := reader.Get(f.ctx, []byte(key)); string(got) != string(kv.NewValue([]byte(want))) {
+				t.Errorf("%s: %.20q, %v", key, got, err)
+			}
+		}
+	})
+}

@@ -163,12 +163,12 @@ func (d *DB) freeze(hasChores bool) (*layer, checkpoint.Input) {
 	}
 	v := d.current.Load()
 	l, in := v.layers.Load(), checkpoint.Input{Commit: d.last, Blobs: d.abandoned, Sizes: d.opts.Sizes}
-	if !hasChores && in.Commit.Seq == v.checkpointed && len(in.Blobs) == 0 && d.chain.Current().Checkpoint.Ledger.Detached == 0 {
+	if !hasChores && in.Commit.Seq == v.checkpoint.Commit.Seq && len(in.Blobs) == 0 && d.chain.Current().Checkpoint.Ledger.Detached == 0 {
 		d.mu.Unlock()
 		return nil, in
 	}
 	d.abandoned = nil
-	d.installLocked(v.checkpointed, &layers{active: new(layer), frozen: l.active, tree: l.tree, checkpoint: l.checkpoint})
+	d.installLocked(v.checkpoint, &layers{active: new(layer), frozen: l.active, tree: l.tree})
 	d.mu.Unlock()
 
 	d.retire(v)
@@ -180,7 +180,7 @@ func (d *DB) thaw(state ledger.Checkpoint) {
 	d.mu.Lock()
 	v := d.current.Load()
 	l := v.layers.Load()
-	d.installLocked(state.Commit.Seq, &layers{active: l.active, tree: state.Keys(d.pages), checkpoint: state.Number})
+	d.installLocked(state, &layers{active: l.active, tree: state.Keys(d.pages)})
 	d.mu.Unlock()
 
 	l.frozen.checkpointed.Store(true)
@@ -197,5 +197,5 @@ func (d *DB) thaw(state ledger.Checkpoint) {
 
 func (d *DB) retire(v *version) {
 	v.unref()
-	d.env.supersede(v)
+	d.env.supersede(v, d.Last().Seq)
 }

@@ -220,7 +220,7 @@ func TestOldSnapshotsAreCutOffBeforeTheyFillMemory(t *testing.T) {
 		var snapshots []*db.Snapshot
 		for range 10 {
 			w.commit(d, set("k", noise(400<<10)))
-			s, _ := d.Snapshot()
+			s, _ := d.Latest()
 			snapshots = append(snapshots, s)
 			w.must(d.Checkpoint(w.Context()))
 		}

@@ -172,7 +172,7 @@ func (d *DB) recheckCorruption(ctx context.Context) error {
 			d.forgetCorruption(c.Name)
 		}
 	}
-	l, err := s.layers()
+	l, err := s.layers(ctx)
 	if err != nil {
 		return err
 	}

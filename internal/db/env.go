@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/objstore"
@@ -41,6 +42,7 @@ type Env struct {
 	restoreRoom    *semaphore.Weighted
 	checkpointRoom *semaphore.Weighted // of checkpointBytes
 	replayTurn     chan struct{}       // held by the database that is waiting to replay a long log
+	rebuildTurns   chan struct{}       // held by long readers that are replaying log
 	used           atomic.Int64        // of MemtableBytes
 	relievedAt     atomic.Int64        // a clock.Instant
 
@@ -58,7 +60,7 @@ func NewEnv(cfg EnvConfig) *Env {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	e := &Env{
 		EnvConfig: cfg, uploadRoom: semaphore.NewWeighted(cfg.UploadBytes), open: make(map[*DB]struct{}),
-		restoreRoom: semaphore.NewWeighted(cfg.MemtableBytes * 5 / 4),
+		restoreRoom: semaphore.NewWeighted(cfg.MemtableBytes * 5 / 4), rebuildTurns: make(chan struct{}, concurrentRebuilds),
 	}
 	e.checkpointRoom, e.replayTurn = semaphore.NewWeighted(e.checkpointBytes()), make(chan struct{}, 1)
 	return e
@@ -88,12 +90,12 @@ func (e *Env) remove(d *DB) {
 	})
 }
 
-// supersede keeps a replaced version for as long as it has readers and memory
-// allows. Readers must never hold up writers, so when old versions hold too much,
-// the oldest are cut off.
-func (e *Env) supersede(v *version) {
+// supersede keeps a replaced version for as long as it has readers. Readers must never hold up writers,
+// so when old versions hold too much memory, the oldest lose their memtables: see longreader.go.
+func (e *Env) supersede(v *version, last base.Seq) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	v.last = last
 	e.superseded = append(e.superseded, v)
 	held, counted := int64(0), make(map[*layer]bool)
 	for _, v := range slices.Backward(e.superseded) {
@@ -112,5 +114,5 @@ func (e *Env) supersede(v *version) {
 			v.layers.Store(nil)
 		}
 	}
-	e.superseded = slices.DeleteFunc(e.superseded, func(v *version) bool { return v.layers.Load() == nil })
+	e.superseded = slices.DeleteFunc(e.superseded, func(v *version) bool { return v.refs.Load() == 0 })
 }

@@ -245,7 +245,7 @@ func (d *DB) endEpochs(ctx context.Context, claim *manifest.Manifest) (leaseStar
 func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 	d.last = r.last
 	d.applied.Store(uint64(d.last.Seq))
-	d.installLocked(r.checkpoint.Seq, &layers{active: r.table, tree: claim.Checkpoint.Keys(d.pages), checkpoint: claim.Checkpoint.Number})
+	d.installLocked(claim.Checkpoint, &layers{active: r.table, tree: claim.Checkpoint.Keys(d.pages)})
 	d.merger.noteSpills(r.groups[:len(r.groups)-len(tail)])
 	if r.last != r.checkpoint {
 		d.noteGrowthLocked(r.table, 0)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
@@ -108,8 +107,10 @@ func (d *DB) takeChore() *chore {
 		d.env.mu.Lock()
 		defer d.env.mu.Unlock()
 		for _, v := range append(slices.Clip(d.env.superseded), d.current.Load()) {
-			if l := v.layers.Load(); l != nil && v.db == d {
-				c.readers = append(c.readers, manifest.Hold{Checkpoint: l.checkpoint, Through: math.MaxUint64})
+			if v.db == d && v.refs.Load() > 0 {
+				hold := manifest.Onward(v.checkpoint)
+				hold.Last = v.last
+				c.readers = append(c.readers, hold)
 			}
 		}
 		return c

@@ -3,9 +3,12 @@ package db
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/ledger"
+	"github.com/varvedb/varve/internal/memtable"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/quarantine"
@@ -34,10 +37,16 @@ func (d *DB) ViewAt(ctx context.Context, at base.Timestamp, retention time.Durat
 	if err != nil {
 		return nil, err
 	}
-	v := &View{version: &version{db: d}, seq: route.From.Commit.Seq, release: release}
-	l := &layers{active: new(layer), tree: route.From.Keys(d.pages)}
-	err = replay.Fold(ctx, d.log, route.Log, d.env.MemtableBytes/viewShare, func(c replay.Changes, last bool) (err error) {
-		if v.seq = c.Last.Seq; last {
+	return d.replayView(ctx, route.From, route.Log, math.MaxInt64, release)
+}
+
+// replayView applies log to a checkpoint. It keeps the last run in memory if that takes at most keepBytes.
+func (d *DB) replayView(ctx context.Context, from ledger.Checkpoint, log replay.Stretch, keepBytes int64, release func()) (*View, error) {
+	v := &View{version: &version{db: d, checkpoint: from}, seq: from.Commit.Seq, release: release}
+	l := &layers{active: new(layer), tree: from.Keys(d.pages)}
+	err := replay.Fold(ctx, d.log, log, d.env.MemtableBytes/viewShare, func(c replay.Changes, last bool) (err error) {
+		v.seq = c.Last.Seq
+		if last && memtable.Cost(c.Batch) <= keepBytes {
 			l.active.Apply(v.seq, c.Batch)
 		} else {
 			l.tree, err = v.writeScratch(ctx, l.tree, c)

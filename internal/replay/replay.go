@@ -30,7 +30,12 @@ const (
 type Stretch struct {
 	After    base.Commit
 	Until    base.Timestamp
+	Last     base.Seq          // if it is not zero, the stretch ends there at the latest
 	Archives []base.ArchiveRef // that hold them, in order
+}
+
+func (s Stretch) endsBefore(c base.Commit) bool {
+	return c.Time > s.Until || s.Last != 0 && c.Seq > s.Last
 }
 
 // Commits returns how many commits the stretch has, or a few more.
@@ -168,7 +173,7 @@ func (f folder) divide(ctx context.Context, fetched <-chan chan []wal.Group, fol
 func (f folder) pieces(groups []wal.Group) (pieces [][]wal.Group) {
 	size := int64(pieceBytes)
 	for _, g := range groups {
-		if g.Last().Seq <= f.After.Seq || g.Times[0] > f.Until {
+		if g.Last().Seq <= f.After.Seq || f.endsBefore(base.Commit{Seq: g.First, Time: g.Times[0]}) {
 			continue
 		}
 		if size >= pieceBytes {
@@ -188,7 +193,7 @@ func (f folder) fold(ctx context.Context, piece []wal.Group) (Changes, error) {
 			return Changes{}, err
 		}
 		for _, r := range records {
-			if r.Seq <= f.After.Seq || r.Time > f.Until {
+			if r.Seq <= f.After.Seq || f.endsBefore(r.Commit) {
 				continue
 			}
 			batch, err := kv.DecodeBatch(r.Payload)

@@ -81,8 +81,11 @@ func TestOutlastingTheSnapshotChangesNoOutcome(t *testing.T) {
 			w.get(w.Begin(Options{ReadOnly: true}), "a", Access{})
 			w.must(w.db.Checkpoint(w.Context()))
 		}
-		if _, err := readOnly.Get(w.Context(), []byte("b"), Access{}); !errors.Is(err, base.ErrSnapshotExpired) {
+		if _, err := getter.snap.Get(w.Context(), []byte("b")); !errors.Is(err, base.ErrSnapshotExpired) {
 			w.Fatalf("the snapshot has not expired: %v", err)
+		}
+		if b := w.get(readOnly, "b", Access{}); b != "2" {
+			w.Errorf("a read-only transaction got %s", b)
 		}
 		if b, rest := w.get(getter, "b", Access{}), drain(it, -1); b != "2" || rest != "b=2 c=3" {
 			w.Errorf("got %s and %s", b, rest)

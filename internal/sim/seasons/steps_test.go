@@ -2,7 +2,6 @@ package seasons
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -447,7 +446,7 @@ func (w *world) letGo() {
 	cutOff := false
 	if w.on(h.tenant, "read what was held of", func(ctx context.Context, _ *machine, d *db.DB) error {
 		got, err := read(ctx, h.snapshot, d.ReadBlob)
-		if cutOff = d != h.db || errors.Is(err, base.ErrSnapshotExpired); cutOff {
+		if cutOff = d != h.db; cutOff {
 			return nil
 		}
 		for i, name := range got {
