@@ -8,15 +8,19 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/varvedb/varve/internal/bench/fernleaf"
+	"github.com/varvedb/varve/internal/check"
+	"github.com/varvedb/varve/internal/db"
 )
 
 func newBenchCommand() *cobra.Command {
 	cfg := fernleaf.Default(fernleaf.Mix)
 	var asJSON, useTLS bool
+	var generateIn string
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Sell photos through a stock MySQL driver, and check every answer",
@@ -40,7 +44,12 @@ Workloads:
   read-counter  a simple sale reads the photo's counter, and writes back one more
   point-reads   only reads of photos, at --rate
   scans         ranges of the archive's index, then the whole archive
+  vouchers      inserts with a random unique key
   load          only fill the tables, and keep them for a run with --loaded and the same --seed
+
+To test terabytes on a small disk, varve simstore can compute rows instead of storing them. Give
+--generated-photos or --generated-vouchers to three runs with one --seed: a load; then, with the node
+stopped, one with --generate-in; then one with --loaded. scripts/bench does all that.
 
 The password is taken from VARVE_ROOT_PASSWORD.`,
 		Example: `  varve bench --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
@@ -64,10 +73,14 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 			if err := cfg.Validate(); err != nil {
 				return usageError("%w", err)
 			}
+			if generateIn != "" {
+				return generate(cmd, cfg, generateIn)
+			}
 			return runBench(cmd, cfg, asJSON)
 		},
 	}
 	addBenchFlags(cmd.Flags(), &cfg)
+	cmd.Flags().StringVar(&generateIn, "generate-in", "", "only add the generated rows to a loaded database, in the simulated store with this `URL`")
 	cmd.Flags().BoolVar(&useTLS, "tls", false, "encrypt the connections, to measure what that costs; the certificate is not checked")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with its timeline")
 	return cmd
@@ -108,6 +121,9 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.Int64Var(&cfg.Photos, "photos", cfg.Photos, "photos in each database")
 	flags.Int64Var(&cfg.Accounts, "accounts", cfg.Accounts, "accounts in each database")
 	flags.Int64Var(&cfg.ArchiveRows, "archive-rows", 0, "rows of 1 KB in each database's archive")
+	flags.Int64Var(&cfg.GeneratedPhotos, "generated-photos", 0, "photos of 512 bytes that the store computes; the traffic uses --photos of them, and --cold reads any")
+	flags.Int64Var(&cfg.PhotoGap, "photo-gap", cfg.PhotoGap, "difference between the ids of the generated photos in use; 32 or more puts each in its own page")
+	flags.Int64Var(&cfg.GeneratedVouchers, "generated-vouchers", 0, "vouchers that the store computes")
 	flags.Var((*byteSize)(&cfg.StatementBytes), "statement-size", "size of each INSERT that fills a table, such as mariadb-dump's 1MB; 0 is 1,000 rows")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the data and the traffic (default random)")
 	flags.BoolVar(&cfg.Loaded, "loaded", false, "use the tables that --workload load left, with the same seed and sizes")
@@ -120,6 +136,23 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.DurationVar(&cfg.Timeout, "timeout", cfg.Timeout, "silence after which to try another server")
 	flags.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long one request may keep failing before the run does")
 	flags.DurationVar(&cfg.Interval, "interval", cfg.Interval, "time between lines of progress")
+}
+
+func generate(cmd *cobra.Command, cfg fernleaf.Config, store string) error {
+	if cfg.GeneratedPhotos == 0 && cfg.GeneratedVouchers == 0 {
+		return usageError("--generate-in needs --generated-photos or --generated-vouchers")
+	}
+	return readStore(cmd.Context(), store, func(env *db.Env) error {
+		id, err := check.Find(cmd.Context(), env, cfg.DatabaseName(0))
+		if err != nil {
+			return err
+		}
+		root, err := fernleaf.Generate(cmd.Context(), env, id, cfg)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "generated       %d keys, %s, in %d levels\n", root.Keys, humanize.Bytes(uint64(root.Bytes)), root.Level+1)
+		}
+		return err
+	})
 }
 
 func runBench(cmd *cobra.Command, cfg fernleaf.Config, asJSON bool) error {

@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/varvedb/varve/internal/bench/fernleaf"
+	"github.com/varvedb/varve/internal/bench/generated"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/simstore/service"
 )
@@ -126,7 +128,11 @@ func runSimstore(ctx context.Context, out io.Writer, options simstoreOptions) er
 		return err
 	}
 	defer disk.Close()
-	store := simstore.New(disk, options.seed)
+	bucket, err := generated.NewBucket(ctx, disk, fernleaf.Generator)
+	if err != nil {
+		return err
+	}
+	store := simstore.New(bucket, options.seed)
 	defer store.Close()
 	store.SetFaults(options.faults)
 

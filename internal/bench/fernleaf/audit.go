@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"strings"
 )
 
 const auditRows = 10_000 // to a statement
@@ -21,7 +22,7 @@ type auditStep struct {
 // and once, and nothing else.
 func (r *run) audit(ctx context.Context) error {
 	steps := []auditStep{
-		{"photos", r.Photos, auditRows, r.auditPhotos},
+		r.photoAudit(),
 		{"the index of licences", r.Photos, auditRows, r.auditIndex},
 		{"accounts", r.Accounts, auditRows, r.auditAccounts},
 		{"licences", r.sales.Load(), auditRows, r.auditLicences},
@@ -29,7 +30,13 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	if r.Workload.isMix() {
 		steps = r.mixAudit()
+	} else if r.Workload == Vouchers {
+		steps = []auditStep{{"vouchers", r.sales.Load(), auditRows, r.auditVouchers}}
 	}
+	return r.check(ctx, steps...)
+}
+
+func (r *run) check(ctx context.Context, steps ...auditStep) error {
 	for _, step := range steps {
 		err := r.inBatches(ctx, step.ids, step.batch, func(ctx context.Context, t *tenant, first, last int64) error {
 			return r.retry(ctx, t.pool, func(c *conn) error { return step.check(c, t, first, last) })
@@ -63,6 +70,44 @@ func expectRows(c *conn, query string, first, last int64, wanted func(id int64) 
 	})
 	if skip(); err == nil && next <= last {
 		return wrong("row %d is missing", next)
+	}
+	return err
+}
+
+func (r *run) photoAudit() auditStep {
+	if r.GeneratedPhotos > 0 {
+		const listedRows = 100
+		return auditStep{"photos", r.Photos, listedRows, r.auditGeneratedPhotos}
+	}
+	return auditStep{"photos", r.Photos, auditRows, r.auditPhotos}
+}
+
+// auditGeneratedPhotos asks for each photo in use by its id, and reads none of those in between.
+func (r *run) auditGeneratedPhotos(c *conn, t *tenant, first, last int64) error {
+	var (
+		p         photo
+		key, sold int64
+		caption   string
+	)
+	var keys []any
+	for id := first; id <= last; id++ {
+		keys = append(keys, r.photoKey(id))
+	}
+	query := "SELECT id, owner, price, title, sold, caption FROM photos WHERE id IN (?" + strings.Repeat(",?", len(keys)-1) + ") ORDER BY id"
+	next := first
+	_, err := c.each(query, keys, []any{&key, &p.owner, &p.price, &p.title, &sold, &caption}, func() error {
+		id := next
+		next++
+		if id > last || key != r.photoKey(id) {
+			return wrong("found the photo with id %d where photo %d was due", key, id)
+		}
+		if want := t.counts[id].least(); sold != want || len(caption) < GeneratedPhotoBytes/2 || !strings.HasPrefix(r.caption(id), caption) {
+			return wrong("photo %d was sold %d times, but shows %d and the caption %q", id, want, sold, caption)
+		}
+		return r.checkPhoto(id, p)
+	})
+	if err == nil && next <= last {
+		return wrong("photo %d is missing", next)
 	}
 	return err
 }

@@ -38,11 +38,13 @@ const (
 	PointReads Workload = "point-reads"
 	// Scans reads ranges of the archive's index, and then the whole archive.
 	Scans Workload = "scans"
+	// Vouchers inserts rows that have a random unique key.
+	Vouchers Workload = "vouchers"
 	// Load only fills the tables, and leaves them for a later run.
 	Load Workload = "load"
 )
 
-var workloads = []Workload{Mix, OneRow, FloodedRow, Sales, HotRow, ReadCounter, PointReads, Scans, Load}
+var workloads = []Workload{Mix, OneRow, FloodedRow, Sales, HotRow, ReadCounter, PointReads, Scans, Vouchers, Load}
 
 func (w Workload) isMix() bool { return w == Mix || w == OneRow || w == FloodedRow }
 
@@ -65,6 +67,9 @@ type Config struct {
 	StatementBytes                int64 // of each INSERT that fills a table; zero is a thousand rows
 	Loaded                        bool  // by an earlier Load with the same seed and sizes
 	Keep                          bool  // do not drop the databases at the end
+	// GeneratedPhotos and GeneratedVouchers are rows that Load leaves for Generate. The traffic
+	// uses only Photos of the photos, whose ids are PhotoGap apart, and cold reads go to any.
+	GeneratedPhotos, GeneratedVouchers, PhotoGap int64
 
 	Workload           Workload
 	Rate               float64 // a second, over all databases; zero is a closed loop
@@ -94,7 +99,7 @@ type Config struct {
 func Default(workload Workload) Config {
 	cfg := Config{
 		Servers: []string{"127.0.0.1:3306"}, User: "root", Connections: 2000, Timeout: 30 * time.Second, Patience: 2 * time.Minute,
-		Databases: 1, Photos: 1_000_000, Accounts: 100_000,
+		Databases: 1, Photos: 1_000_000, Accounts: 100_000, PhotoGap: 1,
 		Workload: workload, Rate: 5000, ReadRate: 1000, Warmup: 5 * time.Second, Duration: 30 * time.Second, Drain: 10 * time.Second,
 		ImageMin: 100_000, ImageMax: 8_000_000, Interval: 5 * time.Second,
 		FloodRate: 400, FloodHold: 5 * time.Millisecond,
@@ -124,8 +129,16 @@ func (c Config) Validate() error {
 		return errors.New("the smallest image must have at least a byte, and be no larger than the largest")
 	case c.Workload == FloodedRow && c.Rate == 0:
 		return errors.New("a flood needs a rate for the other transactions")
-	case c.ArchiveRows == 0 && (c.ColdShare > 0 || c.Workload == Scans):
+	case c.ArchiveRows == 0 && (c.ColdShare > 0 && c.GeneratedPhotos == 0 || c.Workload == Scans):
 		return errors.New("cold reads and scans need an archive: give it some rows")
+	case c.PhotoGap < 1 || c.PhotoGap > 1 && c.GeneratedPhotos == 0:
+		return errors.New("the gap between photos must be 1, or more if they are generated")
+	case c.GeneratedPhotos != 0 && c.GeneratedPhotos/c.PhotoGap < c.Photos:
+		return errors.New("the generated photos must be at least the photos in use times the gap between them")
+	case c.GeneratedVouchers < 0 || c.GeneratedVouchers > maxGeneratedVouchers:
+		return fmt.Errorf("at most %d vouchers can be generated", maxGeneratedVouchers)
+	case c.Databases > 1 && (c.GeneratedPhotos > 0 || c.GeneratedVouchers > 0 || c.Workload == Vouchers):
+		return errors.New("generated rows and vouchers are for one database")
 	}
 	return nil
 }

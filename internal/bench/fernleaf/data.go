@@ -1,6 +1,7 @@
 package fernleaf
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS images (licence BIGINT PRIMARY KEY, image LONGBLOB NOT NULL)`,
 	`CREATE TABLE IF NOT EXISTS archive (id BIGINT PRIMARY KEY, shelf BIGINT NOT NULL, notes VARCHAR(1000) NOT NULL,
 		KEY by_shelf (shelf))`,
+	`CREATE TABLE IF NOT EXISTS vouchers (id BIGINT PRIMARY KEY, code BIGINT NOT NULL, UNIQUE KEY by_code (code))`,
 }
 
 const (
@@ -37,6 +39,7 @@ const (
 	customerStream
 	addressStream
 	listingStream
+	codeStream
 )
 
 // world makes up the data. Ids start at 1.
@@ -47,6 +50,8 @@ type world struct {
 	// Images are cut from the pool, since making 8 MB of random bytes would add
 	// several milliseconds to the wait that is being measured.
 	pool []byte
+
+	unshuffle int64 // see vouchers.go
 }
 
 func newWorld(cfg Config) *world {
@@ -54,6 +59,7 @@ func newWorld(cfg Config) *world {
 	if cfg.Workload.isMix() {
 		w.photoOf, w.galleryOf = load.NewZipf(uint64(cfg.Photos), mixSkew), load.NewZipf(uint64(w.galleries()), mixSkew)
 	}
+	w.unshuffle = unshuffle(cfg.GeneratedVouchers)
 	random := w.random(poolStream, 0)
 	// A vocabulary of this size makes text compress about as well as prose does.
 	w.words = make([]string, 8192)
@@ -89,19 +95,31 @@ type photo struct {
 	title        string
 }
 
-func (w *world) photo(id int64) photo {
+// photoKey returns the id in the table of photos. Everywhere else the photos in use are numbered without gaps.
+func (w *world) photoKey(id int64) int64 { return 1 + (id-1)*w.PhotoGap }
+
+func (w *world) photo(id int64) photo    { return w.photoWithID(w.photoKey(id)) }
+func (w *world) caption(id int64) string { return w.captionWithID(w.photoKey(id)) }
+
+func (w *world) photoWithID(id int64) photo {
 	random := w.random(photoStream, id)
 	return photo{owner: 1 + random.Int64N(w.Accounts), price: 100 + random.Int64N(9900), title: w.text(random, 20+random.IntN(40))}
 }
 
-func (w *world) caption(id int64) string {
+func (w *world) captionWithID(id int64) string {
 	random := w.random(captionStream, id)
+	if w.GeneratedPhotos > 0 {
+		return w.text(random, GeneratedPhotoBytes) // of which the row keeps what fits
+	}
 	return w.text(random, 50+random.IntN(150))
 }
 
 func (w *world) accountName(id int64) string { return w.text(w.random(accountStream, id), 24) }
 func (w *world) notes(id int64) string       { return w.text(w.random(notesStream, id), notesBytes) }
 func (w *world) shelves() int64              { return max(1, w.ArchiveRows/shelfRows) }
+
+// coldRows is how many rows a cold read chooses from: the archive's, or else the generated photos.
+func (w *world) coldRows() int64 { return cmp.Or(w.ArchiveRows, w.GeneratedPhotos) }
 
 // pick chooses a database and a photo, each with a Zipf skew.
 func (w *world) pick(random *rand.Rand) (database int, photoID int64) {
@@ -134,7 +152,7 @@ func (w *world) sale(number int64) sale {
 	case x < w.ImageShare:
 		s.image = w.image(random)
 	case x < w.ImageShare+w.ColdShare:
-		s.archiveID = 1 + random.Int64N(w.ArchiveRows)
+		s.archiveID = 1 + random.Int64N(w.coldRows())
 	}
 	return s
 }

@@ -104,6 +104,8 @@ func (d *driver) streams() []stream {
 	switch d.Workload {
 	case PointReads:
 		return []stream{{d.Rate, d.sendRead}}
+	case Vouchers:
+		return []stream{{d.Rate, d.sendVoucher}}
 	case Mix, OneRow:
 		main.send, reads.send = d.sendTransaction, d.sendView
 	case FloodedRow:

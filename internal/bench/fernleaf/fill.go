@@ -55,6 +55,10 @@ func (r *run) drop(ctx context.Context, t *tenant) error {
 // fill loads the tables as a dump would, with many rows to a statement. The
 // archive goes first, so that it does not push the photos out of the cache.
 func (r *run) fill(ctx context.Context) (*Throughput, error) {
+	photos := r.Photos
+	if r.GeneratedPhotos > 0 {
+		photos = 0
+	}
 	return r.fillTables(ctx, []tableFill{
 		{"archive", r.ArchiveRows, func(to []byte, id int64) []byte {
 			return fmt.Appendf(to, "(%d,%d,'%s'),", id, id%r.shelves(), r.notes(id))
@@ -62,7 +66,7 @@ func (r *run) fill(ctx context.Context) (*Throughput, error) {
 		{"accounts", r.Accounts, func(to []byte, id int64) []byte {
 			return fmt.Appendf(to, "(%d,'%s',0),", id, r.accountName(id))
 		}},
-		{"photos", r.Photos, func(to []byte, id int64) []byte {
+		{"photos", photos, func(to []byte, id int64) []byte {
 			p := r.photo(id)
 			return fmt.Appendf(to, "(%d,%d,%d,0,'%s','%s'),", id, p.owner, p.price, p.title, r.caption(id))
 		}},

@@ -56,7 +56,7 @@ func (w *world) transaction(number int64) transaction {
 	case x < w.ImageShare:
 		t.image = w.image(random)
 	case x < w.ImageShare+w.ColdShare:
-		t.archiveID = 1 + random.Int64N(w.ArchiveRows)
+		t.archiveID = 1 + random.Int64N(w.coldRows())
 	case x >= 1-editShare:
 		t.photoID = 0
 	case w.Workload == OneRow:
@@ -95,7 +95,7 @@ func (r *run) prepareMix(ctx context.Context) error {
 		{"listings", r.galleries() * galleryPlaces, func(to []byte, id int64) []byte {
 			// A gallery's rows are scattered over the table, as if added over time.
 			gallery, place := (id-1)%r.galleries(), (id-1)/r.galleries()
-			return fmt.Appendf(to, "(%d,%d,%d,%d),", id, gallery, place, r.listedPhoto(gallery, place))
+			return fmt.Appendf(to, "(%d,%d,%d,%d),", id, gallery, place, r.photoKey(r.listedPhoto(gallery, place)))
 		}},
 	})
 	return err

@@ -3,7 +3,7 @@ package fernleaf
 // mixAudit lists the checks that balance the books of a mix.
 func (r *run) mixAudit() []auditStep {
 	return []auditStep{
-		{"photos", r.Photos, auditRows, r.auditPhotos},
+		r.photoAudit(),
 		{"editions", r.Photos, auditRows, r.auditEditions},
 		{"accounts", r.Accounts, auditRows, r.auditAccounts},
 		{"customers", r.Accounts, auditRows, r.auditCustomers},

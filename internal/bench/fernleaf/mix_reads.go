@@ -41,7 +41,7 @@ func (r *run) viewPhoto(c *conn, t *tenant, id int64) error {
 		owner string
 	)
 	least := t.counts[id].least()
-	if err := c.get(showPhoto, id, &p.owner, &p.price, &p.title, &sold, &owner); err != nil {
+	if err := c.get(showPhoto, r.photoKey(id), &p.owner, &p.price, &p.title, &sold, &owner); err != nil {
 		return err
 	}
 	if owner != r.accountName(p.owner) {
@@ -60,11 +60,12 @@ func (r *run) viewGallery(c *conn, gallery, from int64) error {
 	)
 	next := from
 	n, err := c.each(showGallery, []any{gallery, from}, []any{&place, &id, &p.owner, &p.price, &p.title}, func() error {
-		if place != next || id != r.listedPhoto(gallery, place) {
+		listed := r.listedPhoto(gallery, place)
+		if place != next || id != r.photoKey(listed) {
 			return wrong("gallery %d has photo %d at place %d, where place %d was due", gallery, id, place, next)
 		}
 		next++
-		return r.checkPhoto(id, p)
+		return r.checkPhoto(listed, p)
 	})
 	if err == nil && n != pageRows {
 		return wrong("a page of gallery %d has %d rows", gallery, n)

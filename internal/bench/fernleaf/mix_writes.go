@@ -62,7 +62,7 @@ func (r *run) placeOrder(c *conn, t *tenant, tx transaction) error {
 		err = c.changeOne(insertOrder, tx.number, tx.photoID, edition, tx.customer, p.price)
 	}
 	if err == nil && tx.archiveID != 0 {
-		err = r.readNotes(c, tx.archiveID)
+		err = r.readCold(c, tx.archiveID)
 	}
 	if err == nil && tx.image != nil {
 		err = c.changeOne(insertImage, tx.number, tx.image)
@@ -81,7 +81,7 @@ func (r *run) placeOrder(c *conn, t *tenant, tx transaction) error {
 // takeEdition adds one to the photo's counter, and returns the new count.
 func (r *run) takeEdition(c *conn, t *tenant, tx transaction) (p photo, edition int64, err error) {
 	if tx.updatesFirst {
-		if err := c.changeOne(countSale, tx.photoID); err != nil {
+		if err := c.changeOne(countSale, r.photoKey(tx.photoID)); err != nil {
 			return p, 0, err
 		}
 		return r.readCounter(c, t, selectCounter, tx.photoID)
@@ -93,7 +93,7 @@ func (r *run) takeEdition(c *conn, t *tenant, tx transaction) (p photo, edition 
 	if tx.featured && r.Workload == FloodedRow {
 		time.Sleep(r.FloodHold)
 	}
-	return p, sold + 1, c.changeOne(setCounter, sold+1, tx.photoID)
+	return p, sold + 1, c.changeOne(setCounter, sold+1, r.photoKey(tx.photoID))
 }
 
 // editCustomer is an ORM's read-then-write: it loads the whole object with no

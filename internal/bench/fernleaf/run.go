@@ -57,7 +57,7 @@ func (r *run) open(ctx context.Context) (err error) {
 	}
 	for i := range r.Databases {
 		t := &tenant{
-			name:   fmt.Sprintf("fernleaf_%d_%d", r.Seed, i),
+			name:   r.DatabaseName(i),
 			counts: make([]counter, r.Photos+1), revenue: make([]atomic.Int64, r.Accounts+1),
 			customers: make([]customerBooks, r.Accounts+1),
 		}
@@ -116,6 +116,12 @@ func (r *run) perform(ctx context.Context, report *Report) (err error) {
 func (r *run) trade(ctx context.Context, report *Report) (err error) {
 	if r.Workload.isMix() {
 		if err := r.prepareMix(ctx); err != nil {
+			return err
+		}
+	}
+	if r.GeneratedPhotos > 0 && r.Workload != Vouchers { // as filling the table would have, this warms the cache
+		r.announce("reading each of the %d photos in use", r.Photos)
+		if err := r.check(ctx, r.photoAudit()); err != nil {
 			return err
 		}
 	}

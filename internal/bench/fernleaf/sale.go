@@ -85,7 +85,7 @@ func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error 
 func (r *run) write(c *conn, s sale) error {
 	p, err := r.updatePhoto(c, s)
 	if err == nil && s.archiveID != 0 {
-		err = r.readNotes(c, s.archiveID)
+		err = r.readCold(c, s.archiveID)
 	}
 	if err == nil && s.image != nil {
 		err = c.changeOne(insertImage, s.number, s.image)
@@ -105,21 +105,21 @@ func (r *run) updatePhoto(c *conn, s sale) (p photo, err error) {
 		if err != nil {
 			return p, err
 		}
-		return p, c.changeOne(setCounter, sold+1, s.photoID)
+		return p, c.changeOne(setCounter, sold+1, r.photoKey(s.photoID))
 	}
-	if err := c.get(selectPhoto, s.photoID, &p.owner, &p.price, &p.title); err != nil {
+	if err := c.get(selectPhoto, r.photoKey(s.photoID), &p.owner, &p.price, &p.title); err != nil {
 		return p, err
 	}
 	if err := r.checkPhoto(s.photoID, p); err != nil {
 		return p, err
 	}
-	return p, c.changeOne(countSale, s.photoID)
+	return p, c.changeOne(countSale, r.photoKey(s.photoID))
 }
 
 // readCounter reads a photo, which must show every sale acknowledged before.
 func (r *run) readCounter(c *conn, t *tenant, query string, id int64) (p photo, sold int64, err error) {
 	least := t.counts[id].least()
-	if err := c.get(query, id, &p.owner, &p.price, &p.title, &sold); err != nil {
+	if err := c.get(query, r.photoKey(id), &p.owner, &p.price, &p.title, &sold); err != nil {
 		return p, 0, err
 	}
 	if err := t.counts[id].check("sales of photo", id, least, sold); err != nil {
@@ -131,6 +131,21 @@ func (r *run) readCounter(c *conn, t *tenant, query string, id int64) (p photo, 
 func (r *run) checkPhoto(id int64, got photo) error {
 	if want := r.photo(id); got != want {
 		return wrong("photo %d is %+v, not %+v", id, got, want)
+	}
+	return nil
+}
+
+// readCold reads one of coldRows.
+func (r *run) readCold(c *conn, id int64) error {
+	if r.ArchiveRows > 0 {
+		return r.readNotes(c, id)
+	}
+	var got photo
+	if err := c.get(selectPhoto, id, &got.owner, &got.price, &got.title); err != nil {
+		return err
+	}
+	if want := r.photoWithID(id); got != want {
+		return wrong("the photo with id %d is %+v, not %+v", id, got, want)
 	}
 	return nil
 }

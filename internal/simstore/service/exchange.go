@@ -26,6 +26,9 @@ func (x *exchange) context() context.Context { return x.request.Context() }
 
 // WriteHeader implements http.ResponseWriter.
 func (x *exchange) WriteHeader(status int) {
+	if x.context().Err() != nil { // gofakes3 reports a failed write with a second header, which net/http would log
+		panic(http.ErrAbortHandler)
+	}
 	if x.status != 0 {
 		status = x.status
 	}
