@@ -36,7 +36,7 @@ dialect: about 130 have `VALUES` without `ROW`, and others `PERCENTILE_CONT`, `M
 
 Not all of [the 35](../internal/sql/corpus/testdata/dialect.txt) are MariaDB's dialect alone. In 13, `STR_TO_DATE` meets a zero
 month or day, which MySQL would also keep outside its default `sql_mode`. In one, a recursive query outgrows its seed's `INT`,
-and Varve keeps the value where MariaDB clamps it.
+and Varve keeps the value where MariaDB clamps it. [They were all gone through later](accepted-differences.md), and four more turned out to be ours.
 
 ## go-mysql-server's suite
 

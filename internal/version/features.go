@@ -23,6 +23,8 @@ const (
 	Shedding
 	// ResultSets lets the reply to a forwarded CALL have several result sets. It stores nothing.
 	ResultSets
+	// TypedJSON stores, after the text of a JSON document, which of its scalars are dates, decimals and the like.
+	TypedJSON
 
 	end
 )
@@ -36,6 +38,7 @@ var features = [end]Feature{
 	PipelinedHotRows: {Release: "0.2.0", Summary: "a database's own setting for pipelining hot rows"},
 	Shedding:         {Release: "0.2.0", Summary: "load shedding at hot rows (already in force)"},
 	ResultSets:       {Release: "0.2.0", Summary: "procedures that return several result sets (already in force)"},
+	TypedJSON:        {Release: "0.2.0", Summary: "JSON documents that keep the SQL types of their scalars"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -53,8 +53,20 @@ type View struct {
 	Columns sqlparser.Columns // none, if they are named by the query
 	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise
 	// those of its maker were checked when it was made.
-	Invoker  bool
-	ReadOnly bool // see IsReadOnly
+	Invoker bool
+	// Materialized is ALGORITHM = TEMPTABLE.
+	Materialized bool
+	// ReadOnly says that its options forbid writes through it. WITH CHECK OPTION does, since nothing makes the check.
+	ReadOnly bool
+}
+
+// ViewOf returns the View that a CREATE VIEW defines.
+func ViewOf(spec *sqlparser.ViewSpec) *View {
+	materialized := strings.EqualFold(spec.Algorithm, "temptable")
+	return &View{
+		Query: spec.ViewExpr, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker"),
+		Materialized: materialized, ReadOnly: materialized || spec.CheckOption != "",
+	}
 }
 
 // Options is what a statement's meaning depends on, other than its text and the catalog.
@@ -220,6 +232,7 @@ func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (_ e
 	table := &source{alias: schema.Name, database: schema.Database}
 	for i, c := range schema.Columns {
 		table.columns = append(table.columns, &column{Column: b.newColumn(c.Name, c.Type, true), name: c.Name, source: table, ordinal: i})
+		table.columns[i].Padding = c.Padding
 	}
 	top.visible = tables{sources: []*source{table}, columns: table.columns}
 	top.storedWithTable = true
@@ -253,9 +266,9 @@ func checkColumns(n int) {
 // define returns a new column with e as its value, and adds that to a list for a Project.
 func (b *binder) define(list *[]plan.Assignment, name string, e expr.Expr) *expr.Column {
 	c := b.newColumn(name, e.Type(), e.Nullable())
-	c.Of = e
+	c.Of, c.Padding, c.Computed = e, expr.PaddingOf(e), true
 	if same, ok := e.(*expr.Column); ok {
-		c.Of, c.Padding = same.Of, same.Padding
+		c.Of, c.Computed = same.Of, same.Computed
 	}
 	*list = append(*list, plan.Assignment{ID: c.ID, Value: e})
 	b.dependencies = append(b.dependencies, dependency{on: e, columns: []expr.ColumnID{c.ID}})

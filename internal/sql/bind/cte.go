@@ -86,6 +86,7 @@ func (b *binder) readCTE(s *scope, c *cte, alias string) *source {
 	for _, defined := range c.columns {
 		own := *defined
 		own.Column, own.source = b.newColumn(alias+"."+own.name, own.T, own.Null), found
+		own.Padding, own.Computed = defined.Padding, defined.Computed
 		scan.Columns, found.columns = append(scan.Columns, own.ID), append(found.columns, &own)
 		b.dependencies = append(b.dependencies,
 			dependency{on: own.Column, columns: []expr.ColumnID{defined.ID}}, dependency{on: defined.Column, columns: []expr.ColumnID{own.ID}})
@@ -109,7 +110,7 @@ func (b *binder) bindCTE(c *cte) {
 	} else if c.recursive && c.isReadBy(query) {
 		fail(errNeedsUnion.New("Recursive Common Table Expression '%s' should contain a UNION", c.ast.As))
 	} else {
-		c.seed(b.shown(b.query(c.scope, query)))
+		c.seed(b.asTable(b.query(c.scope, query)))
 	}
 	c.binding = false
 	b.depth--

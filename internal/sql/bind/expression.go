@@ -78,6 +78,9 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		if len(rel.columns) != 1 {
 			fail(operandColumns(1))
 		}
+		if row, ok := givenRow(rel); ok {
+			return row.value
+		}
 		return &plan.Subquery{Kind: plan.Scalar, Plan: rel.node, Value: expr.WithoutMembers(nullable(rel.columns[0].Column))}
 	case *sqlparser.ExistsExpr:
 		return &plan.Subquery{Kind: plan.Exists, Plan: b.subquery(s, ast.Subquery).node}

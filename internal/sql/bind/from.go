@@ -93,14 +93,39 @@ func (b *binder) aliasedTable(s *scope, ast *sqlparser.AliasedTableExpr) *source
 	return nil
 }
 
+// asTable returns a query as a view, a derived table or a common table expression has it. MySQL puts the
+// expressions of a simple query in the place of its columns, so a quotient keeps its hidden places.
+// The rows of any other go through a temporary table, which rounds them.
+func (b *binder) asTable(rel relation) relation {
+	if isSimple(rel) {
+		return rel
+	}
+	rel = b.shown(rel)
+	for _, c := range rel.columns {
+		stored := *c.Column
+		stored.Computed = false
+		c.Column = &stored
+	}
+	return rel
+}
+
+// isSimple reports whether a query only selects rows of its tables, and computes from each.
+func isSimple(rel relation) bool {
+	if rel.from == nil || len(rel.from.visible.sources) == 0 || rel.limit != nil || plan.Volatile(rel.node) {
+		return false
+	}
+	q := rel.from.block
+	return !q.isGrouped() && len(q.windows) == 0 && !q.ast.QueryOpts.Distinct && q.ast.Having == nil
+}
+
 // derive makes a table of a query. Its columns are new ones, so that an outer join above
 // it never blanks a column that belongs to an enclosing query.
 func (b *binder) derive(alias string, rel relation, names sqlparser.Columns) *source {
-	derived := &source{alias: alias}
+	derived, rel := &source{alias: alias}, b.asTable(rel)
 	var computed []plan.Assignment
 	for i, name := range columnNames(rel, names) {
 		c := *rel.columns[i]
-		c.Column = b.define(&computed, alias+"."+name, expr.Shown(c.Column))
+		c.Column = b.define(&computed, alias+"."+name, c.Column)
 		c.name, c.source, c.hidden = name, derived, false
 		b.dependencies = append(b.dependencies, dependency{on: c.Column, columns: []expr.ColumnID{rel.columns[i].ID}})
 		derived.columns = append(derived.columns, &c)
@@ -207,6 +232,9 @@ func (b *binder) expandView(s *scope, name Name, view *View, alias string) *sour
 		block:     &block{nesting: s.block.nesting},
 	}
 	rel := b.query(inside, view.Query)
+	if view.Materialized {
+		rel = b.shown(rel)
+	}
 	found := b.derive(alias, rel, view.Columns)
 	if !view.ReadOnly {
 		found.under = underlying(rel)

@@ -64,6 +64,25 @@ func (b *binder) groupKeys(s *scope, keys sqlparser.GroupBy) {
 		} else {
 			q.keys = append(q.keys, b.scalar(s, ast))
 		}
+		if q.rollup != nil {
+			q.checkRepeatedKey(ast)
+		}
+	}
+}
+
+// checkRepeatedKey looks at the newest key. If a selected column repeats an earlier key, MySQL blanks that
+// column alone at the first level of a ROLLUP, whereas here equal expressions always have equal values.
+func (q *block) checkRepeatedKey(ast sqlparser.Expr) {
+	earlier, newest := q.keys[:len(q.keys)-1], q.keys[len(q.keys)-1]
+	name, isName := ast.(*sqlparser.ColName)
+	namesItem := position(ast, len(q.items), inGroupBy) >= 0 ||
+		isName && slices.ContainsFunc(q.items, func(it *item) bool { return it.aliased && it.answersTo(name, true) })
+	if !namesItem || !slices.ContainsFunc(earlier, func(key expr.Expr) bool { return expr.Same(key, newest) }) {
+		return
+	}
+	first := slices.IndexFunc(q.items, func(it *item) bool { return expr.Same(it.value, newest) })
+	if slices.ContainsFunc(q.items[first+1:], func(it *item) bool { return expr.Same(it.value, newest) }) {
+		refuse("Grouping WITH ROLLUP by two selected columns that are the same expression is not supported; select it once")
 	}
 }
 
@@ -151,7 +170,7 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 		fail(errMisplacedGroup.New("Invalid use of group function"))
 	}
 	c := b.newColumn(name+"(...)", call.T, call.Null)
-	c.Of = call.Shape()
+	c.Of, c.Padding, c.Computed = call.Shape(), call.Padding(), true
 	if i := slices.IndexFunc(q.aggregates, func(other plan.AggregateCall) bool { return sameAggregate(call, other) }); i >= 0 {
 		c.ID = q.aggregates[i].ID
 	} else {
@@ -263,29 +282,33 @@ func (b *binder) ungrouped(q *block, having expr.Expr, order []plan.SortKey) (co
 }
 
 // group adds the Group node. A key that is an expression is computed below it, and wherever
-// that expression is written above, the key is read instead.
+// that expression is written above, the key is read instead. The key of a quotient is rounded, so
+// what is computed from the quotient still reads the group's first row.
 func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []plan.SortKey) plan.Node {
 	var computed, above []plan.Assignment
 	node := &plan.Group{Aggregates: q.aggregates}
 	for _, key := range q.keys {
 		b.stopIfKilled()
-		if c, ok := key.(*expr.Column); ok && b.owners[c.ID] == q && !slices.ContainsFunc(node.Keys, func(k *expr.Column) bool { return k.ID == c.ID }) {
+		if c, ok := key.(*expr.Column); ok && b.owners[c.ID] == q && expr.Shown(c) == key && !slices.ContainsFunc(node.Keys, func(k *expr.Column) bool { return k.ID == c.ID }) {
 			node.Keys = append(node.Keys, c)
 		} else {
 			node.Keys = append(node.Keys, b.define(&computed, key.String(), expr.Shown(key)))
+			if c, ok := key.(*expr.Column); ok {
+				q.anyValue.Add(c.ID)
+			}
 			node.Keys[len(node.Keys)-1].Null = key.Nullable() || q.rollup != nil
 		}
 	}
 	node.Input = project(input, computed)
 	keyOf := func(e expr.Expr) int {
 		b.stopIfKilled()
-		return slices.IndexFunc(q.keys, func(key expr.Expr) bool { return key == e || expr.Same(key, e) })
+		return slices.IndexFunc(q.keys, func(key expr.Expr) bool { return key == e || expr.Same(key, e) || expr.Same(expr.Shown(key), e) })
 	}
 	var useKeys func(e expr.Expr) expr.Expr
 	useKeys = func(e expr.Expr) expr.Expr {
 		_, isLiteral := e.(*expr.Literal)
 		isItem := slices.Contains(q.keys, e)
-		if i := keyOf(e); i >= 0 && (isItem || !isLiteral) {
+		if i := keyOf(e); i >= 0 && (isItem || !isLiteral) && (q.rollup != nil || expr.Shown(e) == e) {
 			return node.Keys[i]
 		}
 		if subquery, ok := e.(*plan.Subquery); ok && subquery.Value != nil {
@@ -299,7 +322,11 @@ func (b *binder) group(q *block, input plan.Node, having *expr.Expr, order []pla
 		}
 	}
 	for _, e := range q.afterGrouping(having, order) {
-		*e = expr.Replace(*e, useKeys)
+		if shown := expr.Shown(*e); shown != *e && keyOf(*e) >= 0 {
+			*e = node.Keys[keyOf(*e)]
+		} else {
+			*e = expr.Replace(*e, useKeys)
+		}
 	}
 	if q.rollup != nil {
 		node.Rollup = q.rollup.ID

@@ -150,11 +150,13 @@ func (b *binder) unify(rows [][]expr.Expr) (columns []*expr.Column) {
 		for j, row := range rows {
 			all[j] = row[i]
 		}
+		padding := expr.CommonPadding(all...)
 		all = must(b.build.Unify(all))
 		for j, row := range rows {
 			row[i] = expr.Shown(all[j])
 		}
 		columns = append(columns, b.newColumn("", all[0].Type(), slices.ContainsFunc(all, expr.Expr.Nullable)))
+		columns[i].Padding = padding
 	}
 	return columns
 }

@@ -83,12 +83,15 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		return o
 	case *sqlparser.Subquery:
 		rel := b.subquery(s, ast)
+		if row, ok := givenRow(rel); ok {
+			return row
+		}
 		subquery := &plan.Subquery{Kind: plan.Scalar, Plan: rel.node}
 		for _, c := range rel.columns {
 			c.Column = nullable(c.Column)
 		}
 		if len(rel.columns) == 1 {
-			subquery.Value = rel.columns[0].Column
+			subquery.Value = expr.WithoutMembers(rel.columns[0].Column)
 			return operand{value: subquery}
 		}
 		*rows = append(*rows, subquery)
@@ -107,10 +110,33 @@ func rowOf(rel relation) (o operand) {
 	return o
 }
 
+// givenRow returns the values of a subquery such as (SELECT 99), which stands for its constants. That matters
+// beyond speed, as a constant is converted for the column beside it: a YEAR takes 99 for 1999.
+func givenRow(rel relation) (row operand, ok bool) {
+	selected, ok := rel.node.(*plan.Project)
+	if !ok || rel.from == nil || len(rel.from.block.ast.From) > 0 || len(selected.Computed) != len(rel.columns) {
+		return operand{}, false
+	} else if _, ok := selected.Input.(*plan.Values); !ok {
+		return operand{}, false
+	}
+	for _, assignment := range selected.Computed {
+		if !expr.IsGiven(assignment.Value) {
+			return operand{}, false
+		}
+		row.fields = append(row.fields, operand{value: assignment.Value})
+	}
+	if len(row.fields) == 1 {
+		return row.fields[0], true
+	}
+	return row, true
+}
+
 // quantify binds left op ANY (subquery), or ALL, which holds unless some row fails it.
 func (b *binder) quantify(s *scope, op expr.Op, left operand, ast *sqlparser.Subquery, all bool) expr.Expr {
 	rel := b.subquery(s, ast) // its quotients keep their hidden places, as those on the left do
-	if !all {
+	if row, ok := givenRow(rel); ok {
+		return b.compare(op, left, row)
+	} else if !all {
 		return &plan.Subquery{Kind: plan.Any, Plan: rel.node, Value: b.compare(op, left, rowOf(rel))}
 	}
 	var fails expr.Expr

@@ -1,10 +1,6 @@
 package bind
 
 import (
-	"strings"
-
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/sql/plan"
 )
 
@@ -16,19 +12,14 @@ var (
 	errNotInsertable = code(1471, "HY000")
 )
 
-// IsReadOnly reports whether a view's options forbid writes through it. WITH CHECK OPTION does, since nothing makes the check.
-func IsReadOnly(view *sqlparser.ViewSpec) bool {
-	return view.CheckOption != "" || strings.EqualFold(view.Algorithm, "temptable")
-}
-
 // underlying returns the table of which each row of a view is one row, or nil if there is no such table.
 func underlying(rel relation) *source {
-	if rel.from == nil || len(rel.from.visible.sources) != 1 || rel.limit != nil || plan.Volatile(rel.node) {
+	if !isSimple(rel) || len(rel.from.visible.sources) != 1 {
 		return nil
 	}
-	q, only := rel.from.block, rel.from.visible.sources[0]
+	only := rel.from.visible.sources[0]
 	switch {
-	case q.isGrouped() || len(q.windows) > 0 || q.ast.QueryOpts.Distinct || q.ast.Having != nil || only.past:
+	case only.past:
 		return nil
 	case only.scan != nil:
 		return only

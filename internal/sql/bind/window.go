@@ -55,7 +55,12 @@ func (b *binder) windowCall(s *scope, name string, ast *sqlparser.FuncExpr) expr
 	q.clause, q.inWindow = in, false
 
 	c := b.newColumn(name+"(...) over (...)", call.T, nullable)
-	call.ID, b.owners[c.ID] = c.ID, q
+	call.ID, b.owners[c.ID], c.Computed = c.ID, q, true
+	if call.Aggregate != nil {
+		c.Padding = call.Aggregate.Padding()
+	} else if nullable {
+		c.Padding = expr.CommonPadding(call.Args[0])
+	}
 	if i := slices.IndexFunc(q.windows, func(other *plan.Window) bool { return sameWindow(window, other) }); i >= 0 {
 		window = q.windows[i]
 	} else {

@@ -290,7 +290,7 @@ func (c column) constant(ctx *sql.Context) (string, error) {
 		return fmt.Sprintf("b'%b'", bits), nil
 	}
 	text, err := expr.Text(env, stored, c.t)
-	return string(Pad([]byte(text), c.field(ctx))), err
+	return PaddingOf(c.field(ctx)).Pad(text, c.t.Type()), err
 }
 
 // listedDefault returns the value of COLUMN_DEFAULT, which has no quotes.

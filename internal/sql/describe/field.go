@@ -1,11 +1,9 @@
 package describe
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -34,6 +32,9 @@ func Field(ctx *sql.Context, result plan.Result) *querypb.Field {
 	}
 	if result.Table == nil {
 		markComputed(field, result.Value.Of)
+	}
+	if padding := result.Value.Padding; padding.Fixed && sqltypes.IsFloat(field.Type) {
+		field.Decimals = uint32(padding.Places)
 	}
 	return field
 }
@@ -138,20 +139,13 @@ func needsValue(c catalog.Column) bool {
 	return !c.Nullable && c.Default == "" && !c.AutoIncrement && c.Generated == ""
 }
 
-// Pads reports whether Pad can change a field's values.
-func Pads(field *querypb.Field) bool {
-	return field.Flags&uint32(querypb.MySqlFlag_ZEROFILL_FLAG) != 0 || field.Decimals != anyDecimals && sqltypes.IsFloat(field.Type)
-}
-
-// Pad gives the text of a number the places of DOUBLE(5,2), and the zeros of ZEROFILL.
-func Pad(text []byte, field *querypb.Field) []byte {
+// PaddingOf returns the padding that a field declares for its numbers.
+func PaddingOf(field *querypb.Field) (p expr.Padding) {
+	if field.Flags&uint32(querypb.MySqlFlag_ZEROFILL_FLAG) != 0 {
+		p.Width = int(field.ColumnLength)
+	}
 	if field.Decimals != anyDecimals && sqltypes.IsFloat(field.Type) {
-		if f, err := strconv.ParseFloat(string(text), 64); err == nil {
-			text = strconv.AppendFloat(nil, f, 'f', int(field.Decimals), 64)
-		}
+		p.Fixed, p.Places = true, int(field.Decimals)
 	}
-	if missing := int(field.ColumnLength) - len(text); field.Flags&uint32(querypb.MySqlFlag_ZEROFILL_FLAG) != 0 && missing > 0 {
-		text = append(bytes.Repeat([]byte{'0'}, missing), text...)
-	}
-	return text
+	return p
 }

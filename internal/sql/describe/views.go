@@ -55,7 +55,7 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	return bind.Relation{View: &bind.View{Query: spec.ViewExpr, Columns: spec.Columns, ReadOnly: bind.IsReadOnly(spec)}}, nil
+	return bind.Relation{View: bind.ViewOf(spec)}, nil
 }
 
 func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, statement.Parts, error) {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -26,8 +25,12 @@ const (
 	tagArray
 	tagFalse
 	tagTrue
+	tagDate
+	tagTime
 	tagMoment
 	tagOpaque
+	tagBit
+	tagBlob
 )
 
 // AppendKey appends bytes that sort as MySQL sorts documents, and are the same
@@ -57,8 +60,8 @@ func AppendKey(dst []byte, v any) []byte {
 		return append(dst, tagEnd)
 	case types.JSONDocument:
 		return AppendKey(dst, v.Val)
-	case time.Time:
-		return appendText(append(dst, tagMoment), v.Format("20060102150405.000000"))
+	case Typed:
+		return v.appendKey(dst)
 	case float32:
 		return AppendKey(dst, float64(v))
 	case int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64, float64, *apd.Decimal:

@@ -144,6 +144,7 @@ func (c *jsonColumn) convert(x *execution, v any) (_ any, err error) {
 	if types.IsJSON(c.Type) {
 		return types.JSONDocument{Val: v}, nil
 	}
+	v = document.Scalar(v)
 	switch v.(type) {
 	case []any, map[string]any:
 		return nil, errNotJSONScalar.New("Can't store an array or an object in the scalar column '%s' of JSON_TABLE", c.Name)

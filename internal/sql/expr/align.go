@@ -24,6 +24,7 @@ type domain uint8
 const (
 	asIntegers domain = iota
 	asDecimals
+	asYears // a YEAR column, and constants that are read as if they were stored in it
 	asFloats
 	asStrings
 	asMembers // of an ENUM or a SET, by their numbers
@@ -33,12 +34,16 @@ const (
 )
 
 func domainOf(op Op, operands []Expr) domain {
-	varying := slices.DeleteFunc(slices.Clone(operands), isConstant)
+	varying := slices.DeleteFunc(slices.Clone(operands), IsGiven)
 	// A number is read as a date or a TIME only if it is constant, and the other is not.
 	numeric := some(varying, kind.isNumber) || some(operands, kind.isNumber) && len(varying) == 0
 	switch {
 	case some(operands, kindJSON.is):
 		return asDocuments
+	case len(varying) == 1 && isYearColumn(varying[0]):
+		return asYears
+	case some(operands, kind.hasDate) && every(operands, func(k kind) bool { return k.hasDate() || k == kindYear }):
+		return asDates
 	case some(operands, kind.hasDate) && !numeric:
 		return asDates
 	case some(operands, kindSpan.is) && !numeric:
@@ -53,6 +58,21 @@ func domainOf(op Op, operands []Expr) domain {
 		return asDecimals
 	}
 	return asIntegers
+}
+
+// IsGiven reports whether e reads no row. It is constant, but for the user variables in it.
+func IsGiven(e Expr) bool {
+	return isConstant(Replace(e, func(e Expr) Expr {
+		if _, ok := e.(*UserVariable); ok {
+			return &Literal{T: e.Type()}
+		}
+		return nil
+	}))
+}
+
+func isYearColumn(e Expr) bool {
+	column, ok := e.(*Column)
+	return ok && !column.Computed && kindOf(column.T) == kindYear
 }
 
 func isHeldAsInteger(t sql.Type) bool {
@@ -94,17 +114,14 @@ func (b *Builder) align(op Op, operands []Expr) (Order, error) {
 		}
 		return stringOrderOf(collation), nil
 	}
-	beside := operands[max(slices.IndexFunc(operands, func(e Expr) bool { return !isConstant(e) }), 0)].Type()
-	if in == asIntegers && kindOf(beside) == kindYear {
-		in = asDecimals
-	}
+	beside := operands[max(slices.IndexFunc(operands, func(e Expr) bool { return !IsGiven(e) }), 0)].Type()
 	for i, e := range operands {
 		if kindOf(e.Type()) != kindNull {
 			operands[i] = in.admit(e, beside)
 		}
 	}
 	return [...]Order{
-		asIntegers: integerOrder{}, asDecimals: decimalOrder{}, asFloats: floatOrder{}, asMembers: integerOrder{},
+		asIntegers: integerOrder{}, asDecimals: decimalOrder{}, asYears: decimalOrder{}, asFloats: floatOrder{}, asMembers: integerOrder{},
 		asDates: timeOrder{}, asSpans: timeOrder{}, asDocuments: documentOrder{},
 	}[in], nil
 }
@@ -134,7 +151,7 @@ func (in domain) admit(e Expr, beside sql.Type) Expr {
 		return apply(comparedMember(beside), types.Int64, e)
 	case in == asFloats && k != kindFloat:
 		return coerce(e, types.Float64)
-	case in == asDecimals && kindOf(beside) == kindYear && k != kindYear && isConstant(e):
+	case in == asYears && k != kindYear:
 		return apply(comparedYear, anyDecimal(), e)
 	case in <= asDecimals && isHexadecimal(t):
 		return coerce(e, types.Uint64)
@@ -151,7 +168,9 @@ func anyDecimal() sql.Type { return decimalType(maxPrecision-maxScale, maxScale,
 func comparedDate(beside sql.Type, constant bool) *Function {
 	return &Function{Name: "as_datetime", Eval: func(a *Arguments) any {
 		x := a.at(0)
-		if kindOf(x.t).isNumber() {
+		if kindOf(x.t) == kindYear { // which is a date with no month and no day
+			return time.Date(x.count(nil), 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Microsecond)
+		} else if kindOf(x.t).isNumber() {
 			if r := x.moment(a.Env); r.ok && (!isZeroDate(r.Time) || x.decimal(nil).IsZero()) {
 				return r.Time
 			}
@@ -193,15 +212,12 @@ var comparedSpan = &Function{Name: "as_time", Eval: func(a *Arguments) any {
 	return spanValue(span)
 }}
 
-// comparedYear reads 99 as 1999.
+// comparedYear reads 99, and 1999.1, as 1999. What a YEAR cannot hold stays the number that it is.
 var comparedYear = &Function{Name: "as_year", Eval: func(a *Arguments) any {
-	d := a.decimal(0)
-	n, _ := wholeOf(d)
-	isShortZero := kindOf(a.at(0).t).isString() && a.Text(0) != "0000"
-	if n.decimal().Cmp(d) == 0 && !n.negative && n.abs < 100 && (n.abs > 0 || isShortZero) {
-		return apd.New(int64(fullYear(int(n.abs))), 0)
+	if year, misfit := a.at(0).storeYear(a.Env); misfit == nil || misfit == truncated {
+		return value{year, types.Year}.decimal(nil)
 	}
-	return d
+	return a.decimal(0)
 }}
 
 // comparedMember returns the number of the value of t that a string equals, or else -1.

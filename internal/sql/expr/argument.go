@@ -29,7 +29,7 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 		return parseFloat(text)
 	case sqltypes.IsIntegral(t), t == sqltypes.Decimal:
 		n, t, err := parseNumber(text)
-		if err == nil && kindOf(t) == kindDecimal {
+		if err == nil && kindOf(t) == kindDecimal && t != longLiteral() {
 			t = decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t)) // the widest with its scale
 		}
 		return n, t, err
@@ -65,6 +65,8 @@ func parseNumber(text string) (any, sql.Type, error) {
 	d := parseDecimal(text)
 	if magnitude(d) > workingDigits {
 		return parseFloat(text)
+	} else if -d.Exponent > maxScale && magnitude(d) <= maxPrecision-maxScale {
+		return d, longLiteral(), nil
 	}
 	return d, decimalType(max(magnitude(d), 1), int(-d.Exponent), false), nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -86,6 +87,8 @@ func addValueBytes(bytes *int64, v any, depth int) {
 		*bytes += int64(len(v))
 	case types.JSONDocument:
 		addValueBytes(bytes, v.Val, depth+1)
+	case document.Typed:
+		addValueBytes(bytes, v.Value, depth)
 	case sql.AnyWrapper:
 		*bytes += 5 * cellBytes // its reference, and what fetches it
 	case types.GeometryValue:

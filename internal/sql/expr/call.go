@@ -24,6 +24,7 @@ type call struct {
 	collation sql.CollationID // that the arguments marked S have in common
 	level     coercibility
 	format    string // how it is printed, if not as name(args)
+	written   bool   // it is a CAST in the statement, and not a coercion
 }
 
 // apply returns a call of a function that is not in the table, such as an operator or a coercion.
@@ -49,6 +50,9 @@ func (c *call) Eval(env *Env) (any, error) {
 	a.Env, a.call = env, c
 	result := a.run()
 	err := a.err
+	if env.refusal != nil {
+		err = env.takeRefusal()
+	}
 	env.waitingBytes -= a.keptBytes
 	clear(a.values)
 	*a = Arguments{values: a.values[:0]}

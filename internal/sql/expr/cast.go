@@ -112,6 +112,7 @@ func roundMoment(t time.Time, to sql.Type) time.Time {
 // Convert returns CAST(e AS to), for a type that is not a string.
 func (b *Builder) Convert(e Expr, to sql.Type) Expr {
 	c := coerce(e, to)
+	c.written = true
 	switch k := kindOf(to); {
 	case k == kindJSON:
 		c.f, c.level = toDocument, implicit

@@ -71,6 +71,12 @@ func (b *Builder) choose(results []Expr) *choice {
 	t := b.commonType(results)
 	if kindOf(t) == kindBit { // MySQL sends the digits of its number
 		t = types.Uint64
+	} else if kindOf(t).isString() {
+		results = slices.Clone(results)
+		for i, e := range results {
+			results[i] = b.asText(e)
+		}
+		t = b.commonType(results)
 	}
 	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level}
 }
@@ -96,12 +102,18 @@ func (c *choice) Nullable() bool {
 	if c.coalesces {
 		return !slices.ContainsFunc(c.operands, func(e Expr) bool { return !e.Nullable() })
 	}
-	for i := 1; i < len(c.operands); i += 2 {
-		if c.operands[i].Nullable() {
-			return true
-		}
+	return anyNullable(c.results())
+}
+
+// results returns the operands that are not conditions.
+func (c *choice) results() (all []Expr) {
+	if c.coalesces {
+		return c.operands
 	}
-	return c.operands[len(c.operands)-1].Nullable()
+	for i := 1; i < len(c.operands); i += 2 {
+		all = append(all, c.operands[i])
+	}
+	return append(all, c.operands[len(c.operands)-1])
 }
 
 func (c *choice) Type() sql.Type   { return c.t }
@@ -131,7 +143,7 @@ func (b *Builder) Unify(all []Expr) ([]Expr, error) {
 	}
 	t := b.commonType(shown)
 	for i, e := range shown {
-		if !e.Type().Equals(t) {
+		if !SameType(e.Type(), t) || e.Type() == longLiteral() {
 			shown[i] = coerce(e, t)
 		}
 	}
@@ -199,7 +211,7 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 // quotient has more places than its type says, and x'41' may be a number. This ends both.
 func Shown(e Expr) Expr {
 	switch t := e.Type(); {
-	case hasHiddenPlaces(t):
+	case hasHiddenPlaces(t) && t != longLiteral():
 		return coerce(e, decimalType(wholeDigits(e), scaleOf(t), false)).printedAs("%s")
 	case isHexadecimal(t):
 		return coerce(e, t.(hexadecimal).StringType).printedAs("%s")

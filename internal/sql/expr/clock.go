@@ -17,7 +17,7 @@ import (
 
 var clockFunctions = []*Function{
 	{"now current_timestamp localtime localtimestamp", "[i", withDigits("DATETIME", momentType), ReadsSession, nil, tell((*Env).now)},
-	{"sysdate", "[i", withDigits("DATETIME", momentType), ReadsSession, nil, tell((*Env).now)}, // as with --sysdate-is-now, so that a replay agrees
+	{"sysdate", "[i", withDigits("DATETIME", momentType), ReadsSession | Varies, nil, tell(thisInstant)},
 	{"utc_timestamp", "[i", withDigits("DATETIME", momentType), ReadsSession, nil, tell(nowInUTC)},
 	{"curdate current_date", "", toDate, ReadsSession, nil, tell((*Env).now)},
 	{"utc_date", "", toDate, ReadsSession, nil, tell(nowInUTC)},
@@ -35,6 +35,9 @@ const maxUnixTime = 32536771199
 func spanType(digits int) sql.Type { return timespan.Of(digits) }
 
 func nowInUTC(env *Env) time.Time { return env.Ctx.QueryTime().UTC() }
+
+// thisInstant differs in a replay. If the client has seen the first answer, the replay then fails, as for any other change.
+func thisInstant(env *Env) time.Time { return zone.Of(env.Ctx).Clock(time.Now()) }
 
 // ErrTooPrecise is the code for a precision that a type cannot have.
 var ErrTooPrecise = sqlerr.Code{Number: 1426, State: "42000"}

@@ -109,8 +109,8 @@ func (b *Builder) prevailing(x, y derivation) derivation {
 	return y
 }
 
-// tieBreak ranks bytes first, then the wider character set, then a _bin collation. MySQL stops
-// there. Here the connection's gives way too, since that is what a variable has.
+// tieBreak ranks bytes first, then the wider character set, then a _bin collation. MySQL stops there. Here a procedure's
+// variable is as coercible as a literal, so a literal in the connection's collation must give way to it.
 func (b *Builder) tieBreak(d derivation) int {
 	ranks := map[sql.CharacterSetID]int{
 		sql.CharacterSet_binary: 5, sql.CharacterSet_utf8mb4: 4, sql.CharacterSet_utf32: 3, sql.CharacterSet_utf16: 2,
@@ -120,7 +120,7 @@ func (b *Builder) tieBreak(d derivation) int {
 	if strings.HasSuffix(d.collation.Name(), "_bin") {
 		rank += 2
 	}
-	if d.collation != b.connection() {
+	if d.level == coercible && d.collation != b.connection() {
 		rank++
 	}
 	return rank

@@ -50,8 +50,11 @@ type Comparison struct {
 	Order       Order
 }
 
-// Compare returns a *Comparison.
+// Compare returns a *Comparison, unless the operands are compared only to some places.
 func (b *Builder) Compare(op Op, left, right Expr) (Expr, error) {
+	if fixed := compareFixed(op, left, right); fixed != nil {
+		return fixed, nil
+	}
 	operands := []Expr{left, right}
 	order, err := b.align(op, operands)
 	if err != nil {

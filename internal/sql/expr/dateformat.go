@@ -143,6 +143,8 @@ func parseDate(a *Arguments) any {
 	t, ok := s.moment(timespan.Is(a.call.t))
 	switch {
 	case !ok:
+		f := s.fields
+		a.Env.refuseIfKept(reading{zeroPart: !s.failed && f['Y']*f['m']*f['d'] == 0, badDay: !s.failed && f['d'] > 28}, a.Text(0))
 		a.Env.warn(errWrongForFunction.Number, "Incorrect datetime value: '%.100s' for function str_to_date", a.Text(0))
 		return nil
 	case timespan.Is(a.call.t):

@@ -63,6 +63,7 @@ type Env struct {
 	waitingBytes int64 // of the large values that enclosing expressions hold
 	warnings     int   // how many have been given
 	badValue     error // see StrictError
+	refusal      error // see refuseIfKept
 }
 
 // State returns what a node keeps during one execution. It is zero at first.

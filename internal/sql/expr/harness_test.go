@@ -88,8 +88,9 @@ func someConstants() (all []*Literal) {
 // valuesOf returns what a column holds once each of the constants has been stored in it.
 func valuesOf(env *Env, t sql.Type) (all []any) {
 	for _, l := range someConstants() {
-		v, _ := Store(env, l.Value, l.T, t)
-		all = append(all, v)
+		if v, _ := Store(env, l.Value, l.T, t); v != nil {
+			all = append(all, v)
+		}
 	}
 	return all
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -262,21 +261,15 @@ func scalarAt(a *Arguments) any {
 }
 
 func (a *Arguments) unquoted(doc any) string {
-	if text, ok := doc.(string); ok {
+	if text, ok := document.Scalar(doc).(string); ok {
 		return text
 	}
 	return a.print(doc, false)
 }
 
 func jsonType(a *Arguments) any {
-	// A document does not keep the type of what was cast to it, but the expression does.
-	if cast, ok := a.call.args[0].(*call); ok && cast.f == toDocument {
-		named := map[kind]string{kindDate: "DATE", kindMoment: "DATETIME", kindSpan: "TIME", kindDecimal: "DECIMAL", kindUnsigned: "UNSIGNED INTEGER"}
-		if name, ok := named[kindOf(cast.args[0].Type())]; ok {
-			return name
-		}
-	}
-	switch doc := a.document(0).(type) {
+	doc := a.document(0)
+	switch doc := doc.(type) {
 	case nil:
 		return "NULL"
 	case bool:
@@ -287,17 +280,17 @@ func jsonType(a *Arguments) any {
 		return "ARRAY"
 	case map[string]any:
 		return "OBJECT"
-	case uint64:
-		return "UNSIGNED INTEGER"
+	case document.Typed:
+		return doc.Type.String()
 	case *apd.Decimal:
-		if !row.IsWholeDouble(doc) {
-			return "DECIMAL"
-		}
 		return "DOUBLE"
 	case float64:
 		if doc != math.Trunc(doc) || math.Abs(doc) >= 1<<53 {
 			return "DOUBLE"
 		}
+	}
+	if (value{doc, types.Null}).float(nil) > math.MaxUint32 {
+		return document.Unsigned.String()
 	}
 	return "INTEGER"
 }

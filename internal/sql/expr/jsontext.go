@@ -1,7 +1,9 @@
 package expr
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"iter"
@@ -10,17 +12,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
-// A document is held as nil, a bool, a string, a number, an []any or a map[string]any. A number
-// that is parsed is a float64, unless that would lose digits. Since a whole float64 so stands for
+// A document is held as nil, a bool, a string, a number, a document.Typed, an []any or a map[string]any.
+// A number that is parsed is a float64, unless that would lose digits. Since a whole float64 so stands for
 // an integer, a double such as 1.0 is held as a decimal. Documents are immutable, and share parts.
 
 // maxDepth is how deep MySQL lets a document be.
@@ -99,15 +103,23 @@ func (x value) member(IsCondition bool) any {
 		}
 		return rescale(x.decimal(nil), 1, halfAway)
 	case k == kindDecimal:
-		return rescale(x.decimal(nil), scaleOf(x.t), halfAway)
-	case k.isInteger():
-		n, _ := toInteger(x.v)
-		v, _ := n.as(!n.negative && n.abs > math.MaxInt64)
-		return v
+		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), scaleOf(x.t), halfAway)}
+	case k == kindSigned && int64(x.bits(nil)) > math.MaxUint32:
+		return document.Typed{Type: document.Signed, Value: int64(x.bits(nil))}
+	case k == kindSigned:
+		return int64(x.bits(nil))
+	case k == kindUnsigned, k == kindYear:
+		return document.Typed{Type: document.Unsigned, Value: x.bits(nil)}
+	case k == kindDate:
+		return document.Typed{Type: document.Date, Value: x.text()}
 	case k == kindSpan:
-		return value{x.v, timespan.Of(timespan.MaxDigits)}.text()
+		return document.Typed{Type: document.Time, Value: value{x.v, timespan.Of(timespan.MaxDigits)}.text()}
 	case k == kindMoment:
-		return value{x.v, types.DatetimeMaxPrecision}.text()
+		return document.Typed{Type: document.Datetime, Value: value{x.v, types.DatetimeMaxPrecision}.text()}
+	case k == kindBit:
+		return document.Typed{Type: document.Bit, Value: x.opaque()}
+	case k == kindBytes:
+		return document.Typed{Type: document.Blob, Value: x.opaque()}
 	}
 	if doc, ok := x.v.(types.JSONDocument); ok {
 		return doc.Val
@@ -115,12 +127,27 @@ func (x value) member(IsCondition bool) any {
 	return x.text()
 }
 
+// opaque returns how bytes print in a document: the protocol's number for their type, and then lines of base 64.
+func (x value) opaque() string {
+	const varchar, tinyBlob, mediumBlob, longBlob, lineLength = 15, 249, 250, 251, 76
+	code, _ := sqltypes.TypeToMySQL(x.t.Type())
+	switch x.t.Type() {
+	case sqltypes.VarBinary:
+		code = varchar
+	case sqltypes.Blob:
+		sizes := map[int64]int64{1<<8 - 1: tinyBlob, 1<<24 - 1: mediumBlob, 1<<32 - 1: longBlob}
+		code = cmp.Or(sizes[x.t.(sql.StringType).MaxByteLength()], code)
+	}
+	lines := slices.Collect(slices.Chunk(base64.StdEncoding.AppendEncode(nil, asBytes(x.text())), lineLength))
+	return fmt.Sprintf("base64:type%d:%s", code, bytes.Join(lines, []byte("\n")))
+}
+
 // printedBytes bounds the text of a document that has so many others around it.
 func printedBytes(doc any, depth int, pretty bool) (bytes int64) {
 	if bytes = int64(len(", ")); pretty {
 		bytes += 2 * int64(1+2*depth) // its indentation, and that of its end
 	}
-	switch doc := doc.(type) {
+	switch doc := document.Scalar(doc).(type) {
 	case string:
 		bytes += int64(len(`""`) + len(doc))
 		for _, b := range asBytes(doc) {
@@ -152,6 +179,7 @@ func sortedKeys(object map[string]any) []string {
 
 // appendJSON prints a document as MySQL does.
 func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
+	doc = document.Scalar(doc)
 	switch doc := doc.(type) {
 	case nil:
 		return append(dst, "null"...)
@@ -163,8 +191,6 @@ func appendJSON(dst []byte, doc any, depth int, pretty bool) []byte {
 		if doc == math.Trunc(doc) && math.Abs(doc) < 1<<53 {
 			return strconv.AppendInt(dst, int64(doc), 10)
 		}
-	case time.Time:
-		return appendQuoted(dst, momentText(doc, true, timespan.MaxDigits))
 	case []any:
 		return appendList(dst, "[]", len(doc), depth, pretty, func(dst []byte, i int) []byte {
 			return appendJSON(dst, doc[i], depth+1, pretty)

@@ -133,8 +133,14 @@ func decimalType(whole, scale int, hiddenPlaces bool) sql.Type {
 
 func hasHiddenPlaces(t sql.Type) bool {
 	d, ok := t.(sql.DecimalType)
-	return ok && t == decimalTypes()[d.Precision()][d.Scale()][1]
+	return ok && (t == decimalTypes()[d.Precision()][d.Scale()][1] || t == longLiteral())
 }
+
+// SameType is Equals, but tells a decimal that has hidden places from one that has none.
+func SameType(a, b sql.Type) bool { return a.Equals(b) && hasHiddenPlaces(a) == hasHiddenPlaces(b) }
+
+// longLiteral is the type of a decimal literal with more places than a DECIMAL can have. It is shown with all of them.
+var longLiteral = sync.OnceValue(func() sql.Type { return types.MustCreateColumnDecimalType(maxPrecision, maxScale) })
 
 // scaleOf returns the digits after the point of a decimal, or of the seconds of a time.
 func scaleOf(t sql.Type) int {

@@ -17,8 +17,9 @@ type Column struct {
 	// Of is the expression that computes it, or nil for a column of a table. A builder
 	// looks there for what the type does not say, such as a collation's coercibility.
 	Of Expr
-	// Padding is set only for a column of a table.
-	Padding Padding
+	// Computed says that no table has it, not even one that MySQL would make for a derived table.
+	Computed bool
+	Padding  Padding
 }
 
 func (c *Column) Eval(env *Env) (any, error) { return env.Columns[c.ID], nil }

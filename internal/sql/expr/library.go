@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -68,6 +69,9 @@ func borrowed(names, operands string, result Result, traits Traits) *Function {
 			args[i] = a.at(i)
 			if a.values[i] == nil {
 				continue
+			}
+			if doc, ok := a.values[i].(types.JSONDocument); ok {
+				args[i].v = types.JSONDocument{Val: document.MapScalars(doc.Val, document.Scalar)}
 			}
 			switch a.call.letters[i] {
 			case 's':

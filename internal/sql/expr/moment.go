@@ -7,8 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -36,6 +38,8 @@ type reading struct {
 	ok        bool // it is a date
 	timed     bool // it came with a time of day
 	trailing  bool // something else followed it
+	zeroPart  bool // it would be a date, but its month or its day is 0
+	badDay    bool // it would be a date, but its month has fewer days
 }
 
 func isZeroDate(t time.Time) bool { return t.Year() < 0 }
@@ -47,7 +51,7 @@ func (env *Env) now() time.Time { return zone.Of(env.Ctx).Clock(env.Ctx.QueryTim
 // spelled returns the text of a value, without an exponent if it is a number.
 func (x value) spelled() (text string) {
 	if doc, ok := x.v.(types.JSONDocument); ok {
-		if inner, ok := doc.Val.(string); ok {
+		if inner, ok := document.Scalar(doc.Val).(string); ok {
 			x.v = inner
 		}
 	}
@@ -73,6 +77,8 @@ func (x value) moment(env *Env) reading {
 		i := slices.IndexFunc(widths, func(width int) bool { return len(whole) <= width })
 		if i < 0 || whole[0] == '-' {
 			return reading{}
+		} else if whole == "0" && !x.decimal(nil).IsZero() { // to MySQL, the zero date and a fraction of a second
+			return reading{zeroPart: true}
 		}
 		if text = strings.Repeat("0", widths[i]-len(whole)) + text; i < 2 {
 			text = text[:widths[i]]
@@ -103,6 +109,10 @@ func parseMoment(text string, z *zone.Zone) reading {
 		year = fullYear(year)
 	}
 	r.Time, r.ok = civil(year, atoi(m[2]), atoi(m[3]), atoi(m[4]), atoi(m[5]), atoi(m[6]))
+	if month, date := atoi(m[2]), atoi(m[3]); !r.ok && month <= 12 && date <= 31 {
+		_, hasClock := civil(year, 1, 1, atoi(m[4]), atoi(m[5]), atoi(m[6]))
+		r.zeroPart, r.badDay = hasClock && month*date == 0, hasClock && month*date > 0
+	}
 	r.Time = r.Add(fractionOf(m[7]))
 	if m[8] != "" {
 		offset, _ := time.ParseDuration(strings.Replace(m[8], ":", "h", 1) + "m")
@@ -126,6 +136,28 @@ func parseUsualMoment(text string) (_ reading, ok bool) {
 	return reading{Time: t, ok: true, timed: layout == time.DateTime}, err == nil
 }
 
+// refuseIfKept fails the call that is being evaluated if MySQL, in the session's sql_mode, would take
+// for a date what Varve cannot hold. To go on with NULL or the zero date would lose the value.
+func (env *Env) refuseIfKept(r reading, text string) {
+	if !r.zeroPart && !r.badDay {
+		return
+	}
+	mode := sql.LoadSqlMode(env.Ctx)
+	if r.zeroPart && !mode.ModeEnabled(sql.NoZeroInDate) && !mode.ModeEnabled(sql.Traditional) {
+		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported, as it has a zero month or day; give a whole date, "+
+			"or add NO_ZERO_IN_DATE to sql_mode to have it treated as invalid", text)
+	} else if r.badDay && mode.ModeEnabled(sql.AllowInvalidDates) {
+		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported; correct it, or take ALLOW_INVALID_DATES out of sql_mode", text)
+	}
+}
+
+// takeRefusal returns, just once, the error that refuseIfKept has recorded.
+func (env *Env) takeRefusal() error {
+	err := env.refusal
+	env.refusal = nil
+	return err
+}
+
 func (x value) warnOfDate(env *Env) {
 	env.warn(sqlerr.WrongValue.Number, "Incorrect datetime value: '%.128s'", x.text())
 }
@@ -134,6 +166,7 @@ func (x value) warnOfDate(env *Env) {
 func (x value) anyDate(env *Env) (time.Time, bool) {
 	r := x.moment(env)
 	if !r.ok {
+		env.refuseIfKept(r, x.text())
 		x.warnOfDate(env)
 	} else if r.trailing {
 		env.warn(sqlerr.WrongValue.Number, "Truncated incorrect datetime value: '%.128s'", x.text())
@@ -162,6 +195,9 @@ func (x value) hasDate(env *Env) bool {
 		return false
 	}
 	r := x.moment(env)
+	if r.timed {
+		env.refuseIfKept(r, whole)
+	}
 	return r.ok && r.timed
 }
 

@@ -116,7 +116,7 @@ func settleWhole(d *draft) sql.Type {
 	return types.Int64
 }
 
-// settleRounding gives a decimal the places that it is rounded to, if those are constant.
+// settleRounding gives a decimal the places that it is rounded to, if those are constant and it has so many.
 func settleRounding(d *draft) sql.Type {
 	t := settleAbs(d)
 	if kindOf(t) != kindDecimal {
@@ -129,7 +129,7 @@ func settleRounding(d *draft) sql.Type {
 			scale = scaleOf(t)
 		}
 	}
-	return decimalType(wholeDigits(d.args[0])+1, min(scale, maxScale), false)
+	return decimalType(wholeDigits(d.args[0])+1, min(scale, scaleOf(t)), false)
 }
 
 func rounder(mode rounding, ofFloat func(float64) float64) func(*Arguments) any {

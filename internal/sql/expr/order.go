@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // Order compares values. Two values compare equal exactly when their keys are the same
@@ -35,6 +36,9 @@ func OrderOf(t sql.Type) Order {
 	case kindText, kindBytes, kindOpaque:
 		return stringOrderOf(collationOf(t))
 	case kindDate, kindMoment, kindSpan:
+		if types.IsTimestampType(t) {
+			return instantOrder{}
+		}
 		return timeOrder{}
 	case kindJSON:
 		return documentOrder{}
@@ -126,6 +130,27 @@ func (o timeOrder) Compare(_ *Env, a, b any) (int, error) {
 
 func (timeOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 	return plainKeys.Append(env.Ctx, dst, v, 0)
+}
+
+// instantOrder is that of a TIMESTAMP, and of an index on one. When clocks are set back, two
+// instants read alike. A comparison goes by the readings, as in MySQL, but a sort or a group does not.
+type instantOrder struct{}
+
+func instantOf(env *Env, v any) any {
+	if clock, ok := v.(time.Time); ok && !isZeroDate(clock) {
+		if z := zone.Of(env.Ctx); z != nil {
+			return z.Instant(clock)
+		}
+	}
+	return v
+}
+
+func (instantOrder) Compare(env *Env, a, b any) (int, error) {
+	return timeOrder{}.Compare(env, instantOf(env, a), instantOf(env, b))
+}
+
+func (instantOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
+	return timeOrder{}.AppendKey(env, dst, instantOf(env, v))
 }
 
 // stringOrder is that of a collation. It agrees with the keys of an index.

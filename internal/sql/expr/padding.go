@@ -1,37 +1,181 @@
 package expr
 
 import (
+	"cmp"
+	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
 
-// Padding is what a numeric column's declaration adds to the text of its values. It is not part
-// of the type, since it is lost as soon as anything is computed from the column.
+// Padding is how the text of a number differs from what its type alone would give.
 type Padding struct {
-	Width  int // to which ZEROFILL fills with zeros
-	Places int // after the point, for DOUBLE(5,2)
+	// Width is that to which ZEROFILL fills with zeros. It is lost as soon as anything is computed from the column.
+	Width int
+	// Fixed says that a floating-point number is shown with Places after its point, as a DOUBLE(5,2)
+	// and PI() are. That carries over to what arithmetic makes of it, though the value is never rounded.
+	Fixed  bool
+	Places int
+}
+
+// anyPlaces stands for the places of a number that is shown with as many as it needs.
+const anyPlaces = maxScale + 1
+
+// PaddingOf returns the Padding of a column that holds the value of e.
+func PaddingOf(e Expr) Padding {
+	if column, ok := e.(*Column); ok {
+		return column.Padding
+	}
+	return CommonPadding(e)
+}
+
+// CommonPadding returns the Padding of a column that holds the value of any of the expressions.
+func CommonPadding(all ...Expr) Padding {
+	if !some(all, kindFloat.is) {
+		return Padding{}
+	}
+	return fixedAt(mostPlaces(all...))
+}
+
+func fixedAt(places int) Padding {
+	if places >= anyPlaces {
+		return Padding{}
+	}
+	return Padding{Fixed: true, Places: places}
+}
+
+func mostPlaces(all ...Expr) (places int) {
+	for i := 0; i < len(all) && places < anyPlaces; i++ {
+		places = max(places, placesOf(all[i]))
+	}
+	return places
+}
+
+// placesOf returns the places with which e is shown as a number, or at least anyPlaces.
+func placesOf(e Expr) int {
+	switch k := kindOf(e.Type()); {
+	case k.isExact(), k.isTemporal(), k == kindNull:
+		return scaleOf(e.Type())
+	case k != kindFloat:
+		return anyPlaces
+	}
+	switch e := e.(type) {
+	case *Column:
+		if e.Padding.Fixed {
+			return e.Padding.Places
+		}
+	case *arithmetic:
+		if e.op == Divide {
+			return mostPlaces(e.left, e.right) + quotientDigits
+		}
+		return mostPlaces(e.left, e.right)
+	case *choice:
+		return mostPlaces(e.results()...)
+	case *call:
+		return e.places()
+	case *once:
+		return placesOf(e.operand)
+	case *shared:
+		return placesOf(e.body)
+	case *placeholder:
+		return e.places
+	case interface{ Result() Expr }:
+		return placesOf(e.Result())
+	}
+	return anyPlaces
+}
+
+func (c *call) places() int {
+	const placesOfPi = 6
+	switch name := c.name(); {
+	case name == "pi":
+		return placesOfPi
+	case c.f == coercion && !c.written, c.f == negation, name == "abs", name == "greatest", name == "least":
+		return mostPlaces(c.args...)
+	}
+	return anyPlaces
+}
+
+// Padding returns that of a column that holds the aggregate's result.
+func (a *Aggregate) Padding() Padding {
+	switch {
+	case kindOf(a.T) != kindFloat:
+	case a.Name == "avg":
+		return fixedAt(placesOf(a.Args[0]) + quotientDigits)
+	case a.Name == "sum", a.Name == "min", a.Name == "max", a.Name == "any_value":
+		return CommonPadding(a.Args[0])
+	}
+	return Padding{}
+}
+
+// format returns the text of a floating-point number of so many bits, before ZEROFILL. A FLOAT shows six digits.
+func (p Padding) format(f float64, bitSize int) string {
+	const digitsOfFloat = 6
+	if p.Fixed {
+		return strconv.FormatFloat(f, 'f', p.Places, 64)
+	} else if bitSize == 32 {
+		f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'e', digitsOfFloat-1, 64), 64)
+	}
+	return floatText(f, 64)
+}
+
+// Pad takes the exact text of a number of a type, and returns the text that MySQL shows for it.
+func (p Padding) Pad(text string, t querypb.Type) string {
+	if sqltypes.IsFloat(t) {
+		bitSize := 64
+		if t == sqltypes.Float32 {
+			bitSize = 32
+		}
+		f, _ := strconv.ParseFloat(text, bitSize)
+		text = p.format(f, bitSize)
+	}
+	return strings.Repeat("0", max(p.Width-len(text), 0)) + text
 }
 
 // asText returns what e stands for where a string is wanted.
 func (b *Builder) asText(e Expr) Expr {
-	column, ok := e.(*Column)
-	if !ok || column.Padding == (Padding{}) {
+	padding := PaddingOf(e)
+	if padding == (Padding{}) && e.Type().Type() != sqltypes.Float32 {
 		return e
 	}
-	const longestNumber = 512
-	padded := apply(padNumber, stringType(b.connection(), longestNumber), e, integerLiteral(column.Padding.Width), integerLiteral(column.Padding.Places))
-	padded.level = coercible
+	f := &Function{Name: fmt.Sprint("pad_number", padding), Eval: func(a *Arguments) any { return padding.Pad(a.Text(0), a.at(0).t.Type()) }}
+	padded := apply(f, stringType(b.connection(), max(padding.Width, widthOf(e)+padding.Places)), e).printedAs("%s")
+	padded.level = ofNumber
 	return padded
 }
 
-func integerLiteral(n int) Expr { return &Literal{int64(n), types.Int64} }
-
-var padNumber = &Function{Name: "pad_number", Eval: func(a *Arguments) any {
-	text := a.Text(0)
-	if places := a.count(2, 0); places > 0 {
-		text = strconv.FormatFloat(a.Float(0), 'f', places, 64)
+// compareFixed compares two numbers that both have fixed places, of which one is floating-point. They are
+// equal if they differ by less than half a unit of the last place, so that a FLOAT(5,2) can equal 19.99.
+// It returns nil where that makes no difference.
+func compareFixed(op Op, left, right Expr) Expr {
+	operands := []Expr{left, right}
+	padding := CommonPadding(operands...)
+	if !padding.Fixed || !every(operands, kind.isNumber) || isRounded(left) && isRounded(right) {
+		return nil
 	}
-	return strings.Repeat("0", max(a.count(1, 0)-len(text), 0)) + text
-}}
+	tolerance := 5 / math.Pow10(padding.Places+1)
+	f := &Function{Name: "compare_fixed", Traits: truthValued, Eval: func(a *Arguments) any {
+		if a.values[0] == nil || a.values[1] == nil {
+			return truthOf(a.values[0] == nil && a.values[1] == nil)
+		} else if x, y := a.Float(0), a.Float(1); math.Abs(x-y) >= tolerance {
+			return truthOf(op.Holds(cmp.Compare(x, y)))
+		}
+		return truthOf(op.Holds(0))
+	}}
+	if op == NullSafeEqual {
+		f.Traits |= TakesNull
+	}
+	return apply(f, truthType, left, right).printedAs("(%s " + op.String() + " %s)")
+}
+
+// isRounded reports whether a number with fixed places has no digits beyond those.
+func isRounded(e Expr) bool {
+	if kindOf(e.Type()) != kindFloat {
+		return !hasHiddenPlaces(e.Type())
+	}
+	column, ok := e.(*Column)
+	return ok && !column.Computed && column.T.Type() == sqltypes.Float64
+}

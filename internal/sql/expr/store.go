@@ -100,7 +100,9 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	case kindOpaque:
 		v, _, err = to.Convert(env.Ctx, v)
 	}
-	if misfit != nil {
+	if env.refusal != nil {
+		return nil, env.takeRefusal()
+	} else if misfit != nil {
 		return v, misfit
 	}
 	return v, err
@@ -252,6 +254,9 @@ func (x value) storeMember(to sql.Type) (any, *Misfit) {
 
 func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	r := x.moment(env)
+	if !r.ok {
+		env.refuseIfKept(r, x.text())
+	}
 	t := roundMoment(r.Time, to)
 	fits := r.ok && !r.trailing
 	switch {

@@ -89,7 +89,7 @@ func (x value) text() string {
 	case []byte:
 		return encodings.BytesToString(v)
 	case *apd.Decimal:
-		if kindOf(x.t) == kindDecimal {
+		if kindOf(x.t) == kindDecimal && x.t != longLiteral() {
 			v = rescale(v, scaleOf(x.t), halfAway)
 		}
 		return v.Text('f')

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -36,7 +36,6 @@ func fetch(env *Env, v any) (_ any, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return row.ParseJSON(text)
 	}
 	switch lazy := v.(type) {
 	case sql.JSONWrapper:
@@ -136,7 +135,7 @@ func (x value) number() any {
 		case nil, []any, map[string]any:
 			return "a document" // which begins with no number
 		}
-		return value{v.Val, types.Null}.number()
+		return value{document.Scalar(v.Val), types.Null}.number()
 	case types.GeometryValue:
 		return "a geometry"
 	}

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 )
@@ -221,7 +223,7 @@ func (b *block) letLead(u *unit) {
 }
 
 // keyOfTie returns the column of a unit that a condition equates with something outside it, provided that
-// no two distinct values of the column can both be equal to that.
+// no two distinct values of the column can both be equal to that. Two TIMESTAMPs can, when clocks are set back.
 func keyOfTie(c expr.Expr, own plan.ColumnSet) *expr.Column {
 	equality, ok := c.(*expr.Comparison)
 	if !ok || equality.Op != expr.Equal {
@@ -229,7 +231,7 @@ func keyOfTie(c expr.Expr, own plan.ColumnSet) *expr.Column {
 	}
 	for _, sides := range [][2]expr.Expr{{equality.Left, equality.Right}, {equality.Right, equality.Left}} {
 		key, ok := sides[0].(*expr.Column)
-		if other := sides[1]; ok && own.Has(key.ID) && !plan.Reads(other).Meets(own) &&
+		if other := sides[1]; ok && own.Has(key.ID) && !types.IsTimestampType(key.T) && !plan.Reads(other).Meets(own) &&
 			(interchangeable(key.T, other.Type()) || isInteger(key.T) && isInteger(other.Type())) {
 			return key
 		}

@@ -2,37 +2,111 @@ package row
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/document"
 )
 
-// formatJSON returns a document as a client would see it. The encoding that
+// A stored document is the text that a client sees. If any of its scalars is a document.Typed, then a zero
+// byte follows, and a letter for each scalar in the order of document.MapScalars:
+//
+//	{"id": 7, "on": "2027-01-04", "to": "Ann"} \0 u d .
+const (
+	endOfText = 0
+	untyped   = '.'
+)
+
+// formatJSON returns the stored form of a document. The encoding that
 // go-mysql-server offers for storage would turn its decimals into strings.
 func formatJSON(ctx context.Context, doc sql.JSONWrapper) ([]byte, error) {
+	var letters []byte
+	if parsed, ok := doc.(types.JSONDocument); ok && document.HasTypes(parsed.Val) {
+		letters = []byte{endOfText}
+		doc = types.JSONDocument{Val: document.MapScalars(parsed.Val, func(v any) any {
+			typed, _ := v.(document.Typed)
+			letters = append(letters, cmp.Or(byte(typed.Type), untyped))
+			return document.Scalar(v)
+		})}
+	}
 	text, err := types.JsonToMySqlBytes(ctx, doc)
 	if err == nil && !json.Valid(text) {
-		return types.MarshallJson(ctx, doc)
+		text, err = types.MarshallJson(ctx, doc)
 	}
-	return text, err
+	return append(slices.Clip(text), letters...), err
+}
+
+// textOf returns a stored document as a client sees it.
+func textOf(stored []byte) []byte {
+	text, _, _ := bytes.Cut(stored, []byte{endOfText})
+	return text
+}
+
+// WithoutTypes returns a value as it would be read back if documents were stored as plain text, as they are
+// before version.TypedJSON. It returns false if that is the value itself.
+func WithoutTypes(ctx context.Context, v any) (_ any, changed bool, err error) {
+	doc, ok := v.(types.JSONDocument)
+	if !ok || !document.HasTypes(doc.Val) {
+		return v, false, nil
+	}
+	stored, err := formatJSON(ctx, doc)
+	if err == nil {
+		doc, err = ParseJSON(textOf(stored))
+	}
+	return doc, true, err
 }
 
 // ParseJSON reads a stored document. go-mysql-server's parser makes a float of
 // every number, which would round an id that JSON_OBJECT had kept exact.
-func ParseJSON(text []byte) (types.JSONDocument, error) {
+func ParseJSON(stored []byte) (types.JSONDocument, error) {
+	text, letters, typed := bytes.Cut(stored, []byte{endOfText})
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	var v any
 	if err := decoder.Decode(&v); err != nil {
 		return types.JSONDocument{}, err
 	}
-	return types.JSONDocument{Val: parseNumbers(v)}, nil
+	if !typed {
+		return types.JSONDocument{Val: parseNumbers(v)}, nil
+	}
+	scalars := 0
+	v = document.MapScalars(v, func(v any) any {
+		scalars++
+		if scalars > len(letters) {
+			return nil
+		}
+		return restoreType(v, document.Type(letters[scalars-1]))
+	})
+	if scalars != len(letters) {
+		return types.JSONDocument{}, fmt.Errorf("a document has %d scalars, and types for %d", scalars, len(letters))
+	}
+	return types.JSONDocument{Val: v}, nil
+}
+
+// restoreType takes a scalar as the decoder gives it.
+func restoreType(v any, t document.Type) any {
+	number, isNumber := v.(json.Number)
+	switch {
+	case t == untyped:
+		return parseNumbers(v)
+	case isNumber && t == document.Signed:
+		v, _ = number.Int64()
+	case isNumber && t == document.Unsigned:
+		v, _ = strconv.ParseUint(string(number), 10, 64)
+	case isNumber:
+		v, _, _ = apd.NewFromString(string(number))
+	}
+	return document.Typed{Type: t, Value: v}
 }
 
 // KeepIntegers parses v if it is JSON text that may hold an integer too long for a float, or a double that would pass for an integer.
@@ -63,12 +137,6 @@ func needsCare(text []byte) bool {
 		}
 	}
 	return false
-}
-
-// IsWholeDouble reports whether v is how a parsed document holds a number such as 1.0.
-func IsWholeDouble(v any) bool {
-	d, ok := v.(*apd.Decimal)
-	return ok && strings.HasSuffix(d.Text('f'), ".0")
 }
 
 func parseNumbers(v any) any {

@@ -128,8 +128,12 @@ var (
 	_ sql.AnyWrapper  = largeJSON{}
 )
 
-func (largeJSON) IsExactLength() bool                            { return false }
-func (v largeJSON) GetBytes(ctx context.Context) ([]byte, error) { return v.read(ctx) }
+func (largeJSON) IsExactLength() bool { return false }
+
+func (v largeJSON) GetBytes(ctx context.Context) ([]byte, error) {
+	stored, err := v.read(ctx)
+	return textOf(stored), err
+}
 
 // Clone need not copy: every call of ToInterface parses afresh.
 func (v largeJSON) Clone(context.Context) sql.JSONWrapper { return v }

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/sql/document"
 )
 
 // Packer writes values of any type as bytes, and reads them back exactly as they were, for a
@@ -29,6 +30,7 @@ const (
 	packedLarge
 	packedArray
 	packedObject
+	packedTyped
 	packedKept // of a type that has no other form
 )
 
@@ -64,6 +66,8 @@ func (p *Packer) Append(dst []byte, v any) []byte {
 		return binary.AppendUvarint(dst, p.share(v.blob().blobs))
 	case types.JSONDocument:
 		return p.Append(append(dst, byte(kindJSON)), v.Val)
+	case document.Typed:
+		return p.Append(append(dst, byte(packedTyped), byte(v.Type)), v.Value)
 	case []any:
 		dst = binary.AppendUvarint(append(dst, byte(packedArray)), uint64(len(v)))
 		for _, element := range v {
@@ -119,6 +123,8 @@ func (p *Packer) Read(in *codec.Reader) any {
 		return kind(in.Byte()).fromBlob(in.BlobRef(), p.kept[in.Uvarint()].(Blobs))
 	case kindJSON:
 		return types.JSONDocument{Val: p.Read(in)}
+	case packedTyped:
+		return document.Typed{Type: document.Type(in.Byte()), Value: p.Read(in)}
 	case packedArray:
 		array := make([]any, in.Count())
 		for i := range array {

@@ -175,7 +175,7 @@ func (c *client) query(text string, several bool, send mysql.ResultSpoolFn) (res
 	if err != nil {
 		return "", sqlerr.Translate(err)
 	}
-	if ok, err := c.execute(st, args, textRow, func(r *sqltypes.Result) error { return send(r, rest != "") }); !ok {
+	if ok, err := c.execute(st, args, textProtocol, func(r *sqltypes.Result) error { return send(r, rest != "") }); !ok {
 		return "", err
 	}
 	return rest, nil
@@ -244,17 +244,17 @@ func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql
 	for i := range args {
 		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)])
 	}
-	_, err := c.execute(c.prepared[data.StatementID], args, binaryRow, send)
+	_, err := c.execute(c.prepared[data.StatementID], args, binaryProtocol, send)
 	return err
 }
 
 // execute runs a statement and answers it. It returns an error only if the
 // library is to send that, or to hang up.
-func (c *client) execute(st *statement.Statement, args []sqltypes.Value, format rowFormat, send func(*sqltypes.Result) error) (ok bool, _ error) {
+func (c *client) execute(st *statement.Statement, args []sqltypes.Value, in protocol, send func(*sqltypes.Result) error) (ok bool, _ error) {
 	s, began := c.session.Load(), false
 	result, err := s.Execute(st, args, func(batch *session.Result) error {
 		began = true
-		return send(&batch.Wire)
+		return send(in.show(&batch.Wire))
 	})
 	if c.file != nil { // it must be read to its end, however the statement ended
 		c.file.Close()
@@ -264,11 +264,11 @@ func (c *client) execute(st *statement.Statement, args []sqltypes.Value, format 
 	c.socket.released = s.Released()
 	switch {
 	case err == nil:
-		if err := c.sendEarlier(result.EarlierWire, format); err != nil {
+		if err := c.sendEarlier(result.EarlierWire, in); err != nil {
 			c.kill() // the client is in the middle of a result
 			return false, err
 		}
-		return true, send(&result.Wire)
+		return true, send(in.show(&result.Wire))
 	case !began:
 		return false, sqlerr.Translate(err)
 	}

@@ -11,16 +11,31 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/session"
 )
 
 // The protocol library sends one result set for a statement, but a procedure may return several.
 // This file sends all but the last, which the library then sends as usual.
 
-// rowFormat appends a row, as text for COM_QUERY or as binary for COM_STMT_EXECUTE.
-type rowFormat func(body []byte, row []sqltypes.Value) ([]byte, error)
+// protocol is the form of a result's rows: text for COM_QUERY, and binary for COM_STMT_EXECUTE.
+type protocol struct {
+	appendRow    func(body []byte, row []sqltypes.Value) ([]byte, error)
+	roundsFloats bool
+}
+
+var textProtocol, binaryProtocol = protocol{textRow, true}, protocol{binaryRow, false}
+
+// show returns a result, having changed its values to those that the protocol sends.
+func (p protocol) show(result *sqltypes.Result) *sqltypes.Result {
+	if p.roundsFloats {
+		session.ShowFloats(result)
+	}
+	return result
+}
 
 // sendEarlier sends result sets, each marked as having another after it.
-func (c *client) sendEarlier(sets []sqltypes.Result, format rowFormat) error {
+func (c *client) sendEarlier(sets []sqltypes.Result, in protocol) error {
 	if len(sets) == 0 {
 		return nil
 	}
@@ -41,8 +56,8 @@ func (c *client) sendEarlier(sets []sqltypes.Result, format rowFormat) error {
 		if hasEOF {
 			c.sendPacket(end)
 		}
-		for _, row := range set.Rows {
-			body, err := format(nil, row)
+		for _, row := range in.show(&set).Rows {
+			body, err := in.appendRow(nil, row)
 			if err != nil {
 				return err
 			}

@@ -22,6 +22,7 @@ func guardVariables() {
 	setting.Install()
 	setting.Report("activate_all_roles_on_login", int8(1))
 	setting.Report("automatic_sp_privileges", int8(0))
+	setting.Report(sql.SqlModeSessionVar, sql.DefaultSqlMode+","+sql.NoZeroInDate) // Varve cannot hold such dates
 	found, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
 	mode := found.(*sql.MysqlSystemVariable)
 	mode.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error {

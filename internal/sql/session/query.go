@@ -144,7 +144,7 @@ func (q *query) takes(src source) (params []any, ok bool) {
 			}
 			params, t = append(params, v.Value), v.Type
 		}
-		if !t.Equals(p.T) || params[i] == nil && !p.Null || p.Pinned && !reflect.DeepEqual(params[i], p.Sample) {
+		if !expr.SameType(t, p.T) || params[i] == nil && !p.Null || p.Pinned && !reflect.DeepEqual(params[i], p.Sample) {
 			return nil, false
 		}
 	}

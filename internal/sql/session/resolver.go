@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -110,9 +109,7 @@ func (s *Session) view(ctx *sql.Context, d *storage.Database, name string) (bind
 		return bind.Relation{}, err
 	}
 	spec := definition.ViewSpec
-	return bind.Relation{View: &bind.View{
-		Query: spec.ViewExpr, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker"), ReadOnly: bind.IsReadOnly(spec),
-	}}, nil
+	return bind.Relation{View: bind.ViewOf(spec)}, nil
 }
 
 // definition parses the stored statement that made a view or a procedure.

@@ -125,8 +125,8 @@ func (o *output) encode(env *expr.Env, row sql.Row) error {
 		}
 		if err == nil && row[i] != nil && !o.unencoded {
 			values[i], err = expr.Encode(env, row[i], column.Type)
-			if field := o.batch.Wire.Fields[i]; describe.Pads(field) {
-				values[i] = sqltypes.MakeTrusted(values[i].Type(), describe.Pad(values[i].Raw(), field))
+			if field := o.batch.Wire.Fields[i]; !sqltypes.IsFloat(field.Type) { // see ShowFloats
+				values[i] = padded(values[i], field)
 			}
 		}
 		if err != nil {
@@ -140,6 +140,26 @@ func (o *output) encode(env *expr.Env, row sql.Row) error {
 		o.batch.Wire.Rows = append(o.batch.Wire.Rows, values)
 	}
 	return nil
+}
+
+func padded(v sqltypes.Value, field *querypb.Field) sqltypes.Value {
+	padding := describe.PaddingOf(field)
+	if v.IsNull() || padding == (expr.Padding{}) && field.Type != sqltypes.Float32 {
+		return v
+	}
+	return sqltypes.MakeTrusted(v.Type(), []byte(padding.Pad(v.ToString(), field.Type)))
+}
+
+// ShowFloats rounds, in place, the floating-point numbers of a result that goes out in the text protocol.
+// A Result has all their digits, since the binary protocol sends them exactly.
+func ShowFloats(result *sqltypes.Result) {
+	for i, field := range result.Fields {
+		if sqltypes.IsFloat(field.Type) {
+			for _, row := range result.Rows {
+				row[i] = padded(row[i], field)
+			}
+		}
+	}
 }
 
 func okResult(rows int) types.OkResult { return types.NewOkResult(rows) }

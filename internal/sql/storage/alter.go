@@ -164,6 +164,9 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 		if err == nil {
 			r, err = to.conform(ctx, r)
 		}
+		if err == nil {
+			r, err = c.db.inActiveFormat(ctx, r)
+		}
 		if err != nil {
 			return err
 		}

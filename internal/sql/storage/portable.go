@@ -113,7 +113,9 @@ func (p portability) column(ordinal int) kind {
 	}
 	c := p.table.Columns[ordinal]
 	declared := kindOfType(c.Type)
-	if c.Generated == "" {
+	if c.Zerofill { // the previous release does not pad its text
+		return kindOther
+	} else if c.Generated == "" {
 		return declared
 	}
 	p.ofColumn[ordinal] = kindOther

@@ -132,7 +132,8 @@ func paddingOf(c *catalog.Column, t sql.Type) (padding expr.Padding) {
 	if decimal, ok := t.(sql.DecimalType); ok {
 		width = int(decimal.Precision() + min(decimal.Scale(), 1))
 	} else if types.IsFloat(t) {
-		fmt.Sscanf(c.Bounds(), "(%d,%d)", &width, &padding.Places) // which leaves them alone if there are no bounds
+		found, _ := fmt.Sscanf(c.Bounds(), "(%d,%d)", &width, &padding.Places) // which leaves them alone if there are no bounds
+		padding.Fixed = found == 2
 	}
 	if c.Zerofill {
 		padding.Width = width

@@ -9,9 +9,11 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
 // writer changes a table's rows and index entries together, in one transaction.
@@ -44,9 +46,29 @@ func (w *writer) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 	return r, w.checkNulls(r, false)
 }
 
+// inActiveFormat returns r without what the previous release could not read, until the upgrade is finalised.
+func (d *Database) inActiveFormat(ctx *sql.Context, r sql.Row) (sql.Row, error) {
+	if d.m == nil || d.m.DB().Active(version.TypedJSON) {
+		return r, nil
+	}
+	for i, v := range r {
+		plain, changed, err := row.WithoutTypes(ctx, v)
+		if err != nil {
+			return nil, err
+		} else if changed {
+			r = r.Copy()
+			r[i] = plain
+		}
+	}
+	return r, nil
+}
+
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
 func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef) error {
 	r, err := w.conform(ctx, r)
+	if err == nil {
+		r, err = w.db.inActiveFormat(ctx, r)
+	}
 	if err == nil {
 		r, err = w.prepare(ctx, r)
 	}
