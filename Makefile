@@ -90,6 +90,7 @@ FIRST ?= 1
 SEEDS ?= 5000
 sim:
 	$(GO_TEST) -count=1 -timeout 6h ./internal/sim -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -timeout 6h ./internal/failover -run Simulation -first $(FIRST) -seeds $(SEEDS)
 
 # Go's scheduler is not seeded, so this tries until the seed fails, at most 100 times.
 sim-replay:

@@ -18,6 +18,7 @@ var layers = []struct{ what, packages string }{
 	{"SQL", "sql"},
 	{"many nodes", "cluster"},
 	{"many databases", "node steward monitor"},
+	{"who may take one over", "failover"},
 	{"names, accounts and garbage", "system collect"},
 	{"transactions", "txn"},
 	{"one database", "db"},

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -62,7 +61,6 @@ type Cluster struct {
 	self   peer.ID
 	env    *db.Env
 	log    *slog.Logger
-	solo   *node.Solo
 	herald *system.Herald
 
 	joined  chan struct{} // closed once Directory is set
@@ -93,7 +91,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.Patience, cfg.ReportEvery = cmp.Or(cfg.Patience, DefaultPatience), cmp.Or(cfg.ReportEvery, time.Second)
 	env := cfg.Node.Env
 	c := &Cluster{
-		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger, solo: &node.Solo{Env: env},
+		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger,
 		hints: map[base.DatabaseID]hint{}, tenures: map[base.DatabaseID]*tenure{},
 		standbys: map[base.DatabaseID]*standby{}, jobs: map[any]bool{}, joined: make(chan struct{}),
 	}
@@ -316,12 +314,4 @@ func (c *Cluster) job(key any, rest time.Duration, work func(context.Context)) {
 		defer c.mu.Unlock()
 		delete(c.jobs, key)
 	})
-}
-
-// claimant returns the node that signed a claim, or "" if that was in no cluster.
-func claimant(owner string) peer.ID {
-	if id := peer.ID(owner[strings.LastIndex(owner, "/")+1:]); id.Address() != "" {
-		return id
-	}
-	return ""
 }

@@ -130,18 +130,19 @@ func (c *Cluster) checkFit() error {
 	return nil
 }
 
-// askToLeave has a database's owner close it. With no owner named, the caller has seen to that.
-func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (none db.Parting, _ error) {
+// askToLeave has a database's owner close it, and returns false if that is not the owner
+// after all. With no owner named, the caller has seen to it.
+func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (none db.Parting, yielded bool) {
 	if owner == "" {
-		return none, nil
+		return none, true
 	}
 	if owner != c.self {
 		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, peer.ErrNoAnswer) {
-			return f.Parting, nil
+			return f.Parting, true
 		}
 	}
 	c.dropHint(id)
-	return none, c.askClaimant(ctx, id, c.Directory.Assignment(id))
+	return none, false
 }
 
 // Drain returns when a node has no database left, or with draining false, has it take them again.

@@ -65,6 +65,12 @@ func (s *standby) failed() bool {
 	}
 }
 
+func (c *Cluster) hasStandby(id base.DatabaseID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.standbys[id] != nil
+}
+
 // claimStandby returns a database's standby, if it has one here, for the caller to promote or close.
 func (c *Cluster) claimStandby(id base.DatabaseID) *db.Standby {
 	c.mu.Lock()

@@ -1,14 +1,18 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/failover"
+	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -18,7 +22,6 @@ const (
 	// askWitness asks whether a node finds another down. It makes it look, too.
 	askWitness peer.Method[peer.ID, bool] = "witness/1"
 
-	maxWitnesses = 5
 	// swapLimit is how long a takeover waits for etcd before it goes on without.
 	swapLimit = 300 * time.Millisecond
 )
@@ -38,32 +41,114 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	if at := c.route(id); at != c.self {
 		return nil, elsewhere(id, at)
 	}
-	invitation, invited := c.hint(id)
-	old := c.Directory.Assignment(id)
-	var last db.Parting
-	var err error
-	switch {
-	case invited:
-		last, err = c.askToLeave(ctx, id, invitation.from)
-	case old.Owner != "" && old.Owner != c.self && c.Directory.Current():
-		err = c.condemn(ctx, id, old.Owner)
-	default:
-		err = c.askClaimant(ctx, id, old)
-	}
+	t := &takeover{Inquiry: c.Inquire(id), c: c, id: id, old: c.Directory.Assignment(id)}
+	t.InCluster, t.AskPeers = true, t.askPeers
+	defer t.End()
+	last, err := t.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// An invited node goes on regardless, and its reports put the directory right.
-	if err := c.assign(ctx, id, old, c.self); errors.Is(err, directory.ErrChanged) && !invited {
-		if winner := c.Directory.Assignment(id).Owner; winner != c.self {
-			return nil, elsewhere(id, c.route(id))
-		}
-	}
-	c.beginTenure(id, old.Usage)
 	if standby := c.claimStandby(id); standby != nil {
-		return standby.Promote(ctx, last, nil)
+		return standby.Promote(ctx, last, t.guard)
 	}
-	return db.Open(ctx, c.env, id, c.cfg.Node.Options)
+	return db.OpenGuarded(ctx, c.env, id, c.cfg.Node.Options, t.guard)
+}
+
+// takeover is one call of take. Package failover makes its decisions.
+type takeover struct {
+	*node.Inquiry
+	c  *Cluster
+	id base.DatabaseID
+
+	old      placement.Assignment // what the directory is expected to say
+	invited  bool                 // by a move or a rescue
+	assigned bool                 // the directory has been told, or could not be
+}
+
+// begin settles what it can with the cluster alone, before the store is asked or a standby is given up.
+func (t *takeover) begin(ctx context.Context) (last db.Parting, _ error) {
+	c := t.c
+	invitation, invited := c.hint(t.id)
+	t.invited = invited
+	yielded := false
+	if invited {
+		last, yielded = c.askToLeave(ctx, t.id, invitation.from)
+	}
+	switch owner := t.old.Owner; {
+	case yielded:
+		if from := cmp.Or(invitation.from, owner); from != "" {
+			t.SeePeer(from)
+			t.Incumbent.Yielded, t.Incumbent.At = true, c.env.Clock.Now()
+		}
+	case !invited && owner != "" && owner != c.self && c.Directory.Current():
+		t.SeePeer(owner)
+		if err := t.Judge(ctx); err != nil {
+			return last, err
+		}
+	default:
+		// The directory may not know the owner, if that is cut off from etcd or etcd was wiped. The claim will tell.
+		return last, t.judgeBeforePromoting(ctx)
+	}
+	return last, t.assign(ctx)
+}
+
+// judgeBeforePromoting spares a standby, which a promotion that is refused would end.
+func (t *takeover) judgeBeforePromoting(ctx context.Context) error {
+	if !t.c.hasStandby(t.id) {
+		return nil
+	}
+	claim, err := db.LastOwner(ctx, t.c.env, t.id)
+	if err != nil {
+		return err
+	}
+	t.SeeNewestClaim(failover.Claim(claim))
+	return t.guard(ctx, claim)
+}
+
+// guard is the takeover's db.Guard.
+func (t *takeover) guard(ctx context.Context, claim db.Claim) error {
+	err := t.Guard(ctx, claim)
+	if err == nil {
+		return t.assign(ctx)
+	}
+	if in := t.Incumbent; in != nil && in.Holds == failover.Yes {
+		t.c.setHint(t.id, hint{node: in.Peer}, hintLife)
+		t.c.assign(ctx, t.id, t.old, in.Peer)
+	}
+	return err
+}
+
+// assign enters this node in the directory, once. That settles a tie, if etcd is there.
+func (t *takeover) assign(ctx context.Context) error {
+	if t.assigned {
+		return nil
+	}
+	c := t.c
+	err := c.assign(ctx, t.id, t.old, c.self)
+	now := c.Directory.Assignment(t.id)
+	// An invited node goes on regardless, and its reports put the directory right.
+	if errors.Is(err, directory.ErrChanged) && now.Owner != c.self && !t.invited {
+		return elsewhere(t.id, c.route(t.id))
+	}
+	if in := t.Incumbent; in != nil && in.Peer != "" && !in.Answered() {
+		c.log.Warn("taking a database over", "db", t.id, "from", in.Peer, "state", in.Standing.Health)
+	}
+	c.beginTenure(t.id, t.old.Usage)
+	t.old, t.assigned = now, true
+	return nil
+}
+
+func (t *takeover) askPeers(ctx context.Context, step failover.Step, in *failover.Incumbent) {
+	switch step {
+	case failover.CheckHealth:
+		in.Standing = t.c.standingOf(ctx, in.Peer)
+	case failover.AskHolds:
+		in.Holds = failover.AnswerOf(askHolds.Call(ctx, t.c.Peers, in.Peer, t.id))
+	case failover.PollWitnesses:
+		in.Witnessed = failover.AnswerOf(t.c.witnessesAgree(ctx, in.Peer), nil)
+	default:
+		panic(fmt.Sprintf("cluster: cannot %v", step))
+	}
 }
 
 // assign names a new owner. The database's load goes with it, so that the next
@@ -78,58 +163,20 @@ func (c *Cluster) assign(ctx context.Context, id base.DatabaseID, old placement.
 	return c.Directory.Swap(ctx, id, old, next)
 }
 
-// askClaimant is for when the directory may not know the owner: that is cut off
-// from etcd, say, or etcd was wiped. The store knows who claimed the database last.
-func (c *Cluster) askClaimant(ctx context.Context, id base.DatabaseID, old placement.Assignment) error {
-	claim, err := db.LastOwner(ctx, c.env, id)
-	if err != nil || claim.Released || claim.Owner == c.env.Owner {
-		return err
+func (c *Cluster) standingOf(ctx context.Context, id peer.ID) failover.Standing {
+	health, _ := c.Peers.Check(ctx, id)
+	_, member := c.Directory.Member(id)
+	return failover.Standing{
+		Health: health, Expelled: !member && c.Directory.Current(), TooOld: c.tooOld(id),
+		Bystanders: len(c.sample(directory.MaxNodes, id)),
 	}
-	last := claimant(claim.Owner)
-	if last == "" {
-		return c.solo.Admit(ctx, id)
-	}
-	switch holds, err := askHolds.Call(ctx, c.Peers, last, id); {
-	case err != nil, c.tooOld(last):
-		return c.condemn(ctx, id, last)
-	case holds:
-		c.setHint(id, hint{node: last}, hintLife)
-		c.assign(ctx, id, old, last)
-		return elsewhere(id, last)
-	}
-	return nil
 }
 
-// condemn returns nil if a database may be taken from its owner without asking.
-//
-// That this node cannot hear the owner is not enough: the fault may be this
-// node's, and the two would then take the database back and forth.
-func (c *Cluster) condemn(ctx context.Context, id base.DatabaseID, owner peer.ID) error {
-	health, _ := c.Peers.Check(ctx, owner)
-	_, member := c.Directory.Member(owner)
-	switch {
-	case c.tooOld(owner):
-	case !health.Down():
-		return elsewhere(id, owner)
-	case health == peer.Gone, !member && c.Directory.Current():
-	case !c.witnessesAgree(ctx, owner):
-		return elsewhere(id, owner)
-	case len(c.sample(maxWitnesses+1, owner)) > maxWitnesses && health == peer.Silent:
-		// The witnesses were only a sample, so the other side of a split may find its own.
-		if err := c.solo.BackOff(ctx, id, 0); err != nil {
-			return err
-		}
-	}
-	c.log.Warn("taking a database over", "db", id, "from", owner, "state", health)
-	return nil
-}
-
-// witnessesAgree reports whether most of a few members find a node down. The
-// node counts as one of them, so that neither half of an even split prevails.
+// witnessesAgree returns as soon as enough of a few members have found a node down.
 func (c *Cluster) witnessesAgree(ctx context.Context, suspect peer.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
 	defer cancel()
-	witnesses := c.sample(maxWitnesses, suspect)
+	witnesses := c.sample(failover.MaxWitnesses, suspect)
 	answers := make(chan bool, len(witnesses))
 	for _, witness := range witnesses {
 		go func() {
@@ -137,12 +184,12 @@ func (c *Cluster) witnessesAgree(ctx context.Context, suspect peer.ID) bool {
 			answers <- down && err == nil
 		}()
 	}
-	agreed := 1
+	agreed := 0
 	for range witnesses {
 		if <-answers {
 			agreed++
 		}
-		if 2*agreed > len(witnesses)+2 {
+		if failover.Majority(agreed, len(witnesses)) {
 			return true
 		}
 	}

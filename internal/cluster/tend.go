@@ -7,6 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/failover"
 	"github.com/varvedb/varve/internal/peer"
 )
 
@@ -100,12 +101,14 @@ func (c *Cluster) tendOrphan(v *placement.View, id base.DatabaseID, a placement.
 
 // inherit is given the zero Node for an owner that is not a member.
 func (c *Cluster) inherit(ctx context.Context, id base.DatabaseID, a placement.Assignment, owner placement.Node, fitness placement.Fitness) {
-	switch health, _ := c.Peers.Check(ctx, a.Owner); {
-	case health.Down():
+	health, _ := c.Peers.Check(ctx, a.Owner)
+	orphan := failover.Orphan{Health: health, CutOff: owner.CutOff, Member: owner.ID != "", SuccessorFit: fitness == placement.Fit}
+	switch orphan.Care() {
+	case failover.Open:
 		c.Open(ctx, id)
-	case (health == peer.CutOff || owner.CutOff) && fitness == placement.Fit:
+	case failover.Rescue:
 		c.rescue(ctx, id, a.Owner)
-	case owner.ID == "": // it is cut off from etcd alone, so it keeps the database but cannot say when it closes it
+	case failover.Audit:
 		c.job(auditing(id), hintLife, func(ctx context.Context) {
 			if holds, err := askHolds.Call(ctx, c.Peers, a.Owner, id); err == nil && !holds {
 				c.Directory.Swap(ctx, id, a, placement.Assignment{})

@@ -34,10 +34,7 @@ const (
 type Config struct {
 	Env     *db.Env
 	Options db.Options
-	// Admit returns nil when this node may take a database over. If it is nil,
-	// the node always may.
-	Admit func(context.Context, base.DatabaseID) error
-	// Open, if it is not nil, takes the place of db.Open.
+	// Open, if it is not nil, takes the place of db.Open. It can ask before it takes a database over: see Inquire.
 	Open func(context.Context, base.DatabaseID) (*db.DB, error)
 	// IdleAfter is how long a database stays open with no transaction, or up to
 	// twice that. If it is zero, it stays open, as the system database always does.
@@ -50,6 +47,7 @@ type Node struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	keepers  sync.WaitGroup
+	retakes  retakes
 
 	mu        sync.Mutex
 	databases map[base.DatabaseID]*database // opening, open or closing
@@ -61,6 +59,7 @@ type database struct {
 	release  context.CancelFunc
 	opened   chan struct{} // closed once manager or err is set
 	queued   atomic.Int64  // how many have waited for that
+	claiming atomic.Bool   // an Inquiry has let it claim the database
 	manager  *txn.Manager
 	err      error
 	ended    chan struct{} // closed once it has left Node.databases
@@ -150,7 +149,7 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 	log, began := n.cfg.Env.Logger.With("db", id), time.Now()
 	opened, err := n.takeOver(ctx, id)
 	if err != nil {
-		standingBy := id == base.SystemDatabase && errors.Is(err, base.ErrFenced) // and so asks every second
+		standingBy := id == base.SystemDatabase && errors.Is(err, base.ErrFenced) // and so keeps asking
 		if _, elsewhere := errors.AsType[*base.Elsewhere](err); !elsewhere && !standingBy {
 			log.Warn("database not opened", "err", err)
 		}
@@ -203,12 +202,7 @@ func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
 func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *db.DB, err error) {
 	ctx, cancel := context.WithTimeout(released, openLimit)
 	defer cancel()
-	if n.cfg.Admit != nil {
-		err = n.cfg.Admit(ctx, id)
-	}
-	if err == nil {
-		opened, err = n.cfg.Open(ctx, id)
-	}
+	opened, err = n.cfg.Open(ctx, id)
 	if errors.Is(err, context.Canceled) {
 		err = base.ErrClosed
 	}
@@ -286,8 +280,8 @@ func (n *Node) All() map[base.DatabaseID]*txn.Manager {
 	return all
 }
 
-// Serves reports whether this node is opening the database, or has it open and
-// can prove that it holds the lease.
+// Serves reports whether this node is claiming the database, or has it open and can
+// prove that it holds the lease. Merely asking another node for it does not count.
 func (n *Node) Serves(ctx context.Context, id base.DatabaseID) bool {
 	d := n.lookup(id)
 	if d == nil {
@@ -297,7 +291,13 @@ func (n *Node) Serves(ctx context.Context, id base.DatabaseID) bool {
 	case <-d.opened:
 		return d.err == nil && d.manager.DB().Confirm(ctx, 0) == nil
 	default:
-		return true
+		return d.claiming.Load()
+	}
+}
+
+func (n *Node) setClaiming(id base.DatabaseID, claiming bool) {
+	if d := n.lookup(id); d != nil {
+		d.claiming.Store(claiming)
 	}
 }
 

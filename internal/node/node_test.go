@@ -25,9 +25,9 @@ var id = base.NewDatabaseID()
 func newNode(t *testing.T, bucket objstore.Bucket, owner string) (*node.Node, *db.Env) {
 	env := dbtest.NewEnv(t, bucket)
 	env.Owner = owner
-	solo := &node.Solo{Env: env}
-	n := node.New(node.Config{Env: env, Options: dbtest.Unpaced(), Admit: solo.Admit})
-	solo.Alone = n
+	solo := new(node.Solo)
+	n := node.New(node.Config{Env: env, Options: dbtest.Unpaced(), Open: solo.Open})
+	solo.Node = n
 	t.Cleanup(n.Close)
 	if err := n.Create(t.Context(), id); err != nil {
 		t.Fatal(err)
@@ -181,7 +181,7 @@ func TestANodeThatCannotTellTheTimeMakesWay(t *testing.T) {
 	if err := write(t, b); err != nil {
 		t.Fatalf("the other node could not take over: %v", err)
 	}
-	if err := (&node.Solo{Env: env}).Admit(t.Context(), id); !errors.Is(err, db.ErrClockSkew) {
+	if _, err := (&node.Solo{Node: a}).Open(t.Context(), id); !errors.Is(err, db.ErrClockSkew) {
 		t.Errorf("asked to take the database back, it gave %v", err)
 	}
 }

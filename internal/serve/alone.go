@@ -7,21 +7,25 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/system"
 )
 
+// standbyEvery is how often a node that stands by asks the one that serves. It costs no request to the store.
+const standbyEvery = 250 * time.Millisecond
+
 func (p *Process) standAlone(cfg node.Config) {
-	solo := &node.Solo{Env: cfg.Env}
-	cfg.Admit = func(ctx context.Context, id base.DatabaseID) error {
-		err := solo.Admit(ctx, id)
+	solo := new(node.Solo)
+	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+		opened, err := solo.Open(ctx, id)
 		if id == base.SystemDatabase && (err == nil || errors.Is(err, base.ErrFenced)) {
 			p.displaced.Store(err != nil)
 		}
-		return err
+		return opened, err
 	}
 	p.node = node.New(cfg)
-	solo.Alone = p.node
+	solo.Node = p.node
 	p.onClose(p.node.Close)
 	self := p.reader()
 	store := system.NewAlone(p.node, cfg.Env.Clock, self)
@@ -42,7 +46,7 @@ func (p *Process) standAlone(cfg node.Config) {
 
 // standBy has a node that was replaced while it ran ask for its turn again. It is not ready, so no client will.
 func (p *Process) standBy(ctx context.Context) {
-	for clock.Sleep(ctx, time.Second) == nil {
+	for clock.Sleep(ctx, standbyEvery) == nil {
 		if p.ready.Load() && p.displaced.Load() {
 			p.system.Refresh(ctx)
 		}

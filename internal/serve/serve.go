@@ -243,7 +243,11 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 			return cmp.Or(ctx.Err(), err)
 		}
 		p.started.Store(true)
-		switch standingBy := errors.Is(err, base.ErrFenced); {
+		standingBy, pause := errors.Is(err, base.ErrFenced), time.Second
+		if standingBy && p.cluster == nil {
+			pause = standbyEvery
+		}
+		switch {
 		case standingBy && complained.IsZero():
 			p.cfg.Logger.Info("standing by until the system database is free", "because", err)
 			complained = time.Now()
@@ -251,7 +255,7 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 			p.cfg.Logger.Warn(`cannot start yet, and will keep trying; "varve doctor" tests the way to the store`, "err", err)
 			complained = time.Now()
 		}
-		if err := clock.Sleep(ctx, time.Second); err != nil {
+		if err := clock.Sleep(ctx, pause); err != nil {
 			return ctx.Err()
 		}
 	}

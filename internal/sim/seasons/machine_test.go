@@ -78,13 +78,20 @@ func (w *world) boot() *machine {
 	if w.storeTellsTime { // a node hears it in probing the store, before it does anything else
 		m.env.Store.List(m.ctx, "probe/", "", 1)
 	}
-	m.node = node.New(node.Config{Env: m.env, Admit: m.admit, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
+	cfg := node.Config{Env: m.env, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
 		Window: 4, MergeEvery: oneOf(dice, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](dice, 16<<10, 0),
 		Sizes: checkpoint.Sizes{
 			Shape:     tree.Shape{LeafBytes: oneOf(dice, 256, 1024), InteriorBytes: oneOf(dice, 256, 0)},
 			PackBytes: oneOf(dice, 1<<10, 4<<10), ReleasePages: oneOf(dice, 4, 0),
 		},
-	}})
+	}}
+	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+		if err := m.admit(id); err != nil {
+			return nil, err
+		}
+		return db.Open(ctx, m.env, id, cfg.Options)
+	}
+	m.node = node.New(cfg)
 	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m.env.Clock)
 	m.steward = steward.Start(steward.Config{Env: m.env, Host: m.node, System: m.system, Retention: w.retention})
 	return m
@@ -101,7 +108,7 @@ func newEnv(bucket objstore.Bucket, cacheBytes int64, cfg db.EnvConfig) *db.Env 
 }
 
 // admit lets only the active machine take databases. Others keep those that they have.
-func (m *machine) admit(_ context.Context, id base.DatabaseID) error {
+func (m *machine) admit(id base.DatabaseID) error {
 	if active := m.world.active.Load(); active != m {
 		return &base.Elsewhere{DB: id, Node: active.name}
 	}
