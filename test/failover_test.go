@@ -171,7 +171,7 @@ func isRefusal(err error) bool {
 		func(code sqlerr.Code) bool { return code.Number == int(e.Number) })
 }
 
-func execute(t *testing.T, on interface {
+func execute(t testing.TB, on interface {
 	ExecContext(context.Context, string, ...any) (sql.Result, error)
 }, statements string) {
 	t.Helper()
