@@ -43,12 +43,17 @@ live one. DB is a name or an ID.
 
 It reads every object that the database, a restore or a branch of it could need, and verifies
 checksums, the order of the trees, the ledger's accounts, indexes against rows, and that the log
-covers the whole window. If anything is damaged it names it, and exits with status 1.`,
-		Example: "  varve check shop --store s3://fernleaf/varve",
-		Args:    cobra.ExactArgs(1),
+covers the whole window. If anything is damaged it names it, and exits with status 1.
+
+Terabytes take hours. Check a branch, which holds still, and give --resume: after an interruption
+the same command goes on from where it was.`,
+		Example: `  varve check shop --store s3://fernleaf/varve
+  varve check shop_copy --store s3://fernleaf/varve --resume shop.progress`,
+		Args: cobra.ExactArgs(1),
 	}
 	store := requiredFlag(cmd, "store", storeUsage)
 	deep := cmd.Flags().Bool("deep", false, "walk the trees of every kept checkpoint, not only the newest")
+	resume := cmd.Flags().String("resume", "", "`file` in which to record progress, and from which to go on if it exists")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return readStore(cmd.Context(), *store, func(env *db.Env) error {
@@ -59,7 +64,12 @@ covers the whole window. If anything is damaged it names it, and exits with stat
 			stop := showProgress(cmd, func(context.Context) string {
 				return fmt.Sprintf("read %s so far", humanize.IBytes(uint64(env.Store.Stats().BytesRead)))
 			})
-			report, err := check.Run(cmd.Context(), env, id, *deep)
+			var report check.Report
+			if *resume == "" {
+				report, err = check.Run(cmd.Context(), env, id, *deep)
+			} else {
+				report, err = check.Resume(cmd.Context(), env, id, *deep, *resume)
+			}
 			stop()
 			if err == nil {
 				err = printResult(cmd, *asJSON, report, describeCheck(report))
@@ -77,6 +87,9 @@ func describeCheck(r check.Report) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "database %v, manifest %d, up to commit %d at %v\n", r.DB, r.Manifest, r.Last.Seq, r.Last.Time)
 	fmt.Fprintf(&text, "%d tables, %d rows, %d index entries; %d checkpoints kept, %d pins\n", r.Tables, r.Rows, r.Entries, r.Checkpoints, r.Pins)
+	if r.ResumedParts > 0 {
+		fmt.Fprintf(&text, "%d parts of the work had been done by earlier runs\n", r.ResumedParts)
+	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	usage := func(what string, u check.Usage) {
 		fmt.Fprintf(table, "  %s\t%s\t%d objects\n", what, humanize.IBytes(uint64(u.Bytes)), u.Objects)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/blob"
-	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/history"
 	"github.com/varvedb/varve/internal/manifest"
@@ -37,6 +36,8 @@ type Report struct {
 	Horizon     base.Timestamp  `json:"horizon"`
 	Checkpoints int             `json:"checkpoints"`
 	Pins        int             `json:"pins"`
+	// ResumedParts counts the parts of the work that earlier runs had done.
+	ResumedParts int `json:"resumedParts,omitzero"`
 
 	Tables  int64 `json:"tables"`
 	Rows    int64 `json:"rows"`
@@ -69,17 +70,19 @@ type checker struct {
 	log   wal.Log
 	pages *pack.Store
 	deep  bool
+	// progress is nil unless the check is to be resumable.
+	progress *progressFile
 
 	state      *db.Snapshot // nil if the recent log is damaged
 	timeline   history.Timeline
 	namer      db.Namer
-	advice     map[string][]string // by damaged object, a sentence for each table or index that needs it
-	scannedAll bool                // every page of the newest state has been tried, so advice is complete
+	scannedAll bool // every page of the newest state has been tried, so advice is complete
 
 	mu      sync.Mutex
 	report  Report
 	blobs   map[base.ObjectID]int64 // the sizes of those that have been read
 	damaged map[string]*base.DamageError
+	advice  map[string][]string // by damaged object, a sentence for each table or index that needs it
 }
 
 var errEnough = errors.New("too many problems")
@@ -90,7 +93,26 @@ var errEnough = errors.New("too many problems")
 //
 // Damage goes in the report. An error means that the check could not be made.
 func Run(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool) (Report, error) {
-	c := &checker{env: env, deep: deep, blobs: map[base.ObjectID]int64{}, damaged: map[string]*base.DamageError{}}
+	return runWith(ctx, env, id, deep, nil)
+}
+
+// Resume is Run, except that it records its progress in a file, and goes on from what the file
+// already holds. The file is removed once there is nothing to resume.
+//
+// The state being checked must be the same each time. So the rows are those of the first
+// run's manifest, without the last seconds of commits, which it had not yet archived.
+func Resume(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, path string) (Report, error) {
+	progress, err := openProgress(path, id, deep)
+	if err != nil {
+		return Report{}, err
+	}
+	report, err := runWith(ctx, env, id, deep, progress)
+	finished := err == nil || errors.Is(err, ErrOvertaken)
+	return report, errors.Join(err, progress.close(finished))
+}
+
+func runWith(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, progress *progressFile) (Report, error) {
+	c := &checker{env: env, deep: deep, progress: progress, blobs: map[base.ObjectID]int64{}, damaged: map[string]*base.DamageError{}}
 	c.namer, c.advice = storage.NewNamer(), map[string][]string{}
 	if id == base.SystemDatabase {
 		c.namer = db.Unnamed
@@ -113,6 +135,11 @@ func (c *checker) run(ctx context.Context) error {
 	if m == nil || c.note(err) != nil {
 		return err
 	}
+	if c.progress != nil {
+		if m, err = c.fixState(ctx, m); m == nil || c.note(err) != nil {
+			return err
+		}
+	}
 	c.log = wal.Log{Store: c.env.Store, Blobs: blob.NewStore(c.env.Store, c.env.Cache, m.Lineage), Lineage: m.Lineage}
 	c.pages = pack.NewStore(c.env.Store, c.env.Cache, m.Lineage)
 	c.report.Manifest, c.report.Horizon, c.report.Pins, c.timeline.Manifest = m.Number, m.Horizon, len(m.Pins), m
@@ -124,7 +151,7 @@ func (c *checker) run(ctx context.Context) error {
 	}
 	c.report.Checkpoints = len(c.timeline.Checkpoints)
 	for _, step := range []func(context.Context) error{
-		c.checkTrees, c.checkRows, c.checkValues, c.checkLog, c.checkObjects, c.countNewBlobs, c.measure,
+		c.checkTrees, c.checkLog, c.checkObjects, c.countNewBlobs, c.measure,
 	} {
 		if err := c.note(step(ctx)); err != nil {
 			return err
@@ -156,6 +183,18 @@ func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error)
 	return m, nil
 }
 
+// fixState returns the manifest that the progress is of, and sets the state from that alone.
+func (c *checker) fixState(ctx context.Context, newest *manifest.Manifest) (*manifest.Manifest, error) {
+	m, err := c.progress.begin(newest)
+	if err != nil || m.Purged {
+		return m, err
+	}
+	archivedOnly := *m
+	archivedOnly.Epochs = nil
+	c.state, c.report.Last, err = db.Peek(ctx, c.env, &archivedOnly)
+	return m, err
+}
+
 // describe says what is damaged and, if it is a pack, which tables and indexes suffer.
 func (c *checker) describe(damage *base.DamageError) string {
 	advice := c.advice[damage.Object]
@@ -177,30 +216,6 @@ func (c *checker) note(err error) error {
 		return errEnough
 	}
 	return nil
-}
-
-func (c *checker) checkTrees(ctx context.Context) error {
-	checkpoints := c.timeline.Checkpoints
-	if !c.deep {
-		checkpoints = checkpoints[len(checkpoints)-1:]
-	}
-	for _, kept := range slices.Backward(checkpoints) {
-		if _, err := checkpoint.Check(ctx, c.pages, kept); c.note(err) != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *checker) checkRows(ctx context.Context) error {
-	if c.state == nil || c.report.DB == base.SystemDatabase {
-		return nil
-	}
-	found, err := storage.Verify(ctx, c.state, c.log.Blobs.Read)
-	c.report.Tables, c.report.Rows, c.report.Entries = found.Tables, found.Rows, found.Entries
-	c.report.Unportable = found.Unportable
-	c.report.Problems = append(c.report.Problems, found.Problems...)
-	return err
 }
 
 // excuseCollected tells a missing object from one that a later manifest has let go.

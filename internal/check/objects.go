@@ -3,13 +3,10 @@ package check
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/blob"
@@ -23,8 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/wal"
 )
 
-// parallelReads bounds a check's memory, with the size of a pack or an archive.
-const parallelReads = 32
+const objectsPerPart = 16
 
 // object is a pack, a blob or an archive that is needed.
 type object struct {
@@ -81,70 +77,6 @@ func eachNeeded(ctx context.Context, t history.Timeline, visit func(object) erro
 	return cmp.Or(l.Archives(ctx, archive), l.PacksWithCarry(ctx, pack), l.Blobs(ctx, liveBlob), l.Dead(ctx, dead))
 }
 
-// inParallel runs the work that each starts, and notes the damage that it meets.
-func (c *checker) inParallel(ctx context.Context, each func(start func(work func(context.Context) error) error) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
-	err := each(func(work func(context.Context) error) error {
-		group.Go(func() error { return c.note(work(ctx)) })
-		return ctx.Err()
-	})
-	if failed := group.Wait(); failed != nil {
-		return failed
-	}
-	return err
-}
-
-// checkValues reads the blobs of the newest state against the checksums in its rows.
-// On the way it finds every corrupt page of that state.
-func (c *checker) checkValues(ctx context.Context) error {
-	if c.state == nil {
-		return nil
-	}
-	return c.inParallel(ctx, func(start func(func(context.Context) error) error) error {
-		visit := func(_ []byte, value kv.Value) error {
-			if refs := value.Blobs(); len(refs) > 0 {
-				return start(func(ctx context.Context) error { return c.checkRefs(ctx, refs) })
-			}
-			return nil
-		}
-		err := c.state.ScanAround(ctx, kv.Span{}, visit, func(err error) error { return c.noteSubjects(ctx, err) })
-		c.scannedAll = err == nil
-		return err
-	})
-}
-
-// noteSubjects records a corrupt page of the newest state, with the tables and indexes that have keys in it.
-func (c *checker) noteSubjects(ctx context.Context, err error) error {
-	damage, _ := errors.AsType[*base.DamageError](err)
-	for _, subject := range c.namer(ctx, c.state, kv.Span(*damage.Keys)) {
-		if advice := c.advice[damage.Object]; !slices.Contains(advice, subject.Advice()) {
-			c.advice[damage.Object] = append(advice, subject.Advice())
-		}
-	}
-	return c.note(err)
-}
-
-func (c *checker) checkRefs(ctx context.Context, refs []base.BlobRef) error {
-	for _, ref := range refs {
-		if c.firstSight(ref.ID, ref.Bytes) {
-			if _, err := c.log.Blobs.Read(ctx, ref); c.note(err) != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// firstSight reports whether a blob is yet to be read, which is then the caller's job.
-func (c *checker) firstSight(id base.ObjectID, bytes int64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, seen := c.blobs[id]
-	c.blobs[id] = bytes
-	return !seen
-}
-
 // countNewBlobs counts those that only the log since the checkpoint knows of.
 func (c *checker) countNewBlobs(ctx context.Context) error {
 	known, err := c.timeline.Ledger.Known(ctx)
@@ -180,29 +112,46 @@ func (c *checker) checkLog(ctx context.Context) error {
 	})
 }
 
+// checkObjects reads all that is needed, in parts of objectsPerPart.
 func (c *checker) checkObjects(ctx context.Context) error {
-	return c.inParallel(ctx, func(start func(func(context.Context) error) error) error {
-		return eachNeeded(ctx, c.timeline, func(o object) error {
-			c.usage(o.id, o.live).add(int64(len(o.names)), o.bytes)
-			return start(func(ctx context.Context) error { return c.checkObject(ctx, o) })
+	parts := c.newPass(ctx, "objects", func(partResult) {})
+	var batch []object
+	startBatch := func() error {
+		objects := batch
+		batch = nil
+		return parts.start(func(_ context.Context, p *part) error {
+			for _, o := range objects {
+				p.read(func(ctx context.Context) error { return p.checkObject(ctx, o) })
+			}
+			return nil
 		})
+	}
+	err := eachNeeded(ctx, c.timeline, func(o object) error {
+		c.usage(o.id, o.live).add(int64(len(o.names)), o.bytes)
+		batch = append(batch, o)
+		if len(batch) < objectsPerPart {
+			return nil
+		}
+		return startBatch()
 	})
+	err = cmp.Or(err, startBatch())
+	return cmp.Or(parts.wait(), err)
 }
 
-func (c *checker) checkObject(ctx context.Context, o object) error {
+func (p *part) checkObject(ctx context.Context, o object) error {
 	switch {
 	case o.archive != nil:
-		return c.checkArchive(ctx, *o.archive)
+		return p.checkArchive(ctx, *o.archive)
 	case !o.isBlob:
-		_, err := c.log.Store.Read(ctx, o.names[0], objstore.Range{Length: o.bytes}, func(data []byte) error {
+		_, err := p.log.Store.Read(ctx, o.names[0], objstore.Range{Length: o.bytes}, func(data []byte) error {
 			return pack.Walk(o.id, data, func(pack.Pointer, page.Page) {})
 		})
 		return err
-	case o.fleeting || !c.firstSight(o.id, o.bytes):
+	case o.fleeting || !p.firstSight(o.id, o.bytes):
 		return nil
 	}
 	for _, name := range o.names {
-		if _, err := c.log.Store.Read(ctx, name, objstore.Range{}, blob.CheckChunk); err != nil {
+		if _, err := p.log.Store.Read(ctx, name, objstore.Range{}, blob.CheckChunk); err != nil {
 			return err
 		}
 	}
@@ -210,22 +159,22 @@ func (c *checker) checkObject(ctx context.Context, o object) error {
 }
 
 // checkArchive decodes the records that the window needs, and reads their blobs.
-func (c *checker) checkArchive(ctx context.Context, ref base.ArchiveRef) error {
-	groups, err := c.log.ReadArchive(ctx, ref)
+func (p *part) checkArchive(ctx context.Context, ref base.ArchiveRef) error {
+	groups, err := p.log.ReadArchive(ctx, ref)
 	if err != nil {
 		return err
 	}
-	after := c.timeline.Checkpoints[0].Commit
+	after := p.timeline.Checkpoints[0].Commit
 	if after.Seq < ref.First.Seq {
 		after.Seq = ref.First.Seq - 1
 	}
-	_, err = c.log.Replay(ctx, groups, after, func(r wal.Record) error {
+	_, err = p.log.Replay(ctx, groups, after, func(r wal.Record) error {
 		batch, err := kv.DecodeBatch(r.Payload)
 		if err != nil {
-			return c.log.Damaged(r.Seq, err)
+			return p.log.Damaged(r.Seq, err)
 		}
 		for _, w := range batch.Writes {
-			if err := c.checkRefs(ctx, w.Value.Blobs()); err != nil {
+			if err := p.checkRefs(ctx, w.Value.Blobs()); err != nil {
 				return err
 			}
 		}

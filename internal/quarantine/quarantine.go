@@ -185,11 +185,19 @@ func (t Tree) Spans(ctx context.Context) (spans []kv.Span, _ error) {
 
 // Check is tree.Check for the main tree and all that is in quarantine.
 func (t Tree) Check(ctx context.Context, census *tree.Census) error {
+	if err := t.open(t.main).Check(ctx, census); err != nil {
+		return err
+	}
+	return t.CheckQuarantine(ctx, census)
+}
+
+// CheckQuarantine is Check without the main tree.
+func (t Tree) CheckQuarantine(ctx context.Context, census *tree.Census) error {
 	s, err := t.stack(ctx)
 	if err != nil {
 		return err
 	}
-	roots := []tree.Root{t.main, t.quarantine.Layers, t.quarantine.Tombstones}
+	roots := []tree.Root{t.quarantine.Layers, t.quarantine.Tombstones}
 	for _, l := range s.layers {
 		roots = append(roots, l.root)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
@@ -21,6 +22,17 @@ type Census struct {
 // NewCensus returns an empty Census.
 func NewCensus() *Census {
 	return &Census{LiveBytes: make(map[base.ObjectID]int64), BlobRefs: make(map[base.ObjectID]int64)}
+}
+
+// Add adds other's counts to c's.
+func (c *Census) Add(other *Census) {
+	c.Pages += other.Pages
+	for id, bytes := range other.LiveBytes {
+		c.LiveBytes[id] += bytes
+	}
+	for id, refs := range other.BlobRefs {
+		c.BlobRefs[id] += refs
+	}
 }
 
 func (c *Census) count(n node) {
@@ -43,14 +55,59 @@ func (t Tree) Check(ctx context.Context, census *Census) error {
 	if t.root.IsZero() {
 		return nil
 	}
-	c := checker{t, t.pages.NewReader(nil), census}
+	c := checker{Tree: t, reader: t.pages.NewReader(nil), use: pack.Once, census: census}
 	return c.check(ctx, []subtree{{root: t.root}})
+}
+
+// Part is neighbouring subtrees at the bottom of a tree, which can be checked apart from the rest.
+type Part struct {
+	Span     kv.Span // all the keys that belong to it
+	tree     Tree
+	subtrees []subtree
+}
+
+// CheckTop is Check for the pages above the leaves' parents. It divides the rest into parts of
+// about partBytes, and calls visit for each in key order. Their spans together cover every
+// key, even of an empty tree, and are the same each time.
+func (t Tree) CheckTop(ctx context.Context, census *Census, partBytes int64, visit func(Part) error) error {
+	if t.root.IsZero() {
+		return visit(Part{})
+	}
+	c := checker{Tree: t, reader: t.pages.NewReader(nil), use: pack.ForScan, census: census}
+	c.handOff = func(subtrees []subtree) error {
+		for len(subtrees) > 0 {
+			n, bytes := 1, subtrees[0].root.Bytes
+			// The rows of a single subtree may refer to gigabytes of blobs.
+			for ; n < len(subtrees) && bytes < partBytes && !subtrees[n-1].root.Blobs; n++ {
+				bytes += subtrees[n].root.Bytes
+			}
+			span := kv.Span{Start: subtrees[0].bounds.Start, End: subtrees[n-1].bounds.End}
+			if err := visit(Part{span, t, slices.Clone(subtrees[:n])}); err != nil {
+				return err
+			}
+			subtrees = subtrees[n:]
+		}
+		return nil
+	}
+	return c.check(ctx, []subtree{{root: t.root}})
+}
+
+// Check is Tree.Check for the part's pages. It leaves them in the cache, for a scan of the span.
+func (p Part) Check(ctx context.Context, census *Census) error {
+	if len(p.subtrees) == 0 {
+		return nil
+	}
+	c := checker{Tree: p.tree, reader: p.tree.pages.NewReader(nil), use: pack.ForScan, census: census}
+	return c.check(ctx, p.subtrees)
 }
 
 type checker struct {
 	Tree
 	reader *pack.Reader
+	use    pack.Use
 	census *Census
+	// handOff, if it is not nil, takes the subtrees of level 1 and below.
+	handOff func([]subtree) error
 }
 
 // subtree is what a parent says of a child.
@@ -65,12 +122,18 @@ const checkPages = 1024
 
 // check checks subtrees of one level.
 func (c checker) check(ctx context.Context, subtrees []subtree) error {
+	if c.handOff != nil && subtrees[0].root.Level <= 1 {
+		return c.handOff(subtrees)
+	}
 	roots := make([]Root, len(subtrees))
 	for i, s := range subtrees {
 		roots[i] = s.root
 	}
-	nodes, err := c.readAll(ctx, c.reader, roots, pack.Once)
+	nodes, err := c.readAll(ctx, c.reader, roots, c.use)
 	if err != nil {
+		return err
+	}
+	if err := c.prefetchDeltas(ctx, nodes); err != nil {
 		return err
 	}
 	var below []subtree
@@ -83,6 +146,27 @@ func (c checker) check(ctx context.Context, subtrees []subtree) error {
 				return err
 			}
 			below = below[:0]
+		}
+	}
+	return nil
+}
+
+// prefetchDeltas spares checkDeltas a trip to the store for each node.
+func (c checker) prefetchDeltas(ctx context.Context, nodes []node) error {
+	if c.use == pack.Once || nodes[0].Level() == 0 {
+		return nil
+	}
+	var roots []Root
+	for _, n := range nodes {
+		deltas, err := c.deltas(n)
+		if err != nil {
+			return err
+		}
+		roots = append(roots, deltas...)
+	}
+	for batch := range slices.Chunk(roots, checkPages) {
+		if _, err := c.readAll(ctx, c.reader, batch, c.use); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -115,7 +199,7 @@ func (c checker) checkDeltas(ctx context.Context, n node, bounds kv.Span) error 
 	if err != nil {
 		return err
 	}
-	deltas, err := c.readAll(ctx, c.reader, roots, pack.Once)
+	deltas, err := c.readAll(ctx, c.reader, roots, c.use)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
@@ -44,47 +43,92 @@ const (
 	verifyBatch = 1 << 15
 )
 
-// Verify checks that every row can be read and is under its own key, that each
+// Verifier checks that every row can be read and is under its own key, that each
 // index has exactly the entries of its table's rows, and that all keys belong to
-// some table or job. Its memory does not grow with the data. The error is about
+// some table or job. Its memory does not grow with the data. Its errors are about
 // reading the view; what is wrong with the contents is in the report.
-func Verify(ctx context.Context, view View, blobs BlobSource) (Report, error) {
-	v := &verifier{ctx: sql.NewContext(ctx), view: view, blobs: blobs, owned: map[catalog.ID]bool{0: true}}
-	err := each(view.Scan(ctx, catalog.Entries, kv.Ascending), v.checkEntry)
-	if err == nil {
-		err = each(view.Scan(ctx, catalog.Jobs, kv.Ascending), v.checkJob)
+//
+// The caller shows every key of the view to one VerifierPart or another, and merges those in any order.
+// Each index is compared as a tally with the entries that the rows should have. That takes
+// only scans, where looking each entry up would wait for the store each time.
+type Verifier struct {
+	report  Report
+	ctx     *sql.Context
+	view    View
+	blobs   BlobSource
+	owned   map[catalog.ID]bool
+	tables  []*layout
+	indexes map[catalog.ID]*index
+	sum     Tallies
+}
+
+// NewVerifier checks the schema.
+func NewVerifier(ctx context.Context, view View, blobs BlobSource) (*Verifier, error) {
+	v := &Verifier{
+		ctx: sql.NewContext(ctx), view: view, blobs: blobs,
+		owned: map[catalog.ID]bool{0: true}, indexes: map[catalog.ID]*index{}, sum: newTallies(),
 	}
-	for _, span := range []kv.Span{catalog.Data, catalog.Marks} {
-		if err == nil {
-			err = v.checkOwners(span)
+	if err := each(view.Scan(ctx, catalog.Entries, kv.Ascending), v.checkEntry); err != nil {
+		return nil, err
+	}
+	if err := each(view.Scan(ctx, catalog.Jobs, kv.Ascending), v.checkJob); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Verify runs a Verifier over all of a view's indexes, as one part.
+func Verify(ctx context.Context, view View, blobs BlobSource) (Report, error) {
+	v, err := NewVerifier(ctx, view, blobs)
+	if err != nil {
+		return Report{}, err
+	}
+	part := v.NewPart(ctx)
+	for _, ix := range v.indexes {
+		err := each(view.Scan(ctx, ix.span(), kv.Ascending), func(key []byte, value kv.Value) error {
+			part.Add(key, value)
+			return nil
+		})
+		if err != nil {
+			return Report{}, err
 		}
 	}
-	return v.Report, cmp.Or(err, v.damage)
+	v.Merge(part.Tallies)
+	return v.Finish()
 }
 
-type verifier struct {
-	Report
-	ctx    *sql.Context
-	view   View
-	blobs  BlobSource
-	owned  map[catalog.ID]bool
-	damage error // the first that ended the check of a table
-}
-
-func (v *verifier) problem(format string, args ...any) {
-	if len(v.Problems) < maxProblems {
-		v.Problems = append(v.Problems, fmt.Sprintf(format, args...))
+// Merge takes in the result of a part. It is not safe for concurrent use.
+func (v *Verifier) Merge(t Tallies) {
+	v.sum.add(t)
+	for _, problem := range t.Problems {
+		v.problem("%s", problem)
 	}
 }
 
-func (v *verifier) own(id catalog.ID) {
+// Finish is called once every part has been merged.
+func (v *Verifier) Finish() (Report, error) {
+	var failure error // the other tables can still be checked
+	for _, l := range v.tables {
+		failure = cmp.Or(failure, v.checkTable(l))
+	}
+	failure = cmp.Or(failure, v.checkOwners(catalog.Data), v.checkOwners(catalog.Marks))
+	return v.report, failure
+}
+
+func (v *Verifier) problem(format string, args ...any) {
+	if len(v.report.Problems) < maxProblems {
+		v.report.Problems = append(v.report.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+func (v *Verifier) own(id catalog.ID) {
 	if id != 0 && v.owned[id] {
 		v.problem("ID %d has two owners", id)
 	}
 	v.owned[id] = true
 }
 
-func (v *verifier) checkJob(key []byte, stored kv.Value) error {
+func (v *Verifier) checkJob(key []byte, stored kv.Value) error {
 	var job catalog.Job
 	if err := catalog.Decode(stored, &job); err != nil {
 		v.problem("job %q: %v", key, err)
@@ -92,11 +136,11 @@ func (v *verifier) checkJob(key []byte, stored kv.Value) error {
 	for _, id := range slices.Concat(job.Indexes, job.Counters) {
 		v.own(id)
 	}
-	v.Jobs++
+	v.report.Jobs++
 	return nil
 }
 
-func (v *verifier) checkEntry(key []byte, stored kv.Value) error {
+func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 	e, err := decodeEntry("", key, stored)
 	if err != nil {
 		v.problem("%v", err)
@@ -104,63 +148,42 @@ func (v *verifier) checkEntry(key []byte, stored kv.Value) error {
 	if err != nil || e.layout == nil {
 		return nil
 	}
-	v.Tables++
+	v.report.Tables++
 	if e.layout.isStale(latestExpressions - 1) {
-		v.Unportable = append(v.Unportable, e.Table.Name)
+		v.report.Unportable = append(v.report.Unportable, e.Table.Name)
 	}
 	v.own(e.Table.Counter.ID)
 	for _, ix := range e.Table.Indexes {
 		v.own(ix.ID)
 	}
-	err = v.checkTable(e.layout)
-	if base.IsDamage(err) { // the other tables can still be checked
-		v.damage, err = cmp.Or(v.damage, err), nil
+	v.tables = append(v.tables, e.layout)
+	v.indexes[e.layout.primary.def.ID] = e.layout.primary
+	for _, ix := range e.layout.secondaries {
+		v.indexes[ix.def.ID] = ix
 	}
-	return err
+	return nil
 }
 
-// tally sums up entries, in any order.
-type tally struct {
-	entries int64
-	sum     uint64
-}
-
-func (t *tally) add(key []byte, value kv.Value) {
-	t.entries++
-	t.sum += xxh3.HashSeed(value, xxh3.Hash(key))
-}
-
-// checkTable compares a tally of each index with one of the entries that the rows should
-// have. That takes only scans, where looking each entry up would wait for the store each time.
-func (v *verifier) checkTable(l *layout) error {
-	before, want := v.Rows, make([]tally, len(l.secondaries))
-	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(key []byte, value kv.Value) error {
-		entries, err := v.checkRow(l, key, value)
-		if v.Rows++; err != nil {
-			v.problem("table %s, row %x: %v", l.def.Name, key, err)
+func (v *Verifier) checkTable(l *layout) error {
+	rows := v.sum.Found[l.primary.def.ID].Entries
+	v.report.Rows += rows
+	for i := range l.secondaries {
+		if err := v.checkIndex(l, i, rows); err != nil {
+			return err
 		}
-		for i, e := range entries {
-			want[i].add(e.Key, e.Value)
-		}
-		return nil
-	})
-	for i := 0; i < len(want) && err == nil; i++ {
-		err = v.checkIndex(l, i, v.Rows-before, want[i])
 	}
-	return err
+	return nil
 }
 
-func (v *verifier) checkIndex(l *layout, i int, rows int64, want tally) error {
-	ix, found := l.secondaries[i], tally{}
-	err := each(v.view.Scan(v.ctx, ix.span(), kv.Ascending), func(key []byte, value kv.Value) error {
-		found.add(key, value)
+func (v *Verifier) checkIndex(l *layout, i int, rows int64) error {
+	ix := l.secondaries[i]
+	found := v.sum.Found[ix.def.ID]
+	v.report.Entries += found.Entries
+	if found == v.sum.Wanted[ix.def.ID] || v.sum.hides(ix.span()) || v.sum.hides(l.primary.span()) {
 		return nil
-	})
-	if v.Entries += found.entries; err != nil || found == want {
-		return err
 	}
-	if found.entries != rows {
-		v.problem("table %s, index %s: %d entries for %d rows", ix.table.def.Name, ix.def.Name, found.entries, rows)
+	if found.Entries != rows {
+		v.problem("table %s, index %s: %d entries for %d rows", ix.table.def.Name, ix.def.Name, found.Entries, rows)
 	} else {
 		v.problem("table %s, index %s: its entries are not those of the rows", ix.table.def.Name, ix.def.Name)
 	}
@@ -168,13 +191,13 @@ func (v *verifier) checkIndex(l *layout, i int, rows int64, want tally) error {
 }
 
 // nameWrongEntries looks up each row's entry in one index.
-func (v *verifier) nameWrongEntries(l *layout, i int) error {
+func (v *Verifier) nameWrongEntries(l *layout, i int) error {
 	var pending []indexEntry
 	err := each(v.view.Scan(v.ctx, l.primary.span(), kv.Ascending), func(key []byte, value kv.Value) error {
-		if len(v.Problems) == maxProblems {
+		if len(v.report.Problems) == maxProblems {
 			return errStop
 		}
-		if entries, err := v.checkRow(l, key, value); err == nil { // or else it has been reported
+		if entries, err := checkRow(v.ctx, l, v.blobs, key, value); err == nil { // or else it has been reported
 			pending = append(pending, entries[i])
 		}
 		if len(pending) < verifyBatch {
@@ -189,34 +212,7 @@ func (v *verifier) nameWrongEntries(l *layout, i int) error {
 	return v.lookUp(pending)
 }
 
-// checkRow returns the entries that a row should have, one for each secondary index.
-func (v *verifier) checkRow(l *layout, key []byte, value kv.Value) (entries []indexEntry, _ error) {
-	r, err := decode(v.ctx, l.whole, value, v.blobs)
-	if err == nil && l.indexVirtual {
-		err = l.generateVirtual(v.ctx, r)
-	}
-	if err == nil {
-		err = l.checkNulls(r, false)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if own, _, err := l.primary.key(v.ctx, r, 0); err != nil {
-		return nil, err
-	} else if !l.keyless() && !bytes.Equal(key, own) {
-		return nil, fmt.Errorf("its key should be %x", own)
-	}
-	for _, ix := range l.secondaries {
-		e, err := ix.entry(v.ctx, r, key)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
-}
-
-func (v *verifier) lookUp(entries []indexEntry) error {
+func (v *Verifier) lookUp(entries []indexEntry) error {
 	keys := make([][]byte, len(entries))
 	for i, e := range entries {
 		keys[i] = e.Key
@@ -235,7 +231,7 @@ func (v *verifier) lookUp(entries []indexEntry) error {
 }
 
 // checkOwners reads one key for each ID in span.
-func (v *verifier) checkOwners(span kv.Span) error {
+func (v *Verifier) checkOwners(span kv.Span) error {
 	for rest, more := span, true; more; {
 		more = false
 		err := each(v.view.Scan(v.ctx, rest, kv.Ascending), func(key []byte, _ kv.Value) error {
