@@ -63,6 +63,7 @@ type Cluster struct {
 	log    *slog.Logger
 	herald *system.Herald
 
+	start   startGate
 	joined  chan struct{} // closed once Directory is set
 	running context.Context
 	stop    context.CancelFunc // under mu
@@ -101,7 +102,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	c.Peers = peer.Listen(cfg.Listener, peer.Config{Self: c.self, Key: key, Patience: cfg.Patience, Relay: c.relay})
 	// Until Serve, others give this node nothing.
-	cfg.Self.Draining = true
+	cfg.Self.Draining, cfg.Self.Starting = true, true
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
 		c.Peers.Close()
 		return nil, err
@@ -118,6 +119,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
 	c.System.Drive(env.Version)
 	c.herald = &system.Herald{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
+	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
 	c.serveTakeovers()
 	c.serveMoves()
 	evict.Serve(c.Peers, c.evict)
@@ -133,7 +135,9 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 }
 
 // Serve tells the others that this node is ready for databases.
-func (c *Cluster) Serve() { c.setDraining(false) }
+func (c *Cluster) Serve() {
+	c.Directory.Announce(func(n *placement.Node) { n.Draining, n.Starting = false, false })
+}
 
 // ErrWrongStore means that a node and the cluster that it would join have different stores.
 var ErrWrongStore = errors.New("it serves another store: check --store, or give each store its own --etcd-prefix")
@@ -203,10 +207,24 @@ func (c *Cluster) Close() {
 
 // Open returns a database that is, or should be, on this node, and otherwise a *base.Elsewhere.
 func (c *Cluster) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, error) {
+	if c.mustAwaitStart(id) {
+		if err := c.start.await(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if at := c.Locate(id); at != c.self {
 		return nil, elsewhere(id, at)
 	}
 	return c.Node.Open(ctx, id)
+}
+
+// mustAwaitStart reports whether a tenant would come here only because other nodes have yet to start.
+func (c *Cluster) mustAwaitStart(id base.DatabaseID) bool {
+	if c.start.open.Load() || id == base.SystemDatabase || c.Holds(id) {
+		return false
+	}
+	_, invited := c.hint(id)
+	return !invited && c.route(id) == c.self
 }
 
 func elsewhere(id base.DatabaseID, at peer.ID) error {

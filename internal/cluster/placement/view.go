@@ -17,7 +17,8 @@ type Node struct {
 	CacheBytes int64  `json:"cacheBytes"`
 	Store      string `json:"store,omitempty"` // tells one store from another, however each is addressed
 	Draining   bool   `json:"draining,omitempty"`
-	CutOff     bool   `json:"cutOff,omitempty"` // from the store
+	Starting   bool   `json:"starting,omitempty"` // and so Draining too, for now
+	CutOff     bool   `json:"cutOff,omitempty"`   // from the store
 }
 
 // Assignment says where an open database is. A closed one has none.
