@@ -4,7 +4,7 @@
 // The tables of information_schema are virtual tables, whose rows are made from the catalog as
 // they are read. Each has an index on its schema and table names. The index holds nothing: it is
 // how the optimiser pushes those predicates down, so that only the databases asked about are
-// opened. As in MySQL 8.0, a SHOW is a query, mostly of a projection of one of those tables.
+// opened. Other conditions on the schema's name are tried on each name first (screen.go). As in MySQL 8.0, a SHOW is a query, mostly of a projection of one of those tables.
 //
 // Invariants:
 //   - A table holds nothing of a session, so plans that read one are shared. Privileges are
@@ -93,6 +93,13 @@ func (l *listing) ordinal(name string) int {
 	return slices.IndexFunc(l.columns, func(c plan.TableColumn) bool { return strings.EqualFold(c.Name, name) })
 }
 
+// namesDatabase reports whether a column is either NULL or the name of the database that the
+// row comes from. No constraint, view, trigger or routine reaches another database.
+func (l *listing) namesDatabase(ordinal int) bool {
+	name := l.columns[ordinal].Name
+	return l.ofServer == nil && (strings.HasSuffix(name, "_SCHEMA") || name == "SCHEMA_NAME")
+}
+
 // table is a listing as a plan reads it.
 type table struct {
 	*listing
@@ -104,8 +111,7 @@ func newTable(database, name string, l *listing, within string) *table {
 	t := &table{listing: l, within: within}
 	t.schema = plan.Schema{Database: database, Name: name, Columns: l.columns, Indexes: []*plan.Index{{Name: "PRIMARY"}}}
 	for i, c := range l.columns {
-		// No constraint, trigger or routine reaches another database, so each of these names the row's own.
-		if l.ofServer != nil || !strings.HasSuffix(c.Name, "_SCHEMA") && c.Name != "SCHEMA_NAME" {
+		if !l.namesDatabase(i) {
 			continue
 		}
 		parts := []int{i}
@@ -134,6 +140,10 @@ func (t *table) Statistics() plan.Statistics                      { return t }
 
 // Read implements plan.Table.
 func (t *table) Read(env *expr.Env, scan *plan.Scan, yield func() error) error {
+	return t.read(env, scan, nil, yield)
+}
+
+func (t *table) read(env *expr.Env, scan *plan.Scan, screens []screen, yield func() error) error {
 	r := newReader(env.Ctx, t.within)
 	r.wants = func(name string) bool {
 		return slices.ContainsFunc(scan.Columns, func(c plan.ScanColumn) bool { return t.columns[c.Ordinal].Name == name })
@@ -141,6 +151,9 @@ func (t *table) Read(env *expr.Env, scan *plan.Scan, yield func() error) error {
 	asked, err := selectionOf(env, scan)
 	if err != nil {
 		return err
+	}
+	asked.rulesOut = func(database string) bool {
+		return slices.ContainsFunc(screens, func(s screen) bool { return s.rulesOut(env, database) })
 	}
 	return r.each(t.listing, asked, func(values row) error {
 		for _, c := range scan.Columns {
@@ -155,7 +168,11 @@ func (t *table) Read(env *expr.Env, scan *plan.Scan, yield func() error) error {
 }
 
 // selection has the folded names of the databases and tables that a read is asked about. Nil means all.
-type selection struct{ databases, tables []string }
+type selection struct {
+	databases, tables []string
+	// rulesOut, unless it is nil, reports whether a database can be left out all the same.
+	rulesOut func(database string) bool
+}
 
 // fold returns a name as the catalog looks it up. A comparison ignores its trailing spaces.
 func fold(name string) string { return strings.ToLower(strings.TrimRight(name, " ")) }
@@ -189,7 +206,7 @@ func selectionOf(env *expr.Env, scan *plan.Scan) (selection, error) {
 			names[part] = nil
 		}
 	}
-	return selection{names[0], names[1]}, nil
+	return selection{databases: names[0], tables: names[1]}, nil
 }
 
 // These are the estimates for a whole cluster, a database and a table. The first stands for the cost of opening

@@ -75,6 +75,11 @@ func TestOnlyWhatIsAskedAboutIsOpened(t *testing.T) {
 		{"select * from information_schema.tables where table_schema = 'D1'", 1, 1},
 		{"select * from information_schema.columns where table_schema in ('d1', 'd2', 'none') and table_name = 't'", 2, 4},
 		{"select * from information_schema.statistics where table_schema = 'd1' or table_schema = concat('d', 2)", 2, 4},
+		{"select * from information_schema.tables where table_schema like '%1' and table_name like 't%'", 1, 1},
+		{"select * from information_schema.tables where lower(table_schema) = 'd2'", 1, 1},
+		{"select * from information_schema.tables where table_schema between 'd1' and 'd3' and table_schema <> 'd2'", 2, 2},
+		{"select * from information_schema.tables where table_schema like 'd1%' or table_name = 't'", databases, databases},
+		{"select * from information_schema.key_column_usage where referenced_table_schema is null", databases, databases},
 		{"show procedure status where db = 'd1'", 1, 0},
 		{`select 1 from information_schema.referential_constraints r join information_schema.key_column_usage k
 			using (constraint_schema, constraint_name) where k.table_schema = 'd3'`, 1, 1},

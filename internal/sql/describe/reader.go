@@ -107,6 +107,9 @@ func (r *reader) each(l *listing, asked selection, visit func(row) error) error 
 	names := slices.DeleteFunc(append(r.session.DatabaseNames(), informationSchema, system.Name), func(name string) bool {
 		return asked.databases != nil && !slices.Contains(asked.databases, strings.ToLower(name)) || !r.knowsOf(name)
 	})
+	if asked.rulesOut != nil {
+		names = slices.DeleteFunc(names, asked.rulesOut)
+	}
 	slices.SortFunc(names, func(a, b string) int { return strings.Compare(strings.ToLower(a), strings.ToLower(b)) })
 	opens := l.closed == nil
 	for _, c := range l.columns {

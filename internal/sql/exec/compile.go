@@ -17,8 +17,9 @@ type compiler struct {
 	err       error // the first
 
 	// These describe where the node that is being compiled stands.
-	repeated bool // it may run many times
-	limited  bool // a Limit may take only its first few rows
+	repeated bool         // it may run many times
+	limited  bool         // a Limit may take only its first few rows
+	filter   *plan.Filter // the last that was begun
 }
 
 func (c *compiler) fail(err error) {
@@ -55,12 +56,16 @@ func (c *compiler) compile(n plan.Node, above plan.ColumnSet) operator {
 func (c *compiler) build(n plan.Node, above, below plan.ColumnSet) operator {
 	switch n := n.(type) {
 	case *plan.Scan:
-		return scan(n)
+		if c.filter != nil && c.filter.Input == n {
+			return scan(n, c.filter)
+		}
+		return scan(n, nil)
 	case *plan.Values:
 		return values(n)
 	case *plan.JSONTable:
 		return c.jsonTable(n)
 	case *plan.Filter:
+		c.filter = n
 		return filter(n, c.compile(n.Input, below))
 	case *plan.Project:
 		return project(n, c.compile(n.Input, below))

@@ -13,10 +13,14 @@ import (
 
 // This file has the operators that keep no rows.
 
-func scan(n *plan.Scan) operator {
+// scan is also given the Filter directly above it, or nil.
+func scan(n *plan.Scan, above *plan.Filter) operator {
 	read := func(env *expr.Env, yield func() error) error { return n.Table.Read(env, n, yield) }
 	if table, ok := n.Table.(plan.Preparer); ok {
 		read = table.Prepare(n)
+	}
+	if table, ok := n.Table.(plan.Screener); ok && above != nil {
+		read = table.Screen(n, above.Conditions)
 	}
 	return func(x *execution, yield func() error) error {
 		return read(x.Env, func() error {

@@ -31,6 +31,12 @@ type Preparer interface {
 	Prepare(scan *Scan) func(env *expr.Env, yield func() error) error
 }
 
+// Screener is a Table that can spare itself work if it knows the conditions of the Filter directly above a scan.
+type Screener interface {
+	// Screen returns Read for that scan. It may leave out rows for which a condition does not hold. Sessions share the result.
+	Screen(scan *Scan, conditions []expr.Expr) func(env *expr.Env, yield func() error) error
+}
+
 // Generator is a Table that may have generated columns.
 type Generator interface {
 	// Generated returns a column's expression, in which column i has the ID i+1. It is nil if that cannot be bound.
