@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -80,9 +81,9 @@ func BenchmarkFailoverOfANode(b *testing.B) {
 		for i, d := range tenants {
 			t.insert(d, 1+20/(i+1), time.Duration(i)*5*time.Millisecond, t.nodes[1+i%2].MySQL)
 		}
-		owners := t.owners()
+		owners := t.tenantOwners()
 		lost := slices.DeleteFunc(tenants, func(d *tenantLoad) bool { return owners[d.name] != "node1" })
-		b.ReportMetric(float64(len(lost)), "databases")
+		t.b.ReportMetric(float64(len(lost)), "databases")
 		return t.injure(lost, 0, t.nodes[0].Kill)
 	})
 }
@@ -118,10 +119,15 @@ func BenchmarkInformationSchema(b *testing.B) {
 	}{{"one", "table_schema = 'db123'", 2}, {"like", "table_schema LIKE 'db12_'", 20}, {"all", "table_name = 't'", 800}} {
 		b.Run(q.name, func(b *testing.B) {
 			onEachStore(b, func(t *trial) time.Duration {
+				t.flags = []string{"--idle-after", "2s"}
 				t.startCluster()
 				t.createTenants(400)
-				t.restartCluster((*rig.Process).Stop)
-				time.Sleep(time.Second) // until all have heard that all serve
+				for slices.ContainsFunc(slices.Collect(maps.Values(t.tenantOwners())), func(owner string) bool { return owner != "" }) {
+					time.Sleep(time.Second)
+				}
+				t.flags = nil
+				t.restartCluster(0)
+				time.Sleep(2 * time.Second) // until all have heard that all serve
 				t.slowTheStore()
 				root, rows := t.root(), 0
 				must(b, root.Ping())
@@ -138,6 +144,7 @@ func BenchmarkInformationSchema(b *testing.B) {
 
 // BenchmarkStartTogether kills all three nodes and starts them again, with clients waiting. It also reports the most that one then has of 420 tenants.
 func BenchmarkStartTogether(b *testing.B) {
+	const outage = 5 * time.Second
 	onEachStore(b, func(t *trial) time.Duration {
 		t.startCluster()
 		tenants := t.createTenants(420)
@@ -145,13 +152,13 @@ func BenchmarkStartTogether(b *testing.B) {
 		for i, d := range tenants {
 			t.insert(d, 1, time.Second, t.nodes[i%3].MySQL)
 		}
-		took := t.injure(tenants, 0, func() { t.restartCluster((*rig.Process).Kill) })
+		took := t.injure(tenants, 0, func() { t.restartCluster(outage) }) - outage
 		counts, most := map[string]int{}, 0
-		for _, owner := range t.owners() {
+		for _, owner := range t.tenantOwners() {
 			counts[owner]++
 			most = max(most, counts[owner])
 		}
-		b.ReportMetric(float64(most), "most-on-one")
+		t.b.ReportMetric(float64(most), "most-on-one")
 		return took
 	})
 }
@@ -163,6 +170,7 @@ type trial struct {
 	rig    *rig.Rig
 	etcd   *rig.Etcd
 	nodes  []*rig.Node
+	flags  []string // for the cluster's nodes, besides the usual
 
 	ctx       context.Context
 	stop      context.CancelFunc
@@ -225,19 +233,21 @@ func (t *trial) startNodes() {
 	var group errgroup.Group
 	for i, name := range names {
 		group.Go(func() (err error) {
-			t.nodes[i], err = t.rig.StartNode(t.ctx, name, append(t.etcd.Join(name), "--memory", "2GiB", "--listen", t.nodes[i].MySQL)...)
+			time.Sleep(time.Duration(i) * 300 * time.Millisecond) // as machines would
+			t.nodes[i], err = t.rig.StartNode(t.ctx, name, append(append(t.etcd.Join(name), t.flags...), "--memory", "2GiB", "--listen", t.nodes[i].MySQL)...)
 			return err
 		})
 	}
 	must(t.b, group.Wait())
 }
 
-func (t *trial) restartCluster(end func(*rig.Process)) {
-	var ending sync.WaitGroup
+// restartCluster loses every node's cache.
+func (t *trial) restartCluster(after time.Duration) {
 	for _, n := range t.nodes {
-		ending.Go(func() { end(n.Process) })
+		n.Kill()
+		must(t.b, os.RemoveAll(n.CacheDir))
 	}
-	ending.Wait()
+	time.Sleep(after)
 	t.startNodes()
 }
 
@@ -259,7 +269,7 @@ func (t *trial) createTenants(n int) (tenants []*tenantLoad) {
 	return tenants
 }
 
-func (t *trial) owners() map[string]string {
+func (t *trial) tenantOwners() map[string]string {
 	rows, err := t.root().Query("CALL varve.owners()")
 	must(t.b, err)
 	defer rows.Close()
@@ -269,6 +279,7 @@ func (t *trial) owners() map[string]string {
 		must(t.b, rows.Scan(&name, &other, &owner, &other, &other, &other))
 		owners[name] = owner
 	}
+	delete(owners, "mysql")
 	return owners
 }
 
