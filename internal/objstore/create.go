@@ -24,11 +24,12 @@ func (e *TakenError) Unwrap() error { return ErrExists }
 // included, some try may have landed or may yet land. The caller must not
 // modify data afterwards.
 //
-// A nil check means that nobody else can want the name. The create is then
-// hedged, and other bytes under the name are a *base.DamageError.
+// A nil check means that nobody else can want the name, so other bytes under it are a *base.DamageError.
+//
+// The create is hedged. To the store a hedge is only one more try: whichever loses finds the other's bytes.
 func (c *Client) Create(ctx context.Context, name string, data []byte, check func([]byte) error) error {
 	r := c.createRequest(ctx, name, data)
-	r.hedged = check == nil
+	r.hedged = true
 	return c.settle(ctx, r, c.persist(ctx, r).err, data, check)
 }
 

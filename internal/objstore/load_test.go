@@ -52,15 +52,20 @@ func TestHedgesCutTheTailAndLittleElse(t *testing.T) {
 	}
 }
 
-func TestOnlyUncontestedCreatesAreHedged(t *testing.T) {
+// The log must know that a slot had only one try, or it could not refuse the commits in it.
+func TestCreatesAreHedgedUnlessTheyAreSingleTries(t *testing.T) {
 	faults := simstore.Typical()
 	faults.Slow = 0.03
 	simulate(t, 1, faults, func(t *testing.T, r rig) {
-		for tenant, check := range map[string]func([]byte) error{"pack": nil, "log": oneOf()} {
+		for tenant, check := range map[string]func([]byte) error{"pack": nil, "manifest": oneOf(), "log": oneOf()} {
+			create, want := r.For(tenant).Create, true
+			if tenant == "log" {
+				create, want = r.For(tenant).TryCreate, false
+			}
 			w := arrivals(t, 1000, 10*time.Millisecond, func(i int) error {
-				return r.For(tenant).Create(t.Context(), fmt.Sprint(tenant, i), []byte("data"), check)
+				return create(t.Context(), fmt.Sprint(tenant, i), []byte("data"), check)
 			})
-			if hedged := r.For(tenant).Stats().Hedges > 0; hedged != (check == nil) || hedged != (w.percentile(98.5) < time.Second) {
+			if hedged := r.For(tenant).Stats().Hedges > 0; hedged != want || hedged != (w.percentile(98.5) < time.Second) {
 				t.Errorf("%s: hedged is %v, and p98.5 %v", tenant, hedged, w.percentile(98.5))
 			}
 		}

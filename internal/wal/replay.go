@@ -49,7 +49,7 @@ func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Gro
 // What it returns is final, though more may follow: a successor's seals always
 // come after every segment that has landed.
 func (l Log) Follow(ctx context.Context, e Epoch, after base.Commit) ([]Group, base.Slot, error) {
-	e.Ended, e.Last = true, max(e.Floor, l.listedEnd(ctx, e))
+	e.Ended, e.Last = true, max(e.Floor, l.ListedEnd(ctx, e))
 	groups, err := l.Tail(ctx, []Epoch{e}, after)
 	return groups, e.Last, err
 }

@@ -3,9 +3,7 @@ package wal
 import (
 	"context"
 	"errors"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
@@ -13,14 +11,8 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-const (
-	// scouts is how many seals are dropped far ahead when the end of an epoch is
-	// not where the listing said. They stop a writer that is outrunning us, and
-	// those that lose tell us how far it has got.
-	scouts = 32
-	// hintPages bounds the listing that suggests where an epoch ends.
-	hintPages = 8
-)
+// hintPages bounds the listing that suggests where an epoch ends.
+const hintPages = 8
 
 // Sealed is an epoch that has just been ended.
 type Sealed struct {
@@ -37,65 +29,63 @@ type Sealed struct {
 // The result counts only once it is in a manifest: a faster successor may have
 // archived and deleted the slots that we are sealing.
 func (l Log) Seal(ctx context.Context, e Epoch, c clock.Clock) (Sealed, error) {
-	s := Sealed{Epoch: e, Seen: c.Now()}
-	s.Last = max(e.Floor, l.listedEnd(ctx, e))
-	if s.Last > e.Floor {
-		s.Seen = c.Now()
-	}
-	settled := make(map[base.Slot]bool)
-	for scout := false; ; {
-		slots := slices.DeleteFunc(slotsAfter(s.Last, e.Window, scout), func(slot base.Slot) bool { return settled[slot] })
-		highest, err := l.sealSlots(ctx, e.Number, slots)
-		if err != nil {
-			return Sealed{}, err
-		}
-		if highest == 0 {
-			s.Ended = true
-			return s, nil
-		}
-		for _, slot := range slots {
-			settled[slot] = true
-		}
-		scout = highest > s.Last+e.Window/2
-		s.Last, s.Seen = highest, c.Now()
-	}
+	return l.SealFrom(ctx, e, l.ListedEnd(ctx, e), c)
 }
 
-// slotsAfter returns the window after last, and optionally scouts beyond it.
-func slotsAfter(last, window base.Slot, scout bool) []base.Slot {
-	var slots []base.Slot
-	for i := range window {
-		slots = append(slots, last+1+i)
+// SealFrom is Seal for a caller that has already read a segment in one of the epoch's
+// slots, or passes zero. The nearer that slot is to the end, the sooner the end is found.
+func (l Log) SealFrom(ctx context.Context, e Epoch, read base.Slot, c clock.Clock) (Sealed, error) {
+	type outcome struct {
+		slot    base.Slot
+		segment bool
+		err     error
 	}
-	for i := base.Slot(0); scout && i < scouts; i++ {
-		slots = append(slots, last+(i+2)*window)
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	outcomes, returned := make(chan outcome), make(chan struct{})
+	defer close(returned)
+	s, seen := newSealer(e.Window, max(e.Floor, read)), c.Now()
+	for !s.done() {
+		for _, slot := range s.next() {
+			tries.Go(func() {
+				segment, err := l.sealSlot(ctx, e.Number, slot)
+				select {
+				case outcomes <- outcome{slot, segment, err}:
+				case <-returned:
+				}
+			})
+		}
+		switch o := <-outcomes; {
+		case o.slot <= s.last: // it no longer matters
+		case o.err != nil:
+			return Sealed{}, o.err
+		case o.segment:
+			s.found(o.slot)
+			seen = c.Now()
+		default:
+			s.sealed(o.slot)
+		}
 	}
-	return slots
+	e.Ended, e.Last = true, s.last
+	return Sealed{Epoch: e, Seen: seen}, nil
 }
 
-// sealSlots tries to seal each slot. It returns the highest that holds a
-// segment instead, or zero; every slot above that one is sealed.
-func (l Log) sealSlots(ctx context.Context, epoch base.Epoch, slots []base.Slot) (base.Slot, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	segments := make([]base.Slot, len(slots)+1)
-	for i, slot := range slots {
-		group.Go(func() error {
-			var found *Segment
-			err := l.Store.Create(ctx, l.slotName(epoch, slot), seal, l.slotCheck(epoch, slot, &found))
-			if _, taken := errors.AsType[*objstore.TakenError](err); taken {
-				segments[i] = slot
-				return nil
-			}
-			return err
-		})
+// sealSlot returns when a slot holds a seal, or else it has read a segment there.
+func (l Log) sealSlot(ctx context.Context, epoch base.Epoch, slot base.Slot) (segment bool, _ error) {
+	var found *Segment
+	err := l.Store.Create(ctx, l.slotName(epoch, slot), seal, l.slotCheck(epoch, slot, &found))
+	if _, taken := errors.AsType[*objstore.TakenError](err); taken {
+		return true, nil
 	}
-	err := group.Wait()
-	return slices.Max(segments), err
+	return false, err
 }
 
-// listedEnd returns a slot in which it has read a segment, as high as a listing
+// ListedEnd returns a slot in which it has read a segment, as high as a listing
 // can suggest, or zero. It only saves time, so it does not report errors.
-func (l Log) listedEnd(ctx context.Context, e Epoch) base.Slot {
+func (l Log) ListedEnd(ctx context.Context, e Epoch) base.Slot {
 	var candidate base.Slot
 	after := l.slotName(e.Number, e.Floor)
 	for range hintPages {

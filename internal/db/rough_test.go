@@ -1,0 +1,81 @@
+package db_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/wal"
+)
+
+var takeovers = flag.Int("takeovers", 6, "how many takeovers of each kind TestTakeoverTimes makes")
+
+// TestTakeoverTimes crashes an owner at some moment between two merges. The times are
+// virtual, so they are the store's share alone, of which 2.2 s is the wait for the lease.
+func TestTakeoverTimes(t *testing.T) {
+	rough := simstore.Typical()
+	rough.Throttled, rough.Slow, rough.StaleListings = 0.02, 0.01, simstore.Fixed(10*time.Second)
+	for _, c := range []struct {
+		name     string
+		faults   simstore.Faults
+		segments float64 // a second
+		standby  bool
+		median   time.Duration
+	}{
+		{"sound, busy, standby", simstore.Typical(), 100, true, 3 * time.Second},
+		{"sound, quiet", simstore.Typical(), 5, false, 3300 * time.Millisecond},
+		{"rough, busy, standby", rough, 100, true, 4200 * time.Millisecond},
+		{"rough, busy", rough, 100, false, 4700 * time.Millisecond},
+		{"rough, quiet", rough, 5, false, 4500 * time.Millisecond},
+	} {
+		var times []time.Duration
+		var puts int64
+		for seed := range *takeovers {
+			synctest.Test(t, func(t *testing.T) {
+				w := &world{T: t, id: base.DatabaseID{1}, objects: simstore.NewMemory()}
+				w.store = simstore.New(w.objects, uint64(seed))
+				t.Cleanup(w.store.Close)
+				w.store.SetFaults(c.faults)
+				w.must(db.Create(t.Context(), w.env("creator"), w.id))
+				runFor := 12*time.Second + 10*time.Second*time.Duration(seed)/time.Duration(*takeovers)
+				took, sent := w.timeTakeover(c.segments, c.standby, runFor)
+				times, puts = append(times, took.Round(time.Millisecond)), puts+sent
+			})
+		}
+		slices.Sort(times)
+		n := len(times)
+		t.Logf("%-22s median %v, p90 %v, worst %v, %d PUTs each", c.name, times[n/2], times[n*9/10], times[n-1], puts/int64(n))
+		if times[n/2] > c.median {
+			t.Errorf("%s: the median is %v, want at most %v", c.name, times[n/2], c.median)
+		}
+	}
+}
+
+func (w *world) timeTakeover(segments float64, hasStandby bool, runFor time.Duration) (took time.Duration, puts int64) {
+	opts := db.Options{Pace: wal.Pace{Base: segments, Max: segments, CommitsPerSegment: 1}}
+	old, env := w.open("a", opts), w.env("b")
+	var standby *db.Standby
+	if hasStandby {
+		standby = w.follow(env, opts)
+	}
+	for end := time.Now().Add(runFor); time.Now().Before(end); time.Sleep(time.Duration(float64(time.Second) / segments)) {
+		go old.Commit(w.Context(), set("k", ""))
+	}
+	old.Abort()
+	start, before := time.Now(), w.store.Stats().Puts
+	var successor *db.DB
+	if hasStandby {
+		successor = w.promote(standby, db.Parting{})
+	} else {
+		successor = w.openIn(env, opts)
+	}
+	if acknowledged, got := old.Stats().Durable, successor.Stats().Durable; got < acknowledged {
+		w.Errorf("recovered %d commits of %d", got, acknowledged)
+	}
+	return time.Since(start), w.store.Stats().Puts - before
+}
