@@ -107,3 +107,26 @@ of touched leaves a day, so there a pass can take far longer than a week. Its ef
 - The target is met at 10 GB and missed, by a third, at the density of 200 GB. There a node is rewritten
   for a handful of writes. That run was scaled down 200 times, so it has fewer levels to wait in.
 - Counts in the tree leave out waiting writes, so estimates can be off by a dozen or two rows a leaf.
+
+## Rows that have images
+
+"Writes with blobs go straight down" was meant for new images, but it caught every update of a row that has one, and Fernleaf's
+catalog rows all do. Worse, one such write empties its node's delta pages, and so takes its neighbours down with it.
+
+- **Count the references in delta pages too.** The obvious way, and the first that we designed. But each update would then change
+  the blob's count twice, and the ledger has no delta pages: with millions of images it would only move the cost of a leaf there. Not built.
+- **Have the transaction say that the blobs are the same.** It knows, but the log's format would have to carry it. Not built.
+- **Look the old value up, and leave the reference uncounted.** Chosen. If a write's blobs are all in the value that it replaces, the leaf keeps
+  them alive until the write arrives. The ledger, the collector and the drains are unchanged. A new or changed image still goes straight down.
+
+`BenchmarkCatalog -rows 2000000 -commits 6000 -checkpoints 45`, with `-images` and `-buffer-blobs`. One run of each, on a busy
+machine; the bytes and requests do not depend on that.
+
+| for each commit | no images | one row in 20, before | after | every row, before | after |
+|---|---|---|---|---|---|
+| bytes uploaded | 2,164 | 11,605 | **2,137** | 12,792 | **2,257** |
+| bytes downloaded | 1,731 | 26,371 | 2,849 | 30,294 | 40,434 |
+| GETs | 0.03 | 0.43 | 0.10 | 1.10 | 1.18 |
+
+The lookup is the price. This benchmark writes rows that nobody has read, so it misses the cache, as the old way did. An UPDATE has
+just read its row, and should find it cached; a restore's replay will not.

@@ -22,6 +22,7 @@ var (
 	benchRows        = flag.Int("rows", 5_000_000, "rows to load")
 	benchCommits     = flag.Int("commits", 15_000, "commits per checkpoint")
 	benchCheckpoints = flag.Int("checkpoints", 60, "checkpoints to run; the first third are not measured")
+	benchImages      = flag.Int("images", 0, "one row in this many has an image, which updates leave alone")
 	benchSizes       checkpoint.Sizes
 )
 
@@ -29,6 +30,7 @@ func init() {
 	flag.IntVar(&benchSizes.LeafBytes, "leaf", 0, "bytes per leaf")
 	flag.IntVar(&benchSizes.InteriorBytes, "interior", 0, "bytes per interior page")
 	flag.IntVar(&benchSizes.WritesPerPage, "writes", 0, "writes buffered per page")
+	flag.BoolVar(&benchSizes.BuffersBlobs, "buffer-blobs", true, "let updates of rows that have images wait in delta pages")
 	flag.IntVar(&benchSizes.PackBytes, "pack", 0, "bytes per pack")
 }
 

@@ -73,6 +73,17 @@ func withImages(t *testing.T) *history {
 	return h
 }
 
+func TestAnUpdateThatKeepsItsBlobWaitsInADeltaPage(t *testing.T) {
+	h := withImages(t)
+	before := h.newest().Data
+	in := changes(kv.Write{Key: []byte("0100"), Value: kv.NewValue([]byte("longer data"), h.blobs[100])})
+	in.Sizes.BuffersBlobs = true
+	if after := h.write(t, in).Data; after.Bytes != before.Bytes {
+		t.Errorf("the leaves have changed, from %+v to %+v", before, after)
+	}
+	h.checkReferences(t)
+}
+
 func TestADeletedBlobDoesNotWaitInADeltaPage(t *testing.T) {
 	h := withImages(t)
 	h.write(t, changes(kv.Write{Key: []byte("0100")}))

@@ -64,7 +64,7 @@ func (h *corrupted) corrupt(t *rapid.T) {
 
 func (h *corrupted) step(t *rapid.T) {
 	blobs := append([]base.BlobRef{h.newBlob()}, h.blobs[max(0, len(h.blobs)-4):]...)
-	in := checkpoint.Input{Changes: treetest.Batch(t, blobs), Blobs: blobs[:2], Sizes: h.sizes, MayQuarantine: true}
+	in := checkpoint.Input{Changes: h.drawChanges(t, blobs), Blobs: blobs[:2], Sizes: h.sizes, MayQuarantine: true}
 	if packs := h.packs(t); len(packs) > 0 && rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(packs), 1, 5).Draw(t, "packs")
 	}

@@ -115,10 +115,34 @@ func (h *history) storedBytes(t fataler) (total int64) {
 	}
 }
 
+func (h *history) drawChanges(t *rapid.T, blobs []base.BlobRef) kv.Batch {
+	if rapid.IntRange(0, 2).Draw(t, "edits") == 2 {
+		return h.models[h.newest().Number].Edits(t, blobs[0])
+	}
+	return treetest.Batch(t, blobs)
+}
+
+// checkReferences checks that a leaf counts each reference that a reader can see.
+func (h *history) checkReferences(t fataler) {
+	counted := h.reachable(t).BlobRefs
+	for key, value := range h.models[h.newest().Number] {
+		distinct := map[base.ObjectID]bool{}
+		for _, blob := range value.Blobs() {
+			distinct[blob.ID] = true
+		}
+		for id := range distinct {
+			if counted[id] == 0 {
+				t.Fatalf("key %q refers to %v, which no leaf counts", key, id)
+			}
+			counted[id]--
+		}
+	}
+}
+
 func (h *history) step(t *rapid.T, sizes checkpoint.Sizes) {
 	// Old blobs too, even dead ones, so that references are shared and move.
 	blobs := append([]base.BlobRef{h.newBlob()}, h.blobs[max(0, len(h.blobs)-4):]...)
-	in := checkpoint.Input{Changes: treetest.Batch(t, blobs), Blobs: blobs[:2], Sizes: sizes}
+	in := checkpoint.Input{Changes: h.drawChanges(t, blobs), Blobs: blobs[:2], Sizes: sizes}
 	in.Sizes.Hurried = rapid.Bool().Draw(t, "hurried")
 	if rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(append(h.packs(t), h.NewID())), 1, 5).Draw(t, "packs")
@@ -143,6 +167,7 @@ func (h *history) step(t *rapid.T, sizes checkpoint.Sizes) {
 			}
 		}
 	}
+	h.checkReferences(t)
 	totals, err := checkpoint.Check(ctx, h.pages, state)
 	check(t, err)
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 )
 
@@ -35,6 +36,10 @@ func (c *catalog) rowValue(row int) kv.Value {
 	v := append(make([]byte, 1, rowBytes+8), filler...)
 	for len(v) < rowBytes {
 		v = binary.LittleEndian.AppendUint64(v, noise.Uint64())
+	}
+	if *benchImages > 0 && row%*benchImages == 0 {
+		id := base.ObjectID{Epoch: 1 << 20, Number: uint64(row)}
+		return kv.NewValue(v[1:rowBytes], base.BlobRef{ID: id, Bytes: 1 << 20, Sums: []uint64{id.Number * 0x9e3779b97f4a7c15}})
 	}
 	return v[:rowBytes]
 }

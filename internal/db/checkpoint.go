@@ -126,6 +126,7 @@ func (d *DB) checkpoint() bool {
 
 // writeCheckpoint makes one attempt. If that fails, it takes out of the input what can wait.
 func (d *DB) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.Input) (ledger.Checkpoint, error) {
+	in.Sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
 	in.MayQuarantine = d.Active(clusterversion.Quarantine)
 	state, err := checkpoint.Write(d.ctx, d.pages, d.newID, prev, *in)
 	if err == nil {

@@ -111,6 +111,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 // hurriedSizes are for replaying the log, which somebody is waiting for.
 func (d *DB) hurriedSizes() checkpoint.Sizes {
 	sizes := d.opts.Sizes
+	sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
 	sizes.Hurried, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
 	return sizes
 }

@@ -28,6 +28,9 @@ type Shape struct {
 	// Hurried lets several times as many wait, so that the new tree is ready sooner.
 	// If it is changed again, later Applys send them down a part at a time.
 	Hurried bool
+	// BuffersBlobs lets a write wait though it refers to blobs, if they are not new to its key: see blobs.go.
+	// Release 0.1.0 reads such a tree, but its check calls it corrupt.
+	BuffersBlobs bool
 	// OpenLeafBytes raises the bound on leaves being rewritten at once, each for two round trips.
 	OpenLeafBytes int64
 	// Workers is how many cores an Apply may use. By default most are left to queries.
@@ -82,6 +85,8 @@ type applier struct {
 	open      []pack.Gate // by level; a node holds one while it waits for the level below
 	leafBytes *semaphore.Weighted
 
+	newReferences [][]byte // from findNewReferences
+
 	goesAround     bool // see ApplyAround
 	nearCorruption bool // some page of the tree may be corrupt, so no slot may give up its keys to a neighbour
 
@@ -119,6 +124,11 @@ type slot struct {
 
 func (a *applier) applyBatch(ctx context.Context, b kv.Batch, drains []kv.Span) (Root, error) {
 	if err := b.Check(); err != nil {
+		return Root{}, err
+	}
+	var err error
+	a.newReferences, err = a.findNewReferences(ctx, b.Writes)
+	if err != nil {
 		return Root{}, err
 	}
 	level, c := a.root.Level, newChange(b)

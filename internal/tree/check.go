@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/page"
 )
 
 // Census counts what trees refer to.
@@ -38,7 +39,7 @@ func (c *Census) Add(other *Census) {
 func (c *Census) count(n node) {
 	c.Pages++
 	c.LiveBytes[n.at.Pack] += int64(n.at.Length)
-	if n.Level() > 0 {
+	if n.Kind() != page.Leaf {
 		return
 	}
 	for i := range n.Len() {

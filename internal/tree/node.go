@@ -20,7 +20,7 @@ type Root struct {
 	Level int          `json:"level,omitzero"`
 	Keys  int64        `json:"keys,omitzero"`
 	Bytes int64        `json:"bytes,omitzero"` // of the keys and values
-	Blobs bool         `json:"blobs,omitzero"` // whether any value refers to a blob
+	Blobs bool         `json:"blobs,omitzero"` // whether any leaf refers to a blob
 	Delta bool         `json:"delta,omitzero"`
 }
 
@@ -79,7 +79,7 @@ func summarize(p page.Page) Root {
 	sum := Root{Level: p.Level(), Delta: p.Kind() == page.Delta}
 	for i := range p.Len() {
 		e := p.Entry(i)
-		part := Root{Keys: 1, Bytes: int64(len(e.Key) + len(e.Value)), Blobs: e.Value.HasBlobs()}
+		part := Root{Keys: 1, Bytes: int64(len(e.Key) + len(e.Value)), Blobs: p.Kind() == page.Leaf && e.Value.HasBlobs()}
 		if p.Kind() == page.Interior {
 			part = ReadRoot(codec.NewReader(e.Value))
 		}

@@ -2,9 +2,6 @@ package tree
 
 import (
 	"cmp"
-	"slices"
-
-	"github.com/varvedb/varve/internal/kv"
 )
 
 // This is how long writes wait in delta pages. It affects cost, and never an answer.
@@ -78,23 +75,13 @@ func dice(r Root) float64 { return float64(r.Page.Sum%1024) / 1024 }
 func (a *applier) allowance(children []slot) (limit backlog, ok bool) {
 	perPage := cmp.Or(a.shape.WritesPerPage, defaultWritesPerPage)
 	for i := range children {
-		if waiting := children[i].waiting(); waiting > maxCrowding*perPage || children[i].urgent() {
+		if waiting := children[i].waiting(); waiting > maxCrowding*perPage || a.urgent(&children[i]) {
 			return limit, false
 		} else if waiting > 0 {
 			limit = limit.plus(backlog{float64(perPage), float64(a.shape.pageBytes(0)) * maxBufferedShare})
 		}
 	}
 	return limit, true
-}
-
-// urgent reports whether a write for the slot is likely to free a blob. That is
-// accounted only when the write reaches its leaf, and someone who deletes an
-// image does not expect it to be kept until its neighbours change. So no delta
-// page refers to a blob.
-func (s *slot) urgent() bool {
-	return slices.ContainsFunc(s.writes, func(w kv.Write) bool {
-		return w.Value.HasBlobs() || s.root.Blobs && !w.Value.Exists()
-	})
 }
 
 // shouldTopUp reports whether new writes join those of the last delta page, which

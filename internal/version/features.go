@@ -25,6 +25,8 @@ const (
 	ResultSets
 	// TypedJSON stores, after the text of a JSON document, which of its scalars are dates, decimals and the like.
 	TypedJSON
+	// BufferedBlobs lets a delta page refer to a blob that its key's leaf refers to as well.
+	BufferedBlobs
 
 	end
 )
@@ -39,6 +41,7 @@ var features = [end]Feature{
 	Shedding:         {Release: "0.2.0", Summary: "load shedding at hot rows (already in force)"},
 	ResultSets:       {Release: "0.2.0", Summary: "procedures that return several result sets (already in force)"},
 	TypedJSON:        {Release: "0.2.0", Summary: "JSON documents that keep the SQL types of their scalars"},
+	BufferedBlobs:    {Release: "0.2.0", Summary: "cheaper updates of rows that have large values"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

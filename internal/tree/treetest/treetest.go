@@ -35,6 +35,7 @@ func Shape(t *rapid.T) tree.Shape {
 		InteriorBytes: oneOf(rng, 1, 150, 150, 300, 800),
 		WritesPerPage: oneOf(rng, 1, 4, 50, 50),
 		Partition:     []tree.Partition{nil, byLeadingDigits}[rng.IntN(2)],
+		BuffersBlobs:  rng.IntN(4) > 0,
 	}
 }
 
@@ -120,6 +121,22 @@ func value(rng *rand.Rand, blobs []base.BlobRef) kv.Value {
 
 // Model is what a tree should hold.
 type Model map[string]kv.Value
+
+// Edits draws a few writes to hot keys. Most keep the blobs that the key has, and the others drop them or add one.
+func (m Model) Edits(t *rapid.T, blob base.BlobRef) kv.Batch {
+	rng, writes := evenly(t), make(map[int]kv.Value)
+	for range oneOf(rng, 1, 2, 5) {
+		i := rng.IntN(keyCount) / 100 * 100
+		refs := m[string(keys[i])].Blobs()
+		if len(refs) == 0 || rng.IntN(10) == 0 {
+			refs = append(refs, blob)
+		} else if rng.IntN(5) == 0 {
+			refs = nil
+		}
+		writes[i] = kv.NewValue([]byte{byte(rng.Uint32())}, refs...)
+	}
+	return batch(kv.Batch{}, writes)
+}
 
 // Apply returns the model after b, and leaves m as it was.
 func (m Model) Apply(b kv.Batch) Model {
