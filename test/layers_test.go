@@ -20,6 +20,7 @@ var layers = []struct{ what, packages string }{
 	{"many databases", "node steward monitor"},
 	{"who may take one over", "failover"},
 	{"names, accounts and garbage", "system collect"},
+	{"statistics of statements", "activity"},
 	{"transactions", "txn"},
 	{"one database", "db"},
 	{"its past", "history"},

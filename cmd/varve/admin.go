@@ -18,19 +18,23 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 )
 
-const logInLimit = 10 * time.Second
+const (
+	logInLimit       = 10 * time.Second
+	passwordVariable = "VARVE_PASSWORD"
+)
 
 // adminOptions says how an administrative command reaches a node. Each command
 // is a procedure there, which any MySQL client could call as well.
 type adminOptions struct {
-	server, tlsCA string
+	server, user, tlsCA string
 }
 
 // adminCommand completes a command that calls a node's procedures.
 func adminCommand(cmd *cobra.Command, run func(admin adminOptions, args []string) (result any, text string, err error)) *cobra.Command {
 	var admin adminOptions
 	flags := cmd.Flags()
-	flags.StringVar(&admin.server, "server", "127.0.0.1:3306", "MySQL `address` of any node; logs in as root with $"+rootPasswordVariable)
+	flags.StringVar(&admin.server, "server", "127.0.0.1:3306", "MySQL `address` of any node")
+	flags.StringVar(&admin.user, "user", account.Root, "`account` to log in as, which needs SUPER; its password is $"+passwordVariable+", or for root $"+rootPasswordVariable)
 	flags.StringVar(&admin.tlsCA, "tls-ca", "", "PEM `file` of authorities: insist on TLS, and check the node's certificate")
 	asJSON := jsonFlag(cmd)
 	admin.addCompletions(cmd)
@@ -87,6 +91,15 @@ func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map
 	return all, rows.Err()
 }
 
+// callForJSON calls a procedure whose result is one JSON document.
+func (o adminOptions) callForJSON(ctx context.Context, into any, name string, args ...any) error {
+	rows, err := o.call(ctx, name, args...)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal([]byte(rows[0]["json"]), into)
+}
+
 // logIn comes before a command, so that a failure is known to have done nothing.
 func (o adminOptions) logIn(ctx context.Context, pool *sql.DB) error {
 	limited, cancel := context.WithTimeout(ctx, logInLimit)
@@ -106,7 +119,7 @@ func (o adminOptions) logIn(ctx context.Context, pool *sql.DB) error {
 func (o adminOptions) connect() (*sql.DB, error) {
 	cfg := mysql.NewConfig()
 	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
-	cfg.User, cfg.Passwd = account.Root, os.Getenv(rootPasswordVariable)
+	cfg.User, cfg.Passwd = o.user, o.password()
 	cfg.TLSConfig = "preferred"
 	if o.tlsCA != "" {
 		authorities, err := loadAuthorities(o.tlsCA)
@@ -120,6 +133,15 @@ func (o adminOptions) connect() (*sql.DB, error) {
 		return nil, err
 	}
 	return sql.OpenDB(connector), nil
+}
+
+// password never sends root's in another account's name.
+func (o adminOptions) password() string {
+	password, given := os.LookupEnv(passwordVariable)
+	if !given && o.user == account.Root {
+		return os.Getenv(rootPasswordVariable)
+	}
+	return password
 }
 
 func loadAuthorities(path string) (*x509.CertPool, error) {

@@ -42,7 +42,7 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.etcdKey, "etcd-key", "", "PEM `file` of its private key")
 }
 
-func (o clusterOptions) load() (cfg serve.ClusterConfig, err error) {
+func (o clusterOptions) load(pairs *keyPairs) (cfg serve.ClusterConfig, err error) {
 	cfg = o.ClusterConfig
 	cfg.Secret, cfg.Etcd.Password = os.Getenv(clusterSecretVariable), os.Getenv(etcdPasswordVariable)
 	switch weakness := peer.CheckSecret(cfg.Secret); {
@@ -65,11 +65,11 @@ func (o clusterOptions) load() (cfg serve.ClusterConfig, err error) {
 		}
 	}
 	if o.etcdCert != "" || o.etcdKey != "" {
-		certificate, err := tls.LoadX509KeyPair(o.etcdCert, o.etcdKey)
+		pair, err := pairs.load(o.etcdCert, o.etcdKey)
 		if err != nil {
 			return cfg, fmt.Errorf("--etcd-cert and --etcd-key: %w", err)
 		}
-		cfg.Etcd.TLS.Certificates = []tls.Certificate{certificate}
+		cfg.Etcd.TLS.GetClientCertificate = pair.forClient
 	}
 	return cfg, nil
 }
@@ -119,6 +119,25 @@ forwarding its clients' statements. SIGTERM drains a node too, but waits less fo
 		}
 		node := rows[0]["node"]
 		return map[string]string{"node": node, "state": state}, node + " is " + state, nil
+	})
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove-node NODE",
+		Short: "Stop listing a node that has died and will not return",
+		Long: `Stop listing a node that has died and will not return. Until then it is a warning in "varve status",
+and red on the status page. Its databases moved when it died, so nothing else changes, and if it does
+start again it joins as usual. A node that is stopped with SIGTERM leaves the list by itself.`,
+		Example: "  varve remove-node node2",
+		Args:    cobra.ExactArgs(1),
+	}
+	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
+		rows, err := admin.call(cmd.Context(), "remove_node", args[0])
+		if err != nil {
+			return nil, "", err
+		}
+		return rows[0], rows[0]["node"] + " is removed", nil
 	})
 }
 

@@ -27,14 +27,19 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Make a new database of exactly the transactions that DB had committed at or before TIME,
 to the microsecond. DB keeps serving, and the two share their stored pages and images.
 
+TIME is in UTC unless it names an offset. A duration, such as 90s, 10m, 1h30m or 2d, means so long
+ago by the node's clock.
+
 DB is the database that had this name at TIME, even if it has since been dropped; an ID from
 "varve history" works too. NEW appears only once it is complete. In SQL, LAST_COMMIT_TIME()
 gives the time of the session's last commit.`,
 		Example: `  varve restore shop --to 2027-01-04T09:30:00Z --as shop_before
+  varve restore shop --to '2027-01-04 09:30:00' --as shop_before
+  varve restore shop --to 10m --as shop_before
   varve rename shop_before shop --replace`,
 		Args: cobra.ExactArgs(1),
 	}
-	to, as := requiredFlag(cmd, "to", "`time` in RFC 3339 form"), requiredFlag(cmd, "as", "`name` of the new database")
+	to, as := requiredFlag(cmd, "to", "`time` to go back to: 2027-01-04T15:35:00Z, '2027-01-04 15:35:00' (UTC), or how long ago, as 10m"), requiredFlag(cmd, "as", "`name` of the new database")
 	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
 		defer showProgress(cmd, func(ctx context.Context) string {
 			if rows, _ := admin.call(ctx, "restore_progress", args[0], *to, *as); len(rows) > 0 {

@@ -36,7 +36,7 @@ func TestHistoryCommands(t *testing.T) {
 	t.Setenv("VARVE_STORE", store)
 	t.Setenv(rootPasswordVariable, "")
 
-	pool, err := adminOptions{server: p.MySQLAddr.String()}.connect()
+	pool, err := adminOptions{server: p.MySQLAddr.String(), user: "root"}.connect()
 	must(err)
 	defer pool.Close()
 	pool.SetMaxOpenConns(1)
@@ -71,6 +71,19 @@ func TestHistoryCommands(t *testing.T) {
 	varve("is not a time", "restore", "shop", "--to", "noon", "--as", "fixed")
 	varve("Incorrect database name", "branch", "shop", "--as", "a/b")
 	varve("fixed is ready", "restore", "shop", "--to", before, "--as", "fixed")
+	spaced := strings.NewReplacer("T", " ", "Z", "").Replace(before)
+	varve("spaced is ready", "restore", "shop", "--to", spaced, "--as", "spaced")
+	varve("lately is ready", "restore", "shop", "--to", "1us", "--as", "lately")
+	if tables := query("select group_concat(table_schema order by 1) from information_schema.tables where table_name = 'photo'"); tables != "fixed,spaced" {
+		t.Errorf("the table is in %s", tables)
+	}
+	varve("the valid range is", "restore", "shop", "--to", "15d", "--as", "expired")
+	varve("is not a time", "restore", "shop", "--to", "-10m", "--as", "future")
+	query("drop database spaced", "drop database lately", "create user ops identified by 'pw'", "grant super on *.* to ops", "select 1")
+	varve("Access denied for user 'ops'", "top", "--user", "ops")
+	t.Setenv(passwordVariable, "pw")
+	varve("insert into shop.photo values (?, ?, repeat(?, ?))", "top", "shop", "--user", "ops", "--since-start")
+	t.Setenv(passwordVariable, "")
 	varve("database exists", "rename", "fixed", "shop")
 	varve("now called shop", "rename", "fixed", "shop", "--replace")
 	varve("staging is ready", "branch", "shop", "--as", "staging")

@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 		Long: `Varve is a MySQL-compatible database whose only durable home is an object store.
 
 Every flag can also be set in the environment: --cache-dir is VARVE_CACHE_DIR. Commands that ask a
-node log in as root, with the password in VARVE_ROOT_PASSWORD.`,
+node log in as root, with the password in VARVE_ROOT_PASSWORD, or as --user, with VARVE_PASSWORD.`,
 		Example: `  varve dev                                  # try it on this machine
   varve doctor --store s3://fernleaf/varve   # is this bucket fit for it?
   varve serve --store s3://fernleaf/varve --cache-dir /var/cache/varve
@@ -83,7 +83,8 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD.`,
 		}
 	}
 	group("Run", newDevCommand(), newServeCommand())
-	group("Operate", newStatusCommand(), newMoveCommand(), newDrainCommand(), newSuspensionsCommand(), newPaceCommand(), newPipelineCommand(), newUpgradeCommand())
+	group("Operate", newStatusCommand(), newTopCommand(), newMoveCommand(), newDrainCommand(), newRemoveNodeCommand(),
+		newSuspensionsCommand(), newPaceCommand(), newPipelineCommand(), newUpgradeCommand())
 	group("Go back in time", newHistoryCommand(), newRestoreCommand(), newBranchCommand(), newUndropCommand(), newRenameCommand(), newRetainCommand())
 	group("Examine a store, with no node", newDoctorCommand(), newCheckCommand(), newInspectCommand())
 	group("Test and measure", newBenchCommand(), newVerifyCommand(), newSoakCommand(), newSimstoreCommand(), newEtcdCommand())

@@ -69,6 +69,8 @@ func TestExitStatusAndNextStep(t *testing.T) {
 	}
 }
 
+var shellWord = regexp.MustCompile(`'[^']*'|\S+`)
+
 func TestExamplesAreValidCommandLines(t *testing.T) {
 	for _, cmd := range append(newRootCommand().Commands(), newRootCommand()) {
 		if cmd.Example == "" && cmd.Runnable() {
@@ -82,7 +84,7 @@ func TestExamplesAreValidCommandLines(t *testing.T) {
 			if !ours {
 				continue
 			}
-			target, args, err := newRootCommand().Find(strings.Fields(line))
+			target, args, err := newRootCommand().Find(shellWord.FindAllString(line, -1))
 			for _, check := range []func() error{
 				func() error { return target.ParseFlags(args) },
 				func() error { return target.ValidateArgs(target.Flags().Args()) },

@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/serve"
+	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/version"
@@ -33,6 +34,7 @@ type serveOptions struct {
 	cluster                clusterOptions
 	logLevel               slog.Level
 	logFormat              string
+	longQueryTime          time.Duration
 	clockFile              string
 }
 
@@ -52,7 +54,7 @@ With --etcd, the node is one of a cluster instead. Any node then takes any clien
 its statements to the node that owns the database. See docs/cluster.md.
 
 SIGTERM lets running statements finish, and hands the databases back so that the next node need
-not wait for their leases.`,
+not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 		Example: `  varve serve --store s3://fernleaf/varve --cache-dir /var/cache/varve
   varve serve --store file://data --memory 1GiB
   VARVE_ROOT_PASSWORD=secret varve serve --store s3://fernleaf/varve --listen :3306 \
@@ -85,6 +87,7 @@ not wait for their leases.`,
 	flags.StringVar(&options.tlsKey, "tls-key", "", "PEM `file` of its private key")
 	flags.BoolVar(&options.RequireTLS, "require-tls", false, "turn away clients that do not use TLS")
 	options.cluster.addFlags(flags)
+	flags.DurationVar(&options.longQueryTime, "long-query-time", session.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.logFormat, "log-format", "text", "`format` of the log, on standard error: text or json")
 	flags.StringVar(&options.clockFile, "clock-file", "", "for fault tests: `file` that says how wrong the node's clock is")
@@ -102,18 +105,23 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if options.MemoryBytes < serve.MinMemoryBytes {
 		return usageError("--memory must be at least %s", humanize.IBytes(serve.MinMemoryBytes))
 	}
+	if options.longQueryTime < 0 || session.SetSlowAfter(options.longQueryTime) != nil {
+		return usageError("--long-query-time must be between 0 and a year")
+	}
 	cfg := options.Config
 	cfg.RootPassword = os.Getenv(rootPasswordVariable)
 	if cfg.Logger, err = options.newLogger(); err != nil {
 		return err
 	}
 	slog.SetDefault(cfg.Logger)
-	if cfg.TLS, err = options.loadTLS(); err != nil {
+	var pairs keyPairs
+	if cfg.TLS, err = options.loadTLS(&pairs); err != nil {
 		return err
 	}
-	if cfg.Cluster, err = options.cluster.load(); err != nil {
+	if cfg.Cluster, err = options.cluster.load(&pairs); err != nil {
 		return err
 	}
+	pairs.reloadOnHangup(ctx, cfg.Logger)
 	if cfg.Bucket, err = openStore(ctx, options.store); err != nil {
 		return err
 	}
@@ -149,18 +157,18 @@ func (o serveOptions) newLogger() (*slog.Logger, error) {
 	return nil, usageError("--log-format: want text or json, not %q", o.logFormat)
 }
 
-func (o serveOptions) loadTLS() (*tls.Config, error) {
+func (o serveOptions) loadTLS(pairs *keyPairs) (*tls.Config, error) {
 	if o.tlsCert == "" && o.tlsKey == "" && !o.RequireTLS {
 		return nil, nil
 	}
 	if o.tlsCert == "" || o.tlsKey == "" {
 		return nil, usageError("TLS needs both --tls-cert and --tls-key")
 	}
-	certificate, err := tls.LoadX509KeyPair(o.tlsCert, o.tlsKey)
+	pair, err := pairs.load(o.tlsCert, o.tlsKey)
 	if err != nil {
-		return nil, fmt.Errorf("loading the TLS certificate: %w", err)
+		return nil, err
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+	return &tls.Config{GetCertificate: pair.forServer}, nil
 }
 
 // retentionFlag is a duration that may be in days.

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-
 	"github.com/spf13/cobra"
 
 	"github.com/varvedb/varve/internal/status"
@@ -23,11 +21,8 @@ commit spent on locks, uploads, backpressure and the log. A closed database open
 		Args: cobra.NoArgs,
 	}
 	return adminCommand(cmd, func(admin adminOptions, _ []string) (any, string, error) {
-		rows, err := admin.call(cmd.Context(), "status")
 		var s status.Status
-		if err == nil {
-			err = json.Unmarshal([]byte(rows[0]["json"]), &s)
-		}
+		err := admin.callForJSON(cmd.Context(), &s, "status")
 		return s, s.String(), err
 	})
 }

@@ -44,7 +44,29 @@ func (c *Cluster) Status() Status {
 			s.Nodes = append(s.Nodes, NodeStatus{Node: n, State: c.stateOf(n, member), Databases: count, Usage: v.Used(id)})
 		}
 	})
+	s.sortNodes()
+	return s
+}
+
+func (s Status) sortNodes() {
 	slices.SortFunc(s.Nodes, func(a, b NodeStatus) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+}
+
+// StatusWithAbsent is Status for an operator. It also lists the nodes that have died, until they return or are removed.
+func (c *Cluster) StatusWithAbsent() Status {
+	s := c.Status()
+	for _, n := range c.Directory.Absent() {
+		if i := slices.IndexFunc(s.Nodes, func(listed NodeStatus) bool { return listed.ID == n.ID }); i >= 0 {
+			s.Nodes[i].Name, s.Nodes[i].MySQL = n.Name, n.MySQL // it still has databases
+			continue
+		}
+		state := "down"
+		if health := c.Peers.Health(n.ID); health == peer.Alive || health == peer.CutOff {
+			state = c.stateOf(n, false)
+		}
+		s.Nodes = append(s.Nodes, NodeStatus{Node: n, State: state})
+	}
+	s.sortNodes()
 	return s
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 
@@ -108,4 +109,28 @@ func FuzzRows(f *testing.F) {
 			try(t, key, data)
 		}
 	})
+}
+
+func TestSizeOfAFewAccountsIsExactAndOfManyIsClose(t *testing.T) {
+	for packs, tolerance := range map[int]float64{100: 0, sampledRows: 0, 2*sampledRows + 1: 0.01, 10 * sampledRows: 0.03} {
+		env := packtest.New(simstore.NewMemory())
+		var e Entry
+		var want Size
+		for i := range packs {
+			p := pack.Info{ID: base.ObjectID{Epoch: 2, Number: uint64(i)}, Bytes: int64(1000 + i*7919%1000), PageBytes: 900}
+			e.Packs = append(e.Packs, p)
+			want.Count(p.ID, 1, p.Bytes, p.PageBytes)
+		}
+		e.Effects.Blobs = []tree.BlobChange{{ID: aBlob, Bytes: 50, Refs: 1}}
+		want.Count(aBlob, 1, 50, 50)
+		l, err := next(env, Open(env.Pages(), Checkpoint{}), e)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := l.Size(ctx, 1)
+		near := func(got, want int64) bool { return math.Abs(float64(got-want)) <= tolerance*float64(want) }
+		if err != nil || !near(got.Live, want.Live) || !near(got.History, want.History) || got.Inherited != 50 {
+			t.Errorf("%d packs: got %+v, %v; want %+v", packs, got, err, want)
+		}
+	}
 }

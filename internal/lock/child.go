@@ -21,7 +21,7 @@ func (o *Owner) NewChild() *Owner {
 		panic("lock: a child cannot have children")
 	}
 	child := o.table.NewOwner()
-	child.parent = o
+	child.parent, child.label = o, o.label
 	return child
 }
 
@@ -38,6 +38,11 @@ func (o *Owner) noteWaitLocked(w *waiter) {
 		p.childWaits = append(p.childWaits, w)
 	default:
 		p.childWaits = without(p.childWaits, o.waiting)
+	}
+	if w != nil {
+		o.table.waiters.push(w)
+	} else {
+		o.table.waiters.remove(o.waiting)
 	}
 	o.waiting = w
 }

@@ -91,6 +91,7 @@ type Owner struct {
 	table  *Table
 	born   uint64 // the youngest loses a deadlock, so the oldest always finishes
 	parent *Owner // see child.go
+	label  Label
 
 	volunteers bool // changes only while the owner is not waiting
 	waited     time.Duration

@@ -17,6 +17,7 @@ type Table struct {
 	index    index
 	changed  []kv.Span // where a waiter may now be able to go; empty whenever mu is free
 	woken    []*waiter // to be told their outcome, once mu is free
+	waiters  waitList
 	tickets  uint64
 	searches uint64
 	stats    Stats

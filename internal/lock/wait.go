@@ -17,6 +17,9 @@ type waiter struct {
 	done     chan struct{}
 	tangled  bool   // as it began to wait, so did an owner in its way
 	searched uint64 // the last deadlock search that came this way
+
+	since          time.Time
+	earlier, later *waiter // in Table.waiters
 }
 
 // enqueue returns a waiter for c, or else the outcome that needed no wait.

@@ -57,16 +57,21 @@ func (m *Monitor) findHotRows(ctx context.Context) map[base.DatabaseID][]HotRow 
 	return found
 }
 
-// name fails only if the database has closed.
-func (m *Monitor) name(ctx context.Context, manager *txn.Manager, r txn.HotRow) (HotRow, error) {
+func (m *Monitor) name(ctx context.Context, manager *txn.Manager, r txn.HotRow) (_ HotRow, err error) {
+	named := HotRow{Waiters: r.Waiters, PerSecond: float64(int(r.PerSecond)), Shedding: r.Shedding, Shed: r.Shed}
+	named.Table, named.Row, err = m.nameKey(ctx, manager, r.Key)
+	return named, err
+}
+
+// nameKey fails only if the database has closed.
+func (m *Monitor) nameKey(ctx context.Context, manager *txn.Manager, key []byte) (table, row string, _ error) {
 	snap, err := manager.DB().Snapshot()
 	if err != nil {
-		return HotRow{}, err
+		return "", "", err
 	}
 	defer snap.Close()
-	named := HotRow{Waiters: r.Waiters, PerSecond: float64(int(r.PerSecond)), Shedding: r.Shedding, Shed: r.Shed}
-	named.Table, named.Row = m.cfg.NameRow(ctx, snap, r.Key)
-	return named, nil
+	table, row = m.cfg.NameRow(ctx, snap, key)
+	return table, row, nil
 }
 
 // noteHotRows keeps a sample's rows, and logs the worst now and then.

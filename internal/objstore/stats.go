@@ -29,6 +29,9 @@ const (
 	dollarsPerRead  = 0.0004 / 1000
 )
 
+// StorageDollars returns what it costs to keep so many bytes on S3 Standard for a month.
+func StorageDollars(bytes int64) float64 { return 0.023 * float64(bytes) / (1 << 30) }
+
 // BillingMonth is the month that cloud prices are quoted for.
 const BillingMonth = 730 * time.Hour
 

@@ -88,12 +88,32 @@ func (p *Process) status() cluster.Status {
 	return s
 }
 
+// statusWithAbsent is status for an operator.
+func (p *Process) statusWithAbsent() cluster.Status {
+	if p.cluster == nil {
+		return p.status()
+	}
+	return p.cluster.StatusWithAbsent()
+}
+
+func (p *Process) removeNode(ctx context.Context, args []string) ([][]string, error) {
+	n, err := p.statusWithAbsent().Find(args[0])
+	if err != nil {
+		return nil, sqlerr.WrongArguments.New("%v", err)
+	}
+	if n.State != "down" {
+		return nil, sqlerr.WrongArguments.New("%s is not down; stop it with SIGTERM, and it leaves the list by itself", n.Name)
+	}
+	return [][]string{{n.Name}}, final(p.cluster.Directory.Remove(ctx, n.Name))
+}
+
 func (p *Process) addClusterCommands(commands map[string]session.Command) map[string]session.Command {
 	commands["nodes"] = session.Command{
 		Columns: []string{"name", "state", "mysql", "peer", "databases", "load", "cached_bytes", "cache_bytes"}, Run: p.listNodes,
 	}
 	commands["owners"] = session.Command{Columns: []string{"name", "id", "owner", "standby", "load", "cached_bytes"}, Run: p.listDatabases}
 	commands["move"] = session.Command{Args: 2, Run: p.move}
+	commands["remove_node"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.removeNode}
 	commands["drain"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.drain(true)}
 	commands["undrain"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.drain(false)}
 	return commands

@@ -50,12 +50,21 @@ func coded(run procedure) procedure {
 
 type historian struct{ *steward.Steward }
 
-func parseTime(text string) (base.Timestamp, error) {
-	at, err := time.Parse(time.RFC3339Nano, text)
-	if err != nil {
-		return 0, fmt.Errorf("%w: %q is not a time such as 2027-01-04T09:30:00.123456Z", steward.ErrInvalid, text)
+// timeLayouts are RFC 3339 and SQL's forms. Parse accepts a fraction of a second after any, and takes UTC where there is no offset.
+var timeLayouts = []string{time.RFC3339, time.DateTime, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05"}
+
+// parseTime reads a time, or how long before now it is.
+func parseTime(text string, now time.Time) (base.Timestamp, error) {
+	for _, layout := range timeLayouts {
+		if at, err := time.Parse(layout, text); err == nil {
+			return base.TimestampOf(at), nil
+		}
 	}
-	return base.TimestampOf(at), nil
+	ago, err := steward.ParseDuration(text)
+	if err != nil || ago <= 0 {
+		return 0, fmt.Errorf("%w: %q is not a time such as 2027-01-04T09:30:00.123456Z or '2027-01-04 09:30:00', nor how long ago, such as 10m", steward.ErrInvalid, text)
+	}
+	return base.TimestampOf(now.Add(-ago)), nil
 }
 
 func copyRow(c steward.Copy, err error) ([][]string, error) {
@@ -63,7 +72,7 @@ func copyRow(c steward.Copy, err error) ([][]string, error) {
 }
 
 func (h historian) restore(ctx context.Context, args []string) ([][]string, error) {
-	at, err := parseTime(args[1])
+	at, err := parseTime(args[1], h.Env.Clock.Wall())
 	if err == nil {
 		err = tenant.CheckName(args[2])
 	}
@@ -74,7 +83,7 @@ func (h historian) restore(ctx context.Context, args []string) ([][]string, erro
 }
 
 func (h historian) progress(ctx context.Context, args []string) ([][]string, error) {
-	at, err := parseTime(args[1])
+	at, err := parseTime(args[1], h.Env.Clock.Wall())
 	if err != nil {
 		return nil, err
 	}

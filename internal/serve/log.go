@@ -50,7 +50,7 @@ func (n naming) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // queries are the commands that change nothing, and are polled.
-var queries = []string{"status", "nodes", "owners", "suspensions", "history", "restore_progress", "upgrade_plan"}
+var queries = []string{"status", "top", "nodes", "owners", "suspensions", "history", "restore_progress", "upgrade_plan"}
 
 // commands returns every administrative procedure. Those that change anything leave a line in the log.
 func (p *Process) commands() map[string]session.Command {
@@ -61,7 +61,8 @@ func (p *Process) commands() map[string]session.Command {
 			command.Run = func(ctx context.Context, args []string) ([][]string, error) {
 				began := time.Now()
 				rows, err := run(ctx, args)
-				log := p.cfg.Logger.With("command", name, "args", args, "took", time.Since(began).Round(time.Millisecond))
+				caller := session.CallerOf(ctx)
+				log := p.cfg.Logger.With("account", caller.Account, "client", caller.Client, "command", name, "args", args, "took", time.Since(began).Round(time.Millisecond))
 				if err == nil {
 					log.Info("an administrator's command is done")
 				} else if !isElsewhere(err) {

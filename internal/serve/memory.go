@@ -21,7 +21,7 @@ const MinMemoryBytes = 256 << 20
 
 // memoryShares divides --memory between the things that would grow without a bound.
 type memoryShares struct {
-	pages, readAhead, memtables, uploads, packets, replay, work int64
+	pages, readAhead, memtables, uploads, packets, replay, work, statistics int64
 }
 
 // divideMemory hands out three quarters, not all of which is full at once. Old
@@ -37,6 +37,7 @@ func divideMemory(cfg Config) (memoryShares, error) {
 	}
 	percent := bytes / 100
 	shares := memoryShares{pages: 30 * percent, memtables: 12 * percent, uploads: 6 * percent, packets: 3 * percent, replay: 3 * percent, work: 20 * percent}
+	shares.statistics = 2 * percent // if every shape were as large as one can be
 	// A small node scans more slowly, as a scan at full speed would take half its memory.
 	shares.readAhead = max(shares.pages/4, min(cache.FullReadAheadBytes, cfg.MemoryBytes/8))
 	return shares, nil

@@ -45,6 +45,7 @@ func (p *Process) collect(out chan<- prometheus.Metric) {
 	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
 	s.Gauge("suspended_accounts", "Accounts of which some or all statements are refused, because they keep coinciding with the deaths of nodes.", float64(p.suspendedAccounts()))
+	s.Gauge("nodes_down", "Nodes that have died, and have neither returned nor been removed, as this node sees it.", float64(p.nodesDown()))
 	s.Gauge("open_databases", "Databases open on this node, the system database included.", float64(p.node.Len()))
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))
 	s.Gauge("connections_limit", "The node's --max-connections.", float64(p.cfg.MaxConnections))
@@ -62,5 +63,15 @@ func (p *Process) collect(out chan<- prometheus.Metric) {
 	s.Counter("conflicts_total", "Conflicts and deadlocks that clients were told of.", float64(sql.Conflicts))
 	s.Counter("plans_total", "Statements that were planned, having no cached plan.", float64(sql.Plans))
 	s.Counter("login_failures_total", "Logins to SQL or to the status page that were refused for their name or password.", float64(p.logins.Failures()))
+	s.Counter("slow_statements_total", "Statements that ran here, and outlasted their long_query_time.", float64(p.engine.Status()["Slow_queries"]))
 	s.Gauge("connections", "Clients connected.", float64(p.server.Connections()))
+}
+
+func (p *Process) nodesDown() (down int) {
+	for _, n := range p.statusWithAbsent().Nodes {
+		if n.State == "down" {
+			down++
+		}
+	}
+	return down
 }

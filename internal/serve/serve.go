@@ -93,9 +93,11 @@ type Process struct {
 	cacheBytes int64  // what the larger of its caches can hold
 	monitor    *monitor.Monitor
 	gatherer   *status.Gatherer
+	webLogins  accountSync
 
 	named     atomic.Bool // system has been set, so the log may use it
 	started   atomic.Bool // it has served, or is waiting for the store or its turn
+	hasSQL    atomic.Bool // engine has been set
 	ready     atomic.Bool
 	displaced atomic.Bool // it is in no cluster, and another node says that it has the system database
 	closers   []func()
@@ -166,6 +168,7 @@ func (p *Process) start(ctx context.Context) error {
 	if err := p.startSQL(mysqlListener, shares); err != nil {
 		return err
 	}
+	p.webLogins.begin(p.engine.Sync) // so that a node which has had no client still has accounts in an outage
 	if p.cluster != nil {
 		p.cluster.Peers.Complete()
 		p.cluster.Serve()
@@ -335,9 +338,12 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 		PipelineHotRows: cfg.PipelineHotRows,
 		QueueHotRows:    cfg.QueueHotRows,
-		Spill:           openSpill(cfg),
+		Activity:        p.gatherer.Activity, StatisticsBytes: shares.statistics,
+		Spill: openSpill(cfg),
 	})
 	p.onClose(p.engine.Close)
+	p.hasSQL.Store(true)
+	p.forgetDropped()
 	watching, stop := context.WithCancel(context.Background())
 	go watchMemory(watching, p.engine.Shed)
 	p.onClose(stop)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/session"
@@ -24,11 +25,15 @@ const askReport = peer.Method[struct{}, status.Report]("report")
 
 func (p *Process) startStatus() {
 	p.gatherer = &status.Gatherer{Sources: status.Sources{
-		Cluster: p.status, Ask: p.ask, Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
+		Cluster: p.statusWithAbsent, Ask: p.ask, AskActivity: p.askActivity, Size: p.steward.Size,
+		Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
 		Windows: func(ctx context.Context) ([]steward.Window, error) { return p.steward.Windows(ctx, "") },
 	}}
 	if p.cluster != nil {
 		askReport.Serve(p.cluster.Peers, func(context.Context, peer.ID, struct{}) (status.Report, error) { return p.report(), nil })
+		askActivity.Serve(p.cluster.Peers, func(ctx context.Context, _ peer.ID, request activity.Request) (activity.Report, error) {
+			return p.activity(ctx, request), nil
+		})
 	}
 }
 
@@ -64,6 +69,7 @@ func (p *Process) report() status.Report {
 
 func (p *Process) addOperatorCommands(commands map[string]session.Command) map[string]session.Command {
 	commands["status"] = session.Command{Columns: []string{"json"}, Run: p.describe}
+	commands["top"] = session.Command{Args: 2, Columns: []string{"json"}, Run: p.top}
 	commands["set_pace"] = session.Command{Args: 2, Run: coded(p.setPace)}
 	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
 	return commands

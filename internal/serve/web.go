@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -18,11 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 )
 
-const (
-	headerLimit = 10 * time.Second
-	// loginLimit is how long a login waits for accounts that are out of date.
-	loginLimit = 5 * time.Second
-)
+const headerLimit = 10 * time.Second
 
 // newWeb returns a server whose probes work from the start. Neither sends the
 // store anything, so polling them is free, and an outage of the store gets no
@@ -63,35 +58,45 @@ func (p *Process) serveWeb(web *http.Server, listener net.Listener) {
 
 func (p *Process) addAdminPages(mux *http.ServeMux) {
 	pages := http.NewServeMux()
-	pages.Handle("/", p.gatherer.Handler())
+	pages.Handle("/", p.gatherer.Handler(true))
 	pages.HandleFunc("/debug/pprof/", pprof.Index)
 	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	pages.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	// The page is most wanted in an outage of the store, when no login can be confirmed. Whoever was an
+	// administrator when this node last knew may then see the cluster's health, and nothing of its tenants' work.
+	unconfirmedPages := p.gatherer.Handler(false)
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
-		if p.admit(w, r) {
+		if p.cfg.RequireTLS && r.TLS == nil {
+			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+			return
+		}
+		if !p.ready.Load() {
+			p.explainNotReady(w)
+			return
+		}
+		confirmed := p.webLogins.current(p.engine.Sync)
+		switch {
+		case !p.admit(w, r):
+		case confirmed:
 			pages.ServeHTTP(w, r)
+		default:
+			unconfirmedPages.ServeHTTP(w, r)
 		}
 	})
+}
+
+func (p *Process) explainNotReady(w http.ResponseWriter) {
+	text := "This node cannot check logins: it is starting, standing by or stopping."
+	if silence := p.store.Silence(); silence > silenceWarning { // as /metrics tells anyone
+		text = fmt.Sprintf("The store has not answered for %v, so this node cannot start, or check logins.", silence.Round(time.Second))
+	}
+	http.Error(w, text+" See its log and /metrics.", http.StatusServiceUnavailable)
 }
 
 var errNotAdmin = errors.New("not the login of an account that has the SUPER privilege")
 
 // admit answers a request itself, unless it is from an account that has the SUPER privilege.
 func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
-	if p.cfg.RequireTLS && r.TLS == nil {
-		http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect)
-		return false
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), loginLimit)
-	defer cancel()
-	if !p.ready.Load() || p.engine.Sync(ctx) != nil {
-		text := "This node cannot check logins: it is standing by or stopping, or cannot reach the system database."
-		if silence := p.store.Silence(); silence > silenceWarning { // as /metrics tells anyone
-			text = fmt.Sprintf("The store has not answered for %v, so this node cannot check logins.", silence.Round(time.Second))
-		}
-		http.Error(w, text+" See its log and /metrics.", http.StatusServiceUnavailable)
-		return false
-	}
 	login := account.Login{User: account.Root, Encrypted: r.TLS != nil}
 	login.Host, _, _ = net.SplitHostPort(r.RemoteAddr)
 	user, password, given := r.BasicAuth()

@@ -12,9 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/monitor"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
@@ -42,10 +44,12 @@ type Report struct {
 
 // Sources are where a Gatherer finds things out.
 type Sources struct {
-	Cluster func() cluster.Status
-	Ask     func(context.Context, peer.ID) (Report, error)
-	System  *system.Cache
-	Windows func(context.Context) ([]steward.Window, error)
+	Cluster     func() cluster.Status
+	Ask         func(context.Context, peer.ID) (Report, error)
+	AskActivity func(context.Context, peer.ID, activity.Request) (activity.Report, error)
+	System      *system.Cache
+	Size        func(context.Context, base.DatabaseID) (activity.Size, error)
+	Windows     func(context.Context) ([]steward.Window, error)
 	// Notices, if it is not nil, returns warnings that are about the cluster and not one node.
 	Notices func() []string
 	// Pace is that of databases that have none of their own.
@@ -57,6 +61,7 @@ type Gatherer struct {
 	Sources
 	shared  singleflight.Group
 	windows windowCache
+	sizes   sizeCache
 }
 
 // Gather asks every node that is up. Callers that come together share the answers.
@@ -75,7 +80,9 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	s.describeStore(state)
 	var reader sync.WaitGroup
 	reader.Go(func() { s.Windows = g.windows.get(ctx, state.Version, g.Windows) })
-	reports := g.askAll(ctx, members)
+	var sizes map[base.DatabaseID]activity.Size
+	reader.Go(func() { sizes = g.sizes.get(ctx, g.databaseIDs(), g.Size) })
+	reports := askAll(ctx, members, g.Ask)
 	reader.Wait()
 
 	if g.Notices != nil {
@@ -95,23 +102,31 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		d := all[name]
 		s.addDatabase(d, cmp.Or(state.Settings[d.ID].Pace, g.Pace), members, reports)
-		s.Databases[len(s.Databases)-1].ReadOnly = state.Settings[d.ID].ReadOnly
-		s.Databases[len(s.Databases)-1].PipelineHotRows = string(state.Settings[d.ID].PipelineHotRows)
+		added := &s.Databases[len(s.Databases)-1]
+		added.ReadOnly, added.PipelineHotRows = state.Settings[d.ID].ReadOnly, string(state.Settings[d.ID].PipelineHotRows)
+		added.Size, added.StorageDollarsPerMonth = sizes[d.ID], round(storageDollars(sizes[d.ID]))
+		s.StoredBytes += ownBytes(added.Size)
 	}
+	s.StorageDollarsPerMonth = round(objstore.StorageDollars(s.StoredBytes))
 	return s
 }
 
-func (g *Gatherer) askAll(ctx context.Context, members cluster.Status) map[peer.ID]Report {
+func ownBytes(size activity.Size) int64 { return size.DataBytes + size.HistoryBytes - size.SharedBytes }
+
+func storageDollars(size activity.Size) float64 { return objstore.StorageDollars(ownBytes(size)) }
+
+// askAll returns the answers of the nodes that give one.
+func askAll[R any](ctx context.Context, members cluster.Status, ask func(context.Context, peer.ID) (R, error)) map[peer.ID]R {
 	var mu sync.Mutex
 	var asks errgroup.Group
 	asks.SetLimit(parallelAsks)
-	reports := map[peer.ID]Report{}
+	reports := map[peer.ID]R{}
 	for _, n := range members.Nodes {
 		if n.State == "down" {
 			continue
 		}
 		asks.Go(func() error {
-			r, err := g.Ask(ctx, n.ID)
+			r, err := ask(ctx, n.ID)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -159,7 +174,7 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 	at := members.Databases[named.ID]
 	r, reported := reports[at.Owner].Databases[named.ID]
 	d := Database{
-		Name: named.Name, ID: named.ID.String(), State: "open", Owner: members.NameOf(at.Owner), Standby: members.NameOf(at.Standby),
+		Name: named.Name, ID: named.ID.String(), id: named.ID, State: "open", Owner: members.NameOf(at.Owner), Standby: members.NameOf(at.Standby),
 		Load: at.Load, CachedBytes: reports[at.Owner].CachedBytes[named.ID], Pace: pace,
 		Figures: figuresOf(r.Recent, r.Spending), CheckpointLagSeconds: round(r.CheckpointLag.Seconds()), Rates: r.Rates, HotRows: r.HotRows,
 	}

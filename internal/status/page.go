@@ -12,14 +12,32 @@ import (
 //go:embed page
 var page embed.FS
 
-// Handler serves the page at /, and what it shows at /status.json. It checks no login.
-func (g *Gatherer) Handler() http.Handler {
+// pageRows is the length of each of the page's lists.
+const pageRows = 20
+
+const unconfirmedLogin = "This node cannot reach the system database, so it has checked your login against the accounts that it last read. " +
+	"Statements, locks and the keys of rows are hidden until it can."
+
+// Handler serves the page at /, and what it shows at /status.json and /top.json. It checks no login.
+// For one that may since have been revoked, it can be told to serve nothing of tenants' statements and data.
+func (g *Gatherer) Handler(confirmed bool) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(g.Gather(r.Context()))
+		s := g.Gather(r.Context())
+		if !confirmed {
+			s = s.withoutRows()
+			s.Warnings = append(s.Warnings, unconfirmedLogin)
+		}
+		sendJSON(w, s)
+	})
+	mux.HandleFunc("GET /top.json", func(w http.ResponseWriter, r *http.Request) {
+		if confirmed {
+			sendJSON(w, g.Top(r.Context(), r.FormValue("database"), pageRows))
+		} else {
+			sendJSON(w, nil)
+		}
 	})
 	return gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Tenants choose the names that it shows, so nothing but its own files may run.
@@ -27,4 +45,9 @@ func (g *Gatherer) Handler() http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(w, r)
 	}))
+}
+
+func sendJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(value)
 }

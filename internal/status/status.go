@@ -5,8 +5,11 @@ package status
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/varvedb/varve/internal/activity"
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/monitor"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/txn"
@@ -18,6 +21,9 @@ type Status struct {
 	Warnings []string  `json:"warnings"`
 	Store    Store     `json:"store"`
 	Figures
+	// StoredBytes is what the databases that have names take of the store, as far as they have been measured.
+	StoredBytes            int64   `json:"stored_bytes"`
+	StorageDollarsPerMonth float64 `json:"storage_dollars_per_month"`
 	// Timeline has a point for every StepSeconds up to Time. Only the page is sent it.
 	Timeline    []Figures  `json:"timeline,omitempty"`
 	StepSeconds float64    `json:"step_seconds,omitzero"`
@@ -68,9 +74,13 @@ type Database struct {
 	// PipelineHotRows is "on" or "off" if the database has that setting of its own.
 	PipelineHotRows string `json:"pipeline_hot_rows,omitempty"`
 	Figures
-	CheckpointLagSeconds float64          `json:"checkpoint_lag_seconds"`
-	HotRows              []monitor.HotRow `json:"hot_rows,omitempty"`
-	Rates                []int            `json:"rates,omitempty"` // commits a second in each step of the last minute
+	activity.Size
+	StorageDollarsPerMonth float64          `json:"storage_dollars_per_month"`
+	CheckpointLagSeconds   float64          `json:"checkpoint_lag_seconds"`
+	HotRows                []monitor.HotRow `json:"hot_rows,omitempty"`
+	Rates                  []int            `json:"rates,omitempty"` // commits a second in each step of the last minute
+
+	id base.DatabaseID
 }
 
 // Window is the times to which a database can be restored.
@@ -112,6 +122,18 @@ func (s Status) WithoutPlots() Status {
 	s.Timeline, s.StepSeconds, s.Databases = nil, 0, slices.Clone(s.Databases)
 	for i := range s.Databases {
 		s.Databases[i].Rates = nil
+	}
+	return s
+}
+
+// withoutRows leaves out the keys of rows, which are the only tenants' data in a Status.
+func (s Status) withoutRows() Status {
+	s.Databases, s.Warnings = slices.Clone(s.Databases), slices.Clone(s.Warnings)
+	for i, d := range s.Databases {
+		for _, row := range d.HotRows {
+			s.Warnings = slices.DeleteFunc(s.Warnings, func(warning string) bool { return strings.HasSuffix(warning, row.String()) })
+		}
+		s.Databases[i].HotRows = nil
 	}
 	return s
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/cluster"
@@ -44,6 +45,10 @@ func TestStatusComesPromptlyWhenNodesAndTheStoreDoNot(t *testing.T) {
 				}
 				<-ctx.Done()
 				return Report{}, ctx.Err()
+			},
+			Size: func(ctx context.Context, _ base.DatabaseID) (activity.Size, error) {
+				<-ctx.Done()
+				return activity.Size{}, ctx.Err()
 			},
 			Windows: func(ctx context.Context) ([]steward.Window, error) {
 				<-ctx.Done()

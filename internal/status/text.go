@@ -31,10 +31,11 @@ func (s Status) String() string {
 		// Rounded up, so that it can be given to varve restore.
 		earliest[w.ID] = w.Earliest.Add(time.Second - 1).Format(time.RFC3339)
 	}
-	fmt.Fprintln(table, "\nDATABASE\tSTATE\tOWNER\tSTANDBY\tCOMMITS/S\tP50\tP99\t$/MONTH\tPACE\tCACHED\tRESTORABLE FROM")
+	fmt.Fprintln(table, "\nDATABASE\tSTATE\tOWNER\tSTANDBY\tCOMMITS/S\tP50\tP99\t$/MONTH\tPACE\tDATA\tHISTORY\tCACHED\tRESTORABLE FROM")
 	for _, d := range s.Databases {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n",
-			d.Name, d.stateAndMode(), cmp.Or(d.Owner, "-"), cmp.Or(d.Standby, "-"), d.cells(), d.Pace, size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
+			printable(d.Name), d.stateAndMode(), cmp.Or(d.Owner, "-"), cmp.Or(d.Standby, "-"), d.cells(), d.Pace,
+			d.measured(d.DataBytes), d.measured(d.HistoryBytes), size(d.CachedBytes), cmp.Or(earliest[d.ID], "-"))
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")
@@ -42,7 +43,7 @@ func (s Status) String() string {
 
 func (s Status) writeSummary(out io.Writer) {
 	for _, warning := range s.Warnings {
-		fmt.Fprintln(out, "WARNING:", warning)
+		fmt.Fprintln(out, "WARNING:", printable(warning))
 	}
 	if s.CommitsPerSecond == 0 {
 		fmt.Fprintln(out, "Commits  none in the last 10 seconds")
@@ -54,7 +55,8 @@ func (s Status) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "Commits  %s a second\nWaits    p50 %.0f ms, p99 %.0f ms; the mean, in ms: %s\n",
 			amount(s.CommitsPerSecond), s.P50Millis, s.P99Millis, strings.Join(causes, ", "))
 	}
-	fmt.Fprintf(out, "Cost     $%s a month for requests, at the last minute's rate and S3's prices\n", amount(s.DollarsPerMonth))
+	fmt.Fprintf(out, "Cost     $%s a month for requests, at the last minute's rate, and $%s for %s stored, at S3's prices\n",
+		amount(s.DollarsPerMonth), amount(s.StorageDollarsPerMonth), size(s.StoredBytes))
 	s.Store.write(out)
 }
 
@@ -70,6 +72,13 @@ func amount(x float64) string {
 		return humanize.FtoaWithDigits(x, 1)
 	}
 	return humanize.Comma(int64(math.Round(x)))
+}
+
+func (d Database) measured(bytes int64) string {
+	if d.Measured.IsZero() {
+		return "-"
+	}
+	return size(bytes)
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/system"
@@ -28,9 +29,31 @@ type Progress struct{ Done, Total uint64 }
 // committed at or before a time. The other may have been dropped.
 func (s *Steward) Restore(ctx context.Context, source string, at base.Timestamp, as string) (Copy, error) {
 	defer s.restores.Delete(system.Fold(as))
+	began := time.Now()
 	return s.copy(ctx, source, at, as, func(d *db.DB, id base.DatabaseID, retention time.Duration) (base.Commit, error) {
-		return d.Restore(ctx, id, at, retention, func(done, total uint64) { s.restores.Store(system.Fold(as), Progress{done, total}) })
+		return d.Restore(ctx, id, at, retention, func(done, total uint64) {
+			s.restores.Store(system.Fold(as), restoring{Progress{done, total}, d.ID(), as, began})
+		})
 	})
+}
+
+// restoring is a restore that is under way.
+type restoring struct {
+	Progress
+	source base.DatabaseID
+	as     string
+	began  time.Time
+}
+
+// Restores lists those that this node is making, each under its source.
+func (s *Steward) Restores() (jobs []activity.Job) {
+	for _, stored := range s.restores.Range {
+		r := stored.(restoring)
+		jobs = append(jobs, activity.Job{
+			DB: r.source, Kind: "restore", Object: r.as, Phase: "replaying", Done: int64(r.Done), Total: int64(r.Total), Unit: "commits", Started: r.began,
+		})
+	}
+	return jobs
 }
 
 // Progress reports on a call of Restore with the same arguments, if one is running.
@@ -45,8 +68,8 @@ func (s *Steward) Progress(ctx context.Context, source string, at base.Timestamp
 		_, err = s.open(ctx, from.ID)
 	}
 	stored, _ := s.restores.Load(system.Fold(as))
-	p, running = stored.(Progress)
-	return p, running, err
+	r, running := stored.(restoring)
+	return r.Progress, running, err
 }
 
 // Branch makes a new database of all that another has committed.

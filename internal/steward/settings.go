@@ -21,16 +21,21 @@ const (
 
 // ParseRetention reads a Go duration such as 72h, or a number of days such as 14d, and checks it.
 func ParseRetention(text string) (time.Duration, error) {
-	retention, err := time.ParseDuration(text)
-	if days, ok := strings.CutSuffix(text, "d"); ok {
-		var n uint64
-		n, err = strconv.ParseUint(days, 10, 16)
-		retention = time.Duration(n) * 24 * time.Hour
-	}
+	retention, err := ParseDuration(text)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %q is not a retention such as 72h or 14d", ErrInvalid, text)
 	}
 	return retention, CheckRetention(retention)
+}
+
+// ParseDuration is time.ParseDuration, and also takes whole days, as in 14d.
+func ParseDuration(text string) (time.Duration, error) {
+	days, ok := strings.CutSuffix(text, "d")
+	if !ok {
+		return time.ParseDuration(text)
+	}
+	n, err := strconv.ParseUint(days, 10, 16)
+	return time.Duration(n) * 24 * time.Hour, err
 }
 
 // CheckPace returns ErrInvalid unless a limit on a log's requests a second is within bounds.

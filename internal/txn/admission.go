@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/lock"
 )
 
@@ -181,7 +182,9 @@ func (t *Txn) awaitAdmission(ctx context.Context) error {
 		defer cancel()
 	}
 	t.ticket, t.admitted = t.m.admission.enter(patience), true
-	t.stopwatch.causes[ForLocks] += time.Since(began)
+	waited := time.Since(began)
+	t.stopwatch.causes[ForLocks] += waited
+	t.noteWait(kv.Span{}, waited)
 	return ctx.Err()
 }
 

@@ -28,6 +28,8 @@ type Manager struct {
 	hotRows   hotRows
 	uploads   uploadPool
 
+	contention contention
+
 	begun, ended, commits, restarts atomic.Uint64
 	waits                           waitCounters
 }
@@ -88,6 +90,7 @@ func (m *Manager) Begin(opts Options) *Txn {
 	t := &Txn{m: m, opts: opts, marks: m.marks.Load()}
 	if !opts.ReadOnly {
 		t.locks = m.locks.NewOwner()
+		t.locks.SetLabel(opts.Label)
 	}
 	if opts.Pipelined && !opts.ReadOnly && !opts.OneShot {
 		t.pipeline = new(pipeline)

@@ -262,7 +262,9 @@ func (t *Txn) awaitLeaders(ctx context.Context) error {
 		defer queues.StallEnded()
 	}
 	for _, in := range inheritances {
+		waited := t.locks.Waited()
 		err := t.locks.AwaitLeaders(ctx, in.Span, t.opts.LockTimeout)
+		t.noteWait(in.Span, t.locks.Waited()-waited)
 		if errors.Is(err, lock.ErrYield) {
 			t.deadlocked = true
 			return ErrConflict

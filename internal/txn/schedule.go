@@ -194,7 +194,9 @@ func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
 	if t.locks.Count() == 0 && !r.NoWait {
 		acquire = t.acquireFirst
 	}
+	waited := t.locks.Waited()
 	err := acquire(ctx, r)
+	t.noteWait(r.Span, t.locks.Waited()-waited)
 	if !errors.Is(err, ErrDeadlock) {
 		return err
 	}

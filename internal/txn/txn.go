@@ -86,6 +86,10 @@ type Options struct {
 	Failures FailureObserver
 	// Queues, if it is not nil, hears when the transaction waits for a lock or for admission.
 	Queues base.StallObserver
+	// LockWaits, if it is not nil, has each of those waits added to it as it ends.
+	LockWaits *LockWaits
+	// Label names the transaction in Manager.Blocked.
+	Label lock.Label
 	// Afford, if it is not nil, is told HeldBytes after each Put. Its error is
 	// Put's, and the write stays until it is rolled back.
 	Afford func(ctx context.Context, bytes int64) error

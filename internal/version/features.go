@@ -27,6 +27,8 @@ const (
 	TypedJSON
 	// BufferedBlobs lets a delta page refer to a blob that its key's leaf refers to as well.
 	BufferedBlobs
+	// Activity adds the peer service by which nodes report their statements, lock waits and jobs. It stores nothing.
+	Activity
 
 	end
 )
@@ -42,6 +44,7 @@ var features = [end]Feature{
 	ResultSets:       {Release: "0.2.0", Summary: "procedures that return several result sets (already in force)"},
 	TypedJSON:        {Release: "0.2.0", Summary: "JSON documents that keep the SQL types of their scalars"},
 	BufferedBlobs:    {Release: "0.2.0", Summary: "cheaper updates of rows that have large values"},
+	Activity:         {Release: "0.2.0", Summary: "statistics of statements across the cluster (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -3,6 +3,7 @@
 //
 //	PREFIX/nodes/NUMBER   placement.Node, under that node's lease
 //	PREFIX/databases/ID   placement.Assignment, while the database is open
+//	PREFIX/roster/NAME    placement.Node, until that node stops in good order or is removed
 //
 // All of it is advice. While etcd is away the copy stays as it was, and if etcd
 // comes back empty, each node enters itself and its databases again.
@@ -69,6 +70,7 @@ type Directory struct {
 	self     placement.Node
 	view     *placement.View
 	numbers  map[uint32]peer.ID
+	roster   map[string]placement.Node // by name
 	revision int64
 	advanced chan struct{} // closed and replaced when revision changes
 }

@@ -71,16 +71,21 @@ func (d *Directory) session(ctx context.Context, onJoin func()) error {
 	if err != nil {
 		return err
 	}
+	var name, enrolled string
 	defer func() {
 		leaving, cancel := context.WithTimeout(context.Background(), leaveLimit)
 		defer cancel()
 		if ctx.Err() != nil {
+			d.resign(leaving, client, name, enrolled)
 			client.Revoke(leaving, lease.ID)
 		}
 	}()
 	beats, err := client.KeepAlive(ctx, lease.ID)
 	if err == nil {
 		err = d.enter(joining, client, lease.ID)
+	}
+	if err == nil {
+		name, enrolled, err = d.enrol(joining, client)
 	}
 	if err != nil {
 		return err
@@ -164,7 +169,7 @@ func (d *Directory) load(ctx context.Context, client *clientv3.Client) (revision
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.view, d.numbers = placement.NewView(), map[uint32]peer.ID{}
+	d.view, d.numbers, d.roster = placement.NewView(), map[uint32]peer.ID{}, map[string]placement.Node{}
 	for _, kv := range response.Kvs {
 		d.setLocked(string(kv.Key), kv.Value)
 	}
@@ -191,6 +196,9 @@ func (d *Directory) advanceLocked(revision int64) {
 // setLocked takes a value that it cannot read, such as none, for a deletion.
 func (d *Directory) setLocked(key string, value []byte) {
 	key = strings.TrimPrefix(key, d.cfg.Prefix)
+	if d.setRosterLocked(key, value) {
+		return
+	}
 	if text, ok := strings.CutPrefix(key, databasesKey); ok {
 		var id base.DatabaseID
 		var a placement.Assignment

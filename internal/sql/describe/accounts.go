@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/system"
@@ -94,12 +95,12 @@ var userAttributes = ofAccounts("USER HOST ATTRIBUTE:text", func(user *mysql_db.
 
 var errNoSuchGrant = sqlerr.Code{Number: 1141, State: "42000"}
 
-// grantee returns the account that SHOW GRANTS names. With no host it is the reader's own.
+// grantee returns the account that SHOW GRANTS or SHOW CREATE USER names. With no host it is the reader's own.
 func (r *reader) grantee(name, host string) (*mysql_db.User, error) {
 	user := r.account()
 	switch {
 	case r.within != "":
-		return nil, sqlerr.Unsupported.New("SHOW GRANTS is not supported in a stored procedure")
+		return nil, sqlerr.Unsupported.New("Showing accounts is not supported in a stored procedure")
 	case user != nil && (host == "" || name == user.User && host == user.Host):
 		return user, nil
 	case !r.seesAllAccounts():
@@ -147,6 +148,34 @@ func (r *reader) grants(user *mysql_db.User) (rows []row) {
 		rows = append(rows, row{words("GRANT", edge.FromString("`"), "TO", user.UserHostToString("`"), choose(edge.WithAdminOption, "WITH ADMIN OPTION", ""))})
 	}
 	return rows
+}
+
+// createUser returns the statement that would make an account. As in MySQL, it takes SELECT on mysql to see a password's hash.
+func (r *reader) createUser(user *mysql_db.User) string {
+	hash := ""
+	switch {
+	case user.AuthString == "":
+	case !r.seesAllAccounts():
+		hash = "AS '<secret>'"
+	default:
+		hash = "AS " + sqlparser.String(sqlparser.NewStrVal([]byte(user.AuthString)))
+	}
+	return words("CREATE USER", user.UserHostToString("`"), "IDENTIFIED WITH '"+user.Plugin+"'", hash, "REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
+}
+
+func requirement(user *mysql_db.User) string {
+	part := func(name, value string) string {
+		return choose(value != "", name+" "+sqlparser.String(sqlparser.NewStrVal([]byte(value))), "")
+	}
+	switch user.SslType {
+	case "":
+		return "NONE"
+	case "ANY":
+		return "SSL"
+	case "X509":
+		return "X509"
+	}
+	return words(part("ISSUER", user.X509Issuer), part("SUBJECT", user.X509Subject), part("CIPHER", user.SslCipher))
 }
 
 // knownPrivileges is SHOW PRIVILEGES.

@@ -11,7 +11,7 @@
 //     looked up by each read (reader.go).
 //   - An account is shown only what MySQL would show it. A view, a trigger or a procedure is shown
 //     only its own database, and nothing of accounts or sessions, whoever runs it.
-//   - A read that fails fails the statement. Nothing is left out because it could not be read.
+//   - A read that fails fails the statement. Nothing is left out because it could not be read, except in activity.go.
 //   - What SHOW CREATE prints makes the same object again.
 package describe
 
@@ -24,11 +24,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/system"
 )
 
 // Session is a sql.Context's session, if that can be shown a schema.
@@ -51,11 +53,17 @@ type Host interface {
 	LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error)
 	// OpenToShow returns a database for SHOW. If that is on another node, the statement may go there.
 	OpenToShow(ctx *sql.Context, name string) (*storage.Database, error)
+	// Databases returns every database, by folded name and with their IDs. The caller must not change it.
+	Databases() map[string]system.Database
+	// Activity asks every node what it is doing. Within one statement, a topic always gets the same answer.
+	Activity(ctx *sql.Context, request activity.Request) (activity.Report, error)
+	// Status returns the status variables that the node keeps, or those of the session.
+	Status(global bool) map[string]string
 	// ParseStored parses the statement that made a view, a trigger or a procedure.
 	ParseStored(text, sqlMode string) (*statement.Statement, error)
 }
 
-// row has a string, an int, a uint64, a time.Time or nil for each column.
+// row has a string, an int, an int64, a uint64, a float64, a time.Time or nil for each column.
 type row = []any
 
 // listing defines a table. Its rows come from one of three functions, by what they describe.
@@ -75,6 +83,7 @@ var columnTypes = map[string]sql.Type{
 	"text":   types.CreateLongText(sql.Collation_utf8mb4_general_ci),
 	"int":    types.Int64,
 	"uint":   types.Uint64,
+	"real":   types.Float64,
 	"time":   types.MustCreateDatetimeType(sqltypes.Datetime, 0),
 	"time.2": types.MustCreateDatetimeType(sqltypes.Datetime, 2),
 	"json":   types.JSON,

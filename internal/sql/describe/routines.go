@@ -93,9 +93,9 @@ func definerClause(a catalog.Account) string {
 }
 
 // shownTime returns an instant in the session's time zone.
-func (r *routine) shownTime(t time.Time, unit time.Duration) any {
+func (r *reader) shownTime(t time.Time, unit time.Duration) any {
 	t = t.UTC().Truncate(unit)
-	if z := zone.Of(r.in.ctx); z != nil {
+	if z := zone.Of(r.ctx); z != nil {
 		return z.Show(t)
 	}
 	return t
@@ -118,7 +118,7 @@ var triggers = &listing{
 			order[r.occasion()]++
 			rows = append(rows, row{theCatalog, d.name, r.Name, strings.ToUpper(r.trigger.Event), theCatalog, d.name, r.table,
 				order[r.occasion()], nil, r.parts.Body, "ROW", strings.ToUpper(r.trigger.Time), nil, nil,
-				"OLD", "NEW", r.shownTime(r.Created, 10*time.Millisecond), r.SQLMode, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]})
+				"OLD", "NEW", r.in.shownTime(r.Created, 10*time.Millisecond), r.SQLMode, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]})
 		}
 		return rows, err
 	},
@@ -179,7 +179,7 @@ var procedures = &listing{
 			c := r.characteristics()
 			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
 				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.security == "SQL SECURITY INVOKER", "INVOKER", "DEFINER"),
-				r.shownTime(r.Created, time.Second), r.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
+				r.in.shownTime(r.Created, time.Second), r.in.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
 				r.SQLMode, c.comment, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]}))
 		}
 		return rows, err

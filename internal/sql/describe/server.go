@@ -48,6 +48,7 @@ func informationSchemaTables(ctx *sql.Context) map[string]*listing {
 		"COLUMNS_EXTENSIONS":           extension(tableColumns, "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME", attributes),
 		"TABLE_CONSTRAINTS_EXTENSIONS": extension(tableConstraints, "CONSTRAINT_CATALOG CONSTRAINT_SCHEMA CONSTRAINT_NAME TABLE_NAME", attributes),
 	}
+	maps.Copy(all, activityTables)
 	// The library has the columns of the rest. Only these have rows, which are constant.
 	constant := []string{"KEYWORDS", "COLLATION_CHARACTER_SET_APPLICABILITY", "ST_SPATIAL_REFERENCE_SYSTEMS", "ST_UNITS_OF_MEASURE"}
 	for name, table := range information_schema.GetInformationSchemaTables() {
@@ -173,12 +174,13 @@ func variables(ctx *sql.Context, global bool) (rows []row, _ error) {
 }
 
 func status(ctx *sql.Context, global bool) (rows []row) {
-	all := sql.StatusVariables.NewGlobalMap()
-	if !global {
-		maps.Copy(all, ctx.GetAllStatusVariables(ctx))
+	all := map[string]string{}
+	for name, v := range sql.StatusVariables.NewGlobalMap() { // tools expect all of MySQL's, even those that mean nothing here
+		all[name] = fmt.Sprint(cmp.Or(v.Value(), ""))
 	}
+	maps.Copy(all, hostOf(ctx).Status(global))
 	for name, v := range all {
-		rows = append(rows, row{name, fmt.Sprint(cmp.Or(v.Value(), ""))})
+		rows = append(rows, row{name, v})
 	}
 	return sortedByName(rows)
 }

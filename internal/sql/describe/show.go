@@ -94,6 +94,13 @@ func (s *shower) fill() (err error) {
 		}
 		s.set("Grants:text", s.grants(user)...)
 		s.columns[0].Name = "Grants for " + user.User + "@" + user.Host
+	case "create user":
+		user, err := s.grantee(s.Name, s.Host)
+		if err != nil {
+			return err
+		}
+		s.set("Create:text", row{s.createUser(user)})
+		s.columns[0].Name = "CREATE USER for " + user.User + "@" + user.Host
 	case "privileges":
 		s.set("Privilege Context Comment", knownPrivileges()...)
 	case "create function":
@@ -110,6 +117,7 @@ func (s *shower) fill() (err error) {
 
 // alwaysEmpty has the columns of lists of what Varve does not have.
 var alwaysEmpty = map[string]string{
+	"profiles":       "Query_ID:int Duration:real Query:text",
 	"plugins":        "Name Status Type Library License",
 	"master status":  "File Position:uint Binlog_Do_DB Binlog_Ignore_DB Executed_Gtid_Set",
 	"replica status": "Replica_IO_State Source_Host Source_User Source_Port:int Replica_IO_Running Replica_SQL_Running Seconds_Behind_Source:int",
@@ -283,7 +291,7 @@ func (s *shower) createRoutine(d *database) error {
 	}
 	if r := all[i]; isTrigger {
 		s.set("Trigger sql_mode:text SQL+Original+Statement:text"+settings+" Created:time.2",
-			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.settings[2], r.shownTime(r.Created, 10*time.Millisecond)})
+			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.settings[2], r.in.shownTime(r.Created, 10*time.Millisecond)})
 	} else {
 		s.set("Procedure sql_mode:text Create+Procedure:text"+settings,
 			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), r.settings[0], r.settings[1], r.settings[2]})

@@ -78,6 +78,7 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	}
 	c.socket.trust()
 	c.packets = interpose(conn, h.server.budget, c.socket.closed)
+	c.packets.statistics = func() string { return statistics(cfg.Engine.Status()) }
 	c.startSession()
 	return nil
 }
@@ -85,6 +86,10 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 func (c *client) startSession() {
 	user := c.conn.UserData.(sql.MysqlConnectionUser)
 	c.prepared, c.preparedBytes = map[uint32]*statement.Statement{}, 0
+	var encryption *tls.ConnectionState
+	if conn, ok := c.packets.Conn.(*tls.Conn); ok {
+		encryption = new(conn.ConnectionState())
+	}
 	c.session.Store(c.server.cfg.Engine.NewSession(
 		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities},
 		session.Conn{
@@ -93,7 +98,9 @@ func (c *client) startSession() {
 			Close:     func() { c.socket.Close() },
 			ReadFile:  c.readFile,
 			Collation: sql.CollationID(c.conn.CharacterSet),
+			TLS:       encryption,
 		}))
+	c.packets.count = c.session.Load().CountTraffic
 	c.packets.loan.borrow = c.session.Load().Borrow
 	c.packets.awaitMemory = c.session.Load().AwaitMemory
 	c.updateStatus()

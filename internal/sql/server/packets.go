@@ -49,6 +49,10 @@ type packets struct {
 	longData func() int
 	// awaitMemory, if it is set, is told of each wait for memory: see Session.AwaitMemory.
 	awaitMemory func(context.Context, func(context.Context) error) error
+	// count, if it is set, is told of all traffic.
+	count func(received, sent int)
+	// statistics returns the reply to COM_STATISTICS.
+	statistics func() string
 
 	pending []byte // to be read before anything else
 	left    int    // of the current packet, header included
@@ -121,6 +125,9 @@ func (p *packets) nextPacket() error {
 		return err
 	}
 	p.left, p.more = headerBytes+size, size == mysql.MaxPacketSize
+	if p.count != nil {
+		p.count(p.left, 0)
+	}
 	if err := p.admit(size); err != nil {
 		return p.refuse(err, sequence)
 	}
@@ -237,6 +244,8 @@ func (p *packets) inspectCommand(size int) error {
 			return p.refuse(sqlerr.PacketTooLarge.New("COM_CHANGE_USER is too large"), 0)
 		}
 		p.changeUser, err = p.replaceCommand(resetStandIn)
+	case comStatistics, comProcessInfo, comProcessKill:
+		return p.translateLegacy(head[headerBytes], size)
 	}
 	return err
 }
@@ -251,6 +260,9 @@ func (p *packets) replaceCommand(standIn []byte) ([]byte, error) {
 
 // Write holds small packets back until the next Read, so that a reply is one segment.
 func (p *packets) Write(b []byte) (int, error) {
+	if p.count != nil {
+		p.count(0, len(b))
+	}
 	switch {
 	case p.muted:
 		return len(b), nil

@@ -48,7 +48,7 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(system.WithGuard(ctx, s.allowCommand), args)
+	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, s.allowCommand), callerKey{}, s.caller()), args)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/sql/memo"
 	"github.com/varvedb/varve/internal/sql/past"
@@ -50,6 +51,10 @@ type Config struct {
 	Cluster Cluster
 	// QueueHotRows turns load shedding off, whatever a session's varve_shed_hot_rows says.
 	QueueHotRows bool
+	// Activity is behind the VARVE tables of information_schema. If it is nil, they show only this node's statements.
+	Activity ActivitySource
+	// StatisticsBytes bounds the memory that statistics of statements take.
+	StatisticsBytes int64
 	// Now gives the time of day at the start of a statement. The default is the machine's.
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -79,6 +84,11 @@ type Engine struct {
 	moments       past.Cache
 
 	pipelineHotRows bool
+
+	recorder      *activity.Recorder
+	activity      ActivitySource
+	activityReads *semaphore.Weighted
+	status        nodeStatus
 
 	sessions sync.Map // ID to *Session. Statements never touch it.
 	lastID   atomic.Uint32
@@ -120,6 +130,9 @@ func NewEngine(cfg Config) *Engine {
 	if e.now == nil {
 		e.now = sql.Now
 	}
+	e.recorder = activity.NewRecorder(max(int(cfg.StatisticsBytes/activity.ShapeBytes), activity.MaxShapesPerDatabase), cfg.Logger)
+	e.activity, e.activityReads = cfg.Activity, semaphore.NewWeighted(maxActivityReads)
+	e.status.started = time.Now()
 	e.spill = cfg.Spill
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
 	e.library = analyzer.NewCatalog(namesOnly{e}, sql.EngineOverrides{})

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
@@ -36,6 +37,7 @@ type execution struct {
 	confinedTo string   // the database of the trigger or procedure that is running
 	procedures procedureState
 	standIns   map[string]*storage.Database // by folded name
+	activity   map[activity.Topic]activity.Report
 }
 
 // transact runs a statement in the open transaction, or in one of its own.

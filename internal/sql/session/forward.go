@@ -97,6 +97,9 @@ func (s *Session) staysHome(req *request) bool {
 	case *statement.End, *sqlparser.Use:
 		return !bound
 	}
+	if showsClientsNode(req.statement) {
+		return !bound
+	}
 	return !bound && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
@@ -225,7 +228,10 @@ func (s *Session) loseLink(cause error, lost lostRequest) error {
 
 // runHere runs a request on this node. It returns a bare *base.Elsewhere only if
 // it has left the session as it was, for another node to run the request instead.
-func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
+	s.beginCall(req)
+	defer func() { s.endCall(req, result, err) }()
+
 	const mostTenures = 3
 	sent := req.statement // an EXECUTE is replaced by what it names
 	for tenure := 1; ; tenure++ {

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
@@ -30,6 +31,10 @@ type process struct {
 	since     time.Time
 	lastSpoke time.Time // when it last sent rows ahead of a reply
 	timeouts  Timeouts
+
+	// These are of its latest statement that used a database.
+	latestIn    base.DatabaseID
+	latestShape string
 }
 
 // Timeouts are how long a client and its statements may take.

@@ -269,7 +269,7 @@ func (s *Session) execute(q *query, env *expr.Env, yield func() error) error {
 	}
 	err := q.program.Run(env, yield)
 	if len(q.homes) > 0 { // or SHOW STATUS would count the rows that it lists
-		s.rowsRead += uint64(env.Examined)
+		s.meter.work.RowsExamined += env.Examined
 	}
 	return err
 }
@@ -306,7 +306,6 @@ func (s *Session) runQuery(ctx *sql.Context, req *request, out *output) error {
 	if req.describe {
 		return nil
 	}
-	s.countStatement(ctx, req.statement.AST)
 	if s.settings.safeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}

@@ -194,6 +194,7 @@ func (s *Session) restart(ctx context.Context, cause error) error {
 	for isConflict(cause) && !h.lost && h.restarts < maxRestarts {
 		h.restarts++
 		s.engine.restarts.Add(1)
+		s.meter.work.Retries++
 		if home := s.tx.home; home != nil {
 			home.Restart()
 			home.origin = home.Savepoint()

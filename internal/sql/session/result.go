@@ -191,6 +191,7 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 			return err
 		}
 		s.run.streamed = true
+		s.meter.work.RowsReturned += int64(len(o.batch.Wire.Rows))
 		s.process.spoke()
 		if err := o.stream(o.batch); err != nil {
 			return err

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"io"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -34,6 +35,8 @@ type Conn struct {
 	ReadFile func(name string) (io.ReadCloser, error)
 	// Collation is the one that the client named as it logged in, if any.
 	Collation sql.CollationID
+	// TLS is nil unless the connection is encrypted.
+	TLS *tls.ConnectionState
 }
 
 // Session is one client's state. Only Interrupt, Kill, Patrol and RunningSince
@@ -59,11 +62,13 @@ type Session struct {
 	released     bool
 	named        map[string]*statement.Statement // from PREPARE
 	heldLocks    map[lockName]int32              // how often it has taken each named lock
-	counts       map[string]uint64               // added to its status variables
-	rowsRead     uint64
 	seat         *fair.Seat
 	client       txn.Client
 	lastOpened   *storage.Database // by the running statement
+
+	meter        callMeter
+	counters     counters
+	unregistered bool // guarded by the engine's status.mu
 
 	// These matter only in a cluster.
 	visiting bool    // its client is connected to another node
@@ -80,6 +85,11 @@ func sessionOf(ctx *sql.Context) *Session { return ctx.Session.(*Session) }
 
 // NewSession starts a session for a client that has proved who it is.
 func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
+	return e.newSession(client, conn, "")
+}
+
+// newSession takes the node that the client is connected to, if that is another.
+func (e *Engine) newSession(client sql.Client, conn Conn, origin peer.ID) *Session {
 	if conn.ID == 0 {
 		conn.ID = e.NewConnectionID()
 	}
@@ -87,6 +97,8 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID),
 		engine:      e,
 		conn:        conn,
+		visiting:    origin != "",
+		origin:      origin,
 		seat:        e.shares.NewSeat(),
 		named:       map[string]*statement.Statement{},
 		heldLocks:   map[lockName]int32{},
@@ -101,7 +113,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 	s.adoptCollation(conn.Collation)
 	s.loadSettings()
 	s.startTracking()
-	e.sessions.Store(conn.ID, s)
+	e.register(s)
 	return s
 }
 
@@ -115,7 +127,7 @@ func (s *Session) Close() {
 	s.releaseTables()
 	s.watchLocks()
 	s.memory.Close()
-	s.engine.sessions.CompareAndDelete(s.conn.ID, s)
+	s.engine.unregister(s)
 	s.process.end()
 }
 
@@ -219,6 +231,9 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	ctx := s.process.enter(req, s.GetCurrentDatabase())
 	defer func() { s.process.leave(s.GetCurrentDatabase()) }()
 
+	if !req.describe {
+		s.counters.countStatement(req.statement.AST)
+	}
 	if req.statement.KeepsWarnings() {
 		s.ClearWarningCount()
 	} else {

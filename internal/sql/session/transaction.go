@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/lock"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -71,6 +72,7 @@ func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 func (s *Session) txnOn(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	tx := &s.tx
 	s.run.touched = true
+	s.noteUse(d)
 	for _, visit := range tx.visits {
 		if visit.Database == d {
 			return visit.Txn, nil
@@ -118,6 +120,8 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		Stalls:       (*storeWaits)(s),
 		Failures:     s,
 		Queues:       s.tracker,
+		LockWaits:    &s.meter.lockWaits,
+		Label:        lock.Label(s.conn.ID),
 		Afford:       s.onWrites,
 	})
 	return &leg{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}

@@ -32,6 +32,7 @@ const (
 	durableReadsVariable = "varve_durable_reads"
 	skipPassesVariable   = "varve_skip_optimizer_passes"
 	timeZoneVariable     = "time_zone"
+	slowAfterVariable    = "long_query_time"
 )
 
 // planningVariables are those that the binder, the optimiser or a result's description looks at.
@@ -53,6 +54,7 @@ var defineVariables = sync.OnceFunc(func() {
 	}
 	seconds(lockTimeoutVariable, 50)
 	seconds(storeTimeoutVariable, 30)
+	define(slowAfterVariable, true, types.NewSystemDoubleType(slowAfterVariable, 0, 1<<25), DefaultSlowAfter.Seconds())
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
@@ -62,6 +64,7 @@ var defineVariables = sync.OnceFunc(func() {
 		"collation_connection":  catalog.DefaultCollation.Name(),
 		"collation_server":      catalog.DefaultCollation.Name(),
 		"local_infile":          1,
+		"slow_query_log":        1,
 		"system_time_zone":      "UTC",
 		"transaction_isolation": "SERIALIZABLE",
 		"tx_isolation":          "SERIALIZABLE",
@@ -82,6 +85,15 @@ var defineVariables = sync.OnceFunc(func() {
 // stockVariables are those that a session can set, as they are on every node before any SET GLOBAL.
 var stockVariables map[string]any
 
+// DefaultSlowAfter is the stock value of @@long_query_time. It is several times what a commit should take.
+const DefaultSlowAfter = time.Second
+
+// SetSlowAfter changes the global @@long_query_time, which belongs to the process.
+func SetSlowAfter(limit time.Duration) error {
+	defineVariables()
+	return sql.SystemVariables.AssignValues(map[string]any{slowAfterVariable: limit.Seconds()})
+}
+
 // Version is the MySQL version that Varve claims to be.
 const Version = "8.0.33-Varve"
 
@@ -94,6 +106,7 @@ type settings struct {
 	autocommit, readOnly, durableReads bool
 	safeUpdates, shedHotRows           bool
 	lockTimeout, storeTimeout          time.Duration
+	slowAfter                          time.Duration
 	schemaLockTimeout                  time.Duration
 	asciiOnly                          bool // the client has said that it sends some encoding other than UTF-8
 	selectLimit                        int64
@@ -131,6 +144,7 @@ func (s *Session) loadSettings() {
 	}
 	s.settings.autoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
 	s.settings.schemaLockTimeout = min(s.settings.lockTimeout, seconds("lock_wait_timeout"))
+	s.settings.slowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
 	s.settings.asciiOnly = !isReadAsUTF8(get("character_set_client"))
 	s.settings.location, _ = zone.Parse(get(timeZoneVariable).(string))
 	s.run.zone = nil

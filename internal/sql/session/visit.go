@@ -38,8 +38,7 @@ const fetchOutline peer.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
 	e.host = remote.Serve(e.cluster.Peers, e.cluster.Limits, func(v *remote.Visit) remote.Session {
-		s := e.NewSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile})
-		s.visiting, s.origin = true, v.Peer()
+		s := e.newSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
 		for _, x := range s.customised() {
 			s.set(x, value{v: stockVariables[x.name]})
 		}

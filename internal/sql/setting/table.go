@@ -4,7 +4,7 @@ package setting
 var table = []group{
 	{honoured, "the session acts on it", `
 		autocommit auto_increment_increment auto_increment_offset innodb_lock_wait_timeout lock_wait_timeout
-		max_execution_time net_write_timeout sql_safe_updates sql_select_limit time_zone transaction_read_only
+		long_query_time max_execution_time net_write_timeout sql_safe_updates sql_select_limit time_zone transaction_read_only
 		tx_read_only varve_durable_reads varve_pipeline_hot_rows varve_shed_hot_rows varve_skip_optimizer_passes
 		varve_store_timeout wait_timeout`},
 	{honoured, "the planner or the executor acts on it", `
@@ -47,7 +47,7 @@ var table = []group{
 		immediate_server_version original_server_version pseudo_slave_mode pseudo_thread_id skip_parallel_replication
 		sql_log_bin`},
 	{harmless, "it qualifies a feature that is refused with an error of its own", `
-		character_set_filesystem event_scheduler ft_boolean_syntax generated_random_password_length long_query_time
+		character_set_filesystem event_scheduler ft_boolean_syntax generated_random_password_length
 		min_examined_row_limit select_into_buffer_size select_into_disk_sync select_into_disk_sync_delay sql_big_selects
 		sql_log_off system_versioning_insert_history updatable_views_with_limit`},
 	{harmless, "the handshake tells clients that session state is not tracked", `
@@ -79,7 +79,7 @@ var table = []group{
 		sha256_password_proxy_users validate_password.length validate_password.mixed_case_count
 		validate_password.number_count validate_password.special_char_count`},
 	{refused, "Varve encrypts nothing at rest; use the store's encryption", `default_table_encryption table_encryption_privilege_check`},
-	{refused, "Varve logs no statements, and its own log is set by --log-level and --log-format", `
+	{refused, "Varve logs only statements that outlast long_query_time, in its own log, which is set by --log-level and --log-format", `
 		dragnet.log_error_filter_rules general_log general_log_file log_error_services log_error_suppression_list
 		log_error_verbosity log_output log_queries_not_using_indexes log_raw log_slow_admin_statements log_slow_extra
 		log_syslog log_syslog_facility log_syslog_include_pid log_syslog_tag log_throttle_queries_not_using_indexes

@@ -14,7 +14,7 @@ type Show struct {
 
 	Subject        string // one of the values of subjects
 	Database, Name string // either may be empty
-	Host           string // with Name, the account of SHOW GRANTS
+	Host           string // with Name, the account of SHOW GRANTS or SHOW CREATE USER
 	Pattern        string // after LIKE
 
 	Full, Global, IfNotExists, Count bool
@@ -61,7 +61,9 @@ var subjects = []struct{ spellings, grammar string }{
 	{"create function", "name"},
 	{"create event", "name"},
 	{"create database|create schema", ""},
+	{"create user", ""},
 	{"grants", ""},
+	{"profiles", ""},
 	{"engines|storage engines", ""},
 	{"plugins", ""},
 	{"privileges", ""},
@@ -135,7 +137,7 @@ func (g *grammar) show() *Show {
 	case show.Subject == "create database":
 		show.IfNotExists = g.take("if not exists")
 		show.Database = g.name()
-	case show.Subject == "grants" && g.take("for"):
+	case show.Subject == "grants" && g.take("for"), show.Subject == "create user":
 		g.grantee(show)
 	}
 	if allows("from") && g.takeOne("from", "in") != "" {
@@ -152,7 +154,7 @@ func (g *grammar) subject(show *Show) (allows func(string) bool) {
 			return func(word string) bool { return strings.Contains(subject.grammar, word) }
 		}
 	}
-	if g.peek().Is("engine", "profile", "profiles", "binlog", "relaylog", "create", "procedure", "function") {
+	if g.peek().Is("engine", "profile", "binlog", "relaylog", "create", "procedure", "function") {
 		panic(refusal{sqlerr.Unsupported.New("SHOW %s %.64s is not supported", strings.ToUpper(g.peek().Text), g.at(g.next+1).Text)})
 	}
 	g.fail()

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"reflect"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -49,6 +50,7 @@ type Statement struct {
 
 	tokens int // how many it has
 	origin origin
+	shape  atomic.Pointer[string]
 }
 
 // Extent is a part of a statement's Text.

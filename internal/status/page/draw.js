@@ -19,6 +19,7 @@ export const dotted = (tone, text) => html("span", "", html("i", `dot ${tone}`),
 export const amount = (x) => x.toLocaleString("en-US", { maximumFractionDigits: x < 10 ? 1 : 0 });
 export const dollars = (x) => "$" + (x > 0 && x < 10 ? x.toFixed(2) : amount(x));
 export const millis = (ms) => (ms < 1000 ? `${amount(ms)} ms` : `${amount(ms / 1000)} s`);
+export const latency = (ms) => (ms < 1 ? `${ms.toFixed(2)} ms` : ms < 120e3 ? millis(ms) : duration(ms / 1000));
 export const count = (n, noun) => `${amount(n)} ${noun}${n === 1 ? "" : "s"}`;
 
 export function bytes(n) {
@@ -71,8 +72,16 @@ export function spark(values, stepSeconds) {
   return values.some((value) => value > 0) ? svg("svg", { class: "spark" }, trace(values, "water", box)) : "";
 }
 
+// meter draws a share of a whole, with a label.
+export function meter(share, label) {
+  const fill = html("i", "");
+  fill.style.width = `${100 * share}%`;
+  return html("span", "meter", html("span", "", fill), label);
+}
+
 // table fills a table element. A column is [heading, class, row => content].
-export function table(element, columns, rows) {
+export function table(element, columns, rows, ifEmpty) {
+  if (rows.length === 0 && ifEmpty) return element.replaceChildren(html("caption", "nothing", ifEmpty));
   const head = html("tr", "", ...columns.map(([heading, className]) => html("th", className, heading)));
   const body = rows.map((row) => html("tr", "", ...columns.map(([, className, cell]) => html("td", className, cell(row)))));
   element.replaceChildren(html("thead", "", head), html("tbody", "", ...body));

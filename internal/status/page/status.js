@@ -1,3 +1,4 @@
+import { showActivity } from "./activity.js";
 import { amount, bytes, count, dollars, dotted, duration, html, millis, plot, spark, table } from "./draw.js";
 
 const pollMillis = 2000;
@@ -15,7 +16,7 @@ const figureColumns = [
   ["Commits/s", "number", (row) => amount(row.commits_per_second)],
   ["p50", "number", (row) => wait(row, "p50_ms")],
   ["p99", "number", (row) => wait(row, "p99_ms")],
-  ["A month", "number", (row) => dollars(row.dollars_per_month)],
+  ["A month", "number", (row) => dollars(row.dollars_per_month + (row.storage_dollars_per_month ?? 0))],
 ];
 
 function showVerdict(s) {
@@ -47,8 +48,9 @@ function showPlots(s) {
   $("causes-note").replaceChildren(...blamed.map((cause) => dotted(cause, `${cause} ${amount(s.cause_ms[cause])}`)));
   $("causes-note").title = "Where the mean wait went, in milliseconds";
 
-  $("cost").textContent = dollars(s.dollars_per_month);
-  $("cost-note").textContent = "At S3's prices. Storage comes on top.";
+  $("cost").textContent = dollars(s.dollars_per_month + s.storage_dollars_per_month);
+  $("stored").textContent = bytes(s.stored_bytes);
+  $("cost-note").textContent = `At S3's prices: ${dollars(s.dollars_per_month)} for requests, plotted, and ${dollars(s.storage_dollars_per_month)} for storage.`;
   plot($("cost-plot"), s.step_seconds, dollars, { sand: points.map((point) => point.dollars_per_month) });
 }
 
@@ -59,6 +61,7 @@ function showDatabases(s) {
   const busiest = new Set([...found].sort((a, b) => b.dollars_per_month - a.dollars_per_month).slice(0, maxRows));
   const shown = found.filter((d) => busiest.has(d));
   const ifOpen = (cell) => (d) => (d.owner ? cell(d) : "–");
+  const size = (key) => (d) => (d.size_measured ? bytes(d[key]) : "–");
   table($("databases"), [
     ["Name", "", (d) => d.name],
     ["State", "", state],
@@ -66,8 +69,10 @@ function showDatabases(s) {
     ["Standby", "", (d) => d.standby || "–"],
     ["Last minute", "", (d) => spark(d.rates ?? [], s.step_seconds)],
     ...figureColumns,
+    ["Data", "number", size("data_bytes")],
+    ["History", "number", size("history_bytes")],
     ["Pace", "number", (d) => `${d.pace}/s`],
-    ["Checkpoint lag", "number", ifOpen((d) => duration(Math.round(d.checkpoint_lag_seconds)))],
+    ["Checkpoint", "number", ifOpen((d) => duration(Math.round(d.checkpoint_lag_seconds)))],
     ["Cached", "number", ifOpen((d) => bytes(d.cached_bytes))],
   ], shown);
   $("databases-note").textContent = shown.length < found.length ? `The ${maxRows} busiest of ${amount(found.length)}. Filter to see others.` : "";
@@ -85,6 +90,19 @@ function showNodes(s) {
     ...figureColumns,
     ["Cached", "number", (node) => `${bytes(node.cached_bytes)} of ${bytes(node.cache_bytes)}`],
   ], s.nodes);
+  s.nodes.forEach((node, i) => $("nodes").tBodies[0].rows[i].classList.toggle("down", node.state === "down"));
+  const dead = s.nodes.find((node) => node.state === "down");
+  // A node's name is the operator's own, but it is still not offered to a shell unless it is plain.
+  const advice = dead ? ["A dead node is listed until it returns, or until ", html("code", "", `varve remove-node ${/^[\w.:-]+$/.test(dead.name) ? dead.name : "NAME"}`)] : [];
+  $("nodes-note").replaceChildren(...advice);
+}
+
+// showScopes changes the list only when it must, or that would close it under the pointer.
+function showScopes(s) {
+  const names = ["", ...s.databases.map((d) => d.name).filter((name) => name !== "mysql")];
+  const select = $("scope"), chosen = select.value;
+  if (JSON.stringify(names) === JSON.stringify([...select.options].map((option) => option.value))) return;
+  select.replaceChildren(...names.map((name) => new Option(name || "All databases", name, false, name === chosen)));
 }
 
 function showWindows(s, databases) {
@@ -115,23 +133,31 @@ function windowRow(w, now, span) {
   return html("div", "window", html("span", w.dropped ? "idle" : "", w.name), html("div", "track", bar), html("small", "", kept));
 }
 
-let last;
+let last, top;
 
 function show() {
   if (!last) return;
   document.querySelector("main").hidden = false;
   showPlots(last);
   showNodes(last);
+  showScopes(last);
+  showActivity(top, $("since-start").checked);
   showWindows(last, showDatabases(last));
 }
+
+async function get(path) {
+  // Built without any user and password in the page's address, which fetch would refuse.
+  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(10e3) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+const getTop = () => get(`top.json?database=${encodeURIComponent($("scope").value)}`).catch(() => null);
 
 async function refresh() {
   let answered = false;
   try {
-    // Built without any user and password in the page's address, which fetch would refuse.
-    const response = await fetch(new URL("status.json", location.origin + location.pathname), { signal: AbortSignal.timeout(10e3) });
-    if (!response.ok) throw new Error(await response.text());
-    last = await response.json();
+    [last, top] = await Promise.all([get("status.json"), getTop()]);
     answered = true;
   } catch (error) {
     $("verdict").replaceChildren(dotted("bad", "No answer from this node; trying again"));
@@ -152,5 +178,9 @@ async function poll() {
   }
 }
 
-$("filter").oninput = window.onresize = show;
+$("filter").oninput = $("recent").onchange = $("since-start").onchange = window.onresize = show;
+$("scope").onchange = async () => {
+  top = await getTop();
+  show();
+};
 poll();

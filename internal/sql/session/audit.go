@@ -1,0 +1,57 @@
+package session
+
+import (
+	"context"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/statement"
+)
+
+// Caller is who sent a statement.
+type Caller struct {
+	Account string // USER@HOST, as it was created
+	Client  string // the address that it connected from
+}
+
+type callerKey struct{}
+
+// CallerOf returns who called the Command that was given ctx.
+func CallerOf(ctx context.Context) Caller {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
+}
+
+func (s *Session) caller() Caller {
+	account := s.process.client.User + "@" + s.process.client.Address
+	if user := s.account(); user != nil {
+		account = user.User + "@" + user.Host
+	}
+	return Caller{account, s.conn.Address}
+}
+
+// audit logs a statement that has changed who may do what, or has destroyed something. One that
+// failed has changed nothing, and any client can send those as fast as it likes, so it is left out.
+func (s *Session) audit(st *statement.Statement, err error) {
+	if !isAudited(st) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
+		return
+	}
+	caller := s.caller()
+	log := s.engine.log.With("account", caller.Account, "client", caller.Client, "statement", st.Redacted(), "current_database", s.GetCurrentDatabase())
+	if err != nil {
+		log.Warn("an administrative statement may or may not have taken effect")
+		return
+	}
+	log.Info("an administrative statement is done")
+}
+
+func isAudited(st *statement.Statement) bool {
+	switch ast := st.AST.(type) {
+	case *statement.DefineDatabase, *statement.Drop, *statement.SetReadOnly, *statement.AlterReadOnly:
+		return true
+	case *sqlparser.DDL:
+		return ast.Action == sqlparser.TruncateStr || ast.Action == sqlparser.DropStr || st.Kind == statement.Account
+	}
+	return st.Kind == statement.Account
+}

@@ -1,0 +1,28 @@
+package steward
+
+import (
+	"context"
+
+	"github.com/varvedb/varve/internal/activity"
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/ledger"
+	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/pack"
+)
+
+// Size measures a database from a recent manifest and its ledger, without opening it, so any node can.
+// Commits that are in no checkpoint yet count only as the archives of their log.
+func (s *Steward) Size(ctx context.Context, id base.DatabaseID) (activity.Size, error) {
+	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
+	store := s.Env.StoreFor(id)
+	m, err := manifest.Listed(ctx, store, id)
+	if err != nil {
+		return activity.Size{}, err
+	}
+	size, err := ledger.Open(pack.NewStore(store, s.Env.Cache, m.Lineage), m.Checkpoint).Size(ctx, m.Inherited())
+	for _, a := range m.Archives {
+		size.Count(a.ID, m.Inherited(), a.LogBytes(), 0)
+	}
+	return activity.Size{DataBytes: size.Live, HistoryBytes: size.History, SharedBytes: size.Inherited, Measured: s.Env.Clock.Wall()}, err
+}
