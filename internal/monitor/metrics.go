@@ -103,6 +103,7 @@ func (s Series) store(stats objstore.Stats) {
 	s.counters("store_bytes_total", "Bytes sent to and received from the store.", "direction",
 		map[string]int64{"written": stats.BytesWritten, "read": stats.BytesRead})
 	s.Counter("store_dollars_total", "What the requests cost at S3's prices.", stats.Dollars())
+	s.Counter("store_raced_reads_total", "Extra copies of reads that a client was waiting for.", float64(stats.Raced))
 	s.Counter("store_throttles_total", "Requests that the store told to slow down.", float64(stats.Throttles))
 }
 

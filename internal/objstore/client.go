@@ -18,17 +18,20 @@ type Config struct {
 	Seed uint64
 	// Clock is the machine's, which the Client checks against the store's. The default is clock.System.
 	Clock clock.Clock
+	// RacedReads is how many extra GETs a second each tenant may spend on Race. If it is not zero, the Client must be closed.
+	RacedReads float64
 }
 
 // Client turns a Bucket's single, unreliable requests into calls that end with
 // a definite result, or when their context does. A node has one, which is safe
-// for concurrent use. No goroutine outlives the call that started it.
+// for concurrent use. No goroutine outlives the call that started it, except for Race's.
 type Client struct {
 	bucket       Bucket
 	scheduler    *scheduler
 	link         *link
 	silence      *silence
 	misses       *missCounts
+	stragglers   *stragglers
 	clock        *clock.Checked
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
@@ -41,8 +44,8 @@ func NewClient(b Bucket, cfg Config) *Client {
 	}
 	root := newTenant()
 	return &Client{
-		bucket: b, scheduler: newScheduler(cfg.Seed), silence: &silence{start: time.Now()}, tenant: root, root: root,
-		link: newLink(), misses: new(missCounts),
+		bucket: b, scheduler: newScheduler(cfg.Seed, cfg.RacedReads), silence: &silence{start: time.Now()}, tenant: root, root: root,
+		link: newLink(), misses: new(missCounts), stragglers: newStragglers(),
 		clock: clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
 	}
 }

@@ -34,14 +34,19 @@ func (c *Client) Peek(ctx context.Context, name string, r Range, check func([]by
 	return c.read(ctx, name, r, check, 0)
 }
 
-func (c *Client) read(ctx context.Context, name string, part Range, check func([]byte) error, patience time.Duration) ([]byte, error) {
+func (c *Client) getRequest(ctx context.Context, name string, part Range) *request {
 	r := &request{kind: kindGet, name: name, bytes: part.Length, priority: PriorityOf(ctx), hedged: true}
-	if part.Offset < 0 || part.Length < 0 {
-		return nil, r.describe(fmt.Errorf("%w: range %+v", ErrRejected, part))
-	}
 	r.call = func(ctx context.Context) reply {
 		data, err := c.bucket.Get(ctx, name, part)
 		return reply{data: data, err: err}
+	}
+	return r
+}
+
+func (c *Client) read(ctx context.Context, name string, part Range, check func([]byte) error, patience time.Duration) ([]byte, error) {
+	r := c.getRequest(ctx, name, part)
+	if part.Offset < 0 || part.Length < 0 {
+		return nil, r.describe(fmt.Errorf("%w: range %+v", ErrRejected, part))
 	}
 	var waited time.Duration
 	defer func() {

@@ -16,6 +16,7 @@ type scheduler struct {
 	mu        sync.Mutex
 	lanes     [priorities]lane
 	latencies [kinds][sizeClasses]latencies
+	races     racePolicy
 	random    *rand.Rand
 	tenants   map[string]*tenant
 	// outageUntil is in the future while the store seems to be down.
@@ -27,14 +28,16 @@ type tenant struct {
 	counters counters
 	slowdown atomic.Int64 // for its next single try
 	// Guarded by scheduler.mu.
-	flows  [priorities]flow
-	hedges float64 // how many it may send
+	flows      [priorities]flow
+	hedges     float64 // how many it may send
+	raceBudget raceBudget
 	// finishTags, of the last transfer in each flow, are guarded by link.mu.
 	finishTags [priorities][kinds]int64
 }
 
-func newScheduler(seed uint64) *scheduler {
+func newScheduler(seed uint64, racedReads float64) *scheduler {
 	s := &scheduler{random: rand.New(rand.NewPCG(seed, 0)), tenants: map[string]*tenant{}}
+	s.races = racePolicy{perSecond: racedReads, gain: 4 * leastGain}
 	for p, shape := range laneShapes {
 		s.lanes[p].shape = shape
 	}

@@ -18,6 +18,7 @@ type Stats struct {
 
 	Retries   int64 `json:"retries"`
 	Hedges    int64 `json:"hedges"`
+	Raced     int64 `json:"raced"` // extra copies of reads
 	Throttles int64 `json:"throttles"`
 	Timeouts  int64 `json:"timeouts"`
 	BadBodies int64 `json:"bad_bodies"` // short, or failed their check
@@ -48,6 +49,7 @@ const (
 	countBytesRead
 	countRetries
 	countHedges
+	countRaced
 	countThrottles
 	countTimeouts
 	countBadBodies
@@ -77,6 +79,7 @@ func (c *Client) Stats() Stats {
 		BytesRead:    n[countBytesRead].Load(),
 		Retries:      n[countRetries].Load(),
 		Hedges:       n[countHedges].Load(),
+		Raced:        n[countRaced].Load(),
 		Throttles:    n[countThrottles].Load(),
 		Timeouts:     n[countTimeouts].Load(),
 		BadBodies:    n[countBadBodies].Load(),

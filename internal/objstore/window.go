@@ -23,11 +23,14 @@ func newWindow(shape laneShape) window {
 	return window{shape: shape, size: float64(shape.requests)}
 }
 
+// throttled reports whether more requests are being refused than a store refuses at any load.
+func (w *window) throttled() bool { return w.refusals >= w.shape.tolerance/4 }
+
 // served records an answer.
 func (w *window) served() {
 	w.refusals -= w.refusals / refusalMemory
 	switch {
-	case w.refusals < w.shape.tolerance/4:
+	case !w.throttled():
 		w.size += 0.5 // half as much again each round trip
 	case w.refusals < w.shape.tolerance:
 		w.size += 2 / w.size // two more each round trip

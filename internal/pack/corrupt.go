@@ -84,12 +84,16 @@ func (c *negativeCache) forget(ptr Pointer) {
 	delete(c.failures, ptr)
 }
 
-// fetch reads one page's block from the store.
-func (s *Store) fetch(ctx context.Context, ptr Pointer) ([]byte, error) {
+// fetch reads one page's block from the store. If raced, it may spend extra requests to return sooner.
+func (s *Store) fetch(ctx context.Context, ptr Pointer, raced bool) ([]byte, error) {
 	name, part := s.lineage.Pack(ptr.Pack), objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
 	recheck, known := s.corrupt.lookup(ptr)
 	if known == nil {
-		block, err := s.client.Read(ctx, name, part, ptr.check)
+		read := s.client.Read
+		if raced {
+			read = s.client.Race
+		}
+		block, err := read(ctx, name, part, ptr.check)
 		s.corrupt.remember(ptr, err)
 		return block, err
 	}

@@ -23,6 +23,8 @@ const (
 	// These bound the reads in flight for one Reader.
 	maxRequests  = 1024
 	maxDiskReads = 16
+	// A query that misses more pages than this at once is bulk work, which would use up the budget for racing.
+	maxRacedPages = 16
 )
 
 // Use says why pages are read, and so what the cache should make of them.
@@ -106,15 +108,16 @@ func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Resul
 			return read()
 		})
 	}
+	raced := use == ForQuery && len(cold) <= maxRacedPages
 	for _, e := range coalesce(cold) {
 		if len(e) == 1 && (use == ForQuery || use == ForScan) {
-			start(r.requests, func() error { return r.get(ctx, e[0], use) }) // joins an equal miss
+			start(r.requests, func() error { return r.get(ctx, e[0], use, raced) }) // joins an equal miss
 		} else {
 			start(r.requests, func() error { return r.fetchOrSplit(ctx, e, use) })
 		}
 	}
 	for _, w := range onDisk {
-		start(r.disk, func() error { return r.get(ctx, w, use) })
+		start(r.disk, func() error { return r.get(ctx, w, use, false) })
 	}
 	return pages, group.Wait()
 }
@@ -157,8 +160,8 @@ func (e extent) block(data []byte, w want) []byte {
 	return data[w.Offset-e[0].Offset:][:w.Length]
 }
 
-func (r *Reader) get(ctx context.Context, w want, use Use) (err error) {
-	w.into.Page, err = r.store.get(ctx, w.Pointer, use.class(), r.workers)
+func (r *Reader) get(ctx context.Context, w want, use Use, raced bool) (err error) {
+	w.into.Page, err = r.store.get(ctx, w.Pointer, use.class(), r.workers, raced)
 	if base.IsDamage(err) {
 		w.into.Damage, err = err, nil
 	}
@@ -176,7 +179,7 @@ func (r *Reader) fetchOrSplit(ctx context.Context, e extent, use Use) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range e {
-		group.Go(func() error { return r.get(ctx, w, use) })
+		group.Go(func() error { return r.get(ctx, w, use, false) })
 	}
 	return group.Wait()
 }

@@ -74,12 +74,12 @@ func (s *Store) Read(ctx context.Context, ptr Pointer) (page.Page, error) {
 	if p := s.Cached(ptr); p != nil {
 		return p, nil
 	}
-	return s.get(ctx, ptr, cache.Point, nil)
+	return s.get(ctx, ptr, cache.Point, nil, true)
 }
 
-func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers Gate) (page.Page, error) {
+func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers Gate, raced bool) (page.Page, error) {
 	return s.cache.Get(ctx, s.key(ptr), class, cache.Source{
-		Fetch: func(ctx context.Context) ([]byte, error) { return s.fetch(ctx, ptr) },
+		Fetch: func(ctx context.Context) ([]byte, error) { return s.fetch(ctx, ptr, raced) },
 		Decode: func(block []byte) ([]byte, error) {
 			workers.Enter()
 			defer workers.Leave()

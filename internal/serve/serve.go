@@ -53,6 +53,7 @@ type Config struct {
 	CacheBytes   int64
 	SpillBytes   int64 // under CacheDir too, beside the cache
 	MemoryBytes  int64
+	RacedReads   uint // extra GETs a second for each database
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
 	// PipelineHotRows is for the databases that have no such setting of their own.
@@ -115,7 +116,9 @@ type host interface {
 func Start(ctx context.Context, cfg Config) (*Process, error) {
 	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
 	cfg.Options.Sizes.Partition = catalog.Partition
-	p := &Process{cfg: cfg, store: objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock}), clockWanted: make(chan struct{}, 1)}
+	p := &Process{cfg: cfg, clockWanted: make(chan struct{}, 1)}
+	p.store = objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock, RacedReads: float64(cfg.RacedReads)})
+	p.onClose(p.store.Close)
 	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
 	p.logins = account.NewThrottle(p.cfg.Logger)
 	if err := p.start(ctx); err != nil {

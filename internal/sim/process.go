@@ -102,7 +102,7 @@ func (w *world) start(name, disk string) *process {
 		panic(err)
 	}
 	p.env = db.NewEnv(db.EnvConfig{
-		Store: objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock}), Cache: pages, Owner: name,
+		Store: objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock, RacedReads: objstore.DefaultRacedReads}), Cache: pages, Owner: name,
 		MemtableBytes: oneOf[int64](d, 256<<10, 64<<20), UploadBytes: oneOf[int64](d, 8<<10, 64<<20),
 		Logger: slog.New(slog.NewTextHandler(complaints{p}, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
@@ -110,6 +110,7 @@ func (w *world) start(name, disk string) *process {
 		<-p.ctx.Done()
 		p.work.Wait()
 		pages.Close()
+		p.env.Store.Close()
 	})
 	return p
 }
