@@ -5,7 +5,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-RUN make build && mkdir /cache
+RUN make build TAGS=gms_pure_go,release && mkdir /cache
 
 FROM gcr.io/distroless/static-debian12:nonroot
 COPY --from=build /src/bin/varve /usr/local/bin/varve

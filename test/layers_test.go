@@ -84,3 +84,13 @@ func TestImportsPointDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseLeavesOutTheLaboratory(t *testing.T) {
+	listing, err := exec.Command("go", "list", "-deps", "-tags", "gms_pure_go,release", module+"cmd/varve").Output()
+	must(t, err)
+	for _, path := range strings.Fields(string(listing)) {
+		if strings.HasPrefix(path, module+"internal/simstore") || strings.HasPrefix(path, "go.etcd.io/etcd/server") {
+			t.Errorf("a release includes %s", path)
+		}
+	}
+}

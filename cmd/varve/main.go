@@ -82,12 +82,12 @@ node log in as root, with the password in VARVE_ROOT_PASSWORD, or as --user, wit
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run", newDevCommand(), newServeCommand())
+	group("Run", newServeCommand())
 	group("Operate", newStatusCommand(), newTopCommand(), newMoveCommand(), newDrainCommand(), newRemoveNodeCommand(),
 		newSuspensionsCommand(), newPaceCommand(), newPipelineCommand(), newUpgradeCommand())
 	group("Go back in time", newHistoryCommand(), newRestoreCommand(), newBranchCommand(), newUndropCommand(), newRenameCommand(), newRetainCommand())
 	group("Examine a store, with no node", newDoctorCommand(), newCheckCommand(), newInspectCommand())
-	group("Test and measure", newBenchCommand(), newVerifyCommand(), newSoakCommand(), newSimstoreCommand(), newEtcdCommand())
+	group("Try, test and measure", labCommands()...)
 	root.AddCommand(newVersionCommand(), newExitCodesTopic())
 	return root
 }
