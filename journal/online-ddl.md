@@ -84,7 +84,7 @@ Sharing one owner was the other way, but sixteen batches wait at once and must e
 | counters, the reaper | No: their transactions run in the background, and nobody waits for them except by a lock. |
 | admission | No: only a transaction that holds nothing waits, and now no child does. Tickets lapse in 200 ms. |
 | a turn on the processors; working memory | The first is not waited for by one that holds locks. The second evicts the largest holder after 2 s. |
-| `GET_LOCK` | A cycle of named locks waited for ever, and is now error 3058. One that includes a row lock ends at that lock's timeout, as in MySQL. |
+| `GET_LOCK` | A cycle of named locks waited for ever, and is now error 3058. So is one that includes a row lock, which MySQL leaves to time out. A transaction that waits for a named lock looks for it ten times a second, so that row locks pay nothing. One through `LOCK TABLES` still times out. |
 
 TestRandomSchemaChangesNeverDeadlockUnseen has three clients that alter two tables and six that write them. It passed 150 seeds,
 and fails within the first few if children are not linked to their parents.

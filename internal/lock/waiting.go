@@ -61,3 +61,21 @@ func (t *Table) Waits(limit int) (waits []Wait) {
 	}
 	return waits
 }
+
+// Blockers returns whom an owner with the given label waits for. It leaves out Soft locks and
+// requests, which soon give way. It is for finding deadlocks that pass through locks of other kinds.
+func (t *Table) Blockers(label Label) (blockers []Label) {
+	t.mu.Lock()
+	defer t.unlock()
+	for w := t.waiters.first; w != nil; w = w.later {
+		if w.owner.label != label || w.Grip == Soft {
+			continue
+		}
+		for blocker, h := range t.awaitedLocked(w) {
+			if h == nil || h.grip != Soft {
+				blockers = append(blockers, blocker.label)
+			}
+		}
+	}
+	return blockers
+}

@@ -116,3 +116,6 @@ func (c *contention) sum(now time.Time) (_ map[string]LockWaits, over time.Durat
 
 // Blocked returns up to limit of the present waits for locks, the oldest first. Their labels are Options.Label.
 func (m *Manager) Blocked(limit int) []lock.Wait { return m.locks.Waits(limit) }
+
+// Blockers returns the labels of the transactions that one with the given label waits for.
+func (m *Manager) Blockers(label lock.Label) []lock.Label { return m.locks.Blockers(label) }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 const (
@@ -74,14 +73,14 @@ func (s *Session) getLock(ctx *sql.Context, name lockName, seconds float64) (any
 			break
 		}
 		if seconds > 0 && !s.engine.namedLocks.beginWait(s.conn.ID, other) {
-			return nil, sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
+			return nil, errNamedLockDeadlock()
 		}
-		select {
-		case <-other.released:
-		case <-timeout:
+		released, err := s.awaitNamedLock(ctx, other, timeout)
+		if err != nil {
+			return nil, err
+		}
+		if !released {
 			return int8(0), nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 	s.heldLocks[name]++

@@ -1,8 +1,77 @@
 package session
 
-// beginWait records that a connection waits for a named lock, unless that would complete a cycle
-// of such waits. As in MySQL, a cycle that also passes through a row lock is not seen here, and
-// ends when that lock's wait times out.
+import (
+	"context"
+	"time"
+
+	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// rowCyclePoll is how often a transaction that waits for a named lock looks for a cycle through row locks.
+const rowCyclePoll = 100 * time.Millisecond
+
+func errNamedLockDeadlock() error {
+	return sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
+}
+
+// awaitNamedLock returns false if it times out.
+//
+// A cycle that passes through row locks too may be completed by a wait for a row, of which this table is not told.
+// But every such cycle has a transaction that waits for a named lock. So that one polls, and row locks pay nothing.
+func (s *Session) awaitNamedLock(ctx context.Context, wanted *namedLock, timeout <-chan time.Time) (released bool, _ error) {
+	for suspected := false; ; {
+		var poll <-chan time.Time
+		if s.tx.home != nil {
+			poll = time.After(rowCyclePoll)
+		}
+		select {
+		case <-wanted.released:
+			return true, nil
+		case <-timeout:
+			return false, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-poll:
+		}
+		// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
+		found := s.engine.namedLocks.waitsForItself(s.conn.ID, s.tx.home.database.Manager())
+		if found && suspected {
+			return false, errNamedLockDeadlock()
+		}
+		suspected = found
+	}
+}
+
+// waitsForItself follows a connection's waits for named locks, and for the rows of one database.
+func (t *namedLocks) waitsForItself(connection uint32, rows *txn.Manager) bool {
+	origin := lock.Label(connection)
+	visited := map[lock.Label]bool{}
+	for queue := []lock.Label{origin}; len(queue) > 0; queue = queue[1:] {
+		for _, blocker := range append(rows.Blockers(queue[0]), t.blockers(queue[0])...) {
+			if blocker == origin {
+				return true
+			}
+			if !visited[blocker] {
+				visited[blocker], queue = true, append(queue, blocker)
+			}
+		}
+	}
+	return false
+}
+
+// blockers returns the holder of the named lock that a connection waits for, if there is one.
+func (t *namedLocks) blockers(waiter lock.Label) []lock.Label {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if wanted := t.awaited[uint32(waiter)]; wanted != nil && !wanted.isReleased() {
+		return []lock.Label{lock.Label(wanted.owner)}
+	}
+	return nil
+}
+
+// beginWait records that a connection waits for a named lock, unless that would complete a cycle of such waits.
 func (t *namedLocks) beginWait(waiter uint32, wanted *namedLock) (ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -137,3 +137,42 @@ func TestNamedLocksDoNotDeadlockUnseen(t *testing.T) {
 		}
 	})
 }
+
+func TestACycleOfANamedLockAndARowLockIsSeen(t *testing.T) {
+	for _, last := range []string{"named lock", "row"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.exec("create table t (id int primary key, v int)", "insert into t values (1, 0), (2, 0)")
+			other, bystander := f.connectWith(session.Conn{ID: 77}), f.connectWith(session.Conn{ID: 78})
+			other.expect("select get_lock('a', -1)", "1")
+			f.exec("begin", "select v from t where id = 1 for update")
+			bystander.exec("begin", "select v from t where id = 2 for update")
+			start := func(c *client, query string, waitsLast bool) <-chan string {
+				answer := make(chan string, 1)
+				go func() {
+					if waitsLast {
+						time.Sleep(time.Second)
+					}
+					answer <- c.answer(query)
+				}()
+				return answer
+			}
+			began := time.Now()
+			other.exec("begin")
+			named := start(f.client, "select get_lock('a', -1)", last == "named lock")
+			row := start(other, "select v from t where id = 1 for update", last == "row")
+			behind := start(bystander, "select get_lock('a', -1)", false) // it waits for the cycle, but is not in it
+			if got := <-named; got != "error 3058" || time.Since(began) > 2*time.Second {
+				t.Errorf("%s last: got %s after %v", last, got, time.Since(began))
+			}
+			f.exec("rollback")
+			if got := <-row; got != "0" {
+				t.Errorf("%s last: the wait for the row gave %s", last, got)
+			}
+			other.exec("commit", "select release_lock('a')")
+			if got := <-behind; got != "1" {
+				t.Errorf("%s last: the bystander got %s", last, got)
+			}
+		})
+	}
+}
