@@ -49,9 +49,20 @@ in the only index that applies, has no check. So `user_id = ?` stays on its inde
 - **That a filtered scan in order is as good as a range in order.** It is only if the wanted rows are spread evenly, and a queue's are not.
 - **That a bare column is the only way to an index.** Rails writes `= BINARY ?` and Django `LIKE BINARY`, which compare in another collation.
 
+## Skip scans
+
+`SELECT tenant_id, MIN(day) FROM events WHERE day > ? GROUP BY tenant_id` grew with the table where MariaDB's plan did not, and had been
+left out of the test. It needs a range on a part after one that is free. With it back, 386 of 391 are within three times, and none grows.
+
+- **Seek whenever a key fails the range's filter**, inside the ordinary walk. It needs no plan, but the optimiser would not know its cost.
+- **A count of free parts in the range.** Chosen. To whatever does not know of it, such a range is the whole index with a filter, which is slow but
+  right. The walk finds each group with one seek and reads the range under it, so leaping to a `MIN` needed no new code there.
+
+The wrong guess was that a new route could only help. Under a `LIMIT` the optimiser prefers any range to a bet on filtering a whole index, so it
+took a skip scan over 8,000 groups for one row, and two other statements began to grow. A skip scan now wins only by its cost.
+
 ## Known to be missing
-- The statement that grows, which the test therefore leaves out: `SELECT tenant_id, MIN(day) FROM events WHERE day > ? GROUP BY tenant_id`
-  needs a skip scan, a range on a part after one that is free.
+- A skip scan leaves free only an index's first one or two parts, and none after an equality. It is never used by a read that locks.
 - A sort cannot use an index for just its first keys. MariaDB's cannot either.
 - A correlated scalar subquery that no index serves is run for each row. `IN` and `EXISTS` are hashed.
 - A bound is evaluated before any row is read, so one that fails does so even if an earlier condition on the rows is never true.

@@ -201,6 +201,8 @@ func (t *table) readOf(n *plan.Scan) *read {
 	}
 	if len(n.Paths) > 0 && n.Paths[0].Loose > 0 {
 		r.note("Using index for group-by")
+	} else if len(n.Paths) > 0 && n.Paths[0].Ranges[0].Skip > 0 {
+		r.note("Using index for skip scan")
 	} else if isCovered(n) {
 		r.note("Using index")
 	}
@@ -223,7 +225,7 @@ func accessType(n *plan.Scan) string {
 	path := n.Paths[0]
 	r := path.Ranges[0]
 	switch {
-	case len(path.Ranges) > 1 || isBounded(r) || slices.ContainsFunc(r.Equal, func(points []plan.Point) bool { return len(points) > 1 }):
+	case len(path.Ranges) > 1 || r.Skip > 0 || r.IsBounded() || slices.ContainsFunc(r.Equal, func(points []plan.Point) bool { return len(points) > 1 }):
 		return "range"
 	case !path.Index.FindsOne(r):
 		return "ref"
@@ -232,8 +234,6 @@ func accessType(n *plan.Scan) string {
 	}
 	return "eq_ref"
 }
-
-func isBounded(r plan.Range) bool { return r.NotNull || len(r.Low)+len(r.High) > 0 }
 
 // isCovered reports whether a scan reads a secondary index and no rows.
 func isCovered(n *plan.Scan) bool {
@@ -289,8 +289,8 @@ func refOf(value expr.Expr) string {
 func keyLength(schema *plan.Schema, path plan.Path) (bytes int) {
 	parts := 0
 	for _, r := range path.Ranges {
-		used := len(r.Equal)
-		if isBounded(r) {
+		used := r.Skip + len(r.Equal)
+		if r.IsBounded() {
 			used++
 		}
 		parts = max(parts, used)

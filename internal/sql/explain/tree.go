@@ -182,7 +182,10 @@ func describeScan(n *plan.Scan) string {
 
 func spellRange(schema *plan.Schema, index *plan.Index, r plan.Range) string {
 	var terms []string
-	name := func(part int) string { return schema.Columns[index.Parts[part]].Name }
+	name := func(part int) string { return schema.Columns[index.Parts[r.Skip+part]].Name }
+	for part := range r.Skip {
+		terms = append(terms, "each "+schema.Columns[index.Parts[part]].Name)
+	}
 	for i, points := range r.Equal {
 		values := list(points, ", ", func(p plan.Point) string { return spell(p.Value) })
 		if len(points) > 1 {

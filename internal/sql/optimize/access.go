@@ -80,7 +80,7 @@ func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
 	// To filter a whole index for a few rows is quick only if those are spread evenly, and the unfinished
 	// jobs of a queue, say, are all at one end. A range that has the order too makes no such bet.
 	const few = 0.1
-	if sure, _ := partition(all, route.narrows); len(sure) > 0 && g.limit > 0 && g.limit < few*rows {
+	if sure, _ := partition(all, func(r route) bool { return r.narrows() && r.paths[0].Ranges[0].Skip == 0 }); len(sure) > 0 && g.limit > 0 && g.limit < few*rows {
 		return sure
 	}
 	return all
@@ -159,6 +159,14 @@ func (a *access) routes(g goal) []route {
 	for _, or := range ors {
 		if union, ok := a.indexUnion(or); ok {
 			routes = append(routes, union)
+		}
+	}
+	if slices.ContainsFunc(routes, route.narrows) {
+		return routes
+	}
+	for _, index := range a.allowed {
+		if skipping, ok := a.skipRoute(index); ok {
+			routes = append(routes, skipping)
 		}
 	}
 	return routes

@@ -21,10 +21,10 @@ func (o *optimizer) searchLoose(from plan.Node, conditions []expr.Expr, keys []*
 	}
 	leaps := idsOf(keys)
 	var extreme *expr.Column
+	nullHides := false // NULL comes first in an index, so it would hide a minimum
 	for _, call := range calls {
-		// NULL comes first in an index, so it would hide a minimum.
-		if column := extremeOf(call); column != nil && (extreme == nil || extreme.ID == column.ID) && (!column.Null || call.Name == "max") {
-			extreme = column
+		if column := extremeOf(call); column != nil && (extreme == nil || extreme.ID == column.ID) {
+			extreme, nullHides = column, nullHides || column.Null && call.Name == "min"
 		} else if call.Distinct && call.Name == "count" && every(call.Args, is[*expr.Column]) {
 			for _, arg := range call.Args {
 				leaps.Add(arg.(*expr.Column).ID)
@@ -35,7 +35,7 @@ func (o *optimizer) searchLoose(from plan.Node, conditions []expr.Expr, keys []*
 	}
 	a := o.newAccess(scan, conditions)
 	for _, index := range a.allowed {
-		if r, found := a.looseRoute(index, leaps, extreme); found && a.orders(&r, g) {
+		if r, found := a.looseRoute(index, leaps, extreme, nullHides); found && a.orders(&r, g) {
 			if c := a.choose(r, r.rows, g, nil); !ok || c.cost < best.cost {
 				best, ok = c, true
 			}
@@ -44,8 +44,11 @@ func (o *optimizer) searchLoose(from plan.Node, conditions []expr.Expr, keys []*
 	return best, ok
 }
 
-func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *expr.Column) (route, bool) {
+func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *expr.Column, nullHides bool) (route, bool) {
 	r, used := rangeOf(index, a.terms)
+	if len(used) == 0 {
+		r, used = a.skipRange(index)
+	}
 	if !index.Exact || keys.Empty() || len(unsettled(a.conditions, used)) > 0 {
 		return route{}, false
 	}
@@ -57,19 +60,27 @@ func (a *access) looseRoute(index *plan.Index, keys plan.ColumnSet, extreme *exp
 	}
 	path := plan.Path{Index: index, Ranges: []plan.Range{r}, BothEnds: extreme != nil}
 	for ; !keys.Empty() && path.Loose < index.Declared; path.Loose++ {
-		isFixed := path.Loose < len(r.Equal) && len(r.Equal[path.Loose]) == 1
+		given := path.Loose - r.Skip
+		isFixed := given >= 0 && given < len(r.Equal) && len(r.Equal[given]) == 1
 		if !isFixed && !keys.Has(idOf(path.Loose)) {
 			return route{}, false
 		}
 		keys = keys.Minus(plan.SetOf(idOf(path.Loose)))
 	}
-	if !keys.Empty() || extreme != nil && (path.Loose == len(index.Parts) || idOf(path.Loose) != extreme.ID) {
+	if !keys.Empty() || path.Loose < r.Skip || extreme != nil && (path.Loose == len(index.Parts) || idOf(path.Loose) != extreme.ID) {
+		return route{}, false
+	}
+	if nullHides && !(r.IsBounded() && r.Skip+len(r.Equal) == path.Loose) {
 		return route{}, false
 	}
 	loose := route{paths: []plan.Path{path}, used: used, enforced: used}
+	if r.Skip > 0 {
+		loose.rows = a.groupsOf(index, path.Loose)
+		loose.cost = a.leapCost(index, loose.rows+a.groupsOf(index, r.Skip)) + wholeTableCost
+		return loose, true
+	}
 	loose.rows = max(a.newRoute(used, path).rows/a.table.rowsPerKey(index, path.Loose), 1)
-	// Each leap depends on the one before, so their trips to the store cannot overlap.
-	loose.cost = startCost + loose.rows*a.readCost(a.table, index, batchedTrips, 1)
+	loose.cost = a.leapCost(index, loose.rows)
 	if len(used) == 0 {
 		loose.cost += wholeTableCost
 	}

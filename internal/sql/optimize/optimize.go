@@ -44,6 +44,7 @@ const (
 	streamingGroups   = "streaming-groups"
 	minMax            = "min-max"
 	looseScans        = "loose-scans"
+	skipScans         = "skip-scans"
 	realStatistics    = "statistics"
 )
 
@@ -72,6 +73,7 @@ var Passes = []Pass{
 	{streamingGroups, nil},
 	{minMax, nil},
 	{looseScans, nil},
+	{skipScans, nil},
 	{realStatistics, nil}, // without it they are made up, so that tests on small tables meet the plans for large ones
 	{"search", (*optimizer).searchStatement},
 

@@ -103,13 +103,15 @@ type Index struct {
 	// Exact says that a Read yields just the rows in its ranges, in the order of Parts. Otherwise,
 	// as with an index on a prefix, it may yield others too, and has no useful order.
 	Exact bool
+	// CanSkip says that a Read takes a Range with a Skip.
+	CanSkip bool
 	// Covered lists the columns that can be had without reading the row.
 	Covered []int
 }
 
 // FindsOneForEachKey reports whether each combination of a range's values is a whole unique key.
 func (index *Index) FindsOneForEachKey(r Range) bool {
-	if !index.Unique || index.Zoned || index.Declared == 0 || len(r.Equal) < index.Declared {
+	if !index.Unique || index.Zoned || index.Declared == 0 || r.Skip > 0 || len(r.Equal) < index.Declared {
 		return false
 	}
 	return !slices.ContainsFunc(r.Equal, func(points []Point) bool { return points[0].MatchesNull })
@@ -147,7 +149,7 @@ func (n *Scan) Constrained() bool {
 		return false
 	}
 	r := n.Paths[0].Ranges[0]
-	return len(r.Equal)+len(r.Low)+len(r.High) > 0 || r.NotNull
+	return len(r.Equal) > 0 || r.IsBounded()
 }
 
 // ScanColumn puts a column of the table, by its ordinal, into a column of the statement.
@@ -176,6 +178,9 @@ type Path struct {
 // Range gives values for an index's first parts, and then bounds for the next. Its
 // expressions read only parameters and outer columns, and are evaluated as a Read begins.
 type Range struct {
+	// Skip is how many parts come before those, and may have any value. A Read seeks to the range anew for
+	// each value that they have. Such a range is alone in its Path, and the Path alone in its Scan.
+	Skip int
 	// Equal lists for each of the first parts the values that it may have.
 	Equal [][]Point
 	// A row must be within all the bounds. If there is any, it is not NULL in that part.
@@ -183,6 +188,9 @@ type Range struct {
 	// NotNull leaves out NULL in the next part, even if that has no bound.
 	NotNull bool
 }
+
+// IsBounded reports whether the range constrains the part after the Equal ones. NULL is then left out of that.
+func (r Range) IsBounded() bool { return r.NotNull || len(r.Low)+len(r.High) > 0 }
 
 // Point is one value of a part. A NULL matches no row, unless MatchesNull is set, as for <=>.
 type Point struct {

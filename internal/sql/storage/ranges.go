@@ -35,6 +35,7 @@ var (
 	belowNull, aboveNull, aboveAll = []byte(sortkey.BelowNull), []byte(sortkey.AboveNull), []byte(sortkey.AboveAll)
 
 	onlyNull = partRange{belowNull, aboveNull, true}
+	anyValue = partSet{{low: belowNull, high: aboveAll}}
 	notNull  = partSet{{low: aboveNull, high: aboveAll}}
 )
 
@@ -176,10 +177,13 @@ func (f keyFilter) passes(parts []byte) bool {
 // filterOf evaluates a range. It returns false if nothing can be in it.
 func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, err error) {
 	z, wanted := ix.table.zone(env.Ctx), len(r.Equal)
-	if r.NotNull || len(r.Low)+len(r.High) > 0 {
+	if r.IsBounded() {
 		wanted++
 	}
 	f = make(keyFilter, 0, len(ix.keyParts))
+	for range r.Skip {
+		f = append(f, anyValue)
+	}
 	for given := 0; given < wanted; given++ {
 		for ix.keyParts[len(f)].repeats >= 0 {
 			f = append(f, nil)

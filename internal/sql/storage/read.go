@@ -102,7 +102,7 @@ func (l *layout) accessPaths(scan *plan.Scan) (paths []accessPath) {
 }
 
 func (ix *index) isOneKey(ranges []plan.Range) bool {
-	return ix.planned.Unique && !ix.coarse() && len(ranges) == 1 && len(ranges[0].Equal) == len(ix.parts) &&
+	return ix.planned.Unique && !ix.coarse() && len(ranges) == 1 && ranges[0].Skip == 0 && len(ranges[0].Equal) == len(ix.parts) &&
 		!slices.ContainsFunc(ranges[0].Equal, func(points []plan.Point) bool { return len(points) != 1 || points[0].MatchesNull }) &&
 		!slices.ContainsFunc(ix.keyParts, func(p keyPart) bool { return p.zoned })
 }

@@ -58,7 +58,9 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 		}
 		return w.step(found{s.Start, value}, visit)
 	}
-	if w.Loose > 0 {
+	if len(w.Ranges) == 1 && w.Ranges[0].Skip > 0 {
+		return w.readSkipping(s, visit)
+	} else if w.Loose > 0 {
 		return w.readLoosely(s, visit)
 	}
 	it := w.view.Scan(w.ctx, s.Span, w.direction(), w.access)
@@ -71,6 +73,47 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	return it.Err()
 }
 
+// readSkipping finds each value of the parts that a range skips, and reads the range under that.
+// Its seeks leave no gap between groups unread, so a new group conflicts with it as any phantom does.
+func (w *indexWalk) readSkipping(s *indexSpan, visit func(found) error) error {
+	path, within := *w.accessPath, *w
+	path.Ranges, within.accessPath = nil, &path
+	for rest := s.Span; !rest.Empty(); {
+		var first []byte
+		err := each(w.view.Scan(w.ctx, rest, w.direction(), w.access), func(key []byte, _ kv.Value) error {
+			first = bytes.Clone(key)
+			return errStop
+		})
+		if err = cmp.Or(err, w.ctx.Err()); err != nil || first == nil {
+			return err
+		}
+		shared, parts := w.index.firstParts(first, w.Ranges[0].Skip)
+		spans := w.index.appendSpans(nil, s.filters[0], shared, parts, 1, maxProductSpans)
+		for i := range spans {
+			spans[i].filters = s.filters
+		}
+		if err := within.run(spans, visit); err != nil {
+			return err
+		}
+		if group := kv.Prefix(shared); w.Descending {
+			rest.End = group.Start
+		} else {
+			rest.Start = group.End
+		}
+	}
+	return nil
+}
+
+// firstParts returns the beginning of a key, up to the end of so many parts, and those parts one by one.
+func (ix *index) firstParts(key []byte, n int) (beginning []byte, parts [][]byte) {
+	rest := key[len(ix.prefix):]
+	parts = make([][]byte, n)
+	for i := range parts {
+		parts[i], rest = sortkey.Cut(rest)
+	}
+	return key[:len(key)-len(rest)], parts
+}
+
 // readLoosely visits the first wanted entry for each value of the index's first parts, and perhaps the last. It seeks past the others.
 func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 	for rest := s.Span; !rest.Empty(); {
@@ -78,11 +121,8 @@ func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 		if err != nil || first == nil {
 			return err
 		}
-		after := first[len(w.index.prefix):]
-		for range w.Loose {
-			_, after = sortkey.Cut(after)
-		}
-		group := kv.Prefix(first[:len(first)-len(after)])
+		shared, _ := w.index.firstParts(first, w.Loose)
+		group := kv.Prefix(shared)
 		others, back := kv.Span{Start: kv.Successor(first), End: group.End}, kv.Descending
 		if w.Descending {
 			others, back = kv.Span{Start: group.Start, End: first}, kv.Ascending

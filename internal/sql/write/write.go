@@ -114,7 +114,7 @@ func sameTable(a, b plan.Table) bool {
 func readsAll(scan *plan.Scan) bool {
 	return !slices.ContainsFunc(scan.Paths, func(path plan.Path) bool {
 		return !slices.ContainsFunc(path.Ranges, func(r plan.Range) bool {
-			return len(r.Equal)+len(r.Low)+len(r.High) == 0 && !r.NotNull
+			return len(r.Equal) == 0 && !r.IsBounded()
 		})
 	})
 }

@@ -296,8 +296,8 @@ insert into follows select 1000000, followed_id from follows where follower_id =
 insert into tags (id, name) select 1000000, 'new' from dual where not exists (select 1 from tags where name = 'new');
 insert into tags (id, name) select max(id) + 1, 'next' from tags;
 
--- Odder spellings and rarer shapes. One more of this batch is left out, as it grows with the table where MariaDB's plan
--- does not: journal/optimiser.md has it.
+-- Odder spellings and rarer shapes.
+select tenant_id, min(day) from events where day > '2024-01-05' group by tenant_id;
 select id from users u order by (select 1), id limit 3;
 select 1 as one from users where email = binary 'user5@example.com' limit 1;
 select id from users where email = 'user5@example.com' collate utf8mb4_bin;
