@@ -100,12 +100,15 @@ func (b *binder) asTable(rel relation) relation {
 	if isSimple(rel) {
 		return rel
 	}
-	rel = b.shown(rel)
+	var computed []plan.Assignment
 	for _, c := range rel.columns {
-		stored := *c.Column
-		stored.Computed = false
+		stored := *b.asColumn(&computed, c.Name, expr.Stored(c.Column))
+		if of, ok := stored.Of.(*expr.Column); ok { // the MIN or MAX of a column is stored as that column is
+			stored.Computed = of.Computed
+		}
 		c.Column = &stored
 	}
+	rel.node = project(rel.node, computed)
 	return rel
 }
 

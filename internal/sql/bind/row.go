@@ -78,6 +78,9 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		b.enter()
 		for _, field := range ast {
 			o.fields = append(o.fields, b.operand(s, field, rows))
+			if last := &o.fields[len(o.fields)-1]; last.value != nil {
+				last.value = expr.AsComputed(last.value)
+			}
 		}
 		b.depth--
 		return o
@@ -105,7 +108,7 @@ func rowOf(rel relation) (o operand) {
 		return operand{value: rel.columns[0].Column}
 	}
 	for _, c := range rel.columns {
-		o.fields = append(o.fields, operand{value: c.Column})
+		o.fields = append(o.fields, operand{value: expr.AsComputed(c.Column)})
 	}
 	return o
 }

@@ -297,14 +297,14 @@ func (b *binder) orderKey(s *scope, ast sqlparser.Expr) expr.Expr {
 	b.stopIfKilled()
 	q := s.block
 	if i := position(ast, len(q.items), inOrderBy); i >= 0 {
-		return expr.Shown(q.items[i].Column)
+		return expr.Stored(q.items[i].Column)
 	}
 	if name, ok := unwrap(ast).(*sqlparser.ColName); ok && name.Qualifier.IsEmpty() && b.localVariable(s, name) == nil {
 		if it := q.itemNamed(name); it != nil && (name.Name.EqualString(it.name) || s.visible.find(name, inOrderBy) == nil) {
-			return expr.Shown(it.Column)
+			return expr.Stored(it.Column)
 		}
 	}
-	return expr.Shown(b.scalar(s, ast))
+	return expr.Stored(b.scalar(s, ast))
 }
 
 // position returns the index of the column that a number in ORDER BY or GROUP BY stands for, or -1 if ast is no number.

@@ -20,7 +20,8 @@ type Aggregate struct {
 	T    sql.Type
 	Null bool
 
-	Separator string // of GROUP_CONCAT
+	Separator string   // of GROUP_CONCAT
+	Members   sql.Type // for the MIN or MAX of an ENUM or a SET column, the type of that
 }
 
 // Accumulator computes an aggregate over one group.
@@ -92,12 +93,12 @@ func (b *Builder) Aggregate(name string, args []Expr) (*Aggregate, error) {
 	return a, nil
 }
 
-// Shape returns what Column.Of is for a column that holds the aggregate's result, or nil.
-func (a *Aggregate) Shape() Expr {
+// Describe completes the column that holds the aggregate's result.
+func (a *Aggregate) Describe(c *Column) {
+	c.Computed, c.Padding, c.Extreme = true, a.Padding(), a.Members
 	if a.Name == "min" || a.Name == "max" {
-		return a.Args[0]
+		c.Of = a.Args[0]
 	}
-	return nil
 }
 
 // NewAccumulator returns the accumulator of an empty group.
@@ -212,6 +213,9 @@ func (t *total) Bytes() int64 { return 4 * cellBytes }
 
 func settleExtreme(_ *Builder, a *Aggregate) {
 	if e := a.Args[0]; kindOf(e.Type()).hasMembers() && a.Name != "any_value" {
+		if _, isColumn := e.(*Column); isColumn {
+			a.Members = e.Type()
+		}
 		a.Args[0] = WithoutMembers(e)
 	} else if isHexadecimal(e.Type()) {
 		a.Args[0] = Shown(e)

@@ -75,6 +75,17 @@ func isYearColumn(e Expr) bool {
 	return ok && !column.Computed && kindOf(column.T) == kindYear
 }
 
+// AsComputed is for a place in which MySQL converts no constant for a column, so that 99 is not the YEAR 1999:
+// in a row, as the subject of CASE, as a bound of BETWEEN, and before a list that is not all constants.
+func AsComputed(e Expr) Expr {
+	if !isYearColumn(e) {
+		return e
+	}
+	computed := *e.(*Column)
+	computed.Computed = true
+	return &computed
+}
+
 func isHeldAsInteger(t sql.Type) bool {
 	k := kindOf(t)
 	return k.isInteger() || k.hasMembers() || k == kindNull || isHexadecimal(t)

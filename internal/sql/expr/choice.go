@@ -29,7 +29,7 @@ var Null = &Literal{T: types.Null}
 // there is one more result than tests if there is an ELSE.
 func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 	if subject != nil {
-		return share(subject, func(subject Expr) (_ Expr, err error) {
+		return share(AsComputed(subject), func(subject Expr) (_ Expr, err error) {
 			tests = slices.Clone(tests)
 			for i := range tests {
 				if tests[i], err = b.Compare(Equal, subject, tests[i]); err != nil {
@@ -63,7 +63,11 @@ func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
 
 func (b *Builder) nullIf(args []Expr) (Expr, error) {
 	return share(args[0], func(first Expr) (Expr, error) {
-		return b.Case(first, args[1:], []Expr{Null, first})
+		same, err := b.Compare(Equal, first, args[1])
+		if err != nil {
+			return nil, err
+		}
+		return b.Case(nil, []Expr{same}, []Expr{Null, first})
 	})
 }
 
@@ -207,7 +211,7 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 	return stringType(collation, width)
 }
 
-// Shown returns e as a client sees it and a temporary table holds it. Inside an expression a
+// Shown returns e as a client sees it. Inside an expression a
 // quotient has more places than its type says, and x'41' may be a number. This ends both.
 func Shown(e Expr) Expr {
 	switch t := e.Type(); {
@@ -217,6 +221,19 @@ func Shown(e Expr) Expr {
 		return coerce(e, t.(hexadecimal).StringType).printedAs("%s")
 	}
 	return e
+}
+
+// Stored returns e as a temporary table holds it. That is Shown, but the MIN or MAX of an ENUM or a SET,
+// which is text until then, has the type of its column again, and so sorts and adds by its number.
+func Stored(e Expr) Expr {
+	column, ok := e.(*Column)
+	if !ok || column.Extreme == nil {
+		return Shown(e)
+	}
+	return apply(&Function{Name: "as_members", Eval: func(a *Arguments) any {
+		v, _ := a.at(0).storeMember(a.call.t) // the value that stands for an error stays that
+		return v
+	}}, column.Extreme, e).printedAs("%s")
 }
 
 // WithoutMembers returns an ENUM or a SET as its text, which is how a function yields one, and anything else as it is.

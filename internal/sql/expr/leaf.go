@@ -20,6 +20,8 @@ type Column struct {
 	// Computed says that no table has it, not even one that MySQL would make for a derived table.
 	Computed bool
 	Padding  Padding
+	// Extreme is the type of the ENUM or SET column whose MIN or MAX it is, if it is one: see Stored.
+	Extreme sql.Type
 }
 
 func (c *Column) Eval(env *Env) (any, error) { return env.Columns[c.ID], nil }

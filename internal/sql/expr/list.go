@@ -19,6 +19,9 @@ type InList struct {
 
 // In returns operand IN (list...). That is an *InList, unless its items compare in different types.
 func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
+	if slices.ContainsFunc(list, func(e Expr) bool { return !IsGiven(e) }) {
+		operand = AsComputed(operand) // only a list that is all constants is read as years
+	}
 	operands := append([]Expr{operand}, list...)
 	if !comparesAlike(operands) {
 		return share(operand, func(operand Expr) (_ Expr, err error) {
@@ -154,7 +157,7 @@ type Between struct {
 
 // Between returns a *Between.
 func (b *Builder) Between(operand, low, high Expr) (Expr, error) {
-	operands := []Expr{operand, low, high}
+	operands := []Expr{operand, AsComputed(low), AsComputed(high)}
 	order, err := b.align(LessOrEqual, operands)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -35,7 +36,7 @@ func connect(ctx context.Context, address string, isMariaDB bool) (*client, erro
 	if c.conn, err = pool.Conn(ctx); err != nil {
 		return nil, err
 	}
-	return c, c.exec("set names utf8mb4 collate "+collations[0][0], "set time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES'")
+	return c, c.exec("set names utf8mb4 collate "+collations[0][0], "set time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES,NO_ZERO_IN_DATE'")
 }
 
 func (c *client) close() {
@@ -111,8 +112,8 @@ func (c *client) ask(s statement) (a answer) {
 	if _, a.err = c.conn.ExecContext(c.ctx, text, args...); a.err != nil {
 		return a
 	}
-	for _, t := range s.targets {
-		dump := c.query(false, "select * from "+t.name)
+	for _, name := range s.written() {
+		dump := c.query(false, "select * from "+name)
 		a.rows, a.err = append(a.rows, dump.rows...), errors.Join(a.err, dump.err)
 	}
 	slices.Sort(a.rows)
@@ -162,7 +163,9 @@ func canonical(v sql.NullString, typeName string) string {
 			return "0" // whatever its sign
 		}
 		return strconv.FormatFloat(f, 'f', -1, 64)
-	case typeName == "DECIMAL" || strings.HasSuffix(typeName, "INT"):
+	case typeName == "BIT":
+		return new(big.Int).SetBytes([]byte(v.String)).String()
+	case typeName == "DECIMAL" || typeName == "YEAR" || strings.HasSuffix(typeName, "INT"):
 		return withoutZeros(v.String)
 	case strings.Contains(typeName, "TIME"):
 		return "'" + strings.TrimSuffix(withoutZeros(v.String), " 00:00:00") + "'"

@@ -36,6 +36,8 @@ func (g *generator) comparable(v value) kind {
 	switch {
 	case v.kind.isNumber() && g.oneIn(6):
 		return pick(g.dice, []kind{integer, exact, float})
+	case (v.kind == year || v.kind == mask || v.kind == document) && g.oneIn(4):
+		return integer
 	case v.kind == integer && !g.writes && g.oneIn(25):
 		return text
 	case v.kind == text && !g.writes && g.oneIn(12):

@@ -69,6 +69,9 @@ func (g *generator) oneOf(choices string) *node {
 
 // probe is a constant to compare with something of a kind, from which it takes its type.
 func (g *generator) probe(k kind) *node {
+	if k == document && g.oneIn(2) {
+		return g.literal(k)
+	}
 	return g.constant(func(d dice) string {
 		switch n := d.IntN(40); {
 		case n == 0:
@@ -92,6 +95,8 @@ func (g *generator) literal(k kind) *node {
 		return sqlf("cast($ as $)", constant, g.word("date|datetime"))
 	case span:
 		return sqlf("cast($ as time)", constant)
+	case document:
+		return sqlf("cast($ as json)", constant).notInMariaDB(textualJSON)
 	}
 	return constant
 }
@@ -99,14 +104,17 @@ func (g *generator) literal(k kind) *node {
 // formulas make a value of a kind. A $ and a kind's letter is an operand, $? a condition and $# a small constant.
 var formulas = map[kind][]string{
 	integer: words("($i + $i)|($i + $#)|(cast($i as signed) - $#)|($i * $#)|($i % 3)|($i div 2)|abs($i)|(- $i)|sign($e)|floor($e)|char_length($s)|" +
-		"year($d)|dayofmonth($d)|datediff($d, $d)|$?|$?|greatest($i, $i)|least($i, $#)|field($i, 1, 2, 3)|locate('b', $s)|case $i when $# then $i when $i then $# end"),
-	exact:  words("($e + $e)|($e - $i)|($e * $#)|round($e, 1)|abs($e)|cast($i as decimal(20,2))|coalesce($e, $i)|greatest($e, $e)|($e / 4)|($i / 2)"),
-	float:  words("($f + $f)|($f * $#)|($f + $i)|abs($f)|cast($i as double)"),
-	text:   words("concat($s, $s)|concat($s, $i)|upper($s)|lower($s)|left($s, $#)|substring($s, 2)|concat_ws('-', $s, $i)|trim($s)|replace($s, 'a', 'b')"),
-	folded: words("coalesce($c, 'a')"),
-	binary: words("concat($b, $b)|left($b, $#)"),
-	moment: words("date($d)|($d + interval $# day)|($d - interval 1 month)|last_day($d)|greatest($d, $d)"),
-	span:   words("coalesce($t, $t)"),
+		"year($d)|dayofmonth($d)|datediff($d, $d)|($y - 1999)|($m + 0)|($m & 3)|$?|$?|greatest($i, $i)|least($i, $#)|field($i, 1, 2, 3)|locate('b', $s)|case $i when $# then $i when $i then $# end"),
+	exact:    words("($e + $e)|($e - $i)|($e * $#)|round($e, 1)|abs($e)|cast($i as decimal(20,2))|coalesce($e, $i)|greatest($e, $e)|($e / 4)|($i / 2)"),
+	float:    words("($f + $f)|($f * $#)|($f + $i)|abs($f)|cast($i as double)"),
+	text:     words("concat($s, $s)|concat($s, $i)|upper($s)|lower($s)|left($s, $#)|substring($s, 2)|concat_ws('-', $s, $i)|trim($s)|replace($s, 'a', 'b')"),
+	folded:   words("coalesce($c, 'a')"),
+	binary:   words("concat($b, $b)|left($b, $#)"),
+	moment:   words("date($d)|($d + interval $# day)|($d - interval 1 month)|last_day($d)|greatest($d, $d)"),
+	span:     words("coalesce($t, $t)"),
+	year:     words("coalesce($y, $y)|greatest($y, $y)"),
+	mask:     words("coalesce($m, $m)"),
+	document: words("json_array($j)|json_array($i, $j)|json_object('a', $j)|json_merge_preserve($j, $j)"),
 }
 
 // choices are formulas for any kind, which is written $k.

@@ -53,10 +53,16 @@ func (g *generator) scan(t *table, alias string) relation {
 	var r relation
 	for _, c := range t.columns {
 		r.own = append(r.own, value{node: sqlf(alias + "." + c.name), kind: c.kind, name: c.name, stored: true})
+		if c.kind == document {
+			r.own[len(r.own)-1].notInMariaDB(textualJSON)
+		}
 	}
 	r.star, r.identity = r.own, r.own[:1]
 	for _, formula := range t.expressions {
 		r.own = append(slices.Clip(r.own), value{node: sqlf(strings.ReplaceAll(formula, "@", alias+".")), kind: integer})
+	}
+	for _, c := range t.columns {
+		r.own = append(slices.Clip(r.own), g.readings(c, alias+"."+c.name)...)
 	}
 	hint := nothing()
 	if len(t.indexes) > 0 {
@@ -68,6 +74,41 @@ func (g *generator) scan(t *table, alias string) relation {
 	}
 	r.node = sqlf("$ $$", t.name, alias, hint)
 	return r
+}
+
+const textualJSON = "a JSON value, which it holds as text"
+
+// readings returns values of other kinds that can be had from a column, and on which the servers should agree.
+func (g *generator) readings(c *column, name string) []value {
+	switch {
+	case c.hasMembers():
+		members := strings.Split(c.typ[strings.Index(c.typ, "(")+1:len(c.typ)-1], ",")
+		numbers := "1|2|3|4|5|6|7|8|9"
+		if strings.HasPrefix(c.typ, "set") {
+			members, numbers = append([]string{"''"}, members...), "0|1|2|4|8|16|32|64|128"
+		}
+		return []value{{node: sqlf("cast($ + 0 as signed)", name).tabulatedInSQLite(name, members, words(numbers)), kind: integer}}
+	case c.kind == document:
+		return each(some(g.dice, 2, jsonReadings), func(r jsonReading) value {
+			return value{node: sqlf(r.formula, name, r.argument).tabulatedInSQLite(name, families[document].values, words(r.results)), kind: r.kind}
+		})
+	}
+	return nil
+}
+
+// jsonReading is a function of a document, with its result for each of the family's values, worked out by hand.
+type jsonReading struct {
+	kind                       kind
+	formula, argument, results string
+}
+
+const memberAsText = "(convert(json_unquote(json_extract($, $)) using utf8mb4) collate utf8mb4_0900_bin)"
+
+var jsonReadings = []jsonReading{
+	{integer, "json_length($, $)", "'$'", "1|1|1|1|1|0|2|1|1|2"},
+	{integer, "json_contains($, $)", "'1'", "1|0|0|0|0|0|1|0|0|0"},
+	{text, memberAsText, "'$.a'", "null|null|null|null|null|null|null|null|'1'|'b'"},
+	{text, memberAsText, "'$[0]'", `'1'|'2'|'a'|'b'|'true'|null|'1'|'2'|'{"a": 1}'|'{"a": "b", "b": [1]}'`},
 }
 
 // named returns the relation of a query's columns under an alias.

@@ -22,6 +22,7 @@ var (
 	seeds       = flag.Uint64("seeds", 4, "how many seeds to run, each of 600 statements")
 	withMariaDB = flag.Bool("mariadb", false, "compare with MariaDB too")
 	maxFailures = flag.Int64("failures", 1, "stop after so many failures")
+	showExcused = flag.Bool("excused", false, "print each shrunken case that a known fault of MariaDB's excuses")
 	shrinks     = flag.Bool("shrink", true, "shrink each failure")
 )
 
@@ -98,7 +99,7 @@ func (r *trial) run() {
 			}
 			sound = r.check(st, ways)
 		}
-		if sound && len(st.targets) == 1 && r.oneIn(2) {
+		if sound && len(st.written()) == 1 && r.oneIn(2) {
 			r.commit(st)
 		}
 	}

@@ -155,7 +155,7 @@ func (g *generator) selection(enclosing *scope, kinds []kind, depth int, use usa
 }
 
 func (g *generator) wantsStar(kinds []kind, r relation) bool {
-	return kinds == nil && g.oneIn(10) && !slices.ContainsFunc(r.own, func(v value) bool { return v.kind == folded && !v.stored })
+	return kinds == nil && g.oneIn(10) && !slices.ContainsFunc(r.own, func(v value) bool { return (v.kind == folded || v.kind == mask) && !v.stored })
 }
 
 // body is what a SELECT makes of the rows of its FROM.
@@ -184,6 +184,8 @@ func (g *generator) finish(b *body, kinds []kind, from *node, use usage) *query 
 	for i, item := range b.items {
 		if kinds[i] == folded && use == top {
 			item = sqlf("upper(rtrim($))", item)
+		} else if kinds[i] == mask && use == top { // whether it comes as bytes or as digits depends on the expression
+			item = sqlf("($ + 0)", item)
 		}
 		q.columns = append(q.columns, value{name: g.newName("x"), kind: kinds[i]})
 		b.items[i] = sqlf("$ as $", item, q.columns[i].name)

@@ -10,14 +10,17 @@ import (
 type kind byte
 
 const (
-	integer kind = 'i'
-	exact   kind = 'e'
-	float   kind = 'f'
-	text    kind = 's' // under a collation in which only identical strings are equal
-	folded  kind = 'c' // under one that overlooks case, or trailing spaces
-	binary  kind = 'b'
-	moment  kind = 'd'
-	span    kind = 't'
+	integer  kind = 'i'
+	exact    kind = 'e'
+	float    kind = 'f'
+	text     kind = 's' // under a collation in which only identical strings are equal
+	folded   kind = 'c' // under one that overlooks case, or trailing spaces
+	binary   kind = 'b'
+	moment   kind = 'd'
+	span     kind = 't'
+	year     kind = 'y'
+	mask     kind = 'm' // BIT
+	document kind = 'j'
 )
 
 func (k kind) isNumber() bool { return k == integer || k == exact || k == float }
@@ -36,6 +39,10 @@ var families = map[kind]family{
 	moment: {words("date|datetime|datetime|datetime(3)|timestamp"), words("'2020-01-01'|'2020-01-02'|'2020-02-29'|'2021-01-01'|'1999-12-31'"),
 		words("'2020-01-01 12:00:00'|'2020-01-01 00:00:00'|'2020-01-02 00:00:00.5'|'2030-01-01'")},
 	span: {words("time|time(2)"), words("'00:00:00'|'01:00:00'|'12:30:00'|'-01:00:00'|'25:00:00'"), words("'00:00:01'|'12:30:00.5'")},
+	year: {words("year"), words("1999|1999|2000|2001|2002|2020"), words("99|1|2|20|'99'|'0'|1901|1800|3000|2000.4")},
+	mask: {words("bit(3)|bit(8)|bit(12)|bit(64)"), words("0|1|1|2|3|5|7"), words("4|8|255|70000")},
+	// These are spelled as MySQL prints them, since MariaDB keeps the text.
+	document: {words("json"), words(`'1'|'2'|'"a"'|'"b"'|'true'|'[]'|'[1, 2]'|'[2]'|'{"a": 1}'|'{"a": "b", "b": [1]}'`), words("1|2|1.5|'a'|'b'")},
 }
 
 // extras are values that only some types hold. The keys are the beginnings of the types' names.
@@ -72,6 +79,7 @@ type table struct {
 	expressions []string
 	size        int        // the rows that it began with, to which it stays close
 	rows        [][]string // literals, for the stored columns
+	dependents
 }
 
 type index struct {
@@ -121,14 +129,25 @@ func newSchema(d dice) *schema {
 
 func (s *schema) newTable(d dice, name string) *table {
 	t := &table{name: name, columns: []*column{{name: "id", typ: "int", kind: integer, notNull: true, unique: true}}}
-	for _, name := range append(words("i1|i2"), some(d, d.between(1, 4), words("i3|e1|f1|s1|s2|c1|c2|b1|d1|d2|t1"))...) {
+	for _, name := range append(words("i1|i2"), some(d, d.between(1, 5), words("i3|e1|f1|s1|s2|s3|c1|c2|b1|d1|d2|t1|y1|m1|j1"))...) {
 		c := &column{name: name, kind: kind(name[0]), notNull: d.oneIn(4)}
 		if c.typ = pick(d, families[c.kind].types); c.kind == folded {
 			c.typ += " collate " + s.collation
+		} else if name == "s3" {
+			c.typ = pick(d, filter(families[text].types, func(typ string) bool { return strings.HasSuffix(typ, "')") }))
 		}
 		t.columns = append(t.columns, c)
 	}
 	t.addKeys(d)
+	if d.oneIn(5) {
+		t.addParent()
+	}
+	if keyed := slices.Contains(t.constraints, "primary key (id)") || slices.Contains(t.constraints, "unique key (id)"); keyed && d.oneIn(3) {
+		t.addChildren(d)
+	}
+	if d.oneIn(4) {
+		t.addTriggers(d)
+	}
 	if d.oneIn(3) {
 		formula := d.word("greatest(@i1, @i2)|(@i2 + 1)|abs(@i1)|coalesce(@i2, 2)|(@i1 % 3)")
 		t.expressions = append(t.expressions, formula)
@@ -140,7 +159,7 @@ func (s *schema) newTable(d dice, name string) *table {
 		t.indexes = append(t.indexes, index{name: "kx", parts: parts})
 	}
 	for i := range d.between(0, 5) {
-		columns := some(d, d.between(1, 3), t.columns)
+		columns := some(d, d.between(1, 3), filter(t.columns, func(c *column) bool { return c.kind != document }))
 		parts := each(columns, func(c *column) string { return c.part(d) })
 		t.indexes = append(t.indexes, index{fmt.Sprint("k", i), strings.Join(parts, ", "), columns})
 	}
@@ -148,7 +167,7 @@ func (s *schema) newTable(d dice, name string) *table {
 }
 
 func (t *table) addKeys(d dice) {
-	keyable := filter(t.columns[1:], func(c *column) bool { return !c.isLarge() && !c.hasMembers() })
+	keyable := filter(t.columns[1:], func(c *column) bool { return !c.isLarge() && c.kind != document })
 	switch c := pick(d, keyable); d.IntN(6) {
 	case 0:
 	case 1:
@@ -219,6 +238,7 @@ func (s *schema) script(withIndexes bool) (all []string) {
 			}
 			return c.name + " " + c.typ + c.generated
 		})
+		all = append(all, t.before...)
 		all = append(all, fmt.Sprintf("create table %s (%s)", t.name, strings.Join(append(parts, t.constraints...), ", ")))
 		for _, ix := range t.indexes {
 			if withIndexes {
@@ -228,6 +248,7 @@ func (s *schema) script(withIndexes bool) (all []string) {
 		if len(t.rows) > 0 {
 			all = append(all, t.insert())
 		}
+		all = slices.Concat(all, t.after, t.triggers)
 	}
 	for _, v := range s.views {
 		all = append(all, fmt.Sprintf("create view %s as %v", v.name, v.node))

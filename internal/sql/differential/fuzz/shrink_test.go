@@ -30,7 +30,10 @@ func (r *trial) shrink(st statement, inMariaDB bool, fails func(statement) bool)
 	for _, t := range db.tables {
 		shrinkList(&t.rows, failsAfresh)
 		shrinkList(&t.indexes, failsAfresh)
+		shrinkList(&t.triggers, failsAfresh)
+		shrinkList(&t.after, failsAfresh)
 		shrinkList(&t.constraints, failsAfresh)
+		shrinkList(&t.before, failsAfresh)
 		t.trimValues(failsAfresh)
 	}
 	r.must(r.load(db, inMariaDB))

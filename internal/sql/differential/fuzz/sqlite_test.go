@@ -22,10 +22,10 @@ func askSQLite(db *schema, st statement) (a answer) {
 		script = append(script, fmt.Sprintf("create view %s as %s", v.name, v.spellForSQLite()))
 	}
 	script = append(script, st.spellForSQLite())
-	for _, t := range st.targets {
-		script = append(script, "select * from "+t.name)
+	for _, name := range st.written() {
+		script = append(script, "select * from "+name)
 	}
-	cmd := exec.CommandContext(ctx, "sqlite3", "-bail", "-quote", "-cmd", ".testctrl optimizations 0xffffffff", "-cmd", "pragma case_sensitive_like = on")
+	cmd := exec.CommandContext(ctx, "sqlite3", "-bail", "-quote", "-cmd", ".testctrl optimizations 0xffffffff", "-cmd", "pragma case_sensitive_like = on; pragma foreign_keys = on; pragma recursive_triggers = on")
 	cmd.Stdin = strings.NewReader(sqliteDialect(strings.Join(script, ";\n")))
 	out, err := cmd.CombinedOutput()
 	if err != nil {
@@ -38,6 +38,12 @@ func askSQLite(db *schema, st statement) (a answer) {
 		slices.Sort(a.rows)
 	}
 	return a
+}
+
+// seconds reports whether SQLite's answer is the same as a server's. It has no numbers for its errors.
+func (a answer) seconds(other answer) bool {
+	failed := map[int]string{1062: "UNIQUE", 1451: "FOREIGN KEY", 1452: "FOREIGN KEY"}[other.code()]
+	return a.equals(other) || failed != "" && a.err != nil && strings.Contains(a.err.Error(), failed+" constraint failed")
 }
 
 func sqliteField(field string) string {
@@ -55,7 +61,7 @@ var (
 		"greatest(", "max(", "least(", "min(", "char_length(", "length(", "substring(", "substr(", "union distinct", "union",
 		"insert ignore", "insert or ignore", "on duplicate key update", "on conflict do update set", "unique key", "unique", " unsigned", "", " 00:00:00'", "'",
 		" as signed", " as integer", " as datetime", " as text", " as date", " as text", " as time", " as text", " as binary", " as text")
-	sqliteTypes = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\)|blob| collate \w+`)
+	sqliteTypes = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\)|blob|json\b| collate \w+`)
 )
 
 func sqliteDialect(text string) string {
@@ -85,6 +91,15 @@ var sqliteFormulas = map[string]string{
 func (n *node) inSQLite(text string, kids ...any) *node {
 	n.sqlite = sqlf(text, kids...).spellForSQLite
 	return n
+}
+
+// tabulatedInSQLite spells a function of a column as a list of its results.
+func (n *node) tabulatedInSQLite(column string, arguments, results []string) *node {
+	text := "(case " + column
+	for i, argument := range arguments {
+		text += " when " + argument + " then " + results[i]
+	}
+	return n.inSQLite(text + " end)")
 }
 
 func (n *node) spellForSQLite() string {

@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -59,8 +60,12 @@ func (g *generator) storable(c *column, e *node) *node {
 	switch {
 	case c.kind.isNumber():
 		e = sqlf("(abs(floor($)) % 20)", e)
+	case c.kind == mask:
+		e = sqlf("($ & 7)", e)
+	case c.kind == year:
+		e = sqlf("(2000 + $ % 4)", e)
 	case c.hasMembers():
-		return fallback
+		e = sqlf("elt(1 + char_length($) % 3, 'b', 'ab', 'a')", e).inSQLite("(case length($) % 3 when 0 then 'b' when 1 then 'ab' when 2 then 'a' end)", e)
 	case c.kind == folded:
 		e = sqlf("upper(rtrim($))", e)
 	case c.kind == text || c.kind == binary:
@@ -99,7 +104,12 @@ func (g *generator) update() statement {
 	if ordered && g.oneIn(4) {
 		set = append(set, sqlf("id = id + $", g.oneOf("1|-1|7|10000")))
 	}
-	return statement{node: sqlf("update $ set $$$", t.name, listOf(", ", set), g.where(&r.scope, 2), order), targets: []*table{t}}
+	n := sqlf("update $ set $$$", t.name, listOf(", ", set), g.where(&r.scope, 2), order)
+	if len(set) > 1 && regexp.MustCompile(`\b(`+t.name+`|v\d) a\d`).MatchString(n.String()) {
+		// MySQL refuses it. MariaDB then makes the assignments all at once, and we from left to right as ever.
+		n.notInMariaDB("several assignments, and a subquery that may read their table")
+	}
+	return statement{node: n, targets: []*table{t}}
 }
 
 func (g *generator) delete() statement {
