@@ -55,13 +55,19 @@ func TestReadme(t *testing.T) {
 	for i := range shown {
 		ours = append(ours, shown[i][1], running[i][1], shown[i][2], running[i][2])
 	}
+	shell := exec.CommandContext(t.Context(), "bash")
+	shell.Dir, shell.Env = dir, append(os.Environ(), "VARVE_SERVER="+net.JoinHostPort("127.0.0.1", running[0][2]))
+	typeIn(t, shell, steps[2:], strings.NewReplacer(ours...))
+}
+
+// typeIn runs steps in one shell, with some words replaced. Each must succeed, and print what is shown, if anything is.
+func typeIn(t *testing.T, shell *exec.Cmd, steps []step, ours *strings.Replacer) {
 	const mark = "-- next --\n"
 	var script strings.Builder
-	for _, step := range steps[2:] {
-		script.WriteString(strings.NewReplacer(ours...).Replace(step.command) + "[ $? = 0 ]; echo " + mark)
+	for _, step := range steps {
+		script.WriteString(ours.Replace(step.command) + "[ $? = 0 ]; echo " + mark)
 	}
-	shell := exec.CommandContext(t.Context(), "bash", "-e", "-c", script.String())
-	shell.Dir, shell.Env = dir, append(os.Environ(), "VARVE_SERVER="+net.JoinHostPort("127.0.0.1", running[0][2]))
+	shell.Args = append(shell.Args, "-e", "-c", script.String())
 	var complaints strings.Builder
 	shell.Stderr = &complaints
 	all, err := shell.Output()
@@ -69,9 +75,9 @@ func TestReadme(t *testing.T) {
 		t.Fatalf("%v\n%s%s", err, all, &complaints)
 	}
 	outputs := strings.Split(string(all), mark)
-	for i, step := range steps[2:] {
+	for i, step := range steps {
 		if step.output != "" && outputs[i] != step.output {
-			t.Errorf("$ %sgave %q, and the README shows %q", step.command, outputs[i], step.output)
+			t.Errorf("$ %sgave %q, and the document shows %q", step.command, outputs[i], step.output)
 		}
 	}
 }

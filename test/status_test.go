@@ -59,20 +59,16 @@ func browse(t *testing.T, node, login string) (page string, polls int64) {
 func TestStatusPageInABrowser(t *testing.T) {
 	need(t, "chromium")
 	t.Parallel()
-	r := rigtest.Start(t, "--latency", "5ms")
-	etcd, err := r.StartEtcd(t.Context(), "127.0.0.1:0")
-	must(t, err)
-	first := rigtest.StartNode(t, r, "first", etcd.Join("first")...)
-	second := rigtest.StartNode(t, r, "second", etcd.Join("second")...)
+	p := startPair(t)
+	r, first, second := p.rig, p.first, p.second
+	p.exec(first, "create database `<img src=x onerror=alert(1)>`; create table shop.sales (id int);"+
+		"set long_query_time = 0; select n as `<img src=x onerror=alert(2)>` from shop.t")
 	db := rigtest.Connect(t, first.MySQL, "")
-	_, err = db.Exec("create database shop; create table shop.t (id int); create database `<img src=x onerror=alert(1)>`;" +
-		"create user ops identified by 'secret'; grant super on *.* to ops; call varve.move('shop', 'second'); call varve.move('mysql', 'first')")
-	must(t, err)
 	selling, stop := context.WithCancel(t.Context())
 	defer stop()
 	go func() {
 		for selling.Err() == nil {
-			db.ExecContext(selling, "insert into shop.t values (1)")
+			db.ExecContext(selling, "insert into shop.sales values (1)")
 			time.Sleep(50 * time.Millisecond)
 		}
 	}()
@@ -83,6 +79,9 @@ func TestStatusPageInABrowser(t *testing.T) {
 		`id="waits-plot".*class="line" d="M[\d.,]+L[\d.,]+L`,
 		`>shop</td><td class=""><span class=""><i class="dot good"></i>open</span></td><td class="">second<`,
 		`&lt;img src=x onerror=alert\(1\)&gt;`,
+		`id="statements".*>insert into shop.sales values \(\.\.\.\)</code>`,
+		`id="slow".*>select n as .&lt;img src=x onerror=alert\(2\)&gt;`,
+		`data-lately="insert into shop.sales[^"]*" data-since-start="[^"]*create table shop.t`,
 		`data-rows-unfiltered="3" data-rows-filtered="1"`,
 		`<code class="">varve restore shop --to \S+Z --as shop_restored</code>`)
 	if strings.Contains(page, "NaN") || strings.Contains(page, "undefined") || strings.Contains(page, "<img src=\"x\"") {
@@ -94,28 +93,14 @@ func TestStatusPageInABrowser(t *testing.T) {
 	}
 
 	stop()
-	second.Pause()
-	awaitPage(t, freezeStatus(t, first.HTTP), `<li class="">second (is down|did not answer)`)
-}
+	release := p.block()
+	awaitPage(t, first.HTTP, `id="lock-waits".*root #\d+</b> holds shop\..*id = "7".*idle in its transaction.*blocks root #\d+`,
+		`id="running".*>update t set n = \? where id = \?</code>`)
+	release()
 
-// freezeStatus returns a stand-in for a node, whose status stays what it is now. A
-// silent node is listed only until etcd drops it, and a browser may take longer to start.
-func freezeStatus(t *testing.T, node string) string {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
-	request, status := httptest.NewRequest(http.MethodGet, "http://"+node+"/status.json", nil), httptest.NewRecorder()
-	request.SetBasicAuth("ops", "secret")
-	if proxy.ServeHTTP(status, request); status.Code != http.StatusOK {
-		t.Fatalf("status %d: %s", status.Code, status.Body)
-	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/status.json" {
-			w.Write(status.Body.Bytes())
-		} else {
-			proxy.ServeHTTP(w, r)
-		}
-	}))
-	t.Cleanup(server.Close)
-	return server.Listener.Addr().String()
+	second.Pause()
+	awaitPage(t, first.HTTP, `<li class="">second is down`, `<tr class="down"><td class="">second<`, `varve remove-node second`)
+	second.Resume()
 }
 
 // awaitPage returns the page once it matches every pattern. Figures take a few seconds to gather.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/varvedb/varve/internal/rig/rigtest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/status"
 )
 
 var previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
@@ -77,6 +79,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		settle()
 		roll(thisBuild, names[:2]...)
 		c.expectFailure(names[2], "upgrade", "--yes")
+		c.expectStatisticsWithout(names[2])
 		roll(thisBuild, names[2])
 		c.expectNewFeaturesOff()
 		c.checkStoreWith(*previous)
@@ -96,6 +99,18 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	})
 	clients.stopAndAudit()
 	c.checkStoreWith(thisBuild)
+}
+
+// expectStatisticsWithout is for a cluster in which one node still runs the previous release, which keeps none.
+func (c *cluster) expectStatisticsWithout(older string) {
+	c.t.Helper()
+	out, err := c.varve(names[0], "top")
+	c.must(err)
+	var top status.Top
+	c.must(json.Unmarshal(out, &top))
+	if !slices.Contains(top.Missing, older) || len(top.Statements) == 0 {
+		c.t.Errorf("varve top, in a mixed cluster:\n%s", out)
+	}
 }
 
 // expectNewFeaturesOff is for a cluster whose nodes all run this build, but which is not finalised.

@@ -25,6 +25,7 @@ type Topic uint
 const (
 	Statements Topic = 1 << iota
 	RecentStatements
+	RunningStatements
 	SlowStatements
 	LockWaits
 	HotRows
@@ -49,13 +50,14 @@ func (r Request) Covers(id base.DatabaseID) bool { return r.Databases == nil || 
 
 // Report is the activity of one node, or of several. Each list has the most important first.
 type Report struct {
-	Statements       []Statement     `json:",omitempty"` // since each node started
-	RecentStatements []Statement     `json:",omitempty"` // in the last 10 to 20 seconds
-	SlowStatements   []SlowStatement `json:",omitempty"`
-	LockWaits        []LockWait      `json:",omitempty"`
-	HotRows          []HotRow        `json:",omitempty"`
-	Jobs             []Job           `json:",omitempty"`
-	Databases        []Database      `json:",omitempty"`
+	Statements        []Statement        `json:",omitempty"` // since each node started
+	RecentStatements  []Statement        `json:",omitempty"` // in the last 10 to 20 seconds
+	RunningStatements []RunningStatement `json:",omitempty"`
+	SlowStatements    []SlowStatement    `json:",omitempty"`
+	LockWaits         []LockWait         `json:",omitempty"`
+	HotRows           []HotRow           `json:",omitempty"`
+	Jobs              []Job              `json:",omitempty"`
+	Databases         []Database         `json:",omitempty"`
 	// Missing names the nodes that did not answer, and whose activity is therefore left out.
 	Missing []string `json:",omitempty"`
 }
@@ -123,6 +125,16 @@ type Session struct {
 	User       string
 }
 
+// RunningFor is how long a statement must have run to be reported before it ends.
+const RunningFor = time.Second
+
+// RunningStatement is one that has used a database, and has not ended after RunningFor.
+type RunningStatement struct {
+	DB   base.DatabaseID
+	Node string
+	Party
+}
+
 // SlowStatement is one call that took longer than its session's long_query_time.
 type SlowStatement struct {
 	DB    base.DatabaseID
@@ -134,7 +146,7 @@ type SlowStatement struct {
 	Error int `json:",omitempty"` // MySQL's code
 }
 
-// Party is a session on either side of a wait for a lock. It is zero for the server's own transactions.
+// Party is a session, and what it is doing in one database. It is zero for the server's own transactions.
 type Party struct {
 	Session
 	Shape string // of its latest statement in the database
@@ -198,6 +210,10 @@ type Database struct {
 func (r *Report) Add(node string, other Report) {
 	r.Statements = mergeStatements(r.Statements, other.Statements)
 	r.RecentStatements = mergeStatements(r.RecentStatements, other.RecentStatements)
+	for _, running := range other.RunningStatements {
+		running.Node = node
+		r.RunningStatements = append(r.RunningStatements, running)
+	}
 	for _, slow := range other.SlowStatements {
 		slow.Node = node
 		r.SlowStatements = append(r.SlowStatements, slow)
@@ -244,6 +260,7 @@ func mergeStatements(all, more []Statement) []Statement {
 func (r *Report) Trim(limit int) {
 	r.Statements = top(r.Statements, limit, func(s Statement) float64 { return s.Time.Seconds() })
 	r.RecentStatements = top(r.RecentStatements, limit, func(s Statement) float64 { return s.Load })
+	r.RunningStatements = top(r.RunningStatements, limit, func(s RunningStatement) float64 { return s.Age.Seconds() })
 	r.SlowStatements = top(r.SlowStatements, limit, func(s SlowStatement) float64 { return float64(s.Ended.UnixMicro()) })
 	r.LockWaits = top(r.LockWaits, limit, func(w LockWait) float64 { return w.Waited.Seconds() })
 	r.HotRows = top(r.HotRows, limit, HotRow.Load)
@@ -261,7 +278,7 @@ func top[T any](list []T, limit int, importance func(T) float64) []T {
 // Bytes estimates the memory that the report takes.
 func (r *Report) Bytes() int64 {
 	const perRow = 1 << 10 // for what has few enough rows not to be worth adding up
-	bytes := perRow * (len(r.SlowStatements) + len(r.LockWaits) + len(r.HotRows) + len(r.Jobs) + len(r.Databases))
+	bytes := perRow * (len(r.RunningStatements) + len(r.SlowStatements) + len(r.LockWaits) + len(r.HotRows) + len(r.Jobs) + len(r.Databases))
 	for _, list := range [][]Statement{r.Statements, r.RecentStatements} {
 		for _, s := range list {
 			bytes += perRow + len(s.Shape) + 8*len(s.Latencies.Counts)

@@ -69,7 +69,7 @@ type watched struct {
 
 // Start returns a Monitor that samples until Close.
 func Start(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, sampled: time.Now(), databases: map[base.DatabaseID]*watched{}}
+	m := &Monitor{cfg: cfg, sampled: time.Now(), dollars: cfg.Env.Store.Stats().Dollars(), databases: map[base.DatabaseID]*watched{}}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.sampler.Go(func() {

@@ -72,6 +72,7 @@ type DatabaseReport struct {
 	Rates            []int    // of commits a second, in each step
 	CheckpointLag    time.Duration
 	Warm             bool
+	LongestLockWait  time.Duration `json:",omitempty"` // of those that have not ended
 	// Corruption has a sentence for each table or index that cannot be read in full.
 	Corruption []string `json:",omitempty"`
 	HotRows    []HotRow `json:",omitempty"`
@@ -87,6 +88,9 @@ func (m *Monitor) Report() Report {
 		d := DatabaseReport{Recent: w.timeline.Last(WaitsOver), Spending: w.timeline.Last(CostOver), CheckpointLag: stats.CheckpointLag, Warm: stats.Warm}
 		d.Spending.Waits = txn.Waits{}
 		d.Corruption, d.HotRows = describeCorruption(w.manager.DB()), w.hotRows
+		for _, oldest := range w.manager.Blocked(1) {
+			d.LongestLockWait = time.Since(oldest.Since)
+		}
 		for _, step := range w.timeline {
 			d.Rates = append(d.Rates, int(math.Ceil(step.PerSecond(float64(step.Waits.Commits.Total())))))
 		}

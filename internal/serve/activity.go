@@ -35,6 +35,9 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 	}
 	report = p.engine.Recorder().Report(request, time.Now())
 	p.monitor.Contention(ctx, request, p.engine.Party, &report)
+	if request.Wants(activity.RunningStatements) {
+		report.RunningStatements = p.engine.Running(request)
+	}
 	if request.Wants(activity.Jobs) {
 		for _, job := range p.jobs() {
 			if request.Covers(job.DB) {

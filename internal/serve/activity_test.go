@@ -72,7 +72,7 @@ func (c client) expect(query, want string) {
 }
 
 func (c client) allActivity() (all string) {
-	for _, table := range strings.Fields("statements recent_statements slow_statements lock_waits hot_rows jobs databases") {
+	for _, table := range strings.Fields("statements recent_statements running_statements slow_statements lock_waits hot_rows jobs databases") {
 		all += c.table("select * from information_schema.varve_"+table) + "\n"
 	}
 	return all

@@ -29,6 +29,8 @@ const (
 	parallelAsks = 64
 	// lagWarning is ten times the usual time between checkpoints.
 	lagWarning = 10 * time.Minute
+	// lockWaitWarning is longer than a queue for a hot row is let grow, so it takes a transaction that holds on.
+	lockWaitWarning = 5 * time.Second
 )
 
 // Report is what a node says of itself.
@@ -198,6 +200,9 @@ func (s *Status) addDatabase(named system.Database, pace int, members cluster.St
 	}
 	if p99 := r.Recent.Waits.Commits.Quantile(0.99); p99 > monitor.SlowCommit {
 		s.warn("%s: commits are slow, with a p99 of %v; the cause is %v", d.Name, p99.Round(100*time.Millisecond), monitor.Blame(r.Recent.Waits))
+	}
+	if r.LongestLockWait > lockWaitWarning {
+		s.warn("%s: a transaction has been waiting for a lock for %v; varve top says who holds it", d.Name, r.LongestLockWait.Round(time.Second))
 	}
 	if r.CheckpointLag > lagWarning {
 		s.warn("%s: checkpoints are %v behind; see the log of %s", d.Name, r.CheckpointLag.Round(time.Second), d.Owner)

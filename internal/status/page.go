@@ -13,7 +13,7 @@ import (
 var page embed.FS
 
 // pageRows is the length of each of the page's lists.
-const pageRows = 20
+const pageRows = 12
 
 const unconfirmedLogin = "This node cannot reach the system database, so it has checked your login against the accounts that it last read. " +
 	"Statements, locks and the keys of rows are hidden until it can."

@@ -12,13 +12,14 @@ import (
 // Top is the most important of a cluster's activity, for varve top and the status page.
 // A Database is empty for what belongs to none.
 type Top struct {
-	Recent     []Statement     `json:"recent_statements"`
-	Statements []Statement     `json:"statements"`
-	Slow       []SlowStatement `json:"slow_statements"`
-	LockWaits  []LockWait      `json:"lock_waits"`
-	HotRows    []HotRow        `json:"hot_rows"`
-	Jobs       []Job           `json:"jobs"`
-	Missing    []string        `json:"missing_nodes"`
+	Recent     []Statement        `json:"recent_statements"`
+	Statements []Statement        `json:"statements"`
+	Running    []RunningStatement `json:"running_statements"`
+	Slow       []SlowStatement    `json:"slow_statements"`
+	LockWaits  []LockWait         `json:"lock_waits"`
+	HotRows    []HotRow           `json:"hot_rows"`
+	Jobs       []Job              `json:"jobs"`
+	Missing    []string           `json:"missing_nodes"`
 }
 
 // Work is what one call cost, or a mean call.
@@ -46,6 +47,13 @@ type Statement struct {
 	PerCall      Work    `json:"per_call"`
 }
 
+// RunningStatement is a long one that has not ended.
+type RunningStatement struct {
+	Database string `json:"database"`
+	Node     string `json:"node"`
+	Party
+}
+
 // SlowStatement is one call that outlasted its long_query_time.
 type SlowStatement struct {
 	Database   string    `json:"database"`
@@ -58,7 +66,7 @@ type SlowStatement struct {
 	Work
 }
 
-// Party is a session on one side of a wait. Its Connection is zero if it is the server's own work.
+// Party is a session, and what it is doing. Its Connection is zero if it is the server's own work.
 type Party struct {
 	Connection uint32  `json:"connection"`
 	User       string  `json:"user"`
@@ -124,6 +132,9 @@ func topOf(r activity.Report, names map[base.DatabaseID]string) Top {
 	}
 	return Top{
 		Recent: each(r.RecentStatements, statement), Statements: each(r.Statements, statement),
+		Running: each(r.RunningStatements, func(s activity.RunningStatement) RunningStatement {
+			return RunningStatement{names[s.DB], s.Node, partyOf(s.Party)}
+		}),
 		Slow: each(r.SlowStatements, func(s activity.SlowStatement) SlowStatement {
 			return SlowStatement{names[s.DB], s.Shape, s.Ended.UTC(), millis(s.Time), s.Connection, s.User, s.Error, workOf(s.Work, 1)}
 		}),

@@ -42,6 +42,9 @@ func (s Screen) String() string {
 	writeTable(&text, "WAITING\tFOR\tDATABASE\tROW\tBLOCKED BY", s.LockWaits, minorRows, func(w LockWait) []string {
 		return []string{w.Waiter.who(), latency(w.Millis), w.Database, w.Table + " " + w.Row, w.Blocker.who() + w.Blocker.doing()}
 	})
+	writeTable(&text, "STILL RUNNING\tFOR\tDATABASE\tNODE\tSTATEMENT", s.Running, minorRows, func(q RunningStatement) []string {
+		return []string{q.who(), latency(q.AgeMillis), q.Database, q.Node, q.Shape}
+	})
 	writeTable(&text, "HOT ROW\tDATABASE\tWAITS/S\tMEAN WAIT\tWAITING NOW", s.HotRows, minorRows, func(r HotRow) []string {
 		return []string{r.Table + " " + r.Row, r.Database, amount(r.WaitsPerSecond), latency(r.MeanMillis), fmt.Sprint(r.Waiters)}
 	})

@@ -22,7 +22,11 @@ func (s *Steward) Size(ctx context.Context, id base.DatabaseID) (activity.Size, 
 	}
 	size, err := ledger.Open(pack.NewStore(store, s.Env.Cache, m.Lineage), m.Checkpoint).Size(ctx, m.Inherited())
 	for _, a := range m.Archives {
-		size.Count(a.ID, m.Inherited(), a.LogBytes(), 0)
+		var live int64
+		if a.Last.Seq > m.Checkpoint.Commit.Seq {
+			live = a.LogBytes()
+		}
+		size.Count(a.ID, m.Inherited(), a.LogBytes(), live)
 	}
 	return activity.Size{DataBytes: size.Live, HistoryBytes: size.History, SharedBytes: size.Inherited, Measured: s.Env.Clock.Wall()}, err
 }

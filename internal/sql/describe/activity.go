@@ -33,6 +33,12 @@ var activityTables = map[string]*listing{
 				v.add(s.DB, row{s.Shape, rounded(s.CallsPerSecond), rounded(s.Load)}, v.totals(s))
 			}
 		}),
+	"VARVE_RUNNING_STATEMENTS": ofActivity(activity.RunningStatements, "DB CONNECTION_ID:int USER STATEMENT:text RUNNING_MS:real NODE",
+		func(v *viewer, report activity.Report) {
+			for _, s := range report.RunningStatements {
+				v.add(s.DB, party(s.Party), row{millis(s.Age), s.Node})
+			}
+		}),
 	"VARVE_SLOW_STATEMENTS": ofActivity(activity.SlowStatements, "DB STATEMENT:text ENDED:time.2 NODE CONNECTION_ID:int USER ERROR:int TOOK_MS:real"+workColumns,
 		func(v *viewer, report activity.Report) {
 			for _, s := range report.SlowStatements {

@@ -50,6 +50,7 @@ func (s *Session) noteUse(d *storage.Database) {
 		}
 	case !system.SameName(m.database.Name(), d.Name()): // AS OF gives another Database of the same name
 		m.strayed = true
+		s.process.noteLatest(activity.NoDatabase, "")
 	}
 }
 
@@ -81,6 +82,7 @@ func (s *Session) endCall(req *request, result *Result, err error) {
 	}
 	if call.Error == sqlerr.DatabaseDenied.Number || call.Error == sqlerr.UnknownDatabase.Number {
 		call.DB = activity.NoDatabase // it names another database
+		s.process.noteLatest(activity.NoDatabase, "")
 	}
 	s.counters.countWork(&call)
 	s.engine.recorder.Record(&call)
@@ -111,10 +113,30 @@ func (e *Engine) Party(connection uint32, in base.DatabaseID) activity.Party {
 	return party
 }
 
+// Running lists the long statements that are running here, in the databases that a request covers.
+func (e *Engine) Running(request activity.Request) (all []activity.RunningStatement) {
+	for _, s := range e.sessions.Range {
+		if running, ok := s.(*Session).longStatement(); ok && request.Covers(running.DB) {
+			all = append(all, running)
+		}
+	}
+	return all
+}
+
+// longStatement returns false for a session that is only waiting for another node, which reports the statement itself.
+func (s *Session) longStatement() (_ activity.RunningStatement, ok bool) {
+	p := &s.process
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	party := activity.Party{Session: s.identity(), Shape: p.latestShape, Age: time.Since(p.since)}
+	return activity.RunningStatement{DB: p.latestIn, Party: party},
+		p.statement != nil && p.latestBegan.Equal(p.since) && p.latestShape != "" && party.Age >= activity.RunningFor
+}
+
 func (p *process) noteLatest(in base.DatabaseID, shape string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.latestIn, p.latestShape = in, shape
+	p.latestIn, p.latestShape, p.latestBegan = in, shape, p.since
 }
 
 // An ActivitySource reports on the whole cluster.

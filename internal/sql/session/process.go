@@ -35,6 +35,7 @@ type process struct {
 	// These are of its latest statement that used a database.
 	latestIn    base.DatabaseID
 	latestShape string
+	latestBegan time.Time
 }
 
 // Timeouts are how long a client and its statements may take.

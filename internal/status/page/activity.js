@@ -1,13 +1,12 @@
 // What the cluster is doing: statements, lock waits, hot rows and jobs.
 import { amount, duration, html, latency, meter, table } from "./draw.js";
 
-const maxMinorRows = 8;
+const maxMinorRows = 5;
 const $ = (id) => document.getElementById(id);
 const opened = new Set(); // the statements that have been clicked, to show them whole
 
 // quiet draws a zero faintly, so that the eye finds the figures that matter.
 const quiet = (x, format = amount) => (x >= 0.05 ? format(x) : html("span", "faint", x > 0 ? "<0.1" : "–"));
-const database = (row) => row.database || html("span", "faint", "none");
 const rowName = (row) => html("span", "", row.table || "(schema)", " ", html("span", "faint", row.row));
 
 function statement(text) {
@@ -20,13 +19,15 @@ function statement(text) {
   return code;
 }
 
+// inDatabase puts a statement over its database's name, which leaves it the most width.
+const inDatabase = (s) => html("div", "two-lines", statement(s.statement), html("small", "faint", s.database || "no database"));
+
 function showStatements(top, sinceStart) {
   const rows = sinceStart ? top.statements : top.recent_statements;
   const weight = (s) => (sinceStart ? s.total_seconds : s.mean_running ?? 0);
   const heaviest = Math.max(...rows.map(weight));
   table($("statements"), [
-    ["Database", "", database],
-    ["Statement", "stretch", (s) => statement(s.statement)],
+    ["Statement", "stretch", inDatabase],
     [sinceStart ? "Total time" : "Running", "", (s) => meter(weight(s) / heaviest, sinceStart ? latency(1000 * weight(s)) : weight(s).toFixed(2))],
     [sinceStart ? "Calls" : "Calls/s", "number", (s) => (sinceStart ? amount(s.calls) : quiet(s.calls_per_second))],
     ["p50", "number", (s) => latency(s.p50_ms)],
@@ -50,7 +51,7 @@ const who = (party) => (party.connection ? `${party.user} #${party.connection}` 
 // showLockWaits groups the waits by who is in the way, since one transaction is usually in the way of many.
 function showLockWaits(top) {
   const groups = Map.groupBy(top.lock_waits, (w) => JSON.stringify([w.database, w.blocker.connection, w.table, w.row]));
-  const blocks = [...groups.values()].slice(0, maxMinorRows / 2).map((waits) => {
+  const blocks = [...groups.values()].slice(0, maxMinorRows - 1).map((waits) => {
     const { blocker } = waits[0];
     const state = blocker.idle ? html("span", blocker.age_ms > 1000 ? "bad" : "", `idle in its transaction for ${latency(blocker.age_ms)}`) : "running";
     const others = waits.length > 1 ? ` and ${waits.length - 1} more` : "";
@@ -64,8 +65,7 @@ function showLockWaits(top) {
 
 function showHotRows(top) {
   table($("hot-rows"), [
-    ["Database", "", database],
-    ["Row", "stretch", rowName],
+    ["Row", "stretch", (r) => html("div", "two-lines", rowName(r), html("small", "faint", r.database))],
     ["Waits/s", "number", (r) => quiet(r.waits_per_second)],
     ["Mean wait", "number", (r) => latency(r.mean_wait_ms)],
     ["Now", "number", (r) => quiet(r.waiting_now)],
@@ -74,8 +74,7 @@ function showHotRows(top) {
 
 function showSlow(top) {
   table($("slow"), [
-    ["Database", "", database],
-    ["Statement", "stretch", (s) => statement(s.statement)],
+    ["Statement", "stretch", inDatabase],
     ["Ended, UTC", "", (s) => s.ended.slice(5, 19).replace("T", " ")],
     ["User", "", (s) => s.user],
     ["Took", "number", (s) => latency(s.took_ms)],
@@ -86,11 +85,21 @@ function showSlow(top) {
   ], top.slow_statements.slice(0, maxMinorRows), "No statement has outlasted its long_query_time.");
 }
 
+function showRunning(top) {
+  $("running-section").hidden = top.running_statements.length === 0;
+  table($("running"), [
+    ["Statement", "stretch", inDatabase],
+    ["Session", "", who],
+    ["Node", "", (s) => s.node],
+    ["Running for", "number", (s) => latency(s.age_ms)],
+  ], top.running_statements.slice(0, maxMinorRows));
+}
+
 function showJobs(top) {
   $("jobs-section").hidden = top.jobs.length === 0;
   const share = (j) => Math.min(1, j.done / j.total);
   table($("jobs"), [
-    ["Database", "", database],
+    ["Database", "", (j) => j.database],
     ["Job", "stretch", (j) => `${j.kind} ${j.object}`],
     ["Phase", "", (j) => j.phase],
     ["Progress", "", (j) => (j.total ? meter(share(j), `${Math.floor(100 * share(j))}%`) : "–")],
@@ -108,5 +117,6 @@ export function showActivity(top, sinceStart) {
   showStatements(top, sinceStart);
   showLockWaits(top);
   showHotRows(top);
+  showRunning(top);
   showSlow(top);
 }

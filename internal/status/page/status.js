@@ -50,7 +50,7 @@ function showPlots(s) {
 
   $("cost").textContent = dollars(s.dollars_per_month + s.storage_dollars_per_month);
   $("stored").textContent = bytes(s.stored_bytes);
-  $("cost-note").textContent = `At S3's prices: ${dollars(s.dollars_per_month)} for requests, plotted, and ${dollars(s.storage_dollars_per_month)} for storage.`;
+  $("cost-note").textContent = `Requests ${dollars(s.dollars_per_month)}, storage ${dollars(s.storage_dollars_per_month)}, at S3's prices.`;
   plot($("cost-plot"), s.step_seconds, dollars, { sand: points.map((point) => point.dollars_per_month) });
 }
 

@@ -1,0 +1,50 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/rig/rigtest"
+)
+
+// TestFirstCluster follows docs/first-cluster.md in one shell. Only addresses and sizes differ.
+func TestFirstCluster(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs several loopback addresses")
+	}
+	need(t, "mysql", "bash", "openssl", "curl")
+	t.Parallel()
+	r, dir, bin := rigtest.Start(t, "--latency", "2ms"), t.TempDir(), t.TempDir()
+	must(t, os.Symlink(rigtest.Binary(t), filepath.Join(bin, "varve")))
+	ours := []string{"10.0.0.", fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)), "200GiB", "1GiB", "8GiB", "1GiB"}
+	for _, port := range []string{"3306", "7306", "8306", "2379"} {
+		_, free, _ := net.SplitHostPort(rigtest.FreeAddress(t))
+		ours = append(ours, port, free)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash")
+	shell.Dir, shell.SysProcAttr, shell.WaitDelay = dir, &syscall.SysProcAttr{Setpgid: true}, time.Second
+	shell.Env = []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "AWS_ENDPOINT_URL=" + r.Endpoint, "AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=dev"}
+	t.Cleanup(func() {
+		if shell.Process != nil {
+			syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // the nodes and etcd are in its group
+		}
+		logs, _ := filepath.Glob(filepath.Join(dir, "*", "varve.log"))
+		for i := 0; i < len(logs) && t.Failed(); i++ {
+			t.Logf("%s:\n%s", logs[i], readFile(t, logs[i]))
+		}
+	})
+	typeIn(t, shell, consoleSteps(readFile(t, "../docs/first-cluster.md")), strings.NewReplacer(ours...))
+}
