@@ -23,7 +23,7 @@ var layers = []struct{ what, packages string }{
 	{"statistics of statements", "activity"},
 	{"transactions", "txn"},
 	{"one database", "db"},
-	{"its past", "history"},
+	{"its past, and the logs that it shares", "history sharedlog"},
 	{"its roots", "manifest"},
 	{"log into tree", "checkpoint replay"},
 	{"accounts of objects", "ledger"},

@@ -37,6 +37,7 @@ type Options struct {
 	// seals a successor must write.
 	Window base.Slot
 	Pace   wal.Pace
+	Log    LogChoice
 	// MergeEvery bounds how long log stays in slots before it is archived, and
 	// so how many slots a successor must read.
 	MergeEvery time.Duration
@@ -96,6 +97,7 @@ type DB struct {
 	abandoned []base.BlobRef            // uploaded, but in no commit
 
 	merger       merger
+	mover        mover
 	checkpointer checkpointer
 	visitors     visitors
 	corruptions  corruptions
@@ -130,7 +132,14 @@ func (d *DB) Confirm(ctx context.Context, seq base.Seq) error {
 }
 
 // SetPace changes the log's budget, which must be positive, from its next segment on.
-func (d *DB) SetPace(pace wal.Pace) { d.writer.SetPace(pace) }
+// A shared log has the node's pace, so a database with any other keeps to its own log.
+func (d *DB) SetPace(pace wal.Pace) {
+	d.writer.SetPace(pace)
+	own := pace != d.opts.Pace
+	if d.mover.ownPace.Swap(own) != own {
+		d.mover.news.ring()
+	}
+}
 
 // Err returns why the database no longer serves, or nil if it still does.
 func (d *DB) Err() error { return d.writer.Err() }
@@ -157,6 +166,7 @@ func (d *DB) closeWith(ctx context.Context, release func(*manifest.Manifest)) er
 	if err := d.writer.Drain(ctx); err != nil {
 		return fmt.Errorf("draining the log: %w", err)
 	}
+	<-d.mover.done // so that no stay is added after the release
 	return d.merge(release)
 }
 
@@ -240,10 +250,14 @@ type Stats struct {
 	CheckpointLag time.Duration
 	MemtableBytes int64
 	// Throttled is the total time that commits have waited for checkpoints.
-	Throttled   time.Duration
-	Leased      bool
-	Warm        bool  // what the heat map names has been loaded
-	WarmedBytes int64 // of it, so far
+	Throttled time.Duration
+	Leased    bool
+	// SharedLog is whether it writes to a shared log now, and SharedSegments its share of
+	// the segments that such logs have sent since it was opened.
+	SharedLog      bool
+	SharedSegments float64
+	Warm           bool  // what the heat map names has been loaded
+	WarmedBytes    int64 // of it, so far
 }
 
 // Stats reports the database's progress.
@@ -253,7 +267,7 @@ func (d *DB) Stats() Stats {
 		Epoch: d.epoch, Manifest: m.Number, Checkpointed: m.Checkpoint.Commit.Seq, Archived: m.Archived.Seq,
 		Durable: d.writer.Durable(), MemtableBytes: d.room.used.Load(),
 		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warm.Load(),
-		WarmedBytes: d.warmedBytes.Load(),
+		WarmedBytes: d.warmedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

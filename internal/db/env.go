@@ -2,6 +2,7 @@ package db
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	clusterversion "github.com/varvedb/varve/internal/version"
 )
 
@@ -33,11 +35,17 @@ type EnvConfig struct {
 	Logger      *slog.Logger
 	// Version says which formats may be written. If it is nil, all may.
 	Version *clusterversion.Gate
+	// Sharing, if it is not nil, lets quiet databases share a log. The Env must then be closed.
+	Sharing *sharedlog.Config
 }
 
 // Env shares a node's memory between its databases.
 type Env struct {
 	EnvConfig
+	pool       *sharedlog.Pool // nil without Sharing
+	sharedLogs *sharedlog.Reader
+	tenants    atomic.Int64 // the open databases, but for the system database
+
 	uploadRoom     *semaphore.Weighted
 	restoreRoom    *semaphore.Weighted
 	checkpointRoom *semaphore.Weighted // of checkpointBytes
@@ -63,13 +71,36 @@ func NewEnv(cfg EnvConfig) *Env {
 		restoreRoom: semaphore.NewWeighted(cfg.MemtableBytes * 5 / 4), rebuildTurns: make(chan struct{}, concurrentRebuilds),
 	}
 	e.checkpointRoom, e.replayTurn = semaphore.NewWeighted(e.checkpointBytes()), make(chan struct{}, 1)
+	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock)
+	if cfg.Sharing != nil {
+		e.pool = sharedlog.NewPool(*cfg.Sharing, cfg.Store, cfg.Clock, cfg.Owner, cfg.Logger)
+	}
 	return e
+}
+
+// Close ends the node's shared logs. Call it after closing the databases. Once ctx has
+// ended, it stops the logs as a crash would.
+func (e *Env) Close(ctx context.Context) {
+	if e.pool != nil {
+		e.pool.Close(ctx)
+	}
+}
+
+// SharedLogStats counts what has happened to the node's shared logs.
+func (e *Env) SharedLogStats() sharedlog.Stats {
+	if e.pool == nil {
+		return sharedlog.Stats{}
+	}
+	return e.pool.Stats()
 }
 
 func (e *Env) add(d *DB) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.open[d] = struct{}{}
+	if d.ID() != base.SystemDatabase {
+		e.tenants.Add(1)
+	}
 }
 
 // remove forgets a stopped database, and cuts off its remaining snapshots.
@@ -82,6 +113,9 @@ func (e *Env) remove(d *DB) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.open, d)
+	if d.ID() != base.SystemDatabase {
+		e.tenants.Add(-1)
+	}
 	e.superseded = slices.DeleteFunc(e.superseded, func(v *version) bool {
 		if v.db == d {
 			v.layers.Store(nil)

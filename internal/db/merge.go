@@ -24,6 +24,7 @@ const (
 type merger struct {
 	turn      chan struct{}               // held for the whole of a merge
 	raised    bell                        // the floor has risen
+	urgent    bell                        // a merge is wanted now
 	releasing atomic.Bool                 // Close is about to write the last manifest
 	last      atomic.Pointer[[]wal.Group] // what it archived for that
 
@@ -53,8 +54,6 @@ func (m *merger) takeSpills(seq base.Seq) (refs []base.BlobRef) {
 	return refs
 }
 
-func ownEpoch(m *manifest.Manifest) *wal.Epoch { return &m.Epochs[len(m.Epochs)-1] }
-
 // mergeLoop archives the log a while after it grows. While the database is idle
 // it has no timer running.
 func (d *DB) mergeLoop() {
@@ -62,13 +61,15 @@ func (d *DB) mergeLoop() {
 	for {
 		select {
 		case <-d.writer.Grown():
+			d.mover.news.ring()
 			if due == nil {
 				due = time.After(d.opts.MergeEvery)
 			}
-			if d.writer.UnmergedBytes() < mergeBytes {
+			if d.writer.Unmerged().Bytes() < mergeBytes {
 				continue
 			}
 		case <-due:
+		case <-d.merger.urgent:
 		case <-d.ctx.Done():
 			return
 		}
@@ -86,7 +87,8 @@ func (d *DB) mergeUntilDone() bool {
 
 // merge archives what is durable, and creates a manifest that raises the floor
 // above it. That also retires the earlier epochs, whose records came first, and
-// their lease debt, which was waited out before this writer started.
+// their lease debt, which was waited out before this writer started. And it drops
+// this epoch's stays in the logs that the writer has finished with.
 //
 // If edit is not nil there is a manifest in any case, and edit has its say in it.
 func (d *DB) merge(edit func(*manifest.Manifest)) error {
@@ -100,8 +102,9 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 	if m.Released() {
 		return base.ErrClosed
 	}
-	groups, floor := d.writer.Unmerged()
-	if edit == nil && len(groups) == 0 && len(m.Epochs) == 1 && m.LeaseDebt == 0 && floor < ownEpoch(m).Floor+mergeSlots {
+	u := d.writer.Unmerged()
+	groups := u.Groups
+	if edit == nil && !worthMerging(m, u) {
 		return nil
 	}
 
@@ -115,8 +118,7 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 	}
 	err := d.update(func(m *manifest.Manifest) {
 		m.Archives, m.Archived = slices.Concat(m.Archives, archives), archived
-		m.Epochs, m.LeaseDebt, m.Unfinished = []wal.Epoch{*ownEpoch(m)}, 0, 0
-		ownEpoch(m).Floor = floor
+		retireLogs(m, u)
 		if edit != nil {
 			edit(m)
 		}
@@ -127,10 +129,26 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 	if d.merger.releasing.Load() && len(groups) > 0 {
 		d.merger.last.Store(&groups)
 	}
-	d.writer.Merged(len(groups))
+	d.writer.Merged(u, archived.Seq)
 	d.merger.noteSpills(groups)
 	d.merger.raised.ring()
+	d.mover.news.ring()
 	return nil
+}
+
+func worthMerging(m *manifest.Manifest, u wal.Unmerged) bool {
+	own := m.Find(m.Epoch, wal.Stay{})
+	inherited := m.Epochs[0].Number != m.Epoch || m.LeaseDebt != 0
+	return len(u.Groups) > 0 || len(u.Finished) > 0 || inherited || own != nil && u.Floor >= own.Floor+mergeSlots
+}
+
+// retireLogs takes out of a manifest the slots whose records are archived once u is.
+func retireLogs(m *manifest.Manifest, u wal.Unmerged) {
+	m.LeaseDebt, m.Unfinished = 0, 0
+	m.Epochs = slices.DeleteFunc(m.Epochs, func(e wal.Epoch) bool { return e.Number != m.Epoch || slices.Contains(u.Finished, e.Stay) })
+	if own := m.Find(m.Epoch, wal.Stay{}); own != nil {
+		own.Floor = max(own.Floor, u.Floor) // the stay may have begun since u was taken
+	}
 }
 
 // trimLoop deletes slots that manifests have left behind: first those of earlier
@@ -148,14 +166,19 @@ func (d *DB) trimLoop() {
 		case <-d.ctx.Done():
 			return
 		}
+		// In this order: if the manifest lists no stay in our own log, it has dropped the one that ended there.
+		own := d.writer.OwnEpoch()
 		m := d.chain.Current()
 		if m.Released() {
 			return
+		}
+		if listed := m.Find(d.epoch, wal.Stay{}); listed != nil {
+			own = *listed
 		}
 		if !swept {
 			report(d.log.Sweep(ctx, d.epoch))
 		}
 		report(d.log.Trim(ctx, d.epoch, trimmed, floor))
-		trimmed, floor = floor, ownEpoch(m).Floor
+		trimmed, floor = floor, own.Floor
 	}
 }

@@ -2,29 +2,15 @@ package db
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/wal"
 )
-
-// A successor waits a tenth longer than the lease. Reads are safe as long as no
-// node's clock runs that much faster than another's; real ones differ by parts
-// per million.
-const driftMarginDivisor = 10
-
-// rivalInterval is how often a takeover looks for a later claim. Most are over before the first look.
-const rivalInterval = 4 * time.Second
 
 // StoreFor returns the client whose requests are counted and scheduled as a database's own.
 func (e *Env) StoreFor(id base.DatabaseID) *objstore.Client { return e.Store.For(id.String()) }
@@ -72,8 +58,8 @@ func LastOwner(ctx context.Context, env *Env, id base.DatabaseID) (Claim, error)
 // became of the last. It needs nothing from local disk, and reads no pages.
 //
 //  1. Claim the next epoch, in the next manifest.
-//  2. Seal every epoch not yet ended.
-//  3. Record their ends in another manifest.
+//  2. Seal every epoch not yet ended, and close and seal the shared logs that they used.
+//  3. Record their ends in another manifest: the database's, or the shared log's.
 //  4. Wait out their leases.
 //
 // The log is replayed meanwhile. Open may die at any point: its claim leaves the
@@ -128,7 +114,8 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, g
 		epoch: claim.Epoch, chain: chain, log: r.log, pages: r.pages, room: r.room,
 
 		uploads:      make(map[base.ObjectID]*Upload),
-		merger:       merger{turn: make(chan struct{}, 1), raised: newBell()},
+		merger:       merger{turn: make(chan struct{}, 1), raised: newBell(), urgent: newBell()},
+		mover:        mover{news: newBell(), done: make(chan struct{})},
 		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1)},
 		visitors:     visitors{choosing: make(chan struct{}, 1)},
 		corruptions:  corruptions{found: newBell(), byName: make(map[string]Corruption)},
@@ -136,10 +123,11 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, g
 		handovers:    make(chan chan error),
 		done:         make(chan struct{}),
 	}
-	tail, err := d.takeOverUnlessOvertaken(ctx, r, claim)
+	t := takeover{env: env, chain: chain, claim: claim, replica: r}
+	tail, err := t.runUnlessOvertaken(ctx)
 	if err != nil {
 		d.room.close()
-		return nil, fmt.Errorf("taking over database %v: %w", id, d.explain(ctx, err))
+		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
 	d.start(r, claim, tail)
 	return d, nil
@@ -152,7 +140,7 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 	readCtx, stop := context.WithCancel(ctx)
 	defer stop()
 	if m.Released() {
-		reading.Go(func() { r.catchUp(readCtx, m) }) // takeOver does it again, and minds errors
+		reading.Go(func() { r.catchUp(readCtx, m) }) // the takeover does it again, and minds errors
 	}
 	check := func(previous *manifest.Manifest) error { return guard.check(ctx, previous) }
 	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease}, check)
@@ -161,84 +149,6 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 	}
 	reading.Wait()
 	return chain, err
-}
-
-// takeOverUnlessOvertaken gives up on seeing a later claim. That successor may
-// delete slots that we know to exist, and we would wait out each as a stale 404.
-func (d *DB) takeOverUnlessOvertaken(ctx context.Context, r *replica, claim *manifest.Manifest) (tail []wal.Group, _ error) {
-	group, ctx := errgroup.WithContext(ctx)
-	watching, stop := context.WithCancel(ctx)
-	group.Go(func() error { return d.chain.Watch(watching, rivalInterval) })
-	group.Go(func() (err error) {
-		defer stop()
-		tail, err = d.takeOver(ctx, r, claim)
-		return err
-	})
-	err := group.Wait()
-	return tail, err
-}
-
-// explain tells damage from being overtaken: a faster successor may have archived
-// and deleted what we found missing. Only creating a manifest can rule that out.
-func (d *DB) explain(ctx context.Context, err error) error {
-	if _, damaged := errors.AsType[*base.DamageError](err); damaged {
-		if err := d.chain.Update(ctx, func(*manifest.Manifest) {}); errors.Is(err, base.ErrFenced) {
-			return err
-		}
-	}
-	return err
-}
-
-// takeOver returns when every earlier commit is in memory and no earlier writer
-// can answer a read. Its result is the recovered log that is in no archive.
-func (d *DB) takeOver(ctx context.Context, r *replica, claim *manifest.Manifest) (tail []wal.Group, _ error) {
-	var leaseStart clock.Instant
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.catchUp(groupCtx, claim) })
-	group.Go(func() (err error) {
-		if leaseStart, err = d.endEpochs(objstore.WithPriority(groupCtx, objstore.PriorityLog), claim); err != nil {
-			return err
-		}
-		tail, err = d.log.Tail(groupCtx, d.chain.Current().Epochs, claim.Archived)
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if err := r.finish(ctx, claim.Archived, tail); err != nil {
-		return nil, err
-	}
-	leaseEnd := leaseStart.Add(claim.LeaseDebt + claim.LeaseDebt/driftMarginDivisor)
-	for d.env.Clock.Now() < leaseEnd {
-		if err := clock.Sleep(ctx, max(leaseEnd.Sub(d.env.Clock.Now()), time.Millisecond)); err != nil {
-			return nil, err
-		}
-	}
-	return tail, nil
-}
-
-// endEpochs seals the earlier epochs and records where they end. It returns a
-// moment that is after the start of every lease that they can have.
-func (d *DB) endEpochs(ctx context.Context, claim *manifest.Manifest) (leaseStart clock.Instant, _ error) {
-	leaseStart = d.env.Clock.Now()
-	epochs := slices.Clone(claim.Epochs)
-	seen := make([]clock.Instant, len(epochs))
-	group, groupCtx := errgroup.WithContext(ctx)
-	for i, e := range epochs {
-		if !e.Ended && e.Number != d.epoch {
-			group.Go(func() error {
-				sealed, err := d.log.Seal(groupCtx, e, d.env.Clock)
-				epochs[i], seen[i] = sealed.Epoch, sealed.Seen
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil || slices.Equal(epochs, claim.Epochs) {
-		return leaseStart, err
-	}
-	// An epoch with nothing above its floor has nothing more to tell.
-	epochs = slices.DeleteFunc(epochs, func(e wal.Epoch) bool { return e.Ended && e.Last == e.Floor })
-	return max(leaseStart, slices.Max(seen)), d.chain.Update(ctx, func(m *manifest.Manifest) { m.Epochs = epochs })
 }
 
 // start begins to serve.
@@ -253,7 +163,7 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.writer = d.log.NewWriter(wal.WriterConfig{
-		Epoch: *ownEpoch(claim), Last: d.last, Tail: tail,
+		Epoch: *claim.Find(d.epoch, wal.Stay{}), Last: d.last, Tail: tail,
 		Pace: d.opts.Pace, Clock: d.env.Clock, NewID: d.newID, Logger: d.logger,
 	})
 	d.env.add(d)
@@ -263,6 +173,13 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 			d.mergeLoop()
 		}
 	})
+	d.mover.db = d
+	d.ChooseLog(d.opts.Log)
+	if pool := d.env.pool; pool != nil && d.ID() != base.SystemDatabase {
+		d.workers.Go(func() { d.mover.run(pool) })
+	} else {
+		close(d.mover.done)
+	}
 	d.workers.Go(d.checkpointLoop)
 	d.workers.Go(d.trimLoop)
 	d.workers.Go(d.heatLoop)

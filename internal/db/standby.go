@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/tree"
+	"github.com/varvedb/varve/internal/wal"
 )
 
 const (
@@ -121,9 +122,12 @@ func (s *Standby) follow(ctx context.Context) error {
 		s.newest = m
 	}
 	if err := r.catchUp(ctx, s.newest); err != nil || len(s.newest.Epochs) != 1 {
-		return err // several epochs mean a takeover, which will soon be archived
+		return err // several mean a takeover or a change of logs, which will soon be archived
 	}
 	e := s.newest.Epochs[0]
+	if e.Stay.Shared() {
+		return s.followShared(ctx, e.Stay)
+	}
 	if e.Number == s.epoch {
 		e.Floor = max(e.Floor, s.slot)
 	}
@@ -136,6 +140,24 @@ func (s *Standby) follow(ctx context.Context) error {
 		return err
 	}
 	s.epoch, s.slot = e.Number, slot
+	return r.extend(ctx, groups)
+}
+
+// followShared takes the database's part of what the node has lately read of a shared log.
+func (s *Standby) followShared(ctx context.Context, stay wal.Stay) error {
+	r := s.replica
+	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	defer cancel()
+	tail, err := r.env.sharedLogs.Follow(reading, s.newest.DB, stay, followEvery)
+	if reading.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	groups, err := tail.After(r.held())
+	if err != nil {
+		return nil // the rest is in an archive, which a later manifest will name
+	}
 	return r.extend(ctx, groups)
 }
 

@@ -7,6 +7,12 @@
 //	DB/pack/SHARD/EPOCH-NUMBER
 //	DB/blob/SHARD/EPOCH-NUMBER.CHUNK
 //
+// and those of a log that several databases share:
+//
+//	shared/LOG/manifest/COUNTDOWN
+//	shared/LOG/slot/SLOT
+//	shared/index/LOG                 exists while the log may have segments
+//
 // Numbers are fixed-width hex, so names sort as the numbers do. Stores throttle
 // by prefix: the random DB spreads databases, and SHARD spreads the two kinds
 // of object that one database can request thousands of times a second.
@@ -42,6 +48,9 @@ func LogPrefix(db base.DatabaseID) string { return db.String() + "/log/" }
 
 // EpochPrefix is the prefix of one epoch's slots.
 func EpochPrefix(db base.DatabaseID, epoch base.Epoch) string {
+	if epoch == SharedEpoch {
+		return sharedLogPrefix(db) + "slot/"
+	}
 	return fmt.Sprintf("%s%08x/", LogPrefix(db), epoch)
 }
 
@@ -52,6 +61,10 @@ func Slot(db base.DatabaseID, epoch base.Epoch, slot base.Slot) string {
 
 // ParseSlot is the inverse of Slot.
 func ParseSlot(db base.DatabaseID, name string) (epoch base.Epoch, slot base.Slot, ok bool) {
+	if number, shared := strings.CutPrefix(name, EpochPrefix(db, SharedEpoch)); shared {
+		_, err := fmt.Sscanf(number, "%x", &slot)
+		return SharedEpoch, slot, err == nil && name == Slot(db, SharedEpoch, slot)
+	}
 	_, err := fmt.Sscanf(strings.TrimPrefix(name, LogPrefix(db)), "%x/%x", &epoch, &slot)
 	return epoch, slot, err == nil && name == Slot(db, epoch, slot)
 }

@@ -60,7 +60,7 @@ func Claim(ctx context.Context, store *objstore.Client, c clock.Clock, previous 
 			claim.Unfinished++
 		}
 		for _, earlier := range previous.Epochs {
-			if !earlier.Ended {
+			if !earlier.Ended && !earlier.Stay.Shared() {
 				claim.LeaseDebt = max(claim.LeaseDebt, earlier.Lease)
 			}
 		}

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/varvedb/varve/internal/wal"
 )
 
 // checkFollows verifies that m may be the manifest after previous: nothing in it goes back.
@@ -24,12 +21,12 @@ func (m *Manifest) checkFollows(previous *Manifest) error {
 		return fmt.Errorf("checkpoint %d follows checkpoint %d", m.Checkpoint.Number, previous.Checkpoint.Number)
 	}
 	for _, was := range previous.Epochs {
-		i := slices.IndexFunc(m.Epochs, func(e wal.Epoch) bool { return e.Number == was.Number })
-		if i < 0 {
+		e := m.Find(was.Number, was.Stay)
+		if e == nil {
 			continue
 		}
-		if e := m.Epochs[i]; e.Floor < was.Floor || e.Window != was.Window || e.Lease != was.Lease || was.Ended && (!e.Ended || e.Last != was.Last) {
-			return fmt.Errorf("epoch %+v has become %+v", was, e)
+		if e.Floor < was.Floor || e.Window != was.Window || e.Lease != was.Lease || was.Ended && (!e.Ended || e.Last != was.Last) {
+			return fmt.Errorf("epoch %+v has become %+v", was, *e)
 		}
 	}
 	return nil

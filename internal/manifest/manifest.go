@@ -43,7 +43,7 @@ type Manifest struct {
 	// Unfinished counts the takeovers begun since one last completed.
 	Unfinished int `json:"unfinished,omitempty"`
 	// LeaseDebt is the longest lease of an earlier epoch that nobody is known to
-	// have waited out.
+	// have waited out. That of a stay in a shared log is owed for as long as it is in Epochs.
 	LeaseDebt time.Duration `json:"leaseDebt,omitempty"`
 
 	Checkpoint ledger.Checkpoint `json:"checkpoint"`
@@ -52,6 +52,7 @@ type Manifest struct {
 	// Archived is the last commit in any archive. It is not before Checkpoint.
 	Archived base.Commit `json:"archived"`
 	// Epochs are those whose slots may hold commits after Archived, in order.
+	// An epoch whose writer has changed logs has an entry for each stay.
 	Epochs []wal.Epoch `json:"epochs,omitempty"`
 
 	// Heat tells the next owner what to load first. It may be lost without harm.
@@ -69,6 +70,16 @@ type HeatRef struct {
 // Released reports whether the last writer handed the database over cleanly, so
 // that there is nothing to seal and no lease to wait for.
 func (m *Manifest) Released() bool { return len(m.Epochs) == 0 && m.LeaseDebt == 0 }
+
+// Find returns an epoch's entry for a stay, or nil if that is not listed. The zero Stay is the database's own log.
+func (m *Manifest) Find(epoch base.Epoch, stay wal.Stay) *wal.Epoch {
+	for i, e := range m.Epochs {
+		if e.Number == epoch && e.Stay == stay {
+			return &m.Epochs[i]
+		}
+	}
+	return nil
+}
 
 func (m *Manifest) clone() *Manifest {
 	c := *m
@@ -91,21 +102,27 @@ func (m *Manifest) Encode() []byte {
 
 // Decode checks and decodes a manifest.
 func Decode(data []byte) (*Manifest, error) {
-	body, err := format.Open(data)
-	if err != nil {
-		return nil, err
-	}
-	// A field that we do not know would be dropped from the next manifest.
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
 	m := new(Manifest)
-	err = decoder.Decode(m)
-	if err != nil && strings.Contains(err.Error(), "unknown field") { // encoding/json has no type for this error
-		return nil, fmt.Errorf("%w: %v", base.ErrNewerFormat, err)
-	} else if err != nil {
+	if err := DecodeJSON(format, data, m); err != nil {
 		return nil, err
 	}
 	return m, m.check()
+}
+
+// DecodeJSON opens an envelope around JSON. It refuses a field that it does not know,
+// since that would be dropped from the next manifest.
+func DecodeJSON(f codec.Format, data []byte, into any) error {
+	body, err := f.Open(data)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(into)
+	if err != nil && strings.Contains(err.Error(), "unknown field") { // encoding/json has no type for this error
+		return fmt.Errorf("%w: %v", base.ErrNewerFormat, err)
+	}
+	return err
 }
 
 // Bounds on an epoch, so that no manifest can ask a successor for endless work.
@@ -131,17 +148,25 @@ func (m *Manifest) check() error {
 	if covered != m.Archived.Seq {
 		return fmt.Errorf("checkpoint and archives reach commit %d, not %d", covered, m.Archived.Seq)
 	}
-	var previous base.Epoch
-	for _, e := range m.Epochs {
+	return m.checkEpochs()
+}
+
+func (m *Manifest) checkEpochs() error {
+	var previous wal.Epoch
+	for i, e := range m.Epochs {
 		switch {
-		case e.Number <= previous || e.Number > m.Epoch:
+		case e.Number == 0 || e.Number < previous.Number || e.Number > m.Epoch || e.Number == previous.Number && !previous.Left:
 			return fmt.Errorf("epoch %d is out of order", e.Number)
+		case m.Find(e.Number, e.Stay) != &m.Epochs[i]:
+			return fmt.Errorf("epoch %d has stay %v twice", e.Number, e.Stay)
+		case e.Stay.Shared() && (e.Floor != 0 || e.Ended):
+			return fmt.Errorf("epoch %d has a floor or an end in a shared log", e.Number)
 		case e.Window == 0 || e.Window > MaxWindow || e.Lease <= 0 || e.Lease > MaxLease:
 			return fmt.Errorf("epoch %d has window %d and lease %v", e.Number, e.Window, e.Lease)
 		case e.Ended && e.Last < e.Floor:
 			return fmt.Errorf("epoch %d ends below its floor", e.Number)
 		}
-		previous = e.Number
+		previous = e
 	}
 	return nil
 }

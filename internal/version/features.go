@@ -30,6 +30,8 @@ const (
 	// Activity adds the peer service by which nodes report their statements, lock waits and jobs. It stores nothing.
 	Activity
 
+	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
+	SharedLog
 	end
 )
 
@@ -45,6 +47,7 @@ var features = [end]Feature{
 	TypedJSON:        {Release: "0.2.0", Summary: "JSON documents that keep the SQL types of their scalars"},
 	BufferedBlobs:    {Release: "0.2.0", Summary: "cheaper updates of rows that have large values"},
 	Activity:         {Release: "0.2.0", Summary: "statistics of statements across the cluster (already in force)"},
+	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

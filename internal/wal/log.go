@@ -19,6 +19,9 @@
 //
 // Durable records are merged into archives. The manifest then raises the
 // epoch's floor, and slots at or below the floor may be deleted.
+//
+// A database's Writer sends its groups either to slots of its own, or to a Shared
+// log, and can move between the two while commits go on: see docs/shared-log.md.
 package wal
 
 import (
@@ -37,7 +40,8 @@ type Log struct {
 	Lineage layout.Lineage
 }
 
-// Epoch is the manifest's record of one writer's slots.
+// Epoch is the manifest's record of one writer's slots. A writer that changes
+// logs has one for each stay, all with the same Number.
 type Epoch struct {
 	Number base.Epoch    `json:"number"`
 	Window base.Slot     `json:"window"`
@@ -48,7 +52,24 @@ type Epoch struct {
 	// Floor if it has none above that.
 	Ended bool      `json:"ended,omitempty"`
 	Last  base.Slot `json:"last,omitempty"`
+	// Stay is set if the slots are those of a shared log. That log's own manifests
+	// then say where its floor and its end are.
+	Stay Stay `json:"stay,omitzero"`
+	// Left means that the writer went on to another log. Archives may therefore
+	// reach beyond the end of this one.
+	Left bool `json:"left,omitempty"`
 }
+
+// Stay names one period for which a database writes to a shared log. The zero
+// Stay stands for the database's own log.
+type Stay struct {
+	// Log is random, and takes the place of a database's ID in the log's segments.
+	Log    base.DatabaseID `json:"log"`
+	Number uint64          `json:"number"`
+}
+
+// Shared reports whether the stay is in a shared log.
+func (s Stay) Shared() bool { return s != Stay{} }
 
 func (l Log) slotName(epoch base.Epoch, slot base.Slot) string {
 	return layout.Slot(l.Lineage.DB, epoch, slot)

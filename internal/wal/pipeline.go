@@ -96,6 +96,9 @@ func newPipeline(header Segment, window base.Slot, pace Pace, durable base.Seq) 
 	}
 }
 
+// startAbove has the pipeline leave out the slots up to floor, as if it had won that one.
+func (p *pipeline) startAbove(floor base.Slot) { p.won, p.nextSlot = floor, floor+1 }
+
 // fits reports whether segments have room to carry g's body.
 func (p *pipeline) fits(g Group) bool {
 	return groupsBytes(p.groups...)+groupsBytes(g) <= maxCarriedBytes
@@ -198,8 +201,8 @@ func (p *pipeline) newFlight(now clock.Instant) *flight {
 	return f
 }
 
-// finish takes in the outcome of a try, and returns the groups that it made durable.
-func (p *pipeline) finish(now clock.Instant, f *flight, o outcome) (durable []Group) {
+// finish takes in the outcome of a try.
+func (p *pipeline) finish(now clock.Instant, f *flight, o outcome) {
 	f.flying = false
 	switch o {
 	case outcomeUnknown:
@@ -214,13 +217,12 @@ func (p *pipeline) finish(now clock.Instant, f *flight, o outcome) (durable []Gr
 			p.latency += (min(now.Sub(f.firstSent), 2*p.latency+time.Millisecond) - p.latency) / 8
 		}
 		if f.slot > p.won {
-			return p.advance(f)
+			p.advance(f)
 		}
 	}
-	return nil
 }
 
-func (p *pipeline) advance(f *flight) (durable []Group) {
+func (p *pipeline) advance(f *flight) {
 	p.flights = slices.Delete(p.flights, 0, int(f.slot-p.won))
 	p.won, p.wonSent, p.durable = f.slot, f.firstSent, f.last
 	p.trail = append([]base.Slot{f.slot}, f.trail[:min(len(f.trail), maxTrail-1)]...)
@@ -228,12 +230,10 @@ func (p *pipeline) advance(f *flight) (durable []Group) {
 	for n < len(p.groups) && p.groups[n].First <= f.last {
 		n++
 	}
-	durable = slices.Clone(p.groups[:n])
 	p.groups = slices.Delete(p.groups, 0, n)
 	if invariants.Enabled {
 		invariants.Must("wal", p.check())
 	}
-	return durable
 }
 
 // mayHaveLanded returns the last record that is, or could turn out to be, in

@@ -14,6 +14,7 @@ import (
 
 // Tail returns the groups after the given commit that the ended epochs hold in
 // their slots. They follow on from it without a gap, or there is an error.
+// It passes over stays in shared logs.
 func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Group, error) {
 	var tail []Group
 	for _, e := range epochs {
@@ -35,7 +36,7 @@ func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Gro
 				tail, after = append(tail, g), g.Last()
 			}
 		}
-		if last := chain[len(chain)-1]; last.Last() != after.Seq {
+		if last := chain[len(chain)-1]; last.Last() != after.Seq && !e.Left {
 			return nil, l.damagedSlot(last, fmt.Errorf("ends at record %d, but the log reaches %d", last.Last(), after.Seq))
 		}
 	}

@@ -3,14 +3,14 @@ package wal
 import (
 	"context"
 	"errors"
-	"slices"
+	"log/slog"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/blob"
 	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -18,14 +18,46 @@ import (
 // segments. Each answer turns some unknown outcomes into known ones.
 const fencedGrace = 3 * time.Second
 
-// sender is the goroutine that owns a Writer's pipeline and does its I/O.
+// feed is where a sender's groups come from, and where the news of them goes.
+// Its methods are called on the sender's goroutine.
+type feed interface {
+	// queued reports whether cut may have something to add.
+	queued() bool
+	// cut adds groups to the pipeline, just before a segment is sent.
+	cut()
+	// won reports a slot that is higher than any won before, and the last record in it.
+	won(slot base.Slot, last base.Seq)
+	// sealed reports that a slot held a seal.
+	sealed()
+}
+
+// sender is the goroutine that owns a pipeline and does its I/O. It holds the lease.
 type sender struct {
-	*Writer
+	senderConfig
+	lease *lease
+	pace  atomic.Pointer[Pace]
+
+	ctx     context.Context // ends when the sender stops
+	cancel  context.CancelFunc
+	wake    chan struct{} // tells run to look at the feed, the lease and fencing
+	fencing atomic.Bool
+	stopped chan struct{}
+	inDoubt base.Seq // once stopped: the last record that may have landed
+
+	// These belong to run until it has stopped.
 	pipe     *pipeline
 	results  chan result
 	spilled  chan base.Seq
 	tries    map[base.Slot]context.CancelFunc
 	requests sync.WaitGroup
+}
+
+type senderConfig struct {
+	log    Log
+	epoch  Epoch // it sends to the slots above the floor
+	feed   feed
+	clock  clock.Clock
+	logger *slog.Logger
 }
 
 type result struct {
@@ -34,11 +66,31 @@ type result struct {
 	err     error
 }
 
-func newSender(w *Writer, pipe *pipeline) *sender {
-	return &sender{
-		Writer: w, pipe: pipe, results: make(chan result), spilled: make(chan base.Seq),
-		tries: make(map[base.Slot]context.CancelFunc),
+// newSender returns a sender of the records after durable. It does nothing until it is run.
+func newSender(ctx context.Context, cfg senderConfig, pace Pace, durable base.Seq) *sender {
+	header := Segment{DB: cfg.log.Lineage.DB, Epoch: cfg.epoch.Number, Nonce: rand.Uint64()}
+	s := &sender{
+		senderConfig: cfg, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		pipe:    newPipeline(header, cfg.epoch.Window, pace, durable),
+		results: make(chan result), spilled: make(chan base.Seq), tries: make(map[base.Slot]context.CancelFunc),
 	}
+	s.pipe.startAbove(cfg.epoch.Floor)
+	s.pace.Store(&pace)
+	s.lease = newLease(cfg.epoch.Lease, s.wake)
+	s.ctx, s.cancel = context.WithCancel(objstore.WithPriority(ctx, objstore.PriorityLog))
+	return s
+}
+
+// fence has the sender send nothing more, learn what it can of the segments in flight, and stop.
+func (s *sender) fence() {
+	s.fencing.Store(true)
+	signal(s.wake)
+}
+
+// abort stops the sender at once.
+func (s *sender) abort() {
+	s.cancel()
+	<-s.stopped
 }
 
 func (s *sender) run() {
@@ -46,14 +98,14 @@ func (s *sender) run() {
 	defer timer.Stop()
 	for s.ctx.Err() == nil && !s.pipe.fenced {
 		timer.Stop()
-		due, now := s.poll(), s.cfg.Clock.Now()
+		due, now := s.poll(), s.clock.Now()
 		if due <= now {
-			s.cut()
+			s.feed.cut()
 			s.send(now)
 			due = s.poll()
 		}
 		if due != never {
-			timer.Reset(due.Sub(s.cfg.Clock.Now()))
+			timer.Reset(due.Sub(s.clock.Now()))
 		}
 		if !s.pipe.fenced {
 			s.await(timer.C)
@@ -61,7 +113,7 @@ func (s *sender) run() {
 	}
 	for timer.Reset(fencedGrace); s.pipe.flyingBytes() > 0 && s.await(timer.C); {
 	}
-	s.cancel(s.Err())
+	s.cancel()
 	s.requests.Wait()
 	s.inDoubt = s.pipe.mayHaveLanded()
 	close(s.stopped)
@@ -69,15 +121,13 @@ func (s *sender) run() {
 
 // poll tells the pipeline what callers have asked for, and returns when it is due.
 func (s *sender) poll() clock.Instant {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pipe.pacer.pace = s.pace
-	s.pipe.renewFrom = clock.Instant(s.renewFrom.Load())
-	s.pipe.fenced = s.pipe.fenced || errors.Is(s.err, base.ErrFenced)
-	return s.pipe.due(len(s.queue) > 0)
+	s.pipe.pacer.pace = *s.pace.Load()
+	s.pipe.renewFrom = s.lease.wantedFrom()
+	s.pipe.fenced = s.pipe.fenced || s.fencing.Load()
+	return s.pipe.due(s.feed.queued())
 }
 
-// await handles one event. It returns false if time ran out or the writer was aborted.
+// await handles one event. It returns false if time ran out or the sender was aborted.
 func (s *sender) await(timeout <-chan time.Time) bool {
 	select {
 	case r := <-s.results:
@@ -93,75 +143,6 @@ func (s *sender) await(timeout <-chan time.Time) bool {
 	return true
 }
 
-// cut turns the queue into groups: one for each entry that is already compressed,
-// and one for each run of entries between them.
-func (s *sender) cut() {
-	s.mu.Lock()
-	queue := s.queue
-	s.queue = nil
-	s.mu.Unlock()
-
-	for len(queue) > 0 {
-		n := slices.IndexFunc(queue, func(e *Entry) bool { return e.spill != nil || e.body != nil })
-		if n < 0 {
-			n = len(queue)
-		}
-		n = max(n, 1)
-		s.add(queue[:n])
-		queue = queue[n:]
-	}
-}
-
-func (s *sender) add(entries []*Entry) {
-	g := Group{First: entries[0].commit.Seq, Times: make([]base.Timestamp, len(entries))}
-	for i, e := range entries {
-		g.Times[i] = e.commit.Time
-	}
-	if staged := entries[0].spill; staged != nil {
-		g.Spill = *staged
-		s.pipe.add(g, false)
-		return
-	}
-	if g.Body = bodyOf(nil, entries); s.pipe.fits(g) {
-		s.pipe.add(g, false)
-		return
-	}
-	body := g.Body
-	g.Body, g.Spill = nil, blob.Describe(s.cfg.NewID(), body)
-	s.pipe.add(g, true)
-	s.requests.Go(func() { s.spill(g, body) })
-}
-
-// bodyOf returns the body of the entries' group, and may use buf for it.
-func bodyOf(buf []byte, entries []*Entry) []byte {
-	if body := entries[0].body; body != nil {
-		return body
-	}
-	size := 0
-	for _, e := range entries {
-		size += len(e.payload) + 4
-	}
-	payloads := make([]byte, 0, size)
-	for _, e := range entries {
-		payloads = codec.AppendBytes(payloads, e.payload)
-	}
-	return codec.Compress(buf, payloads)
-}
-
-// spill uploads a backlog. Its records have their place in the log, so it may
-// not give up while the writer lives.
-func (s *sender) spill(g Group, body []byte) {
-	for s.log.Blobs.Write(s.ctx, g.Spill, body) != nil {
-		if clock.Sleep(s.ctx, maxBackoff) != nil {
-			return
-		}
-	}
-	select {
-	case s.spilled <- g.First:
-	case <-s.ctx.Done():
-	}
-}
-
 // send starts the pipeline's next request. A lease may count from now, which is
 // safe because now was read before the request exists.
 func (s *sender) send(now clock.Instant) {
@@ -173,7 +154,7 @@ func (s *sender) send(now clock.Instant) {
 	s.tries[f.slot] = cancel
 	s.requests.Go(func() {
 		var other *Segment
-		epoch := s.cfg.Epoch.Number
+		epoch := s.epoch.Number
 		r := result{flight: f}
 		r.err = s.log.Store.TryCreate(ctx, s.log.slotName(epoch, f.slot), f.data, s.log.slotCheck(epoch, f.slot, &other))
 		if _, taken := errors.AsType[*objstore.TakenError](r.err); taken {
@@ -194,36 +175,20 @@ func (s *sender) finish(r result) {
 	s.tries[r.flight.slot]()
 	delete(s.tries, r.flight.slot)
 	won, failures := s.pipe.won, s.pipe.failures
-	groups := s.pipe.finish(s.cfg.Clock.Now(), r.flight, r.outcome)
+	s.pipe.finish(s.clock.Now(), r.flight, r.outcome)
 	switch {
 	case r.outcome == outcomeSealed:
-		s.Fence()
+		s.feed.sealed()
 	case s.pipe.won > won:
-		s.publish(groups)
+		s.lease.renew(s.pipe.wonSent)
+		s.feed.won(s.pipe.won, s.pipe.durable)
 		s.dropStragglers()
 	}
 	if outage := 2 * int(s.pipe.window); failures < outage && s.pipe.failures >= outage {
-		s.cfg.Logger.Warn("the log cannot reach the store; commits are waiting", "err", r.err)
+		s.logger.Warn("the log cannot reach the store; commits are waiting", "err", r.err)
 	} else if failures >= outage && s.pipe.failures == 0 {
-		s.cfg.Logger.Info("the log has reached the store again")
+		s.logger.Info("the log has reached the store again")
 	}
-}
-
-// publish makes a win known: to readers first, and only then to the commits that wait for it.
-func (s *sender) publish(groups []Group) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.durable.Store(uint64(s.pipe.durable))
-	s.leaseEnd.Store(int64(s.pipe.wonSent.Add(s.cfg.Epoch.Lease)))
-	s.won, s.unmerged = s.pipe.won, append(s.unmerged, groups...)
-	for len(s.marks) > 0 && s.marks[0].through <= s.pipe.durable {
-		s.release(s.marks[0].backlogBytes)
-		close(s.marks[0].durable)
-		s.marks = s.marks[1:]
-	}
-	close(s.renewed)
-	s.renewed = make(chan struct{})
-	signal(s.grown)
 }
 
 // dropStragglers cancels tries that a whole window has overtaken. Those merely

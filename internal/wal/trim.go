@@ -38,24 +38,40 @@ func (l Log) Sweep(ctx context.Context, end base.Epoch) error {
 			return err
 		}
 		after = page[len(page)-1].Name
-
-		var reads errgroup.Group
-		reads.SetLimit(sweepReads)
-		names := make([]string, len(page))
-		for i, entry := range page {
-			if epoch, slot, ok := layout.ParseSlot(db, entry.Name); ok && epoch < end && !LooksSealed(entry) {
-				reads.Go(func() error {
-					if l.holdsSegment(ctx, epoch, slot) {
-						names[i] = entry.Name
-					}
-					return nil
-				})
-			}
-		}
-		reads.Wait()
-		if err := l.Store.Delete(ctx, slices.DeleteFunc(names, func(name string) bool { return name == "" })); err != nil {
+		if _, err := l.deleteSegments(ctx, page, end); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SweepShared is Sweep for a shared log, whose manifest must have recorded that it is
+// collected. It returns how many segments it has deleted.
+func (l Log) SweepShared(ctx context.Context) (deleted int, _ error) {
+	err := l.Store.Walk(ctx, layout.EpochPrefix(l.Lineage.DB, layout.SharedEpoch), func(page []objstore.Entry) (string, error) {
+		n, err := l.deleteSegments(ctx, page, layout.SharedEpoch+1)
+		deleted += n
+		return page[len(page)-1].Name, err
+	})
+	return deleted, err
+}
+
+// deleteSegments deletes the listed slots of the epochs before end in which it can read a segment.
+func (l Log) deleteSegments(ctx context.Context, page []objstore.Entry, end base.Epoch) (deleted int, _ error) {
+	var reads errgroup.Group
+	reads.SetLimit(sweepReads)
+	names := make([]string, len(page))
+	for i, entry := range page {
+		if epoch, slot, ok := layout.ParseSlot(l.Lineage.DB, entry.Name); ok && epoch < end && !LooksSealed(entry) {
+			reads.Go(func() error {
+				if l.holdsSegment(ctx, epoch, slot) {
+					names[i] = entry.Name
+				}
+				return nil
+			})
+		}
+	}
+	reads.Wait()
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return len(names), l.Store.Delete(ctx, names)
 }

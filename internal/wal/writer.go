@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +33,8 @@ const (
 	// With no backlog there is nobody to hold up. So a client that loads alone, as
 	// from a dump, is spared that trip if segments have room for what it compresses to.
 	maxLoneBytes = maxCarriedBytes * 3 / 4
+	// In a shared log there are always others to hold up, and this takes the place of both.
+	sharedStageBytes = maxMemberBytes / 2
 )
 
 // WriterConfig is what a Writer needs to start an epoch.
@@ -46,8 +48,11 @@ type WriterConfig struct {
 	Logger *slog.Logger
 }
 
-// Writer appends to the log in one epoch, and holds that epoch's lease. Start
-// one only when all earlier epochs are sealed and their leases waited out.
+// Writer appends to a database's log in one epoch. Start one only when all earlier
+// epochs are sealed and their leases waited out.
+//
+// A record passes through queue, carried and unmerged. The sender of the current
+// stay moves it from the first to the second, and a won slot from there to the third.
 type Writer struct {
 	log     Log
 	cfg     WriterConfig
@@ -57,28 +62,44 @@ type Writer struct {
 
 	ctx     context.Context // ends when the writer stops
 	cancel  context.CancelCauseFunc
-	wake    chan struct{} // tells run to look at the queue, renewFrom and err
+	fenced  chan struct{} // receives when a successor has claimed the database
 	grown   chan struct{}
 	stopped chan struct{}
 
+	// cutting is held while entries become groups, and while the stay changes or ends.
+	// It comes before mu, and is never held across I/O.
+	cutting sync.Mutex
+	ending  bool // guarded by cutting: nothing more is cut
+
 	// These are written under mu, but may be read without it.
-	durable   atomic.Uint64 // a base.Seq
-	leaseEnd  atomic.Int64  // a clock.Instant
-	renewFrom atomic.Int64  // a clock.Instant
-	refusing  atomic.Bool   // err != nil
+	stay     atomic.Pointer[stay]
+	durable  atomic.Uint64 // a base.Seq
+	refusing atomic.Bool   // err != nil
 
 	mu       spin.Mutex
 	pace     Pace
 	appended base.Commit
-	queue    []*Entry // appended, but not yet handed to the pipeline
+	usage    Usage
+	queue    []*Entry // appended, but not yet in a group
+	carried  []Group  // not yet durable
+	unmerged []Group  // durable, but not yet archived
 	// marks cover the records that are not yet durable, in order. The last one
 	// covers the queue.
-	marks    []*mark
-	renewed  chan struct{} // closed and replaced at each win
-	won      base.Slot
-	unmerged []Group  // durable, but not yet archived; ends with slot won
-	err      error    // why nothing more is accepted
-	inDoubt  base.Seq // once stopped: the last record that may have landed
+	marks []*mark
+	// won is a slot of the database's own log whose records are all unmerged or archived.
+	won base.Slot
+	// lastOwnSlot is the last slot that finished stays in the database's own log have sent.
+	lastOwnSlot base.Slot
+	left        []*stay  // earlier stays that the manifest still lists, in order
+	err         error    // why nothing more is accepted
+	inDoubt     base.Seq // the last record that may have landed in an earlier stay or, once stopped, in any
+}
+
+// Usage counts what a Writer has done since it started.
+type Usage struct {
+	Commits, Bytes int64
+	// SharedSegments is its share of the segments of shared logs, each of which is divided by bytes.
+	SharedSegments float64
 }
 
 // mark lets the commits that share a segment wait on one channel.
@@ -88,19 +109,18 @@ type mark struct {
 	durable      chan struct{}
 }
 
-// NewWriter starts a writer. It sends nothing until there is something to do.
+// NewWriter starts a writer, in the database's own log. It sends nothing until there is something to do.
 func (l Log) NewWriter(cfg WriterConfig) *Writer {
 	w := &Writer{
 		log: l, cfg: cfg, backlog: semaphore.NewWeighted(maxBacklogBytes),
-		wake: make(chan struct{}, 1), grown: make(chan struct{}, 1), stopped: make(chan struct{}),
-		renewed: make(chan struct{}), pace: cfg.Pace, appended: cfg.Last, unmerged: cfg.Tail,
+		fenced: make(chan struct{}, 1), grown: make(chan struct{}, 1), stopped: make(chan struct{}),
+		pace: cfg.Pace, appended: cfg.Last, unmerged: cfg.Tail,
 	}
 	w.cfg.Tail = nil
 	w.durable.Store(uint64(cfg.Last.Seq))
-	w.renewFrom.Store(int64(longAgo))
 	w.ctx, w.cancel = context.WithCancelCause(objstore.WithPriority(context.Background(), objstore.PriorityLog))
-	header := Segment{DB: l.Lineage.DB, Epoch: cfg.Epoch.Number, Nonce: rand.Uint64()}
-	go newSender(w, newPipeline(header, cfg.Epoch.Window, cfg.Pace, cfg.Last.Seq)).run()
+	w.beginLocked(w.ownStayLocked())
+	go w.run()
 	return w
 }
 
@@ -110,6 +130,7 @@ type Entry struct {
 	body         []byte        // instead of payload: that of a group of its own
 	spill        *base.BlobRef // instead of either
 	backlogBytes int64
+	payloadBytes int
 	commit       base.Commit
 }
 
@@ -119,8 +140,18 @@ func (e *Entry) Spill() *base.BlobRef { return e.spill }
 // Admit waits until the log has room for a payload, which it keeps. The entry
 // must then be passed to Append or to Discard.
 func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
+	e, err := w.admit(ctx, payload)
+	e.payloadBytes = len(payload)
+	return e, err
+}
+
+func (w *Writer) admit(ctx context.Context, payload []byte) (*Entry, error) {
+	stageAbove, loneLimit := int64(stageBytes), maxLoneBytes
+	if w.Stay().Shared() {
+		stageAbove, loneLimit = sharedStageBytes, sharedStageBytes
+	}
 	e := &Entry{payload: payload, backlogBytes: int64(max(len(payload), minEntryBytes))}
-	stage := len(payload) > minStagedBytes && w.backlogBytes.Load()+e.backlogBytes > stageBytes
+	stage := len(payload) > minStagedBytes && w.backlogBytes.Load()+e.backlogBytes > stageAbove
 	if !stage && w.backlog.TryAcquire(e.backlogBytes) {
 		w.backlogBytes.Add(e.backlogBytes)
 		return e, nil
@@ -132,7 +163,7 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 	var err error
 	if stage {
 		body := bodyOf(make([]byte, 0, len(payload)*2/3), []*Entry{e}) // grown bit by bit, it would be copied five times
-		if e = w.admitAlone(body); e != nil {
+		if e = w.admitAlone(body, loneLimit); e != nil {
 			return e, nil
 		}
 		ref := blob.Describe(w.cfg.NewID(), body)
@@ -151,9 +182,9 @@ func (w *Writer) Admit(ctx context.Context, payload []byte) (*Entry, error) {
 }
 
 // admitAlone returns nil unless a group's body can be carried as the whole backlog.
-func (w *Writer) admitAlone(body []byte) *Entry {
+func (w *Writer) admitAlone(body []byte, limitBytes int) *Entry {
 	e := &Entry{backlogBytes: int64(max(len(body), minEntryBytes))}
-	if len(body) > maxLoneBytes || !w.backlog.TryAcquire(e.backlogBytes) {
+	if len(body) > limitBytes || !w.backlog.TryAcquire(e.backlogBytes) {
 		return nil
 	}
 	if !w.backlogBytes.CompareAndSwap(0, e.backlogBytes) {
@@ -185,8 +216,10 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	w.appended = e.commit
 	if len(w.queue) == 0 {
 		w.marks = append(w.marks, &mark{durable: make(chan struct{})})
-		signal(w.wake)
+		w.stay.Load().route.wake()
 	}
+	w.usage.Commits++
+	w.usage.Bytes += int64(e.payloadBytes)
 	w.queue = append(w.queue, e)
 	m := w.marks[len(w.marks)-1]
 	m.through = e.commit.Seq
@@ -194,11 +227,21 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	return e.commit, nil
 }
 
-// SetPace changes the budget from the next segment on.
+// SetPace changes the budget of the database's own log from the next segment on.
 func (w *Writer) SetPace(pace Pace) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.pace = pace
+	if s := w.stay.Load(); !s.Shared() {
+		s.sender.pace.Store(&pace)
+	}
+}
+
+// Usage returns the writer's counters.
+func (w *Writer) Usage() Usage {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.usage
 }
 
 // Durable returns the last record that is known to be in the store.
@@ -207,25 +250,32 @@ func (w *Writer) Durable() base.Seq { return base.Seq(w.durable.Load()) }
 // WaitDurable waits until an appended record is in the store. An error is
 // either base.ErrNotCommitted or base.ErrUnknownOutcome.
 func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
-	if seq <= w.Durable() {
-		return nil
+	for seq > w.Durable() {
+		select {
+		case <-w.markOf(seq):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", base.ErrUnknownOutcome, context.Cause(ctx))
+		case <-w.stopped:
+			return w.finalOutcome(seq)
+		}
 	}
+	return nil
+}
+
+// markOf returns a channel that is closed no later than when an appended record is durable.
+func (w *Writer) markOf(seq base.Seq) <-chan struct{} {
 	w.mu.Lock()
-	var durable chan struct{}
+	defer w.mu.Unlock()
 	if seq > w.Durable() {
-		durable = w.marks[slices.IndexFunc(w.marks, func(m *mark) bool { return m.through >= seq })].durable
+		return w.marks[slices.IndexFunc(w.marks, func(m *mark) bool { return m.through >= seq })].durable
 	}
-	w.mu.Unlock()
-	if durable == nil {
-		return nil
-	}
-	select {
-	case <-durable:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", base.ErrUnknownOutcome, context.Cause(ctx))
-	case <-w.stopped:
-	}
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}
+
+// finalOutcome is what WaitDurable returns once the writer has stopped.
+func (w *Writer) finalOutcome(seq base.Seq) error {
 	switch {
 	case seq <= w.Durable():
 		return nil
@@ -236,28 +286,69 @@ func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
 	}
 }
 
-// Unmerged returns the durable groups that are not yet archived, and the slot
-// that can be the floor once they are.
-func (w *Writer) Unmerged() (groups []Group, floor base.Slot) {
+// publish makes it known that the records up to last are durable: to readers first, and
+// only then to the commits that wait for it. Several logs may report the same records.
+// If the news comes from the database's own log, ownSlot is the slot that was won.
+func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.Clip(w.unmerged), w.won
+	last = max(last, w.Durable())
+	w.durable.Store(uint64(last))
+	n := 0
+	for n < len(w.carried) && w.carried[n].First <= last {
+		n++
+	}
+	w.unmerged = append(w.unmerged, w.carried[:n]...)
+	w.carried = slices.Delete(w.carried, 0, n)
+	w.won = max(w.won, ownSlot)
+	for len(w.marks) > 0 && w.marks[0].through <= last {
+		w.release(w.marks[0].backlogBytes)
+		close(w.marks[0].durable)
+		w.marks = w.marks[1:]
+	}
+	signal(w.grown)
 }
 
-// UnmergedBytes returns the size of the archive that Unmerged would make.
-func (w *Writer) UnmergedBytes() int {
-	groups, _ := w.Unmerged()
-	return groupsBytes(groups...)
+// Unmerged is what the next archive and manifest can record.
+type Unmerged struct {
+	Groups []Group // durable, but not yet archived
+	// Floor can be the floor of the database's own log once they are.
+	Floor base.Slot
+	// Finished are the earlier stays that the manifest can then drop.
+	Finished []Stay
 }
 
-// Merged forgets the first n unmerged groups.
-func (w *Writer) Merged(n int) {
+// Bytes returns the size of the archive.
+func (u Unmerged) Bytes() int { return groupsBytes(u.Groups...) }
+
+// Unmerged returns what there is to merge now.
+func (w *Writer) Unmerged() Unmerged {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unmerged = append([]Group(nil), w.unmerged[n:]...)
+	u := Unmerged{Groups: slices.Clip(w.unmerged), Floor: w.won}
+	for _, s := range w.left {
+		// A segment may land late in the old log, where a standby can read it. So the stay
+		// is listed until all that was sent there is archived, acknowledged or not.
+		if s.through <= w.Durable() {
+			u.Finished = append(u.Finished, s.Stay)
+		}
+	}
+	return u
 }
 
-// Grown receives when a slot has been won since it last did.
+// Merged takes note that a manifest has recorded u, and has its archives reach the given record.
+func (w *Writer) Merged(u Unmerged, archived base.Seq) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unmerged = append([]Group(nil), w.unmerged[len(u.Groups):]...)
+	for _, s := range w.left {
+		s.route.archived(archived)
+	}
+	w.stay.Load().route.archived(archived)
+	w.left = slices.Delete(w.left, 0, len(u.Finished))
+}
+
+// Grown receives when there is more to merge than when it last did.
 func (w *Writer) Grown() <-chan struct{} { return w.grown }
 
 // Drain refuses further appends and lease checks, waits for what was appended
@@ -272,7 +363,10 @@ func (w *Writer) Drain(ctx context.Context) error {
 
 // Fence tells the writer that a successor has claimed the database. It sends
 // nothing more, learns what it can of the segments in flight, and stops.
-func (w *Writer) Fence() { w.refuse(base.ErrFenced) }
+func (w *Writer) Fence() {
+	w.refuse(base.ErrFenced)
+	signal(w.fenced)
+}
 
 // Abort stops the writer at once.
 func (w *Writer) Abort(cause error) {
@@ -280,6 +374,9 @@ func (w *Writer) Abort(cause error) {
 	w.cancel(cause)
 	<-w.stopped
 }
+
+// Context ends when the writer stops, and its cause says why.
+func (w *Writer) Context() context.Context { return w.ctx }
 
 // Stopped is closed once the writer has stopped.
 func (w *Writer) Stopped() <-chan struct{} { return w.stopped }
@@ -302,7 +399,6 @@ func (w *Writer) refuse(cause error) base.Seq {
 		w.err = cause
 		w.refusing.Store(true)
 	}
-	signal(w.wake)
 	return w.appended.Seq
 }
 
