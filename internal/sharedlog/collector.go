@@ -144,7 +144,7 @@ func (c Collector) declareDead(ctx context.Context, l log, r *Report) (*Manifest
 	}
 	m, positions := read.manifest, read.positions()
 	for _, p := range positions {
-		if p.Last == m.lastAtFloor(p.Member) {
+		if slices.Contains(m.Members, p) { // it has nothing above the floor
 			continue
 		}
 		db, err := manifest.Newest(ctx, c.Store, p.DB)

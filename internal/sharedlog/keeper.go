@@ -15,6 +15,8 @@ import (
 const (
 	// renewalSlots is how many slots of mere lease renewals are worth a manifest.
 	renewalSlots = 1000
+	// maxDeparted bounds how many former members a log's manifests list.
+	maxDeparted = 256
 	// trimPatience keeps failing deletes from holding up the floor. The collector finds what they leave.
 	trimPatience = 30 * time.Second
 )
@@ -76,10 +78,11 @@ func (k *keeper) run() {
 // maintain raises the floor, and reports whether there will be more to do even if nothing more is written.
 func (k *keeper) maintain(ctx context.Context) (again bool) {
 	progress := k.shared.Advance()
-	if progress.LongestWait > k.pool.StuckAfter && !k.isRetired {
-		k.logger.Warn("a database is not archiving its part of the shared log, so the others will move to a new one")
-		k.isRetired = k.pool.withdraw(k, false)
-		close(k.retired)
+	switch {
+	case progress.LongestWait > k.pool.StuckAfter:
+		k.retire(slog.LevelWarn, "a database is not archiving its part of it")
+	case len(progress.Departed) > maxDeparted:
+		k.retire(slog.LevelInfo, "its manifests have grown large")
 	}
 	// Deletion stays one floor behind, so that readers who follow the manifests seldom find that a slot has gone.
 	m := k.manifest
@@ -90,10 +93,22 @@ func (k *keeper) maintain(ctx context.Context) (again bool) {
 	return progress.Unarchived || k.trimmed < k.manifest.Floor
 }
 
+// retire asks the members to move to a new log.
+func (k *keeper) retire(level slog.Level, why string) {
+	if k.isRetired {
+		return
+	}
+	k.isRetired = true
+	k.logger.Log(k.pool.ctx, level, "replacing the shared log, because "+why)
+	k.pool.retire(k)
+	close(k.retired)
+}
+
 // record creates the next manifest. If it does not know that it has, the log must stop.
 func (k *keeper) record(ctx context.Context, state State, progress wal.Progress) (won bool) {
 	next := k.manifest.next(state)
-	next.Floor, next.Parts, next.Last, next.Members = progress.Floor, progress.Parts, progress.Last, progress.Members
+	next.Floor, next.Parts, next.Last = progress.Floor, progress.Parts, progress.Last
+	next.Members, next.Departed = progress.Members, progress.Departed
 	winner, err := k.propose(ctx, k.manifest, next)
 	if err != nil || winner != next {
 		k.shared.Fence(ctx)
@@ -118,7 +133,7 @@ func (k *keeper) trim(ctx context.Context, floor base.Slot) {
 // finishIfEmpty reports whether the log is over, because its members have all left.
 // If one of them stopped without archiving its parts, the slots are left for its successor.
 func (k *keeper) finishIfEmpty(ctx context.Context) bool {
-	if !k.pool.withdraw(k, true) {
+	if !k.pool.withdrawIfEmpty(k) {
 		return false
 	}
 	progress := k.shared.Advance()

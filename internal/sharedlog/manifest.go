@@ -62,6 +62,8 @@ type Manifest struct {
 	Last base.Slot `json:"last"`
 	// Members gives the last record up to the floor of each that is in the log, or has parts above the floor.
 	Members []wal.Position `json:"members,omitempty"`
+	// Departed gives the last record of each database's stays that are over, and wholly up to the floor.
+	Departed map[base.DatabaseID]base.Seq `json:"departed,omitempty"`
 }
 
 // next returns a manifest to follow m.
@@ -79,14 +81,15 @@ func (m *Manifest) epoch() wal.Epoch {
 // over reports whether no segment can be added to the log.
 func (m *Manifest) over() bool { return m.State == Ended || m.State == Collected }
 
-// lastAtFloor returns a member's last record up to the floor, or zero.
+// lastAtFloor returns a member's last record up to the floor, or zero. For a stay that is
+// over it may be that of a later one, which a reader with a current manifest has too.
 func (m *Manifest) lastAtFloor(member wal.Member) base.Seq {
 	for _, p := range m.Members {
 		if p.Member == member {
 			return p.Last
 		}
 	}
-	return 0
+	return m.Departed[member.DB]
 }
 
 // Encode returns the manifest as it is stored.

@@ -71,7 +71,7 @@ type Pool struct {
 type Stats struct {
 	Started int64
 	Lost    int64 // closed by another node, to take a member
-	Retired int64 // given up, because a member was not archiving
+	Retired int64 // replaced, as a rule because a member was not archiving
 }
 
 // NewPool returns a Pool with no log. The owner is the node's address.
@@ -181,20 +181,25 @@ func (p *Pool) Stats() Stats {
 	return p.stats
 }
 
-// withdraw has a log take no new members. If onlyIfEmpty is set, it does so only if the log has no members now.
-func (p *Pool) withdraw(k *keeper, onlyIfEmpty bool) bool {
+// retire has a log take no new members.
+func (p *Pool) retire(k *keeper) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if onlyIfEmpty && k.shared.Occupied() {
-		return false
-	}
+	p.stats.Retired++
 	if p.current == k {
 		p.current = nil
 	}
-	if !onlyIfEmpty {
-		p.stats.Retired++
+}
+
+// withdrawIfEmpty reports whether a log has no members, and if so sees that it gets none.
+func (p *Pool) withdrawIfEmpty(k *keeper) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	empty := !k.shared.Occupied()
+	if empty && p.current == k {
+		p.current = nil
 	}
-	return true
+	return empty
 }
 
 // Close finishes the logs whose members have all left, and stops the others. Once ctx

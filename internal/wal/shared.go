@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -35,14 +36,15 @@ type Shared struct {
 	lose    func() // closes lost, once
 
 	// mu comes after a Writer's mutexes.
-	mu      spin.Mutex
-	stays   uint64  // the last number given to one
-	seats   []*Seat // those that are occupied, or have parts above the floor
-	ready   []*Seat // those that may have groups to send, in the order that they asked
-	pending []receipt
-	durable base.Seq // the part before pending
-	wins    []win    // above the floor, in order
-	floor   win
+	mu       spin.Mutex
+	stays    uint64  // the last number given to one
+	seats    []*Seat // those that are occupied, or have parts above the floor
+	ready    []*Seat // those that may have groups to send, in the order that they asked
+	pending  []receipt
+	durable  base.Seq // the part before pending
+	wins     []win    // above the floor, in order
+	floor    win
+	departed map[base.DatabaseID]base.Seq
 }
 
 // receipt is what a Shared log remembers of a part.
@@ -61,7 +63,7 @@ type win struct {
 
 // NewShared starts a shared log. It sends nothing until there is something to do.
 func (l Log) NewShared(cfg SharedConfig) *Shared {
-	s := &Shared{changed: make(chan struct{}, 1), lost: make(chan struct{})}
+	s := &Shared{changed: make(chan struct{}, 1), lost: make(chan struct{}), departed: make(map[base.DatabaseID]base.Seq)}
 	s.lose = sync.OnceFunc(func() { close(s.lost) })
 	s.sender = newSender(context.Background(), senderConfig{log: l, epoch: cfg.Epoch, feed: s, clock: cfg.Clock, logger: cfg.Logger}, cfg.Pace, 0)
 	go s.sender.run()
@@ -184,6 +186,8 @@ type Progress struct {
 	Last  base.Slot // the highest that has been won
 	// Members are those that are in the log, or that have parts above the floor.
 	Members []Position
+	// Departed has the last record of each database that has been a member, and is not among those for that stay.
+	Departed map[base.DatabaseID]base.Seq
 	// Unarchived reports whether any member has yet to archive a part. If so, LongestWait
 	// is the longest that such a member has gone without archiving anything.
 	Unarchived  bool
@@ -202,9 +206,15 @@ func (s *Shared) Advance() Progress {
 			r.seat.lastAtFloor = r.last
 		}
 	}
-	s.seats = slices.DeleteFunc(s.seats, func(seat *Seat) bool { return seat.vacated && seat.lastAtFloor == seat.lastSent })
+	s.seats = slices.DeleteFunc(s.seats, func(seat *Seat) bool {
+		gone := seat.vacated && seat.lastAtFloor == seat.lastSent
+		if gone && seat.lastSent > s.departed[seat.DB] {
+			s.departed[seat.DB] = seat.lastSent
+		}
+		return gone
+	})
 
-	p := Progress{Floor: s.floor.slot, Parts: s.floor.parts, Last: s.floor.slot}
+	p := Progress{Floor: s.floor.slot, Parts: s.floor.parts, Last: s.floor.slot, Departed: maps.Clone(s.departed)}
 	if len(s.wins) > 0 {
 		p.Last = s.wins[len(s.wins)-1].slot
 	}

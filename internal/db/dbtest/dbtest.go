@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
 )
@@ -36,6 +37,16 @@ func NewEnvWithCache(t testing.TB, bucket objstore.Bucket, memoryBytes int64) *d
 	}
 	t.Cleanup(func() { c.Close() })
 	return db.NewEnv(db.EnvConfig{Store: objstore.NewClient(bucket, objstore.Config{}), Cache: c, Clock: clock.Runtime()})
+}
+
+// NewSharingEnv is NewEnv for a node whose quiet databases share a log.
+func NewSharingEnv(t testing.TB, bucket objstore.Bucket) *db.Env {
+	t.Helper()
+	cfg := NewEnv(t, bucket).EnvConfig
+	cfg.Sharing = new(sharedlog.Config)
+	env := db.NewEnv(cfg)
+	t.Cleanup(func() { env.Close(t.Context()) }) // that context has ended by then
+	return env
 }
 
 // Open returns a new database on a perfect store in memory.
