@@ -5,7 +5,7 @@
 One `SELECT` that needs gigabytes ended three nodes in 44 s. The first died of it, and the node that had forwarded it sent it
 to each successor, since a read does no harm twice. That statement can be mended, but there will be others.
 
-Not sending it again is easy, and is one function (`session/resend.go`). The price is that a read in flight during a
+Not sending it again is easy, and is one function (now `rerun.Decide`). The price is that a read in flight during a
 failover now fails with 50001. To keep that rare, a read is no longer written to a link that is known to be broken. We
 considered sending it again if the node was only silent. But a node that is running out of memory can freeze first: in one
 run, its process was still there 3 s after its link had failed.

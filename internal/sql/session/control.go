@@ -37,7 +37,7 @@ func (s *Session) control(ctx *sql.Context, st *statement.Statement) error {
 	case *sqlparser.Kill:
 		id, _ := strconv.ParseUint(sqlparser.String(ast.ConnID), 10, 32)
 		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.visiting {
-			return s.killElsewhere(ctx, node, st)
+			return s.router.killElsewhere(ctx, node, st)
 		}
 		return s.kill(ctx, uint32(id), ast.Connection)
 	case *sqlparser.Prepare:

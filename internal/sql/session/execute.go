@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -40,6 +41,11 @@ type execution struct {
 	activity   map[activity.Topic]activity.Report
 }
 
+// facts returns what the execution knows of whether it may run again.
+func (e *execution) facts(failure rerun.Failure) rerun.Facts {
+	return rerun.Facts{Failure: failure, Streamed: e.streamed, Irreversible: e.irreversible, Assigned: e.assigned}
+}
+
 // transact runs a statement in the open transaction, or in one of its own.
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	if err := s.enlist(ctx, req); err != nil {
@@ -48,7 +54,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 	req.pin(s)
 	open, wasAutocommit := s.tx.open, s.settings.autocommit
 	result, err := s.attempt(ctx, req, stream)
-	for isConflict(err) && !s.run.irreversible && !s.run.streamed {
+	for isConflict(err) && rerun.Decide(s.run.facts(rerun.Conflict)) == rerun.Replay {
 		s.tx.open = open // a procedure may have changed it
 		if err = s.restart(ctx, err); err != nil {
 			break

@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -90,7 +89,7 @@ func (s *Session) allowCommand(state *system.State, change system.Change) error 
 func (s *Session) setReadOnly(ctx *sql.Context, set *statement.SetReadOnly) error {
 	if !s.holds(ctx, sql.PrivilegeType_Super) {
 		return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
-	} else if s.tx.home != nil || s.away.flags.Has(remote.Bound) {
+	} else if s.tx.home != nil || s.router.inTransactionAway() {
 		return sqlerr.ActiveTransaction.New("Can't execute the given command because you have active locked tables or an active transaction")
 	}
 	var settings system.ClusterSettings

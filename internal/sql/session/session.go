@@ -15,7 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/fair"
 	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -73,7 +73,7 @@ type Session struct {
 	// These matter only in a cluster.
 	visiting bool    // its client is connected to another node
 	origin   peer.ID // that node
-	away     away
+	router   router
 	changes  changes
 	locking  locking
 	tracker  *suspension.Tracker
@@ -103,6 +103,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin peer.ID) *Sessi
 		named:       map[string]*statement.Statement{},
 		heldLocks:   map[lockName]int32{},
 	}
+	s.router.local = s
 	s.process.start(client)
 	s.memory, s.onWrites = e.workMemory.NewAccount(s.evict), s.affordWrites
 	s.template = sql.NewContext(s.process.life,
@@ -120,7 +121,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin peer.ID) *Sessi
 // Close rolls back the open transaction and frees the session's locks.
 func (s *Session) Close() {
 	s.abort()
-	s.comeHome()
+	s.router.comeHome()
 	s.seat.Close()
 	s.tracker.Close()
 	s.releaseAllLocks()
@@ -239,16 +240,17 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
-	if err := s.sit(s.GetCurrentDatabase()); err != nil && s.tx.home == nil && !s.away.flags.Has(remote.Bound) {
+	if err := s.sit(s.GetCurrentDatabase()); err != nil && s.tx.home == nil && !s.router.inTransactionAway() {
 		return nil, err
 	}
 	before := s.lastCommit
-	result, err := s.route(ctx, req, s.asWait(stream))
+	result, err := s.router.route(ctx, req, s.asWait(stream))
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}
 	_, goesOn := err.(*base.Elsewhere) // a visitor's own node sees it through
-	if (s.lastCommit != before || req.Created) && !goesOn && sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err) {
+	failed := !goesOn && sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err)
+	if failed && rerun.Decide(rerun.Facts{Committed: s.lastCommit != before || req.Created}) == rerun.FailInDoubt {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
 		err = sqlerr.UnknownOutcome.New("An earlier part of this work was committed; check before running it again (the rest: %s)", sqlerr.Translate(err).Message)

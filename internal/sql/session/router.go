@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/statement"
 )
@@ -23,6 +24,15 @@ import (
 // and so are those after it, until one needs something else again. Every reply
 // brings back what the statement did to the session, so losing the other node
 // loses at most the open transaction.
+
+// router wraps a local session, which knows how to run a statement but not where, and sends each statement to the right node.
+type router struct {
+	local *Session
+	away  away
+}
+
+// inTransactionAway reports whether the session's open transaction has used a database on another node.
+func (r *router) inTransactionAway() bool { return r.away.flags.Has(remote.Bound) }
 
 // away is a session's stay on another node.
 type away struct {
@@ -34,37 +44,38 @@ type away struct {
 }
 
 // route runs a request wherever its database is.
-func (s *Session) route(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
+func (r *router) route(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
+	s := r.local
 	peers := s.engine.cluster.Peers
 	if peers == nil || s.visiting {
 		return s.runHere(ctx, req, stream)
 	}
-	if s.away.link != nil && s.staysHome(req) {
-		bound := s.away.flags.Has(remote.Bound)
-		s.away.stale = !bound
+	if r.away.link != nil && r.staysHome(req) {
+		bound := r.away.flags.Has(remote.Bound)
+		r.away.stale = !bound
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
-			return nil, s.loseLink(err, lostRequest{}) // the client takes its transaction for ended
+			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
 		}
 		return result, err
 	}
 	first := peers.Self()
-	if _, isCommand := s.command(req); s.away.link != nil && (!isCommand || s.away.flags.Has(remote.Bound|remote.Locking)) {
-		first = s.away.link.Peer()
+	if _, isCommand := s.command(req); r.away.link != nil && (!isCommand || r.away.flags.Has(remote.Bound|remote.Locking)) {
+		first = r.away.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at peer.ID) (err error) {
-		if err = s.goTo(ctx, at); err != nil {
+		if err = r.goTo(ctx, at); err != nil {
 			return err
 		}
 		if at == peers.Self() {
 			result, err = s.runHere(ctx, req, stream)
 		} else {
-			result, err = s.runAway(ctx, req, stream)
+			result, err = r.runAway(ctx, req, stream)
 		}
 		return req.follow(err)
 	})
 	if sqlerr.EndsTransaction(err) && s.tx.open { // no node would have it
 		s.abort()
-		s.comeHome()
+		r.comeHome()
 	}
 	return result, err
 }
@@ -85,15 +96,15 @@ var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databas
 
 // staysHome reports whether a request needs no other node. BEGIN is the one that
 // matters: it saves a transaction one of its round trips.
-func (s *Session) staysHome(req *request) bool {
-	bound := s.away.flags.Has(remote.Bound)
+func (r *router) staysHome(req *request) bool {
+	bound := r.away.flags.Has(remote.Bound)
 	switch ast := req.statement.AST.(type) {
 	case *sqlparser.Kill:
 		return true
 	case *statement.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
 		return true
 	case *statement.Begin:
-		return !bound && !ast.Snapshot && !s.away.flags.Has(remote.Locking) // it ends LOCK TABLES
+		return !bound && !ast.Snapshot && !r.away.flags.Has(remote.Locking) // it ends LOCK TABLES
 	case *statement.End, *sqlparser.Use:
 		return !bound
 	}
@@ -103,21 +114,22 @@ func (s *Session) staysHome(req *request) bool {
 	return !bound && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
-func (s *Session) goTo(ctx context.Context, node peer.ID) error {
+func (r *router) goTo(ctx context.Context, node peer.ID) error {
+	s := r.local
 	peers := s.engine.cluster.Peers
-	if s.away.link != nil && s.away.link.Peer() == node {
+	if r.away.link != nil && r.away.link.Peer() == node {
 		return nil
 	}
-	if s.away.flags.Has(remote.Locking) {
+	if r.away.flags.Has(remote.Locking) {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
-	s.comeHome()
+	r.comeHome()
 	if node == peers.Self() {
 		return nil
 	}
-	link, err := remote.Dial(ctx, peers, node, s.visitor())
+	link, err := remote.Dial(ctx, peers, node, r.visitor())
 	if err == nil {
-		s.away = away{link: link, stale: true, untie: context.AfterFunc(s.process.life, link.Close)}
+		r.away = away{link: link, stale: true, untie: context.AfterFunc(s.process.life, link.Close)}
 		for _, x := range s.customised() {
 			s.noteChange(x)
 		}
@@ -126,31 +138,33 @@ func (s *Session) goTo(ctx context.Context, node peer.ID) error {
 	return err
 }
 
-func (s *Session) visitor() remote.Visitor {
+func (r *router) visitor() remote.Visitor {
+	s := r.local
 	return remote.Visitor{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
 }
 
-func (s *Session) comeHome() {
-	if s.away.link != nil {
-		s.away.untie()
-		s.away.link.Close()
-		s.away = away{}
+func (r *router) comeHome() {
+	if r.away.link != nil {
+		r.away.untie()
+		r.away.link.Close()
+		r.away = away{}
 	}
 }
 
-func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	mayCommit := s.mayCommit(req)
+func (r *router) runAway(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	s := r.local
+	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
-	if (mayCommit || !s.away.flags.Has(remote.Bound|remote.Locking)) && s.away.link.Broken() {
-		return nil, s.loseLink(errors.New("its connection has closed"), lostRequest{})
+	if (mayCommit || !r.away.flags.Has(remote.Bound|remote.Locking)) && r.away.link.Broken() {
+		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
 	order := remote.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
-	if s.away.stale {
-		order.State = new(s.export(s.away.link.Peer()))
+	if r.away.stale {
+		order.State = new(s.export(r.away.link.Peer()))
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it
-	reply, err := s.away.link.Run(ctx, &order, remote.Client{
+	reply, err := r.away.link.Run(ctx, &order, remote.Client{
 		Stream: func(batch *sqltypes.Result) error {
 			if involved = true; stream == nil {
 				rows = append(rows, batch.Rows...)
@@ -167,9 +181,9 @@ func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result
 		err = s.adopt(&reply.State)
 	}
 	if err != nil {
-		return nil, s.loseLink(err, lostRequest{mayHaveStarted: involved || !errors.Is(err, peer.ErrNotSent), mayCommit: mayCommit})
+		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, peer.ErrNotSent), MayCommit: mayCommit})
 	}
-	s.away.flags, s.away.stale, req.Progress = reply.State.Flags, false, reply.Progress
+	r.away.flags, r.away.stale, req.Progress = reply.State.Flags, false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
 	}
@@ -185,8 +199,9 @@ func (s *Session) runAway(ctx context.Context, req *request, stream func(*Result
 }
 
 // mayCommit reports whether running a request could make anything durable.
-func (s *Session) mayCommit(req *request) bool {
-	st, wrote := req.statement, s.away.flags.Has(remote.Wrote)
+func (r *router) mayCommit(req *request) bool {
+	s := r.local
+	st, wrote := req.statement, r.away.flags.Has(remote.Wrote)
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		st = s.named[strings.ToLower(execute.Name)]
 	}
@@ -211,87 +226,30 @@ func (s *Session) mayCommit(req *request) bool {
 
 // loseLink returns what to do about a request that will never be answered. The caller
 // says what it knows of the request, and loseLink adds what it knows of the session.
-func (s *Session) loseLink(cause error, lost lostRequest) error {
-	flags, node := s.away.flags, s.away.link.Peer().Address()
-	s.comeHome()
+func (r *router) loseLink(cause error, lost rerun.Facts) error {
+	s := r.local
+	flags, node := r.away.flags, r.away.link.Peer().Address()
+	r.comeHome()
 	if flags.Has(remote.Locking) {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
-	lost.inTransaction, lost.sessionEnded = flags.Has(remote.Bound), s.process.life.Err() != nil
-	outcome := lost.outcome()
-	if outcome == peer.ErrNotSent {
-		return fmt.Errorf("%w: %v", outcome, cause)
+	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(remote.Bound), s.process.life.Err() != nil
+	outcome := base.ErrNotCommitted
+	switch rerun.Decide(lost) {
+	case rerun.StartOver:
+		return fmt.Errorf("%w: %v", peer.ErrNotSent, cause)
+	case rerun.FailInDoubt:
+		outcome = base.ErrUnknownOutcome
 	}
 	s.abort()
 	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node, cause)
 }
 
-// runHere runs a request on this node. It returns a bare *base.Elsewhere only if
-// it has left the session as it was, for another node to run the request instead.
-func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
-	s.beginCall(req)
-	defer func() { s.endCall(req, result, err) }()
-
-	const mostTenures = 3
-	sent := req.statement // an EXECUTE is replaced by what it names
-	for tenure := 1; ; tenure++ {
-		before, next := s.tx.outline(), s.nextReadOnly
-		unbound := s.tx.home == nil
-		s.run, s.lastOpened = execution{}, nil
-		result, err := s.dispatch(ctx, req, stream)
-		s.watchLocks()
-		if !sqlerr.EndsTransaction(err) {
-			return result, err
-		}
-		s.abort()
-		committedFirst := commitsFirst(req.statement)
-		req.statement, req.using = sent, nil
-		untouched := !s.run.irreversible && !s.run.streamed && !s.run.assigned && !sqlerr.UnknownOutcome.Is(err)
-		elsewhere, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
-		switch {
-		case moved && untouched && committedFirst:
-			return nil, elsewhere
-		case moved && untouched && unbound:
-			s.tx, s.nextReadOnly = before, next
-			return nil, elsewhere
-		case moved:
-			return nil, sqlerr.Translate(err)
-		case untouched && unbound && tenure < mostTenures && s.databaseHasLeft():
-			s.tx, s.nextReadOnly = before, next
-			s.ClearWarnings()
-		default:
-			if sqlerr.Conflict.Is(err) {
-				s.engine.conflicts.Add(1)
-			}
-			return nil, err
-		}
-	}
-}
-
-// commitsFirst reports whether a statement ends the open transaction before it looks for a database.
-func commitsFirst(st *statement.Statement) bool {
-	switch st.AST.(type) {
-	case *statement.Begin, *sqlparser.LockTables:
-		return true
-	}
-	return st.Kind == statement.Define
-}
-
-// databaseHasLeft reports whether the statement failed because its database was
-// closed under it or, in a cluster, taken by another node.
-func (s *Session) databaseHasLeft() bool {
-	if s.lastOpened == nil {
-		return false
-	}
-	err := s.lastOpened.Manager().DB().Err()
-	return errors.Is(err, base.ErrClosed) || err != nil && s.engine.cluster.Peers != nil
-}
-
 // killElsewhere sends a KILL to the node that its victim is connected to.
-func (s *Session) killElsewhere(ctx context.Context, node peer.ID, st *statement.Statement) error {
-	visitor := s.visitor()
-	visitor.Connection = s.engine.NewConnectionID() // this session may be visiting that node already
-	link, err := remote.Dial(ctx, s.engine.cluster.Peers, node, visitor)
+func (r *router) killElsewhere(ctx context.Context, node peer.ID, st *statement.Statement) error {
+	visitor := r.visitor()
+	visitor.Connection = r.local.engine.NewConnectionID() // this session may be visiting that node already
+	link, err := remote.Dial(ctx, r.local.engine.cluster.Peers, node, visitor)
 	var reply remote.Reply
 	if err == nil {
 		defer link.Close()
