@@ -45,6 +45,22 @@ A subtree that is cleared while its top page is corrupt is leaked: the ledger go
 Thirty checkpoints of random updates, three runs each way on a busy machine. With 20 indexes of 25,000 rows, they wrote 3 to 5% more
 and took 3 to 12% more CPU. With 3,000 indexes of 10 rows, the tree was 1.8 times the size, and they wrote 9% more in no more CPU.
 
+## Pages that cannot be gone around
+That left one flipped bit in the ledger, in the quarantine's own trees or in the system database able to stop checkpoints for good.
+Only the last of these ways was built.
+
+- **Checkpoint without accounts until the page returns.** The orphan sweep deletes what the ledger does not know, and restores find
+  archives through it. Both would need a second source of truth, for a state that may never end.
+- **Start a new ledger**, and treat all that is older as a branch treats its source. It gives up the history and leaks the whole database, on
+  the word of a store that may only be saying 404 for a minute.
+- **Quarantine for the system database.** Its checkpoints would go on, but every node reads all of it, so none could start.
+- **Store each such page twice within its pack.** It costs no request, but a missing object takes both.
+- **Store the pack twice.** Chosen. Nothing above package `pack` has a second way to read, and repair is the evacuation that the
+  collector already uses. A small ledger is a leaf and a carry, so by count 400 tenants that each checkpoint once a minute send 13 more PUTs a second.
+
+At first nothing recorded which packs had a mirror, since a reader can simply ask. The test that damages every object in turn
+then showed that `varve check` could not miss what it did not know of. So such a pack has a magic of its own.
+
 ## Tests
 `checkpoint` TestCorruptPagesAgainstModel corrupts random pages of random trees, and compares every read with a map.
 It passed 10,000 histories. `db` TestCorruptionStaysWhereItIs and `storage` TestCorruptIndexCanBeRebuilt take each kind of page in turn.

@@ -98,6 +98,7 @@ func describeCheck(r check.Report) string {
 	usage("history", r.History)
 	usage("garbage", r.Garbage)
 	usage("fences", r.Fences)
+	usage("mirrors", r.Mirrors)
 	usage("ancestors'", r.Shared)
 	table.Flush()
 	for _, name := range r.Unportable {

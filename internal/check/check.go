@@ -43,11 +43,12 @@ type Report struct {
 	Rows    int64 `json:"rows"`
 	Entries int64 `json:"indexEntries"`
 
-	// These four add up to what is under the database's prefix.
+	// These five add up to what is under the database's prefix.
 	Live    Usage `json:"live"`    // needed by the newest state
 	History Usage `json:"history"` // needed only for restores, or by branches
 	Garbage Usage `json:"garbage"` // needed by nothing, or not yet published
 	Fences  Usage `json:"fences"`  // manifests and seals, which are kept for ever
+	Mirrors Usage `json:"mirrors"` // second copies of the packs that checkpoints cannot do without
 	// Shared is what it needs of its ancestors' objects.
 	Shared Usage `json:"shared"`
 

@@ -70,7 +70,7 @@ func TestEveryLostOrDamagedObjectIsNamed(t *testing.T) {
 
 		entries, err := bucket.List(ctx, "", "", objstore.MaxBatch)
 		must(t, err)
-		if r := run(); len(r.Problems) > 0 || r.Garbage.Objects > 0 || r.Live.Objects+r.History.Objects+r.Fences.Objects != int64(len(entries)) {
+		if r := run(); len(r.Problems) > 0 || r.Garbage.Objects > 0 || r.Live.Objects+r.History.Objects+r.Fences.Objects+r.Mirrors.Objects != int64(len(entries)) {
 			t.Fatalf("of %d objects: %+v", len(entries), r)
 		}
 		for _, entry := range entries {

@@ -143,10 +143,7 @@ func (p *part) checkObject(ctx context.Context, o object) error {
 	case o.archive != nil:
 		return p.checkArchive(ctx, *o.archive)
 	case !o.isBlob:
-		_, err := p.log.Store.Read(ctx, o.names[0], objstore.Range{Length: o.bytes}, func(data []byte) error {
-			return pack.Walk(o.id, data, func(pack.Pointer, page.Page) {})
-		})
-		return err
+		return p.checkPack(ctx, o)
 	case o.fleeting || !p.firstSight(o.id, o.bytes):
 		return nil
 	}
@@ -156,6 +153,19 @@ func (p *part) checkObject(ctx context.Context, o object) error {
 		}
 	}
 	return nil
+}
+
+func (p *part) checkPack(ctx context.Context, o object) error {
+	read := func(name string) ([]byte, error) {
+		return p.log.Store.Read(ctx, name, objstore.Range{Length: o.bytes}, func(data []byte) error {
+			return pack.Walk(o.id, data, func(pack.Pointer, page.Page) {})
+		})
+	}
+	data, err := read(o.names[0])
+	if err == nil && pack.HasMirror(data) {
+		_, err = read(p.log.Lineage.Mirror(o.id))
+	}
+	return err
 }
 
 // checkArchive decodes the records that the window needs, and reads their blobs.
@@ -187,8 +197,15 @@ func (p *part) checkArchive(ctx context.Context, ref base.ArchiveRef) error {
 func (c *checker) measure(ctx context.Context) error {
 	r, id := &c.report, c.report.DB
 	var rest Usage
+	var previous string
 	err := c.env.Store.Walk(ctx, id.String()+"/", func(page []objstore.Entry) (string, error) {
 		for _, entry := range page {
+			isMirror := entry.Name == previous+layout.MirrorSuffix // one without its pack counts as garbage
+			previous = entry.Name
+			if isMirror {
+				r.Mirrors.add(1, entry.Bytes)
+				continue
+			}
 			_, accounted := layout.ParseShared(id, entry.Name)
 			if !accounted && (strings.HasPrefix(entry.Name, layout.ManifestPrefix(id)) || wal.LooksSealed(entry)) {
 				r.Fences.add(1, entry.Bytes)

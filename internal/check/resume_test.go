@@ -83,7 +83,7 @@ func TestAnInterruptedCheckGoesOnAndReportsTheSame(t *testing.T) {
 			t.Errorf("it took over %d parts, and read %d blobs of %d", got.ResumedParts, reads, allReads)
 		}
 		// Those that come from a listing have grown since.
-		got.ResumedParts, got.Live, got.Garbage, got.Fences = 0, want.Live, want.Garbage, want.Fences
+		got.ResumedParts, got.Live, got.Garbage, got.Fences, got.Mirrors = 0, want.Live, want.Garbage, want.Fences, want.Mirrors
 		if len(got.Problems) > 0 || !reflect.DeepEqual(got, want) {
 			t.Errorf("got  %+v\nwant %+v", got, want)
 		}

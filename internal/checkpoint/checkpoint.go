@@ -42,6 +42,7 @@ type Input struct {
 	// MayQuarantine lets the checkpoint go around a corrupt page of the data, where it would
 	// otherwise fail. Release 0.1.0 cannot read the result.
 	MayQuarantine bool
+	Mirroring     pack.Mirroring
 
 	Sizes Sizes
 }
@@ -76,12 +77,17 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	pages.EvictRetired()
 	ctx = objstore.WithPriority(ctx, objstore.PriorityCheckpoint)
 	packBytes := cmp.Or(in.Sizes.PackBytes, pack.DefaultBytes)
-	data, moved, movedLedger, err := evacuate(ctx, pages, pages.NewWriter(ctx, newID, packBytes), prev, in.Evacuate)
+	newWriter := func() *pack.Writer {
+		w := pages.NewWriter(ctx, newID, packBytes)
+		w.SetMirroring(in.Mirroring)
+		return w
+	}
+	data, moved, movedLedger, err := evacuate(ctx, pages, newWriter(), prev, in.Evacuate)
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: emptying packs: %w", err)
 	}
 
-	w := pages.NewWriter(ctx, newID, packBytes)
+	w := newWriter()
 	defer w.Close()
 	data, effects, err := data.Apply(ctx, w, quarantine.Change{Batch: in.Changes, Drains: in.Drain, Shape: in.Sizes.Shape, MayQuarantine: in.MayQuarantine})
 	if err != nil {

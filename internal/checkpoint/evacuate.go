@@ -28,6 +28,7 @@ func evacuate(ctx context.Context, pages *pack.Store, w *pack.Writer, prev ledge
 	if keys, data, err = prev.Keys(pages).Evacuate(ctx, w, e); err != nil {
 		return keys, data, accounts, err
 	}
+	defer w.Vital()()
 	if accounts, err = tree.Open(pages, prev.Ledger.Tree).Evacuate(ctx, w, e); err != nil {
 		return keys, data, accounts, err
 	}

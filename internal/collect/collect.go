@@ -136,12 +136,13 @@ func (p Policy) tidy(ctx context.Context, chores db.Chores) error {
 
 // bin gathers garbage, to delete and then forget it a batch at a time.
 type bin struct {
-	log    wal.Log
-	policy Policy
-	report *Report
-	rows   ledger.Prune
-	names  []string
-	bytes  int64
+	log     wal.Log
+	policy  Policy
+	report  *Report
+	rows    ledger.Prune
+	names   []string
+	mirrors []string // which may not exist, and so are not counted
+	bytes   int64
 }
 
 func (b *bin) addDead(ctx context.Context, d ledger.Dead) error {
@@ -149,6 +150,10 @@ func (b *bin) addDead(ctx context.Context, d ledger.Dead) error {
 	lineage := b.log.Lineage
 	if d.IsBlob {
 		return b.add(ctx, d.ID, d.Bytes, blob.Names(lineage, base.BlobRef{ID: d.ID, Bytes: d.Bytes})...)
+	}
+	// The ledger does not say whether a pack has a mirror, and it is free to delete what is not there.
+	if lineage.Owner(d.ID) == lineage.DB {
+		b.mirrors = append(b.mirrors, lineage.Mirror(d.ID))
 	}
 	return b.add(ctx, d.ID, d.Bytes, lineage.Pack(d.ID))
 }
@@ -173,12 +178,14 @@ func (b *bin) empty(ctx context.Context) error {
 	if b.rows.Len() == 0 {
 		return nil
 	}
+	objects := len(b.names)
+	b.names = append(b.names, b.mirrors...)
 	if err := b.log.Store.Delete(ctx, b.names); err != nil {
 		return err
 	}
-	b.report.Objects += int64(len(b.names))
+	b.report.Objects += int64(objects)
 	b.report.Bytes += b.bytes
 	err := b.policy.tidy(ctx, db.Chores{Prune: b.rows})
-	b.rows, b.names, b.bytes = ledger.Prune{}, nil, 0
+	b.rows, b.names, b.mirrors, b.bytes = ledger.Prune{}, nil, nil, 0
 	return err
 }

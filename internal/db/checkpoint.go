@@ -97,6 +97,7 @@ func (d *DB) checkpoint() bool {
 		chores = chore.Chores
 	}
 	in.Prune, in.Evacuate, in.Drain, in.Drained = chores.Prune, chores.Evacuate, chores.Drain, chores.Drained
+	d.addRepairs(&in)
 
 	var state ledger.Checkpoint
 	ok := d.persist("checkpoint", func() (err error) {
@@ -128,8 +129,10 @@ func (d *DB) checkpoint() bool {
 func (d *DB) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.Input) (ledger.Checkpoint, error) {
 	in.Sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
 	in.MayQuarantine = d.Active(clusterversion.Quarantine)
+	in.Mirroring = d.env.mirroring(d.ID())
 	state, err := checkpoint.Write(d.ctx, d.pages, d.newID, prev, *in)
 	if err == nil {
+		d.pages.Repaired(in.Evacuate)
 		d.becomeUnstuck()
 		return state, nil
 	}

@@ -100,6 +100,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
 		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes, MayQuarantine: d.Active(clusterversion.Quarantine)}
+		in.Mirroring = d.env.mirroring(first.DB)
 		if state, err = checkpoint.Write(ctx, pages, newID, state, in); err == nil {
 			progress(uint64(c.Last.Seq-route.From.Commit.Seq), total)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/db/dbtest"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/page"
 	"github.com/varvedb/varve/internal/tree"
@@ -143,7 +144,64 @@ func testCorruption(t *table, kind page.Kind, remove bool) {
 	}
 }
 
-// No checkpoint can go around a page of the ledger, or any page before the cluster version allows it.
+// The last copy of a page that was damaged is replaced before it can be damaged too.
+func TestAMirrorStandsInForAPageThatCheckpointsNeed(t *testing.T) {
+	for _, where := range []string{"ledger", "quarantine", "system database"} {
+		for _, remove := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,missing=%v", where, remove), func(t *testing.T) {
+				inWorld(t, func(w *world) { testMirror(w, where, remove) })
+			})
+		}
+	}
+}
+
+func testMirror(w *world, where string, remove bool) {
+	ctx := w.Context()
+	if where == "system database" {
+		w.id = base.SystemDatabase
+		w.must(db.Create(ctx, w.env("creator"), w.id))
+	}
+	t := newTable(w)
+	root, putBack := t.Manifest().Checkpoint.Ledger.Tree, func() error { return nil }
+	switch where {
+	case "system database":
+		root = t.Manifest().Checkpoint.Data
+	case "quarantine":
+		putBack = t.corrupt(t.Manifest().Checkpoint.Data, page.Leaf, false, t.env("second"))
+		t.must(t.overwrite(t.DB, 1, "around"))
+		t.must(t.Checkpoint(ctx))
+		root = t.Manifest().Checkpoint.Quarantine.Layers
+	}
+	t.corrupt(root, page.Leaf, remove, t.env("third"))
+	for round := range 10 { // many times what the memtables can hold
+		t.must(t.overwrite(t.DB, 3, fmt.Sprint("round ", round)))
+		t.must(t.Checkpoint(ctx))
+	}
+	t.must(putBack())
+	time.Sleep(time.Minute)
+	t.wantAll(t.DB)
+
+	for range 3 {
+		t.must(t.overwrite(t.DB, 501, "last"))
+		t.must(t.Checkpoint(ctx))
+	}
+	t.removeMirrors()
+	reader := t.env("reader")
+	_, err := checkpoint.Check(ctx, pack.NewStore(reader.Store, reader.Cache, t.DB.Log().Lineage), t.Manifest().Checkpoint)
+	if err != nil {
+		t.Errorf("the database still depends on a mirror: %v", err)
+	}
+}
+
+func (t *table) removeMirrors() {
+	for _, entry := range t.stored("pack") {
+		if strings.HasSuffix(entry.Name, layout.MirrorSuffix) {
+			t.must(t.objects.Delete(t.Context(), []string{entry.Name}))
+		}
+	}
+}
+
+// No checkpoint can go around a page of the ledger that has no mirror, or any page before the cluster version allows it.
 func TestStuckDatabaseHoldsUpNoOther(t *testing.T) {
 	for _, where := range []string{"ledger", "data"} {
 		t.Run(where, func(t *testing.T) {
@@ -154,6 +212,7 @@ func TestStuckDatabaseHoldsUpNoOther(t *testing.T) {
 				if where == "data" {
 					root, env.Version = t.Manifest().Checkpoint.Data, new(version.Gate)
 				}
+				t.removeMirrors()
 				putBack := t.corrupt(root, page.Leaf, where == "ledger", env)
 				var err error
 				for i := 0; err == nil && i < 100; i++ {

@@ -28,7 +28,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	out := bufio.NewWriter(to)
 	p := printer{out, contents}
 	describe, known := map[string]func([]byte) error{
-		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
+		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")

@@ -4,7 +4,7 @@
 //	DB/log/EPOCH/SLOT                a segment or a seal
 //	DB/archive/EPOCH-NUMBER
 //	DB/heat/EPOCH-NUMBER
-//	DB/pack/SHARD/EPOCH-NUMBER
+//	DB/pack/SHARD/EPOCH-NUMBER[.mirror]
 //	DB/blob/SHARD/EPOCH-NUMBER.CHUNK
 //
 // and those of a log that several databases share:
@@ -120,6 +120,12 @@ func (l Lineage) Pack(id base.ObjectID) string {
 	return fmt.Sprintf("%s/pack/%02x/%08x-%012x", l.Owner(id), id.Number%shards, id.Epoch, id.Number)
 }
 
+// MirrorSuffix follows a pack's name in that of its second copy, so a listing has the two side by side.
+const MirrorSuffix = ".mirror"
+
+// Mirror names the second copy of a pack. Few packs have one.
+func (l Lineage) Mirror(id base.ObjectID) string { return l.Pack(id) + MirrorSuffix }
+
 // Chunk names one chunk of a blob.
 func (l Lineage) Chunk(id base.ObjectID, chunk int) string {
 	shard := (id.Number + uint64(chunk)) % shards
@@ -143,7 +149,7 @@ func Shards(prefix string) (prefixes []string) {
 	return prefixes
 }
 
-// ParseShared returns the ID in the name of an archive, pack or chunk of db's own.
+// ParseShared returns the ID in the name of an archive, pack, mirror or chunk of db's own.
 func ParseShared(db base.DatabaseID, name string) (id base.ObjectID, ok bool) {
 	file, suffix, _ := strings.Cut(path.Base(name), ".")
 	if _, err := fmt.Sscanf(file, "%x-%x", &id.Epoch, &id.Number); err != nil {
@@ -151,5 +157,5 @@ func ParseShared(db base.DatabaseID, name string) (id base.ObjectID, ok bool) {
 	}
 	chunk, _ := strconv.ParseUint(suffix, 16, 31)
 	l := Lineage{DB: db}
-	return id, name == l.Archive(id) || name == l.Pack(id) || name == l.Chunk(id, int(chunk))
+	return id, name == l.Archive(id) || name == l.Pack(id) || name == l.Mirror(id) || name == l.Chunk(id, int(chunk))
 }

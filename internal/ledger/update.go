@@ -34,6 +34,7 @@ type Entry struct {
 // Next writes to w the ledger of the checkpoint that follows l's. It returns
 // that checkpoint and all the pages that it no longer has.
 func (l Ledger) Next(ctx context.Context, w *pack.Writer, shape tree.Shape, e Entry) (Checkpoint, []pack.Pointer, error) {
+	defer w.Vital()()
 	if len(e.Moved.Freed) > 0 {
 		l.tree = tree.Open(l.pages, e.Moved.Root)
 	}

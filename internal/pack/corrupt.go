@@ -17,6 +17,8 @@ import (
 
 const (
 	recheckInterval = 5 * time.Second
+	// missingMemory lasts until the next checkpoint, which empties a pack that has a mirror.
+	missingMemory = 2 * time.Minute
 	// maxCorruptPages bounds the negative cache. Pages beyond it only fail more slowly.
 	maxCorruptPages = 1 << 14
 )
@@ -28,8 +30,9 @@ type negativeCache struct {
 }
 
 type failure struct {
-	err       error
-	checkedAt time.Time
+	err        error
+	checkedAt  time.Time
+	noMirrorAt time.Time // when a mirror last failed to stand in
 }
 
 // remember records err if it says that the page at ptr is corrupt or missing.
@@ -46,7 +49,7 @@ func (c *negativeCache) remember(ptr Pointer, err error) {
 		c.failures = make(map[Pointer]*failure)
 	}
 	if len(c.failures) < maxCorruptPages {
-		c.failures[ptr] = &failure{err, time.Now()}
+		c.failures[ptr] = &failure{err: err, checkedAt: time.Now()}
 	}
 }
 
@@ -61,6 +64,16 @@ func (c *negativeCache) has(ptr Pointer) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.findLocked(ptr) != nil
+}
+
+// missing returns the error of a pack that has lately been found missing, or nil.
+func (c *negativeCache) missing(id base.ObjectID) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.failures[Pointer{Pack: id}]; f != nil && time.Since(f.checkedAt) < missingMemory {
+		return f.err
+	}
+	return nil
 }
 
 // lookup returns why a page could not be read, or nil, and whether it is the caller's turn to try again.
@@ -86,7 +99,16 @@ func (c *negativeCache) forget(ptr Pointer) {
 
 // fetch reads one page's block from the store. If raced, it may spend extra requests to return sooner.
 func (s *Store) fetch(ctx context.Context, ptr Pointer, raced bool) ([]byte, error) {
-	name, part := s.lineage.Pack(ptr.Pack), objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
+	part := objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
+	block, err := s.fetchOriginal(ctx, ptr, part, raced)
+	if base.IsDamage(err) {
+		return s.readMirror(ctx, ptr, part, ptr.check, err)
+	}
+	return block, err
+}
+
+func (s *Store) fetchOriginal(ctx context.Context, ptr Pointer, part objstore.Range, raced bool) ([]byte, error) {
+	name := s.lineage.Pack(ptr.Pack)
 	recheck, known := s.corrupt.lookup(ptr)
 	if known == nil {
 		read := s.client.Read

@@ -69,7 +69,7 @@ type Info struct {
 
 // Walk checks a whole pack and calls visit for each of its pages, live or dead.
 func Walk(id base.ObjectID, object []byte, visit func(Pointer, page.Page)) error {
-	body, err := Format.Open(object)
+	body, err := openEnvelope(object)
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,9 @@ type Store struct {
 	readAhead Budget
 	corrupt   negativeCache
 
-	mu      sync.Mutex
-	retired []Pointer
+	mu       sync.Mutex
+	retired  []Pointer
+	degraded map[base.ObjectID]bool
 }
 
 // NewStore returns the pages of the database with the given lineage.
@@ -101,10 +102,7 @@ func (s *Store) decode(ptr Pointer, block []byte) (page.Page, error) {
 
 // Walk reads a whole pack from the store and visits its pages, inside workers.
 func (s *Store) Walk(ctx context.Context, id base.ObjectID, workers Gate, visit func(Pointer, page.Page)) error {
-	object, err := s.client.Read(ctx, s.lineage.Pack(id), objstore.Range{}, func(object []byte) error {
-		_, err := Format.Open(object)
-		return err
-	})
+	object, err := s.readWhole(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -114,6 +112,21 @@ func (s *Store) Walk(ctx context.Context, id base.ObjectID, workers Gate, visit 
 		return s.Damaged(Pointer{Pack: id}, err)
 	}
 	return nil
+}
+
+func (s *Store) readWhole(ctx context.Context, id base.ObjectID) (object []byte, err error) {
+	check := func(object []byte) error {
+		_, err := openEnvelope(object)
+		return err
+	}
+	// It would take half a minute to find out again that the pack is missing.
+	if err = s.corrupt.missing(id); err == nil {
+		object, err = s.client.Read(ctx, s.lineage.Pack(id), objstore.Range{}, check)
+	}
+	if base.IsDamage(err) {
+		return s.readMirror(ctx, Pointer{Pack: id}, objstore.Range{}, check, err)
+	}
+	return object, err
 }
 
 // Damaged returns the error for a page that is not what it should be.

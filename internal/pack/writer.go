@@ -3,6 +3,7 @@ package pack
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +48,8 @@ type Writer struct {
 	cancel    context.CancelFunc
 	uploads   *errgroup.Group
 	room      Gate
+	mirroring Mirroring
+	vital     atomic.Bool
 
 	mu     sync.Mutex
 	newID  func() base.ObjectID
@@ -56,7 +59,8 @@ type Writer struct {
 
 type openPack struct {
 	Info
-	data []byte
+	data     []byte
+	mirrored bool
 }
 
 // NewWriter returns a Writer that names packs with newID, which it never calls
@@ -97,10 +101,11 @@ func (w *Writer) place(pages []NewPage) (ptrs []Pointer, full []*openPack) {
 	for i, p := range pages {
 		kind := p.Page.Kind()
 		if w.open[kind] == nil {
-			w.open[kind] = &openPack{Info{ID: w.newID()}, Format.Begin(0)}
+			w.open[kind] = &openPack{Info: Info{ID: w.newID()}, data: Format.Begin(0)}
 		}
 		o := w.open[kind]
 		o.data = codec.AppendBytes(o.reserve(len(p.Block), w.packBytes), p.Block)
+		o.mirrored = o.mirrored || w.mirrors()
 		o.PageBytes += int64(len(p.Block))
 		ptrs[i].Pack, ptrs[i].Offset = o.ID, uint32(len(o.data)-len(p.Block))
 		if len(o.data) >= w.packBytes {
@@ -122,6 +127,9 @@ func (o *openPack) reserve(n, packBytes int) []byte {
 
 func (w *Writer) closeLocked(kind page.Kind) *openPack {
 	o := w.open[kind]
+	if o.mirrored {
+		copy(o.data, mirroredFormat.Begin(0))
+	}
 	o.data = codec.End(o.data)
 	o.Bytes = int64(len(o.data))
 	w.open[kind], w.closed = nil, append(w.closed, o.Info)
@@ -130,12 +138,19 @@ func (w *Writer) closeLocked(kind page.Kind) *openPack {
 
 func (w *Writer) upload(packs []*openPack) {
 	for _, o := range packs {
-		w.room.Enter()
-		w.uploads.Go(func() error {
-			defer w.room.Leave()
-			return w.store.client.Create(w.ctx, w.store.lineage.Pack(o.ID), o.data, nil)
-		})
+		w.create(w.store.lineage.Pack(o.ID), o.data)
+		if o.mirrored {
+			w.create(w.store.lineage.Mirror(o.ID), o.data)
+		}
 	}
+}
+
+func (w *Writer) create(name string, data []byte) {
+	w.room.Enter()
+	w.uploads.Go(func() error {
+		defer w.room.Leave()
+		return w.store.client.Create(w.ctx, name, data, nil)
+	})
 }
 
 // Flush starts to upload the packs that are still open, and returns all the

@@ -46,6 +46,7 @@ func (t Tree) Apply(ctx context.Context, w *pack.Writer, c Change) (Tree, tree.E
 		return Tree{}, tree.Effects{}, t.pages.Damaged(unreadable[0].Root.Page, fmt.Errorf("over %d subtrees are unreadable", maxLayers))
 	}
 	var root Root
+	defer w.Vital()()
 	for _, part := range []struct {
 		from  tree.Root
 		to    *tree.Root
@@ -156,6 +157,9 @@ func (u *update) tombstones(b kv.Batch, unreadable []tree.Unreadable) (change kv
 func (t Tree) Evacuate(ctx context.Context, w *pack.Writer, e tree.Evacuation) (Tree, tree.Move, error) {
 	var all tree.Move
 	for _, root := range []*tree.Root{&t.main, &t.quarantine.Layers, &t.quarantine.Tombstones} {
+		if root == &t.quarantine.Layers {
+			defer w.Vital()()
+		}
 		move, err := t.open(*root).Evacuate(ctx, w, e)
 		if err != nil {
 			return Tree{}, tree.Move{}, err

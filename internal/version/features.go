@@ -29,6 +29,8 @@ const (
 	BufferedBlobs
 	// Activity adds the peer service by which nodes report their statements, lock waits and jobs. It stores nothing.
 	Activity
+	// Mirrors stores twice the packs of the ledger, of the quarantine and of the system database.
+	Mirrors
 
 	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
 	SharedLog
@@ -48,6 +50,7 @@ var features = [end]Feature{
 	BufferedBlobs:    {Release: "0.2.0", Summary: "cheaper updates of rows that have large values"},
 	Activity:         {Release: "0.2.0", Summary: "statistics of statements across the cluster (already in force)"},
 	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
+	Mirrors:          {Release: "0.2.0", Summary: "second copies of the pages that checkpoints cannot do without"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.
