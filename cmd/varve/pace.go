@@ -18,7 +18,8 @@ func newPaceCommand() *cobra.Command {
 		Long: `Set the most requests a second that a database's log may send, from 2 to 200. "default" goes back
 to the nodes' --pace. It takes effect within seconds, and does not limit the rate of commits.
 
-The log sends fewer when it has few commits, and none when it has none. At S3's prices each
+The log sends fewer when it has few commits, and none when it has none. It may exceed the limit
+for a short while, out of what it has left unspent in the last hour. At S3's prices each
 request a second is $13 a month. "varve doctor --pace N" predicts the waits.`,
 		Example: `  varve pace shop 25
   varve pace shop default`,

@@ -53,6 +53,8 @@ func (o *ownLog) settle() base.Seq {
 
 func (o *ownLog) queued() bool { return o.writer.stay.Load() == o.stay && o.writer.queued() }
 
+func (o *ownLog) payer() *savings { return o.writer.savings }
+
 // cut takes the whole queue. Groups that segments have no room for are spilled.
 func (o *ownLog) cut() {
 	w, pipe := o.writer, o.sender.pipe

@@ -132,7 +132,7 @@ func (p *pipeline) due(queued bool) clock.Instant {
 	if p.fenced || p.flyingBytes() >= maxFlyingBytes || p.windowFull() && p.newestIdle() == nil {
 		return never
 	}
-	at := p.pacer.next()
+	at := p.pacer.next(len(p.flights) == 0)
 	if p.failures >= failuresBeforeBackoff {
 		if p.flyingBytes() >= maxFlyingBytesInOutage {
 			return never

@@ -102,7 +102,7 @@ func TestPaceFollowsLoad(t *testing.T) {
 		for now := scriptStart; now < scriptStart.Add(seconds*time.Second); sent++ {
 			gap := min(now.Sub(p.at), time.Second)
 			p.spend(now, int(gap.Seconds()*commitsPerSecond+0.5))
-			now = p.next()
+			now = p.next(false)
 		}
 		if got := sent / seconds; got < 0.95*want || got > 1.05*want {
 			t.Errorf("%v commits/s: %v segments/s, want about %v", commitsPerSecond, got, want)

@@ -23,6 +23,8 @@ const fencedGrace = 3 * time.Second
 type feed interface {
 	// queued reports whether cut may have something to add.
 	queued() bool
+	// payer returns the savings of the database whose commit is next, or nil.
+	payer() *savings
 	// cut adds groups to the pipeline, just before a segment is sent.
 	cut()
 	// won reports a slot that is higher than any won before, and the last record in it.
@@ -122,6 +124,7 @@ func (s *sender) run() {
 // poll tells the pipeline what callers have asked for, and returns when it is due.
 func (s *sender) poll() clock.Instant {
 	s.pipe.pacer.pace = *s.pace.Load()
+	s.pipe.pacer.savings = s.feed.payer()
 	s.pipe.renewFrom = s.lease.wantedFrom()
 	s.pipe.fenced = s.pipe.fenced || s.fencing.Load()
 	return s.pipe.due(s.feed.queued())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -107,6 +108,19 @@ func (s *Shared) queued() bool {
 	ready := len(s.ready) > 0
 	s.mu.Unlock()
 	return ready && s.hasRoom(0)
+}
+
+// payer is the member that has waited longest, so that no member can spend another's savings.
+// A member pays nothing for the segments that the log's own pace allows, and saves all of its base rate.
+func (s *Shared) payer() *savings {
+	var saved *savings
+	s.mu.Lock()
+	if len(s.ready) > 0 {
+		saved = s.ready[0].writer.savings
+	}
+	s.mu.Unlock()
+	saved.deposit(s.sender.clock.Now(), s.sender.pipe.pacer.pace, math.Inf(1))
+	return saved
 }
 
 // cut makes one group of what the ready members have to send.

@@ -56,6 +56,7 @@ type WriterConfig struct {
 type Writer struct {
 	log     Log
 	cfg     WriterConfig
+	savings *savings
 	backlog *semaphore.Weighted
 	// backlogBytes is how much of backlog is taken, which a semaphore does not tell.
 	backlogBytes atomic.Int64
@@ -112,7 +113,7 @@ type mark struct {
 // NewWriter starts a writer, in the database's own log. It sends nothing until there is something to do.
 func (l Log) NewWriter(cfg WriterConfig) *Writer {
 	w := &Writer{
-		log: l, cfg: cfg, backlog: semaphore.NewWeighted(maxBacklogBytes),
+		log: l, cfg: cfg, savings: recoverSavings(cfg.Pace, cfg.Last, cfg.Clock), backlog: semaphore.NewWeighted(maxBacklogBytes),
 		fenced: make(chan struct{}, 1), grown: make(chan struct{}, 1), stopped: make(chan struct{}),
 		pace: cfg.Pace, appended: cfg.Last, unmerged: cfg.Tail,
 	}
