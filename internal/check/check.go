@@ -163,19 +163,24 @@ func (c *checker) run(ctx context.Context) error {
 
 // readRecentLog returns the manifest to check, and sets the state from the log after it. A slot may be
 // missing because the writer has archived it since, so then it starts again from a newer manifest.
+// So it does if a later checkpoint has ingested pages, since the log that it read may rely on them.
 func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error) {
 	const tries = 5
 	m, err := manifest.Newest(ctx, c.env.Store, c.report.DB)
 	for try := 1; err == nil && !m.Purged; try++ {
 		var failure error
 		c.state, c.report.Last, failure = db.Peek(ctx, c.env, m)
-		if !errors.Is(failure, objstore.ErrNotFound) || try == tries {
+		if failure != nil && (!errors.Is(failure, objstore.ErrNotFound) || try == tries) {
 			return m, failure
 		}
 		tried := m
 		m, err = manifest.After(ctx, c.env.Store, tried)
-		if err == nil && m.Number == tried.Number {
+		switch {
+		case err != nil:
+		case m.Number == tried.Number, failure == nil && m.Checkpoint.Ingested <= tried.Checkpoint.Number:
 			return tried, failure
+		case try == tries:
+			return nil, ErrOvertaken
 		}
 	}
 	if err != nil {

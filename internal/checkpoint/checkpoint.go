@@ -39,6 +39,8 @@ type Input struct {
 	// record of that, if there is one.
 	Drain   []kv.Span
 	Drained *ledger.Drain
+	// Ingest is pages that enter the tree without having been in the log.
+	Ingest Ingest
 	// MayQuarantine lets the checkpoint go around a corrupt page of the data, where it would
 	// otherwise fail. Release 0.1.0 cannot read the result.
 	MayQuarantine bool
@@ -86,6 +88,10 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: emptying packs: %w", err)
 	}
+	data, grafted, err := ingest(ctx, pages.NewWriter(ctx, newID, packBytes), data, in)
+	if err != nil {
+		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: ingesting pages: %w", err)
+	}
 
 	w := newWriter()
 	defer w.Close()
@@ -94,7 +100,8 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
 	effects.Freed = append(effects.Freed, moved.Freed...)
-	packs := append(w.Flush(), moved.Packs...)
+	effects.Add(grafted.effects)
+	packs := slices.Concat(w.Flush(), moved.Packs, grafted.packs)
 	var log Log
 	if in.Log != nil {
 		if log, err = in.Log(); err != nil {
@@ -104,7 +111,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	main, quarantined := data.Roots()
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
 		Commit: in.Commit, Data: main, Quarantine: quarantined, Packs: packs, Effects: effects, Moved: movedLedger,
-		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives,
+		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives, Ingests: len(in.Ingest.Grafts) > 0,
 		Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
 	if err != nil {

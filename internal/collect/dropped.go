@@ -45,6 +45,11 @@ func (c *Collector) Dismantle(ctx context.Context, d *db.DB, p Policy) (purged b
 }
 
 func empty(ctx context.Context, d *db.DB) error {
+	for _, held := range d.Manifest().Jobs {
+		if err := d.ReleaseBaseline(ctx, held.Job); err != nil {
+			return err
+		}
+	}
 	s, err := d.Snapshot()
 	if err != nil {
 		return err

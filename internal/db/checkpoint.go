@@ -19,6 +19,7 @@ type checkpointer struct {
 	urgent   bell // memory is short
 	requests chan chan struct{}
 	chores   chan *chore
+	ingests  chan *ingestRequest
 }
 
 // Checkpoint returns once every commit appended so far is in a checkpoint.
@@ -44,6 +45,7 @@ func (d *DB) checkpointLoop() {
 	var due <-chan time.Time
 	for {
 		var done chan struct{}
+		var ingest *ingestRequest
 		select {
 		case <-d.checkpointer.dirty:
 			if due == nil {
@@ -53,11 +55,12 @@ func (d *DB) checkpointLoop() {
 		case <-due:
 		case <-d.checkpointer.urgent:
 		case done = <-d.checkpointer.requests:
+		case ingest = <-d.checkpointer.ingests:
 		case <-d.ctx.Done():
 			return
 		}
 		due = nil
-		if !d.checkpoint() {
+		if !d.checkpoint(ingest) {
 			return
 		}
 		if done != nil {
@@ -67,10 +70,10 @@ func (d *DB) checkpointLoop() {
 }
 
 // checkpoint moves the active memtable into the tree, while commits go on into a
-// new one. It returns false if the database stopped first.
-func (d *DB) checkpoint() bool {
+// new one. It returns false if the database stopped first. ingest may be nil.
+func (d *DB) checkpoint(ingest *ingestRequest) bool {
 	chore := d.takeChore()
-	frozen, in := d.freeze(chore != nil)
+	frozen, in := d.freeze(chore != nil || ingest != nil)
 	if frozen == nil {
 		return true
 	}
@@ -106,8 +109,10 @@ func (d *DB) checkpoint() bool {
 			return err
 		}
 		defer done()
+		in.Ingest = ingest.pages()
 		state, err = d.writeCheckpoint(m.Checkpoint, &in)
 		if err != nil {
+			ingest.answer(err) // commits must not wait on a job, so the next attempt goes without it
 			return err
 		}
 		return d.update(func(m *manifest.Manifest) {
@@ -117,6 +122,7 @@ func (d *DB) checkpoint() bool {
 	})
 	if ok {
 		d.thaw(state)
+		ingest.answer(nil)
 	}
 	if ok && chore != nil {
 		chore.published = d.chain.Current()
@@ -136,7 +142,7 @@ func (d *DB) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.Input) (ledg
 		d.becomeUnstuck()
 		return state, nil
 	}
-	if base.IsDamage(err) && len(in.Evacuate)+len(in.Drain) == 0 {
+	if base.IsDamage(err) && len(in.Evacuate)+len(in.Drain)+len(in.Ingest.Grafts) == 0 {
 		d.becomeStuck(err)
 	}
 	in.Evacuate, in.Drain, in.Drained = nil, nil, nil

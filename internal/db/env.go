@@ -51,6 +51,7 @@ type Env struct {
 	checkpointRoom *semaphore.Weighted // of checkpointBytes
 	replayTurn     chan struct{}       // held by the database that is waiting to replay a long log
 	rebuildTurns   chan struct{}       // held by long readers that are replaying log
+	jobRoom        *semaphore.Weighted // of maxSortingJobs
 	used           atomic.Int64        // of MemtableBytes
 	relievedAt     atomic.Int64        // a clock.Instant
 
@@ -69,6 +70,7 @@ func NewEnv(cfg EnvConfig) *Env {
 	e := &Env{
 		EnvConfig: cfg, uploadRoom: semaphore.NewWeighted(cfg.UploadBytes), open: make(map[*DB]struct{}),
 		restoreRoom: semaphore.NewWeighted(cfg.MemtableBytes * 5 / 4), rebuildTurns: make(chan struct{}, concurrentRebuilds),
+		jobRoom: semaphore.NewWeighted(maxSortingJobs),
 	}
 	e.checkpointRoom, e.replayTurn = semaphore.NewWeighted(e.checkpointBytes()), make(chan struct{}, 1)
 	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock)

@@ -116,7 +116,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, g
 		uploads:      make(map[base.ObjectID]*Upload),
 		merger:       merger{turn: make(chan struct{}, 1), raised: newBell(), urgent: newBell()},
 		mover:        mover{news: newBell(), done: make(chan struct{})},
-		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1)},
+		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1), ingests: make(chan *ingestRequest)},
 		visitors:     visitors{choosing: make(chan struct{}, 1)},
 		corruptions:  corruptions{found: newBell(), byName: make(map[string]Corruption)},
 		inUse:        newBell(),

@@ -104,6 +104,8 @@ func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs
 func (d *DB) takeChore() *chore {
 	select {
 	case c := <-d.checkpointer.chores:
+		// A job copies references to blobs too. If its hold is released after this, those copies miss the checkpoint.
+		c.readers = append(d.visitors.held(), d.chain.Current().JobHolds()...)
 		d.env.mu.Lock()
 		defer d.env.mu.Unlock()
 		for _, v := range append(slices.Clip(d.env.superseded), d.current.Load()) {

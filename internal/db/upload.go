@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/blob"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 // Upload is a large value on its way to the store. A commit may refer to it
@@ -32,7 +33,7 @@ func (d *DB) Upload(ctx context.Context, data []byte) (*Upload, error) {
 	}
 	u := &Upload{Ref: blob.Describe(d.newID(), data), db: d, done: make(chan struct{})}
 	u.data.Store(&data)
-	ctx, u.cancel = context.WithCancel(d.ctx)
+	ctx, u.cancel = context.WithCancel(objstore.WithPriority(d.ctx, objstore.PriorityOf(ctx)))
 
 	d.mu.Lock()
 	d.uploads[u.Ref.ID] = u

@@ -10,6 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/pack"
 )
 
 func TestNeedsAgreesWithAskingEveryCheckpoint(t *testing.T) {
@@ -41,7 +42,7 @@ func TestThinning(t *testing.T) {
 		var marks []mark
 		for minute := range int64(21 * 24 * 60) {
 			commits, now := minute*60*load.commitsPerSecond, base.Timestamp(minute*60e6)
-			marks = append(marks, mark{base.Commit{Seq: base.Seq(commits), Time: now}, commits * load.commitBytes})
+			marks = append(marks, mark{base.Commit{Seq: base.Seq(commits), Time: now}, commits * load.commitBytes, false})
 			if minute%20 != 19 {
 				continue
 			}
@@ -61,6 +62,22 @@ func TestThinning(t *testing.T) {
 		}
 		if t.Logf("%+v: %d checkpoints", load, len(marks)); int64(len(marks)) > load.mostKept {
 			t.Errorf("%+v: %d checkpoints are kept", load, len(marks))
+		}
+	}
+}
+
+func TestAvoidingAPackNeverReplaysAcrossAnIngestion(t *testing.T) {
+	var checkpoints []ledger.Checkpoint
+	for n := range ledger.Number(6) {
+		c := ledger.Checkpoint{Number: n, Ledger: ledger.Root{Carry: pack.Pointer{Pack: base.ObjectID{Epoch: 1, Number: 10 * uint64(n)}, Length: 1}}}
+		if n >= 3 {
+			c.Ingested = 3
+		}
+		checkpoints = append(checkpoints, c)
+	}
+	for avoided, want := range map[uint64]ledger.Number{45: 4, 35: 3, 25: 5} {
+		if got := lastBefore(checkpoints, []base.ObjectID{{Epoch: 1, Number: avoided}}); got.Number != want {
+			t.Errorf("avoiding pack %d starts from checkpoint %d, not %d", avoided, got.Number, want)
 		}
 	}
 }

@@ -26,6 +26,7 @@ const (
 type mark struct {
 	base.Commit
 	logBytes int64 // since the base
+	ingests  bool  // the log cannot replace it
 }
 
 // Thin returns the checkpoints that are no longer worth keeping, expired ones
@@ -36,7 +37,7 @@ func (t Timeline) Thin(ctx context.Context, now base.Timestamp, retention time.D
 	next := 0
 	place := func(before base.Seq) {
 		for ; next < len(marks) && t.Checkpoints[next].Commit.Seq < before; next++ {
-			marks[next] = mark{t.Checkpoints[next].Commit, logBytes}
+			marks[next] = mark{t.Checkpoints[next].Commit, logBytes, t.Checkpoints[next].Ingests()}
 		}
 	}
 	err := t.Log(ctx, t.Checkpoints[0].Commit.Seq, func(a base.ArchiveRef) error {
@@ -60,7 +61,7 @@ func thin(marks []mark, now base.Timestamp, retention time.Duration) (dropped []
 		span, age := to.Time.Time().Sub(from.Time.Time()), now.Time().Sub(to.Time.Time())
 		closeEnough := span <= min(age/gapPerAge, retention/gapsPerRetention) &&
 			to.Seq-from.Seq <= maxGapCommits && to.logBytes-from.logBytes <= maxGapBytes
-		if closeEnough || marks[i].Seq == to.Seq {
+		if !marks[i].ingests && (closeEnough || marks[i].Seq == to.Seq) {
 			dropped = append(dropped, i)
 		} else {
 			kept = i

@@ -66,7 +66,7 @@ func (t Timeline) index(at base.Timestamp) int {
 	return i
 }
 
-// Needs returns what the timeline, its manifest's pins and some readers need.
+// Needs returns what the timeline, its manifest's pins and jobs, and some readers need.
 func (t Timeline) Needs(readers ...manifest.Hold) Needs {
 	n := Needs{Holds: append([]manifest.Hold{manifest.Onward(t.Checkpoints[0])}, readers...)}
 	for _, c := range t.Checkpoints {
@@ -75,6 +75,7 @@ func (t Timeline) Needs(readers ...manifest.Hold) Needs {
 	for _, pin := range t.Manifest.Pins {
 		n.Holds = append(n.Holds, pin.Hold)
 	}
+	n.Holds = append(n.Holds, t.Manifest.JobHolds()...)
 	return n
 }
 
@@ -148,12 +149,16 @@ func (t Timeline) Route(ctx context.Context, at base.Timestamp, avoid ...base.Ob
 
 // lastBefore returns the last checkpoint that was written before any of packs, or else simply
 // the last. IDs rise with time, and a checkpoint's carry is the last pack that it writes.
+// It does not go back past a checkpoint that ingested pages, since the log cannot make those anew.
 func lastBefore(checkpoints []ledger.Checkpoint, packs []base.ObjectID) ledger.Checkpoint {
 	if len(packs) > 0 {
 		oldest := slices.MinFunc(packs, base.ObjectID.Compare)
 		for _, c := range slices.Backward(checkpoints) {
 			if carry := c.Ledger.Carry; c.Number == 0 || !carry.IsZero() && carry.Pack.Compare(oldest) < 0 {
 				return c
+			}
+			if c.Ingests() {
+				break
 			}
 		}
 	}

@@ -43,7 +43,13 @@ type Checkpoint struct {
 	Ledger Root        `json:"ledger,omitzero"`
 	// Quarantine holds the subtrees that were taken out of Data because a page is corrupt.
 	Quarantine quarantine.Root `json:"quarantine,omitzero"`
+	// Ingested is the last checkpoint, up to this one, that took in pages which were never in the
+	// log. A replay that started before that one would lack them.
+	Ingested Number `json:"ingested,omitzero"`
 }
+
+// Ingests reports whether c itself took in pages that were never in the log.
+func (c Checkpoint) Ingests() bool { return c.Number > 0 && c.Ingested == c.Number }
 
 // Keys returns the checkpoint's data, including what is in quarantine. It reads nothing.
 func (c Checkpoint) Keys(pages *pack.Store) quarantine.Tree {

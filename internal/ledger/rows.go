@@ -99,10 +99,14 @@ var historyTable = table[Checkpoint]{
 		dst = tree.AppendRoot(appendCommit(appendInts(dst, int64(c.Number)), c.Commit), c.Data)
 		dst = pack.AppendPointer(tree.AppendRoot(dst, c.Ledger.Tree), c.Ledger.Carry)
 		dst = appendInts(dst, c.Ledger.CarryPackBytes, c.Ledger.Detached)
-		if c.Quarantine.IsZero() {
+		if c.Quarantine.IsZero() && c.Ingested == 0 {
 			return dst
 		}
-		return tree.AppendRoot(tree.AppendRoot(dst, c.Quarantine.Layers), c.Quarantine.Tombstones)
+		dst = tree.AppendRoot(tree.AppendRoot(dst, c.Quarantine.Layers), c.Quarantine.Tombstones)
+		if c.Ingested == 0 {
+			return dst
+		}
+		return appendInts(dst, int64(c.Ingested))
 	},
 	read: func(r *codec.Reader) Checkpoint {
 		c := Checkpoint{
@@ -111,6 +115,9 @@ var historyTable = table[Checkpoint]{
 		}
 		if r.Len() > 0 {
 			c.Quarantine = quarantine.Root{Layers: tree.ReadRoot(r), Tombstones: tree.ReadRoot(r)}
+		}
+		if r.Len() > 0 {
+			c.Ingested = Number(readInt(r))
 		}
 		return c
 	},

@@ -25,6 +25,7 @@ type Entry struct {
 	Archives   []base.ArchiveRef
 	Prune      Prune
 	Drained    *Drain
+	Ingests    bool // Data has new pages that the log cannot replay
 	// Moved, if it freed any page, is an evacuation of the ledger's own tree.
 	Moved tree.Move
 	// ReleasePages bounds the pages read to release detached subtrees.
@@ -39,7 +40,10 @@ func (l Ledger) Next(ctx context.Context, w *pack.Writer, shape tree.Shape, e En
 		l.tree = tree.Open(l.pages, e.Moved.Root)
 	}
 	u := update{Ledger: l, rows: make(map[string]kv.Value)}
-	u.next = Checkpoint{Number: l.of.Number + 1, Commit: e.Commit, Data: e.Data, Quarantine: e.Quarantine}
+	u.next = Checkpoint{Number: l.of.Number + 1, Commit: e.Commit, Data: e.Data, Quarantine: e.Quarantine, Ingested: l.of.Ingested}
+	if e.Ingests {
+		u.next.Ingested = u.next.Number
+	}
 	freed, err := u.enter(ctx, e)
 	if err != nil {
 		return Checkpoint{}, nil, err

@@ -16,6 +16,8 @@ type History struct {
 	// Believed is the last time of day that a collector was sure had come.
 	Believed base.Timestamp `json:"believed,omitempty"`
 	Pins     []Pin          `json:"pins,omitempty"`
+	// Jobs are the checkpoints that unfinished long jobs read. A copy inherits none.
+	Jobs []JobHold `json:"jobs,omitempty"`
 	// Purged declares everything dead but the names that fence. Such a
 	// manifest is the last: it has no pins, and cannot be claimed.
 	Purged bool `json:"purged,omitempty"`
@@ -47,6 +49,24 @@ type Pin struct {
 	For base.DatabaseID `json:"for"`
 	Hold
 }
+
+// JobHold keeps a checkpoint, and all the log after it, for a job that may outlive its writer.
+// It has the checkpoint's roots, since history may thin the checkpoint away meanwhile.
+type JobHold struct {
+	Job        uint64            `json:"job"`
+	Checkpoint ledger.Checkpoint `json:"checkpoint"`
+}
+
+// JobHolds returns what the jobs need.
+func (h History) JobHolds() (holds []Hold) {
+	for _, j := range h.Jobs {
+		holds = append(holds, Onward(j.Checkpoint))
+	}
+	return holds
+}
+
+// MaxJobs keeps the jobs' holds under about 20 KB.
+const MaxJobs = 32
 
 // MaxPins keeps a manifest under about 25 KB.
 const MaxPins = 256

@@ -84,7 +84,7 @@ func (m *Manifest) Find(epoch base.Epoch, stay wal.Stay) *wal.Epoch {
 func (m *Manifest) clone() *Manifest {
 	c := *m
 	c.Ancestors, c.Archives, c.Epochs = slices.Clone(m.Ancestors), slices.Clone(m.Archives), slices.Clone(m.Epochs)
-	c.Pins = slices.Clone(m.Pins)
+	c.Pins, c.Jobs = slices.Clone(m.Pins), slices.Clone(m.Jobs)
 	return &c
 }
 

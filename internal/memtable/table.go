@@ -139,6 +139,21 @@ func (t *Table) Changes() (kv.Batch, []base.BlobRef) {
 	return b, t.blobs
 }
 
+// Between returns the effect on span of the commits after one and up to another. The values alias the table.
+func (t *Table) Between(span kv.Span, after, through base.Seq) (b kv.Batch) {
+	for _, c := range t.clearings() {
+		if after < c.seq && c.seq <= through && c.span.Overlaps(span) {
+			b.Clears = append(b.Clears, c.span)
+		}
+	}
+	for it := (&iterator{table: t, seq: through, span: span, dir: kv.Ascending}); it.Next(); {
+		if t.list.versionAt(it.at, through).seq() > after {
+			b.Writes = append(b.Writes, kv.Write{Key: it.Key(), Value: it.Value()})
+		}
+	}
+	return b
+}
+
 // Estimate returns roughly how many keys in span hold a value as of seq, and
 // their size. It samples the highest level of the list that has enough of them.
 func (t *Table) Estimate(span kv.Span, seq base.Seq) (keys, size int64) {

@@ -23,8 +23,10 @@ const maxUploads = 16
 type Heat int
 
 const (
+	// Unproven pages are written in bulk, and may never be read. They go to the disk, but displace nothing hot.
+	Unproven Heat = iota - 1
 	// Cold pages go to the disk alone.
-	Cold Heat = iota
+	Cold
 	// Warm pages go to memory too, if that displaces nothing hot.
 	Warm
 	// Hot pages replace ones that queries are using.
@@ -80,6 +82,8 @@ func (w *Writer) Append(pages []NewPage) ([]Pointer, error) {
 	for i, p := range pages {
 		class, decoded := cache.Point, p.Page
 		switch p.Heat {
+		case Unproven:
+			class, decoded = cache.Scan, nil
 		case Cold:
 			decoded = nil
 		case Warm:

@@ -152,6 +152,13 @@ func (u *update) tombstones(b kv.Batch, unreadable []tree.Unreadable) (change kv
 	return change
 }
 
+// Graft is tree.Graft for the main tree. It does not go around a corrupt page.
+func (t Tree) Graft(ctx context.Context, w *pack.Writer, shape tree.Shape, grafts []tree.Graft) (Tree, tree.Effects, error) {
+	main, effects, err := t.open(t.main).Graft(ctx, w, shape, t.loaded != nil, grafts)
+	t.main = main
+	return t, effects, err
+}
+
 // Evacuate is tree.Evacuate for the main tree and the quarantine's own two. The layers
 // cannot be rewritten, so they keep their packs live.
 func (t Tree) Evacuate(ctx context.Context, w *pack.Writer, e tree.Evacuation) (Tree, tree.Move, error) {

@@ -131,11 +131,26 @@ func (a *applier) applyBatch(ctx context.Context, b kv.Batch, drains []kv.Span) 
 	if err != nil {
 		return Root{}, err
 	}
-	level, c := a.root.Level, newChange(b)
+	c := newChange(b)
 	c.drains = drains
-	top := []slot{{root: a.root, change: c}}
+	return a.applyChange(ctx, c)
+}
+
+func (a *applier) applyChange(ctx context.Context, c change) (Root, error) {
+	level, top := a.root.Level, []slot{{root: a.root, change: c}}
 	if err := a.update(ctx, level, top); err != nil || !top[0].dirty {
 		return top[0].root, err
+	}
+	if level == 0 && len(c.grafts) > 0 {
+		leaves, err := spliceGrafts(top)
+		if err != nil {
+			return Root{}, err
+		}
+		entries, err := a.write(ctx, 0, leaves, false)
+		if err != nil {
+			return Root{}, err
+		}
+		level, top[0] = 1, slot{dirty: true, entries: entries}
 	}
 	// The tree loses a level if the old root is left with one child, and gains
 	// as many as it takes to get down to one entry.
@@ -216,7 +231,7 @@ func (a *applier) updateLeaves(slots []*slot, leaves []node, e *Effects) {
 	a.workers.Enter()
 	defer a.workers.Leave()
 	for i, s := range slots {
-		if entries, changed := s.applyTo(leaves[i].Page, e); changed {
+		if entries, changed := s.applyTo(leaves[i].Page, e); changed || len(s.grafts) > 0 {
 			s.entries, s.dirty = entries, true
 		}
 		if s.holdsPlace || a.nearCorruption && s.dirty && len(s.entries) == 0 {
@@ -287,6 +302,11 @@ func (a *applier) rewriteChildren(ctx context.Context, level int, s *slot, child
 	}
 	if !hadDeltas && !slices.ContainsFunc(children, func(c slot) bool { return c.dirty || c.replaced }) {
 		return nil
+	}
+	if level == 1 {
+		if children, err = spliceGrafts(children); err != nil {
+			return err
+		}
 	}
 	if children, err = a.joinUnderfull(ctx, level-1, children); err != nil {
 		return err

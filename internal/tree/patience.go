@@ -38,7 +38,7 @@ func (b backlog) within(limit backlog, times float64) bool {
 // that is touched, so it waits until that buys enough writes. Appends and bulk
 // changes touch few children for their number, and never wait.
 func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
-	if s.root.IsZero() || len(s.clears) > 0 || len(s.drains) > 0 {
+	if s.root.IsZero() || len(s.clears) > 0 || len(s.drains) > 0 || len(s.grafts) > 0 {
 		return false
 	}
 	limit, ok := a.allowance(children)

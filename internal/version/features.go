@@ -31,6 +31,8 @@ const (
 	Activity
 	// Mirrors stores twice the packs of the ledger, of the quarantine and of the system database.
 	Mirrors
+	// LongJobs lets a checkpoint ingest pages that were never in the log, and a manifest hold a checkpoint for a job.
+	LongJobs
 
 	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
 	SharedLog
@@ -51,6 +53,7 @@ var features = [end]Feature{
 	Activity:         {Release: "0.2.0", Summary: "statistics of statements across the cluster (already in force)"},
 	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
 	Mirrors:          {Release: "0.2.0", Summary: "second copies of the pages that checkpoints cannot do without"},
+	LongJobs:         {Release: "0.2.0", Summary: "index builds, rewrites and imports that write pages directly, and can be resumed"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.
