@@ -98,6 +98,7 @@ sim-replay:
 
 seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/jobs -first $(FIRST) -seeds 2000
 
 planted:
 	$(GO_TEST) -count=1 -timeout 1h -v ./internal/sim/planted -planted

@@ -21,6 +21,7 @@ var layers = []struct{ what, packages string }{
 	{"who may take one over", "failover"},
 	{"names, accounts and garbage", "system collect"},
 	{"statistics of statements", "activity"},
+	{"long jobs", "job"},
 	{"transactions", "txn"},
 	{"one database", "db"},
 	{"its past, and the logs that it shares", "history sharedlog"},

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/lock"
 )
 
 // A child is a separate transaction, with its own snapshot and its own commit, that another one
@@ -24,6 +26,28 @@ func (t *Txn) BeginChild() *Txn {
 // RunChild is Manager.Run in a child of t. An ErrDeadlock from it is t's own.
 func (t *Txn) RunChild(ctx context.Context, work func(*Txn) error) (base.Commit, error) {
 	return t.BeginChild().run(ctx, work)
+}
+
+// SubmitChild is RunChild with an Asynchronous commit.
+func (t *Txn) SubmitChild(ctx context.Context, work func(*Txn) error) (base.Commit, error) {
+	child := t.BeginChild()
+	child.opts.Asynchronous = true
+	return child.run(ctx, work)
+}
+
+// AwaitUnlocked waits, as a Share lock would, until no other transaction has an Update lock in span. It keeps no lock.
+func (t *Txn) AwaitUnlocked(ctx context.Context, span kv.Span) error {
+	child := t.BeginChild()
+	defer child.Abort()
+	child.opts.LockTimeout, child.opts.Queues = t.opts.LockTimeout, t.opts.Queues
+	return child.Lock(ctx, span, Access{Mode: Share, Explicit: true})
+}
+
+// ReleaseLocks gives up all locks, even those kept from earlier attempts. It is for a transaction
+// that is about to wait for its children for a long time. Validation still protects its reads.
+func (t *Txn) ReleaseLocks() {
+	t.locks.Release(lock.Firm)
+	t.explicit = nil
 }
 
 // parentMustYield reports whether t is a child whose parent has to release its locks, so that restarting t alone is no use.

@@ -40,6 +40,9 @@ func (t *Txn) Commit(ctx context.Context) (base.Commit, error) {
 		return base.Commit{}, err
 	}
 	t.m.history.trim(&t.m.commitMu)
+	if t.opts.Asynchronous {
+		return commit, nil
+	}
 
 	ctx, cancel := t.withStoreTimeout(ctx)
 	defer cancel()

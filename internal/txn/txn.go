@@ -66,6 +66,9 @@ type Options struct {
 	// OneShot says that no client's think time falls inside the transaction, as
 	// with an autocommit statement. It is a hint for scheduling.
 	OneShot bool
+	// Asynchronous makes Commit return once the record is appended, before it is durable. It is for
+	// work that nobody is told of until a later commit is durable.
+	Asynchronous bool
 	// Wary says that this client's last replay failed, so that it had better
 	// queue for a crowded row than count on another. It too is only a hint.
 	Wary bool
