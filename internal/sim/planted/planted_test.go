@@ -4,6 +4,7 @@
 //	# What the bug is.
 //	sim REGEXP           the simulation must report a failure that matches
 //	seasons REGEXP       so must the simulation of history
+//	jobs                 so must the simulation of a long job
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
 //	test PACKAGE NAME    this test must fail
 //	invariant PACKAGE OF the package's tests must trip an expensive check of package OF
@@ -136,6 +137,8 @@ func parse(t *testing.T, path string) (b bug) {
 		case verb == "seasons":
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
+		case verb == "jobs":
+			b.catchers = append(b.catchers, failingTest("sim/jobs", "TestJobs", `seed \d+ failed.*\n.*`, "-seeds=2000", "-cpu=2"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))

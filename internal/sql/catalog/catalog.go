@@ -52,13 +52,30 @@ type Routine struct {
 }
 
 // Job lists indexes and counters that belong to no table: they are being built,
-// or were dropped. Whatever a Job lists when its statement has ended is garbage.
+// or were dropped. Whatever a Job lists when its statement has ended is garbage, unless it can be resumed.
 type Job struct {
 	Indexes  []ID `json:"indexes,omitempty"`
 	Counters []ID `json:"counters,omitempty"`
 
-	// Spoiled means that a writer made a change that the new indexes lack.
-	Spoiled bool `json:"spoiled,omitempty"`
+	Resumable *Resumable `json:"resumable,omitempty"`
+}
+
+// Resumable says which statement may take up a Job that was interrupted.
+type Resumable struct {
+	// Database is where it began. A copy has inherited the Job, but not its hold, and abandons it.
+	Database base.DatabaseID `json:"database"`
+	Kind     string          `json:"kind"`
+	Table    string          `json:"table"`
+	Stamp    uint64          `json:"stamp"`  // of the table's Entry; the Job is garbage once that changes
+	Digest   string          `json:"digest"` // of all else that decides what the Job writes
+	Started  time.Time       `json:"started"`
+	Paused   time.Time       `json:"paused,omitzero"` // when it was found to have no statement
+}
+
+// Guard is under a table's GuardKey. Release 0.1.0 left nulls there.
+type Guard struct {
+	// Closed says that a schema change wants writers to wait.
+	Closed bool `json:"closed"`
 }
 
 // Every description is stored as

@@ -12,15 +12,15 @@ import (
 //
 //	"cc"                    the database's default collation
 //	"cf" name               exists if a foreign key has this name
-//	"cg" ID                 rewritten when a Job begins on the table whose rows have this ID
+//	"cg" ID                 the Guard of the table whose rows have this ID
 //	"cj" ID                 a Job
-//	"cl" ID                 never written: the lock on it shows that the Job's statement is running
+//	"cl" ID                 never written: the lock on it shows that the Job's statement is running, or that a table's writers are paused
 //	"cn" name               an Entry: the table or view of this name
 //	"cp" name               a stored procedure
 //	"cr"                    rewritten when a view, trigger or procedure changes
 //	"ct"                    all triggers
 //	"cv"                    rewritten when an Entry changes
-//	"d"  ID key             a row, or an entry of an index
+//	"d"  ID key             a row, an entry of an index, or under a Job's own ID its progress
 //	"s"  ID number          a mark of an AUTO_INCREMENT counter; ID 0 counts the IDs themselves
 var (
 	CollationKey      = []byte("cc")
@@ -56,7 +56,8 @@ func (id ID) GuardKey() []byte { return id.key("cg") }
 // JobKey holds the Job with this ID.
 func (id ID) JobKey() []byte { return id.key("cj") }
 
-// GateKey is locked for as long as the statement that began the Job runs.
+// GateKey is locked for as long as the statement that began the Job runs. That of
+// a table's primary index is locked while the table's writers are paused.
 func (id ID) GateKey() []byte { return id.key("cl") }
 
 // CutID returns the ID in a key of span, which is Jobs, Data or Marks, and the key up to its end.

@@ -116,16 +116,16 @@ func mergeOptions(old string, given options) string {
 
 // limitOf is ALGORITHM and LOCK, by which a statement asks to fail if it would take long or stop writers.
 func limitOf(algorithm, lock string) func(storage.Work) error {
-	byAlgorithm, ok := map[string]storage.Work{"instant": storage.Instant, "inplace": storage.Blocking, "copy": storage.Converting, "": storage.Converting}[algorithm]
+	byAlgorithm, ok := map[string]storage.WorkKind{"instant": storage.Instant, "inplace": storage.InPlace, "copy": storage.Converting, "": storage.Converting}[algorithm]
 	if !ok {
 		fail(errUnknownAlgorithm.New("Unknown ALGORITHM '%s'", algorithm))
 	} else if !slices.Contains([]string{"", "none", "shared", "exclusive"}, lock) {
 		fail(errUnknownLock.New("Unknown LOCK type '%s'", lock))
 	}
 	return func(work storage.Work) error {
-		if work > byAlgorithm {
+		if work.Kind > byAlgorithm {
 			return errTooMuchWork.New("ALGORITHM=%s is not supported. Reason: the table's rows must be read or converted. Try ALGORITHM=COPY.", strings.ToUpper(algorithm))
-		} else if work >= storage.Blocking && lock == "none" {
+		} else if work.Blocks && lock == "none" {
 			return errTooMuchWork.New("LOCK=NONE is not supported. Reason: writers must wait for this change. Try LOCK=SHARED.")
 		}
 		return nil

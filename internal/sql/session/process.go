@@ -123,6 +123,9 @@ func (s *Session) Kill() {
 	s.process.end()
 }
 
+// Ended implements storage.Session.
+func (s *Session) Ended() bool { return s.process.life.Err() != nil }
+
 // RunningSince returns when the running statement began, if there is one.
 func (s *Session) RunningSince() (since time.Time, running bool) {
 	s.process.mu.Lock()

@@ -29,26 +29,33 @@ type Alteration struct {
 	Allow func(Work) error
 }
 
-// Work is what an alteration does to a table's rows. Each kind is heavier than the one before.
-type Work int
+// Work is what an alteration does to a table's rows.
+type Work struct {
+	Kind WorkKind
+	// Blocks says that writers must wait for more than a moment: while foreign keys are
+	// checked, or for a rewrite whose keys depend on more than each row itself.
+	Blocks bool
+}
+
+// WorkKind is MySQL's ALGORITHM. Each kind is heavier than the one before.
+type WorkKind int
 
 const (
 	// Instant touches no row.
-	Instant Work = iota
-	// Online reads every row, to check it or to index it, while writers go on.
-	Online
-	// Blocking makes writers wait, for a rewrite or for the check of a foreign key.
-	Blocking
-	// Converting is Blocking, and gives a column another type.
+	Instant WorkKind = iota
+	// InPlace reads every row, to check it, to index it or to store it anew.
+	InPlace
+	// Converting also gives a column another type.
 	Converting
 )
 
 // change is an Alteration that is being made.
 type change struct {
 	Alteration
-	db   *Database
-	tx   *txn.Txn
-	from *layout
+	db    *Database
+	tx    *txn.Txn
+	table *entry
+	from  *layout
 
 	checks, rewrites, converts bool // what must be done to every row
 }
@@ -69,17 +76,21 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	if err != nil {
 		return err
 	}
-	c := &change{Alteration: a, db: t.db, tx: tx, from: t.layout, checks: a.NewChecks, rewrites: a.Rebuild}
+	c := &change{Alteration: a, db: t.db, tx: tx, table: t.entry, from: t.layout, checks: a.NewChecks, rewrites: a.Rebuild}
 	if err := c.compareColumns(ctx); err != nil {
 		return err
 	}
 	c.compareIndexes()
+	b, err := c.plan(ctx)
+	if err != nil {
+		return err
+	}
 	if a.Allow != nil {
-		if err := a.Allow(c.work()); err != nil {
+		if err := a.Allow(c.work(b)); err != nil {
 			return err
 		}
 	}
-	if err := c.apply(ctx); err != nil {
+	if err := c.apply(ctx, b); err != nil {
 		return err
 	}
 	if err := t.db.replaceTable(ctx, t.Table, a.To); err != nil {
@@ -91,16 +102,15 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	return t.db.checkForeignKeys(ctx, a.To.Name, a.NewForeignKeys)
 }
 
-func (c *change) work() Work {
+func (c *change) work(b *build) Work {
+	w := Work{Blocks: len(c.NewForeignKeys) > 0 || b.blocksWriters()}
 	switch {
 	case c.converts:
-		return Converting
-	case c.rewrites || len(c.NewForeignKeys) > 0:
-		return Blocking
-	case c.checks || slices.ContainsFunc(c.To.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }):
-		return Online
+		w.Kind = Converting
+	case c.rewrites || c.checks || w.Blocks || slices.ContainsFunc(c.To.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }):
+		w.Kind = InPlace
 	}
-	return Instant
+	return w
 }
 
 // needsConversion reports whether a column's values may not do as they are for its new definition.
@@ -196,22 +206,25 @@ func (c *change) compareIndexes() {
 	}
 }
 
-func (c *change) apply(ctx *sql.Context) (err error) {
-	b := &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
-	if b.job.Indexes, err = c.db.allocateIndexes(ctx, c.tx, c.To); err != nil {
-		return err
-	}
+func (c *change) lastAuto() uint64 { return max(c.NextAutoValue, 1) - 1 }
+
+// plan works out what is to be done to the rows. The new indexes have no IDs yet.
+func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	for i := 0; i < len(c.To.Columns) && c.rewrites; i++ {
 		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
+	b = &build{db: c.db, table: c.table, from: c.from, checksRows: c.NewChecks || c.Regenerates}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
-		return err
+		return nil, err
 	}
-	lastAuto := max(c.NextAutoValue, 1) - 1
 	if c.rewrites {
-		b.reshaper = newReshaper(c.from, b.to, lastAuto)
+		b.reshaper = newReshaper(c.from, b.to, c.lastAuto())
 	}
-	if len(b.job.Indexes) > 0 || c.checks {
+	return b, nil
+}
+
+func (c *change) apply(ctx *sql.Context, b *build) (err error) {
+	if c.checks || slices.ContainsFunc(c.To.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }) {
 		if err := b.run(ctx, c.tx); err != nil {
 			return err
 		}
@@ -224,7 +237,7 @@ func (c *change) apply(ctx *sql.Context) (err error) {
 	case c.NextAutoValue > 0: // it is never set below a value that is in the table
 		var highest uint64
 		if highest, err = c.from.highestAutoValue(ctx, c.tx); err == nil {
-			c.To.Counter, err = c.db.newCounter(ctx, c.tx, max(highest, lastAuto))
+			c.To.Counter, err = c.db.newCounter(ctx, c.tx, max(highest, c.lastAuto()))
 		}
 	}
 	return err

@@ -18,7 +18,6 @@ import (
 func (d *Database) In(view *db.View) *Database {
 	past := &Database{name: d.name, m: d.m.In(view)}
 	past.ctx, past.cancel = context.WithCancel(context.Background())
-	past.builds.Store(new([]*build))
 	return past
 }
 

@@ -1,199 +1,277 @@
 package storage
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/job"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/version"
 )
 
-// build fills new indexes from a table's rows, or just checks the rows.
+// build fills new indexes from a table's rows, or just checks the rows. A rewrite is a build of all the table's indexes.
 //
-// A small table is done in the statement's own transaction. A large one is done
-// in many, under a job. That begins by touching the table's guard, which every
-// writer has read, so from then on whoever commits a change knows of the build
-// and makes the same change to the new indexes. A rewrite has writers wait instead.
+// A small table is done in the statement's own transaction. A larger one is done by a job.Job while writers
+// go on, unaware of it. They are paused only for the job's last step, until the statement commits.
 type build struct {
 	db       *Database
+	table    *entry
 	from, to *layout
 	reshaper *reshaper // nil unless it is a rewrite
 
-	checksRows bool // against every CHECK
-
-	id      catalog.ID
-	job     catalog.Job
-	spoiler atomic.Pointer[error] // why the job is spoiled, if it is
+	checksRows bool     // against every CHECK
+	targets    []*index // of to
 }
 
-// The batches of an index build lock rows that writers want, so they are small,
-// and many wait for the log at once. A rewrite's go in order, one at a time.
+// tuning is how builds choose their method. See journal/long-jobs.md for the defaults.
+type tuning struct {
+	inlineRows, inlineBytes int64 // up to which the statement's transaction does the work
+	sortedRows, sortedBytes int64 // from which the job sorts, and writes pages directly
+	limits                  job.Limits
+}
+
+var defaultTuning = tuning{inlineRows: 1000, inlineBytes: 4 << 20, sortedRows: 100_000, sortedBytes: 32 << 20}
+
 const (
-	batchRows      = 1000
-	batchBytes     = 4 << 20
-	batchesAtOnce  = 16
-	rewriteEntries = 50_000
+	// pauseLimit bounds the last step of a job. If that takes longer, the writers go on and it is tried again.
+	pauseLimit = 500 * time.Millisecond
+	// Only after this many attempts does the limit double with each, so that a build ends on any store.
+	briefPauses = 8
+	// lockLimit is how much longer the writers may be paused while the statement locks the guard.
+	lockLimit = 200 * time.Millisecond
 )
 
-// run returns once tx can describe the new indexes.
+func (b *build) blocksWriters() bool { return b.reshaper != nil && !b.reshaper.hasRepeatableKeys() }
+
+// run gives the new indexes their IDs, and returns once tx can describe them.
 func (b *build) run(ctx *sql.Context, tx *txn.Txn) error {
 	if b.isRoutine() {
 		defer session(ctx).BeginRoutineWork()()
 	}
-	rows := b.from.primary.span()
-	if first, err := b.nextBatch(ctx, rows, batchRows); err != nil {
-		return err
-	} else if bytes.Equal(first.End, rows.End) {
-		return b.fill(ctx, tx, rows, txn.Access{Mode: txn.Share})
-	}
-	if err := b.begin(ctx, tx); err != nil {
+	inline, sorted, err := b.chooseMethod(ctx)
+	if err != nil {
 		return err
 	}
-	if err := b.backfill(ctx, tx); err != nil {
+	record := catalog.Job{}
+	if sorted && !b.needsSession() && !b.blocksWriters() {
+		record.Resumable = b.describe(ctx)
+	}
+	if record.Indexes, err = b.db.allocateIndexes(ctx, tx, b.to.def); err != nil {
 		return err
 	}
-	tx.Refresh()
-	switch job, err := readJob(ctx, tx, b.id); {
-	case err != nil:
-		return err
-	case job == nil:
-		return errSchemaChanged
-	case job.Spoiled:
-		return *b.spoiler.Load()
+	if inline {
+		return b.runInline(ctx, tx, record.Indexes)
 	}
-	return tx.Delete(ctx, b.id.JobKey())
+	tx.ReleaseLocks() // those of an earlier attempt might hold up writers for as long as the job takes
+	id, targets, err := b.db.startJob(ctx, tx, record)
+	if err != nil {
+		return err
+	}
+	if err := b.setTargets(ctx, record.Indexes, targets); err != nil {
+		return err
+	}
+	err = b.runJob(ctx, tx, id, sorted)
+	if err != nil {
+		b.db.abandonUnlessInterrupted(ctx, tx, id, err)
+		return b.explain(ctx, err)
+	}
+	return finishJob(ctx, tx, id)
 }
 
-func (b *build) begin(ctx *sql.Context, statement *txn.Txn) (err error) {
-	tx := statement.BeginChild()
-	defer tx.Abort()
-	// The job's ID is the newest, so its commit also uses up those of its indexes.
-	if b.id, err = b.db.newID(ctx, tx); err != nil {
-		return err
-	}
-	if err := b.db.holdGate(ctx, statement, b.id); err != nil {
-		return err
-	}
-	b.db.editBuilds(func(builds []*build) []*build { return append(builds, b) })
-	if err := tx.Put(ctx, b.id.JobKey(), catalog.Encode(b.job)); err != nil {
-		return err
-	}
-	if err := touch(ctx, tx, b.from.guardKey); err != nil {
-		return err
-	}
-	_, err = tx.Commit(ctx)
-	return err
-}
-
-func (d *Database) editBuilds(edit func([]*build) []*build) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.builds.Store(new(edit(slices.Clone(*d.builds.Load()))))
-}
-
-func (b *build) backfill(ctx *sql.Context, statement *txn.Txn) error {
-	// Rows beyond today's last are their writers' business, so the work has an end.
-	rest := b.from.primary.span()
-	view := b.db.m.Begin(txn.Options{ReadOnly: true})
-	last, err := lastKey(ctx, view, rest)
-	if view.Abort(); err != nil || last == nil {
-		return err
-	}
-	rest.End = kv.Successor(last)
-
-	group, groupCtx := errgroup.WithContext(ctx)
-	rows, atOnce := batchRows, batchesAtOnce
-	if b.reshaper != nil {
-		rows, atOnce = rewriteEntries/len(b.to.def.Indexes), 1
-	}
-	group.SetLimit(atOnce)
-	for !rest.Empty() && groupCtx.Err() == nil && err == nil {
-		var batch kv.Span
-		if batch, err = b.nextBatch(groupCtx, rest, rows); err == nil {
-			group.Go(func() error { return b.commitBatch(ctx.WithContext(groupCtx), statement, batch) })
-			rest.Start = batch.End
-		}
-		statement.Refresh() // an old snapshot would pin memory
-	}
-	if failure := group.Wait(); failure != nil {
-		return failure
-	} else if err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-// nextBatch returns the start of span that holds one batch. Finding it brings its pages into the cache.
-func (b *build) nextBatch(ctx context.Context, span kv.Span, rows int) (kv.Span, error) {
+func (b *build) chooseMethod(ctx context.Context) (inline, sorted bool, _ error) {
 	view := b.db.m.Begin(txn.Options{ReadOnly: true})
 	defer view.Abort()
-	size := 0
-	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func(key []byte, value kv.Value) error {
-		if rows == 0 || size > batchBytes {
-			span.End = bytes.Clone(key)
+	t, span := &b.db.jobs.tuning, b.from.primary.span()
+	var rows, size int64
+	inline = true
+	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func(_ []byte, value kv.Value) error {
+		if rows == t.inlineRows || size > t.inlineBytes {
+			inline = false
 			return errStop
 		}
-		rows, size = rows-1, size+len(value)
+		rows, size = rows+1, size+int64(len(value))
 		return nil
 	})
-	return span, err
+	if err != nil || inline {
+		return inline, false, err
+	}
+	rows, size, err = view.Estimate(ctx, span)
+	return false, (rows >= t.sortedRows || size >= t.sortedBytes) && b.db.m.DB().Active(version.LongJobs), err
 }
 
-func (b *build) commitBatch(ctx *sql.Context, statement *txn.Txn, batch kv.Span) (err error) {
-	// Functions panic on all sorts of arguments, and the session recovers only its own goroutine.
-	defer func() {
-		if r := recover(); r != nil {
-			err = sqlerr.Internal.New("Internal error: %v", r)
-		}
-	}()
-	if b.reshaper == nil {
-		ctx = sql.NewContext(ctx.Context) // the statement's session is not for several goroutines
+func (b *build) kind() string {
+	switch {
+	case b.reshaper != nil:
+		return "rewrite"
+	case len(b.targets) > 0, slices.ContainsFunc(b.to.def.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }):
+		return "index"
 	}
-	var access txn.Access
-	_, err = statement.RunChild(ctx, func(tx *txn.Txn) error {
-		defer func() { access.Mode = txn.Share }() // after a conflict, hold the rows still
-		if job, err := readJob(ctx, tx, b.id); err != nil {
-			return err
-		} else if job == nil {
-			return context.Canceled // reaped, so the statement has ended
-		} else if job.Spoiled {
-			return errSpoiled
+	return "check"
+}
+
+// describe says what a statement must have in common with this one to resume its job. The new indexes have no IDs yet.
+func (b *build) describe(ctx *sql.Context) *catalog.Resumable {
+	decisive := []any{b.to.def, b.checksRows, latestExpressions}
+	if b.reshaper != nil {
+		decisive = append(decisive, conversionSettingsOf(ctx))
+	}
+	text, err := json.Marshal(decisive)
+	if err != nil {
+		panic(err)
+	}
+	return &catalog.Resumable{
+		Database: b.db.m.DB().ID(), Kind: b.kind(), Table: b.from.def.Name, Stamp: catalog.Stamp(b.table.stored),
+		Digest: fmt.Sprintf("%x", sha256.Sum256(text)), Started: time.Now().UTC(),
+	}
+}
+
+// setTargets replaces the IDs that were allocated with those that are to be filled, and lays the table out with them.
+func (b *build) setTargets(ctx *sql.Context, allocated, ids []catalog.ID) (err error) {
+	def := b.to.def
+	for i := range def.Indexes {
+		if at := slices.Index(allocated, def.Indexes[i].ID); at >= 0 {
+			def.Indexes[i].ID = ids[at]
 		}
-		return b.fill(ctx, tx, batch, access)
+	}
+	if b.to, err = b.db.checkTable(ctx, def); err != nil {
+		return err
+	}
+	if b.reshaper != nil {
+		b.reshaper.to = b.to
+	}
+	for _, ix := range append([]*index{b.to.primary}, b.to.secondaries...) {
+		if slices.Contains(ids, ix.def.ID) {
+			b.targets = append(b.targets, ix)
+		}
+	}
+	return nil
+}
+
+func (b *build) runInline(ctx *sql.Context, tx *txn.Txn, ids []catalog.ID) error {
+	if err := b.setTargets(ctx, ids, ids); err != nil {
+		return err
+	}
+	var entries []job.Entry
+	d, rows := derivation{ctx, tx, tx, func(e job.Entry) { entries = append(entries, e) }}, 0
+	err := each(tx.Scan(ctx, b.from.primary.span(), kv.Ascending, txn.Access{Mode: txn.Share}), func(key []byte, value kv.Value) error {
+		entries, rows = entries[:0], rows+1
+		if err := b.derive(d, kv.Write{Key: key, Value: value}, rows); err != nil {
+			return err
+		}
+		return job.Insert(ctx, tx, entries)
 	})
-	if err == errSpoiled {
-		return *b.spoiler.Load()
+	return b.explain(ctx, err)
+}
+
+// explain turns a job's errors into a statement's.
+func (b *build) explain(ctx *sql.Context, err error) error {
+	if duplicate, ok := errors.AsType[*job.Duplicate](err); ok {
+		return b.explainDuplicate(ctx, duplicate.Second)
+	}
+	if errors.Is(err, job.ErrSourceCleared) || errors.Is(err, job.ErrAbandoned) {
+		return errSchemaChanged // so the statement starts again
 	}
 	return err
 }
 
-func (b *build) fill(ctx *sql.Context, tx *txn.Txn, rows kv.Span, access txn.Access) error {
-	rewriter := writer{db: b.db, tx: tx, layout: b.to}
-	return each(tx.Scan(ctx, rows, kv.Ascending, access), func(key []byte, value kv.Value) error {
-		if b.reshaper != nil {
-			r, err := b.reshaper.reshape(ctx, value, tx)
-			if err == nil {
-				err = b.admit(ctx, r)
+// runJob returns with the new indexes complete, and the table's writers waiting for tx to end.
+func (b *build) runJob(statement *sql.Context, tx *txn.Txn, id catalog.ID, sorted bool) error {
+	spec := job.Spec{
+		ID: uint64(id), Source: b.from.primary.prefix, Scratch: id.DataPrefix(),
+		Map: b.mapper(statement), Serial: b.needsSession(), Sorted: sorted, Limits: b.db.jobs.tuning.limits,
+	}
+	for _, ix := range b.targets {
+		spec.Targets = append(spec.Targets, ix.span())
+	}
+	j := job.New(b.db.m.DB(), tx, spec)
+	defer j.Close()
+	ctx, end := b.db.jobs.track(statement, JobStatus{ID: uint64(id), Kind: b.kind(), Table: b.from.def.Name, Started: time.Now()}, j.Progress)
+	defer end()
+	if b.blocksWriters() {
+		return causeOf(ctx, b.runBlocking(ctx, tx, j))
+	}
+	if err := b.whileTableLasts(ctx, tx, j.Load); err != nil {
+		return causeOf(ctx, err)
+	}
+	for attempt := 0; ; attempt++ {
+		if err := b.whileTableLasts(ctx, tx, j.CatchUp); err != nil {
+			return causeOf(ctx, err)
+		}
+		const maxDoublings = 10
+		limit := pauseLimit << min(max(attempt-briefPauses, 0), maxDoublings)
+		if done, err := b.trySwitch(ctx, tx, j, limit); done || err != nil {
+			return causeOf(ctx, err)
+		}
+	}
+}
+
+// causeOf returns why ctx has ended if that is what err comes of.
+func causeOf(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// trySwitch reports false if the writers could not be kept waiting for long enough.
+func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit time.Duration) (done bool, _ error) {
+	p, err := b.db.beginPause(ctx, b.from, limit)
+	if err != nil {
+		return false, err
+	}
+	defer p.end()
+	closed, err := b.from.closeGuard(ctx, tx)
+	if err != nil {
+		return false, err
+	}
+	if err := j.Drain(ctx); err != nil || !p.renew(lockLimit) {
+		return false, err
+	}
+	if err := b.from.lockGuard(ctx, tx); err != nil {
+		return false, err
+	}
+	return true, b.from.openGuardAtCommit(ctx, tx, closed)
+}
+
+func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error {
+	if err := b.from.lockGuard(ctx, tx); err != nil {
+		return err
+	}
+	closed, err := b.from.closeGuard(ctx, tx)
+	if err != nil {
+		return err
+	}
+	if err := b.whileTableLasts(ctx, tx, j.Load); err != nil {
+		return err
+	}
+	return b.from.openGuardAtCommit(ctx, tx, closed)
+}
+
+// whileTableLasts does long work, and ends it early if the table's description changes. It keeps
+// the statement's snapshot fresh meanwhile, since an old one would hold memory. work must not use tx itself.
+func (b *build) whileTableLasts(ctx context.Context, tx *txn.Txn, work func(context.Context) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stop(nil)
+	watcher.Go(func() {
+		for clock.Sleep(ctx, time.Second) == nil {
+			tx.Refresh()
+			if stored, err := b.db.peek(ctx, b.table.key); err == nil && !b.table.is(stored) {
+				stop(errSchemaChanged)
 			}
-			if err != nil {
-				return err
-			}
-			return rewriter.put(ctx, storedRow{}, r, value.Blobs())
 		}
-		r, entries, err := b.entries(ctx, tx, storedRow{key, value})
-		if err == nil {
-			err = b.admit(ctx, r)
-		}
-		if err != nil {
-			return err
-		}
-		return addEntries(ctx, tx, entries, key, r)
 	})
+	return causeOf(ctx, work(ctx))
 }

@@ -75,20 +75,23 @@ func subjectsOf(t *catalog.Table) []db.Subject {
 	return subjects
 }
 
-// newKeyspace returns a new ID whose keys, those that begin with its prefix, can be read. If they fall
-// where a corrupt page is, the engine cannot know that there are none until they have been cleared.
-// That is committed at once, and not by tx, because a build fills its index before tx commits.
+// newKeyspace returns a new ID whose keys, those that begin with its prefix, can be read.
 func (d *Database) newKeyspace(ctx context.Context, tx *txn.Txn, prefix func(catalog.ID) []byte) (catalog.ID, error) {
 	id, err := d.newID(ctx, tx)
 	if err != nil {
 		return 0, err
 	}
-	span := kv.Prefix(prefix(id))
+	return id, d.makeReadable(ctx, tx, kv.Prefix(prefix(id)))
+}
+
+// makeReadable is for a span that has never had a key. If it falls where a corrupt page is, the engine cannot know
+// that until it has been cleared. That is committed at once, and not by tx, because a build fills its index before tx commits.
+func (d *Database) makeReadable(ctx context.Context, tx *txn.Txn, span kv.Span) error {
 	view := d.m.Begin(txn.Options{ReadOnly: true, StoreTimeout: tx.StoreTimeout()})
-	err = each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return errStop })
+	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return errStop })
 	view.Abort()
 	if base.IsDamage(err) {
 		_, err = tx.RunChild(ctx, func(child *txn.Txn) error { return child.Clear(ctx, span) })
 	}
-	return id, err
+	return err
 }

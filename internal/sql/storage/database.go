@@ -42,6 +42,9 @@ type Session interface {
 	// BeginRoutineWork says that if the node dies before end is called, the statement is not to blame.
 	BeginRoutineWork() (end func())
 
+	// Ended reports whether the session has been killed or closed, and not just its statement interrupted.
+	Ended() bool
+
 	// Draw returns next(), or, while the session replays statements after a
 	// conflict, what the same call returned the first time. Values are never
 	// replayed for another counter than the one they came from.
@@ -62,7 +65,7 @@ type Database struct {
 	entries   sync.Map // by key, the *entry most recently decoded
 	counters  sync.Map // by catalog.ID, a *sequence.Counter
 	triggers  atomic.Pointer[triggerList]
-	builds    atomic.Pointer[[]*build] // copied on write, under mu
+	jobs      jobList
 	lastRowID atomic.Uint64
 
 	mu         sync.Mutex
@@ -76,7 +79,7 @@ type Database struct {
 func NewDatabase(name string, m *txn.Manager) *Database {
 	d := &Database{name: name, m: m}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.builds.Store(new([]*build))
+	d.jobs.tuning = defaultTuning
 	m.Remember(catalog.Schema)
 	m.DB().SetNamer(NewNamer())
 	d.spawn(d.reapLeftovers)

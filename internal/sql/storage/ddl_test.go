@@ -131,11 +131,11 @@ func TestWriterFromBeforeABuildIsInTheIndex(t *testing.T) {
 
 // A row that breaks a rule in the making is let in, and the rule is not made.
 func TestWriterSpoilsABuild(t *testing.T) {
-	for _, c := range []struct{ ddl, write, refusal string }{
-		{"create unique index u on t (u)", "insert into t values (0, 0, 1, '')", "error 1062"},
-		{"create unique index u on t (u)", fmt.Sprintf("insert into t values (%d, 0, %d, '')", 2*bigRows, bigRows), "error 1062"},
-		{"alter table t modify k int not null", "update t set k = null where id = 1", "error 1138"},
-		{"alter table t add n int default 0, add check (k + n >= 0)", "update t set k = -1 where id = 1", "error 3819"},
+	for _, c := range []struct{ ddl, write, refusal, inForce string }{
+		{"create unique index u on t (u)", "insert into t values (0, 0, 1, '')", "error 1062", ""},
+		{"create unique index u on t (u)", fmt.Sprintf("insert into t values (%d, 0, %d, '')", 2*bigRows, bigRows), "error 1062", ""},
+		{"alter table t modify k int not null", "update t set k = null where id = 1", "error 1138", "error 1048"},
+		{"alter table t add n int default 0, add check (k + n >= 0)", "update t set k = -1 where id = 1", "error 3819", "error 3819"},
 	} {
 		for _, delay := range []time.Duration{0, 250 * time.Millisecond} {
 			onSlowStore(t, func(f *fixture, store *simstore.Store) {
@@ -143,9 +143,12 @@ func TestWriterSpoilsABuild(t *testing.T) {
 				ddl := f.inBackground(c.ddl)
 				f.awaitJob()
 				time.Sleep(delay) // before the backfill, and after it
-				f.expect(c.write, "ok 1")
-				if answer := ddl(); answer != c.refusal {
-					t.Errorf("%s after %s: %s", c.ddl, c.write, answer)
+				written, answer := f.answer(c.write), ddl()
+				// A job with nothing to write never waits for the store, so it is over by then and its rule is in force.
+				if over := delay > 0 && c.inForce != ""; over && (written != c.inForce || answer != "ok 0") {
+					t.Errorf("%s before %s: %s, and then %s", c.ddl, c.write, answer, written)
+				} else if !over && (written != "ok 1" || answer != c.refusal) {
+					t.Errorf("%s after %s: %s, and then %s", c.ddl, c.write, written, answer)
 				}
 				f.verify()
 			})

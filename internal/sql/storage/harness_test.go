@@ -47,14 +47,16 @@ func (f *fixture) connectWith(conn session.Conn) *client {
 	return c
 }
 
-func (f *fixture) db() *db.DB {
+func (f *fixture) db() *db.DB { return f.database().Manager().DB() }
+
+func (f *fixture) database() *storage.Database {
 	f.t.Helper()
 	f.exec("use d")
 	d, err := f.engine.Open(sql.NewContext(f.t.Context(), sql.WithSession(f.Session)), "d")
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return d.Manager().DB()
+	return d
 }
 
 // crash stops the database where it is, and starts another node with an empty cache.

@@ -90,6 +90,9 @@ func (d *Database) followRenamedColumns(ctx *sql.Context, parent *entry, now *ca
 	return d.editChildren(ctx, parent, func(key *catalog.ForeignKey) { now.FollowColumns(parent.Table, key.ParentColumns) })
 }
 
+// referencesAtOnce is how many rows have their parents prefetched together.
+const referencesAtOnce = 1000
+
 // checkForeignKeys fails if a row of a table has no parent by one of some keys. It holds the table's writers off.
 func (d *Database) checkForeignKeys(ctx *sql.Context, table string, names []string) error {
 	if len(names) == 0 {
@@ -108,7 +111,7 @@ func (d *Database) checkForeignKeys(ctx *sql.Context, table string, names []stri
 	var batch []plan.Change
 	err = each(w.tx.Scan(ctx, w.primary.span(), kv.Ascending, txn.Access{Mode: txn.Share}), func(_ []byte, stored kv.Value) error {
 		r, err := w.decodeWhole(ctx, w.zone, stored, w.tx)
-		if batch = append(batch, plan.Change{New: r}); err == nil && len(batch) == batchRows {
+		if batch = append(batch, plan.Change{New: r}); err == nil && len(batch) == referencesAtOnce {
 			batch, err = nil, w.checkParentsOf(batch)
 		}
 		return err

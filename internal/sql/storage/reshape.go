@@ -3,11 +3,13 @@ package storage
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -19,7 +21,6 @@ type reshaper struct {
 	from, to *layout
 	sources  []int  // for each column of to, its ordinal in from, or -1
 	converts []bool // by the same ordinal
-	rows     int    // so far
 
 	numbers  bool   // a column is becoming AUTO_INCREMENT
 	lastAuto uint64 // its highest value so far
@@ -36,17 +37,17 @@ func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
 	return s
 }
 
-func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (sql.Row, error) {
+// reshape may be called from several goroutines at once, unless it numbers the rows.
+func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) (sql.Row, error) {
 	old, err := s.from.decodeWhole(ctx, s.from.zone(ctx), stored, blobs)
 	if err != nil {
 		return nil, err
 	}
-	s.rows++
 	env, r := &expr.Env{Ctx: ctx}, make(sql.Row, len(s.sources))
 	for i, source := range s.sources {
 		var misfit error
 		if s.converts[i] && !(old[source] == uint16(0) && types.IsEnum(s.to.schema[i].Type) && types.IsEnum(s.from.schema[source].Type)) { // that is no member of either
-			r[i], misfit, err = s.to.convert(env, i, old[source], s.from.schema[source].Type, s.rows)
+			r[i], misfit, err = s.to.convert(env, i, old[source], s.from.schema[source].Type, rowNumber)
 		} else if source >= 0 {
 			r[i] = old[source]
 		}
@@ -57,12 +58,12 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, blobs row.Blobs) (
 	if s.numbers {
 		s.number(ctx, &r[s.to.auto])
 	}
-	return r, s.compute(env, r)
+	return r, s.compute(env, r, rowNumber)
 }
 
 // compute gives new columns and generated ones their values. Those with constant defaults
 // come first, since an expression may read such a column wherever it stands.
-func (s *reshaper) compute(env *expr.Env, r sql.Row) (err error) {
+func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) {
 	defaults := s.to.bound.Load().defaults
 	for _, expressions := range []bool{false, true} {
 		for i, c := range s.to.def.Columns {
@@ -70,9 +71,9 @@ func (s *reshaper) compute(env *expr.Env, r sql.Row) (err error) {
 			switch isExpression := c.Generated != "" || defaults[i] != nil && variesByRow(defaults[i]); {
 			case isExpression != expressions:
 			case c.Generated != "":
-				misfit, err = s.to.generateIn(env, r, []int{i}, s.rows)
+				misfit, err = s.to.generateIn(env, r, []int{i}, rowNumber)
 			case s.sources[i] < 0 && !c.AutoIncrement:
-				err = s.to.initialize(env, r, i, s.rows)
+				err = s.to.initialize(env, r, i, rowNumber)
 			}
 			if err = cmp.Or(err, misfit); err != nil {
 				return err
@@ -80,6 +81,37 @@ func (s *reshaper) compute(env *expr.Env, r sql.Row) (err error) {
 		}
 	}
 	return nil
+}
+
+// evaluatedDefaults returns, by ordinal, the defaults of new columns that are not constants.
+func (s *reshaper) evaluatedDefaults() map[int]expr.Expr {
+	evaluated := map[int]expr.Expr{}
+	for i, e := range s.to.bound.Load().defaults {
+		switch e.(type) {
+		case nil, *expr.Literal, instant:
+		default:
+			if s.sources[i] < 0 {
+				evaluated[i] = e
+			}
+		}
+	}
+	return evaluated
+}
+
+// hasRepeatableKeys reports whether a row would be given the same keys again, whatever else is in
+// the table. Only then can a rewrite find the keys of a row that has changed since it was copied.
+func (s *reshaper) hasRepeatableKeys() bool {
+	if s.numbers || s.to.keyless() && !s.from.keyless() {
+		return false
+	}
+	volatile, computedKeys := false, false
+	evaluated := s.evaluatedDefaults()
+	for i, c := range s.to.def.Columns {
+		indexed := slices.ContainsFunc(s.to.def.Indexes, func(ix catalog.Index) bool { return ix.Has(c.ID) })
+		volatile = volatile || evaluated[i] != nil && expr.Volatile(evaluated[i])
+		computedKeys = computedKeys || indexed && (evaluated[i] != nil || c.Generated != "")
+	}
+	return !volatile || !computedKeys
 }
 
 // initialize gives a row its value for a column that has been added.

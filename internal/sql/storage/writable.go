@@ -27,7 +27,7 @@ type tableWriter struct {
 	env    *expr.Env
 	ctx    *sql.Context
 	zone   *zone.Zone
-	joined bool // the writer has its builds and its counter
+	joined bool // the writer has passed the guard, and has its counter
 
 	foreignKeys
 }
@@ -53,7 +53,7 @@ func (w *tableWriter) join() (err error) {
 	if w.joined {
 		return nil
 	}
-	w.builds, err = w.db.joinBuilds(w.ctx, w.tx, w.layout)
+	err = w.passGuard(w.ctx, w.tx)
 	if err == nil && w.auto >= 0 {
 		w.counter, err = w.db.counter(w.ctx, w.def.Counter)
 	}
@@ -207,11 +207,6 @@ func (w *tableWriter) clear() error {
 	}
 	for _, ix := range w.def.Indexes {
 		if err := w.tx.Clear(w.ctx, kv.Prefix(ix.ID.DataPrefix())); err != nil {
-			return err
-		}
-	}
-	for _, b := range w.builds {
-		if err := b.spoil(w.ctx, w.tx, errSchemaChanged); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,6 @@ type writer struct {
 	tx *txn.Txn
 	*layout
 	counter *sequence.Counter // nil if there is no need to tell it of values
-	builds  []*build          // running on the table
 }
 
 // forWrite is how a key is read when it is about to be written.
@@ -36,14 +35,14 @@ type storedRow struct {
 }
 
 // prepare completes a row that conforms.
-func (w *writer) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
-	if w.indexVirtual {
+func (l *layout) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
+	if l.indexVirtual {
 		r = r.Copy()
-		if err := w.generateVirtual(ctx, r); err != nil {
+		if err := l.generateVirtual(ctx, r); err != nil {
 			return nil, err
 		}
 	}
-	return r, w.checkNulls(r, false)
+	return r, l.checkNulls(r, false)
 }
 
 // inActiveFormat returns r without what the previous release could not read, until the upgrade is finalised.
@@ -94,7 +93,7 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 	if len(writes) == 0 && w.amends(old, value) {
 		err = w.tx.Amend(ctx, key, value)
 	} else {
-		err = w.apply(ctx, append(writes, kv.Write{Key: key, Value: value}), old, storedRow{key, value})
+		err = w.apply(ctx, append(writes, kv.Write{Key: key, Value: value}))
 	}
 	if err != nil || w.counter == nil {
 		return err
@@ -104,7 +103,7 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 
 // amends reports whether a row whose key and index entries stay as they are may be handed on with this value.
 func (w *writer) amends(old storedRow, value kv.Value) bool {
-	return w.tx.Pipelined() && old.value.Exists() && len(w.builds) == 0 && sameBlobs(old.value, value)
+	return w.tx.Pipelined() && old.value.Exists() && sameBlobs(old.value, value)
 }
 
 // sameBlobs compares the references with which two values begin.
@@ -118,10 +117,10 @@ func (w *writer) delete(ctx *sql.Context, old storedRow) error {
 	if err != nil {
 		return err
 	}
-	return w.apply(ctx, append(writes, kv.Write{Key: old.key}), old, storedRow{})
+	return w.apply(ctx, append(writes, kv.Write{Key: old.key}))
 }
 
-func (w *writer) apply(ctx *sql.Context, writes []kv.Write, old, now storedRow) (err error) {
+func (w *writer) apply(ctx *sql.Context, writes []kv.Write) (err error) {
 	for _, write := range writes {
 		if write.Value.Exists() {
 			err = w.tx.Put(ctx, write.Key, write.Value)
@@ -129,11 +128,6 @@ func (w *writer) apply(ctx *sql.Context, writes []kv.Write, old, now storedRow) 
 			err = w.tx.Delete(ctx, write.Key)
 		}
 		if err != nil {
-			return err
-		}
-	}
-	for _, b := range w.builds {
-		if err := b.follow(ctx, w.tx, old, now); err != nil {
 			return err
 		}
 	}

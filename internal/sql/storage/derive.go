@@ -1,0 +1,223 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/job"
+	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// This file turns one row of a table into its entries in the indexes that a build fills.
+
+// derivation is where one goroutine's rows get their large values from, and send their entries to.
+type derivation struct {
+	ctx      *sql.Context
+	blobs    row.Blobs
+	uploader row.Uploader
+	emit     func(job.Entry)
+}
+
+// derive fails if the row breaks a rule of the new description.
+func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
+	if b.reshaper == nil {
+		r, err := b.to.decodeWhole(d.ctx, nil, stored.Value, d.blobs)
+		if err == nil {
+			err = b.admit(d.ctx, r)
+		}
+		if err != nil {
+			return err
+		}
+		return d.emitSecondaries(b.targets, r, stored.Key)
+	}
+	r, err := b.reshaper.reshape(d.ctx, stored.Value, rowNumber, d.blobs)
+	if err == nil {
+		err = b.admit(d.ctx, r)
+	}
+	if err != nil {
+		return err
+	}
+	var locator []byte
+	if b.to.keyless() && b.from.keyless() {
+		locator = stored.Key[len(b.from.primary.prefix):]
+	} else if b.to.keyless() {
+		locator = sortkey.AppendUint(nil, uint64(rowNumber))
+	}
+	return d.emitRow(b.to, r, locator, stored.Value.Blobs())
+}
+
+// emitRow emits a row and all its index entries. locator is for a table with no primary key.
+// Large values may stay in the blobs held.
+func (d derivation) emitRow(l *layout, r sql.Row, locator []byte, held []base.BlobRef) error {
+	r, err := l.conform(d.ctx, r)
+	if err == nil {
+		r, err = l.prepare(d.ctx, r)
+	}
+	if err != nil {
+		return err
+	}
+	key, _, err := l.primary.key(d.ctx, r, len(locator))
+	if err != nil {
+		return err
+	}
+	e := job.Entry{Write: kv.Write{Key: append(key, locator...)}, Unique: !l.keyless()}
+	if e.Value, err = l.format.Encode(d.ctx, r, held, d.uploader); err != nil {
+		return err
+	}
+	if err := e.Check(); err != nil {
+		return err
+	}
+	d.emit(e)
+	return d.emitSecondaries(l.secondaries, r, e.Key)
+}
+
+func (d derivation) emitSecondaries(indexes []*index, r sql.Row, rowKey []byte) error {
+	for _, ix := range indexes {
+		e, err := ix.entry(d.ctx, r, rowKey)
+		if err == nil {
+			err = e.Check()
+		}
+		if err != nil {
+			return err
+		}
+		d.emit(job.Entry{Write: e.Write, Unique: e.exclusive})
+	}
+	return nil
+}
+
+// needsSession reports whether rows must be derived in the statement's own session, and so one at a time.
+func (b *build) needsSession() bool {
+	return b.reshaper != nil && (b.reshaper.numbers || len(b.reshaper.evaluatedDefaults()) > 0)
+}
+
+// mapper returns derive, for a job.
+func (b *build) mapper(statement *sql.Context) job.Mapper {
+	newContext := statement.WithContext
+	switch {
+	case b.reshaper == nil: // an index must not depend on the settings of who builds it
+		newContext = func(ctx context.Context) *sql.Context { return sql.NewContext(ctx) }
+	case !b.needsSession():
+		newContext = conversionSettingsOf(statement).newContext
+	}
+	return func(ctx context.Context, batch job.Batch, emit func(int, job.Entry)) (err error) {
+		// Functions panic on all sorts of arguments, and the session recovers only its own goroutine.
+		defer func() {
+			if r := recover(); r != nil {
+				err = sqlerr.Internal.New("Internal error: %v", r)
+			}
+		}()
+		var i int
+		d := derivation{newContext(ctx), BlobSource(b.db.m.DB().ReadBlob), batch.Uploads, func(e job.Entry) { emit(i, e) }}
+		for ; i < len(batch.Rows) && err == nil; i++ {
+			err = b.derive(d, batch.Rows[i], int(batch.Before)+i+1)
+		}
+		return err
+	}
+}
+
+// conversionSettings are all of a session that bears on converting a value to another type.
+type conversionSettings struct {
+	SQLMode, TimeZone any
+	zone              *zone.Zone
+}
+
+func conversionSettingsOf(ctx *sql.Context) conversionSettings {
+	s := conversionSettings{zone: zone.Of(ctx)}
+	s.SQLMode, _ = ctx.GetSessionVariable(ctx, sql.SqlModeSessionVar) // both always exist
+	s.TimeZone, _ = ctx.GetSessionVariable(ctx, "time_zone")
+	return s
+}
+
+// newContext returns a context with those settings, for one goroutine.
+func (s conversionSettings) newContext(ctx context.Context) *sql.Context {
+	worker := sql.NewContext(ctx, sql.WithSession(zonedSession{sql.NewBaseSession(), s.zone}))
+	worker.SetSessionVariable(worker, sql.SqlModeSessionVar, s.SQLMode)
+	worker.SetSessionVariable(worker, "time_zone", s.TimeZone)
+	return worker
+}
+
+type zonedSession struct {
+	sql.Session
+	zone *zone.Zone
+}
+
+// Zone is for zone.Of.
+func (s zonedSession) Zone() *zone.Zone { return s.zone }
+
+// explainDuplicate returns MySQL's error for an entry whose key is taken.
+func (b *build) explainDuplicate(ctx *sql.Context, e job.Entry) error {
+	ix := b.to.indexOfKey(e.Key)
+	if !ix.isPrimary() && !ix.coversItsParts() {
+		if r := b.rowOfEntry(ctx, ix, e); r != nil {
+			return ix.duplicate(ctx, r)
+		}
+	}
+	return ix.duplicateOf(ctx, e.Write, BlobSource(b.db.m.DB().ReadBlob))
+}
+
+// rowOfEntry returns the row that an entry was made from, or nil if that has changed or cannot be found.
+func (b *build) rowOfEntry(ctx *sql.Context, ix *index, e job.Entry) (r sql.Row) {
+	locator, _, err := ix.splitEntry(e.Key, e.Value)
+	if err != nil {
+		return nil
+	}
+	latest, err := b.db.m.DB().Latest()
+	if err != nil {
+		return nil
+	}
+	defer latest.Close()
+	stored, err := latest.Get(ctx, slices.Concat(b.from.primary.prefix, locator))
+	if err != nil || !stored.Exists() {
+		return nil
+	}
+	blobs := BlobSource(b.db.m.DB().ReadBlob)
+	if b.reshaper == nil {
+		r, err = b.to.decodeWhole(ctx, nil, stored, blobs)
+	} else if r, err = b.reshaper.reshape(ctx, stored, 0, blobs); err == nil {
+		r, err = b.to.conform(ctx, r)
+	}
+	if err != nil {
+		return nil
+	}
+	if key, _, err := ix.key(ctx, r, 0); err != nil || !bytes.Equal(key, e.Key) {
+		return nil
+	}
+	return r
+}
+
+// indexOfKey returns the index that a key is in, which must be one of l's.
+func (l *layout) indexOfKey(key []byte) *index {
+	if i := slices.IndexFunc(l.secondaries, func(ix *index) bool { return bytes.HasPrefix(key, ix.prefix) }); i >= 0 {
+		return l.secondaries[i]
+	}
+	return l.primary
+}
+
+func (ix *index) coversItsParts() bool {
+	return !slices.ContainsFunc(ix.parts, func(p part) bool { return !slices.Contains(ix.covered, p.ordinal) })
+}
+
+// duplicateOf is duplicate for a caller that has only the entry, which may not show the values.
+func (ix *index) duplicateOf(ctx *sql.Context, e kv.Write, blobs row.Blobs) (err error) {
+	r := make(sql.Row, len(ix.table.schema))
+	switch {
+	case ix.isPrimary():
+		r, err = ix.table.decodeIndexed(ctx, e.Value, blobs)
+	case ix.coversItsParts():
+		err = ix.decodeEntry(ctx, ix.table.whole, r, e.Key, e.Value)
+	default:
+		return sqlerr.Duplicate.New("Duplicate entry '...' for key '%s.%s'", ix.table.def.Name, ix.def.Name)
+	}
+	if err != nil {
+		return err
+	}
+	return ix.duplicate(ctx, r)
+}

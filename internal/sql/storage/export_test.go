@@ -1,0 +1,14 @@
+package storage
+
+import (
+	"github.com/varvedb/varve/internal/job"
+)
+
+// SortEveryJob has all but the smallest builds sort and write pages, in many small steps, in
+// the databases that are opened until it is undone.
+func SortEveryJob() (undo func()) {
+	saved := defaultTuning
+	defaultTuning.sortedRows = 0
+	defaultTuning.limits = job.Limits{BatchRows: 200, RunBytes: 32 << 10, BlockBytes: 8 << 10, FanIn: 2, IngestBytes: 64 << 10}
+	return func() { defaultTuning = saved }
+}
