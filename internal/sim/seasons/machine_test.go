@@ -77,6 +77,7 @@ func (w *world) boot() *machine {
 	})
 	if w.storeTellsTime { // a node hears it in probing the store, before it does anything else
 		m.env.Store.List(m.ctx, "probe/", "", 1)
+		m.env.Store.SyncClock(m.ctx, 0)
 	}
 	cfg := node.Config{Env: m.env, IdleAfter: oneOf(dice, 0, 5*time.Minute), Options: db.Options{
 		Window: 4, MergeEvery: oneOf(dice, time.Second, 10*time.Second), CheckpointBytes: oneOf[int64](dice, 16<<10, 0),
