@@ -40,6 +40,7 @@ func TestSimulation(t *testing.T) {
 			size = []int{2, 3, 3, 4, 9}[random.IntN(5)]
 		}
 		w := newWorld(random, size, inCluster)
+		w.ownersWrite = seed%2 == 1
 		w.spawn(nil, w.injure)
 		w.runFor(faultsFor)
 		w.heal()
@@ -139,12 +140,17 @@ func (w *world) checkReplacement(taker *node, db int, claim manifest) {
 }
 
 func (w *world) checkOwners() {
+	var owners [databases][]*node
 	for db := range databases {
-		owner := w.named(w.newest(db).Owner)
-		if owner == nil || owner.dead || owner.tenures[db] != open {
-			w.fail("no service: nobody has database %d", db)
+		for _, n := range w.nodes {
+			if !n.dead && n.tenures[db] == open && !w.isSealed(n, db) {
+				owners[db] = append(owners[db], n)
+			}
 		}
-		if !w.inCluster && w.newest(db).Owner != w.newest(system).Owner {
+		if len(owners[db]) != 1 {
+			w.fail("no service: database %d has %d owners", db, len(owners[db]))
+		}
+		if !w.inCluster && !slices.Equal(owners[db], owners[system]) {
 			w.fail("no service: one node has the system database, and another the tenant")
 		}
 	}
@@ -174,10 +180,11 @@ func (w *world) keep(p *process, db int) {
 }
 
 // serve returns when the node finds that it has been replaced: at once from a seal, or else when it next merges its log.
+// An owner that only reads does not merge. If its successor died before sealing, it safely serves on.
 func (w *world) serve(p *process, db int) {
 	const mergeEvery = 10 // seconds
 	for n, second := p.node, 1; !w.isSealed(n, db); second++ {
-		if second%mergeEvery == 0 && w.newest(db).Epoch != n.epochs[db] {
+		if w.ownersWrite && second%mergeEvery == 0 && w.newest(db).Epoch != n.epochs[db] {
 			return
 		}
 		if db == system {

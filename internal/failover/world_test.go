@@ -26,14 +26,15 @@ const (
 // world is what an Attempt can see of nodes, a network, etcd and a store. Its
 // processes are coroutines that run one at a time, on virtual time.
 type world struct {
-	random     *rand.Rand
-	now        clock.Instant
-	processes  []*process
-	inCluster  bool
-	nodes      []*node
-	isCut      map[[2]string]bool
-	manifests  [databases][]manifest
-	listingLag time.Duration
+	random      *rand.Rand
+	now         clock.Instant
+	processes   []*process
+	inCluster   bool
+	ownersWrite bool
+	nodes       []*node
+	isCut       map[[2]string]bool
+	manifests   [databases][]manifest
+	listingLag  time.Duration
 
 	takeovers int
 	story     []string
