@@ -122,6 +122,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
 	c.serveTakeovers()
 	c.serveMoves()
+	c.Peers.Handle(positionService, c.sendPositions)
 	evict.Serve(c.Peers, c.evict)
 	c.serveSystem()
 	if err := c.checkSecret(ctx); err != nil {

@@ -27,8 +27,11 @@ func (c *Cluster) followLocked(id base.DatabaseID) *standby {
 		s.wanted, s.unwant = context.WithCancel(c.running)
 		c.standbys[id] = s
 		go func() {
-			defer close(s.started)
 			s.following, s.err = db.Follow(s.wanted, c.env, id, c.cfg.Node.Options)
+			close(s.started)
+			if s.err == nil {
+				c.advise(s.wanted, id, s.following)
+			}
 		}()
 	}
 	return s

@@ -84,7 +84,7 @@ func OpenGuarded(ctx context.Context, env *Env, id base.DatabaseID, opts Options
 		return nil, fmt.Errorf("waiting for memory to open database %v: %w", id, err)
 	}
 	defer replayed()
-	return open(ctx, r, m, opts, guard)
+	return open(ctx, r, m, Position{}, opts, guard)
 }
 
 // find completes opts, and returns a recent manifest to start from.
@@ -101,8 +101,10 @@ func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*ma
 
 // open takes a database over, given any of its manifests and a replica that may
 // already hold much of its log.
-func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, guard Guard) (*DB, error) {
+func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, opts Options, guard Guard) (*DB, error) {
 	env, id := r.env, m.DB
+	search := startEndSearch(objstore.WithPriority(ctx, objstore.PriorityLog), r.log, m, hint)
+	defer search.close()
 	chain, err := claimEpoch(ctx, r, m, opts, guard)
 	if err != nil {
 		r.room.close()
@@ -123,7 +125,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, g
 		handovers:    make(chan chan error),
 		done:         make(chan struct{}),
 	}
-	t := takeover{env: env, chain: chain, claim: claim, replica: r}
+	t := takeover{env: env, chain: chain, claim: claim, replica: r, search: search}
 	tail, err := t.runUnlessOvertaken(ctx)
 	if err != nil {
 		d.room.close()

@@ -29,7 +29,7 @@ func TestTakeoverTimes(t *testing.T) {
 	}{
 		{"sound, busy, standby", simstore.Typical(), 100, true, 3 * time.Second},
 		{"sound, quiet", simstore.Typical(), 5, false, 3300 * time.Millisecond},
-		{"rough, busy, standby", rough, 100, true, 4200 * time.Millisecond},
+		{"rough, busy, standby", rough, 100, true, 3200 * time.Millisecond},
 		{"rough, busy", rough, 100, false, 4700 * time.Millisecond},
 		{"rough, quiet", rough, 5, false, 4500 * time.Millisecond},
 	} {
@@ -60,11 +60,16 @@ func (w *world) timeTakeover(segments float64, hasStandby bool, runFor time.Dura
 	opts := db.Options{Pace: wal.Pace{Base: segments, Max: segments, CommitsPerSegment: 1}}
 	old, env := w.open("a", opts), w.env("b")
 	var standby *db.Standby
+	var advised time.Time
 	if hasStandby {
 		standby = w.follow(env, opts)
 	}
 	for end := time.Now().Add(runFor); time.Now().Before(end); time.Sleep(time.Duration(float64(time.Second) / segments)) {
 		go old.Commit(w.Context(), set("k", ""))
+		if hasStandby && time.Since(advised) >= 100*time.Millisecond { // as package cluster does
+			standby.Advise(old.Position())
+			advised = time.Now()
+		}
 	}
 	old.Abort()
 	start, before := time.Now(), w.store.Stats().Puts

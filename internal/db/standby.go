@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/tree"
 	"github.com/varvedb/varve/internal/wal"
@@ -24,6 +25,8 @@ const (
 // learns decides anything: Promote is a whole takeover.
 type Standby struct {
 	opts    Options
+	clock   clock.Clock
+	advice  atomic.Pointer[advice]
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	asked   chan chan error // requests for a look at the store
@@ -48,7 +51,7 @@ func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*S
 	if err != nil {
 		return nil, err
 	}
-	s := &Standby{opts: opts, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
+	s := &Standby{opts: opts, clock: env.Clock, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
 	s.warming <- warmUp{manifest: m}
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.followLoop(ctx) })
@@ -77,7 +80,7 @@ func (s *Standby) Promote(ctx context.Context, p Parting, guard Guard) (*DB, err
 	s.workers.Wait()
 	r := s.replica
 	s.replica, r.given = nil, p.Archive
-	return open(ctx, r, p.after(s.newest), s.opts, guard)
+	return open(ctx, r, p.after(s.newest), s.advised(), s.opts, guard)
 }
 
 // Close ends the standby. After Promote it does nothing.
@@ -98,7 +101,7 @@ func (s *Standby) followLoop(ctx context.Context) {
 			return
 		}
 		before := s.newest
-		err := s.follow(ctx)
+		err := s.follow(ctx, done != nil)
 		switch {
 		case done != nil && err != nil:
 			done <- err
@@ -110,16 +113,13 @@ func (s *Standby) followLoop(ctx context.Context) {
 	}
 }
 
-func (s *Standby) follow(ctx context.Context) error {
+// follow takes one look at the store. If it was asked for, the owner may have just made a manifest that it has not yet told of.
+func (s *Standby) follow(ctx context.Context, asked bool) error {
 	ctx, cancel := context.WithTimeout(ctx, followPatience)
 	defer cancel()
-	r := s.replica
-	m, err := manifest.Listed(ctx, r.log.Store, s.newest.DB)
-	if err != nil {
+	r, hint := s.replica, s.advised()
+	if err := s.followManifests(ctx, hint, asked); err != nil {
 		return err
-	}
-	if m.Number > s.newest.Number {
-		s.newest = m
 	}
 	if err := r.catchUp(ctx, s.newest); err != nil || len(s.newest.Epochs) != 1 {
 		return err // several mean a takeover or a change of logs, which will soon be archived
@@ -133,7 +133,7 @@ func (s *Standby) follow(ctx context.Context) error {
 	}
 	reading, cancel := context.WithTimeout(ctx, slotPatience)
 	defer cancel()
-	groups, slot, err := r.log.Follow(reading, e, r.held())
+	groups, slot, err := s.followSlots(reading, e, hint)
 	if reading.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
@@ -141,6 +141,34 @@ func (s *Standby) follow(ctx context.Context) error {
 	}
 	s.epoch, s.slot = e.Number, slot
 	return r.extend(ctx, groups)
+}
+
+func (s *Standby) followManifests(ctx context.Context, hint Position, alsoList bool) error {
+	id, store := s.newest.DB, s.replica.log.Store
+	if hint.Manifest > s.newest.Number {
+		if m, err := manifest.Peek(ctx, store, id, hint.Manifest); err == nil {
+			s.newest = m
+		}
+	}
+	if hint.Manifest == s.newest.Number && !alsoList {
+		return nil
+	}
+	m, err := manifest.Listed(ctx, store, id)
+	if err == nil && m.Number > s.newest.Number {
+		s.newest = m
+	}
+	return err
+}
+
+// followSlots is wal.Log.Follow, but goes as far as the owner says rather than a listing.
+func (s *Standby) followSlots(ctx context.Context, e wal.Epoch, hint Position) ([]wal.Group, base.Slot, error) {
+	r := s.replica
+	if hint.Epoch != e.Number {
+		return r.log.Follow(ctx, e, r.held())
+	}
+	e.Ended, e.Last = true, max(e.Floor, hint.slotIn(e))
+	groups, err := r.log.Tail(ctx, []wal.Epoch{e}, r.held())
+	return groups, e.Last, err
 }
 
 // followShared takes the database's part of what the node has lately read of a shared log.

@@ -146,3 +146,34 @@ func TestStandbyDoesNotWaitForSlotsThatHaveGone(t *testing.T) {
 		}
 	})
 }
+
+// An owner's word is only a hint, so a wrong one can cost time and no more.
+func TestStandbyLosesNothingWhateverItIsTold(t *testing.T) {
+	for name, distort := range map[string]func(*db.Position){
+		"the truth":        func(*db.Position) {},
+		"an early slot":    func(p *db.Position) { p.Slot /= 2 },
+		"an empty slot":    func(p *db.Position) { p.Slot += 100 },
+		"a later manifest": func(p *db.Position) { p.Manifest += 5 },
+		"another epoch":    func(p *db.Position) { p.Epoch++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				faults := simstore.Typical()
+				faults.StaleListings = simstore.Fixed(time.Minute)
+				w.store.SetFaults(faults)
+				opts := db.Options{MergeEvery: 3 * time.Second}
+				d, standby := w.open("a", opts), w.follow(w.env("standby"), opts)
+				for round := range 10 {
+					w.load(d, string(rune('a'+round)), 40, 10*time.Millisecond, "value")
+					position := d.Position()
+					distort(&position)
+					standby.Advise(position)
+				}
+				d.Abort()
+				if got := len(w.contents(w.promote(standby, db.Parting{}))); got != 400 {
+					w.Errorf("it has %d keys of 400", got)
+				}
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package db
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,6 +31,7 @@ type takeover struct {
 	chain   *manifest.Chain
 	claim   *manifest.Manifest
 	replica *replica
+	search  *endSearch
 }
 
 // runUnlessOvertaken gives up on seeing a later claim. That successor may
@@ -90,11 +92,12 @@ func waitedOut(start clock.Instant, lease time.Duration) clock.Instant {
 // recoverTail ends every log that earlier writers could use, and reads what follows the
 // archives. It also returns when the last of their leases is over.
 func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd clock.Instant, _ error) {
+	var epochs []wal.Epoch
 	var shared map[wal.Stay]sharedlog.Tail
 	var ownLeaseStart clock.Instant
 	group, groupCtx := errgroup.WithContext(objstore.WithPriority(ctx, objstore.PriorityLog))
 	group.Go(func() (err error) {
-		ownLeaseStart, err = t.endEpochs(groupCtx)
+		epochs, ownLeaseStart, err = t.sealEpochs(groupCtx)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -104,50 +107,69 @@ func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd c
 	if err := group.Wait(); err != nil {
 		return nil, 0, err
 	}
-
 	leaseEnd = waitedOut(ownLeaseStart, t.claim.LeaseDebt)
+	for _, e := range epochs {
+		if e.Stay.Shared() {
+			leaseEnd = max(leaseEnd, waitedOut(shared[e.Stay].Seen, e.Lease))
+		}
+	}
+
+	// The ends count only once they are in a manifest, but the tail can be read meanwhile. A failure
+	// to read it must not cut the manifest short, since only that tells damage from being overtaken.
+	recording, reading := errgroup.WithContext(ctx)
+	recording.Go(func() error { return t.recordEnds(ctx, epochs) })
+	tail, err := t.readTail(reading, epochs, shared)
+	return tail, leaseEnd, cmp.Or(recording.Wait(), err)
+}
+
+func (t takeover) readTail(ctx context.Context, epochs []wal.Epoch, shared map[wal.Stay]sharedlog.Tail) (tail []wal.Group, _ error) {
 	last := t.claim.Archived
-	for _, e := range t.chain.Current().Epochs {
+	for _, e := range epochs {
 		var groups []wal.Group
 		var err error
 		if e.Stay.Shared() {
-			leaseEnd = max(leaseEnd, waitedOut(shared[e.Stay].Seen, e.Lease))
 			groups, err = shared[e.Stay].After(last)
 		} else {
 			groups, err = t.replica.log.Tail(ctx, []wal.Epoch{e}, last)
 		}
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if len(groups) > 0 {
 			tail, last = append(tail, groups...), groups[len(groups)-1].Last()
 		}
 	}
-	return tail, leaseEnd, nil
+	return tail, nil
 }
 
-// endEpochs seals the earlier epochs of the database's own log, and records where they end.
-// It returns a moment that is after the start of every lease that they can have.
-func (t takeover) endEpochs(ctx context.Context) (leaseStart clock.Instant, _ error) {
+// sealEpochs seals the earlier epochs of the database's own log. It returns the claim's epochs
+// with those ended, and a moment that is after the start of every lease that they can have.
+func (t takeover) sealEpochs(ctx context.Context) (epochs []wal.Epoch, leaseStart clock.Instant, _ error) {
 	leaseStart = t.env.Clock.Now()
-	epochs := slices.Clone(t.claim.Epochs)
+	epochs = slices.Clone(t.claim.Epochs)
 	seen := make([]clock.Instant, len(epochs))
-	group, groupCtx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	for i, e := range epochs {
 		if !e.Ended && !e.Stay.Shared() && e.Number != t.claim.Epoch {
 			group.Go(func() error {
-				sealed, err := t.replica.log.Seal(groupCtx, e, t.env.Clock)
+				sealed, err := t.search.seal(ctx, t.replica.log, e, t.env.Clock)
 				epochs[i], seen[i] = sealed.Epoch, sealed.Seen
 				return err
 			})
 		}
 	}
-	if err := group.Wait(); err != nil || slices.Equal(epochs, t.claim.Epochs) {
-		return leaseStart, err
+	err := group.Wait()
+	return epochs, max(leaseStart, slices.Max(seen)), err
+}
+
+// recordEnds creates a manifest that says where the sealed epochs end, if there are any.
+func (t takeover) recordEnds(ctx context.Context, epochs []wal.Epoch) error {
+	if slices.Equal(epochs, t.claim.Epochs) {
+		return nil
 	}
 	// An epoch with nothing above its floor has nothing more to tell.
-	epochs = slices.DeleteFunc(epochs, func(e wal.Epoch) bool { return e.Ended && e.Last == e.Floor })
-	return max(leaseStart, slices.Max(seen)), t.chain.Update(ctx, func(m *manifest.Manifest) { m.Epochs = epochs })
+	epochs = slices.DeleteFunc(slices.Clone(epochs), func(e wal.Epoch) bool { return e.Ended && e.Last == e.Floor })
+	return t.chain.Update(ctx, func(m *manifest.Manifest) { m.Epochs = epochs })
 }
 
 // endSharedLogs returns what each stay in a shared log has left there. Those logs' own

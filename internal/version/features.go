@@ -35,7 +35,9 @@ const (
 	LongJobs
 
 	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
-	SharedLog
+	SharedLog // StandbyPositions adds the peer service by which an owner tells its standby how far it has got. It stores nothing.
+	StandbyPositions
+
 	end
 )
 
@@ -54,6 +56,7 @@ var features = [end]Feature{
 	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
 	Mirrors:          {Release: "0.2.0", Summary: "second copies of the pages that checkpoints cannot do without"},
 	LongJobs:         {Release: "0.2.0", Summary: "index builds, rewrites and imports that write pages directly, and can be resumed"},
+	StandbyPositions: {Release: "0.2.0", Summary: "standbys that keep up when listings lag (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

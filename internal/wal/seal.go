@@ -83,6 +83,14 @@ func (l Log) sealSlot(ctx context.Context, epoch base.Epoch, slot base.Slot) (se
 	return false, err
 }
 
+// FindEnd returns a slot in which it has read a segment, or zero. It tries the suggested slot, unless that is zero, and then a listing.
+func (l Log) FindEnd(ctx context.Context, e Epoch, suggested base.Slot) base.Slot {
+	if suggested != 0 && l.holdsSegment(ctx, e.Number, suggested) {
+		return suggested
+	}
+	return l.ListedEnd(ctx, e)
+}
+
 // ListedEnd returns a slot in which it has read a segment, as high as a listing
 // can suggest, or zero. It only saves time, so it does not report errors.
 func (l Log) ListedEnd(ctx context.Context, e Epoch) base.Slot {

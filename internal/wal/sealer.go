@@ -34,7 +34,7 @@ const (
 )
 
 func newSealer(window, last base.Slot) *sealer {
-	return &sealer{window: window, last: last, slots: map[base.Slot]slotState{}, scoutAfter: last + window/2}
+	return &sealer{window: window, last: last, slots: map[base.Slot]slotState{}, scoutAfter: last + window*3/4}
 }
 
 // next returns the slots to try now. Until done, some try above last is then under way.

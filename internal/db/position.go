@@ -1,0 +1,95 @@
+package db
+
+import (
+	"context"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/wal"
+)
+
+// Position is how far an owner has got. Listings may lag by seconds, so the owner tells its standby.
+// Like a listing it only suggests where to look: the standby reads what it names from the store.
+type Position struct {
+	Manifest uint64
+	// Slot is one that the owner has won in the database's own log, or zero.
+	Epoch base.Epoch
+	Slot  base.Slot
+}
+
+// Position returns how far this owner has got.
+func (d *DB) Position() Position {
+	return Position{Manifest: d.chain.Current().Number, Epoch: d.epoch, Slot: d.writer.Unmerged().Floor}
+}
+
+// slotIn returns the position's slot if that is above the floor of a running epoch, and otherwise zero.
+func (p Position) slotIn(e wal.Epoch) base.Slot {
+	if e.Number != p.Epoch || e.Ended || e.Stay.Shared() || p.Slot <= e.Floor {
+		return 0
+	}
+	return p.Slot
+}
+
+// adviceLife is how long a Position is likely to be nearer the truth than a listing. It outlasts the time that it takes to notice a pause.
+const adviceLife = 3 * time.Second
+
+type advice struct {
+	Position
+	at clock.Instant
+}
+
+// Advise tells the standby the owner's latest Position. It may be called at any time.
+func (s *Standby) Advise(p Position) { s.advice.Store(&advice{p, s.clock.Now()}) }
+
+// advised returns the zero Position unless the owner has lately given one.
+func (s *Standby) advised() Position {
+	if a := s.advice.Load(); a != nil && s.clock.Now().Sub(a.at) < adviceLife {
+		return a.Position
+	}
+	return Position{}
+}
+
+// endSearch looks for the end of the last writer's log while the claim is on its way.
+// It only reads, so it needs no claim, and the seals can start near the end as soon as there is one.
+type endSearch struct {
+	epoch base.Epoch
+	done  chan struct{}
+	slot  base.Slot // in which it has read a segment, or zero
+	stop  context.CancelFunc
+}
+
+func startEndSearch(ctx context.Context, log wal.Log, m *manifest.Manifest, hint Position) *endSearch {
+	s := &endSearch{done: make(chan struct{})}
+	ctx, s.stop = context.WithCancel(ctx)
+	e := m.Find(m.Epoch, wal.Stay{})
+	if e == nil || e.Ended {
+		close(s.done)
+		return s
+	}
+	s.epoch = e.Number
+	go func() {
+		defer close(s.done)
+		s.slot = log.FindEnd(ctx, *e, hint.slotIn(*e))
+	}()
+	return s
+}
+
+// seal seals an epoch of the database's own log, from the result of the search if that was in the same epoch.
+func (s *endSearch) seal(ctx context.Context, log wal.Log, e wal.Epoch, c clock.Clock) (wal.Sealed, error) {
+	if e.Number != s.epoch {
+		return log.Seal(ctx, e, c)
+	}
+	select {
+	case <-s.done:
+		return log.SealFrom(ctx, e, s.slot, c)
+	case <-ctx.Done():
+		return wal.Sealed{}, context.Cause(ctx)
+	}
+}
+
+func (s *endSearch) close() {
+	s.stop()
+	<-s.done
+}
