@@ -21,7 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/codec"
 )
 
-// Key names a page of a pack, or a chunk of a blob.
+// Key names a page of a pack, a chunk of a blob, or something derived from a page: see derived.go.
 type Key struct {
 	DB     base.DatabaseID // the object's owner, so that branches share entries
 	Object base.ObjectID
@@ -47,7 +47,12 @@ const (
 	Scan
 	// Bulk is for blob chunks. They stay out of memory.
 	Bulk
+	// Dense is Point for entries of which lookups want nearly every byte, where of a
+	// leaf they may want one row. The disk keeps them far longer.
+	Dense
 )
+
+func (c Class) isForLookups() bool { return c == Point || c == Dense }
 
 // Source says how to load an entry. Neither function is called after Get returns.
 type Source struct {
@@ -56,12 +61,14 @@ type Source struct {
 	// Decode checks stored bytes against the pointer's checksum and returns the
 	// form that is kept in memory, which may alias them.
 	Decode func(stored []byte) ([]byte, error)
+	// IsDense, if it is not nil, says whether an entry that was asked for as Point is Dense.
+	IsDense func(decoded []byte) bool
 }
 
 // Config sets a Cache's limits.
 type Config struct {
-	// MemoryBytes limits decoded pages. A disk cache takes memory besides: up
-	// to 192 MiB of buffers, and about 16 bytes of index for each entry.
+	// MemoryBytes limits decoded pages. A disk cache takes up to 192 MiB of buffers
+	// besides. Its index, about 17 bytes for each entry, may take a third of this from the pages.
 	MemoryBytes int64
 	// ReadAheadBytes limits the pages that scans hold besides. By default it is a
 	// quarter of MemoryBytes, and at least enough for one scan at full speed.
@@ -106,7 +113,7 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	c.readAhead = semaphore.NewWeighted(cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes)))
 	if cfg.Dir != "" {
 		logger := cmp.Or(cfg.Logger, slog.Default()).With("dir", cfg.Dir)
-		c.disk = openDisk(v, cfg.DiskBytes, c.memory.isHot, c.inUse, logger)
+		c.disk = openDisk(v, cfg, c.memory, c.inUse, logger)
 	}
 	return c, nil
 }
@@ -150,7 +157,7 @@ func (c *Cache) Put(key Key, class Class, stored, decoded []byte) {
 		c.memory.put(key, class, decoded)
 	}
 	if c.disk != nil {
-		c.disk.put(key, class, stored)
+		c.disk.put(key, class, stored, false)
 	}
 }
 

@@ -29,6 +29,7 @@ type disk struct {
 	limitBytes   int64
 	segmentBytes int64
 	bufferBytes  int64
+	leastCharge  int64
 
 	wake    chan struct{} // a segment was sealed
 	closing chan struct{}
@@ -47,13 +48,14 @@ type disk struct {
 	stats    DiskStats
 }
 
-func openDisk(v volume, limitBytes int64, isHot func(Key) bool, inUse func(base.DatabaseID) bool, logger *slog.Logger) *disk {
+func openDisk(v volume, cfg Config, memory *memory, inUse func(base.DatabaseID) bool, logger *slog.Logger) *disk {
 	d := &disk{
 		volume:       v,
 		guard:        newGuard(),
-		limitBytes:   limitBytes,
-		segmentBytes: min(limitBytes/64, maxSegmentBytes),
-		bufferBytes:  min(limitBytes, maxBufferBytes),
+		limitBytes:   cfg.DiskBytes,
+		segmentBytes: min(cfg.DiskBytes/64, maxSegmentBytes),
+		bufferBytes:  min(cfg.DiskBytes, maxBufferBytes),
+		leastCharge:  leastCharge(cfg),
 		wake:         make(chan struct{}, 1),
 		closing:      make(chan struct{}),
 		stopped:      make(chan struct{}),
@@ -62,7 +64,7 @@ func openDisk(v volume, limitBytes int64, isHot func(Key) bool, inUse func(base.
 	}
 	d.index.exists = func(id segmentID) bool { return d.segments[id] != nil }
 	opened := make(chan struct{})
-	go (&keeper{disk: d, isHot: isHot, logger: logger}).run(opened)
+	go (&keeper{disk: d, memory: memory, logger: logger}).run(opened)
 	select {
 	case <-opened:
 	case <-time.After(openWait):
@@ -164,14 +166,15 @@ func (d *disk) noteFailedRead(hash uint64, p place, err error) {
 	}
 }
 
-func (d *disk) put(key Key, class Class, stored []byte) {
+// put adds a record, unless there is one that it is not to replace.
+func (d *disk) put(key Key, class Class, stored []byte, replaces bool) {
 	bytes := recordHeaderBytes + len(stored)
 	if int64(bytes) > min(maxRecordBytes, d.limitBytes/8) {
 		return
 	}
 	// Copy without the lock, but only what is likely to be kept.
 	d.mu.Lock()
-	admitted := d.admitLocked(key, bytes)
+	admitted := d.admitLocked(key, bytes, replaces)
 	d.mu.Unlock()
 	if !admitted {
 		return
@@ -179,16 +182,20 @@ func (d *disk) put(key Key, class Class, stored []byte) {
 	r := newRecord(key, stored)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.admitLocked(key, bytes) {
-		d.appendLocked(firstQueue(class, d.ghosts.has(key.hash())), r, 0)
+	if d.admitLocked(key, bytes, replaces) {
+		uses := 0
+		if s, p := d.locateLocked(key.hash()); s != nil {
+			uses = p.uses()
+		}
+		d.appendLocked(firstQueue(class, d.ghosts.has(key.hash())), r, uses)
 	}
 }
 
-func (d *disk) admitLocked(key Key, bytes int) bool {
-	if s, _ := d.locateLocked(key.hash()); s != nil || d.closed {
+func (d *disk) admitLocked(key Key, bytes int, replaces bool) bool {
+	if s, _ := d.locateLocked(key.hash()); s != nil && !replaces || d.closed {
 		return false
 	}
-	if d.stats.BufferBytes+recordCharge(bytes) > d.bufferBytes {
+	if d.stats.BufferBytes+d.recordCharge(bytes) > d.bufferBytes {
 		d.stats.DroppedPuts++
 		return false
 	}

@@ -23,7 +23,7 @@ const (
 	recordHeaderBytes = 12
 	trailerBytes      = 4
 	maxSegmentBytes   = 8 << 20 // of records; an offset must fit in a place
-	maxContentsBytes  = 1 << 20
+	maxContentsBytes  = 2 << 20
 )
 
 var errMalformed = errors.New("malformed cache file")

@@ -8,24 +8,35 @@ const (
 	Cold Heat = iota
 	// Warm pages are worth their place on disk.
 	Warm
+	// Reused pages have been read from there.
+	Reused
 	// Hot pages are worth their place in memory.
 	Hot
 )
 
 // Heat returns a page's heat. It does no I/O, and does not count as a use.
 func (c *Cache) Heat(key Key) Heat {
-	if e := c.memory.find(key); e != nil && (e.class == Point || e.uses.Load() >= usesToProve) {
+	if e := c.memory.find(key); e != nil && (e.class.isForLookups() || e.uses.Load() >= usesToProve) {
 		return Hot
 	}
+	return c.diskHeat(key)
+}
+
+func (c *Cache) diskHeat(key Key) Heat {
 	if c.disk == nil {
 		return Cold
 	}
 	c.disk.mu.Lock()
 	defer c.disk.mu.Unlock()
-	if s, p := c.disk.locateLocked(key.hash()); s != nil && (s.queue != scanQueue || p.uses() > 0) {
-		return Warm
+	switch s, p := c.disk.locateLocked(key.hash()); {
+	case s == nil:
+		return Cold
+	case s.queue == provenQueue || p.uses() > 0:
+		return Reused
+	case s.queue == scanQueue:
+		return Cold
 	}
-	return Cold
+	return Warm
 }
 
 // Capacity returns the most bytes that pages of a heat can take up.

@@ -2,27 +2,41 @@ package cache
 
 // A place says where on disk a record is, and how it has fared:
 //
-//	| segment 25 bits | offset 23 | length in blocks 13 | replaced 1 | uses 2 |
+//	| segment 25 bits | offset 23 | length 13 | replaced 1 | uses 2 |
 //
-// The length is rounded up; the record's header has the exact one.
+// The length is in small units or, if its top bit is set, in large ones. It is rounded
+// up; the record's header has the exact one.
 type place uint64
 
 const (
-	blockBytes     = 512
-	maxRecordBytes = (1<<13 - 1) * blockBytes
-	maxSegmentID   = 1<<25 - 1
+	smallUnitBytes, largeUnitBytes = 16, 1 << 10
+	inLargeUnits                   = 1 << 12
+	maxUnits                       = inLargeUnits - 1
+	maxRecordBytes                 = maxUnits * largeUnitBytes
+	maxSegmentID                   = 1<<25 - 1
 
 	maxDiskUses       = 3
 	replaced    place = 1 << 2
 )
 
 func placeOf(id segmentID, r record) place {
-	return place(id)<<39 | place(r.offset)<<16 | place((r.bytes+blockBytes-1)/blockBytes)<<3
+	length := (r.bytes + smallUnitBytes - 1) / smallUnitBytes
+	if length > maxUnits {
+		length = inLargeUnits | (r.bytes+largeUnitBytes-1)/largeUnitBytes
+	}
+	return place(id)<<39 | place(r.offset)<<16 | place(length)<<3
+}
+
+func (p place) bytes() int {
+	length := int(p >> 3)
+	if length&inLargeUnits != 0 {
+		return length & maxUnits * largeUnitBytes
+	}
+	return length & maxUnits * smallUnitBytes
 }
 
 func (p place) segment() segmentID      { return segmentID(p >> 39) }
 func (p place) offset() int             { return int(p >> 16 & (1<<23 - 1)) }
-func (p place) bytes() int              { return int(p>>3&(1<<13-1)) * blockBytes }
 func (p place) uses() int               { return int(p & maxDiskUses) }
 func (p place) withUses(uses int) place { return p&^maxDiskUses | place(min(uses, maxDiskUses)) }
 func (p place) sameRecord(q place) bool { return p>>3 == q>>3 }

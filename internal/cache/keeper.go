@@ -24,7 +24,7 @@ const (
 // believe what is there, and carry on.
 type keeper struct {
 	*disk
-	isHot  func(Key) bool // whether memory is answering for a page
+	memory *memory // which may be answering for a page
 	logger *slog.Logger
 
 	nextNumber uint64
@@ -76,6 +76,7 @@ func (k *keeper) flush() error {
 func (k *keeper) report(err error) error {
 	k.mu.Lock()
 	wasFailing := k.stats.Failure != ""
+	k.memory.lentBytes.Store(k.index.bytes())
 	k.stats.Failure = ""
 	if err != nil {
 		k.stats.Failure, k.surveyed = err.Error(), false

@@ -89,6 +89,9 @@ func (c *Cache) read(ctx context.Context, l *load, key Key, class Class, src Sou
 	if err != nil {
 		return nil, err
 	}
+	if class == Point && src.IsDense != nil && src.IsDense(decoded) {
+		class = Dense
+	}
 	c.Put(key, class, stored, decoded)
 	return decoded, nil
 }

@@ -13,7 +13,10 @@ const (
 	entryOverheadBytes = 176 // an entry and its list element
 	minShardBytes      = 32 << 20
 	maxShards          = 64
-	bytesPerBucket     = 4 << 10
+	bytesPerBucket     = 2 << 10
+
+	// lentShare is the part of the limit that the disk's index may take.
+	lentShare = 3
 
 	// One use proves nothing: a page that was read ahead gets that much.
 	usesToProve = 2
@@ -27,6 +30,8 @@ const (
 // once only ever displace each other.
 type memory struct {
 	shards []memoryShard
+	// lentBytes is the size of the disk's index, which pages make room for.
+	lentBytes atomic.Int64
 }
 
 type memoryShard struct {
@@ -141,10 +146,11 @@ func (m *memory) put(key Key, class Class, decoded []byte) {
 		return
 	}
 	queue := &s.fresh
-	if class == Point && s.ghosts.has(hash) {
+	if class.isForLookups() && s.ghosts.has(hash) {
 		queue = &s.proven
 	}
-	for s.fresh.bytes+s.proven.bytes+e.bytes() > s.limitBytes {
+	lentBytes := min(m.lentBytes.Load()/int64(len(m.shards)), s.limitBytes/lentShare)
+	for s.fresh.bytes+s.proven.bytes+e.bytes() > s.limitBytes-lentBytes {
 		s.ageLocked()
 	}
 	queue.push(e)
@@ -167,7 +173,7 @@ func (s *memoryShard) ageLocked() {
 		return
 	}
 	hash := e.key.hash()
-	if queue == &s.fresh && e.class == Point {
+	if queue == &s.fresh && e.class.isForLookups() {
 		s.ghosts.add(hash)
 	}
 	s.removeLocked(e.key, hash)
@@ -180,7 +186,7 @@ func (s *memoryShard) sparesLocked(e *entry) bool {
 		s.shares.divide()
 		s.untilDivide = 64 + len(s.shares.heldBytes) // spreads the cost of the sort
 	}
-	return (e.class == Point || e.queue == &s.proven) && s.shares.spares(e.key.DB)
+	return (e.class.isForLookups() || e.queue == &s.proven) && s.shares.spares(e.key.DB)
 }
 
 func (m *memory) remove(key Key) {

@@ -10,15 +10,25 @@ const (
 	provenQueue                // pages that were
 	scanQueue
 	bulkQueue
+	denseQueue
 	queueCount
 )
 
 // Any queue may fill space that is free. When space is short, one that is over
-// its share gives way first, which leaves lookups' pages 80% at the least.
+// its share gives way first, which leaves lookups' entries 80% at the least.
 const (
+	densePercent = 90
+	// These are of what the dense queue leaves.
 	scanPercent  = 5
 	bulkPercent  = 15
 	freshPercent = 40
+
+	// fullDenseLivePercent bounds compaction at about six bytes copied for each that it frees.
+	fullDenseLivePercent = 85
+
+	// denseLifetimes is how many times as long as a leaf a dense entry may go unused. Both
+	// cost one trip to replace, and the leaf is some tens of times the size.
+	denseLifetimes = 256
 )
 
 func firstQueue(class Class, isGhost bool) queueID {
@@ -27,6 +37,8 @@ func firstQueue(class Class, isGhost bool) queueID {
 		return scanQueue
 	case class == Bulk:
 		return bulkQueue
+	case class == Dense:
+		return denseQueue
 	case isGhost:
 		return provenQueue
 	}
@@ -35,8 +47,8 @@ func firstQueue(class Class, isGhost bool) queueID {
 
 // next is where a record goes that was used while it was in q.
 func (q queueID) next() queueID {
-	if q == bulkQueue {
-		return bulkQueue
+	if q == bulkQueue || q == denseQueue {
+		return q
 	}
 	return provenQueue
 }
@@ -95,19 +107,42 @@ func (q *queues) bytes() (n int64) {
 
 // emptiest returns the segment that is most worth compacting: at least half of
 // it is replaced pages or slack. It returns nil if there is none.
+//
+// Once the dense queue is full, much less will do there. Every update of a cached row leaves dead
+// space, and otherwise that alone would turn the queue so fast that the less popular rows were lost.
 func (q *queues) emptiest() *segment {
 	var best *segment
+	denseIsFull := q.denseIsFull()
 	for s := range q.all {
-		if 2*s.liveBytes <= s.chargeBytes && (best == nil || s.liveBytes*best.chargeBytes < best.liveBytes*s.chargeBytes) {
+		livePercent := int64(50)
+		if s.queue == denseQueue && denseIsFull {
+			livePercent = fullDenseLivePercent
+		}
+		if 100*s.liveBytes <= livePercent*s.chargeBytes && (best == nil || s.liveBytes*best.chargeBytes < best.liveBytes*s.chargeBytes) {
 			best = s
 		}
 	}
 	return best
 }
 
+func (q *queues) denseIsFull() bool { return q.chargeBytes[denseQueue]*100 > q.bytes()*densePercent }
+
 // due returns the segment whose records must next show that they are in use.
 func (q *queues) due() *segment {
-	total := q.bytes()
+	dense := q.segments[denseQueue]
+	if q.denseIsFull() {
+		return dense[0]
+	}
+	other := q.dueOfOthers()
+	waited := func(s *segment) uint64 { return q.turns - s.turn + 1 }
+	if len(dense) > 0 && waited(dense[0]) > denseLifetimes*waited(other) {
+		return dense[0]
+	}
+	return other
+}
+
+func (q *queues) dueOfOthers() *segment {
+	total := q.bytes() - q.chargeBytes[denseQueue]
 	over := func(queue queueID, percent int64) bool { return q.chargeBytes[queue]*100 > total*percent }
 	switch {
 	case over(scanQueue, scanPercent):

@@ -70,7 +70,7 @@ func (d *disk) records(s *segment) []record {
 // The hottest pages are never read from disk, so it asks memory about them.
 // Pages within their database's share count as used; scans and images do not.
 func (k *keeper) age(s *segment) (used []record, usedBytes int64) {
-	records, shared := k.records(s), s.queue == freshQueue || s.queue == provenQueue
+	records, shared := k.records(s), s.queue != scanQueue && s.queue != bulkQueue
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.ghosts == nil {
@@ -78,9 +78,9 @@ func (k *keeper) age(s *segment) (used []record, usedBytes int64) {
 	}
 	for _, r := range records {
 		switch p, live := k.liveLocked(s, r); {
-		case live && (p.uses() > 0 || k.isHot(r.key) || shared && k.queues.shares.spares(r.key.DB)):
+		case live && (p.uses() > 0 || k.memory.isHot(r.key) || shared && k.queues.shares.spares(r.key.DB)):
 			k.index.set(r.key.hash(), p.withUses(max(p.uses()-1, 0)))
-			used, usedBytes = append(used, r), usedBytes+recordCharge(r.bytes)
+			used, usedBytes = append(used, r), usedBytes+k.recordCharge(r.bytes)
 		case s.queue == freshQueue:
 			k.ghosts.add(r.key.hash())
 		}

@@ -8,11 +8,15 @@ import (
 	"github.com/varvedb/varve/internal/base"
 )
 
-// minRecordCharge bounds the index: however small pages are, it takes under 1%
-// of the disk's size.
-const minRecordCharge = 2 << 10
+// leastCharge returns the least that a record counts for against the disk's limit. That bounds
+// the index: to what memory can lend it or, if that is more, to 1% of the disk's size.
+func leastCharge(cfg Config) int64 {
+	const indexBytesPerRecord, least, most = 17, 256, 2 << 10
+	records := cfg.MemoryBytes/lentShare/indexBytesPerRecord + 1
+	return min(max(cfg.DiskBytes/records, least), most)
+}
 
-func recordCharge(bytes int) int64 { return int64(max(bytes, minRecordCharge)) }
+func (d *disk) recordCharge(bytes int) int64 { return max(int64(bytes), d.leastCharge) }
 
 // segmentID names a segment in the index. Zero names none.
 type segmentID uint32
@@ -41,11 +45,11 @@ type databaseUsage struct {
 	bytes, chargeBytes int64
 }
 
-func usageOf(records []record) []databaseUsage {
+func (d *disk) usageOf(records []record) []databaseUsage {
 	byDB := map[base.DatabaseID]databaseUsage{}
 	for _, r := range records {
 		u := byDB[r.key.DB]
-		byDB[r.key.DB] = databaseUsage{r.key.DB, u.bytes + int64(r.bytes), u.chargeBytes + recordCharge(r.bytes)}
+		byDB[r.key.DB] = databaseUsage{r.key.DB, u.bytes + int64(r.bytes), u.chargeBytes + d.recordCharge(r.bytes)}
 	}
 	return slices.AppendSeq(make([]databaseUsage, 0, len(byDB)), maps.Values(byDB))
 }
@@ -72,7 +76,7 @@ func (d *disk) newSegmentLocked(queue queueID) *segment {
 
 // appendLocked buffers a record at the end of a queue.
 func (d *disk) appendLocked(queue queueID, r record, uses int) {
-	charge := recordCharge(r.bytes)
+	charge := d.recordCharge(r.bytes)
 	if s := d.filling[queue]; s != nil && s.bufferedBytes+charge > d.segmentBytes {
 		d.sealLocked(queue)
 	}
@@ -103,7 +107,7 @@ func (d *disk) sealLocked(queue queueID) {
 func (d *disk) pointLocked(hash uint64, p place) {
 	count := func(p place, sign int64) {
 		if s := d.segments[p.segment()]; s != nil && p&replaced == 0 {
-			s.liveBytes += sign * recordCharge(p.bytes())
+			s.liveBytes += sign * d.recordCharge(p.bytes())
 		}
 	}
 	count(d.index.get(hash), -1)
@@ -121,14 +125,14 @@ func (d *disk) liveLocked(s *segment, r record) (place, bool) {
 // number of files, and makes small ones look worth compacting.
 func (d *disk) charge(fileBytes int64, records int) int64 {
 	const fsBlock = 4 << 10
-	return max((fileBytes+fsBlock-1)/fsBlock*fsBlock, int64(records)*minRecordCharge, d.segmentBytes/8)
+	return max((fileBytes+fsBlock-1)/fsBlock*fsBlock, int64(records)*d.leastCharge, d.segmentBytes/8)
 }
 
 // enterFileLocked notes that s, which holds records, is on disk as f.
 func (d *disk) enterFileLocked(s *segment, f file, records []record) {
 	d.stats.BufferBytes -= s.bufferedBytes
 	s.records, s.bufferedBytes = nil, 0
-	s.file, s.chargeBytes, s.usage = f, d.charge(f.bytes, len(records)), usageOf(records)
+	s.file, s.chargeBytes, s.usage = f, d.charge(f.bytes, len(records)), d.usageOf(records)
 	d.queues.push(s)
 }
 

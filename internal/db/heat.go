@@ -11,17 +11,23 @@ import (
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/tree"
+	clusterversion "github.com/varvedb/varve/internal/version"
 )
 
-// heatDuty keeps surveying the cache to a small share of one core.
-const heatDuty = 50
+const (
+	// heatDuty keeps surveying the cache to a small share of one core, unless that would
+	// make the map older than maxHeatAge times the usual.
+	heatDuty, maxHeatAge = 50, 60
+	// A handover makes do with the last map, if making one takes longer than this.
+	handoverSurvey = 5 * time.Second
+)
 
 // warm loads the pages of t that m's heat map names, behind every other request.
 func warm(ctx context.Context, store *objstore.Client, t tree.Tree, m *manifest.Manifest, loaded *atomic.Int64) error {
 	if m.Heat == (manifest.HeatRef{}) {
 		return nil
 	}
-	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
+	ctx = objstore.WithPriority(ctx, objstore.PriorityWarmUp)
 	var heat tree.HeatMap
 	_, err := store.Peek(ctx, layout.Heat(m.DB, m.Heat.ID), objstore.Range{}, func(data []byte) (err error) {
 		if codec.Sum(data) != m.Heat.Sum {
@@ -51,6 +57,7 @@ func (d *DB) heatLoop() {
 	d.warm.Store(true)
 
 	var due <-chan time.Time
+	var surveyTook time.Duration
 	for inUse, pause := d.inUse, d.opts.HeatEvery; ; {
 		select {
 		case <-inUse:
@@ -58,9 +65,14 @@ func (d *DB) heatLoop() {
 		case <-due:
 			start = time.Now()
 			d.warn("could not save the heat map", d.saveHeat())
-			inUse, pause = d.inUse, max(d.opts.HeatEvery, min(heatDuty*time.Since(start), 10*d.opts.HeatEvery))
+			surveyTook = time.Since(start)
+			inUse, pause = d.inUse, max(d.opts.HeatEvery, min(heatDuty*surveyTook, maxHeatAge*d.opts.HeatEvery))
 		case done := <-d.handovers:
-			done <- errors.Join(d.saveHeat(), d.merge(nil))
+			var err error
+			if surveyTook < handoverSurvey {
+				err = d.saveHeat()
+			}
+			done <- errors.Join(err, d.merge(nil))
 		case <-d.ctx.Done():
 			return
 		}
@@ -74,7 +86,7 @@ func (d *DB) saveHeat() error {
 	if m.Checkpoint.Data.Level == 0 {
 		return nil // one read warms it
 	}
-	heat, err := tree.Open(d.pages, m.Checkpoint.Data).Survey(ctx)
+	heat, err := tree.Open(d.pages, m.Checkpoint.Data).Survey(ctx, !d.Active(clusterversion.HeatMapRows))
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 
 // linkWeights share out a full link. Checkpoints get the most, as commits stop
 // if those fall too far behind, but nothing gets none.
-var linkWeights = [priorities]int64{PriorityQuery: 2, PriorityCheckpoint: 4, PriorityBackground: 1}
+var linkWeights = [priorities]int64{PriorityQuery: 2, PriorityCheckpoint: 4, PriorityBackground: 1, PriorityWarmUp: 1}
 
 // link keeps bulk transfers from filling the network's queues, where the log
 // would wait behind them. They wait here instead, within the limit that congestion.go finds.

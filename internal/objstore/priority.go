@@ -3,8 +3,8 @@ package objstore
 import "context"
 
 // Priority says who is waiting for a request. Each priority has a lane of its
-// own, so none queues behind another and none can starve. The lower ones have
-// narrower lanes, and are the first to give way when the store throttles.
+// own, so none queues behind another and none can starve. The lower ones
+// are the first to give way when the store throttles.
 type Priority int
 
 // The priorities, highest first.
@@ -16,8 +16,11 @@ const (
 	PriorityQuery
 	// PriorityCheckpoint is for writing checkpoints.
 	PriorityCheckpoint
-	// PriorityBackground is for prefetching and collection.
+	// PriorityBackground is for collection, and other upkeep.
 	PriorityBackground
+	// PriorityWarmUp is for filling a cold cache. Its lane is wide, since a scattered
+	// working set takes a request for nearly every page, but it is the first to give way.
+	PriorityWarmUp
 
 	priorities
 )
@@ -53,4 +56,5 @@ var laneShapes = [priorities]laneShape{
 	PriorityQuery:      {requests: 4096, bytes: 1 << 30, floor: 16, tolerance: 0.16},
 	PriorityCheckpoint: {requests: 1024, bytes: 256 << 20, floor: 8, tolerance: 0.12},
 	PriorityBackground: {requests: 512, bytes: 128 << 20, floor: 4, tolerance: 0.08},
+	PriorityWarmUp:     {requests: 2048, bytes: 128 << 20, floor: 4, tolerance: 0.08},
 }

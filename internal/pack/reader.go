@@ -212,7 +212,7 @@ func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
 			return err
 		}
 		if use != Once {
-			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, w.into.Page)
+			r.store.put(w.Pointer, use.class(), block, w.into.Page, true)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package pack
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,6 +24,8 @@ type Store struct {
 	lineage   layout.Lineage
 	readAhead Budget
 	corrupt   negativeCache
+	// cachesRows is set once a row has been cached or found there. Until then checkpoints do not look for any.
+	cachesRows atomic.Bool
 
 	mu       sync.Mutex
 	retired  []Pointer
@@ -64,6 +67,9 @@ func (s *Store) Cached(ptr Pointer) page.Page {
 	return p
 }
 
+// Contains reports whether a page is in memory or on disk. It does not count as a use.
+func (s *Store) Contains(ptr Pointer) bool { return s.cache.Contains(s.key(ptr)) }
+
 // Heat returns how much use the cache has seen of a page.
 func (s *Store) Heat(ptr Pointer) cache.Heat { return s.cache.Heat(s.key(ptr)) }
 
@@ -86,7 +92,22 @@ func (s *Store) get(ctx context.Context, ptr Pointer, class cache.Class, workers
 			defer workers.Leave()
 			return s.decode(ptr, block)
 		},
+		IsDense: isDense,
 	})
+}
+
+// isDense is true of interior pages, each of which serves the lookups of many leaves.
+func isDense(p []byte) bool { return page.Page(p).Kind() == page.Interior }
+
+// put caches a page. Unless inMemory, it goes to the disk alone.
+func (s *Store) put(ptr Pointer, class cache.Class, block []byte, p page.Page, inMemory bool) {
+	if class == cache.Point && isDense(p) {
+		class = cache.Dense
+	}
+	if !inMemory {
+		p = nil
+	}
+	s.cache.Put(s.key(ptr), class, block, p)
 }
 
 func (s *Store) decode(ptr Pointer, block []byte) (page.Page, error) {
@@ -151,6 +172,7 @@ func (s *Store) EvictRetired() {
 	s.mu.Unlock()
 	for _, ptr := range retired {
 		s.cache.Evict(s.key(ptr))
+		s.cache.Evict(s.filterKey(ptr))
 	}
 }
 

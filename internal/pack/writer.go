@@ -38,6 +38,12 @@ type NewPage struct {
 	Page  page.Page
 	Block []byte
 	Heat  Heat
+	// Filter, if it is not nil, is cached too.
+	Filter page.Filter
+	// Unwanted says that the leaves which it replaces were not cached whole. If its filter or some of its rows are cached, it is not.
+	Unwanted bool
+	// Moved says that it is a copy of a page, whose rows may since have been written again elsewhere.
+	Moved bool
 }
 
 // Writer gathers new pages into packs, and uploads each as it fills. Each kind
@@ -80,19 +86,25 @@ func (s *Store) NewWriter(ctx context.Context, newID func() base.ObjectID, packB
 func (w *Writer) Append(pages []NewPage) ([]Pointer, error) {
 	ptrs, full := w.place(pages)
 	for i, p := range pages {
-		class, decoded := cache.Point, p.Page
-		switch p.Heat {
-		case Unproven:
-			class, decoded = cache.Scan, nil
-		case Cold:
-			decoded = nil
-		case Warm:
-			class = cache.Scan
-		}
-		w.store.cache.Put(w.store.key(ptrs[i]), class, p.Block, decoded)
+		w.cache(ptrs[i], p)
 	}
 	w.upload(full)
 	return ptrs, context.Cause(w.ctx)
+}
+
+func (w *Writer) cache(ptr Pointer, p NewPage) {
+	hasRows := !p.Moved && w.store.carryRows(ptr, p.Page)
+	if p.Filter != nil {
+		w.store.PutFilter(ptr, cache.Hot, p.Filter)
+	}
+	if p.Unwanted && (hasRows || p.Filter != nil) {
+		return
+	}
+	class := cache.Point
+	if p.Heat == Warm || p.Heat == Unproven {
+		class = cache.Scan
+	}
+	w.store.put(ptr, class, p.Block, p.Page, p.Heat == Warm || p.Heat == Hot)
 }
 
 func (w *Writer) place(pages []NewPage) (ptrs []Pointer, full []*openPack) {

@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 	"github.com/varvedb/varve/internal/pack"
+	"github.com/varvedb/varve/internal/page"
 )
 
 // Shape sets the size that pages are cut to, before compression. It may differ
@@ -119,6 +120,7 @@ type slot struct {
 	dirty      bool       // whether entries replace the page
 	entries    []kv.Write // any number, from none to many pages' worth
 	heat       pack.Heat
+	use        leafUse
 	holdsPlace bool // whether it must go on beginning where it does, even if it has no keys there
 }
 
@@ -219,6 +221,9 @@ func (a *applier) load(ctx context.Context, level int, slots []*slot) ([]node, e
 			s.heat = pack.Warm
 		case a.pages.Cached(s.root.Page) != nil:
 			s.heat = pack.Hot
+		}
+		if s.root.kind() == page.Leaf && !s.root.IsZero() {
+			s.use = a.useOf(s.root)
 		}
 	}
 	if level > 0 {

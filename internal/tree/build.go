@@ -50,6 +50,7 @@ func (a *applier) joinUnderfull(ctx context.Context, level int, slots []slot) ([
 		if s := &slots[i]; len(joined) > 0 && s.dirty {
 			if last := &joined[len(joined)-1]; last.dirty && a.shouldJoin(level, last, s) {
 				last.entries, last.heat = append(last.entries, withoutPlaceholder(s.entries)...), max(last.heat, s.heat)
+				last.use = last.use.join(s.use)
 				continue
 			}
 		}
@@ -117,7 +118,9 @@ type draft struct {
 	entries []kv.Write
 	trailer []byte
 	heat    pack.Heat
-	parent  int // the index of its entry in the level above
+	use     leafUse
+	moved   bool // see pack.NewPage
+	parent  int  // the index of its entry in the level above
 }
 
 // write turns the dirty slots into pages, and returns the entries of the level above.
@@ -138,7 +141,7 @@ func (a *applier) write(ctx context.Context, level int, slots []slot, isRoot boo
 			heat = min(heat, pack.Warm)
 		}
 		for j, part := range parts {
-			drafts = append(drafts, draft{entries: part, heat: heat, parent: len(parent)})
+			drafts = append(drafts, draft{entries: part, heat: heat, use: s.use, parent: len(parent)})
 			// A copy, or the entry would pin an old page until its whole level is done.
 			parent = append(parent, kv.Write{Key: bytes.Clone(separator(level, s.key, parts, j))})
 		}
@@ -183,6 +186,10 @@ func (a *applier) writePages(kind page.Kind, level int, drafts []draft) ([]Root,
 	for i, d := range drafts {
 		pages[i].Page, pages[i].Block = page.Encode(kind, level, d.entries, d.trailer)
 		pages[i].Heat, roots[i] = d.heat, summarize(pages[i].Page)
+		pages[i].Unwanted, pages[i].Moved = d.use.unwanted, d.moved
+		if d.use.filtered {
+			pages[i].Filter = pages[i].Page.Filter()
+		}
 		if invariants.Enabled {
 			invariants.Must("tree", d.checkBlock(pages[i].Block))
 		}

@@ -90,15 +90,8 @@ func (t Tree) getBuffered(ctx context.Context, n node, entry int, m marks, key [
 		if err != nil {
 			return nil, false, err
 		}
-		delta, err := t.read(ctx, root)
-		if err != nil {
-			return nil, false, err
-		}
-		if at, found := delta.Search(key); found {
-			if value := kv.Value(delta.Value(at)); value.Exists() {
-				return value, true, nil
-			}
-			return nil, true, nil
+		if value, found, err := t.lookUp(ctx, root, key); found || err != nil {
+			return value, found, err
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (m mover) move(ctx context.Context, slots []slot) error {
 	}
 	drafts := make([]draft, len(visit))
 	for i, s := range visit {
-		drafts[i] = draft{entries: nodes[i].Entries(), heat: s.heat}
+		drafts[i] = draft{entries: nodes[i].Entries(), heat: s.heat, use: s.use, moved: true}
 	}
 	return m.replace(visit, drafts)
 }

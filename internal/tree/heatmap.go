@@ -4,50 +4,87 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
 )
 
-var heatFormat = codec.Format{Magic: "VHOT", Version: 1}
+// Version 1 has no filters or rows, and does not tell Reused from Warm.
+var (
+	heatFormat      = codec.Format{Magic: "VHOT", Version: 2, Oldest: 1}
+	plainHeatFormat = codec.Format{Magic: "VHOT", Version: 1}
+)
 
-// maxHeatMapBytes is enough for ten million scattered leaves. Keys beyond it are cold.
+// maxHeatMapBytes is enough for ten million scattered leaves or rows. Keys beyond it are cold.
 const maxHeatMapBytes = 128 << 20
 
 // HeatMap says which keys are worth caching. It names keys, not pages: the
-// hottest pages are those that each checkpoint replaces. It is a list of steps,
+// hottest pages are those that each checkpoint replaces. It is a list of steps:
 //
-//	| heat u8 | bytes shared with the key before, uvarint | length uvarint | rest of the key |
+//	| kind<<4 | heat u8 | bytes shared with the key before, uvarint | length uvarint | rest of the key |
 //
-// each of which holds from its key up to the next. Before the first, all is cold.
+// A run holds from its key up to the next run's, and before the first all is cold. Runs and
+// filters come first, in key order, and then the rows, in key order again.
 type HeatMap struct {
 	steps []byte
 	key   []byte // of the last step
-	heat  byte
+	heat  byte   // of the last run
+	plain bool   // it keeps to version 1
 }
 
-// A step's heat is that of its leaves, plus one if their parents are cached too.
+type stepKind byte
+
+const (
+	runStep    stepKind = iota
+	filterStep          // the leaf that this key belongs to has its filter cached
+	rowStep             // this key's row is cached apart from its page
+)
+
+// A run's heat is that of its leaves, plus one if their parents are cached too.
 // So zero is "not worth a visit", and 1+cache.Cold is "the upper levels only".
 const unvisited = 0
 
 func visited(h cache.Heat) byte { return 1 + byte(h) }
 
+// storedHeats maps the heat of a step to its stored form, and back: Reused came after Hot had its number.
+var storedHeats = [...]byte{unvisited, 1, 2, 4, 3}
+
 // set gives a heat to every key from start on. Calls must come in key order.
 func (m *HeatMap) set(start []byte, heat byte) {
 	if len(m.steps) > maxHeatMapBytes {
 		heat = unvisited
+	} else if m.plain && heat == visited(cache.Reused) {
+		heat = visited(cache.Warm)
 	}
-	if heat == m.heat {
-		return
+	if heat != m.heat {
+		m.heat = heat
+		m.appendStep(runStep, start, heat)
 	}
-	shared := kv.SharedBytes(m.key, start)
-	m.steps = codec.AppendBytes(binary.AppendUvarint(append(m.steps, heat), uint64(shared)), start[shared:])
-	m.key, m.heat = start, heat
+}
+
+// add records a filter, after set has recorded its leaf, or a row, after all the rest.
+func (m *HeatMap) add(kind stepKind, key []byte, heat byte) {
+	if len(m.steps) <= maxHeatMapBytes {
+		m.appendStep(kind, key, heat)
+	}
+}
+
+func (m *HeatMap) appendStep(kind stepKind, key []byte, heat byte) {
+	shared := kv.SharedBytes(m.key, key)
+	m.steps = binary.AppendUvarint(append(m.steps, byte(kind)<<4|storedHeats[heat]), uint64(shared))
+	m.steps, m.key = codec.AppendBytes(m.steps, key[shared:]), key
 }
 
 // Encode returns the map as an object: an envelope around its steps, compressed.
-func (m HeatMap) Encode() []byte { return codec.End(codec.Compress(heatFormat.Begin(0), m.steps)) }
+func (m HeatMap) Encode() []byte {
+	format := heatFormat
+	if m.plain {
+		format = plainHeatFormat
+	}
+	return codec.End(codec.Compress(format.Begin(0), m.steps))
+}
 
 // DecodeHeatMap checks and decodes what Encode returned.
 func DecodeHeatMap(data []byte) (HeatMap, error) {
@@ -70,7 +107,8 @@ func DecodeHeatMap(data []byte) (HeatMap, error) {
 // heatCursor reads a map once, from left to right.
 type heatCursor struct {
 	steps    *codec.Reader
-	heat     byte // of the keys before nextKey
+	heat     byte // of the run that holds just before nextKey
+	nextKind stepKind
 	nextKey  []byte
 	nextHeat byte
 	more     bool // whether there is a next step
@@ -83,25 +121,56 @@ func (m HeatMap) cursor() *heatCursor {
 }
 
 func (c *heatCursor) advance() {
-	if c.heat, c.more = c.nextHeat, c.steps.Len() > 0; !c.more {
+	if c.nextKind == runStep {
+		c.heat = c.nextHeat
+	}
+	c.more = c.steps.Len() > 0
+	if !c.more {
 		return
 	}
-	c.nextHeat = byte(c.steps.UvarintUpTo(uint64(visited(cache.Hot))))
+	first := c.steps.Byte()
+	kind, heat := stepKind(first>>4), int(first&15)
 	shared := c.steps.UvarintUpTo(uint64(len(c.nextKey)))
-	if c.nextKey = append(c.nextKey[:shared], c.steps.Bytes()...); len(c.nextKey) > kv.MaxKeyBytes {
-		c.steps.Fail(errors.New("key is too long"))
+	c.nextKey = append(c.nextKey[:shared], c.steps.Bytes()...)
+	if kind > rowStep || heat >= len(storedHeats) || len(c.nextKey) > kv.MaxKeyBytes {
+		c.steps.Fail(errors.New("step is of no known kind, or its key is too long"))
+		return
 	}
+	c.nextKind, c.nextHeat = kind, storedHeats[heat]
 }
 
-// hottest returns the greatest heat in span, which must be after those asked about before.
-func (c *heatCursor) hottest(span kv.Span) byte {
-	for c.more && bytes.Compare(c.nextKey, span.Start) <= 0 {
-		c.advance()
+// spanHeat is what a map says of a span: the greatest heat of its leaves, and of their filters.
+type spanHeat struct{ pages, filters byte }
+
+func (h spanHeat) hottest() byte { return max(h.pages, h.filters) }
+
+func (c *heatCursor) beforeRows() bool { return c.more && c.nextKind != rowStep }
+
+// over reads a span, which must be after those asked about before.
+func (c *heatCursor) over(span kv.Span) spanHeat {
+	for ; c.beforeRows(); c.advance() {
+		if order := bytes.Compare(c.nextKey, span.Start); order > 0 || order == 0 && c.nextKind == filterStep {
+			break
+		}
 	}
-	heat := c.heat
-	for c.more && span.EndsAfter(c.nextKey) {
-		c.advance()
-		heat = max(heat, c.heat)
+	heat := spanHeat{pages: c.heat}
+	for ; c.beforeRows() && span.EndsAfter(c.nextKey); c.advance() {
+		if c.nextKind == runStep {
+			heat.pages = max(heat.pages, c.nextHeat)
+		} else {
+			heat.filters = max(heat.filters, c.nextHeat)
+		}
 	}
 	return heat
+}
+
+// rows yields in order the keys of the rows that have a given heat.
+func (m HeatMap) rows(heat cache.Heat) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for c := m.cursor(); c.more; c.advance() {
+			if c.nextKind == rowStep && c.nextHeat == visited(heat) && !yield(bytes.Clone(c.nextKey)) {
+				return
+			}
+		}
+	}
 }

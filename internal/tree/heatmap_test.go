@@ -21,7 +21,7 @@ func TestHeatMapGivesEachSpanItsHottestKey(t *testing.T) {
 	}
 	c, bounds := decoded.cursor(), []string{"", "b", "bc", "c", "e", "f", ""}
 	for i, want := range []byte{0, 1, 3, 0, 2, 2} {
-		if got := c.hottest(kv.Span{Start: []byte(bounds[i]), End: []byte(bounds[i+1])}); got != want {
+		if got := c.over(kv.Span{Start: []byte(bounds[i]), End: []byte(bounds[i+1])}).hottest(); got != want {
 			t.Errorf("from %q: heat %d, want %d", bounds[i], got, want)
 		}
 	}
@@ -31,7 +31,7 @@ func FuzzHeatMap(f *testing.F) {
 	f.Add([]byte("\x03\x00\x02ab\x00\x01\x01c"))
 	f.Fuzz(func(t *testing.T, steps []byte) {
 		if m, err := DecodeHeatMap(codec.End(codec.Compress(heatFormat.Begin(0), steps))); err == nil {
-			m.cursor().hottest(kv.Span{})
+			m.cursor().over(kv.Span{})
 		}
 	})
 }

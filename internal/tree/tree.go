@@ -49,15 +49,13 @@ func (t Tree) get(ctx context.Context, key []byte) (kv.Value, error) {
 		return nil, nil
 	}
 	for at := t.root; ; {
+		if at.Level == 0 {
+			value, _, err := t.lookUp(ctx, at, key)
+			return value, err
+		}
 		n, err := t.read(ctx, at)
 		if err != nil {
 			return nil, err
-		}
-		if at.Level == 0 {
-			if i, found := n.Search(key); found && len(n.Value(i)) > 0 {
-				return n.Value(i), nil
-			}
-			return nil, nil
 		}
 		var m marks
 		entry := n.route(key)

@@ -37,6 +37,8 @@ const (
 	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
 	SharedLog // StandbyPositions adds the peer service by which an owner tells its standby how far it has got. It stores nothing.
 	StandbyPositions
+	// HeatMapRows lets a heat map name single rows and filters.
+	HeatMapRows
 
 	end
 )
@@ -57,6 +59,7 @@ var features = [end]Feature{
 	Mirrors:          {Release: "0.2.0", Summary: "second copies of the pages that checkpoints cannot do without"},
 	LongJobs:         {Release: "0.2.0", Summary: "index builds, rewrites and imports that write pages directly, and can be resumed"},
 	StandbyPositions: {Release: "0.2.0", Summary: "standbys that keep up when listings lag (already in force)"},
+	HeatMapRows:      {Release: "0.2.0", Summary: "warming a cache with rows instead of whole pages"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

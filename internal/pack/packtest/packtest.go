@@ -21,6 +21,7 @@ type Env struct {
 	Gets, GetBytes, Puts, PutBytes atomic.Int64
 
 	lastID atomic.Uint64
+	newest atomic.Pointer[cache.Cache]
 }
 
 // New returns an empty database in b.
@@ -49,7 +50,13 @@ func (e *Env) Open(cacheBytes int64) *pack.Store {
 	if err != nil {
 		panic(err)
 	}
+	e.newest.Store(c)
 	return pack.NewStore(e.Client, c, e.Lineage)
+}
+
+// Evict takes a page out of the cache that was opened last.
+func (e *Env) Evict(ptr pack.Pointer) {
+	e.newest.Load().Evict(cache.Key{DB: e.Lineage.DB, Object: ptr.Pack, Offset: ptr.Offset})
 }
 
 type meter struct {
