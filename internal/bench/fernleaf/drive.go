@@ -46,6 +46,7 @@ type driver struct {
 	start, from, to time.Time
 
 	plain, image, cold, flooded, read load.Waits
+	plainOrCold                       load.Waits // only if there are cold reads
 	recent                            load.Waits // of the workload's main kind, since the last tick
 	unsent                            atomic.Int64
 }
@@ -86,6 +87,7 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 
 	traffic.Unsent = d.unsent.Load()
 	traffic.Plain, traffic.Images, traffic.Cold = take(&d.plain), take(&d.image), take(&d.cold)
+	traffic.PlainOrCold = take(&d.plainOrCold)
 	traffic.Flooded, traffic.ReadWaits = take(&d.flooded), take(&d.read)
 	if r.distance != nil {
 		traffic.DistanceMs = milliseconds(r.distance.Mean())
@@ -149,6 +151,9 @@ func (d *driver) record(waits *load.Waits, due time.Time) time.Duration {
 	wait := time.Since(due)
 	if !due.Before(d.from) {
 		waits.Record(wait)
+		if d.ColdShare > 0 && (waits == &d.plain || waits == &d.cold) {
+			d.plainOrCold.Record(wait)
+		}
 	}
 	return wait
 }

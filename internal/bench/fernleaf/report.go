@@ -44,13 +44,14 @@ type Traffic struct {
 
 	DistanceMs float64 `json:"distance_ms,omitzero"` // the mean that was in fact added to a round trip
 
-	Plain     Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
-	Images    Waits  `json:"sales_with_image,omitzero"`
-	Cold      Waits  `json:"sales_with_cold_read,omitzero"`
-	Flooded   Waits  `json:"sales_of_flooded_row,omitzero"`
-	ReadWaits Waits  `json:"point_reads,omitzero"`
-	Cost      *Cost  `json:"cost,omitzero"`
-	Timeline  []Tick `json:"timeline"`
+	Plain       Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
+	Images      Waits  `json:"sales_with_image,omitzero"`
+	Cold        Waits  `json:"sales_with_cold_read,omitzero"`
+	PlainOrCold Waits  `json:"sales_cold_or_not,omitzero"`
+	Flooded     Waits  `json:"sales_of_flooded_row,omitzero"`
+	ReadWaits   Waits  `json:"point_reads,omitzero"`
+	Cost        *Cost  `json:"cost,omitzero"`
+	Timeline    []Tick `json:"timeline"`
 }
 
 // Waits are counted from when a request was due, and include its retries.
@@ -127,6 +128,7 @@ func (t *Traffic) printWaits(out io.Writer, workload Workload) {
 	t.Flooded.print(out, "flooded row")
 	t.Images.print(out, "with image")
 	t.Cold.print(out, "with cold read")
+	t.PlainOrCold.print(out, "with or without")
 	t.ReadWaits.print(out, reads)
 	fmt.Fprintf(out, "retries         %d after conflicts (%.2f%% of commits), %d after failures, %d unknown outcomes resolved\n",
 		t.Conflicts, 100*float64(t.Conflicts)/float64(max(t.Commits, 1)), t.Failures, t.Unknown)
