@@ -103,8 +103,8 @@ func find(ctx context.Context, env *Env, id base.DatabaseID, opts *Options) (*ma
 // already hold much of its log.
 func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, opts Options, guard Guard) (*DB, error) {
 	env, id := r.env, m.DB
-	search := startEndSearch(objstore.WithPriority(ctx, objstore.PriorityLog), r.log, m, hint)
-	defer search.close()
+	search := searchForEnd(ctx, r.log, m, hint)
+	defer search.Close()
 	chain, err := claimEpoch(ctx, r, m, opts, guard)
 	if err != nil {
 		r.room.close()

@@ -7,6 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -51,45 +52,11 @@ func (s *Standby) advised() Position {
 	return Position{}
 }
 
-// endSearch looks for the end of the last writer's log while the claim is on its way.
-// It only reads, so it needs no claim, and the seals can start near the end as soon as there is one.
-type endSearch struct {
-	epoch base.Epoch
-	done  chan struct{}
-	slot  base.Slot // in which it has read a segment, or zero
-	stop  context.CancelFunc
-}
-
-func startEndSearch(ctx context.Context, log wal.Log, m *manifest.Manifest, hint Position) *endSearch {
-	s := &endSearch{done: make(chan struct{})}
-	ctx, s.stop = context.WithCancel(ctx)
-	e := m.Find(m.Epoch, wal.Stay{})
-	if e == nil || e.Ended {
-		close(s.done)
-		return s
+// searchForEnd looks for the end of the last writer's own log, if m shows one.
+func searchForEnd(ctx context.Context, log wal.Log, m *manifest.Manifest, hint Position) *wal.EndSearch {
+	e := wal.Epoch{Ended: true}
+	if running := m.Find(m.Epoch, wal.Stay{}); running != nil {
+		e = *running
 	}
-	s.epoch = e.Number
-	go func() {
-		defer close(s.done)
-		s.slot = log.FindEnd(ctx, *e, hint.slotIn(*e))
-	}()
-	return s
-}
-
-// seal seals an epoch of the database's own log, from the result of the search if that was in the same epoch.
-func (s *endSearch) seal(ctx context.Context, log wal.Log, e wal.Epoch, c clock.Clock) (wal.Sealed, error) {
-	if e.Number != s.epoch {
-		return log.Seal(ctx, e, c)
-	}
-	select {
-	case <-s.done:
-		return log.SealFrom(ctx, e, s.slot, c)
-	case <-ctx.Done():
-		return wal.Sealed{}, context.Cause(ctx)
-	}
-}
-
-func (s *endSearch) close() {
-	s.stop()
-	<-s.done
+	return log.SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), e, hint.slotIn(e))
 }

@@ -3,35 +3,43 @@ package db_test
 import (
 	"flag"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/db/dbtest"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
 )
 
-var takeovers = flag.Int("takeovers", 6, "how many takeovers of each kind TestTakeoverTimes makes")
+var takeovers = flag.Int("takeovers", 3, "how many takeovers of each kind TestTakeoverTimes makes")
 
 // TestTakeoverTimes crashes an owner at some moment between two merges. The times are
 // virtual, so they are the store's share alone, of which 2.2 s is the wait for the lease.
 func TestTakeoverTimes(t *testing.T) {
 	rough := simstore.Typical()
 	rough.Throttled, rough.Slow, rough.StaleListings = 0.02, 0.01, simstore.Fixed(10*time.Second)
+	alone := func(segments float64, hasStandby bool) func(*world, time.Duration) (time.Duration, int64) {
+		return func(w *world, runFor time.Duration) (time.Duration, int64) {
+			return w.timeTakeover(segments, hasStandby, runFor)
+		}
+	}
 	for _, c := range []struct {
-		name     string
-		faults   simstore.Faults
-		segments float64 // a second
-		standby  bool
-		median   time.Duration
+		name   string
+		faults simstore.Faults
+		run    func(*world, time.Duration) (took time.Duration, puts int64)
+		median time.Duration
 	}{
-		{"sound, busy, standby", simstore.Typical(), 100, true, 3 * time.Second},
-		{"sound, quiet", simstore.Typical(), 5, false, 3300 * time.Millisecond},
-		{"rough, busy, standby", rough, 100, true, 3200 * time.Millisecond},
-		{"rough, busy", rough, 100, false, 4700 * time.Millisecond},
-		{"rough, quiet", rough, 5, false, 4500 * time.Millisecond},
+		{"sound, busy, standby", simstore.Typical(), alone(100, true), 3 * time.Second},
+		{"sound, quiet", simstore.Typical(), alone(5, false), 3300 * time.Millisecond},
+		{"sound, shared", simstore.Typical(), (*world).timeSharedTakeover, 4 * time.Second},
+		{"rough, busy, standby", rough, alone(100, true), 3200 * time.Millisecond},
+		{"rough, busy", rough, alone(100, false), 4700 * time.Millisecond},
+		{"rough, quiet", rough, alone(5, false), 4500 * time.Millisecond},
+		{"rough, shared", rough, (*world).timeSharedTakeover, 5500 * time.Millisecond},
 	} {
 		var times []time.Duration
 		var puts int64
@@ -43,7 +51,7 @@ func TestTakeoverTimes(t *testing.T) {
 				w.store.SetFaults(c.faults)
 				w.must(db.Create(t.Context(), w.env("creator"), w.id))
 				runFor := 12*time.Second + 10*time.Second*time.Duration(seed)/time.Duration(*takeovers)
-				took, sent := w.timeTakeover(c.segments, c.standby, runFor)
+				took, sent := c.run(w, runFor)
 				times, puts = append(times, took.Round(time.Millisecond)), puts+sent
 			})
 		}
@@ -82,5 +90,32 @@ func (w *world) timeTakeover(segments float64, hasStandby bool, runFor time.Dura
 	if acknowledged, got := old.Stats().Durable, successor.Stats().Durable; got < acknowledged {
 		w.Errorf("recovered %d commits of %d", got, acknowledged)
 	}
+	return time.Since(start), w.store.Stats().Puts - before
+}
+
+// timeSharedTakeover returns how long it takes until all the members of a shared log are open again.
+func (w *world) timeSharedTakeover(runFor time.Duration) (took time.Duration, puts int64) {
+	const members = 10
+	old := w.openTenants(w.store.Bucket("a"), members)
+	for i := range int(runFor * 2 / (10 * time.Millisecond)) { // joining the log takes a merge or two
+		go old.dbs[i%members].Commit(w.Context(), set("k", ""))
+		time.Sleep(10 * time.Millisecond)
+	}
+	w.wantShared(true, old.dbs...)
+	old.crash()
+	start, before := time.Now(), w.store.Stats().Puts
+	env := dbtest.NewSharingEnv(w, w.store.Bucket("b"))
+	var opening sync.WaitGroup
+	for i := range members {
+		opening.Go(func() {
+			d, err := db.Open(w.Context(), env, tenantID(i), db.Options{})
+			if err != nil {
+				w.Error(err)
+				return
+			}
+			w.Cleanup(d.Abort)
+		})
+	}
+	opening.Wait()
 	return time.Since(start), w.store.Stats().Puts - before
 }

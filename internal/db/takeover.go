@@ -31,7 +31,7 @@ type takeover struct {
 	chain   *manifest.Chain
 	claim   *manifest.Manifest
 	replica *replica
-	search  *endSearch
+	search  *wal.EndSearch
 }
 
 // runUnlessOvertaken gives up on seeing a later claim. That successor may
@@ -152,7 +152,7 @@ func (t takeover) sealEpochs(ctx context.Context) (epochs []wal.Epoch, leaseStar
 	for i, e := range epochs {
 		if !e.Ended && !e.Stay.Shared() && e.Number != t.claim.Epoch {
 			group.Go(func() error {
-				sealed, err := t.search.seal(ctx, t.replica.log, e, t.env.Clock)
+				sealed, err := t.search.Seal(ctx, e, t.env.Clock)
 				epochs[i], seen[i] = sealed.Epoch, sealed.Seen
 				return err
 			})

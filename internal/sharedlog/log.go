@@ -81,6 +81,8 @@ func (l log) decodeInto(number uint64, into **Manifest) func([]byte) error {
 // end closes and seals the log, starting from any of its manifests. It returns one
 // that records the end, and a moment by which the last segment had been sent.
 func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Instant, err error) {
+	search := l.slots().SearchForEnd(objstore.WithPriority(ctx, objstore.PriorityLog), m.epoch(), 0)
+	defer search.Close()
 	for m.State == Open {
 		m, err = l.propose(ctx, m, m.next(Closed))
 		if err != nil {
@@ -94,7 +96,7 @@ func (l log) end(ctx context.Context, m *Manifest) (_ *Manifest, seen clock.Inst
 	// can start after the slot that the writer last said it had won.
 	from := m.epoch()
 	from.Floor = m.Last
-	sealed, err := l.slots().Seal(objstore.WithPriority(ctx, objstore.PriorityLog), from, l.clock)
+	sealed, err := search.Seal(objstore.WithPriority(ctx, objstore.PriorityLog), from, l.clock)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -29,12 +29,12 @@ type Sealed struct {
 // The result counts only once it is in a manifest: a faster successor may have
 // archived and deleted the slots that we are sealing.
 func (l Log) Seal(ctx context.Context, e Epoch, c clock.Clock) (Sealed, error) {
-	return l.SealFrom(ctx, e, l.ListedEnd(ctx, e), c)
+	return l.sealFrom(ctx, e, l.ListedEnd(ctx, e), c)
 }
 
-// SealFrom is Seal for a caller that has already read a segment in one of the epoch's
+// sealFrom is Seal for a caller that has already read a segment in one of the epoch's
 // slots, or passes zero. The nearer that slot is to the end, the sooner the end is found.
-func (l Log) SealFrom(ctx context.Context, e Epoch, read base.Slot, c clock.Clock) (Sealed, error) {
+func (l Log) sealFrom(ctx context.Context, e Epoch, read base.Slot, c clock.Clock) (Sealed, error) {
 	type outcome struct {
 		slot    base.Slot
 		segment bool
@@ -81,14 +81,6 @@ func (l Log) sealSlot(ctx context.Context, epoch base.Epoch, slot base.Slot) (se
 		return true, nil
 	}
 	return false, err
-}
-
-// FindEnd returns a slot in which it has read a segment, or zero. It tries the suggested slot, unless that is zero, and then a listing.
-func (l Log) FindEnd(ctx context.Context, e Epoch, suggested base.Slot) base.Slot {
-	if suggested != 0 && l.holdsSegment(ctx, e.Number, suggested) {
-		return suggested
-	}
-	return l.ListedEnd(ctx, e)
 }
 
 // ListedEnd returns a slot in which it has read a segment, as high as a listing
