@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type janitor struct {
 	woken   chan struct{}
 	workers sync.WaitGroup
 	wards   map[base.DatabaseID]*ward // belongs to patrol
+	logs    ward                      // stands for all shared logs
 
 	objects, bytes, failures atomic.Int64
 }
@@ -124,10 +126,13 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 			if errors.Is(err, base.ErrClosed) || r.Unfinished {
 				w.lookedAt = 0 // the work is half done, perhaps because it was closed for being idle
 			}
-			s.report(ctx, id, r, err)
+			s.report(ctx, slog.Any("db", id), r, err)
 		})
 	}
 	visit(base.SystemDatabase, s.tendSystem)
+	if s.Placed == nil || s.Placed(base.SystemDatabase) {
+		s.visitLogs(ctx, state.ClusterRetention(s.Retention))
+	}
 	for _, d := range state.Databases {
 		visit(d.ID, s.tend)
 	}
@@ -142,15 +147,15 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 	s.janitor.wards = wards
 }
 
-func (s *Steward) report(ctx context.Context, id base.DatabaseID, r collect.Report, err error) {
+func (s *Steward) report(ctx context.Context, subject slog.Attr, r collect.Report, err error) {
 	s.janitor.objects.Add(r.Objects)
 	s.janitor.bytes.Add(r.Bytes)
 	if r.Objects > 0 {
-		s.Env.Logger.Info("collected", "db", id, "objects", r.Objects, "bytes", r.Bytes, "orphans", r.Orphans)
+		s.Env.Logger.Info("collected", subject, "objects", r.Objects, "bytes", r.Bytes, "orphans", r.Orphans)
 	}
 	if err != nil && ctx.Err() == nil && !isAnothers(err) {
 		s.janitor.failures.Add(1)
-		s.Env.Logger.Warn("collection failed, and will be tried again", "db", id, "err", err)
+		s.Env.Logger.Warn("collection failed, and will be tried again", subject, "err", err)
 	}
 }
 
@@ -242,6 +247,11 @@ func (s *Steward) remove(ctx context.Context, w *ward, p collect.Policy, t syste
 	erased, err := w.collector.Erase(ctx, p)
 	if r.Objects, r.Bytes = r.Objects+erased.Objects, r.Bytes+erased.Bytes; err != nil {
 		return r, err
+	}
+	held, swept, err := s.logs.pass(ctx, p)
+	r.Objects, r.Unfinished = r.Objects+swept.Objects, held[w.id]
+	if err != nil || r.Unfinished {
+		return r, err // some of its last commits may still be in a shared log
 	}
 	now, err := w.collector.Now(ctx, p)
 	if err != nil {

@@ -63,12 +63,13 @@ type Steward struct {
 	Config
 	restores sync.Map // from the folded name of a copy to its Progress
 	janitor  janitor
+	logs     logCollector
 }
 
 // Start returns a Steward whose janitor runs until Close.
 func Start(cfg Config) *Steward {
 	cfg.Retention = cmp.Or(cfg.Retention, system.DefaultRetention)
-	s := &Steward{Config: cfg}
+	s := &Steward{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}
 	s.startJanitor()
 	return s
 }
