@@ -47,6 +47,7 @@ type driver struct {
 
 	plain, image, cold, flooded, read load.Waits
 	plainOrCold                       load.Waits // only if there are cold reads
+	quiet                             load.Waits // those of plain that were in the quieter half of the databases
 	recent                            load.Waits // of the workload's main kind, since the last tick
 	unsent                            atomic.Int64
 }
@@ -87,7 +88,7 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 
 	traffic.Unsent = d.unsent.Load()
 	traffic.Plain, traffic.Images, traffic.Cold = take(&d.plain), take(&d.image), take(&d.cold)
-	traffic.PlainOrCold = take(&d.plainOrCold)
+	traffic.PlainOrCold, traffic.Quiet = take(&d.plainOrCold), take(&d.quiet)
 	traffic.Flooded, traffic.ReadWaits = take(&d.flooded), take(&d.read)
 	if r.distance != nil {
 		traffic.DistanceMs = milliseconds(r.distance.Mean())
@@ -132,6 +133,9 @@ func (d *driver) sendSale(ctx context.Context, due time.Time) error {
 		d.record(&d.cold, due)
 	default:
 		d.recent.Record(d.record(&d.plain, due))
+		if d.tenants[s.database].quiet {
+			d.record(&d.quiet, due)
+		}
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ type Traffic struct {
 	Images      Waits  `json:"sales_with_image,omitzero"`
 	Cold        Waits  `json:"sales_with_cold_read,omitzero"`
 	PlainOrCold Waits  `json:"sales_cold_or_not,omitzero"`
+	Quiet       Waits  `json:"sales_in_quieter_half,omitzero"` // of the databases
 	Flooded     Waits  `json:"sales_of_flooded_row,omitzero"`
 	ReadWaits   Waits  `json:"point_reads,omitzero"`
 	Cost        *Cost  `json:"cost,omitzero"`
@@ -125,6 +126,7 @@ func (t *Traffic) printWaits(out io.Writer, workload Workload) {
 		plain, reads = "transactions", "reads"
 	}
 	t.Plain.print(out, plain)
+	t.Quiet.print(out, "quieter half")
 	t.Flooded.print(out, "flooded row")
 	t.Images.print(out, "with image")
 	t.Cold.print(out, "with cold read")

@@ -66,6 +66,9 @@ func (r *run) open(ctx context.Context) (err error) {
 		}
 		r.tenants = append(r.tenants, t)
 	}
+	for rank := r.Databases; rank > (r.Databases+1)/2; rank-- {
+		r.tenants[r.databases.OfRank(uint64(rank))].quiet = true
+	}
 	// A mistyped address should fail now, not when patience runs out.
 	for range r.Servers {
 		if err = attempt(ctx, r.admin, func(*conn) error { return nil }); err == nil {

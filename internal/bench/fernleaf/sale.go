@@ -20,6 +20,7 @@ const (
 // tenant is one database, and what the client knows must be in it.
 type tenant struct {
 	name      string
+	quiet     bool // it is in the half of the databases that gets less traffic
 	pool      *pool
 	counts    []counter // of each photo's sales, by id
 	revenue   []atomic.Int64

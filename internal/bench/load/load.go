@@ -125,8 +125,11 @@ func (z *Zipf) Draw(random *rand.Rand) uint64 {
 		beyond := weight - z.head[index-1] + z.integral(float64(index)+0.5)
 		rank = min(uint64(math.Pow(beyond*(1-z.s), 1/(1-z.s))+0.5), z.n)
 	}
-	return rank * z.stride % z.n
+	return z.OfRank(rank)
 }
+
+// OfRank returns the number that has a rank, counting from 1 for the most likely.
+func (z *Zipf) OfRank(rank uint64) uint64 { return rank * z.stride % z.n }
 
 // Waits is a histogram of waits. It is safe for concurrent use.
 type Waits struct {
