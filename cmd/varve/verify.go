@@ -31,7 +31,7 @@ database from new ones, and judge the record against docs/promises.md. It exits 
 a promise was broken. The record, timeline.svg and the logs stay in --dir; the data too, if it failed.
 
 With --server it uses a running cluster instead, whose nodes you injure yourself. It logs in as root
-with $` + rootPasswordVariable + `, and leaves one database behind. Judging takes about 1 KB of
+with $` + rootPasswordVariable + `, and leaves its databases behind. Judging takes about 1 KB of
 memory for each transaction.
 
 Faults: ` + strings.Join(nemesis.Names(), ", ") + `.
@@ -63,6 +63,7 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 	flags.SortFlags = false
 	flags.DurationVar(&cfg.Duration, "duration", 3*time.Minute, "how long to go on starting faults")
 	flags.Float64Var(&cfg.Rate, "rate", 500, "commits a second; reads come on top")
+	flags.IntVar(&cfg.QuietTenants, "quiet-tenants", 8, "small databases to load and judge beside the main one, so that nodes have logs to share")
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")

@@ -56,7 +56,8 @@ const (
 	dollarsPerGiBMonth = 0.023 // S3 Standard in us-east-1
 )
 
-var objectKinds = [...]string{"other", "log", "archive", "manifest", "pack", "blob"}
+// A "slot" is one of a shared log, and a "log" object one of a database's own.
+var objectKinds = [...]string{"other", "log", "slot", "archive", "manifest", "pack", "blob"}
 
 // kindOf returns an index into objectKinds. The last match counts, because the
 // start of a name is the user's choice.

@@ -29,19 +29,21 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Binary    string // the varve program
-	Dir       string // new or empty
-	Password  string
-	Seed      uint64
-	Duration  time.Duration
-	Rate      float64
-	Crowded   bool
-	Pipelined bool
-	Faults    []string
-	Drills    []string // if any, they take the place of the load and the faults
-	Lease     time.Duration
-	Patience  time.Duration
-	Out       io.Writer
+	Binary   string // the varve program
+	Dir      string // new or empty
+	Password string
+	Seed     uint64
+	Duration time.Duration
+	Rate     float64
+	// QuietTenants is how many small databases get load beside the main one.
+	QuietTenants int
+	Crowded      bool
+	Pipelined    bool
+	Faults       []string
+	Drills       []string // if any, they take the place of the load and the faults
+	Lease        time.Duration
+	Patience     time.Duration
+	Out          io.Writer
 
 	// For a cluster of our own.
 	Nodes     int
@@ -63,6 +65,7 @@ type run struct {
 	record   *record.Writer
 	cluster  *nemesis.Cluster // nil if it is not ours
 	database string
+	quiet    quietTenants
 }
 
 // Run makes a record, and judges it. An error means that it could not.
@@ -97,13 +100,17 @@ func Run(ctx context.Context, cfg Config) (judge.Verdict, error) {
 	return verdict, err
 }
 
-// Review judges a record, and draws timeline.svg beside it.
+// Review judges a record, with any quiet tenants' that lie beside it, and draws timeline.svg there.
 func Review(path string) (judge.Verdict, error) {
 	r, err := record.Load(path)
 	if err != nil {
 		return judge.Verdict{}, err
 	}
-	return judge.Judge(r), os.WriteFile(filepath.Join(filepath.Dir(path), "timeline.svg"), timeline.Draw(r), 0o644)
+	verdict := judge.Judge(r)
+	if err := reviewQuietTenants(filepath.Dir(path), &verdict); err != nil {
+		return verdict, err
+	}
+	return verdict, os.WriteFile(filepath.Join(filepath.Dir(path), "timeline.svg"), timeline.Draw(r), 0o644)
 }
 
 func (r *run) perform(ctx context.Context, header record.Header) error {
@@ -124,6 +131,11 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 	defer load.Close()
 	if err := load.Prepare(ctx); err != nil {
 		return fmt.Errorf("making the database (any logs are under %s): %w", r.Dir, err)
+	}
+	r.quiet, err = r.startQuietTenants(ctx, load.Config, header)
+	defer r.quiet.close()
+	if err != nil {
+		return fmt.Errorf("making the quiet tenants (any logs are under %s): %w", r.Dir, err)
 	}
 	enemy := nemesis.Nemesis{Cluster: r.cluster, Store: service.Control{Endpoint: r.Simstore}, Load: load, Faults: r.Faults, Healthy: 1, Lease: r.Lease, Out: r.Out}
 	if header.EveryNode {
@@ -170,6 +182,7 @@ func (r *run) drive(ctx context.Context, load *workload.Workload, enemy nemesis.
 	finish := make(chan struct{})
 	defer close(finish)
 	clients.Go(func() { load.Run(ctx, finish) })
+	clients.Go(func() { r.quiet.run(ctx, finish) })
 	if r.Simstore == "" || len(r.Faults) == 1 && r.Faults[0] == NoFaults {
 		return clock.Sleep(ctx, r.Duration)
 	}
@@ -183,7 +196,10 @@ func (r *run) conclude(ctx context.Context, load *workload.Workload) {
 	if r.cluster != nil {
 		r.cluster.Rebuild()
 	}
+	var quiet sync.WaitGroup
+	quiet.Go(func() { r.auditQuietTenants(ctx) })
 	load.Audit(ctx)
+	quiet.Wait()
 	if r.Simstore != "" {
 		r.checkNames(ctx)
 	}
@@ -191,16 +207,22 @@ func (r *run) conclude(ctx context.Context, load *workload.Workload) {
 		fmt.Fprintln(r.Out, "varve check was not run, since the store's URL was not given")
 		return
 	}
-	check := exec.CommandContext(ctx, r.Binary, "check", r.database, "--store", r.StoreURL)
+	fmt.Fprintf(r.Out, "\n%s\n", r.checkStore(ctx, load))
+}
+
+// checkStore runs varve check on a workload's database, and returns what it printed.
+func (r *run) checkStore(ctx context.Context, load *workload.Workload) []byte {
+	check := exec.CommandContext(ctx, r.Binary, "check", load.Database, "--store", r.StoreURL)
 	if r.cluster != nil {
 		check.Env = r.cluster.Command("check").Env
 	}
 	var complaints strings.Builder
 	check.Stderr = &complaints
 	output, err := check.Output()
-	if fmt.Fprintf(r.Out, "\n%s\n", output); err != nil {
-		r.record.Alarm("varve check passes", "%v: %s%s", err, output, &complaints)
+	if err != nil {
+		load.Record.Alarm("varve check passes", "%v: %s%s", err, output, &complaints)
 	}
+	return output
 }
 
 func (r *run) checkNames(ctx context.Context) {

@@ -60,6 +60,9 @@ func (v Verdict) String() string {
 	line("errors", "%s (0 is a failed connection)", tally(v.ByCode))
 	line("checked", "%d lists read, %d registers, %d images, %d restores and branches, %d balances, %d index builds",
 		v.ListsRead, v.Registers, v.Images, v.Copies, v.Balances, v.IndexBuilds)
+	if v.Tenants > 0 {
+		line("quiet tenants", "%d, with %d commits, checked by the same rules", v.Tenants, v.TenantCommits)
+	}
 	line("faults", "%s", tally(v.ByFault))
 	line("next commit", "during a fault: %s; after one: %s", spread(v.Failovers), spread(v.Recoveries))
 	line("longest stall", "%.1fs; by node, %v", v.LongestStall.Seconds(), v.NodeStalls)

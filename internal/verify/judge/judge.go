@@ -45,6 +45,20 @@ type Finding struct {
 type Verdict struct {
 	Findings []Finding
 	Figures
+	// Tenants counts the quiet tenants whose findings are included, and TenantCommits their commits.
+	Tenants, TenantCommits int
+}
+
+// AddTenant includes the verdict on a quiet tenant's record.
+func (v *Verdict) AddTenant(name string, tenant Verdict) {
+	v.Tenants++
+	v.TenantCommits += tenant.Commits
+	for _, f := range tenant.Findings {
+		for i, example := range f.Examples {
+			f.Examples[i] = name + ": " + example
+		}
+		v.Findings = append(v.Findings, f)
+	}
 }
 
 type judge struct {

@@ -33,19 +33,38 @@ type List struct {
 type Writer struct {
 	began time.Time
 
-	mu   sync.Mutex
-	file *os.File
-	zip  *gzip.Writer
-	err  error
+	mu     sync.Mutex
+	file   *os.File
+	zip    *gzip.Writer
+	err    error
+	beside []*Writer
 }
 
 // Create starts a record, and its clock.
 func Create(path string, header Header) (*Writer, error) {
+	header.Began = time.Now()
+	return create(path, header)
+}
+
+// Beside starts the record of another database in the same run. It has w's clock, gets w's
+// faults, and is closed with w. Those faults are timed for w's database, so it need not survive them.
+func (w *Writer) Beside(path string, header Header) (*Writer, error) {
+	header.Began = w.began
+	other, err := create(path, header)
+	if err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.beside = append(w.beside, other)
+	return other, nil
+}
+
+func create(path string, header Header) (*Writer, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	header.Began = time.Now()
 	w := &Writer{began: header.Began, file: file, zip: gzip.NewWriter(file)}
 	w.Add(Entry{Header: &header})
 	return w, nil
@@ -63,6 +82,14 @@ func (w *Writer) Add(entry Entry) {
 		_, err = w.zip.Write(append(line, '\n'))
 	}
 	w.err = cmp.Or(w.err, err)
+	if entry.Fault == nil {
+		return
+	}
+	fault := *entry.Fault
+	fault.Survivable = false
+	for _, other := range w.beside {
+		other.Add(Entry{Fault: &fault})
+	}
 }
 
 // Alarm records trouble that breaks a rule.
@@ -74,7 +101,11 @@ func (w *Writer) Alarm(rule, format string, args ...any) {
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return errors.Join(w.err, w.zip.Close(), w.file.Close())
+	err := errors.Join(w.err, w.zip.Close(), w.file.Close())
+	for _, other := range w.beside {
+		err = errors.Join(err, other.Close())
+	}
+	return err
 }
 
 // Load reads a record. Its ops are in order of id, and its faults of start.

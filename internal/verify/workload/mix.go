@@ -69,6 +69,20 @@ func (c *client) hurry() {
 	})
 }
 
+// changePace sets or clears the database's own pace. With one, it has a log to itself.
+func (c *client) changePace() {
+	pace := []string{"default", "50"}[c.random.IntN(2)]
+	c.attempt("change pace", func() (err error) {
+		if err = c.connect(); err == nil {
+			err = c.say(fmt.Sprintf("CALL varve.set_pace('%s', '%s')", c.w.Database, pace))
+		}
+		if err == nil {
+			c.op.Outcome = record.OK
+		}
+		return err
+	})
+}
+
 // readNewest reads what was last written, which a stale node is surest to lack.
 func (c *client) readNewest() {
 	key, _ := c.w.Latest()

@@ -123,30 +123,56 @@ func (w *Workload) persist(ctx context.Context, try func() error) error {
 
 // Run drives load until finish is closed.
 func (w *Workload) Run(ctx context.Context, finish <-chan struct{}) {
-	var background sync.WaitGroup
-	defer background.Wait()
-	stream := uint64(1 << 32)
-	repeat := func(node int, pause time.Duration, do func(*client)) {
-		stream++
-		c := w.newClient(ctx, stream)
-		if node >= 0 {
-			c.node, c.pinned = node, true
-		}
-		background.Go(func() { c.repeat(finish, pause, do) })
-	}
+	b := &background{w: w, ctx: ctx, finish: finish}
+	defer b.clients.Wait()
 	// In a stall every ordinary client ends up waiting for a commit. These stay with
 	// one node, and the slower readers are still free to ask when a stall is old.
 	for node := range w.Nodes {
-		repeat(node, 100*time.Millisecond, (*client).appendAlone)
+		b.repeat(node, 100*time.Millisecond, (*client).appendAlone)
 		for i := range 8 {
-			repeat(node, 25*time.Millisecond<<i, (*client).readNewest)
+			b.repeat(node, 25*time.Millisecond<<i, (*client).readNewest)
 		}
 	}
 	// A database can have 256 copies, and a dropped one counts until its retention ends.
-	repeat(-1, max(5*time.Second, w.Duration/150), (*client).copyDatabase)
-	repeat(-1, 10*time.Second, (*client).readAsOf)
-	repeat(-1, 15*time.Second, (*client).buildIndex)
+	b.repeat(-1, max(5*time.Second, w.Duration/150), (*client).copyDatabase)
+	b.repeat(-1, 10*time.Second, (*client).readAsOf)
+	b.repeat(-1, 15*time.Second, (*client).buildIndex)
 	w.crowd(ctx, finish)
+}
+
+// RunQuietly is Run for a quiet tenant. A restless one keeps moving between its own log and a shared one.
+func (w *Workload) RunQuietly(ctx context.Context, finish <-chan struct{}, restless bool) {
+	b := &background{w: w, ctx: ctx, finish: finish}
+	defer b.clients.Wait()
+	for node := range w.Nodes {
+		b.repeat(node, time.Second, (*client).appendAlone)
+		b.repeat(node, 200*time.Millisecond, (*client).readNewest)
+		b.repeat(node, 3*time.Second, (*client).readNewest)
+	}
+	b.repeat(-1, 20*time.Second, (*client).readAsOf)
+	if restless {
+		b.repeat(-1, 4*time.Second, (*client).changePace)
+	}
+	w.crowd(ctx, finish)
+}
+
+// background is the clients that each do one thing, again and again.
+type background struct {
+	w       *Workload
+	ctx     context.Context
+	finish  <-chan struct{}
+	clients sync.WaitGroup
+	started uint64
+}
+
+// repeat starts a client that keeps to a node, unless that is negative.
+func (b *background) repeat(node int, pause time.Duration, do func(*client)) {
+	b.started++
+	c := b.w.newClient(b.ctx, 1<<32+b.started)
+	if node >= 0 {
+		c.node, c.pinned = node, true
+	}
+	b.clients.Go(func() { c.repeat(b.finish, pause, do) })
 }
 
 // crowd sends the bulk of the transactions.
