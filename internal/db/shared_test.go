@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/version"
 	"github.com/varvedb/varve/internal/wal"
 )
 
@@ -317,5 +318,20 @@ func TestAMemberIsFollowedPeekedAtAndHandedOverWithoutSeals(t *testing.T) {
 		}
 		w.wantCounts(25, successor)
 		w.wantShared(true, a.dbs[1:]...)
+	})
+}
+
+func TestNothingIsSharedBeforeTheClusterVersionAllowsIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		env := dbtest.NewSharingEnv(w, w.store.Bucket("a"))
+		env.Version = new(version.Gate)
+		tenant := dbtest.OpenIn(w, env, tenantID(0), db.Options{Log: db.LogShared})
+		system := dbtest.OpenIn(w, env, base.SystemDatabase, db.Options{Log: db.LogShared})
+		w.loadAll([]*db.DB{tenant, system}, "before", 5, time.Second)
+		w.wantShared(false, tenant, system)
+		env.Version.Raise(version.SharedLog)
+		w.loadAll([]*db.DB{tenant, system}, "after", 5, time.Second)
+		w.wantShared(true, tenant)
+		w.wantShared(false, system)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/blob"
 	"github.com/varvedb/varve/internal/codec"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/pack"
 	"github.com/varvedb/varve/internal/page"
@@ -29,6 +30,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	p := printer{out, contents}
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
+		"VLOG": p.logManifest, "VLIX": p.indexEntry,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -51,9 +53,13 @@ func (p printer) manifest(object []byte) error {
 	p.line("manifest %d of database %v, written at %v", m.Number, m.DB, m.Written)
 	p.line("checkpoint %d holds commit %d of %v; archives reach commit %d of %v", m.Checkpoint.Number,
 		m.Checkpoint.Commit.Seq, m.Checkpoint.Commit.Time, m.Archived.Seq, m.Archived.Time)
+	return p.json(m)
+}
+
+func (p printer) json(value any) error {
 	encoder := json.NewEncoder(p.out)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(m)
+	return encoder.Encode(value)
 }
 
 func (p printer) seal(object []byte) error {
@@ -68,6 +74,9 @@ func (p printer) segment(object []byte) error {
 	s, err := wal.DecodeSegment(object)
 	if err != nil {
 		return err
+	}
+	if s.Epoch == layout.SharedEpoch {
+		return p.sharedSegment(s)
 	}
 	p.line("segment in slot %d of epoch %d of database %v", s.Slot, s.Epoch, s.DB)
 	p.line("builds on commit %d, by way of slots %v", s.Durable, s.Trail)

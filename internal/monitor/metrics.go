@@ -9,7 +9,9 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -26,6 +28,7 @@ func (m *Monitor) Collect(s Series) {
 	pages, traffic := env.Cache.Stats(), env.Cache.Traffic()
 	s.store(env.Store.Stats())
 	s.storeHealth(env.Store)
+	s.sharedLogs(env)
 	s.cacheTotals(pages, traffic)
 
 	labelled, names := m.collectTotals(s), m.cfg.Names()
@@ -93,6 +96,8 @@ func (s Series) database(manager *txn.Manager) {
 	s.Gauge("memtable_bytes", "Memory held by commits that are in no checkpoint.", float64(d.MemtableBytes))
 	s.Gauge("epoch", "Rises each time that the database is opened, on any node.", float64(d.Epoch))
 	s.Flag("leased", "Whether the lease holds now. An idle database lets it lapse.", d.Leased)
+	s.Flag("shared_log", "Whether it writes to its node's shared log now, and not to one of its own.", d.SharedLog)
+	s.Counter("shared_log_segments_total", "Its share, by bytes, of the segments of shared logs. The series of its store requests leave those out.", d.SharedSegments)
 	s.Flag("warm", "Whether the last owner's working set has been loaded.", d.Warm)
 	s.Gauge("warmed_bytes", "How much of it has been loaded so far, as stored.", float64(d.WarmedBytes))
 }
@@ -105,6 +110,13 @@ func (s Series) store(stats objstore.Stats) {
 	s.Counter("store_dollars_total", "What the requests cost at S3's prices.", stats.Dollars())
 	s.Counter("store_raced_reads_total", "Extra copies of reads that a client was waiting for.", float64(stats.Raced))
 	s.Counter("store_throttles_total", "Requests that the store told to slow down.", float64(stats.Throttles))
+}
+
+func (s Series) sharedLogs(env *db.Env) {
+	stats := env.SharedLogStats()
+	s.counters("shared_logs_total", "Shared logs that were started; closed by another node, to take a member; or replaced by this one.", "event",
+		map[string]int64{"started": stats.Started, "lost": stats.Lost, "retired": stats.Retired})
+	s.Counter("shared_log_dollars_total", "What the requests of shared logs cost at S3's prices. The node's total includes it.", env.Store.For(sharedlog.Tenant).Stats().Dollars())
 }
 
 func (s Series) storeHealth(store *objstore.Client) {

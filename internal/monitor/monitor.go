@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -102,7 +103,7 @@ func (m *Monitor) sample(hotRows map[base.DatabaseID][]HotRow) {
 		}
 	}
 	for id, manager := range open {
-		spent := m.cfg.Env.StoreFor(id).Stats().Dollars()
+		spent := m.cfg.Env.StoreFor(id).Stats().Dollars() + objstore.CreateDollars(manager.DB().Stats().SharedSegments)
 		if m.databases[id] == nil {
 			m.databases[id] = &watched{manager: manager, dollars: spent, used: now}
 		}

@@ -41,6 +41,9 @@ func (s Stats) Dollars() float64 {
 	return float64(s.Creates+s.Lists)*dollarsPerWrite + float64(s.Gets)*dollarsPerRead
 }
 
+// CreateDollars returns what so many creates would cost on S3. It need not be a whole number.
+func CreateDollars(creates float64) float64 { return creates * dollarsPerWrite }
+
 // counter indexes counters. The first few are the request kinds.
 type counter int
 

@@ -26,6 +26,7 @@ import (
 	"github.com/varvedb/varve/internal/monitor"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/server"
@@ -43,6 +44,8 @@ const (
 	probeLimit = 10 * time.Second
 	// createLimit outlasts a 404 that the store has cached.
 	createLimit = time.Minute
+	// logCloseLimit bounds the tidying up of shared logs at the end. The collector does it otherwise.
+	logCloseLimit = 3 * time.Second
 )
 
 // Config is a node's settings.
@@ -56,6 +59,8 @@ type Config struct {
 	RacedReads   uint // extra GETs a second for each database
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
+	// SharedLog lets the node's quiet databases write to one log.
+	SharedLog bool
 	// PipelineHotRows is for the databases that have no such setting of their own.
 	PipelineHotRows bool
 
@@ -71,6 +76,13 @@ type Config struct {
 	Cluster      ClusterConfig
 	Clock        clock.Clock // the machine's, unless a test gives another
 	Logger       *slog.Logger
+}
+
+func (c Config) sharing() *sharedlog.Config {
+	if !c.SharedLog {
+		return nil
+	}
+	return &sharedlog.Config{Lease: c.Options.Lease, Window: c.Options.Window, Pace: sharedlog.PaceFor(c.Options.Pace)}
 }
 
 // Process is a running node.
@@ -205,6 +217,12 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	env := db.NewEnv(db.EnvConfig{
 		Store: p.store, Cache: p.cache, Owner: node.NewOwnerURL(advertise(p.HTTPAddr)),
 		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
+		Sharing: cfg.sharing(),
+	})
+	p.onClose(func() {
+		closing, cancel := context.WithTimeout(context.Background(), logCloseLimit)
+		defer cancel()
+		env.Close(closing)
 	})
 	if err := p.persist(ctx, func(ctx context.Context) error { return p.probeStore(ctx, env) }); err != nil {
 		return err

@@ -35,10 +35,17 @@ type Config struct {
 	MinDatabases int
 }
 
+// PaceFor returns the pace of a shared log, on a node whose databases have the given one.
+// It has the same limit, but reaches that at half the load, since it is paid for by many.
+func PaceFor(own wal.Pace) wal.Pace {
+	own.CommitsPerSegment /= 2
+	return own
+}
+
 func (c *Config) complete() {
 	c.Lease = cmp.Or(c.Lease, 2*time.Second)
 	c.Window = cmp.Or(c.Window, 32)
-	c.Pace = cmp.Or(c.Pace, wal.DefaultPace)
+	c.Pace = cmp.Or(c.Pace, PaceFor(wal.DefaultPace))
 	c.RecordEvery = cmp.Or(c.RecordEvery, 5*time.Second)
 	c.StuckAfter = cmp.Or(c.StuckAfter, 30*time.Second)
 	c.Backoff = cmp.Or(c.Backoff, 30*time.Second)
