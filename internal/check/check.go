@@ -170,7 +170,8 @@ func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error)
 	for try := 1; err == nil && !m.Purged; try++ {
 		var failure error
 		c.state, c.report.Last, failure = db.Peek(ctx, c.env, m)
-		if failure != nil && (!errors.Is(failure, objstore.ErrNotFound) || try == tries) {
+		// An old manifest can also meet slots of a later stay, which look like a gap.
+		if failure != nil && (!base.IsDamage(failure) && !errors.Is(failure, objstore.ErrNotFound) || try == tries) {
 			return m, failure
 		}
 		tried := m

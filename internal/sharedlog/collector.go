@@ -41,7 +41,7 @@ func (c Collector) Pass(ctx context.Context) (Report, error) {
 	err := store.Walk(ctx, layout.LogIndex, func(page []objstore.Entry) (string, error) {
 		for _, entry := range page {
 			if id, ok := layout.ParseSharedLog(entry.Name); ok {
-				failures = append(failures, c.visit(ctx, log{id: id, store: store, clock: c.Clock}, &r))
+				failures = append(failures, c.visit(ctx, log{id: id, store: store, clock: c.Clock}, nil, &r))
 			}
 		}
 		return page[len(page)-1].Name, ctx.Err()
@@ -49,8 +49,9 @@ func (c Collector) Pass(ctx context.Context) (Report, error) {
 	return r, errors.Join(append(failures, err)...)
 }
 
-func (c Collector) visit(ctx context.Context, l log, r *Report) error {
-	m, err := c.find(ctx, l)
+// visit starts from m, or from a later manifest if it finds one. m may be nil.
+func (c Collector) visit(ctx context.Context, l log, m *Manifest, r *Report) error {
+	m, err := c.find(ctx, l, m)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (c Collector) visit(ctx context.Context, l log, r *Report) error {
 func (c Collector) age(m *Manifest) time.Duration { return c.Clock.Wall().Sub(m.Written.Time()).Abs() }
 
 // find returns a recent manifest. If the writer died before creating the first, it takes that name.
-func (c Collector) find(ctx context.Context, l log) (*Manifest, error) {
+func (c Collector) find(ctx context.Context, l log, known *Manifest) (*Manifest, error) {
 	_, err := l.peek(ctx, 1)
 	if errors.Is(err, objstore.ErrNotFound) {
 		_, err = l.propose(ctx, nil, &Manifest{Log: l.id, Number: 1, State: Collected, Window: 1, Lease: time.Second})
@@ -89,7 +90,11 @@ func (c Collector) find(ctx context.Context, l log) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.listed(ctx)
+	m, err := l.listed(ctx)
+	if err == nil && known != nil && known.Number > m.Number {
+		return known, nil
+	}
+	return m, err
 }
 
 // visitOpen deletes segments that landed after the writer had trimmed their slots, and
@@ -103,6 +108,12 @@ func (c Collector) visitOpen(ctx context.Context, l log, m *Manifest, r *Report)
 		}
 		// Its writer may be dead, and have had members that came after this manifest.
 		read, err = l.read(ctx, m, contents{})
+		if base.IsDamage(err) {
+			// Or it is alive after all, and has deleted these slots under a later manifest.
+			if later, _ := l.peek(ctx, m.Number+1); later != nil {
+				return false, c.visit(ctx, l, later, r)
+			}
+		}
 		if err != nil {
 			return false, err
 		}
