@@ -88,13 +88,14 @@ model:
 # The seeded simulation: see docs/testing.md.
 FIRST ?= 1
 SEEDS ?= 5000
+SIM ?= TestSimulation
 sim:
 	$(GO_TEST) -count=1 -timeout 6h ./internal/sim -first $(FIRST) -seeds $(SEEDS)
 	$(GO_TEST) -count=1 -timeout 6h ./internal/failover -run Simulation -first $(FIRST) -seeds $(SEEDS)
 
 # Go's scheduler is not seeded, so this tries until the seed fails, at most 100 times.
 sim-replay:
-	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/sim -first $(SEED) -seeds 1 -story
+	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/sim -run '^$(SIM)$$' -first $(SEED) -seeds 1 -story
 
 seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200 -retentions 48

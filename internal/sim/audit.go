@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/checkpoint"
 	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/ledger"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
@@ -22,6 +23,7 @@ import (
 type auditor struct {
 	*world
 	ctx   context.Context
+	cache *cache.Cache
 	last  *manifest.Manifest
 	pages *pack.Store
 	log   wal.Log
@@ -39,14 +41,18 @@ func (w *world) audit(t *tenant) {
 		panic(err)
 	}
 	defer c.Close()
-	store := objstore.NewClient(w.objects, objstore.Config{})
-	a := &auditor{
-		world: w, ctx: context.Background(), last: m, pages: pack.NewStore(store, c, m.Lineage),
-		log: wal.Log{Store: store, Blobs: blob.NewStore(store, c, m.Lineage), Lineage: m.Lineage},
-	}
+	a := (&auditor{world: w, ctx: context.Background(), cache: c}).reading(m)
 	if err := a.run(t); err != nil {
 		w.fail("bad store: %s: %v", t.name, err)
 	}
+}
+
+// reading returns an auditor of the database that m belongs to.
+func (a auditor) reading(m *manifest.Manifest) *auditor {
+	store := objstore.NewClient(a.objects, objstore.Config{})
+	a.last, a.pages = m, pack.NewStore(store, a.cache, m.Lineage)
+	a.log = wal.Log{Store: store, Blobs: blob.NewStore(store, a.cache, m.Lineage), Lineage: m.Lineage}
+	return &a
 }
 
 func (a *auditor) run(t *tenant) error {
@@ -62,6 +68,21 @@ func (a *auditor) run(t *tenant) error {
 		if t.history.ops[record.op].outcome == unknown {
 			a.count("ops: unknown, and applied", 1)
 		}
+	}
+
+	for _, c := range t.copies {
+		if err := a.checkCopy(c, states, log); err != nil {
+			a.fail("wrong restore: %s as of %v: %v", t.name, c.at, err)
+		}
+	}
+
+	for _, p := range t.peeks {
+		if err := a.checkPeek(p, states, log); err != nil {
+			a.fail("impossible read: a peek at %s: %v", t.name, err)
+		}
+	}
+	if err := a.checkDeletedPacks(); err != nil {
+		return err
 	}
 
 	var earlier []ledger.Checkpoint
@@ -83,6 +104,31 @@ func (a *auditor) run(t *tenant) error {
 		}
 	}
 	return nil
+}
+
+// checkDeletedPacks allows only a long reader's scratch packs to have been deleted. No collector
+// of packs runs here, so the last ledger has a record of every pack that a checkpoint has had.
+func (a *auditor) checkDeletedPacks() error {
+	var deleted []base.ObjectID
+	for name := range a.objects.deleted {
+		if id, ok := layout.ParseShared(a.last.DB, name); ok {
+			deleted = append(deleted, id)
+		}
+	}
+	if len(deleted) == 0 {
+		return nil
+	}
+	slices.SortFunc(deleted, base.ObjectID.Compare)
+	deleted = slices.Compact(deleted) // a pack and its mirror
+	known, err := ledger.Open(a.pages, a.last.Checkpoint).Known(a.ctx)
+	if err != nil {
+		return err
+	}
+	scratch, err := known.Strangers(a.ctx, deleted)
+	if err == nil && len(scratch) < len(deleted) {
+		a.fail("wrongly deleted: of the packs %v, only %v are in no checkpoint", deleted, scratch)
+	}
+	return err
 }
 
 // readLog returns the whole log, from the archives.

@@ -131,8 +131,8 @@ func (c *client) end(o *op, result outcome) {
 	if o.superseded {
 		c.world.fail("two writers: %v began when a successor was serving", o)
 	}
-	if silence := c.silence(o.at); silence > c.opts.Lease {
-		c.world.fail("no lease: %v began %v after the store last answered, with a lease of %v", o, silence, c.opts.Lease)
+	if silence := c.silence(o.at); silence > c.lease() {
+		c.world.fail("no lease: %v began %v after the store last answered, with a lease of %v", o, silence, c.lease())
 	}
 }
 

@@ -49,8 +49,11 @@ type incident struct {
 // storm strikes with the plan's faults, and returns when the last has healed.
 func (w *world) storm() {
 	d := w.dice("storm")
-	menu := []fault{faults[0]}
-	for _, f := range faults {
+	menu, kinds := []fault{faults[0]}, faults
+	if w.plan.sharing {
+		kinds = slices.Concat(faults, sharingFaults)
+	}
+	for _, f := range kinds {
 		if d.chance(0.6) {
 			menu = append(menu, slices.Repeat([]fault{f}, f.weight)...)
 		}
@@ -71,10 +74,15 @@ func (w *world) storm() {
 
 // placeTenants finds a node for each tenant that no process is looking after.
 func (w *world) placeTenants(d dice) {
+	node := -1
 	for _, t := range w.tenants {
-		if len(w.instances(t)) == 0 {
-			w.open(w.process(d.IntN(w.plan.nodes)), t, d)
+		if len(w.instances(t)) > 0 {
+			continue
 		}
+		if node < 0 || !w.plan.sharing || d.chance(0.2) { // a log is of more interest with several members
+			node = d.IntN(w.plan.nodes)
+		}
+		w.open(w.process(node), t, d)
 	}
 }
 
@@ -270,6 +278,11 @@ func (i *incident) standBy() {
 		return
 	}
 	i.tell("%s follows %s", p.name, i.tenant.name)
+	if i.world.dice("advice").chance(0.5) {
+		ctx, stop := context.WithCancel(p.ctx)
+		defer stop()
+		i.faults.Go(func() { i.advise(ctx, standby) })
+	}
 	sleep(p.ctx, i.absence())
 	if i.dice.chance(0.5) {
 		ctx, cancel := context.WithTimeout(p.ctx, 5*time.Second)
@@ -279,6 +292,15 @@ func (i *incident) standBy() {
 	}
 	if !i.launch(&instance{process: p, tenant: i.tenant, opts: opts, standby: standby}, i.dice.fork()) {
 		standby.Close()
+	}
+}
+
+// advise tells a standby the position of whoever believes itself to be the writer, rightly or not.
+func (i *incident) advise(ctx context.Context, standby *db.Standby) {
+	for sleep(ctx, 300*ms) {
+		if all := i.instances(i.tenant); len(all) > 0 && all[0].serving() {
+			standby.Advise(all[0].db.Position())
+		}
 	}
 }
 

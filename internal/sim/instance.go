@@ -34,7 +34,9 @@ func (w *world) createTenants() {
 		if err := db.Create(context.Background(), w.process(0).env, t.id); err != nil {
 			panic(err) // there are no faults yet
 		}
+		w.mu.Lock()
 		w.tenants = append(w.tenants, t)
+		w.mu.Unlock()
 	}
 }
 

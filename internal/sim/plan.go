@@ -28,6 +28,8 @@ type plan struct {
 	blobs, large float64
 	disks        bool
 	clocks       clocks
+	// sharing gives every process a shared log, and adds the faults of sharing.go.
+	sharing bool
 
 	faults   int
 	faultGap time.Duration // the longest

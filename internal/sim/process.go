@@ -13,7 +13,9 @@ import (
 	"github.com/varvedb/varve/internal/cache"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
 )
@@ -101,13 +103,22 @@ func (w *world) start(name, disk string) *process {
 	if err != nil {
 		panic(err)
 	}
+	var sharing *sharedlog.Config
+	if w.plan.sharing {
+		sharing = drawSharing(d)
+	}
 	p.env = db.NewEnv(db.EnvConfig{
-		Store: objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock, RacedReads: objstore.DefaultRacedReads}), Cache: pages, Owner: name,
+		Sharing: sharing,
+		Store:   objstore.NewClient(p, objstore.Config{Seed: d.Uint64(), Clock: p.clock, RacedReads: objstore.DefaultRacedReads}), Cache: pages, Owner: name,
 		MemtableBytes: oneOf[int64](d, 256<<10, 64<<20), UploadBytes: oneOf[int64](d, 8<<10, 64<<20),
 		Logger: slog.New(slog.NewTextHandler(complaints{p}, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 	w.running.Go(func() {
 		<-p.ctx.Done()
+		p.env.Close(p.ctx)
+		logs := p.env.SharedLogStats()
+		w.count("shared logs: lost", int(logs.Lost))
+		w.count("shared logs: retired", int(logs.Retired))
 		p.work.Wait()
 		pages.Close()
 		p.env.Store.Close()
@@ -211,6 +222,9 @@ func (p *process) Create(ctx context.Context, name string, data []byte) error {
 	if wal.IsSeal(data) {
 		kind = "seal"
 	}
+	if t := p.world.tenantOf(name); t != nil && kind == "archive" {
+		p.world.awaitArchives(ctx, t)
+	}
 	return p.request(ctx, kind, func(ctx context.Context) error { return p.store.Create(ctx, name, data) })
 }
 
@@ -234,8 +248,18 @@ func (p *process) Delete(ctx context.Context, names []string) error {
 	return p.request(ctx, "delete", func(ctx context.Context) error { return p.store.Delete(ctx, names) })
 }
 
-// kindOf returns the directory of an object within its database.
-func kindOf(name string) string { return strings.Split(name, "/")[1] }
+// kindOf returns the directory of an object within its database. A shared log has "log" for
+// its slots too, and also "log manifest" and "index".
+func kindOf(name string) string {
+	switch path := strings.Split(name, "/"); {
+	case !strings.HasPrefix(name, layout.SharedLogs) || strings.HasPrefix(name, layout.LogIndex):
+		return path[1]
+	case path[2] == "manifest":
+		return "log manifest"
+	default:
+		return "log"
+	}
+}
 
 // sleep returns false if ctx ends first.
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -63,13 +63,21 @@ type tenant struct {
 	id      base.DatabaseID
 	history history
 
-	instances []*instance // being opened, or open; guarded by world.mu
+	// These are guarded by world.mu.
+	instances          []*instance // being opened, or open
+	peeks              []peeked
+	copies             []restored
+	archivesStuckUntil time.Time
 }
 
 // Run simulates one seed. Call it inside a synctest bubble. It keeps disk caches in dir.
-func Run(seed uint64, dir string) Report {
+// With sharing, the nodes have several databases each, which share logs (sharing.go).
+func Run(seed uint64, sharing bool, dir string) Report {
 	w := &world{seed: seed, dir: dir, began: time.Now(), report: Report{Tally: map[string]int{}}}
 	w.plan = drawPlan(w.dice("plan"))
+	if sharing {
+		w.plan = w.plan.shared(w.dice("shared plan"))
+	}
 	w.tell("%+v", w.plan)
 	w.nodes = make([]*process, w.plan.nodes)
 	w.objects = newWatcher(w)
@@ -79,6 +87,9 @@ func Run(seed uint64, dir string) Report {
 	w.createTenants()
 	w.storm()
 	w.calm()
+	if sharing && len(w.report.Failures) == 0 {
+		w.checkLogsAreCollected()
+	}
 	for _, t := range w.tenants {
 		w.audit(t)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -18,15 +19,20 @@ import (
 
 var (
 	first = flag.Uint64("first", 1, "the first seed")
-	seeds = flag.Uint64("seeds", 400, "how many seeds to run")
+	seeds = flag.Uint64("seeds", 0, "how many seeds to run, if not as many as make test does")
 	story = flag.Bool("story", false, "tell each seed's story, if it fails or with -v")
 	until = flag.String("until", "", "ignore other failures, and stop at the first that matches this `regexp`")
 )
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulate(t, false, cmp.Or(*seeds, 400), mustHappen) }
+
+func TestSharedLogs(t *testing.T) {
+	simulate(t, true, cmp.Or(*seeds, 50), slices.Concat(mustHappen, mustHappenWithSharing))
+}
+
+func simulate(t *testing.T, sharing bool, n uint64, mustHappen []string) {
 	// A panic in the engine ends the whole binary. This puts the seed in its traceback.
 	t.Setenv("GODEBUG", "tracebacklabels=1")
-	n := *seeds
 	if testing.Short() {
 		n = min(n, 40)
 	}
@@ -39,7 +45,7 @@ func TestSimulation(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < n && (*until == "" || !t.Failed()); i = next.Add(1) - 1 {
-				report := runSeed(t, *first+i)
+				report := runSeed(t, *first+i, sharing)
 				mu.Lock()
 				for what, count := range report.Tally {
 					tally[what] += count
@@ -69,13 +75,19 @@ var mustHappen = []string{
 	"clocks: too wrong to start", "clocks: checked commits within 1s", "clocks: right commits within 500ms",
 }
 
-func runSeed(t *testing.T, seed uint64) (report Report) {
-	replay := fmt.Sprintf("make sim-replay SEED=%d", seed)
+var mustHappenWithSharing = []string{
+	"moves: own to shared", "moves: shared to own", "moves: shared to shared", "claims: of a member", "claims: during a move",
+	"shared logs: floor raised", "shared logs: lost", "shared logs: retired", "shared logs: collected when open",
+	"shared logs: collected when ended", "trapped at: log manifest", "restores", "peeks",
+}
+
+func runSeed(t *testing.T, seed uint64, sharing bool) (report Report) {
+	replay := fmt.Sprintf("make sim-replay SIM=%s SEED=%d", t.Name(), seed)
 	dir := t.TempDir()
 	pprof.Do(t.Context(), pprof.Labels("replay", replay), func(context.Context) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				report = Run(seed, dir)
+				report = Run(seed, sharing, dir)
 				wanted := regexp.MustCompile(*until)
 				failures := slices.DeleteFunc(report.Failures, func(f string) bool { return !wanted.MatchString(f) })
 				if *story {

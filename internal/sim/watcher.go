@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
 )
@@ -22,12 +23,16 @@ type watcher struct {
 	mu      sync.Mutex
 	newest  map[base.DatabaseID]*manifest.Manifest
 	deleted map[string]bool
+	// These are by shared log: its newest manifest, and its floor when it was closed.
+	logs         map[base.DatabaseID]*sharedlog.Manifest
+	frozenFloors map[base.DatabaseID]base.Slot
 }
 
 func newWatcher(w *world) *watcher {
 	return &watcher{
 		Bucket: simstore.NewMemory(), world: w,
 		newest: map[base.DatabaseID]*manifest.Manifest{}, deleted: map[string]bool{},
+		logs: map[base.DatabaseID]*sharedlog.Manifest{}, frozenFloors: map[base.DatabaseID]base.Slot{},
 	}
 }
 
@@ -40,11 +45,13 @@ func (w *watcher) Create(ctx context.Context, name string, data []byte) error {
 	if w.deleted[name] {
 		// Nobody can stop a late request. It is harmless only where nobody will read.
 		w.world.count("names: written again below a floor", 1)
-		if !w.leftBehindLocked(name) {
+		if !w.leftBehindLocked(name, data) {
 			w.world.fail("name used twice: %s", name)
 		}
 	}
-	if kindOf(name) == "manifest" {
+	if log, shared := layout.ParseSharedLog(name); shared {
+		w.createdInLogLocked(log, name, data)
+	} else if kindOf(name) == "manifest" {
 		w.followLocked(name, data)
 	}
 	return nil
@@ -59,6 +66,9 @@ func (w *watcher) followLocked(name string, data []byte) {
 	if last := w.newest[m.DB]; last != nil && (m.Number != last.Number+1 || m.Epoch < last.Epoch || m.Archived.Seq < last.Archived.Seq) {
 		w.world.fail("bad manifest: %+v follows %+v", m, last)
 	}
+	if last := w.newest[m.DB]; last != nil {
+		w.countStays(last.Epochs, m.Epochs, m.Epoch > last.Epoch)
+	}
 	w.newest[m.DB] = m
 }
 
@@ -71,7 +81,7 @@ func (w *watcher) Delete(ctx context.Context, names []string) error {
 			continue
 		}
 		// A seal where a segment has been deleted fences nobody: the epoch ends higher up.
-		if wal.IsSeal(data) && !w.deleted[name] || !w.leftBehindLocked(name) {
+		if wal.IsSeal(data) && !w.deleted[name] || !w.leftBehindLocked(name, data) {
 			w.world.fail("wrongly deleted: %s", name)
 		}
 		w.deleted[name] = true
@@ -81,8 +91,15 @@ func (w *watcher) Delete(ctx context.Context, names []string) error {
 }
 
 // leftBehindLocked reports whether name is a slot or a heat map that the newest
-// manifest has left behind. Nothing else is ever deleted.
-func (w *watcher) leftBehindLocked(name string) bool {
+// manifest has left behind, or the index entry of a collected log. Nothing else is ever deleted
+// but scratch packs. Only the audit can tell those from others: see checkDeletedPacks.
+func (w *watcher) leftBehindLocked(name string, data []byte) bool {
+	if log, shared := layout.ParseSharedLog(name); shared {
+		return w.mayDeleteFromLogLocked(log, name, data)
+	}
+	if kindOf(name) == "pack" {
+		return true
+	}
 	for id, m := range w.newest {
 		if strings.HasPrefix(name, layout.HeatPrefix(id)) {
 			return name < layout.Heat(id, m.Heat.ID)
@@ -91,12 +108,30 @@ func (w *watcher) leftBehindLocked(name string) bool {
 		if !ok {
 			continue
 		}
-		for _, e := range m.Epochs {
-			if e.Number == epoch {
-				return slot <= e.Floor
-			}
+		if segment, err := wal.DecodeSegment(data); err == nil && segment.Last() > m.Archived.Seq {
+			return false
+		}
+		if own := m.Find(epoch, wal.Stay{}); own != nil {
+			return slot <= own.Floor
 		}
 		return epoch <= m.Epoch
 	}
 	return false
+}
+
+// all lists what is really there.
+func (w *watcher) all(prefix string) (entries []objstore.Entry) {
+	for after := ""; ; after = entries[len(entries)-1].Name {
+		page, _ := w.List(context.Background(), prefix, after, objstore.MaxBatch)
+		entries = append(entries, page...)
+		if len(page) == 0 {
+			return entries
+		}
+	}
+}
+
+func (w *watcher) isNewest(m *manifest.Manifest) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.newest[m.DB].Number == m.Number
 }

@@ -3,6 +3,7 @@
 //
 //	# What the bug is.
 //	sim REGEXP           the simulation must report a failure that matches
+//	shared REGEXP        so must the simulation with shared logs
 //	seasons REGEXP       so must the simulation of history
 //	jobs                 so must the simulation of a long job
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
@@ -131,9 +132,10 @@ func parse(t *testing.T, path string) (b bug) {
 	for line := range strings.Lines(string(text)) {
 		switch verb, rest, _ := strings.Cut(strings.TrimSpace(line), " "); {
 		case verb == "" || verb == "#":
-		case verb == "sim":
+		case verb == "sim" || verb == "shared":
+			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs"}[verb]
 			flags := []string{fmt.Sprint("-seeds=", seeds), "-until=^(" + rest + ")"}
-			b.catchers = append(b.catchers, failingTest("sim", "TestSimulation", `seed \d+ failed.*\n.*`, flags...))
+			b.catchers = append(b.catchers, failingTest("sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
