@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -232,6 +233,9 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 func (w *Writer) SetPace(pace Pace) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if pace.baseRate() < w.pace.baseRate() {
+		w.savings.withdraw(math.Inf(1)) // whoever cuts a budget that far wants the requests to stop now
+	}
 	w.pace = pace
 	if s := w.stay.Load(); !s.Shared() {
 		s.sender.pace.Store(&pace)
