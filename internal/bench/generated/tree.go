@@ -91,11 +91,13 @@ func (t *generatedTree) add(s *series) {
 	for i := range int64(samples) {
 		longest = max(longest, len(t.encode(s, s.first+s.pages*i/samples)))
 	}
-	margin := longest / 25
-	if s.level > 0 { // these vary more, as they may span two indexes
-		margin = longest / 8
+	// Among 8,000 interior pages, some were a fifth longer than any sample. No leaf exceeds its size uncompressed.
+	const headerBytes = 64
+	planned := longest + longest/3
+	if s.level == 0 {
+		planned = min(longest+longest/8, max(longest, leafBytes+headerBytes))
 	}
-	s.blockBytes, s.firstPack = paddedLength(longest+margin), t.packs+1
+	s.blockBytes, s.firstPack = paddedLength(planned), t.packs+1
 	t.packs += s.packs()
 }
 
