@@ -66,19 +66,39 @@ and the second with three times the photos.)
 A wait that is bounded only by `varve_store_timeout` lets 50 images a second hold 1,500 connections. Refusing by the time that a backlog would take needs the link's
 width, and would fail a lone loader on a slow link, who harms nobody. So we count transactions that have waited two seconds, and refuse new uploads while there are 32.
 
-## Where it stands
+## A log that feeds on its own delay
 
-The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s, with 90 MB/s of images offered to 300 Mbit/s. **It is missed.**
-The first two rows are three runs each in turn on a quiet machine of 32 cores. The third was run apart, so we cannot say whether its rise is chance.
+The target is a p99 of 250 ms for transactions with no image, at 5,000 commits/s, with 90 MB/s of images offered to 300 Mbit/s.
+With all of the above it was 351, 338 and 294 ms, down from 23 s. We guessed at rows that were held through uploads, and were wrong.
+A line for each round of the controller showed it:
 
-| | p99 ms | |
+| limit, MB | a PUT's median, ms | the log's own traffic, MB/s |
 |---|---|---|
-| before | 23,233, 24,117, 23,036 | |
-| with the limit | 331, 292, 281 | about 4,930 commits/s; most transactions with an image were turned away, 504 to 655 a run |
-| after the two changes to the usual latency | 351, 338, 294 | 666 to 690 turned away; in the second run 11 arrivals were never sent |
+| a quiet link | 135 | 13 |
+| 6 | 136 to 140 | 16 |
+| 8 | 160 to 200 | 20 to 24 |
+| 9 to 10 | 200 to 250 | 24 to 27 |
 
-We have not traced the rest of the wait. On a machine that was two to four times overloaded, p99 was 244 ms at 2,500 commits/s but 6 to 11 s at 5,000,
-where the hottest row's queue grew. A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with it.
+The log takes a third of this link, since each record is carried about eleven times. When it is delayed it carries more, so the
+delay is very steep in the limit, and one step of a quarter went from no queue to 100 ms. The tests above had missed that, because their log had
+segments of a fixed size. A new one has a log that carries, and gives these p99s of a commit, on virtual time.
+
+| | median of the runs, ms | what it costs |
+|---|---|---|
+| as it was | 238; 122 of 400 runs over 250 | |
+| send segments less often as they grow, so that the log's rate is fixed | 228, and 440 at worst | Bulk transfers take what the log gives up, and probes are fewer. |
+| steer by a round's quickest probes in place of its median | not comparable: the first flood took longer to drain | A slower store got 75 MB/s in place of 265 in 2 runs of 32. |
+| remember the limit at which the link was full, and approach it slowly, as CUBIC does (`patches/link-cubic.patch`) | 191 | A wide link whose latencies move together got 312 MB/s in place of 537. |
+| trim when the quickest probes are late | 214 | |
+| the same, and grow gradually afterwards | 194 | That wide link got 381 MB/s. |
+| **the same, but only while the limit is under 80 segments** | **184; none of 400 over 250** | Nothing that the tests can see. Bulk transfers get 20 MB/s, as before. |
+
+Latency alone cannot tell a narrow link from a store with slow spells, so every general rule that helped the one hurt the other. The way out was to ask
+when the feedback can matter at all: only when the log is comparable to the bulk transfers. The third probe of 32 varies by about 8 ms by chance,
+against 13 for the median, and the median has to allow 30.
+
+[The figures](../docs/performance.md#the-mix) are from real processes. The first flood on a link that has never been full still delays the log for some seconds.
+A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with the first one.
 
 ## Still waiting with a row
 

@@ -14,6 +14,10 @@ import (
 //	limit *= (usual latency + targetDelay) / latest latency
 //
 // There is no limit until the log has been seen to suffer, so a wide link has no slow start.
+//
+// A log that is delayed carries more in each segment. If it already takes much of the link,
+// a queue therefore feeds on itself, and the rule above would be too slow. On such a tight
+// link the limit is trimmed at the first sign of a queue, and grows again only gradually.
 
 const (
 	// targetDelay is how much bulk transfers may add to the log's latency.
@@ -33,6 +37,12 @@ const (
 	beyondChance = 0.6
 	// briskGrowth is the least factor while there is no sign of a queue at all.
 	briskGrowth = 1.25
+	// The link is tight while the limit is under tightSegments of the log's segments.
+	tightSegments = 80
+	// There, a round whose quickest probes are slightDelay late multiplies the limit by trim.
+	// The most that it may then grow in a round rises by growthStep for each round since.
+	slightDelay      = 10 * time.Millisecond
+	trim, growthStep = 0.88, 0.015
 	// idleGrowth slowly forgets a limit that nothing is pressing on.
 	idleGrowth = 1.01
 	// remeasureAfter bounds the age of the usual latency while the limit is in use.
@@ -44,6 +54,7 @@ const (
 
 // probe is what the link was doing when one of the log's PUTs was sent.
 type probe struct {
+	bytes int64
 	quiet bool
 	// stale is set while more is in flight than a limit that has just been cut.
 	// Such a probe says nothing about whether the cut was enough.
@@ -59,9 +70,10 @@ type congestion struct {
 	measuredAt  time.Time
 	remeasuring int // rounds for which the link is still to be kept quiet
 
-	round   round
-	wasSlow bool // the last round
-	retreat retreat
+	round       round
+	wasSlow     bool // the last round
+	retreat     retreat
+	clearRounds int // since the last that showed a queue on a tight link
 }
 
 // retreat describes the cuts since the limit last grew, so that they can be undone if they were in vain.
@@ -82,6 +94,7 @@ type round struct {
 	began     time.Time
 	latencies []time.Duration
 	quiet     int   // of those
+	logBytes  int64 // in those
 	peakBytes int64 // in flight
 	pressed   bool  // a transfer has had to wait
 }
@@ -110,6 +123,7 @@ func (c *congestion) observe(now time.Time, p probe, latency time.Duration) {
 		c.round.quiet++
 	}
 	c.round.latencies = append(c.round.latencies, latency)
+	c.round.logBytes += p.bytes
 	n := len(c.round.latencies)
 	if n >= roundProbes || n >= fewestProbes && now.Sub(c.round.began) >= longestRound {
 		c.endRound(now)
@@ -141,6 +155,7 @@ func (c *congestion) adjust(quiet bool) {
 	factor := float64(usual+targetDelay) / float64(max(latest, 1))
 	slowBefore := c.wasSlow
 	c.wasSlow = factor < 1 && !quiet
+	queueing, most := c.checkTightLink(quiet)
 	switch {
 	case quiet && c.retreat.inVain(latest):
 		// Climbing back by steps would take many seconds, and with a blend of old and new as the usual latency, longer.
@@ -153,16 +168,41 @@ func (c *congestion) adjust(quiet bool) {
 		}
 		c.retreat.worst = max(c.retreat.worst, latest)
 		c.scale(max(factor, deepestCut))
+	case queueing:
+		c.scale(trim)
 	case latest <= usual && c.round.pressed:
-		c.scale(min(max(factor, briskGrowth), fastestGrowth))
+		c.scale(min(max(factor, briskGrowth), most))
 	case factor > 1 && c.round.pressed:
-		c.scale(min(factor, fastestGrowth))
+		c.scale(min(factor, most))
 	case factor > 1:
 		c.scale(idleGrowth)
 	}
 	if factor > 1 {
 		c.retreat = retreat{}
 	}
+}
+
+// checkTightLink reports whether the round shows a queue on a tight link, and the most that the limit may grow by.
+func (c *congestion) checkTightLink(quiet bool) (queueing bool, mostGrowth float64) {
+	c.clearRounds++
+	if c.limit >= tightSegments*c.round.logBytes/int64(len(c.round.latencies)) {
+		return false, fastestGrowth
+	}
+	// A queue delays every probe, and the quickest of a round vary far less by chance than its median does.
+	queueing = !quiet && c.round.pressed && quickest(c.round.latencies) > c.usualQuickest()+slightDelay
+	if queueing {
+		c.clearRounds = 0
+	}
+	return queueing, min(1+growthStep*float64(c.clearRounds), fastestGrowth)
+}
+
+// usualQuickest is the highest value of quickest in any round of quiet probes.
+func (c *congestion) usualQuickest() (highest time.Duration) {
+	scratch := c.usual
+	for round := range slices.Chunk(scratch[:min(c.usualCount, len(scratch))], roundProbes) {
+		highest = max(highest, quickest(round))
+	}
+	return highest
 }
 
 // usualLatency is the median of the quiet probes, raised if need be so that no round of them would count
@@ -203,4 +243,10 @@ func (c *congestion) scale(factor float64) {
 func median(latencies []time.Duration) time.Duration {
 	slices.Sort(latencies)
 	return latencies[len(latencies)/2]
+}
+
+// quickest sorts its argument, and returns a low quantile of it.
+func quickest(latencies []time.Duration) time.Duration {
+	slices.Sort(latencies)
+	return latencies[len(latencies)/16]
 }

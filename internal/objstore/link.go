@@ -141,11 +141,11 @@ func (l *link) notePeakLocked() {
 }
 
 // beginProbe describes the link as one of the log's PUTs sets out.
-func (l *link) beginProbe() probe {
+func (l *link) beginProbe(bytes int64) probe {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lone := l.transfers <= 1
-	return probe{quiet: lone || l.bytes <= minLimitBytes, stale: !lone && l.bytes > l.congestion.allowedBytes()}
+	return probe{bytes: bytes, quiet: lone || l.bytes <= minLimitBytes, stale: !lone && l.bytes > l.congestion.allowedBytes()}
 }
 
 func (l *link) endProbe(p probe, latency time.Duration) {

@@ -124,3 +124,93 @@ func TestAWideLinkIsNotHeldBack(t *testing.T) {
 		})
 	}
 }
+
+// carryingLog sends a segment every 10 ms, which holds all that has been committed since the
+// newest one to have landed was sent. So, like the real log, it takes more of a link that delays it.
+type carryingLog struct {
+	client *objstore.Client
+	from   time.Time // commits before this are not measured
+
+	flying atomic.Int64 // bytes; the real log has the same limits on these
+
+	mu      sync.Mutex
+	durable time.Time
+	waits   []time.Duration // of one commit in each millisecond
+}
+
+func (l *carryingLog) send(ctx context.Context, slot int, data []byte) {
+	const bytesPerSecond = 1_200_000
+	l.mu.Lock()
+	sent := time.Now()
+	bytes := min(int(sent.Sub(l.durable).Seconds()*bytesPerSecond), 1<<20)
+	l.mu.Unlock()
+	defer l.flying.Add(int64(-bytes))
+	if l.flying.Add(int64(bytes)) > 6<<20 {
+		return
+	}
+	if l.client.TryCreate(objstore.WithPriority(ctx, objstore.PriorityLog), fmt.Sprint("log/", slot), data[:bytes], nil) != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ; l.durable.Before(sent); l.durable = l.durable.Add(time.Millisecond) {
+		if l.durable.After(l.from) {
+			l.waits = append(l.waits, time.Since(l.durable))
+		}
+	}
+}
+
+// At 5,000 commits a second the log alone takes a third of this link. Runs differ by chance, so the median counts.
+func TestALogThatGrowsWithItsDelayKeepsItsShareOfANarrowLink(t *testing.T) {
+	var p99s []time.Duration
+	for range 5 {
+		p99, bulkRate := crowdCarryingLog(t)
+		if bulkRate < 14 {
+			t.Error("the link is underused")
+		}
+		p99s = append(p99s, p99)
+	}
+	slices.Sort(p99s)
+	if p99s[len(p99s)/2] > 220*time.Millisecond {
+		t.Error("commits wait behind bulk transfers")
+	}
+}
+
+// crowdCarryingLog returns the p99 of commits, and the MB/s of the bulk transfers that share their link.
+func crowdCarryingLog(t *testing.T) (p99 time.Duration, rate float64) {
+	const settle, measured = 10 * time.Second, 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		store := simstore.New(sink{simstore.NewMemory()}, 1)
+		defer store.Close()
+		store.SetFaults(withLink(simstore.Typical(), 37_500_000))
+		client := objstore.NewClient(store.Bucket("node"), objstore.Config{Seed: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second+settle+measured)
+		defer cancel()
+		log := &carryingLog{client: client, durable: time.Now(), from: time.Now().Add(time.Second + settle)}
+		data := make([]byte, 12<<20)
+
+		var all sync.WaitGroup
+		var names, bulkBytes atomic.Int64
+		bulk := func(p objstore.Priority, bytes int, pause time.Duration) {
+			for time.Sleep(time.Second); ctx.Err() == nil; time.Sleep(pause) {
+				err := client.Create(objstore.WithPriority(ctx, p), fmt.Sprint(names.Add(1), "/x"), data[:bytes], nil)
+				if err == nil && time.Now().After(log.from) {
+					bulkBytes.Add(int64(bytes))
+				}
+			}
+		}
+		for i := range 32 {
+			all.Go(func() { bulk(objstore.PriorityQuery, (2<<20)>>(i%4), 0) })
+		}
+		all.Go(func() { bulk(objstore.PriorityCheckpoint, 12<<20, 9*time.Second) }) // archives
+		for slot := 0; ctx.Err() == nil; slot++ {
+			all.Go(func() { log.send(ctx, slot, data) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		all.Wait()
+		slices.Sort(log.waits)
+		p99, rate = log.waits[len(log.waits)*99/100], float64(bulkBytes.Load())/1e6/measured.Seconds()
+		t.Logf("commit p50 %v, p99 %v; bulk %.1f MB/s", log.waits[len(log.waits)/2].Round(time.Millisecond), p99.Round(time.Millisecond), rate)
+	})
+	return p99, rate
+}

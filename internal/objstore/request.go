@@ -200,7 +200,7 @@ func (c *Client) call(ctx context.Context, r *request) reply {
 	if !r.isProbe() {
 		return r.call(c.awaitingDate(ctx))
 	}
-	p, start := c.link.beginProbe(), time.Now()
+	p, start := c.link.beginProbe(r.bytes), time.Now()
 	got := r.call(c.awaitingDate(ctx))
 	latency := time.Since(start)
 	// On a link that is full enough, every probe times out. The store is then still answering others.
