@@ -69,7 +69,7 @@ One seed each, with one thing changed. "Now" is the worst of the three above.
 | plain readers of a pipelined row do not wait for it | half only browse | 1.3% retried | 0.64% | We feared that they would drain the chain. No workload showed it. |
 | plain readers always follow | the same | 0.20% retried | 0.64% | Refused: a report would come to depend on others' commits. |
 
-Predicting a transaction's write, so as to hold the row for no round trip at all, was not tried.
+Predicting a transaction's write, so as to hold the row for no round trip at all, [came later](predicted-writes.md).
 
 ## On real CPUs
 `scripts/bench --duration 8s --warmup 2s --session 'SET varve_pipeline_hot_rows=1'`, with clients, node and store on one 32-core
@@ -100,7 +100,7 @@ with 3,000 clients 51,000-69,000 and 53,000-69,000. It makes the same number of 
 ## Limits
 - A transaction that may not follow waits for the whole chain, and those behind it wait too. That includes a foreign key's
   check of the hot row by a transaction that has not locked it.
-- A lock is handed on only after a write, or when its holder starts to commit or roll back.
+- A lock is handed on only after a write or its prediction, or when its holder starts to commit or roll back.
 - A holder that waits for the store between its `FOR UPDATE` and its write still holds up the queue.
 - A leader whose session's last replay failed is never evicted, and can hold up a row for as long as any lock could.
 - A plain read that follows keeps its place for only 10-100 ms, unless it goes on to write. If the row changes again before that

@@ -47,6 +47,7 @@ type heat struct {
 
 	piped    crowds // keys that clients read, and that are being handed on
 	setbacks setbacks
+	trends   trends
 }
 
 // guess is a plain read that has not been followed by a write of its key.

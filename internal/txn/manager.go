@@ -31,6 +31,7 @@ type Manager struct {
 	contention contention
 
 	begun, ended, commits, restarts atomic.Uint64
+	predictions                     atomic.Uint64
 	waits                           waitCounters
 }
 
@@ -71,6 +72,7 @@ type Stats struct {
 	Restarts     uint64
 	HeldBack     uint64 // transactions that had to wait to be admitted
 	Shed         uint64 // transactions that were turned away from a hot row
+	Predictions  uint64 // keys that were handed on before they were written
 	Locks        lock.Stats
 }
 
@@ -78,7 +80,7 @@ type Stats struct {
 func (m *Manager) Stats() Stats {
 	return Stats{
 		Ended: m.ended.Load(), Begun: m.begun.Load(), Commits: m.commits.Load(), Restarts: m.restarts.Load(),
-		HeldBack: m.admission.waited(), Shed: m.hotRows.shed.Load(), Locks: m.locks.Stats(),
+		HeldBack: m.admission.waited(), Shed: m.hotRows.shed.Load(), Predictions: m.predictions.Load(), Locks: m.locks.Stats(),
 	}
 }
 

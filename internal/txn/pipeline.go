@@ -18,21 +18,22 @@ import (
 // So a pipelined transaction retires its lock at the end of the statement that wrote the row, and
 // the next in the queue follows it: see lock/chain.go. Followers commit in the order of their chain.
 //
-// This file decides which keys are handed on, and when. No answer depends on it: see follow.go.
+// This file and predict.go decide which keys are handed on, and when. No answer depends on it: see follow.go.
 
 // maxAmendments bounds the keys that one transaction considers handing on.
 const maxAmendments = 32
 
 // pipeline is a pipelined transaction's state.
 type pipeline struct {
-	amendments []amendment
-	signposts  []signpost
-	shown      [8]uint64 // a Bloom filter of the keys that its client has read
-	stopped    bool      // it takes no new leaders
-	renounced  bool      // it is rolling back, and takes no new followers
+	amendments  []amendment
+	signposts   []signpost
+	lockedReads []lockedRead // in this attempt
+	shown       [8]uint64    // a Bloom filter of the keys that its client has read
+	stopped     bool         // it takes no new leaders
+	renounced   bool         // it is rolling back, and takes no new followers
 }
 
-// amendment is a key that the transaction has written only with Amend. It outlasts
+// amendment is a key that the transaction has written only with Amend, or is predicted to. It outlasts
 // a restart, as does the lock, since the replay will most likely write the same bytes.
 type amendment struct {
 	span      kv.Span
@@ -74,12 +75,20 @@ func (t *Txn) Amend(ctx context.Context, key []byte, value kv.Value) error {
 	if err := t.Put(ctx, key, value); err != nil {
 		return err
 	}
-	i := slices.IndexFunc(p.amendments, func(a amendment) bool { return bytes.Equal(a.span.Start, key) })
-	switch {
-	case i >= 0 && (!written || p.amendments[i].is(earlier)):
-		p.amendments[i].value = value
-	case i < 0 && !written && len(p.amendments) < maxAmendments:
+	switch a := p.amendmentOf(key); {
+	case a != nil && (!written || a.is(earlier)):
+		a.value = value
+	case a == nil && !written && len(p.amendments) < maxAmendments:
 		p.amendments = append(p.amendments, amendment{span: kv.Point(key), hash: xxh3.Hash(key), value: value})
+	}
+	return nil
+}
+
+func (p *pipeline) amendmentOf(key []byte) *amendment {
+	for i := range p.amendments {
+		if bytes.Equal(p.amendments[i].span.Start, key) {
+			return &p.amendments[i]
+		}
 	}
 	return nil
 }
@@ -92,6 +101,9 @@ func (t *Txn) Pipelined() bool { return t.pipeline != nil }
 
 // Follows reports whether the transaction has read a write that it has yet to see committed.
 func (t *Txn) Follows() bool { return len(t.assumed) > 0 }
+
+// SettleReads waits for the leaders whose writes the transaction has read, and validates what it read of theirs.
+func (t *Txn) SettleReads(ctx context.Context) error { return t.settle(ctx) }
 
 // StopPipelining waits for the transaction's leaders, and validates what it read of theirs.
 // From then on it neither follows nor leads.
@@ -155,6 +167,9 @@ func (t *Txn) handOn(ctx context.Context) error {
 			t.offer(a)
 		}
 	}
+	if !p.renounced {
+		t.offerPredictions()
+	}
 	return nil
 }
 
@@ -175,16 +190,21 @@ func (t *Txn) offer(a *amendment) {
 		a.contended = true // so that the key can earn its way back
 	case shown || heat.piped.has(a.span) || heat.writers.failing():
 		// Other keys are left to optimism, under which one rollback costs the rest nothing.
-		// A client that has just been sent back is not evicted, or a slow one would never commit.
-		a.offered, a.contended = a.value, t.locks.Retire(a.span, a.value, !t.opts.Wary)
-		for _, s := range t.pipeline.signposts {
-			if _, written := t.writes.get(s.span.Start); !written && a.span.Contains(s.target) && t.locks.Retire(s.span, nil, !t.opts.Wary) {
-				a.contended = true
-			}
-		}
+		t.retireLock(a, a.value)
 	}
 	if shown && a.contended && a.offered != nil {
 		heat.piped.note(a.span)
+	}
+}
+
+// retireLock lets followers have a key, and the signposts to it, and shows them value.
+func (t *Txn) retireLock(a *amendment, value kv.Value) {
+	evictable := !t.opts.Wary // a client that has just been sent back is spared, or a slow one would never commit
+	a.offered, a.contended = value, t.locks.Retire(a.span, value, evictable)
+	for _, s := range t.pipeline.signposts {
+		if _, written := t.writes.get(s.span.Start); !written && a.span.Contains(s.target) && t.locks.Retire(s.span, nil, evictable) {
+			a.contended = true
+		}
 	}
 }
 
@@ -197,7 +217,7 @@ func (t *Txn) reclaimChanged() {
 		a := &t.pipeline.amendments[i]
 		write, written := t.writes.get(a.span.Start)
 		if a.final == nil && !written {
-			continue // a replay has yet to reach it
+			continue // it is predicted, or a replay has yet to reach it
 		}
 		if a.final != nil && !bytes.Equal(write, a.final) {
 			a.changed = true
@@ -324,6 +344,7 @@ func (t *Txn) restartPipeline() {
 		t.deadlocked = t.deadlocked || t.locks.HasFollowed() // which makes it release its locks
 	}
 	t.locks.ForgetOusting()
+	p.lockedReads = nil
 	for i := range p.amendments {
 		a := &p.amendments[i]
 		a.value, a.final = nil, nil
@@ -343,6 +364,7 @@ func (t *Txn) leavePipeline(appended bool) {
 	} else if t.restarts > 0 || t.locks.Ousted() {
 		return // the fault was another's
 	}
+	t.learnTrends()
 	for i := range t.pipeline.amendments {
 		a := &t.pipeline.amendments[i]
 		if !appended {

@@ -69,8 +69,14 @@ func (f *fuzzer) hotKey() string { return fmt.Sprintf("k%02d", f.IntN(1+f.IntN(3
 // sell writes few different values, so that two leaders often write the same bytes.
 func (f *fuzzer) sell() error {
 	key, data := f.hotKey(), fmt.Sprint(f.IntN(5))
+	f.preparePrediction(key, data)
 	if err := f.getKey(key, []Access{explicit, explicit, forUpdate, {}, {Mode: Update, Wait: NoWait}}[f.IntN(5)]); err != nil || f.IntN(6) == 0 {
 		return err
+	}
+	if f.txn.opts.Extrapolate != nil { // a prediction is made between the statements
+		if err := f.txn.EndStatement(f.ctx); err != nil {
+			return err
+		}
 	}
 	err := f.txn.Amend(f.ctx, []byte(key), value(data))
 	if err == nil {

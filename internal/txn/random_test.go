@@ -105,6 +105,7 @@ func checkSerial(t *testing.T, attempts []*attempt) table {
 
 // fuzzer is one client.
 type fuzzer struct {
+	intended string // what sell is about to write
 	*rand.Rand
 	ctx     context.Context
 	keys    int
@@ -268,7 +269,9 @@ func TestRandomTransactionsAreStrictlySerializable(t *testing.T) {
 	}
 }
 
-func fuzz(w *world, seed uint64, pipelined bool) {
+func fuzz(w *world, seed uint64, pipelined bool) { fuzzWith(w, seed, pipelined, false) }
+
+func fuzzWith(w *world, seed uint64, pipelined, predicts bool) {
 	opts := dbtest.Unpaced()
 	opts.CheckpointBytes = 8 << 10
 	w.reopen(w.env(), opts)
@@ -301,6 +304,9 @@ func fuzz(w *world, seed uint64, pipelined bool) {
 		wg.Go(func() {
 			for range 40 {
 				f.txn = w.Begin(Options{ReadOnly: f.IntN(10) == 0, Pipelined: pipelined && f.IntN(10) > 0})
+				if predicts {
+					f.txn.opts.Extrapolate = f.extrapolate
+				}
 				if !f.txn.opts.ReadOnly && f.IntN(5) == 0 {
 					f.txn.optimistic = true
 				}

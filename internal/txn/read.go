@@ -27,6 +27,7 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		}
 		return nil, err
 	}
+	t.noteLockedRead(key, value, access)
 	return value, nil
 }
 

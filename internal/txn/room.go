@@ -18,7 +18,7 @@ import (
 // lock that the client asked for cannot, so if others queue for one of those the
 // transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
 // finishes waiting, and is restarted. Between statements there is nothing to restart
-// it for, so there the wait fails instead.
+// it for, so there the wait fails instead. Options.KeepsLocks turns this off.
 
 const (
 	// A queue of minCrowd ends the wait at once. So does a single waiter after roomPatience,
@@ -68,7 +68,7 @@ func (t *Txn) awaitRoom(ctx context.Context, patient bool, next base.StallObserv
 	defer cancel(nil)
 	// One whose last replay failed may never get through unless it keeps its locks.
 	w := &roomWait{m: t.m, patient: patient || t.opts.Wary, next: next, cancel: cancel}
-	if !t.stubborn.Load() {
+	if !t.stubborn.Load() && !t.opts.KeepsLocks {
 		w.spans = t.explicit
 	}
 	err := wait(base.WithStallObserver(ctx, w))

@@ -48,6 +48,7 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
 		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, roomPatience, ErrConflict},
 		{"a retry", Options{Wary: true}, "image", minCrowd, 300 * ms, 300 * ms, nil},
+		{"it keeps its locks", Options{KeepsLocks: true}, "image", minCrowd, 1900 * ms, 1900 * ms, nil},
 		{"the row is the image's", Options{}, "row", minCrowd, 300 * ms, 300 * ms, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {

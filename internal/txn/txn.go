@@ -11,7 +11,7 @@
 // and commit.go.
 //
 // The rest (schedule.go, heat.go, optimism.go, admission.go, load.go, escalate.go,
-// pipeline.go, package lock) only puts transactions in an order in which validation will
+// pipeline.go, predict.go, package lock) only puts transactions in an order in which validation will
 // pass. A mistake there costs time, never a right answer, and so it is free to guess, and
 // to take locks away. Likewise shed.go, hotrow.go and client.go only choose whom to turn
 // away from a row that has too long a queue.
@@ -76,6 +76,12 @@ type Options struct {
 	// another that does. It may then read a write that never commits, and lose an Explicit lock.
 	// ReadOnly and OneShot override it.
 	Pipelined bool
+	// Extrapolate, if it is not nil, lets a Pipelined transaction hand a key on even before it has
+	// amended it, with a predicted value: see predict.go.
+	Extrapolate Extrapolator
+	// KeepsLocks says that the transaction never gives up an Explicit lock because it has to wait
+	// for an upload or for memory, however many others queue for it: see room.go.
+	KeepsLocks bool
 	// Client, if it is not nil, is the connection that the transaction is for. Only
 	// a transaction that has one can fail with ErrShed.
 	Client *Client

@@ -36,6 +36,8 @@ type workload struct {
 	browsers  float64       // the share that only read the photo, and do not say so
 
 	pipelined  bool
+	predicts   bool    // its writes may be predicted
+	declines   float64 // the share that lock the photo, and then buy nothing
 	locksFirst bool    // the client reads the photo FOR UPDATE, and sees its counter
 	mixed      bool    // every other client instead updates the photo, and then reads it
 	hotAccount bool    // a fifth of sales update the same account
@@ -93,6 +95,10 @@ func increment(ctx context.Context, t *Txn, key []byte) error {
 	return t.Amend(ctx, key, kv.NewValue(binary.AppendUvarint(nil, counterOf(v)+1)))
 }
 
+func extrapolateCounter(before, after, current kv.Value) kv.Value {
+	return kv.NewValue(binary.AppendUvarint(nil, counterOf(current)+counterOf(after)-counterOf(before)))
+}
+
 // touch changes a key's bytes, but not its counter.
 func touch(ctx context.Context, t *Txn, key []byte) error {
 	v, err := t.Get(ctx, key, forUpdate)
@@ -106,17 +112,18 @@ func touch(ctx context.Context, t *Txn, key []byte) error {
 type statement func(context.Context, *Txn) (uint64, error)
 
 type sale struct {
-	statements []statement
-	roundTrip  time.Duration
-	dawdles    float64       // the share of statements that come up to 100 ms late
-	cores      chan struct{} // nil if there is no limit
-	rng        *rand.Rand
-	stalls     bool
-	browses    bool
-	quits      bool
-	rollsBack  bool
-	pipelined  bool
-	retries    int
+	statements  []statement
+	roundTrip   time.Duration
+	dawdles     float64       // the share of statements that come up to 100 ms late
+	cores       chan struct{} // nil if there is no limit
+	rng         *rand.Rand
+	stalls      bool
+	browses     bool
+	quits       bool
+	rollsBack   bool
+	pipelined   bool
+	extrapolate Extrapolator
+	retries     int
 }
 
 func (wl workload) newSale(id int, rng *rand.Rand) *sale {
@@ -126,6 +133,9 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 		photo = rowKey('p', zipfRank(rng))
 	}
 	s.pipelined, s.dawdles, s.rollsBack = wl.pipelined, wl.dawdles, wl.rollbacks > 0 && rng.Float64() < wl.rollbacks
+	if wl.predicts {
+		s.extrapolate = extrapolateCounter
+	}
 	if wl.hotAccount && rng.IntN(5) == 0 {
 		account = rowKey('a', 0)
 	}
@@ -153,6 +163,9 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 			v, err := t.Get(ctx, photo, explicit)
 			return counterOf(v), err
 		})
+		if wl.declines > 0 && rng.Float64() < wl.declines {
+			return s
+		}
 	}
 	s.statements = append(s.statements, func(ctx context.Context, t *Txn) (uint64, error) { return 0, increment(ctx, t, photo) })
 	if wl.readAfter {
@@ -258,7 +271,7 @@ func (s *sale) compute() {
 
 func (s *sale) run(ctx context.Context, m *Manager) error {
 	for ; ctx.Err() == nil; s.retries++ {
-		if err := s.attempt(ctx, m.Begin(Options{Wary: s.retries > 0, Pipelined: s.pipelined})); err != ErrConflict {
+		if err := s.attempt(ctx, m.Begin(Options{Wary: s.retries > 0, Pipelined: s.pipelined, Extrapolate: s.extrapolate})); err != ErrConflict {
 			return err
 		}
 	}

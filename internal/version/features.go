@@ -39,6 +39,8 @@ const (
 	StandbyPositions
 	// HeatMapRows lets a heat map name single rows and filters.
 	HeatMapRows
+	// KeptLocks adds the variable varve_keep_locks_during_uploads to the sessions that nodes forward. It stores nothing.
+	KeptLocks
 
 	end
 )
@@ -60,6 +62,7 @@ var features = [end]Feature{
 	LongJobs:         {Release: "0.2.0", Summary: "index builds, rewrites and imports that write pages directly, and can be resumed"},
 	StandbyPositions: {Release: "0.2.0", Summary: "standbys that keep up when listings lag (already in force)"},
 	HeatMapRows:      {Release: "0.2.0", Summary: "warming a cache with rows instead of whole pages"},
+	KeptLocks:        {Release: "0.2.0", Summary: "sessions that keep their locks during uploads (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

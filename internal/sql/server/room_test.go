@@ -64,3 +64,27 @@ func TestAClientIsToldThatItsLockWasGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientMayKeepItsLockThroughAnUpload(t *testing.T) {
+	t.Parallel()
+	bucket := stuckUploads{simstore.NewMemory(), make(chan struct{})}
+	r := &rig{t: t}
+	r.engine, r.node = sqltest.NewEngineIn(t, dbtest.NewEnv(t, bucket))
+	r.listen(server.Config{Engine: r.engine})
+	r.dial("root@/").must("create database d")
+	other := r.dial("root@/d").must("create table t (id int primary key, image longblob)", "insert into t values (1, null)")
+	holder := r.dial("root@/d").must("set varve_keep_locks_during_uploads = 1")
+
+	const lock = "select id from t where id = 1 for update"
+	holder.must("begin", lock, "insert into t values (2, repeat('a', 100000))")
+	reply := make(chan string, 1)
+	go func() { reply <- holder.run("commit") }()
+	other.must("set innodb_lock_wait_timeout = 2", "begin") // a lone waiter would get the row after 1 s
+	if got := other.run(lock); got != "error 1205" {
+		t.Errorf("another client asked for the row, and got %s", got)
+	}
+	close(bucket.until)
+	if got := <-reply; strings.HasPrefix(got, "error") {
+		t.Errorf("COMMIT got %s", got)
+	}
+}

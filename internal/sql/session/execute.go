@@ -189,6 +189,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		err = s.reads.overrule(err)
 		if err != nil && !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start)
+			err = s.vouchFor(ctx, err)
 		}
 	}()
 	req := s.run.request

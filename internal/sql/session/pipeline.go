@@ -18,7 +18,7 @@ const pipelineOff, pipelineOn, pipelineInherit = "OFF", "ON", "INHERIT"
 // choice comes first, then the database's, and then that of the node which serves it.
 func (s *Session) pipelines(d *storage.Database) bool {
 	switch {
-	case s.settings.durableReads:
+	case s.settings.durableReads, s.settings.keepLocks:
 		return false
 	case s.run.procedures.crossedBoundary: // a procedure's own transaction has no client to replay it for, nor to wait for
 		return false
@@ -37,4 +37,17 @@ func (s *Session) endStatement(ctx context.Context) error {
 		}
 	}
 	return home.EndStatement(ctx)
+}
+
+// vouchFor returns a statement's error once it is known not to rest on a leader's write that will
+// never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
+// key or a failed CHECK for a fact.
+func (s *Session) vouchFor(ctx context.Context, err error) error {
+	if s.tx.home == nil || !s.tx.home.Follows() || isFleeting(err) {
+		return err
+	}
+	if unsettled := s.tx.home.SettleReads(ctx); unsettled != nil {
+		return s.withhold(unsettled)
+	}
+	return err
 }

@@ -110,6 +110,7 @@ var newVariables = map[string]version.Cluster{
 	skipPassesVariable: version.OwnPlanner,
 	pipelineVariable:   version.PipelinedHotRows,
 	shedVariable:       version.Shedding,
+	keepLocksVariable:  version.KeptLocks,
 }
 
 func (x variable) knownTo(node peer.ID) bool {

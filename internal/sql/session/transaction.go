@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/lock"
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -114,6 +115,8 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		OneShot:      !s.tx.open,
 		Wary:         s.replayFailed,
 		Pipelined:    s.tx.open && s.pipelines(d),
+		Extrapolate:  row.Extrapolate,
+		KeepsLocks:   s.settings.keepLocks,
 		Client:       s.shedClient(),
 		LockTimeout:  s.lockTimeout(),
 		StoreTimeout: s.settings.storeTimeout,

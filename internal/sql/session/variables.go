@@ -30,6 +30,7 @@ const (
 	lockTimeoutVariable  = "innodb_lock_wait_timeout"
 	storeTimeoutVariable = "varve_store_timeout"
 	durableReadsVariable = "varve_durable_reads"
+	keepLocksVariable    = "varve_keep_locks_during_uploads"
 	skipPassesVariable   = "varve_skip_optimizer_passes"
 	timeZoneVariable     = "time_zone"
 	slowAfterVariable    = "long_query_time"
@@ -57,6 +58,7 @@ var defineVariables = sync.OnceFunc(func() {
 	define(slowAfterVariable, true, types.NewSystemDoubleType(slowAfterVariable, 0, 1<<25), DefaultSlowAfter.Seconds())
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
 	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
+	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
@@ -105,6 +107,7 @@ type settings struct {
 
 	autocommit, readOnly, durableReads bool
 	safeUpdates, shedHotRows           bool
+	keepLocks                          bool
 	lockTimeout, storeTimeout          time.Duration
 	slowAfter                          time.Duration
 	schemaLockTimeout                  time.Duration
@@ -137,6 +140,7 @@ func (s *Session) loadSettings() {
 		pipeline:     get(pipelineVariable).(string),
 		safeUpdates:  on("sql_safe_updates"),
 		shedHotRows:  on(shedVariable),
+		keepLocks:    on(keepLocksVariable),
 		lockTimeout:  seconds(lockTimeoutVariable),
 		storeTimeout: seconds(storeTimeoutVariable),
 		selectLimit:  get("sql_select_limit").(int64),

@@ -1,0 +1,155 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/varvedb/varve/internal/kv"
+)
+
+// Pipelining still holds a row for the round trip from its locking read to its write, so from
+// 5 ms away the row can take only 200 commits a second. But many hot rows are counters, to which
+// every transaction adds the same amount. If such a row has a queue, its holder hands it on
+// straight after the read, with the value that it is predicted to write. This is value
+// prediction, as in a processor: the chain then runs at the server's speed, at any distance.
+//
+// To a follower a prediction is like any write that has yet to commit, and if it is wrong
+// the follower is ousted as if that write had been rolled back. No answer depends on it: see follow.go.
+
+const (
+	// A write is predicted from trustedScore up. Each that follows its key's trend scores one,
+	// and each that does not loses missCost, so about one miss in fifty is put up with.
+	trustedScore, missCost, maxTrendScore = 50, 50, 200
+	// predictionQueue is how many must be waiting for a prediction to be worth its risk.
+	predictionQueue = 2
+	// maxTrendBytes bounds the values that are kept as examples.
+	maxTrendBytes = 16 << 10
+)
+
+// An Extrapolator returns what current becomes if it is changed in the way that made after
+// from before, or nil if it cannot tell. The result must be fit for Amend if after was.
+type Extrapolator func(before, after, current kv.Value) kv.Value
+
+// trend is how the transactions that lock one key have lately changed it. It is immutable.
+type trend struct {
+	hash          uint64
+	before, after kv.Value // one example
+	score         int
+	// schema identifies the schema that the trend was learned under. After a change, the
+	// same write may also need to change an index, and so must not be handed on.
+	schema *quietSpell
+}
+
+// trends holds those of the hottest keys. Updates race, and a lost one does no harm.
+type trends [1 << 8]atomic.Pointer[trend]
+
+func (ts *trends) slot(hash uint64) *atomic.Pointer[trend] { return &ts[hash%uint64(len(ts))] }
+
+// learn takes in how one transaction left a key that it had locked. The score of seen is ignored.
+func (ts *trends) learn(seen trend, extrapolate Extrapolator) {
+	slot := ts.slot(seen.hash)
+	known := slot.Load()
+	if known == nil || known.score <= 0 || known.schema != seen.schema {
+		slot.Store(&trend{hash: seen.hash, before: seen.before, after: seen.after, score: 1, schema: seen.schema})
+		return
+	}
+	next := *known
+	switch {
+	case known.hash != seen.hash:
+		next.score-- // the hotter of the two keeps the slot
+	case seen.after != nil && bytes.Equal(known.apply(seen.before, extrapolate), seen.after):
+		next.score = min(next.score+1, maxTrendScore)
+	default:
+		next.score -= missCost
+	}
+	slot.Store(&next)
+}
+
+func (tr *trend) apply(current kv.Value, extrapolate Extrapolator) kv.Value {
+	if tr.after == nil {
+		return nil
+	}
+	return extrapolate(tr.before, tr.after, current)
+}
+
+// lockedRead is a hot key that the client has locked in order to change it, and what it was shown.
+type lockedRead struct {
+	span  kv.Span
+	hash  uint64
+	value kv.Value
+}
+
+// noteLockedRead hears of each read of one key that has succeeded.
+func (t *Txn) noteLockedRead(key []byte, value kv.Value, access Access) {
+	p := t.pipeline
+	if p == nil || t.opts.Extrapolate == nil || !access.Explicit || access.Mode != Update || access.Wait != Block {
+		return
+	}
+	if !value.Exists() || len(value) > maxTrendBytes || len(p.lockedReads) == maxAmendments || !t.isPiped(kv.Span{Start: key}) {
+		return
+	}
+	_, written := t.writes.get(key)
+	if !written && !slices.ContainsFunc(p.lockedReads, func(r lockedRead) bool { return bytes.Equal(r.span.Start, key) }) {
+		p.lockedReads = append(p.lockedReads, lockedRead{kv.Point(key), xxh3.Hash(key), bytes.Clone(value)})
+	}
+}
+
+// offerPredictions hands on the keys that have been locked but not yet written, where that is worth the risk.
+func (t *Txn) offerPredictions() {
+	p := t.pipeline
+	for _, r := range p.lockedReads {
+		a := p.amendmentOf(r.span.Start)
+		_, written := t.writes.get(r.span.Start)
+		if written || a != nil && (a.offered != nil || a.final != nil) || a == nil && len(p.amendments) == maxAmendments {
+			continue
+		}
+		predicted := t.predict(r)
+		if predicted == nil {
+			continue
+		}
+		if a == nil {
+			p.amendments = append(p.amendments, amendment{span: r.span, hash: r.hash})
+			a = &p.amendments[len(p.amendments)-1]
+		}
+		t.m.predictions.Add(1)
+		t.retireLock(a, predicted)
+	}
+}
+
+// predict returns nil unless the key has a queue, and a trend that can be trusted.
+func (t *Txn) predict(r lockedRead) kv.Value {
+	heat := &t.m.heat
+	known := heat.trends.slot(r.hash).Load()
+	if known == nil || known.hash != r.hash || known.score < trustedScore || heat.setbacks.tooMany(r.hash) {
+		return nil
+	}
+	if schema, current := t.schemaSeen(); !current || schema != known.schema || t.m.locks.Waiters(r.span) < predictionQueue {
+		return nil
+	}
+	return known.apply(r.value, t.opts.Extrapolate)
+}
+
+// schemaSeen identifies the latest schema, and reports whether the transaction's snapshot has it.
+func (t *Txn) schemaSeen() (_ *quietSpell, current bool) {
+	schema := t.m.quiet.Load()
+	return schema, schema == nil || t.seen >= schema.since
+}
+
+// learnTrends is for a transaction that has ended of its own accord. One that wrote a key and rolled
+// back still counts as having followed the trend, since it would have ousted its followers in any case.
+func (t *Txn) learnTrends() {
+	schema, current := t.schemaSeen()
+	if !current {
+		return
+	}
+	for _, r := range t.pipeline.lockedReads {
+		seen := trend{hash: r.hash, before: r.value, schema: schema}
+		if a := t.pipeline.amendmentOf(r.span.Start); a != nil && t.holdsAmended(a) && len(a.value) <= maxTrendBytes {
+			seen.after = a.value
+		}
+		t.m.heat.trends.learn(seen, t.opts.Extrapolate)
+	}
+}
