@@ -1,9 +1,9 @@
-// Package account keeps go-mysql-server's grant tables in the system database.
+// Package account runs the statements on accounts, and keeps go-mysql-server's grant tables in the system database.
 //
 // The tables that logins and statements are checked against are only ever a copy
 // of what is durable. A statement such as GRANT edits a scratch copy, because
-// go-mysql-server edits in place, under a lock that every statement needs, and
-// does not undo the edit if it fails half way or cannot be saved.
+// the tables are edited in place, under a lock that every statement needs, and
+// an edit cannot be undone if it fails half way or cannot be saved.
 package account
 
 import (

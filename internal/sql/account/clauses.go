@@ -14,8 +14,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// The parser accepts nearly every clause that MySQL has for accounts, and the library
-// stores few of them. A clause that would be dropped is refused here, since its author
+// The parser accepts nearly every clause that MySQL has for accounts, and few of them
+// are stored. A clause that would be dropped is refused here, since its author
 // relies on it. What would be stored is bounded, since every node loads it.
 
 // These limits are MySQL's.
@@ -167,11 +167,6 @@ func isHash(plugin mysql.AuthMethodDescription, text string) bool {
 }
 
 func checkGrant(grant *sqlparser.GrantPrivilege) error {
-	for _, privilege := range grant.Privileges {
-		if len(privilege.Columns) > 0 {
-			return sqlerr.Unsupported.New("Privileges on columns are not supported")
-		}
-	}
 	switch level := grant.PrivilegeLevel; {
 	case grant.As != nil:
 		return unsupported("GRANT ... AS")
@@ -179,7 +174,7 @@ func checkGrant(grant *sqlparser.GrantPrivilege) error {
 		return unsupported("WITH GRANT OPTION on a procedure")
 	case strings.ContainsAny(level.Database, `%\`):
 		return sqlerr.Unsupported.New("Patterns of database names are not supported; name one database, with no escapes")
-	case strings.Contains(level.Database, "/"): // the library checks the grantor's privileges on what precedes it
+	case strings.Contains(level.Database, "/"):
 		return sqlerr.BadDatabaseName.New("Incorrect database name '%.100s'", level.Database)
 	default:
 		return cmp.Or(checkName("database name", level.Database, maxObjectRunes), checkName("table name", level.TableRoutine, maxObjectRunes))

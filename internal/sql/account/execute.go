@@ -2,131 +2,173 @@ package account
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/rowexec"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/system"
 )
 
-// Execute runs a statement that changes accounts, given its syntax and the library's
-// plan for it. The caller has checked privileges, and isAdmin says whether the
-// session may create accounts.
-func Execute(ctx *sql.Context, cache *system.Cache, ast sqlparser.Statement, n sql.Databaser, isAdmin bool) error {
+// Execute runs a statement that changes accounts, and has passed Check, if the actor may.
+func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, actor Actor) error {
+	if err := actor.permit(ast); err != nil {
+		return err
+	}
 	maxBytes := maxBytesByTenants
-	if isAdmin {
+	if actor.has(sql.PrivilegeType_CreateUser) {
 		maxBytes = maxBytesByAdmins
 	}
 	return change(ctx, cache, maxBytes, func(scratch *mysql_db.MySQLDb) error {
-		node, err := n.WithDatabase(scratch) // which returns a copy
-		if err != nil {
-			return err
-		}
-		if err := resolveTargets(scratch, node); err != nil {
-			return err
-		}
-		if revoke, ok := node.(*plan.Revoke); ok {
-			if revokesEverything(ast) {
-				clearPrivileges(scratch, revoke.Users)
-			} else if err := checkRevoke(ctx, scratch, revoke); err != nil {
-				return err
-			}
-		}
 		before := countObjectGrants(scratch)
-		// These nodes do their work when they are built.
-		if _, err := rowexec.NewBuilder(nil, sql.EngineOverrides{}).Build(ctx, node, nil); err != nil {
+		e := &edit{scratch.Editor(), actor}
+		err := e.apply(ast)
+		e.tables.Close()
+		if err != nil {
 			return err
 		}
 		return checkObjectGrants(before, countObjectGrants(scratch))
 	})
 }
 
-// resolveTargets makes a statement act on exactly the accounts that it names. The library
-// looks them up as it does for a login, so DROP USER app@localhost would drop app@'%'.
-func resolveTargets(tables *mysql_db.MySQLDb, node sql.Node) (err error) {
-	reader := tables.Reader()
-	defer reader.Close()
-	resolve := func(names []plan.UserName, skipMissing bool) (found []plan.UserName) {
-		for _, name := range names {
-			name.Host = cmp.Or(name.Host, "%")
-			user, exists := reader.GetUser(mysql_db.UserPrimaryKey{User: name.Name, Host: name.Host})
-			switch {
-			case exists && tables.GetUser(reader, name.Name, name.Host, false) != user:
-				err = sqlerr.Unsupported.New("%.300s cannot be told from that user's other accounts; use the host 'localhost'", name.String("'"))
-			case exists:
-				found = append(found, name)
-			case !skipMissing:
-				err = sqlerr.NoSuchAccount.New("Operation failed: there is no account %.300s", name.String("'"))
-			}
-		}
-		return found
+// edit is one statement's change to a scratch copy of the tables, which is dropped if that fails half way.
+type edit struct {
+	tables *mysql_db.Editor
+	actor  Actor
+}
+
+func (e *edit) apply(ast sqlparser.Statement) error {
+	switch ast := ast.(type) {
+	case *sqlparser.CreateUser:
+		return e.createUsers(ast)
+	case *sqlparser.CreateRole:
+		return e.createRoles(ast)
+	case *sqlparser.DDL:
+		return e.alterUser(ast)
+	case *sqlparser.DropUser:
+		return e.drop(ast.AccountNames, ast.IfExists)
+	case *sqlparser.DropRole:
+		return e.drop(ast.Roles, ast.IfExists)
+	case *sqlparser.GrantPrivilege:
+		return e.grant(ast)
+	case *sqlparser.RevokePrivilege:
+		return e.revoke(ast)
+	case *sqlparser.GrantRole:
+		return e.eachEdge(ast.Roles, ast.To, false, false, func(edge mysql_db.RoleEdgesPrimaryKey) {
+			e.tables.PutRoleEdge(&mysql_db.RoleEdge{
+				FromHost: edge.FromHost, FromUser: edge.FromUser, ToHost: edge.ToHost, ToUser: edge.ToUser, WithAdminOption: ast.WithAdminOption,
+			})
+		})
+	case *sqlparser.RevokeRole:
+		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, e.tables.RemoveRoleEdge)
 	}
-	switch n := node.(type) {
-	case *plan.DropUser:
-		n.Users = resolve(n.Users, n.IfExists)
-	case *plan.Grant:
-		n.Users = resolve(n.Users, false)
-	case *plan.Revoke:
-		n.Users = resolve(n.Users, n.IgnoreUnknownUser)
-	case *plan.GrantRole:
-		n.Roles, n.TargetUsers = resolve(n.Roles, false), resolve(n.TargetUsers, false)
-	case *plan.RevokeRole:
-		n.Roles, n.TargetUsers = resolve(n.Roles, n.IfExists), resolve(n.TargetUsers, n.IgnoreUnknownUser)
+	return unsupported("This statement on accounts")
+}
+
+func keyOf(name sqlparser.AccountName) mysql_db.UserPrimaryKey {
+	return mysql_db.UserPrimaryKey{User: name.Name, Host: cmp.Or(name.Host, "%")}
+}
+
+// find returns exactly the accounts that are named. A login is matched otherwise: there, app@localhost may be app@'%'.
+func (e *edit) find(names []sqlparser.AccountName, skipMissing bool) (found []*mysql_db.User, _ error) {
+	for _, name := range names {
+		if user, exists := e.tables.GetUser(keyOf(name)); exists {
+			found = append(found, user)
+		} else if !skipMissing {
+			return nil, sqlerr.NoSuchAccount.New("Operation failed: there is no account '%.32s'@'%.255s'", name.Name, keyOf(name).Host)
+		}
+	}
+	return found, nil
+}
+
+// create adds an account that has the other fields of user.
+func (e *edit) create(name sqlparser.AccountName, user *mysql_db.User, ifNotExists bool) error {
+	key := keyOf(name)
+	if _, exists := e.tables.GetUser(key); exists && ifNotExists {
+		return nil
+	} else if exists {
+		return sqlerr.NoSuchAccount.New("Operation failed: the account '%s'@'%s' exists", key.User, key.Host)
+	}
+	user.User, user.Host, user.PrivilegeSet = key.User, key.Host, mysql_db.NewPrivilegeSet()
+	e.tables.PutUser(user)
+	return nil
+}
+
+func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
+	for i := 0; i < len(ast.Users) && err == nil; i++ {
+		user := new(mysql_db.User)
+		if ast.TLSOptions != nil && ast.TLSOptions.SSL {
+			user.SslType = "ANY"
+		}
+		if err = identify(user, ast.Users[i].Auth1); err == nil {
+			err = e.create(ast.Users[i].AccountName, user, ast.IfNotExists)
+		}
 	}
 	return err
 }
 
-// revokesEverything recognises REVOKE ALL, GRANT OPTION FROM, which the library plans as REVOKE ALL ON *.*.
-func revokesEverything(ast sqlparser.Statement) bool {
-	revoke, ok := ast.(*sqlparser.RevokePrivilege)
-	return ok && revoke.Auth.AuthType == sqlparser.AuthType_REVOKE_ALL
-}
-
-func clearPrivileges(tables *mysql_db.MySQLDb, names []plan.UserName) {
-	editor := tables.Editor()
-	defer editor.Close()
-	for _, name := range names {
-		tables.GetUser(editor, name.Name, name.Host, false).PrivilegeSet.ClearAll()
-	}
-}
-
-// checkRevoke refuses to carve a database or a table out of a wider grant. The library would
-// report success and change nothing. To revoke what is simply not held succeeds, so that
-// a REVOKE whose outcome is unknown can be repeated.
-func checkRevoke(ctx *sql.Context, tables *mysql_db.MySQLDb, revoke *plan.Revoke) error {
-	level := revoke.PrivilegeLevel
-	if level.Database == "*" {
-		return nil
-	}
-	reader := tables.Reader()
-	defer reader.Close()
-	for _, name := range revoke.Users {
-		all := tables.GetUser(reader, name.Name, name.Host, false).PrivilegeSet
-		database := all.Database(cmp.Or(level.Database, ctx.GetCurrentDatabase()))
-		here, wider := database.Count(), all.ToSlice()
-		if level.TableRoutine != "*" {
-			here = database.Table(level.TableRoutine).Count() + database.Routine(level.TableRoutine, true).Count()
-			wider = append(wider, database.ToSlice()...)
-		}
-		if here == 0 && overlaps(revoke, wider) {
-			return sqlerr.NoSuchGrant.New("There is no such grant defined for %s, which has that privilege at a wider level; revoke it there", name.String("'"))
+func (e *edit) createRoles(ast *sqlparser.CreateRole) (err error) {
+	for i := 0; i < len(ast.Roles) && err == nil; i++ {
+		role := &mysql_db.User{Locked: true, IsRole: true}
+		if err = identify(role, nil); err == nil {
+			err = e.create(ast.Roles[i], role, ast.IfNotExists)
 		}
 	}
-	return nil
+	return err
 }
 
-// overlaps reports whether a REVOKE names any of the privileges that are held.
-func overlaps(revoke *plan.Revoke, held []sql.PrivilegeType) bool {
-	// Only the library can map a plan's privileges to these, so let it revoke them from a stand-in.
-	standIn := &mysql_db.User{PrivilegeSet: mysql_db.NewPrivilegeSet()}
-	standIn.PrivilegeSet.AddGlobalStatic(held...)
-	before := standIn.PrivilegeSet.GlobalCount()
-	return revoke.HandleGlobalPrivileges(standIn) == nil && standIn.PrivilegeSet.GlobalCount() < before
+// identify sets how an account logs in. With no clause, it has no password.
+func identify(user *mysql_db.User, auth *sqlparser.Authentication) (err error) {
+	auth = cmp.Or(auth, new(sqlparser.Authentication))
+	user.Plugin, user.Identity, user.PasswordLastChanged = cmp.Or(auth.Plugin, string(mysql_db.DefaultAuthMethod)), auth.Identity, time.Now().UTC()
+	switch {
+	case auth.Password == "":
+		user.AuthString = auth.Identity
+	case user.Plugin == string(mysql.CachingSha2Password):
+		user.AuthString, err = plan.NewCachingSha2PasswordAuthentication(auth.Password).AuthString()
+	default:
+		user.AuthString, err = plan.AuthenticationMysqlNativePassword(auth.Password).AuthString()
+	}
+	return err
+}
+
+func (e *edit) alterUser(ast *sqlparser.DDL) error {
+	users, err := e.find([]sqlparser.AccountName{ast.User}, ast.IfExists)
+	if len(users) == 0 {
+		return err
+	}
+	return identify(users[0], ast.Authentication)
+}
+
+func (e *edit) drop(names []sqlparser.AccountName, ifExists bool) error {
+	users, err := e.find(names, ifExists)
+	for _, user := range users {
+		if !user.Locked && !e.actor.has(sql.PrivilegeType_CreateUser) { // it is no role, whatever the statement calls it
+			return e.actor.require(sql.PrivilegeType_CreateUser)
+		}
+		e.tables.RemoveUser(mysql_db.UserPrimaryKey{User: user.User, Host: user.Host})
+		e.tables.RemoveRoleEdgesFromKey(mysql_db.RoleEdgesFromKey{FromUser: user.User, FromHost: user.Host})
+		e.tables.RemoveRoleEdgesToKey(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host})
+	}
+	return err
+}
+
+// eachEdge visits each pair of a role and an account.
+func (e *edit) eachEdge(roleNames, userNames []sqlparser.AccountName, skipRoles, skipUsers bool, visit func(mysql_db.RoleEdgesPrimaryKey)) error {
+	roles, noRole := e.find(roleNames, skipRoles)
+	users, noUser := e.find(userNames, skipUsers)
+	for _, role := range roles {
+		for _, user := range users {
+			visit(mysql_db.RoleEdgesPrimaryKey{FromUser: role.User, FromHost: role.Host, ToUser: user.User, ToHost: user.Host})
+		}
+	}
+	return cmp.Or(noRole, noUser)
 }
 
 // Every node holds all accounts in memory, and reads them again after each change. A tenant

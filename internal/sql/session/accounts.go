@@ -1,51 +1,54 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/statement"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// everyDatabase is the subject of a privilege that is held ON *.*.
-const everyDatabase = "*"
-
 // holds reports whether the session has a privilege on everything. No trigger or procedure has.
 func (s *Session) holds(ctx *sql.Context, privilege sql.PrivilegeType) bool {
-	return s.run.confinedTo == "" && s.engine.Grants().UserHasPrivileges(ctx, sql.NewPrivilegedOperation(sql.PrivilegeCheckSubject{Database: everyDatabase}, privilege))
+	if s.run.confinedTo != "" {
+		return false
+	}
+	all := s.engine.Grants().UserActivePrivilegeSet(ctx)
+	return all.Has(privilege) || all.Has(sql.PrivilegeType_Super)
 }
 
-// requireEverywhere checks a GRANT or REVOKE ON *.* again. go-mysql-server asks
-// about a subject with no database, and takes that to mean the current one.
-func (s *Session) requireEverywhere(ctx *sql.Context, n sql.AuthorizationCheckerNode, level plan.PrivilegeLevel) error {
-	if level.Database != everyDatabase || n.CheckAuth(ctx, globalChecker{s.engine.Grants()}) {
+// administer runs a statement on accounts, or FLUSH, which has nothing to do. It refuses any other.
+func (s *Session) administer(ctx *sql.Context, req *request, out *output) error {
+	st := req.statement
+	flush, flushes := st.AST.(*sqlparser.Flush)
+	if !flushes && st.Kind != statement.Account {
+		return sqlerr.Unsupported.New("This statement is not supported: %.80s", st.Text) // the library cannot print every tree
+	} else if s.run.confinedTo != "" {
+		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
+	}
+	out.begin(nil, nil)
+	switch {
+	case flushes && !slices.Contains([]string{"privileges", "table", "tables", "binary logs", "engine logs"}, strings.ToLower(flush.Option.Name)):
+		return sqlerr.Unsupported.New("FLUSH %.40s is not supported", flush.Option.Name)
+	case flushes:
+		return s.authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Reload}})
+	case req.describe:
 		return nil
 	}
-	return sqlerr.NeedsPrivilege.New("Access denied; you need these privileges, and GRANT OPTION, ON *.*")
-}
-
-type globalChecker struct{ *mysql_db.MySQLDb }
-
-func (c globalChecker) UserHasPrivileges(ctx *sql.Context, operations ...sql.PrivilegedOperation) bool {
-	operations = slices.Clone(operations)
-	for i := range operations {
-		operations[i].Database = cmp.Or(operations[i].Database, everyDatabase)
-	}
-	return c.MySQLDb.UserHasPrivileges(ctx, operations...)
-}
-
-// mayAlter lets an account change itself. go-mysql-server compares only the name, not the host.
-func (s *Session) mayAlter(ctx *sql.Context, user plan.UserName) error {
-	if own := s.account(); own != nil && own.User == user.Name && own.Host == cmp.Or(user.Host, "%") ||
-		s.holds(ctx, sql.PrivilegeType_CreateUser) || s.require(ctx, "mysql", sql.PrivilegeType_Update) == nil {
-		return nil
-	}
-	return sqlerr.NeedsPrivilege.New("Access denied; you need the CREATE USER privilege to alter another account")
+	s.run.irreversible = true
+	own, reader := s.actor(), s.engine.Grants().Reader()
+	roles := reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: own.User, ToHost: own.Host})
+	reader.Close()
+	return account.Execute(ctx, s.engine.system, st.AST,
+		account.Actor{User: own.User, Host: own.Host, Privileges: s.privileges(ctx), Roles: roles, Database: s.GetCurrentDatabase()})
 }
 
 // account returns the account whose privileges the session has, or nil. Any goroutine may call it.

@@ -113,7 +113,7 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 }
 
 func (s *Session) use(ctx *sql.Context, name string) error {
-	if err := s.engine.library.AuthHandler.CheckDatabase(ctx, nil, name); err != nil {
+	if err := s.mayKnowOf(ctx, name, ""); err != nil {
 		return err
 	}
 	name, err := s.spell(ctx, name)
@@ -133,11 +133,7 @@ func (s *Session) spell(ctx *sql.Context, name string) (string, error) {
 		entry, err := s.engine.catalog.Find(ctx, name)
 		return entry.Name, err
 	}
-	d, err := s.engine.library.Database(ctx, name)
-	if err != nil {
-		return "", err
-	}
-	return d.Name(), nil
+	return strings.ToLower(name), nil
 }
 
 func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
@@ -65,7 +64,7 @@ type Engine struct {
 	log           *slog.Logger
 	system        *system.Cache
 	catalog       *tenant.Catalog
-	library       *analyzer.Catalog // go-mysql-server's, which has the accounts
+	grants        *mysql_db.MySQLDb
 	statements    *statement.Cache
 	plans         planCache
 	commands      map[string]Command
@@ -135,7 +134,7 @@ func NewEngine(cfg Config) *Engine {
 	e.status.started = time.Now()
 	e.spill = cfg.Spill
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
-	e.library = analyzer.NewCatalog(namesOnly{e}, sql.EngineOverrides{})
+	e.grants = mysql_db.CreateEmptyMySQLDb()
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	if cfg.Cluster.Peers != nil {
 		e.servePeers()
@@ -152,7 +151,7 @@ func (e *Engine) Open(ctx *sql.Context, name string) (*storage.Database, error) 
 }
 
 // Grants returns the accounts as of the last Sync.
-func (e *Engine) Grants() *mysql_db.MySQLDb { return e.library.MySQLDb }
+func (e *Engine) Grants() *mysql_db.MySQLDb { return e.grants }
 
 // Accounts returns what Grants was loaded from, or something earlier.
 func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }

@@ -246,7 +246,7 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		s.run.touched = true
 		return s.savepointStatement(ast)
 	}
-	return s.runByLibrary(ctx, req, out)
+	return s.administer(ctx, req, out)
 }
 
 func (s *Session) savepointStatement(ast sqlparser.Statement) error {

@@ -7,8 +7,8 @@ import (
 	"reflect"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/peer"
 	"github.com/varvedb/varve/internal/sql/remote"
@@ -194,7 +194,7 @@ func (s *Session) adoptVariable(p portable) (err error) {
 	}
 	to := value{v: p.Value}
 	if !x.system {
-		to.t = typeNamed(s.template, p)
+		to.t = typeNamed(p)
 	}
 	if p.AsText && !x.system {
 		if to.v, _, err = to.t.Convert(s.template, p.Value); err != nil {
@@ -205,9 +205,12 @@ func (s *Session) adoptVariable(p portable) (err error) {
 }
 
 // typeNamed guesses where no column could have the type, as with NULL's or a system variable's.
-func typeNamed(ctx *sql.Context, p portable) sql.Type {
-	if t, err := planbuilder.ParseColumnTypeString(ctx, p.Type); err == nil {
-		return t
+func typeNamed(p portable) sql.Type {
+	ast, _ := sqlparser.Parse("create table t (c " + p.Type + ")")
+	if create, ok := ast.(*sqlparser.DDL); ok && create.TableSpec != nil && len(create.TableSpec.Columns) == 1 {
+		if t, err := types.ColumnTypeToType(&create.TableSpec.Columns[0].Type); err == nil {
+			return t
+		}
 	}
 	return types.ApproximateTypeFromValue(p.Value)
 }

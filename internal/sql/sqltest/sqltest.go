@@ -100,7 +100,7 @@ func newEngine(t testing.TB, host tenant.Host, cache *system.Cache, cluster sess
 	engine := session.NewEngine(session.Config{
 		Host: host, System: cache, Cluster: cluster, ReplayBytes: 16 << 20, WorkBytes: WorkBytes,
 		Spill:  spill.Open(t.TempDir(), 16*WorkBytes),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	t.Cleanup(engine.Close)
 	return engine

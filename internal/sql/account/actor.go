@@ -1,0 +1,79 @@
+package account
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Actor is the session that runs a statement on accounts.
+type Actor struct {
+	User, Host string                // of its account
+	Privileges mysql_db.PrivilegeSet // with those of its roles
+	Roles      []*mysql_db.RoleEdge
+	Database   string // the current one
+}
+
+// has reports whether the actor has SUPER, or any of some privileges, on everything.
+func (a Actor) has(choices ...sql.PrivilegeType) bool {
+	return a.Privileges.Has(sql.PrivilegeType_Super) || slices.ContainsFunc(choices, func(p sql.PrivilegeType) bool { return a.Privileges.Has(p) })
+}
+
+// editsGrantTables reports whether MySQL would let the actor change any account, by writing to the database mysql.
+func (a Actor) editsGrantTables() bool {
+	return a.has(sql.PrivilegeType_Update) || a.Privileges.Database("mysql").Has(sql.PrivilegeType_Update)
+}
+
+func (a Actor) mayPassOn(g grant) bool {
+	here, wider := g.heldIn(a.Privileges)
+	lacks := func(p sql.PrivilegeType) bool { return !slices.Contains(here, p) && !slices.Contains(wider, p) }
+	return a.editsGrantTables() || !lacks(sql.PrivilegeType_GrantOption) && !slices.ContainsFunc(g.static, lacks) && a.Privileges.HasDynamic(g.dynamic...)
+}
+
+func (a Actor) require(choices ...sql.PrivilegeType) error {
+	if !a.has(choices...) {
+		return sqlerr.NeedsPrivilege.New("Access denied; you need the %s privilege for this operation", choices[0])
+	}
+	return nil
+}
+
+// permit checks a statement before the tables are copied for it, which takes long if there are many accounts.
+func (a Actor) permit(ast sqlparser.Statement) (err error) {
+	switch ast := ast.(type) {
+	case *sqlparser.CreateRole:
+		err = a.require(sql.PrivilegeType_CreateRole, sql.PrivilegeType_CreateUser)
+	case *sqlparser.DropRole:
+		err = a.require(sql.PrivilegeType_DropRole, sql.PrivilegeType_CreateUser)
+	case *sqlparser.GrantPrivilege:
+		_, err = a.grantOf(ast.Privileges, ast.PrivilegeLevel, ast.ObjectType)
+	case *sqlparser.RevokePrivilege:
+		_, err = a.grantOf(ast.Privileges, ast.PrivilegeLevel, ast.ObjectType)
+	case *sqlparser.GrantRole:
+		err = a.administers(ast.Roles)
+	case *sqlparser.RevokeRole:
+		err = a.administers(ast.Roles)
+	case *sqlparser.DDL: // ALTER USER
+		if keyOf(ast.User) != (mysql_db.UserPrimaryKey{User: a.User, Host: a.Host}) && !a.editsGrantTables() {
+			err = a.require(sql.PrivilegeType_CreateUser)
+		}
+	default:
+		err = a.require(sql.PrivilegeType_CreateUser)
+	}
+	return err
+}
+
+func (a Actor) administers(roles []sqlparser.AccountName) error {
+	for _, role := range roles {
+		administered := slices.ContainsFunc(a.Roles, func(edge *mysql_db.RoleEdge) bool {
+			return edge.WithAdminOption && keyOf(role) == mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}
+		})
+		if !administered && !a.has(sql.PrivilegeType_Super) {
+			return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege, or that role WITH ADMIN OPTION")
+		}
+	}
+	return nil
+}
