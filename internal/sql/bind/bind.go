@@ -81,6 +81,8 @@ type Options struct {
 	Star func(*sqlparser.StarExpr, []plan.Result)
 	// Rows has all the rows of an abridged INSERT.
 	Rows *statement.Rows
+	// Hold, if it is not nil, is asked for the memory that planning will take, as the plan grows.
+	Hold func(bytes int64) error
 	// Builder makes the expressions. If it is nil, there are only the built-in functions.
 	Builder *expr.Builder
 }
@@ -110,7 +112,8 @@ type binder struct {
 	aggregating  []*scope // those of the aggregates whose arguments are being bound
 	depth        int
 	repeated     int
-	starred      int // the columns that * has stood for
+	starred      int   // the columns that * has stood for
+	unheldBytes  int64 // see charge
 }
 
 type failure struct{ err error }
@@ -254,7 +257,23 @@ func (b *binder) needs(p plan.Privilege) {
 func (b *binder) newColumn(name string, t sql.Type, nullable bool) *expr.Column {
 	b.stopIfKilled()
 	checkColumns(int(b.out.Columns))
+	b.charge(bytesPerColumn)
 	return &expr.Column{ID: b.out.NewColumn(), Name: name, T: t, Null: nullable}
+}
+
+// These are about what each comes to once the plan has been optimised and compiled.
+const bytesPerColumn, bytesPerExpression = 900, 200
+
+// charge counts the memory of a plan, of which the statement's text says little if it names views.
+func (b *binder) charge(bytes int64) {
+	const stepBytes = 256 << 10
+	b.unheldBytes += bytes
+	if b.unheldBytes >= stepBytes && b.options.Hold != nil {
+		if err := b.options.Hold(b.unheldBytes); err != nil {
+			fail(err)
+		}
+		b.unheldBytes = 0
+	}
 }
 
 func checkColumns(n int) {

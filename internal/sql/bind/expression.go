@@ -35,6 +35,7 @@ func (b *binder) stopIfKilled() {
 
 func (b *binder) enter() {
 	b.stopIfKilled()
+	b.charge(bytesPerExpression)
 	if b.depth++; b.depth > maxDepth {
 		fail(sqlerr.TooDeep.New("The statement is nested more than %d deep", maxDepth))
 	}

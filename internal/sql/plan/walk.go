@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -67,84 +66,4 @@ func OuterColumns(n Node) ColumnSet {
 		defined = defined.Union(SetOf((*input).Outputs()...))
 	}
 	return read.Minus(defined)
-}
-
-// ColumnSet is a set of columns. The zero ColumnSet is empty. Only Add modifies one.
-type ColumnSet []uint64
-
-// SetOf returns a set of the given columns.
-func SetOf(ids ...expr.ColumnID) (s ColumnSet) {
-	for _, id := range ids {
-		s.Add(id)
-	}
-	return s
-}
-
-// Add puts a column in the set.
-func (s *ColumnSet) Add(id expr.ColumnID) {
-	for len(*s) <= int(id/64) {
-		*s = append(*s, 0)
-	}
-	(*s)[id/64] |= 1 << (id % 64)
-}
-
-// Has reports whether a column is in the set.
-func (s ColumnSet) Has(id expr.ColumnID) bool { return s.word(int(id/64))&(1<<(id%64)) != 0 }
-
-func (s ColumnSet) word(i int) uint64 {
-	if i < len(s) {
-		return s[i]
-	}
-	return 0
-}
-
-// Union returns the columns that are in either set.
-func (s ColumnSet) Union(other ColumnSet) ColumnSet {
-	union := make(ColumnSet, max(len(s), len(other)))
-	for i := range union {
-		union[i] = s.word(i) | other.word(i)
-	}
-	return union
-}
-
-// Minus returns the columns of s that are not in other.
-func (s ColumnSet) Minus(other ColumnSet) ColumnSet {
-	rest := make(ColumnSet, len(s))
-	for i := range rest {
-		rest[i] = s[i] &^ other.word(i)
-	}
-	return rest
-}
-
-// Meets reports whether the sets have a column in common.
-func (s ColumnSet) Meets(other ColumnSet) bool {
-	for i, word := range s {
-		if word&other.word(i) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// Within reports whether every column of s is in other.
-func (s ColumnSet) Within(other ColumnSet) bool {
-	for i, word := range s {
-		if word&^other.word(i) != 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// Empty reports whether the set has no column.
-func (s ColumnSet) Empty() bool { return s.Within(nil) }
-
-// IDs lists the columns in ascending order.
-func (s ColumnSet) IDs() (ids []expr.ColumnID) {
-	for i, word := range s {
-		for ; word != 0; word &= word - 1 {
-			ids = append(ids, expr.ColumnID(i*64+bits.TrailingZeros64(word)))
-		}
-	}
-	return ids
 }

@@ -30,8 +30,11 @@ type slot struct {
 const Skip = -1
 
 // Decoder returns a Decoder whose rows hold the columns with these ordinals, each once.
-func (f *Format) Decoder(ordinals []int) *Decoder {
-	d := &Decoder{width: len(ordinals), slots: make([]slot, 0, len(f.columns)+1)}
+func (f *Format) Decoder(ordinals []int) *Decoder { return f.DecoderFrom(0, ordinals) }
+
+// DecoderFrom is Decoder for rows that have so many other values first.
+func (f *Format) DecoderFrom(first int, ordinals []int) *Decoder {
+	d := &Decoder{width: first + len(ordinals), slots: make([]slot, 0, len(f.columns)+1)}
 	for position, i := range ordinals {
 		if i == Skip {
 			continue
@@ -40,8 +43,8 @@ func (f *Format) Decoder(ordinals []int) *Decoder {
 		for len(d.slots) <= int(c.ID) {
 			d.slots = append(d.slots, slot{})
 		}
-		d.slots[c.ID] = slot{c.kind, int32(position)}
-		d.positions = append(d.positions, int32(position))
+		d.slots[c.ID] = slot{c.kind, int32(first + position)}
+		d.positions = append(d.positions, int32(first+position))
 		d.fills = append(d.fills, c.Fill...)
 	}
 	d.whole = len(d.positions) == len(f.columns)

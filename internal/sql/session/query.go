@@ -231,6 +231,9 @@ func (s *Session) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env, 
 	q, env := &query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
 	names := &resolver{session: s, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows}
+	var planning tab // the account goes on covering the most that it has held until the statement ends
+	defer planning.settle(ctx)
+	options.Hold = func(bytes int64) error { return planning.add(ctx, bytes) }
 	for i, v := range src.values {
 		options.Params = append(options.Params, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
 	}

@@ -70,6 +70,9 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 	}
 	l := newLexer(text, from.options())
 	tokens, err := tokenize(l, nil)
+	if err == nil {
+		err = refuseByFirstWords(tokens)
+	}
 	if err != nil {
 		return nil, "", err
 	}

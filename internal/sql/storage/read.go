@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,11 @@ func (t *Table) Prepare(scan *plan.Scan) func(*expr.Env, func() error) error {
 func (t *Table) newReader(scan *plan.Scan) *reader {
 	l := t.layout
 	r := &reader{table: t, scan: scan, paths: l.accessPaths(scan)}
-	var ordinals []int // by ColumnID
+	var ordinals []int // by ColumnID, from the scan's first
+	var first expr.ColumnID
+	if len(scan.Columns) > 0 {
+		first = slices.MinFunc(scan.Columns, func(a, b plan.ScanColumn) int { return cmp.Compare(a.ID, b.ID) }).ID
+	}
 	for _, c := range scan.Columns {
 		column := l.schema[c.Ordinal]
 		r.readsComputed = r.readsComputed || column.Generated != nil && slices.ContainsFunc(l.schema, isStored)
@@ -67,18 +72,18 @@ func (t *Table) newReader(scan *plan.Scan) *reader {
 		case column.Virtual:
 			r.virtual = append(r.virtual, c)
 		case earlier >= 0:
-			r.copies = append(r.copies, [2]expr.ColumnID{c.ID, expr.ColumnID(earlier)})
+			r.copies = append(r.copies, [2]expr.ColumnID{c.ID, first + expr.ColumnID(earlier)})
 		default:
-			for len(ordinals) <= int(c.ID) {
+			for len(ordinals) <= int(c.ID-first) {
 				ordinals = append(ordinals, row.Skip)
 			}
-			ordinals[c.ID] = c.Ordinal
+			ordinals[c.ID-first] = c.Ordinal
 			if types.IsTimestampType(column.Type) {
 				r.zoned = append(r.zoned, c.ID)
 			}
 		}
 	}
-	r.decoder = l.format.Decoder(ordinals)
+	r.decoder = l.format.DecoderFrom(int(first), ordinals)
 	for _, path := range r.paths {
 		isGenerated := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
 		r.readsComputed = r.readsComputed || slices.ContainsFunc(path.index.parts, isGenerated)

@@ -85,5 +85,7 @@ var knownFaults = []struct {
 	{"MariaDB ignores an OFFSET after a DISTINCT of constants", `select distinct ([\d.e'-]+|cast\([^)]*\)) as \w+ from .* offset`, false},
 	// SQLite has no ENUM, and so only its text.
 	{"MariaDB compares an ENUM with a subquery's numbers by its text, and with others by its number", `(enum|set)\('.*\.s\d (not )?in \(select`, true},
+	// SQLite has no YEAR either.
+	{"MariaDB reads none of a list as years if one is too large, where MySQL reads each that it can", ` year.*\.y1 (not )?in \([^)]*\d{19}`, true},
 	{"MariaDB leaves a stored generated column stale when a trigger of a joined UPDATE changes what it reads", ` stored.*set new\..*;update \w+ a\d`, false},
 }
