@@ -21,7 +21,7 @@ they settled what the manual leaves vague. MariaDB was asked too. Each row below
 | `STR_TO_DATE('2007-10-00', ...)`, and storing such a date | keeps it, unless `NO_ZERO_IN_DATE` | refused in such a mode, which is no longer the default |
 | `GROUP BY a, b, alias_of_a WITH ROLLUP` | blanks the alias alone | refused |
 | a `BIGINT` beside a constant double | makes the constant an integer | nothing: we were right |
-| `MIN` of an `ENUM`; an `ENUM` `IN` a subquery of numbers | text; by its number | nothing, but that `(SELECT e) = 1` is now by text too |
+| `MIN` of an `ENUM`; an `ENUM` `IN` a subquery of numbers | text, but the `ENUM` again in a temporary table; by its number | the same; [the fuzzer](fuzzing-the-planner.md#a-second-look) had excused our text in a derived table |
 | a row `IN` a list with mixed types; `ESCAPE ''` | as Varve | nothing: these are MariaDB's dialect |
 
 ## Types in JSON
@@ -37,7 +37,7 @@ Until an upgrade is finalised the letters are dropped before a row's index entri
 
 ## What is left
 
-Four rows remain, under "Where MySQL has no one answer": its own result there depends on its plan or its build.
+Five rows remain, under "Where MySQL has no one answer": its own result there depends on its plan or its build.
 
 ## Wrong guesses
 

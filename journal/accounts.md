@@ -43,3 +43,15 @@ round (`sql/setting/table.go`). Two could not simply be refused:
 - Applications raise `cte_max_recursion_depth`, which is harmless to ignore. Only lowering it is refused.
 
 `max_join_size` is refused although `mysql --safe-updates` sets it. A guard that silently does nothing is the thing to avoid.
+
+## Running the statements ourselves
+
+Statements on accounts were the last to go through go-mysql-server's binder and executor. Three corrections had grown around them: one
+for the account that a name means, one for the level at which a privilege is checked, and one for a `REVOKE` that would do nothing.
+
+- **Make the library's plan nodes by hand**, and keep its executor. That is the least code, but all three corrections stay.
+- **Edit its grant tables directly.** Chosen, for about 300 more lines. The stored form is the same.
+
+Reading the library's version found three faults that no test had: a `REVOKE` of a database's last privilege dropped the grants on its
+tables, `GRANT OPTION` was enough to grant `EXECUTE`, and `DROP ROLE` dropped any account. Our first draft checked privileges on the
+scratch copy, which would have let anybody make a node load 16 MiB of accounts with each statement. They are checked first.

@@ -61,3 +61,24 @@ So one general path costs what the special one did, to within the spread of thes
   are now made only after the parser has failed, at the token where it failed.
 - We expected the limits on doubling, which refused forty nested `BETWEEN`s, to be needed still. They were about the library's planner, which copied
   operands. `TestNestingEndsAtMostItsStatement` nests 56 forms up to 2,400 deep instead, and only comparisons of rows needed a limit of their own.
+
+## The memory of planning
+
+A statement's memory was estimated from its text, which says nothing of its views. Fourteen views that each use the one before twice
+took 39 s, and the process came to 930 MiB of a 1 GiB node. The guess was that the tree was simply large. But two things were as long as the
+statement's highest column number, and there was one of each for every node: a set of columns, and the list by which a scan decodes.
+
+| one run each, on a busy machine | seconds |
+|---|---|
+| before | 38.8 |
+| sets that keep only the words that are not zero | 17.2 |
+| and decoders that begin at their scan's first column | 3.3 |
+
+The binder now also asks the session's account for 900 bytes a column and 200 an expression. With 24 such statements at once, the heap after
+a collection stayed at 188 MB or less during the first ten seconds, against a budget of 215 MB. Those that find no room fail with error 3170.
+
+## Its size
+
+The aim was that `internal/sql` be no larger than the 29,600 lines that it had with the library's planner. It has about 55,500, without tests.
+A search for unreachable functions found two, which tests use, and a search for repeated code found little but lists of imports and one way to abort
+that was written three times. The rest is what the library used to do for us: scalar functions, `information_schema`, definitions and procedures.

@@ -173,7 +173,7 @@ const (
 			sign CHAR(1) AS (CASE WHEN a BETWEEN -5 AND -1 THEN '-' ELSE '+' END), CHECK (a <> 0 AND t NOT LIKE 'x!%' ESCAPE '!'));
 		CREATE UNIQUE INDEX negated ON odd@@ ((-a));
 		CREATE VIEW dear@@ AS SELECT name, doubled FROM item@@ WHERE price > 1;
-		CREATE TRIGGER label@@ BEFORE INSERT ON item@@ FOR EACH ROW SET NEW.doc = JSON_OBJECT('kind', NEW.kind);
+		CREATE TRIGGER label@@ BEFORE INSERT ON item@@ FOR EACH ROW SET NEW.doc = JSON_OBJECT('kind', CAST(NEW.kind AS UNSIGNED));
 		CREATE PROCEDURE stock@@(k INT) INSERT INTO item@@ (kind, price) VALUES (k, 2.5);
 		INSERT INTO kind@@ VALUES (1, 'kept'); INSERT INTO item@@ (kind, name, price) VALUES (1, 'first', 1);
 		ALTER TABLE item@@ ADD COLUMN weight INT DEFAULT 7, ADD INDEX (doubled)`

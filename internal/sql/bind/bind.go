@@ -97,8 +97,7 @@ const (
 	maxColumns = 500_000 // in all, which views that each use the one before twice soon reach
 )
 
-// binder binds one statement. Its methods fail by panicking with a failure, which catch
-// recovers, since nearly every line would otherwise have an error to pass up.
+// binder binds one statement. Its methods fail with sqlerr.Abort.
 type binder struct {
 	ctx     *sql.Context
 	catalog Catalog
@@ -116,25 +115,13 @@ type binder struct {
 	unheldBytes  int64 // see charge
 }
 
-type failure struct{ err error }
-
-func fail(err error) { panic(failure{err}) }
+func fail(err error) { sqlerr.Abort(err) }
 
 func must[T any](v T, err error) T {
 	if err != nil {
 		fail(err)
 	}
 	return v
-}
-
-func catch(err *error) {
-	switch r := recover().(type) {
-	case nil:
-	case failure:
-		*err = r.err
-	default:
-		panic(r)
-	}
 }
 
 func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, args...)) }
@@ -151,7 +138,7 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 
 // Statement binds a query, a write or a TRUNCATE. The caller deals with a query's INTO.
 func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, options Options) (_ *plan.Statement, err error) {
-	defer catch(&err)
+	defer sqlerr.Catch(&err)
 	b, top := newBinder(ctx, catalog, options)
 	switch ast := ast.(type) {
 	case sqlparser.SelectStatement:
@@ -230,7 +217,7 @@ func TableExpression(ctx *sql.Context, schema *plan.Schema, text string) (_ expr
 
 // TableSyntax is TableExpression for what has been parsed.
 func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (_ expr.Expr, err error) {
-	defer catch(&err)
+	defer sqlerr.Catch(&err)
 	b, top := newBinder(ctx, nil, Options{Database: schema.Database, Confined: true})
 	table := &source{alias: schema.Name, database: schema.Database}
 	for i, c := range schema.Columns {

@@ -58,9 +58,7 @@ type runner struct {
 	st   *statement.Statement
 }
 
-type failure struct{ err error }
-
-func fail(err error) { panic(failure{err}) }
+func fail(err error) { sqlerr.Abort(err) }
 
 func check(err error) {
 	if err != nil {
@@ -73,21 +71,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func catch(err *error) {
-	switch r := recover().(type) {
-	case nil:
-	case failure:
-		*err = r.err
-	default:
-		panic(r)
-	}
-}
-
 func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, args...)) }
 
 // Run runs a statement of the kind statement.Define, other than TRUNCATE, in the session's transaction.
 func Run(ctx *sql.Context, host Host, st *statement.Statement) (result types.OkResult, err error) {
-	defer catch(&err)
+	defer sqlerr.Catch(&err)
 	r := &runner{ctx, host, st}
 	switch ast := st.AST.(type) {
 	case *statement.DefineDatabase:

@@ -19,22 +19,12 @@ type grammar struct {
 	statement *Statement // learns what the library's parser finds in the expressions
 }
 
-type refusal struct{ err error }
-
 // parseDefinition gives s its AST if the tokens begin a Definition or a Show.
 func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
 	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename", "show", "describe", "desc", "explain", "analyze", "optimize") {
 		return nil
 	}
-	defer func() {
-		switch r := recover().(type) {
-		case nil:
-		case refusal:
-			err = r.err
-		default:
-			panic(r)
-		}
-	}()
+	defer sqlerr.Catch(&err)
 	g := &grammar{draft: &draft{text: text, tokens: tokens}, statement: s}
 	var ast sqlparser.Statement
 	if g.isShow() {
@@ -156,9 +146,9 @@ func (g *grammar) expect(choices ...string) string {
 	return taken
 }
 
-func (g *grammar) fail() { panic(refusal{g.syntaxError(g.next, "syntax error")}) }
+func (g *grammar) fail() { sqlerr.Abort(g.syntaxError(g.next, "syntax error")) }
 
-func (g *grammar) refuse(message string) { panic(refusal{sqlerr.Unsupported.New("%s", message)}) }
+func (g *grammar) refuse(message string) { sqlerr.Abort(sqlerr.Unsupported.New("%s", message)) }
 
 // These bound the work of a statement, some of which grows with the square of its lists. The second is the most members of an ENUM.
 const (
@@ -168,7 +158,7 @@ const (
 
 func (g *grammar) add(clause Clause) {
 	if g.clauses = append(g.clauses, clause); len(g.clauses) > maxClauses {
-		panic(refusal{sqlerr.TooDeep.New("A statement can have only %d columns, keys and options", maxClauses)})
+		sqlerr.Abort(sqlerr.TooDeep.New("A statement can have only %d columns, keys and options", maxClauses))
 	}
 }
 
@@ -179,7 +169,7 @@ func (g *grammar) list(item func()) {
 			return
 		}
 	}
-	panic(refusal{sqlerr.TooDeep.New("A list can have only %d items", maxItems)})
+	sqlerr.Abort(sqlerr.TooDeep.New("A list can have only %d items", maxItems))
 }
 
 func (g *grammar) parenthesizedList(item func()) {
@@ -252,7 +242,7 @@ func (g *grammar) textUpTo(end int) string {
 func (g *grammar) parseUpTo(end int, prefix string) sqlparser.Statement {
 	inner, err := parseOne(prefix+g.textUpTo(end), g.statement.origin)
 	if err != nil {
-		panic(refusal{err})
+		sqlerr.Abort(err)
 	}
 	g.statement.Params += inner.Params
 	g.statement.Spatial = g.statement.Spatial || inner.Spatial

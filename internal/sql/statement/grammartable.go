@@ -87,7 +87,7 @@ func (g *grammar) keyParts(ix *IndexClause) {
 			p.Expr = g.parenthesized()
 		} else if p.Column = g.name(); g.take("(") {
 			if p.Prefix = g.integer(); p.Prefix == 0 {
-				panic(refusal{sqlerr.Code{Number: 1391, State: "HY000"}.New("Key part '%s' length cannot be 0", p.Column)})
+				sqlerr.Abort(sqlerr.Code{Number: 1391, State: "HY000"}.New("Key part '%s' length cannot be 0", p.Column))
 			}
 			g.expect(")")
 		}

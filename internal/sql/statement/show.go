@@ -155,7 +155,7 @@ func (g *grammar) subject(show *Show) (allows func(string) bool) {
 		}
 	}
 	if g.peek().Is("engine", "profile", "binlog", "relaylog", "create", "procedure", "function") {
-		panic(refusal{sqlerr.Unsupported.New("SHOW %s %.64s is not supported", strings.ToUpper(g.peek().Text), g.at(g.next+1).Text)})
+		sqlerr.Abort(sqlerr.Unsupported.New("SHOW %s %.64s is not supported", strings.ToUpper(g.peek().Text), g.at(g.next+1).Text))
 	}
 	g.fail()
 	return nil
@@ -212,7 +212,7 @@ func (g *grammar) withQuery(show *Show, clauses string) *Show {
 	}
 	inner, err := parseOne("select * from information_schema."+backquote(ShownTable)+clauses, g.statement.origin)
 	if err != nil {
-		panic(refusal{err})
+		sqlerr.Abort(err)
 	}
 	query, _ := inner.AST.(*sqlparser.Select)
 	if query == nil || len(query.From) != 1 || query.Into != nil || inner.Kind != Read {
