@@ -99,6 +99,7 @@ sim-replay:
 
 seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/jobs -first $(FIRST) -seeds 2000
 
 planted:

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/db"
 	"github.com/varvedb/varve/internal/node"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sharedlog"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/steward"
 	"github.com/varvedb/varve/internal/system"
@@ -73,7 +74,7 @@ func (w *world) boot() *machine {
 	}
 	// A large cache is quicker, but hides the loss of what it holds from all but the audits.
 	m.env = newEnv(m, oneOf[int64](dice, 32<<10, 4<<20, 4<<20, 4<<20), db.EnvConfig{
-		Owner: m.name, MemtableBytes: oneOf[int64](dice, 256<<10, 8<<20), Logger: slog.New(alarm{m}),
+		Owner: m.name, MemtableBytes: oneOf[int64](dice, 256<<10, 8<<20), Logger: slog.New(alarm{m}), Sharing: drawSharing(dice),
 	})
 	if w.storeTellsTime { // a node hears it in probing the store, before it does anything else
 		m.env.Store.List(m.ctx, "probe/", "", 1)
@@ -96,6 +97,13 @@ func (w *world) boot() *machine {
 	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m.env.Clock)
 	m.steward = steward.Start(steward.Config{Env: m.env, Host: m.node, System: m.system, Retention: w.retention})
 	return m
+}
+
+func drawSharing(dice *world) *sharedlog.Config {
+	if !*shared {
+		return nil
+	}
+	return &sharedlog.Config{Window: 4, RecordEvery: oneOf(dice, time.Second, 0), MinDatabases: oneOf(dice, 1, 1, 2)}
 }
 
 func newEnv(bucket objstore.Bucket, cacheBytes int64, cfg db.EnvConfig) *db.Env {
@@ -133,6 +141,9 @@ func (m *machine) stop() {
 	m.steward.Close()
 	m.calls.Wait()
 	m.node.Close()
+	closing, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	m.env.Close(closing)
 	m.system.Close()
 	m.env.Cache.Close()
 }

@@ -20,16 +20,18 @@ import (
 	"github.com/varvedb/varve/internal/check"
 	"github.com/varvedb/varve/internal/clock"
 	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/manifest"
 	"github.com/varvedb/varve/internal/system"
 	"github.com/varvedb/varve/internal/wal"
 )
 
 var (
-	first = flag.Uint64("first", 17, "the first seed")
-	seeds = flag.Uint64("seeds", 4, "how many seeds to run")
-	story = flag.Bool("story", false, "tell the story of a seed that fails")
-	until = flag.String("until", "", "ignore other failures, and stop at the first that matches this `regexp`")
+	first  = flag.Uint64("first", 17, "the first seed")
+	seeds  = flag.Uint64("seeds", 4, "how many seeds to run")
+	shared = flag.Bool("shared", false, "have each node's databases share a log")
+	story  = flag.Bool("story", false, "tell the story of a seed that fails")
+	until  = flag.String("until", "", "ignore other failures, and stop at the first that matches this `regexp`")
 )
 
 // One seed in twenty has the real retention. The rest have hours, which leaves
@@ -179,6 +181,10 @@ func (w *world) end() {
 		}
 	}
 	for _, entry := range w.objects.all("") {
+		// A collected log stays in the index for a while, but an entry holds nothing.
+		if strings.HasPrefix(entry.Name, layout.LogIndex) {
+			continue
+		}
 		if !strings.HasPrefix(entry.Name, base.SystemDatabase.String()) && !strings.Contains(entry.Name, "/manifest/") && !wal.LooksSealed(entry) {
 			w.fail("leak: %s outlives its database", entry.Name)
 		}

@@ -76,6 +76,9 @@ func (w *world) setTrap() {
 		trap{"create", "/pack/", false}, trap{"create", "/pack/", true}, trap{"create", "/blob/", true},
 		trap{"create", "/archive/", true}, trap{"create", "/manifest/", false}, trap{"create", "/manifest/", true}, trap{"create", "/log/", true},
 	)
+	if *shared && w.chance(0.3) {
+		t = oneOf(w, trap{"create", "/slot/", true}, trap{"delete", "/slot/", false}, trap{"create", "shared/index/", true})
+	}
 	w.replaceIfFrozen().trap.Store(&t)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/history"
+	"github.com/varvedb/varve/internal/layout"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/wal"
@@ -252,7 +253,11 @@ func (w *watcher) Delete(ctx context.Context, names []string) error {
 		if err != nil {
 			continue
 		}
-		kind := strings.Split(name, "/")[1]
+		path := strings.Split(strings.TrimPrefix(name, layout.SharedLogs), "/")
+		kind := path[1]
+		if strings.HasPrefix(name, layout.LogIndex) {
+			kind = path[0]
+		}
 		if _, again := w.trimmed.Swap(name, true); kind == "manifest" || wal.IsSeal(data) && !again {
 			w.world.fail("wrongly deleted: %s", name)
 		}
