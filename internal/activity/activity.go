@@ -180,6 +180,7 @@ func (r HotRow) Load() float64 { return r.WaitsPerSecond * r.MeanWait.Seconds() 
 type Job struct {
 	DB           base.DatabaseID
 	Node         string
+	ID           uint64 // within its database; zero for a restore
 	Kind, Object string
 	Phase        string
 	Done, Total  int64 // Total is an estimate, or zero if there is none

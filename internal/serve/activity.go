@@ -39,7 +39,7 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 		report.RunningStatements = p.engine.Running(request)
 	}
 	if request.Wants(activity.Jobs) {
-		for _, job := range p.jobs() {
+		for _, job := range append(p.engine.Jobs(), p.steward.Restores()...) {
 			if request.Covers(job.DB) {
 				report.Jobs = append(report.Jobs, job)
 			}
@@ -48,8 +48,6 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 	report.Trim(request.Limit)
 	return report
 }
-
-func (p *Process) jobs() []activity.Job { return p.steward.Restores() }
 
 // forgetDropped keeps the statistics of databases that are gone from piling up.
 func (p *Process) forgetDropped() {

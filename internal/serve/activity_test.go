@@ -186,6 +186,34 @@ func TestATenantLearnsNothingOfAnother(t *testing.T) {
 	}
 }
 
+func TestATenantSeesAndCancelsOnlyItsOwnJobs(t *testing.T) {
+	p, log := startTenants(t)
+	builder, writer := logIn(t, p, "ann", "shop"), logIn(t, p, "ann", "shop")
+	ann, rival := logIn(t, p, "ann", ""), logIn(t, p, "rivaluser", "")
+	// These are enough rows for a job that sorts, which tries again and again to find a moment with no writer.
+	writer.run("insert into items with recursive n(i) as (select 10 union all select i + 1 from n where i < 340) select a.i * 1000 + b.i, 0 from n a, n b")
+	writer.run("begin; update items set n = 5 where id = 1") // the job cannot end before this does
+	built := make(chan error, 1)
+	go func() { built <- builder.try("create unique index by_n on items (n, id)") }()
+	const jobs = "select db, kind, object from information_schema.varve_jobs"
+	eventually(t, "the job", func() bool { return ann.table(jobs) == "shop|index|items" })
+	if _, page := get(t, site(p)+"/top.json", ""); !strings.Contains(page, `"kind":"index","object":"items"`) {
+		t.Errorf("the page is sent %s", page)
+	}
+	rival.expect(jobs, "")
+	cancel := "call varve.cancel_job('shop', " + ann.table("select id from information_schema.varve_jobs") + ")"
+	for _, attempt := range []string{cancel, strings.Replace(cancel, "shop", "rival", 1), strings.Replace(cancel, "shop", "", 1)} {
+		if rival.try(attempt) == nil {
+			t.Errorf("another tenant can %s", attempt)
+		}
+	}
+	ann.run(cancel)
+	if err := <-built; err == nil || !strings.Contains(err.Error(), "was cancelled") || !strings.Contains(log.String(), `"a job was cancelled" account=ann@%`) {
+		t.Errorf("the statement ended with %v", err)
+	}
+	eventually(t, "the job go", func() bool { return ann.table(jobs) == "" })
+}
+
 func TestTheLogSaysWhoDidWhat(t *testing.T) {
 	p, log := startTenants(t)
 	logIn(t, p, "root", "").run("create user 'Ops'@'%' identified by 'hush'; grant all on *.* to Ops with grant option")

@@ -98,6 +98,7 @@ type HotRow struct {
 // Job is long work that is under way.
 type Job struct {
 	Database string  `json:"database"`
+	ID       uint64  `json:"id"`
 	Kind     string  `json:"kind"`
 	Object   string  `json:"object"`
 	Phase    string  `json:"phase"`
@@ -145,7 +146,7 @@ func topOf(r activity.Report, names map[base.DatabaseID]string) Top {
 			return HotRow{names[h.DB], h.Table, h.Row, round(h.WaitsPerSecond), millis(h.MeanWait), h.Waiters}
 		}),
 		Jobs: each(r.Jobs, func(j activity.Job) Job {
-			return Job{names[j.DB], j.Kind, j.Object, j.Phase, j.Done, j.Total, j.Unit, round(time.Since(j.Started).Seconds()), j.Node}
+			return Job{names[j.DB], j.ID, j.Kind, j.Object, j.Phase, j.Done, j.Total, j.Unit, round(time.Since(j.Started).Seconds()), j.Node}
 		}),
 		Missing: append([]string{}, r.Missing...),
 	}

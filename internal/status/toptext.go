@@ -37,7 +37,7 @@ func (s Screen) String() string {
 			amount(d.DollarsPerMonth + d.StorageDollarsPerMonth), d.measured(d.DataBytes), d.measured(d.HistoryBytes)}
 	})
 	writeTable(&text, "JOB\tDATABASE\tFOR\tPROGRESS", s.Jobs, len(s.Jobs), func(j Job) []string {
-		return []string{j.Kind + " " + j.Object, j.Database, (time.Duration(j.Seconds) * time.Second).String(), j.progress()}
+		return []string{j.name(), j.Database, (time.Duration(j.Seconds) * time.Second).String(), j.progress()}
 	})
 	writeTable(&text, "WAITING\tFOR\tDATABASE\tROW\tBLOCKED BY", s.LockWaits, minorRows, func(w LockWait) []string {
 		return []string{w.Waiter.who(), latency(w.Millis), w.Database, w.Table + " " + w.Row, w.Blocker.who() + w.Blocker.doing()}
@@ -135,8 +135,17 @@ func (p Party) doing() string {
 	return ", running: " + p.Shape
 }
 
+func (j Job) name() string {
+	if j.ID == 0 {
+		return j.Kind + " " + j.Object
+	}
+	return fmt.Sprintf("%d: %s %s", j.ID, j.Kind, j.Object)
+}
+
 func (j Job) progress() string {
-	if j.Total == 0 {
+	if j.Unit == "" {
+		return j.Phase
+	} else if j.Total == 0 {
 		return fmt.Sprintf("%s, %s %s", j.Phase, amount(float64(j.Done)), j.Unit)
 	}
 	return fmt.Sprintf("%s, %d%%: %s of about %s %s", j.Phase, min(100*j.Done/j.Total, 100), amount(float64(j.Done)), amount(float64(j.Total)), j.Unit)

@@ -59,9 +59,9 @@ var activityTables = map[string]*listing{
 				v.add(r.DB, row{orNull(r.Table), v.rowKey(r.DB, r.Row), rounded(r.WaitsPerSecond), millis(r.MeanWait), r.Waiters})
 			}
 		}),
-	"VARVE_JOBS": ofActivity(activity.Jobs, "DB KIND OBJECT PHASE DONE:int TOTAL:int UNIT STARTED:time NODE", func(v *viewer, report activity.Report) {
+	"VARVE_JOBS": ofActivity(activity.Jobs, "DB ID:uint KIND OBJECT PHASE DONE:int TOTAL:int UNIT STARTED:time NODE", func(v *viewer, report activity.Report) {
 		for _, j := range report.Jobs {
-			v.add(j.DB, row{j.Kind, orNull(j.Object), j.Phase, j.Done, orNull(j.Total), j.Unit, v.shownTime(j.Started, time.Second), j.Node})
+			v.add(j.DB, row{orNull(j.ID), j.Kind, orNull(j.Object), j.Phase, j.Done, orNull(j.Total), orNull(j.Unit), v.shownTime(j.Started, time.Second), j.Node})
 		}
 	}),
 	"VARVE_DATABASES": ofActivity(activity.Databases, `DB STATE NODE COMMITS_PER_SECOND:real COMMIT_P50_MS:real COMMIT_P99_MS:real REQUEST_DOLLARS_PER_MONTH:real

@@ -21,7 +21,9 @@ const commandSchema = "varve"
 type Command struct {
 	Args    int
 	Columns []string // none, if it answers with a mere OK
-	Run     func(ctx context.Context, args []string) (rows [][]string, err error)
+	// ForTenants means that its first argument names a database, and that ALTER on that does in place of SUPER.
+	ForTenants bool
+	Run        func(ctx context.Context, args []string) (rows [][]string, err error)
 }
 
 // command returns the command that a request calls, if it calls one.
@@ -37,7 +39,7 @@ func (s *Session) command(req *request) (Command, bool) {
 func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*Result, error) {
 	s.run = execution{request: req, statement: req.statement}
 	switch {
-	case !s.holds(ctx, sql.PrivilegeType_Super):
+	case !command.ForTenants && !s.holds(ctx, sql.PrivilegeType_Super):
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
 	case req.describe:
 		return &Result{}, nil
@@ -45,6 +47,9 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 		return nil, sqlerr.InTransaction.New("This command cannot be run inside a transaction")
 	}
 	args, err := s.commandArguments(ctx, req, command)
+	if err == nil && command.ForTenants {
+		err = s.require(ctx, args[0], sql.PrivilegeType_Alter)
+	}
 	if err != nil {
 		return nil, err
 	}

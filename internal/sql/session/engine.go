@@ -7,6 +7,7 @@ package session
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,7 +115,6 @@ func NewEngine(cfg Config) *Engine {
 		now:             cfg.Now,
 		log:             cfg.Logger,
 		system:          cfg.System,
-		commands:        cfg.Commands,
 		cluster:         cfg.Cluster,
 		shares:          cmp.Or(cfg.Shares, fair.New(fair.Limits{})),
 		namedLocks:      namedLocks{held: map[lockName]*namedLock{}},
@@ -132,6 +132,8 @@ func NewEngine(cfg Config) *Engine {
 	e.recorder = activity.NewRecorder(max(int(cfg.StatisticsBytes/activity.ShapeBytes), activity.MaxShapesPerDatabase), cfg.Logger)
 	e.activity, e.activityReads = cfg.Activity, semaphore.NewWeighted(maxActivityReads)
 	e.status.started = time.Now()
+	e.commands = map[string]Command{"cancel_job": {Args: 2, ForTenants: true, Run: e.cancelJob}}
+	maps.Copy(e.commands, cfg.Commands)
 	e.spill = cfg.Spill
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
 	e.grants = mysql_db.CreateEmptyMySQLDb()

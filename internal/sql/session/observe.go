@@ -23,7 +23,6 @@ import (
 // callMeter measures the running statement.
 type callMeter struct {
 	request   *request
-	began     time.Time
 	trips     int64 // the session's, when it began
 	lockWaits txn.LockWaits
 	work      activity.Work
@@ -33,9 +32,12 @@ type callMeter struct {
 }
 
 func (s *Session) beginCall(req *request) {
-	s.meter = callMeter{request: req, began: time.Now(), trips: s.Trips()}
-	if _, ends := req.statement.AST.(*statement.End); ends && s.tx.home != nil {
-		s.noteUse(s.tx.home.database)
+	s.meter = callMeter{request: req, trips: s.Trips()}
+	switch req.statement.AST.(type) {
+	case *statement.Begin, *statement.End: // either ends the open transaction
+		if s.tx.home != nil {
+			s.noteUse(s.tx.home.database)
+		}
 	}
 }
 
@@ -67,8 +69,11 @@ func (s *Session) endCall(req *request, result *Result, err error) {
 		return
 	}
 	m := &s.meter
+	if _, begins := req.statement.AST.(*statement.Begin); begins && m.database == nil && err == nil {
+		return // it did nothing, and every client of the node would be counting in one entry
+	}
 	call := activity.Call{DB: m.databaseID(req.statement), Shape: req.statement.Shape(), Ended: time.Now(), Session: s.identity(), Work: m.work}
-	call.Time, call.StoreTrips = call.Ended.Sub(m.began), s.Trips()-m.trips
+	call.Time, call.StoreTrips = call.Ended.Sub(s.process.since), s.Trips()-m.trips
 	call.LockWaits, call.LockTime = m.lockWaits.Count, m.lockWaits.Time
 	call.Slow = call.Time > s.settings.slowAfter
 	if err != nil {

@@ -22,9 +22,7 @@ func (s *Statement) Shape() string {
 	}
 	var shape string
 	switch {
-	case s.Kind == Control && strings.EqualFold(s.Text, "begin"):
-		return "begin"
-	case s.Kind == Control && strings.EqualFold(s.Text, "commit"):
+	case s.Kind == Control && strings.EqualFold(s.Text, "commit"): // which is never cached
 		return "commit"
 	case s.Rows != nil:
 		shape = s.render(strings.TrimSuffix(s.Text, s.Rows.text)+"(?)", false)

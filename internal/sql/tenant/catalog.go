@@ -163,6 +163,14 @@ func (c *Catalog) serving(entry system.Database) *storage.Database {
 	return nil
 }
 
+// Opened returns the databases that this node is serving. It never waits.
+func (c *Catalog) Opened() (all []*storage.Database) {
+	for _, d := range c.open.Range {
+		all = append(all, d.(*storage.Database))
+	}
+	return all
+}
+
 // adopt returns the one storage.Database over manager, which lasts until its database stops.
 func (c *Catalog) adopt(entry system.Database, manager *txn.Manager) (*storage.Database, error) {
 	c.mu.Lock()

@@ -100,10 +100,10 @@ function showJobs(top) {
   const share = (j) => Math.min(1, j.done / j.total);
   table($("jobs"), [
     ["Database", "", (j) => j.database],
-    ["Job", "stretch", (j) => `${j.kind} ${j.object}`],
+    ["Job", "stretch", (j) => html("span", "", `${j.kind} ${j.object} `, html("span", "faint", j.id ? `#${j.id}` : ""))],
     ["Phase", "", (j) => j.phase],
     ["Progress", "", (j) => (j.total ? meter(share(j), `${Math.floor(100 * share(j))}%`) : "–")],
-    ["Done", "number", (j) => `${amount(j.done)}${j.total ? ` of about ${amount(j.total)}` : ""} ${j.unit}`],
+    ["Done", "number", (j) => (j.unit ? `${amount(j.done)}${j.total ? ` of about ${amount(j.total)}` : ""} ${j.unit}` : "–")],
     ["Running for", "number", (j) => duration(Math.round(j.running_seconds))],
     ["Node", "", (j) => j.node],
   ], top.jobs);
