@@ -1,7 +1,7 @@
 # gms_pure_go keeps go-mysql-server free of cgo, so the binary is static.
 TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
-CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|Mydumper|LoadFromMariaDB|AdminTools)$$
+CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
 
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills
 

@@ -191,3 +191,31 @@ func TestMydumper(t *testing.T) {
 	}
 	c.checkShop("reloaded")
 }
+
+// TestImport loads what the real tools write, with one table that is large enough to be sorted.
+func TestImport(t *testing.T) {
+	c := startTools(t, "mariadb", "mariadb-dump", "mydumper")
+	c.load("shop", readFile(t, "testdata/shop.sql"))
+	c.mariadb("CREATE TABLE large (id INT PRIMARY KEY AUTO_INCREMENT, code BINARY(16), note TEXT, UNIQUE (code));"+
+		"INSERT INTO large (code, note) VALUES (UNHEX(MD5(0)), REPEAT('it''s \"\\\\;\\n', 100));"+
+		strings.Repeat("INSERT INTO large (code, note) SELECT UNHEX(MD5(RAND())), note FROM large;", 13), "mariadb", "shop")
+	dump := func(database string) string {
+		text := c.mariadb("", "mariadb-dump", "--routines", "--skip-comments", database)
+		text = regexp.MustCompile(` AUTO_INCREMENT=\d+`).ReplaceAllString(text, "")
+		return strings.ReplaceAll(text, "; \n", ";\n") // mydumper puts that space in the body of a routine
+	}
+	dir, file := t.TempDir(), t.TempDir()+"/shop.sql"
+	must(t, os.WriteFile(file, []byte(c.mariadb("", "mariadb-dump", "--routines", "--databases", "shop")), 0o600))
+	c.run("", "mydumper", "--host", c.host, "--port", c.port, "--user", "root", "--database", "shop", "--outputdir", dir,
+		"--triggers", "--routines", "--no-locks", "--verbose", "1", "--compress", "--rows", "3000")
+	for name, path := range map[string]string{"one_file": file, "many_files": dir, "theirs": "testdata/shop-dumped-by-mariadb.sql"} {
+		output, err := exec.CommandContext(t.Context(), rigtest.Binary(t), "import", name, path, "--server", net.JoinHostPort(c.host, c.port)).CombinedOutput()
+		if err != nil {
+			t.Fatalf("importing %s: %v\n%s", name, err, output)
+		}
+		if diff := diffLines(dump("shop"), dump(name)); diff != "" && name != "theirs" {
+			t.Errorf("the dump of %s (-original +imported):\n%.3000s", name, diff)
+		}
+		c.checkShop(name)
+	}
+}

@@ -12,7 +12,7 @@ import (
 var layers = []struct{ what, packages string }{
 	{"programs", "cmd examples test"},
 	{"tests of the whole", "verify sim"},
-	{"tools", "bench check doctor inspect rig"},
+	{"tools", "bench check doctor importer inspect rig"},
 	{"one node's wiring", "serve"},
 	{"the status page, and upgrades", "status upgrade"},
 	{"SQL", "sql"},

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -120,7 +121,7 @@ func (o adminOptions) connect() (*sql.DB, error) {
 	cfg := mysql.NewConfig()
 	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
 	cfg.User, cfg.Passwd = o.user, o.password()
-	cfg.TLSConfig = "preferred"
+	cfg.TLSConfig, cfg.MaxAllowedPacket = "preferred", math.MaxInt32 // the server has its own limit
 	if o.tlsCA != "" {
 		authorities, err := loadAuthorities(o.tlsCA)
 		if err != nil {

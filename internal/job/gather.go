@@ -50,11 +50,13 @@ func (j *Job) gather(ctx context.Context, produce func(ctx context.Context, add 
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	return group.Wait()
+}
+
+// endGathering records that every entry is in a run.
+func (j *Job) endGathering(ctx context.Context) error {
 	next := j.state
-	next.Stage = merging
+	next.Stage = max(next.Stage, merging)
 	return j.commitState(ctx, next, kv.Batch{})
 }
 

@@ -10,7 +10,8 @@
 //
 // The caller then stops the writers for a moment, calls Drain, and makes an ordinary commit that
 // tells readers of the new ranges. A small job does steps 2 to 4 by ordinary commits instead,
-// which takes far fewer trips to the store, and cannot be resumed.
+// which takes far fewer trips to the store, and cannot be resumed. An import has no rows to read
+// or to catch up with: a Feed takes the place of steps 1 and 2.
 //
 // Invariants:
 //   - All progress is in ordinary commits under the job's scratch prefix, and names runs only by
@@ -60,7 +61,7 @@ type Mapper func(ctx context.Context, b Batch, emit func(row int, e Entry)) erro
 // Spec describes a job. A job that is resumed must be given the same one, apart from its Limits.
 type Spec struct {
 	ID      uint64    // unique within the database, for ever
-	Source  []byte    // the prefix of the rows
+	Source  []byte    // the prefix of the rows, or nil if the entries come by a Feed
 	Targets []kv.Span // that nothing has ever written
 	Scratch []byte    // the prefix of the job's own keys, for the caller to clear afterwards
 	Map     Mapper
@@ -188,14 +189,25 @@ func (j *Job) loadSorted(ctx context.Context) error {
 	}
 	defer release()
 	j.Limits.complete(memoryBytes)
-	if err := j.openBaseline(ctx); err != nil {
+	if j.Source == nil {
+		_, err = j.readState(ctx)
+	} else {
+		err = j.openBaseline(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := j.discardPartialRun(ctx); err != nil {
 		return err
 	}
 	if j.state.Stage == gathering {
+		if j.Source == nil {
+			return fmt.Errorf("%w: the feed has not been ended", ErrChunksMissing)
+		}
 		if err := j.scanIntoRuns(ctx); err != nil {
+			return err
+		}
+		if err := j.endGathering(ctx); err != nil {
 			return err
 		}
 	}

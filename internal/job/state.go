@@ -17,14 +17,12 @@ import (
 // The keys under a job's scratch prefix:
 //
 //	"p"                        its state, as JSON
-//	"q"                        how far the scan has got: | rows uvarint | next key |
-//	"k" name                   an input of a Feed that is in some run
+//	"q"                        how far the scan has got: | rows uvarint | next key |, or a Feed: its Tally, as uvarints
 //	"r" run u32 block u32      a block of a sorted run: see runs.go
 //	"s" row key                the keys that the targets have for a row, if not those of the baseline: see catchup.go
 const (
 	stateTag    = 'p'
 	positionTag = 'q'
-	inputTag    = 'k'
 	runTag      = 'r'
 	shadowTag   = 's'
 )

@@ -66,8 +66,8 @@ type Resumable struct {
 	Database base.DatabaseID `json:"database"`
 	Kind     string          `json:"kind"`
 	Table    string          `json:"table"`
-	Stamp    uint64          `json:"stamp"`  // of the table's Entry; the Job is garbage once that changes
-	Digest   string          `json:"digest"` // of all else that decides what the Job writes
+	Version  string          `json:"version"` // a digest of the Table; the Job is garbage once that changes
+	Digest   string          `json:"digest"`  // of all else that decides what the Job writes
 	Started  time.Time       `json:"started"`
 	Paused   time.Time       `json:"paused,omitzero"` // when it was found to have no statement
 }

@@ -85,6 +85,8 @@ func Run(ctx *sql.Context, host Host, st *statement.Statement) (result types.OkR
 		return r.createTable(ast), nil
 	case *statement.AlterTable:
 		r.alterTable(ast)
+	case *statement.Import:
+		return r.importStep(ast), nil
 	case *statement.RenameTables:
 		r.renameTables(ast)
 	case *statement.Drop:

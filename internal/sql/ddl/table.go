@@ -106,6 +106,22 @@ func (r *runner) alterTable(ast *statement.AlterTable) {
 	}
 }
 
+// importStep counts, as rows affected, the chunks that START finds or the rows that FINISH adds.
+func (r *runner) importStep(ast *statement.Import) types.OkResult {
+	n := r.qualify(ast.Table, sql.PrivilegeType_Alter, sql.PrivilegeType_Insert)
+	t := r.table(r.open(n), n.Name)
+	var count int64
+	switch ast.Verb {
+	case "start":
+		count = must(t.StartImport(r.ctx, ast.Name))
+	case "finish":
+		count = must(t.FinishImport(r.ctx, ast.Name, int64(ast.Chunks)))
+	default:
+		check(t.CancelImport(r.ctx, ast.Name))
+	}
+	return types.OkResult{RowsAffected: uint64(count)}
+}
+
 func (r *runner) renameTables(ast *statement.RenameTables) {
 	from, to := slices.Clone(ast.From), slices.Clone(ast.To)
 	for i := range from {

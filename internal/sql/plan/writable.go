@@ -47,6 +47,8 @@ type Writer interface {
 	// DeleteAll follows no foreign key. It returns how many rows there were.
 	DeleteAll() (int, error)
 	Truncate() error
+	// Finish follows the last change of a statement that has succeeded.
+	Finish() error
 
 	// Stalls returns how often the transaction has waited for the store.
 	Stalls() int64

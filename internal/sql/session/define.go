@@ -27,6 +27,12 @@ func (s *Session) define(ctx *sql.Context, req *request, out *output) error {
 	return err
 }
 
+// importChunkVariable, unless it is -1, sends the rows of an INSERT to the table's import, as the chunk of that number.
+const importChunkVariable = "varve_import_chunk"
+
+// ImportChunk implements storage.Session.
+func (s *Session) ImportChunk() int64 { return s.settings.importChunk }
+
 // definitionHost implements ddl.Host.
 type definitionHost struct {
 	s   *Session

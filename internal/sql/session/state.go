@@ -107,10 +107,11 @@ type portable struct {
 // newVariables are the system variables that release 0.1.0 lacks, each with the cluster version that added it.
 // A node that is told of one which it does not know fails the statement, so it is not told, and does without.
 var newVariables = map[string]version.Cluster{
-	skipPassesVariable: version.OwnPlanner,
-	pipelineVariable:   version.PipelinedHotRows,
-	shedVariable:       version.Shedding,
-	keepLocksVariable:  version.KeptLocks,
+	skipPassesVariable:  version.OwnPlanner,
+	pipelineVariable:    version.PipelinedHotRows,
+	shedVariable:        version.Shedding,
+	importChunkVariable: version.LongJobs,
+	keepLocksVariable:   version.KeptLocks,
 }
 
 func (x variable) knownTo(node peer.ID) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -61,6 +62,7 @@ var defineVariables = sync.OnceFunc(func() {
 	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
+	define(importChunkVariable, true, types.NewSystemIntType(importChunkVariable, -1, storage.MaxImportChunk, false), int64(-1))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
 		"collation_connection":  catalog.DefaultCollation.Name(),
@@ -106,6 +108,7 @@ type settings struct {
 	pipeline      string
 
 	autocommit, readOnly, durableReads bool
+	importChunk                        int64
 	safeUpdates, shedHotRows           bool
 	keepLocks                          bool
 	lockTimeout, storeTimeout          time.Duration
@@ -147,6 +150,7 @@ func (s *Session) loadSettings() {
 		sqlMode:      get(sql.SqlModeSessionVar),
 	}
 	s.settings.autoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
+	s.settings.importChunk = get(importChunkVariable).(int64)
 	s.settings.schemaLockTimeout = min(s.settings.lockTimeout, seconds("lock_wait_timeout"))
 	s.settings.slowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
 	s.settings.asciiOnly = !isReadAsUTF8(get("character_set_client"))

@@ -80,6 +80,18 @@ type AlterTable struct {
 	OnlyIndex bool // it is not ALTER TABLE, so it needs another privilege
 }
 
+// Import is a step of a bulk import:
+//
+//	ALTER TABLE t { START | CANCEL } IMPORT 'name'
+//	ALTER TABLE t FINISH IMPORT 'name' AFTER n CHUNKS
+type Import struct {
+	definition
+	Table  ObjectName
+	Verb   string // "start", "finish" or "cancel"
+	Name   string
+	Chunks int
+}
+
 // Nested is a statement that defines something from inside a routine.
 type Nested struct {
 	sqlparser.Commit // as above

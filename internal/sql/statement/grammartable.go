@@ -206,11 +206,26 @@ func (g *grammar) indexStatement(table ObjectName) Definition {
 
 func (g *grammar) alterTable() Definition {
 	table := g.objectName()
+	if g.at(g.next+1).Is("import") && g.peek().Is("start", "finish", "cancel") {
+		return g.importStep(table)
+	}
 	if g.next < len(g.tokens) && !g.peek().Is("partition") {
 		g.list(g.alteration)
 	}
 	g.partitioning()
 	return &AlterTable{Table: table, Clauses: g.clauses}
+}
+
+func (g *grammar) importStep(table ObjectName) Definition {
+	step := &Import{Table: table, Verb: g.expect("start", "finish", "cancel")}
+	g.expect("import")
+	step.Name = g.token(String)
+	if step.Verb == "finish" {
+		g.expect("after")
+		step.Chunks = g.integer()
+		g.expect("chunks")
+	}
+	return step
 }
 
 func (g *grammar) alteration() {

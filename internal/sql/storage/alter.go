@@ -52,10 +52,9 @@ const (
 // change is an Alteration that is being made.
 type change struct {
 	Alteration
-	db    *Database
-	tx    *txn.Txn
-	table *entry
-	from  *layout
+	db   *Database
+	tx   *txn.Txn
+	from *layout
 
 	checks, rewrites, converts bool // what must be done to every row
 }
@@ -76,7 +75,7 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	if err != nil {
 		return err
 	}
-	c := &change{Alteration: a, db: t.db, tx: tx, table: t.entry, from: t.layout, checks: a.NewChecks, rewrites: a.Rebuild}
+	c := &change{Alteration: a, db: t.db, tx: tx, from: t.layout, checks: a.NewChecks, rewrites: a.Rebuild}
 	if err := c.compareColumns(ctx); err != nil {
 		return err
 	}
@@ -213,7 +212,7 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	for i := 0; i < len(c.To.Columns) && c.rewrites; i++ {
 		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
-	b = &build{db: c.db, table: c.table, from: c.from, checksRows: c.NewChecks || c.Regenerates}
+	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
 		return nil, err
 	}

@@ -26,7 +26,6 @@ import (
 // go on, unaware of it. They are paused only for the job's last step, until the statement commits.
 type build struct {
 	db       *Database
-	table    *entry
 	from, to *layout
 	reshaper *reshaper // nil unless it is a rewrite
 
@@ -65,7 +64,7 @@ func (b *build) run(ctx *sql.Context, tx *txn.Txn) error {
 	}
 	record := catalog.Job{}
 	if sorted && !b.needsSession() && !b.blocksWriters() {
-		record.Resumable = b.describe(ctx)
+		record.Resumable = b.describe(b.kind(), b.settings(ctx))
 	}
 	if record.Indexes, err = b.db.allocateIndexes(ctx, tx, b.to.def); err != nil {
 		return err
@@ -120,20 +119,48 @@ func (b *build) kind() string {
 	return "check"
 }
 
-// describe says what a statement must have in common with this one to resume its job. The new indexes have no IDs yet.
-func (b *build) describe(ctx *sql.Context) *catalog.Resumable {
-	decisive := []any{b.to.def, b.checksRows, latestExpressions}
-	if b.reshaper != nil {
-		decisive = append(decisive, conversionSettingsOf(ctx))
+// settings returns all of the session that the build's result depends on.
+func (b *build) settings(ctx *sql.Context) any {
+	if b.reshaper == nil {
+		return nil
 	}
-	text, err := json.Marshal(decisive)
+	return conversionSettingsOf(ctx)
+}
+
+// describe says what a statement must have in common with this one to resume its job. The new indexes have no IDs yet.
+func (b *build) describe(kind string, settings any) *catalog.Resumable {
+	return &catalog.Resumable{
+		Database: b.db.m.DB().ID(), Kind: kind, Table: b.from.def.Name, Version: digestOf(b.from.def),
+		Digest: digestOf([]any{kind, b.to.def, b.checksRows, latestExpressions, settings}), Started: time.Now().UTC(),
+	}
+}
+
+func digestOf(v any) string {
+	text, err := json.Marshal(v)
 	if err != nil {
 		panic(err)
 	}
-	return &catalog.Resumable{
-		Database: b.db.m.DB().ID(), Kind: b.kind(), Table: b.from.def.Name, Stamp: catalog.Stamp(b.table.stored),
-		Digest: fmt.Sprintf("%x", sha256.Sum256(text)), Started: time.Now().UTC(),
+	return fmt.Sprintf("%x", sha256.Sum256(text))
+}
+
+// tableVersion returns the digest of a table's latest description. Unlike the stamp of its
+// entry, that stays the same when a foreign key comes to refer to the table.
+func (d *Database) tableVersion(ctx context.Context, name string) (string, error) {
+	stored, err := d.peek(ctx, catalog.EntryKey(name))
+	if err != nil {
+		return "", err
 	}
+	var e catalog.Entry
+	err = catalog.Decode(stored, &e)
+	return digestOf(e.Table), err
+}
+
+func (b *build) spec(id catalog.ID, sorted bool) job.Spec {
+	spec := job.Spec{ID: uint64(id), Scratch: id.DataPrefix(), Sorted: sorted, Limits: b.db.jobs.tuning.limits}
+	for _, ix := range b.targets {
+		spec.Targets = append(spec.Targets, ix.span())
+	}
+	return spec
 }
 
 // setTargets replaces the IDs that were allocated with those that are to be filled, and lays the table out with them.
@@ -187,13 +214,8 @@ func (b *build) explain(ctx *sql.Context, err error) error {
 
 // runJob returns with the new indexes complete, and the table's writers waiting for tx to end.
 func (b *build) runJob(statement *sql.Context, tx *txn.Txn, id catalog.ID, sorted bool) error {
-	spec := job.Spec{
-		ID: uint64(id), Source: b.from.primary.prefix, Scratch: id.DataPrefix(),
-		Map: b.mapper(statement), Serial: b.needsSession(), Sorted: sorted, Limits: b.db.jobs.tuning.limits,
-	}
-	for _, ix := range b.targets {
-		spec.Targets = append(spec.Targets, ix.span())
-	}
+	spec := b.spec(id, sorted)
+	spec.Source, spec.Map, spec.Serial = b.from.primary.prefix, b.mapper(statement), b.needsSession()
 	j := job.New(b.db.m.DB(), tx, spec)
 	defer j.Close()
 	ctx, end := b.db.jobs.track(statement, JobStatus{ID: uint64(id), Kind: b.kind(), Table: b.from.def.Name, Started: time.Now()}, j.Progress)
@@ -266,9 +288,10 @@ func (b *build) whileTableLasts(ctx context.Context, tx *txn.Txn, work func(cont
 	defer watcher.Wait()
 	defer stop(nil)
 	watcher.Go(func() {
+		began := digestOf(b.from.def)
 		for clock.Sleep(ctx, time.Second) == nil {
 			tx.Refresh()
-			if stored, err := b.db.peek(ctx, b.table.key); err == nil && !b.table.is(stored) {
+			if now, err := b.db.tableVersion(ctx, b.from.def.Name); err == nil && now != began {
 				stop(errSchemaChanged)
 			}
 		}

@@ -42,6 +42,9 @@ type Session interface {
 	// BeginRoutineWork says that if the node dies before end is called, the statement is not to blame.
 	BeginRoutineWork() (end func())
 
+	// ImportChunk returns the number under which the session's INSERTs go to an import, or -1.
+	ImportChunk() int64
+
 	// Ended reports whether the session has been killed or closed, and not just its statement interrupted.
 	Ended() bool
 
@@ -66,6 +69,7 @@ type Database struct {
 	counters  sync.Map // by catalog.ID, a *sequence.Counter
 	triggers  atomic.Pointer[triggerList]
 	jobs      jobList
+	receivers sync.Map // by the catalog.ID of a table's primary index, the *receiver of an import into it
 	lastRowID atomic.Uint64
 
 	mu         sync.Mutex
@@ -100,12 +104,17 @@ func (d *Database) Close() {
 	d.background.Wait()
 }
 
-func (d *Database) spawn(work func(context.Context)) {
+func (d *Database) spawn(work func(context.Context)) { d.trySpawn(work) }
+
+// trySpawn reports false, and does nothing, once d has been closed.
+func (d *Database) trySpawn(work func(context.Context)) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.ctx.Err() == nil {
-		d.background.Go(func() { work(d.ctx) })
+	if d.ctx.Err() != nil {
+		return false
 	}
+	d.background.Go(func() { work(d.ctx) })
+	return true
 }
 
 func session(ctx *sql.Context) Session {

@@ -75,7 +75,7 @@ func (d *Database) startJob(ctx context.Context, statement *txn.Txn, job catalog
 func (d *Database) resumeJob(ctx context.Context, statement *txn.Txn, like *catalog.Resumable) (id catalog.ID, indexes []catalog.ID, _ error) {
 	matches := func(job *catalog.Job) bool {
 		r := job.Resumable
-		return r != nil && r.Database == like.Database && r.Stamp == like.Stamp && r.Digest == like.Digest
+		return r != nil && r.Database == like.Database && r.Version == like.Version && r.Digest == like.Digest
 	}
 	_, err := statement.RunChild(ctx, func(tx *txn.Txn) error {
 		id = 0
@@ -123,13 +123,22 @@ func finishJob(ctx context.Context, tx *txn.Txn, id catalog.ID) error {
 // abandonUnlessInterrupted keeps a job that has failed only if running its statement again might
 // finish it, and nobody has asked for it to stop. A database that has stopped can record nothing.
 func (d *Database) abandonUnlessInterrupted(ctx *sql.Context, statement *txn.Txn, id catalog.ID, failure error) {
-	transient := txn.Restartable(failure) || errors.Is(failure, txn.ErrLockTimeout) || errors.Is(failure, context.DeadlineExceeded) ||
-		errors.Is(failure, base.ErrNotCommitted) && ctx.Err() == nil || errors.Is(failure, base.ErrUnknownOutcome) && ctx.Err() == nil
-	if transient || session(ctx).Ended() {
-		return
+	cancelled := ctx.Err() != nil
+	if !session(ctx).Ended() && (cancelled || !isTransient(failure)) {
+		d.abandon(statement, id)
 	}
-	// If this fails, the job stays paused until it expires.
-	_, _ = statement.SubmitChild(d.ctx, func(tx *txn.Txn) error { return abandonJob(d.ctx, tx, id) })
+}
+
+func isTransient(err error) bool {
+	return txn.Restartable(err) || slices.ContainsFunc([]error{txn.ErrLockTimeout, context.DeadlineExceeded, base.ErrNotCommitted, base.ErrUnknownOutcome},
+		func(target error) bool { return errors.Is(err, target) })
+}
+
+// abandon is abandonJob for the holder of the gate. If it fails, the job stays paused until it expires.
+func (d *Database) abandon(holder *txn.Txn, id catalog.ID) {
+	if d.ctx.Err() == nil {
+		_, _ = holder.SubmitChild(d.ctx, func(tx *txn.Txn) error { return abandonJob(d.ctx, tx, id) })
+	}
 }
 
 // abandonJob makes a job garbage as soon as its gate is open.
@@ -213,8 +222,8 @@ func (d *Database) mayResume(ctx context.Context, r *catalog.Resumable) (bool, e
 	if r == nil || r.Database != d.m.DB().ID() || !r.Paused.IsZero() && time.Since(r.Paused) > pausedJobLife {
 		return false, nil
 	}
-	table, err := d.peek(ctx, catalog.EntryKey(r.Table))
-	return catalog.Stamp(table) == r.Stamp, err
+	now, err := d.tableVersion(ctx, r.Table)
+	return now == r.Version, err
 }
 
 // reap waits until a job is garbage, and removes it. Any number of reapers may wait for one job.

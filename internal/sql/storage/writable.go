@@ -33,7 +33,19 @@ type tableWriter struct {
 }
 
 // Writer implements plan.Writable.
-func (t *Table) Writer(env *expr.Env) (plan.Writer, error) { return t.newWriter(env) }
+func (t *Table) Writer(env *expr.Env) (plan.Writer, error) {
+	w, err := t.newWriter(env)
+	if err != nil {
+		return nil, err
+	}
+	if chunk := session(env.Ctx).ImportChunk(); chunk >= 0 {
+		return newChunkWriter(w, chunk)
+	}
+	return w, nil
+}
+
+// Finish has nothing to do, since each change has been made in the transaction.
+func (w *tableWriter) Finish() error { return nil }
 
 func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
 	tx, err := t.open(env.Ctx, tablelock.Write)

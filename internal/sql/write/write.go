@@ -174,11 +174,16 @@ func (p *Program) Run(env *expr.Env, memory Memory, yield func() error) error {
 	defer r.restoreWarnings()
 	defer r.releaseMemory()
 
-	err := r.finishQueue(r.prepareAll())
-	if err == nil {
-		r.report()
+	if err := r.finishQueue(r.prepareAll()); err != nil {
+		return err
 	}
-	return err
+	for i := range r.edits {
+		if err := r.edits[i].rows.Finish(); err != nil {
+			return err
+		}
+	}
+	r.report()
+	return nil
 }
 
 func (r *run) prepareAll() (err error) {

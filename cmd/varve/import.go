@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/varvedb/varve/internal/importer"
+)
+
+func newImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import DB FILE...",
+		Short: "Load mysqldump, mydumper or CSV files",
+		Long: `Load a dump as the new database DB, or with --table load CSV files into an empty table of DB.
+A directory is taken for mydumper's. Files may be compressed, as .gz or .zst.
+
+Rows are sorted and written straight into pages, so indexes cost little and the rate does not fall
+as a table grows. Nothing shows until all is loaded. Bad input is named by file and line, and
+leaves nothing behind. An import outlasts the loss of a node. If it is interrupted, the same command
+resumes it.`,
+		Example: `  varve import shop shop.sql.gz
+  varve import shop export-20270104-093000/ --replace
+  varve import shop photos-*.csv --table photos`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	var cfg importer.Config
+	var csv importer.CSV
+	flags := cmd.Flags()
+	flags.IntVar(&cfg.Connections, "connections", 8, "how many `connections` send rows")
+	flags.BoolVar(&cfg.Replace, "replace", false, "drop the database that is called DB, in the step that makes the new one visible")
+	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept values that the dump's sql_mode lets the server change to make them fit")
+	flags.StringVar(&csv.Table, "table", "", "the files are CSV, for the `table` of this name")
+	flags.BoolVar(&csv.Header, "header", true, "each CSV file's first line names its columns")
+	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
+	separator := flags.String("separator", ",", "the `character` between CSV fields; \\t is a tab")
+	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
+		between := strings.ReplaceAll(*separator, `\t`, "\t")
+		switch {
+		case len(between) != 1 || strings.Contains("\"\r\n", between):
+			return nil, "", usageError("--separator: %q is not one character that can separate fields", *separator)
+		case cfg.Connections < 1 || cfg.Connections > 32:
+			return nil, "", usageError("--connections must be from 1 to 32")
+		case csv.Table != "" && cfg.Replace:
+			return nil, "", usageError("--replace is for a dump; empty a table with TRUNCATE")
+		case csv.Table != "":
+			csv.Separator, cfg.CSV = between[0], &csv
+		case strings.Contains(args[1], ".csv"):
+			return nil, "", usageError("name the table for CSV files with --table")
+		}
+		cfg.Connect, cfg.Database, cfg.Paths = admin.connect, args[0], args[1:]
+		cfg.Retrying = func(err error) { cmd.PrintErrln("resuming after:", err) }
+		return runImport(cmd, admin, cfg)
+	})
+}
+
+func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any, string, error) {
+	im, err := importer.New(cfg)
+	if err != nil {
+		return nil, "", usageError("%w", err)
+	}
+	pool, err := admin.connect()
+	if err != nil {
+		return nil, "", err
+	}
+	defer pool.Close()
+	if err := admin.logIn(cmd.Context(), pool); err != nil {
+		return nil, "", err
+	}
+	began := time.Now()
+	stop := showProgress(cmd, func(ctx context.Context) string { return describeImport(ctx, im, pool, time.Since(began)) })
+	err = im.Run(cmd.Context())
+	stop()
+	if err != nil {
+		return nil, "", adviseOnImport(im, err)
+	}
+	rows, took := im.Progress().Rows, time.Since(began).Round(100*time.Millisecond)
+	result := map[string]any{"database": cfg.Database, "rows": rows, "seconds": took.Seconds()}
+	return result, fmt.Sprintf("imported %d rows into %s in %v", rows, cfg.Database, took), nil
+}
+
+func adviseOnImport(im *importer.Import, err error) error {
+	_, bad := errors.AsType[*importer.BadInput](err)
+	status := classify(err).status
+	switch {
+	case bad:
+		return failure{err, exitFailed, "Nothing was imported."}
+	case errors.Is(err, importer.ErrExists):
+		return failure{err, exitFailed, "Choose another name, or give --replace."}
+	case status != exitInterrupted && status != exitUnavailable:
+		return err
+	case im.CSV == nil:
+		return advise(err, fmt.Sprintf("The same command resumes the import. To give it up, DROP DATABASE %s.", im.Into()))
+	}
+	return advise(err, "The same command resumes the import, for a day.")
+}
+
+// describeImport draws a bar for the input, and once that is all read for what the server still has to do.
+func describeImport(ctx context.Context, im *importer.Import, pool *sql.DB, took time.Duration) string {
+	p := im.Progress()
+	if p.ReadBytes < p.TotalBytes {
+		return fmt.Sprintf("%s reading %s: %d rows, %.0f a second", progressBar(p.ReadBytes, p.TotalBytes), p.Table, p.Rows, float64(p.Rows)/took.Seconds())
+	}
+	var table, phase string
+	var done, total int64
+	const query = "SELECT OBJECT, PHASE, DONE, TOTAL FROM information_schema.VARVE_JOBS WHERE DB = ? AND KIND = 'import' AND TOTAL > 0"
+	if pool.QueryRowContext(ctx, query, im.Into()).Scan(&table, &phase, &done, &total) != nil {
+		return fmt.Sprintf("%s %d rows read; finishing", progressBar(1, 1), p.Rows)
+	}
+	return fmt.Sprintf("%s %s of %s", progressBar(done, total), phase, table)
+}

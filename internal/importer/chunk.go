@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Place is a line of a file.
+type Place struct {
+	File string
+	Line int
+}
+
+func (p Place) String() string { return fmt.Sprintf("%s:%d", p.File, p.Line) }
+
+// BadInput is an error that importing the same files again would meet again.
+type BadInput struct {
+	Place
+	Err error
+}
+
+func (e *BadInput) Error() string { return fmt.Sprintf("%v: %v", e.Place, e.Err) }
+
+func badInput(at Place, format string, args ...any) error {
+	return &BadInput{at, fmt.Errorf(format, args...)}
+}
+
+// statement is any but an INSERT.
+type statement struct {
+	Place
+	text string
+}
+
+// chunk is consecutive rows of one file, which are sent as one INSERT.
+type chunk struct {
+	file  string
+	table string
+	head  string // the INSERT, up to its rows
+	rows  []byte // in parentheses, with commas between
+	ends  []int  // of each row in rows
+	lines []int  // on which each row begins
+
+	settings []statement // the SETs that precede it in its file
+}
+
+// insert returns the statement for the chunk's first few rows.
+func (c *chunk) insert(rows int) string { return c.head + string(c.rows[:c.ends[rows-1]]) }
+
+// place returns where a row, counted from 1, begins.
+func (c *chunk) place(row int) Place { return Place{c.file, c.lines[row-1]} }
+
+// consumer is given the input in order.
+type consumer interface {
+	statement(statement) error
+	chunk(*chunk) error
+}
+
+// chunker gathers rows into chunks of about one size, however the input groups them.
+type chunker struct {
+	to       consumer
+	maxBytes int
+	open     *chunk
+}
+
+// addRow has scan append one row, in parentheses, to the open chunk.
+func (k *chunker) addRow(table, head string, at Place, scan func([]byte) ([]byte, error)) (err error) {
+	if k.open != nil && (k.open.head != head || len(k.open.rows) >= k.maxBytes) {
+		if err := k.flush(); err != nil {
+			return err
+		}
+	}
+	if k.open == nil {
+		k.open = &chunk{file: at.File, table: table, head: head}
+	} else {
+		k.open.rows = append(k.open.rows, ',')
+	}
+	c := k.open
+	if c.rows, err = scan(c.rows); err != nil {
+		return err
+	}
+	c.ends, c.lines = append(c.ends, len(c.rows)), append(c.lines, at.Line)
+	return nil
+}
+
+func (k *chunker) flush() error {
+	full := k.open
+	if full == nil {
+		return nil
+	}
+	k.open = nil
+	return k.to.chunk(full)
+}
+
+func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

@@ -1,0 +1,199 @@
+package importer
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+// file is one of the input's files. They are read in order, as one stream.
+type file struct {
+	path string
+	info os.FileInfo
+	// fromMydumper says that only a semicolon at the end of a line ends a statement.
+	fromMydumper bool
+}
+
+// name leaves out the suffix that says how the file is compressed.
+func (f file) name() string {
+	return strings.TrimSuffix(strings.TrimSuffix(filepath.Base(f.path), ".gz"), ".zst")
+}
+
+// mydumperOrder lists the suffixes of mydumper's files in the order of loading. The empty one stands for data.
+var mydumperOrder = []string{"-schema-create.sql", "-schema.sql", "", "-schema-post.sql", "-schema-view.sql", "-schema-triggers.sql"}
+
+func (f file) mydumperRank() int {
+	rank := slices.IndexFunc(mydumperOrder, func(suffix string) bool { return suffix != "" && strings.HasSuffix(f.name(), suffix) })
+	if rank < 0 {
+		return slices.Index(mydumperOrder, "")
+	}
+	return rank
+}
+
+// listFiles takes a directory for one that mydumper wrote, unless the input is CSV.
+func listFiles(paths []string, csv bool) (files []file, _ error) {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return nil, err
+		case info.Mode().IsRegular():
+			files = append(files, file{path: path, info: info})
+		case !info.IsDir() || csv:
+			return nil, fmt.Errorf("%s is not a regular file: an import may have to read its input twice", path)
+		default:
+			listed, err := listMydumper(path)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, listed...)
+		}
+	}
+	return files, nil
+}
+
+func listMydumper(dir string) (files []file, _ error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		f := file{path: filepath.Join(dir, entry.Name()), fromMydumper: true}
+		if entry.Name() == "metadata.partial" {
+			return nil, fmt.Errorf("mydumper has not finished writing %s", dir)
+		}
+		if !strings.HasSuffix(f.name(), ".sql") {
+			continue
+		}
+		if f.info, err = os.Stat(f.path); err != nil {
+			return nil, err
+		}
+		files = append(files, f)
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s has no .sql files", dir)
+	}
+	slices.SortStableFunc(files, func(a, b file) int { return cmp.Compare(a.mydumperRank(), b.mydumperRank()) })
+	return files, nil
+}
+
+// fingerprint tells one input from another, so that only the same one is resumed. It covers all that decides where chunks are cut.
+func fingerprint(files []file, how ...any) string {
+	h := sha256.New()
+	fmt.Fprintln(h, how...)
+	for _, f := range files {
+		fmt.Fprintln(h, filepath.Base(f.path), f.info.Size(), f.info.ModTime().UnixNano())
+	}
+	return fmt.Sprintf("%x", h.Sum(nil)[:6])
+}
+
+// read opens the file, and adds to progress the bytes that it takes from the disk.
+func (f file) read(progress *atomic.Int64, use func(*lineReader) error) error {
+	opened, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	var text io.Reader = countingReader{opened, progress}
+	switch filepath.Ext(f.path) {
+	case ".gz":
+		if text, err = gzip.NewReader(text); err != nil {
+			return &BadInput{Place{f.path, 1}, err}
+		}
+	case ".zst":
+		decoder, err := zstd.NewReader(text)
+		if err != nil {
+			return &BadInput{Place{f.path, 1}, err}
+		}
+		defer decoder.Close()
+		text = decoder
+	}
+	r := &lineReader{in: bufio.NewReaderSize(text, 256<<10), Place: Place{f.path, 1}}
+	r.skip("\xef\xbb\xbf") // a byte order mark
+	err = use(r)
+	if r.err != nil {
+		return &BadInput{r.Place, r.err}
+	}
+	return err
+}
+
+type countingReader struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (r countingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.count.Add(int64(n))
+	return n, err
+}
+
+// lineReader reads bytes, and knows which line it is on. After an error it is at its end.
+type lineReader struct {
+	Place
+	in  *bufio.Reader
+	err error
+}
+
+func (r *lineReader) note(err error) {
+	if !errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		r.err = cmp.Or(r.err, err)
+	}
+}
+
+// next returns false at the end.
+func (r *lineReader) next() (byte, bool) {
+	c, err := r.in.ReadByte()
+	if err != nil {
+		r.note(err)
+		return 0, false
+	}
+	if c == '\n' {
+		r.Line++
+	}
+	return c, true
+}
+
+// peek returns n bytes, or fewer at the end.
+func (r *lineReader) peek(n int) []byte {
+	ahead, err := r.in.Peek(n)
+	r.note(err)
+	return ahead
+}
+
+func (r *lineReader) atEnd() bool { return len(r.peek(1)) == 0 }
+
+func (r *lineReader) startsWith(text string) bool { return string(r.peek(len(text))) == text }
+
+// skip passes over text if that comes next.
+func (r *lineReader) skip(text string) bool {
+	if !r.startsWith(text) {
+		return false
+	}
+	r.in.Discard(len(text))
+	r.Line += strings.Count(text, "\n")
+	return true
+}
+
+// appendThrough appends all up to and including end, and reports whether there was one.
+func (r *lineReader) appendThrough(dst []byte, end string) (_ []byte, found bool) {
+	for !r.skip(end) {
+		c, ok := r.next()
+		if !ok {
+			return dst, false
+		}
+		dst = append(dst, c)
+	}
+	return append(dst, end...), true
+}
