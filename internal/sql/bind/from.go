@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -105,6 +106,8 @@ func (b *binder) asTable(rel relation) relation {
 		stored := *b.asColumn(&computed, c.Name, expr.Stored(c.Column))
 		if of, ok := stored.Of.(*expr.Column); ok { // the MIN or MAX of a column is stored as that column is
 			stored.Computed = of.Computed
+		} else if stored.Of == nil && types.IsYear(stored.T) { // and so is a window function's value
+			stored.Computed = false
 		}
 		c.Column = &stored
 	}
