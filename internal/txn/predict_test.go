@@ -55,7 +55,7 @@ func TestPredictionsDoNotCollapse(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			c.pipelined, c.predicts, c.oneRow, c.locksFirst = true, true, true, true
 			inWorld(t, func(w *world) {
-				if got := c.run(w, 1, time.Second); got.perSecond < c.minPerSecond || got.retried > c.maxRetried || got.p99 > 400*ms {
+				if got := c.run(w, 1, time.Second); got.appendedPerSecond < c.minPerSecond || got.retried > c.maxRetried || got.p99 > 400*ms {
 					w.Error(got)
 				}
 			})

@@ -53,11 +53,14 @@ const (
 )
 
 type outcome struct {
-	perSecond  float64
-	p50, p99   time.Duration // of sales that did not wait for an upload or a page
-	stalledP99 time.Duration
-	retried    float64 // times that the client had to start again, per sale
-	replayed   float64
+	perSecond float64
+	// appendedPerSecond counts commits as they enter the log. They are acknowledged in batches, so over
+	// one second perSecond also depends, by a tenth or more, on where the store's replies happen to fall.
+	appendedPerSecond float64
+	p50, p99          time.Duration // of sales that did not wait for an upload or a page
+	stalledP99        time.Duration
+	retried           float64 // times that the client had to start again, per sale
+	replayed          float64
 }
 
 func (o outcome) String() string {
@@ -294,6 +297,10 @@ func (wl workload) run(w *world, seed uint64, length time.Duration) outcome {
 		done, retries, n int
 		wg               sync.WaitGroup
 	)
+	appended := make(chan uint64, 2)
+	for _, at := range []time.Time{begin, end} {
+		time.AfterFunc(time.Until(at), func() { appended <- w.Stats().Commits })
+	}
 	pool, rng := make(chan struct{}, connections), rand.New(rand.NewPCG(seed, 0))
 	for ; time.Now().Before(end); n++ {
 		time.Sleep(time.Duration(rng.ExpFloat64() / wl.perSecond * float64(time.Second)))
@@ -321,9 +328,12 @@ func (wl workload) run(w *world, seed uint64, length time.Duration) outcome {
 	if stats.HeldBack > 0 && !wl.eitherWay {
 		w.Errorf("%d sales were held back, though they take their locks in one order", stats.HeldBack)
 	}
+	atBegin := <-appended
+	atEnd := <-appended
 	return outcome{
-		perSecond: float64(done) / length.Seconds(),
-		p50:       quantile(waits[false], 0.5), p99: quantile(waits[false], 0.99), stalledP99: quantile(waits[true], 0.99),
+		appendedPerSecond: float64(atEnd-atBegin) / length.Seconds(),
+		perSecond:         float64(done) / length.Seconds(),
+		p50:               quantile(waits[false], 0.5), p99: quantile(waits[false], 0.99), stalledP99: quantile(waits[true], 0.99),
 		retried: float64(retries) / float64(stats.Commits), replayed: float64(stats.Restarts) / float64(stats.Commits),
 	}
 }
