@@ -48,7 +48,6 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
 		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, roomPatience, ErrConflict},
 		{"a retry", Options{Wary: true}, "image", minCrowd, 300 * ms, 300 * ms, nil},
-		{"it keeps its locks", Options{KeepsLocks: true}, "image", minCrowd, 1900 * ms, 1900 * ms, nil},
 		{"the row is the image's", Options{}, "row", minCrowd, 300 * ms, 300 * ms, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -79,6 +78,28 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An upload this slow is hedged, and may then take a second trip to read back the copy that won.
+// So the buyers' wait is compared with the upload's own end.
+func TestKeptLocksLastUntilTheUploadEnds(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.set("row", "0")
+		w.setLatency(1900 * ms)
+		txn, start := w.Begin(Options{KeepsLocks: true}), time.Now()
+		w.get(txn, "row", explicit)
+		w.must(putImage(w.Context(), txn, "image", noise(1000)))
+		upload, uploaded := txn.uploads[0], make(chan time.Duration, 1)
+		go func() {
+			_ = upload.Wait(w.Context()) // Commit reports any failure
+			uploaded <- time.Since(start)
+		}()
+		wait := w.buy(minCrowd, "row")
+		w.commit(txn)
+		if waited, took := wait(), <-uploaded; took <= roomPatience || waited < took || waited > took+2*crowdPoll {
+			w.Errorf("others waited %v for an upload of %v", waited, took)
+		}
+	})
 }
 
 func TestAWaitForMemoryHoldsUpNobody(t *testing.T) {

@@ -18,7 +18,9 @@ const pipelineOff, pipelineOn, pipelineInherit = "OFF", "ON", "INHERIT"
 // choice comes first, then the database's, and then that of the node which serves it.
 func (s *Session) pipelines(d *storage.Database) bool {
 	switch {
-	case s.settings.durableReads, s.settings.keepLocks:
+	case s.settings.keepLocks: // a leader may be evicted while it uploads
+		return false
+	case s.settings.durableReads:
 		return false
 	case s.run.procedures.crossedBoundary: // a procedure's own transaction has no client to replay it for, nor to wait for
 		return false
