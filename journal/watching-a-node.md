@@ -65,6 +65,7 @@ clocks. That is simple, and right for tens of nodes; we have not tried it with h
 
 It fails closed with every other login, 30 s into an outage of the store, which is when it is most wanted. Keeping
 it open would let a revoked administrator in, so its refusal says how long the store has been silent instead.
+([That was changed later](statement-statistics.md#the-page-in-an-outage).)
 
 ## Wrong guesses
 - *The restorable window is the retention.* The first picture showed 14 days of history for databases that were

@@ -241,6 +241,8 @@ func TestWhatToolsAsk(t *testing.T) {
 		}
 	}
 	ann.expect("show global status like 'Com_insert'", "Com_insert|3") // two were by a session that has closed
+	root.run("set global slow_query_log = on")
+	ann.expect("select @@slow_query_log, @@long_query_time", "1|1")
 	ann.expect("show events; show profiles", "")
 	ann.expect("show create user current_user()", "CREATE USER `ann`@`%` IDENTIFIED WITH 'mysql_native_password' AS '<secret>' REQUIRE NONE")
 	if !strings.Contains(ann.table("show grants"), "ON `shop`.* TO `ann`") || ann.try("show create user root") == nil || ann.try("show grants for root") == nil {

@@ -55,8 +55,11 @@ func (s Status) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "Commits  %s a second\nWaits    p50 %.0f ms, p99 %.0f ms; the mean, in ms: %s\n",
 			amount(s.CommitsPerSecond), s.P50Millis, s.P99Millis, strings.Join(causes, ", "))
 	}
-	fmt.Fprintf(out, "Cost     $%s a month for requests, at the last minute's rate, and $%s for %s stored, at S3's prices\n",
-		amount(s.DollarsPerMonth), amount(s.StorageDollarsPerMonth), size(s.StoredBytes))
+	fmt.Fprintf(out, "Cost     $%s a month for requests, at the last minute's rate and S3's prices", amount(s.DollarsPerMonth))
+	if s.StoredBytes > 0 { // or else nothing has been measured
+		fmt.Fprintf(out, "; $%s for the %s stored", amount(s.StorageDollarsPerMonth), size(s.StoredBytes))
+	}
+	fmt.Fprintln(out)
 	s.Store.write(out)
 }
 

@@ -82,6 +82,7 @@ func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 		return nil, err
 	}
 	setting.Report("max_connections", int64(cfg.MaxConnections))
+	setting.Report("slow_query_log", true)
 	setting.Report("require_secure_transport", cfg.RequireTLS)
 	s.listener.ServerVersion, s.listener.TLSConfig = session.Version, cfg.TLS
 

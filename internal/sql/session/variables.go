@@ -68,7 +68,6 @@ var defineVariables = sync.OnceFunc(func() {
 		"collation_connection":  catalog.DefaultCollation.Name(),
 		"collation_server":      catalog.DefaultCollation.Name(),
 		"local_infile":          1,
-		"slow_query_log":        1,
 		"system_time_zone":      "UTC",
 		"transaction_isolation": "SERIALIZABLE",
 		"tx_isolation":          "SERIALIZABLE",
