@@ -42,3 +42,24 @@ grows. One database at 1,000 commits/s of 1 KB caught up 0.7 to 1.3 s after blac
 120 s, against 1.1 to 1.3 s before. The worst case is longer than it was: a 1 MiB segment that is
 swallowed just before a long outage ends now holds up the log for 9.75 s instead of 3.75 s. A link
 below about 110 KB/s still cannot carry the largest segment.
+
+## Shared logs
+[The shared log](shared-log.md) got a model before its code existed, in [`model/shared`](../model/shared/README.md). It is a second model and not
+a larger first one. The first spends its states on five slots and a window of three; this one needs them for a second member, a second
+log and a collector. Two members that each move once while both are taken, with two slots in one log and one in the other, had passed
+4 million states when we stopped the search. So there are fifteen small configurations, each with one thing in it that is large.
+
+Two choices made it smaller and stricter at once. A read is wrong as soon as a successor serves, so successors need not commit. And closing, ending and
+collecting a log belong to nobody: any of them may happen at any time, which covers helpers, overtaken successors and collectors with no grace.
+
+It was written twice, first for a design in which one manifest archived a member's records and named its new log. No search of that
+version found a fault either, but it was never given its mutants. For the protocol that was built:
+
+- **No way to lose a commit or to serve a stale read**, and a counterexample for each of 31 rules.
+- **One false report of damage.** The newest claimant of an idle member can read that the log has ended, pause, and find it collected. Creating a
+  manifest of its database does not explain that, as nobody has overtaken it. It must read the log's manifest again.
+- **The model hid that at first.** It read the log's manifest and its slots in one step. We noticed only because a mutant that ignored missing
+  segments survived. A mutant that survives is more often a fault in the model than a needless rule.
+- **"Stop sending" must not mean "stop carrying".** If slot 2 leaves out the records of a member that has gone, slot 1 can acknowledge
+  them and the log can still end at slot 2.
+- **A stay's number is needed only for order.** Without it no record is lost, but a member that leaves a log and comes back is replayed with a gap.

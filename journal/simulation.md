@@ -71,3 +71,23 @@ neither committed nor noticed that it was replaced, for 30 s. From the story and
 its own first try, and gone to read that segment just as its successor swept it away. A 404 for a name that lost a create
 is retried for half a minute, and the window had no room for anything else. That look now lasts 15 s at most, after which
 the slot is tried again. The mechanism has a test of its own; that it was this seed's is inferred.
+
+## Shared logs
+Sharing could have been one more switch in the plan. It is a second test instead, `TestSharedLogs`, so that the first 400 seeds
+keep their plans, and so that every seed of the new one has several tenants on a node.
+
+No seed has lost a commit or given a wrong answer: not in 13,000, nor in 300 under the race detector, nor in 200 of the simulation of history with
+sharing on. The first 400 had 4,200 moves between logs, 580 claims in the middle of one, and 1,800 logs ended by force. They found two things:
+
+1. **The collector reported a live log as damaged**, in ten of them. It read a log that seemed silent by a stale manifest, and the writer had
+   trimmed those slots. A reading of the code line by line had missed it, and the model's collector does not read open logs. The same question about other readers
+   showed that `varve check` could meet the slots of a later stay, and take them for a gap.
+2. **The watcher was out of date.** It forbade deleting any pack, and a long reader now deletes its scratch packs. The audit
+   checks instead that no deleted pack is in the ledger.
+
+Of the first 22 planted bugs, 15 fell within 100 seeds. The slowest were skipping the wait for a collected log (seed 1,978), ignoring a stay's number (575),
+and keeping the old log's lease (357). One was not caught: moving while the old log is still spilling a backlog. It has a directed
+test, as do the positions in a log's manifest, since a reader that stops short has broken no promise that the oracle knows.
+
+Several of the model's mutants have no counterpart here, where no small edit loses the rule. For example, a shared log compresses a segment's parts
+together, so it cannot drop one member's, and a later end loses its create.
