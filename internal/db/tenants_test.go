@@ -30,6 +30,7 @@ type fleet struct {
 	dbs          []*db.DB
 	failArchives *atomic.Bool // of the tenant troubled
 	commits      atomic.Int64
+	onlyFirst    bool // all the load goes to tenant 0
 }
 
 // troubled is the tenant that misbehaves in some cases. Its own waits are never counted.
@@ -77,6 +78,9 @@ func (f *fleet) drive(duration time.Duration) string {
 	for end := time.Now().Add(duration); time.Now().Before(end); {
 		time.Sleep(time.Duration(random.ExpFloat64() / fleetRate * float64(time.Second)))
 		i := tenantOf[zipf.Draw(random)]
+		if f.onlyFirst {
+			i = 0
+		}
 		commits.Go(func() {
 			start := time.Now()
 			if f.write(f.dbs[i], 400) != nil || i == troubled {
@@ -120,12 +124,15 @@ func (f *fleet) driveBeside(duration time.Duration, clients int, do func()) stri
 
 func (f *fleet) readAfterSilence() string {
 	var waits load.Waits
-	f.driveBeside(time.Minute, 1, func() {
+	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	traffic.Go(func() { f.drive(time.Minute) })
+	for range 11 {
 		time.Sleep(5 * time.Second)
 		start := time.Now()
 		f.must(f.dbs[fleetTenants-1].Confirm(f.Context(), 0))
 		waits.Record(time.Since(start))
-	})
+	}
 	w := waits.Take()
 	return fmt.Sprintf("p50 %d, most %d ms", w.P50.Milliseconds(), w.Most.Milliseconds())
 }
@@ -155,6 +162,20 @@ func (f *fleet) failOver() string {
 	}
 	opening.Wait()
 	return fmt.Sprintf("%d commit again: half in %.1f s, all in %.1f s; %d PUTs", len(took), took[len(took)/2].Seconds(), slices.Max(took).Seconds(), f.creates()-before)
+}
+
+// oneBusy gives all the load to one tenant, and then has another node take it by force.
+func (f *fleet) oneBusy() string {
+	f.onlyFirst = true
+	f.drive(2 * time.Minute) // until its neighbours have fallen silent
+	steady := f.drive(30*time.Second + rand.N(10*time.Second))
+	f.store.SetOutage("0", simstore.BlackHole)
+	start := time.Now()
+	d, err := db.Open(f.Context(), f.nodes[1], tenantID(0), db.Options{})
+	f.must(err)
+	f.Cleanup(d.Abort)
+	f.must(f.write(d, 400))
+	return fmt.Sprintf("%s; failover %.1f s", steady, time.Since(start).Seconds())
 }
 
 func (f *fleet) beRough() {
@@ -197,6 +218,7 @@ var fleetCases = []struct {
 		after := f.store.Stats().Usage
 		return fmt.Sprintf("%d requests in an hour", after.Puts+after.Gets+after.Lists-before.Puts-before.Gets-before.Lists)
 	}},
+	{"one-busy", (*fleet).oneBusy},
 	{"dead-node", (*fleet).failOver},
 	{"dead-node-rough", func(f *fleet) string {
 		f.beRough()
