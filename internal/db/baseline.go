@@ -58,7 +58,7 @@ func (d *DB) HoldBaseline(ctx context.Context, job uint64) error {
 		return err
 	}
 	// ctx cannot end this wait, or the hold might be made after the caller had released it.
-	err := d.merge(func(m *manifest.Manifest) {
+	err := d.archiver.merge(func(m *manifest.Manifest) {
 		if holdOf(m, job) < 0 && len(m.Jobs) < manifest.MaxJobs {
 			m.Jobs = append(m.Jobs, manifest.JobHold{Job: job, Checkpoint: m.Checkpoint})
 		}
@@ -90,7 +90,7 @@ func (d *DB) ReleaseBaseline(ctx context.Context, job uint64) error {
 		return nil
 	}
 	return d.detach(ctx, func() error {
-		return d.merge(func(m *manifest.Manifest) {
+		return d.archiver.merge(func(m *manifest.Manifest) {
 			m.Jobs = slices.DeleteFunc(m.Jobs, func(h manifest.JobHold) bool { return h.Job == job })
 		})
 	})

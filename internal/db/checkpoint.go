@@ -159,7 +159,7 @@ func (d *DB) archiveThrough(seq base.Seq) (log checkpoint.Log, _ error) {
 			log.Archives = append(log.Archives, a)
 		}
 	}
-	log.Spills = d.merger.takeSpills(seq)
+	log.Spills = d.archiver.takeSpills(seq)
 	return log, nil
 }
 

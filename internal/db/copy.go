@@ -129,7 +129,7 @@ func (d *DB) firstOfCopy(id base.DatabaseID) manifest.Manifest {
 func (d *DB) pin(ctx context.Context, id base.DatabaseID, hold func(*manifest.Manifest) manifest.Hold) (*manifest.Manifest, error) {
 	var pinned *manifest.Manifest
 	err := d.detach(ctx, func() error {
-		return d.merge(func(m *manifest.Manifest) {
+		return d.archiver.merge(func(m *manifest.Manifest) {
 			if len(m.Pins) < manifest.MaxPins {
 				m.Pins, pinned = append(m.Pins, manifest.Pin{For: id, Hold: hold(m)}), m
 			}

@@ -96,7 +96,7 @@ type DB struct {
 	uploads   map[base.ObjectID]*Upload // not yet released
 	abandoned []base.BlobRef            // uploaded, but in no commit
 
-	merger       merger
+	archiver     *archiver
 	mover        mover
 	checkpointer checkpointer
 	visitors     visitors
@@ -162,12 +162,12 @@ func (d *DB) closeWith(ctx context.Context, release func(*manifest.Manifest)) er
 	}
 	defer d.Abort()
 	defer context.AfterFunc(ctx, func() { d.cancel(base.ErrClosed) })()
-	d.merger.releasing.Store(true)
+	d.archiver.releasing.Store(true)
 	if err := d.writer.Drain(ctx); err != nil {
 		return fmt.Errorf("draining the log: %w", err)
 	}
 	<-d.mover.done // so that no stay is added after the release
-	return d.merge(release)
+	return d.archiver.merge(release)
 }
 
 // Abort stops the database at once, as a crash would.
@@ -182,7 +182,7 @@ func (d *DB) Abort() {
 func (d *DB) supervise() {
 	select {
 	case <-d.writer.Stopped():
-		if !d.merger.releasing.Load() {
+		if !d.archiver.releasing.Load() {
 			d.cancel(d.Err())
 		}
 	case <-d.ctx.Done():
@@ -219,6 +219,11 @@ func (d *DB) persist(what string, work func() error) bool {
 			return false
 		}
 	}
+}
+
+// mergeUntilDone returns false if the database stopped first.
+func (d *DB) mergeUntilDone() bool {
+	return d.persist("merging the log", func() error { return d.archiver.merge(nil) })
 }
 
 // warn logs the failure, if any, of work that can be left undone. Work that was

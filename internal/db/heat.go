@@ -72,7 +72,7 @@ func (d *DB) heatLoop() {
 			if surveyTook < handoverSurvey {
 				err = d.saveHeat()
 			}
-			done <- errors.Join(err, d.merge(nil))
+			done <- errors.Join(err, d.archiver.merge(nil))
 		case <-d.ctx.Done():
 			return
 		}

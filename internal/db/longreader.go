@@ -79,7 +79,7 @@ func (d *DB) archivedLog(ctx context.Context, after base.Commit, last base.Seq) 
 		return log, nil
 	}
 	if d.chain.Current().Archived.Seq < last {
-		if err := d.detach(ctx, func() error { return d.merge(nil) }); err != nil {
+		if err := d.detach(ctx, func() error { return d.archiver.merge(nil) }); err != nil {
 			return log, err
 		}
 	}

@@ -108,7 +108,7 @@ func (m *mover) act(pool *sharedlog.Pool, s situation) bool {
 	case moveToOwn:
 		err = m.leave()
 	case mergeSoon:
-		d.merger.urgent.ring()
+		d.archiver.urgent.ring()
 	}
 	if err == nil {
 		return true

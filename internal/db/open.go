@@ -116,7 +116,6 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 		epoch: claim.Epoch, chain: chain, log: r.log, pages: r.pages, room: r.room,
 
 		uploads:      make(map[base.ObjectID]*Upload),
-		merger:       merger{turn: make(chan struct{}, 1), raised: newBell(), urgent: newBell()},
 		mover:        mover{news: newBell(), done: make(chan struct{})},
 		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1), ingests: make(chan *ingestRequest)},
 		visitors:     visitors{choosing: make(chan struct{}, 1)},
@@ -158,7 +157,6 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 	d.last = r.last
 	d.applied.Store(uint64(d.last.Seq))
 	d.installLocked(claim.Checkpoint, &layers{active: r.table, tree: claim.Checkpoint.Keys(d.pages)})
-	d.merger.noteSpills(r.groups[:len(r.groups)-len(tail)])
 	if r.last != r.checkpoint {
 		d.noteGrowthLocked(r.table, 0)
 	}
@@ -168,22 +166,26 @@ func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
 		Epoch: *claim.Find(d.epoch, wal.Stay{}), Last: d.last, Tail: tail,
 		Pace: d.opts.Pace, Clock: d.env.Clock, NewID: d.newID, Logger: d.logger,
 	})
+	d.archiver = &archiver{
+		ctx: d.ctx, log: d.log, writer: d.writer, chain: d.chain, newID: d.newID, update: d.update, progress: d.mover.news,
+		turn: make(chan struct{}, 1), raised: newBell(), urgent: newBell(),
+	}
+	d.archiver.noteSpills(r.groups[:len(r.groups)-len(tail)])
+	d.mover.db = d
+	d.ChooseLog(d.opts.Log)
 	d.env.add(d)
 	d.workers.Go(func() {
 		// The first merge, if there was a takeover, records that it has completed.
-		if d.mergeUntilDone() {
-			d.mergeLoop()
+		for d.mergeUntilDone() && d.archiver.awaitWork(d.opts.MergeEvery) {
 		}
 	})
-	d.mover.db = d
-	d.ChooseLog(d.opts.Log)
 	if pool := d.env.pool; pool != nil && d.ID() != base.SystemDatabase {
 		d.workers.Go(func() { d.mover.run(pool) })
 	} else {
 		close(d.mover.done)
 	}
 	d.workers.Go(d.checkpointLoop)
-	d.workers.Go(d.trimLoop)
+	d.workers.Go(func() { d.archiver.trimLoop(d.warn) })
 	d.workers.Go(d.heatLoop)
 	d.workers.Go(d.corruptionLoop)
 	go d.supervise()

@@ -19,7 +19,7 @@ type Parting struct {
 // Parting is of most use after Close.
 func (d *DB) Parting() Parting {
 	p := Parting{Manifest: d.chain.Current().Encode()}
-	if groups := d.merger.last.Load(); groups != nil {
+	if groups := d.archiver.last.Load(); groups != nil {
 		p.Archive = wal.EncodeArchive(*groups)
 	}
 	return p

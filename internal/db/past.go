@@ -129,7 +129,7 @@ func (d *DB) settle(ctx context.Context, at base.Timestamp) error {
 		// It changes nothing, so its own outcome is of no interest to the caller.
 		return fmt.Errorf("%w: closing the log up to %v: %v", base.ErrNotCommitted, at, err)
 	}
-	return d.detach(ctx, func() error { return d.merge(nil) })
+	return d.detach(ctx, func() error { return d.archiver.merge(nil) })
 }
 
 // commitPast returns when a commit stamped at or after a time is durable.

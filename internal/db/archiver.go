@@ -20,8 +20,17 @@ const (
 	mergeSlots = 1000
 )
 
-// merger is the state of merging the log into archives.
-type merger struct {
+// archiver merges a database's durable log into archives, and deletes the slots that this leaves behind.
+type archiver struct {
+	ctx    context.Context // ends when the database stops
+	log    wal.Log
+	writer *wal.Writer
+	chain  *manifest.Chain
+	newID  func() base.ObjectID
+	update func(edit func(*manifest.Manifest)) error // creates the next manifest
+	// progress is rung when the log has grown, and when it has been merged.
+	progress bell
+
 	turn      chan struct{}               // held for the whole of a merge
 	raised    bell                        // the floor has risen
 	urgent    bell                        // a merge is wanted now
@@ -34,55 +43,48 @@ type merger struct {
 	spills []wal.Group
 }
 
-func (m *merger) noteSpills(groups []wal.Group) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (a *archiver) noteSpills(groups []wal.Group) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, g := range groups {
 		if g.Spilled() {
-			m.spills = append(m.spills, g)
+			a.spills = append(a.spills, g)
 		}
 	}
 }
 
 // takeSpills returns the blobs of the groups that end at or before seq.
-func (m *merger) takeSpills(seq base.Seq) (refs []base.BlobRef) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for len(m.spills) > 0 && m.spills[0].Last().Seq <= seq {
-		refs, m.spills = append(refs, m.spills[0].Spill), m.spills[1:]
+func (a *archiver) takeSpills(seq base.Seq) (refs []base.BlobRef) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.spills) > 0 && a.spills[0].Last().Seq <= seq {
+		refs, a.spills = append(refs, a.spills[0].Spill), a.spills[1:]
 	}
 	return refs
 }
 
-// mergeLoop archives the log a while after it grows. While the database is idle
-// it has no timer running.
-func (d *DB) mergeLoop() {
+// awaitWork returns when it is time to merge, which is a while after the log has grown, or else
+// false when the database has stopped. While the database is idle it has no timer running.
+func (a *archiver) awaitWork(delay time.Duration) bool {
 	var due <-chan time.Time
 	for {
 		select {
-		case <-d.writer.Grown():
-			d.mover.news.ring()
+		case <-a.writer.Grown():
+			a.progress.ring()
 			if due == nil {
-				due = time.After(d.opts.MergeEvery)
+				due = time.After(delay)
 			}
-			if d.writer.Unmerged().Bytes() < mergeBytes {
-				continue
+			if a.writer.Unmerged().Bytes() >= mergeBytes {
+				return true
 			}
 		case <-due:
-		case <-d.merger.urgent:
-		case <-d.ctx.Done():
-			return
-		}
-		due = nil
-		if !d.mergeUntilDone() {
-			return
+			return true
+		case <-a.urgent:
+			return true
+		case <-a.ctx.Done():
+			return false
 		}
 	}
-}
-
-// mergeUntilDone returns false if the database stopped first.
-func (d *DB) mergeUntilDone() bool {
-	return d.persist("merging the log", func() error { return d.merge(nil) })
 }
 
 // merge archives what is durable, and creates a manifest that raises the floor
@@ -91,18 +93,18 @@ func (d *DB) mergeUntilDone() bool {
 // this epoch's stays in the logs that the writer has finished with.
 //
 // If edit is not nil there is a manifest in any case, and edit has its say in it.
-func (d *DB) merge(edit func(*manifest.Manifest)) error {
+func (a *archiver) merge(edit func(*manifest.Manifest)) error {
 	select {
-	case d.merger.turn <- struct{}{}:
-		defer func() { <-d.merger.turn }()
-	case <-d.ctx.Done():
-		return context.Cause(d.ctx)
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-a.ctx.Done():
+		return context.Cause(a.ctx)
 	}
-	m := d.chain.Current()
+	m := a.chain.Current()
 	if m.Released() {
 		return base.ErrClosed
 	}
-	u := d.writer.Unmerged()
+	u := a.writer.Unmerged()
 	groups := u.Groups
 	if edit == nil && !worthMerging(m, u) {
 		return nil
@@ -110,13 +112,13 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 
 	archives, archived := []base.ArchiveRef(nil), m.Archived
 	if len(groups) > 0 {
-		ref, err := d.log.WriteArchive(objstore.WithPriority(d.ctx, objstore.PriorityCheckpoint), d.newID(), archived, groups)
+		ref, err := a.log.WriteArchive(objstore.WithPriority(a.ctx, objstore.PriorityCheckpoint), a.newID(), archived, groups)
 		if err != nil {
 			return err
 		}
 		archives, archived = append(archives, ref), ref.Last
 	}
-	err := d.update(func(m *manifest.Manifest) {
+	err := a.update(func(m *manifest.Manifest) {
 		m.Archives, m.Archived = slices.Concat(m.Archives, archives), archived
 		retireLogs(m, u)
 		if edit != nil {
@@ -126,13 +128,13 @@ func (d *DB) merge(edit func(*manifest.Manifest)) error {
 	if err != nil {
 		return err
 	}
-	if d.merger.releasing.Load() && len(groups) > 0 {
-		d.merger.last.Store(&groups)
+	if a.releasing.Load() && len(groups) > 0 {
+		a.last.Store(&groups)
 	}
-	d.writer.Merged(u, archived.Seq)
-	d.merger.noteSpills(groups)
-	d.merger.raised.ring()
-	d.mover.news.ring()
+	a.writer.Merged(u, archived.Seq)
+	a.noteSpills(groups)
+	a.raised.ring()
+	a.progress.ring()
 	return nil
 }
 
@@ -154,31 +156,32 @@ func retireLogs(m *manifest.Manifest, u wal.Unmerged) {
 // trimLoop deletes slots that manifests have left behind: first those of earlier
 // epochs, and then our own. Slots that it misses do no harm, and are left to the
 // next owner.
-func (d *DB) trimLoop() {
-	ctx := objstore.WithPriority(d.ctx, objstore.PriorityBackground)
-	report := func(err error) { d.warn("could not delete archived log", err) }
+func (a *archiver) trimLoop(warn func(what string, err error)) {
+	ctx := objstore.WithPriority(a.ctx, objstore.PriorityBackground)
+	report := func(err error) { warn("could not delete archived log", err) }
+	epoch := a.chain.Current().Epoch
 	// Deletion stays one floor behind, so that readers who follow the manifests
 	// seldom find that a slot has gone.
 	var trimmed, floor base.Slot
 	for swept := false; ; swept = true {
 		select {
-		case <-d.merger.raised:
-		case <-d.ctx.Done():
+		case <-a.raised:
+		case <-a.ctx.Done():
 			return
 		}
 		// In this order: if the manifest lists no stay in our own log, it has dropped the one that ended there.
-		own := d.writer.OwnEpoch()
-		m := d.chain.Current()
+		own := a.writer.OwnEpoch()
+		m := a.chain.Current()
 		if m.Released() {
 			return
 		}
-		if listed := m.Find(d.epoch, wal.Stay{}); listed != nil {
+		if listed := m.Find(epoch, wal.Stay{}); listed != nil {
 			own = *listed
 		}
 		if !swept {
-			report(d.log.Sweep(ctx, d.epoch))
+			report(a.log.Sweep(ctx, epoch))
 		}
-		report(d.log.Trim(ctx, d.epoch, trimmed, floor))
+		report(a.log.Trim(ctx, epoch, trimmed, floor))
 		trimmed, floor = floor, own.Floor
 	}
 }
