@@ -77,7 +77,7 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	options.Retention = system.DefaultRetention
 	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
-	flags.BoolVar(&options.SharedLog, "shared-log", false, "let the node's quiet databases write to one log, which is quicker and cheaper than one each")
+	flags.BoolVar(&options.SharedLog, "shared-log", true, "let the node's quiet databases write to one log, which is quicker and cheaper than one each")
 	flags.UintVar(&options.RacedReads, "raced-reads", objstore.DefaultRacedReads, "most extra `requests` a second that each database may spend to shorten cache misses; each is $1 a month")
 	flags.BoolVar(&options.PipelineHotRows, "pipeline-hot-rows", false, "hand hot rows on before COMMIT, unless \"varve pipeline\" has chosen for the database; "+
 		"a transaction may then see a write that never commits, and FOR UPDATE is no mutex for work outside the database")
