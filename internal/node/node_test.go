@@ -185,3 +185,31 @@ func TestANodeThatCannotTellTheTimeMakesWay(t *testing.T) {
 		t.Errorf("asked to take the database back, it gave %v", err)
 	}
 }
+
+func TestOpenTenantsAreTakenAlongWithTheSystemDatabase(t *testing.T) {
+	bucket := simstore.NewMemory()
+	a, aWeb := newAnsweringNode(t, bucket)
+	b, env := newNode(t, bucket, "http://127.0.0.1:1/claims/b")
+	if err := errors.Join(write(t, a), a.Create(t.Context(), base.SystemDatabase)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.Open(t.Context(), base.SystemDatabase); err != nil {
+		t.Fatal(err)
+	}
+	var before objstore.Stats
+	for ask := range 10 {
+		if _, err := b.Open(t.Context(), base.SystemDatabase); !errors.Is(err, base.ErrFenced) {
+			t.Fatalf("b did not stand by: %v", err)
+		}
+		if ask == 0 {
+			before = env.StoreFor(base.SystemDatabase).Stats()
+		}
+	}
+	if after := env.StoreFor(base.SystemDatabase).Stats(); after != before {
+		t.Errorf("standing by took the store's requests from %+v to %+v", before, after)
+	}
+	aWeb.Close()
+	if _, err := b.Open(t.Context(), base.SystemDatabase); err != nil || !b.Holds(id) {
+		t.Fatalf("b holds the tenant: %v; its system database gave %v", b.Holds(id), err)
+	}
+}
