@@ -35,6 +35,10 @@ With 400 databases on one node, and a store that takes 50-200 ms:
 | the columns of one database, just after the node has started | stopped after 170 s; it opened one database each 0.8 s | 1.0 s |
 | one table's name in all of them, which are open and idle | 52 s, in an earlier measurement | 3.1, 1.6 and 1.6 s |
 
+Only `=` and `IN` reach an index, so `TABLE_SCHEMA LIKE 'shop%'` still opened every database. The scan is now also shown the filter above
+it, and tries on each name any condition that reads nothing else. Teaching the index about `LIKE` would have left `LOWER(...)`, `<>` and the rest.
+[The figures](rough-takeovers.md#measured) are with those of failover.
+
 ## Whom to follow
 
 We claim to be MySQL 8.0, and ORMs choose how to read a default by the version that they are told. Only MariaDB is at hand, so

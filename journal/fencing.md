@@ -44,6 +44,8 @@ one successor, and the name then sealed by another, slower one. The commits woul
 in the database. So a commit is refused only if every slot that held it met a seal on its first and only
 try; otherwise its outcome is unknown. This is why the log sends single PUTs and does its own retrying.
 
+Sealing has since stopped going in rounds: see [a takeover on a bad day](rough-takeovers.md).
+
 ## Left undone
 A standby has usually seen the last segment a second or so before it takes over, and could count the wait
 from then. That would save under a second, and would put the standby's memory into the safety argument.
