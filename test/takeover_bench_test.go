@@ -122,12 +122,11 @@ func BenchmarkInformationSchema(b *testing.B) {
 				t.flags = []string{"--idle-after", "2s"}
 				t.startCluster()
 				t.createTenants(400)
-				for slices.ContainsFunc(slices.Collect(maps.Values(t.tenantOwners())), func(owner string) bool { return owner != "" }) {
-					time.Sleep(time.Second)
-				}
-				t.flags = nil
+				t.awaitAllClosed()
+				t.flags = []string{"--idle-after", "10s"}
 				t.restartCluster(0)
-				time.Sleep(2 * time.Second) // until all have heard that all serve
+				time.Sleep(5 * time.Second) // a node that has just started may open databases to collect their garbage
+				t.awaitAllClosed()
 				t.slowTheStore()
 				root, rows := t.root(), 0
 				must(b, root.Ping())
@@ -281,6 +280,12 @@ func (t *trial) tenantOwners() map[string]string {
 	}
 	delete(owners, "mysql")
 	return owners
+}
+
+func (t *trial) awaitAllClosed() {
+	for slices.ContainsFunc(slices.Collect(maps.Values(t.tenantOwners())), func(owner string) bool { return owner != "" }) {
+		time.Sleep(time.Second)
+	}
 }
 
 // insert starts clients, spread over servers. Each rests between inserts, but the fault cuts that short.
