@@ -1,5 +1,7 @@
 # Changing the schema
 
+*[Long jobs](long-jobs.md) have since replaced the backfill, the writers that follow it, and the rewrite that makes them wait.*
+
 A transaction may write 128 MiB and a table may hold terabytes, so building an index takes many commits.
 Yet a statement must be atomic, also when it has several clauses and the node dies in the middle.
 Waits below are virtual time on a store that takes 50-200 ms, so they leave out CPU. One run each.

@@ -176,8 +176,11 @@ const (
 		CREATE TRIGGER label@@ BEFORE INSERT ON item@@ FOR EACH ROW SET NEW.doc = JSON_OBJECT('kind', CAST(NEW.kind AS UNSIGNED));
 		CREATE PROCEDURE stock@@(k INT) INSERT INTO item@@ (kind, price) VALUES (k, 2.5);
 		INSERT INTO kind@@ VALUES (1, 'kept'); INSERT INTO item@@ (kind, name, price) VALUES (1, 'first', 1);
+		CREATE TABLE many@@ (id INT AUTO_INCREMENT PRIMARY KEY, n INT); INSERT INTO many@@ (n) VALUES (1), (1), (1), (1), (1), (1);
+		INSERT INTO many@@ (n) SELECT 1 FROM many@@ a, many@@ b, many@@ c, many@@ d;
+		ALTER TABLE many@@ MODIFY n DECIMAL(5), ADD INDEX (n);
 		ALTER TABLE item@@ ADD COLUMN weight INT DEFAULT 7, ADD INDEX (doubled)`
-	keptWrites = `BEGIN; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ (id) VALUES (1);
+	keptWrites = `BEGIN; UPDATE many@@ SET n = n + 1 WHERE id = 1; INSERT INTO kind@@ VALUES (2, 'passing'); CALL stock@@(2); INSERT INTO odd@@ (id) VALUES (1);
 		SELECT CONCAT_WS(' ', a, e, s, b + 0, raw, t, at, nulls, sign) INTO @odd FROM odd@@`
 	keptQuery  = `SELECT CONCAT_WS(' ', (SELECT GROUP_CONCAT(name, doubled) FROM dear@@), name, doubled, doc, size, weight, @odd) FROM item@@ WHERE shout = 'FIRST'`
 	keptAnswer = `noname5.00 first 2.00 {"kind": 1} s 7 -1 1 q 5 ab it's\ 2020-01-02 03:04:05 1 -`

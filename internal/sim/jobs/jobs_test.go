@@ -42,7 +42,7 @@ const (
 
 var mustHappen = []string{
 	"crashes while waiting", "crashes while reading rows", "crashes while merging runs", "crashes while writing pages",
-	"crashes while catching up", "scans resumed", "pauses beyond the retention", "objects collected", "orphans swept",
+	"crashes while catching up", "crashes while receiving rows", "feeds resumed", "scans resumed", "pauses beyond the retention", "objects collected", "orphans swept",
 	"copies that abandon the job", "restores after the switch", "restores before the switch", "true duplicates", "jobs by commits",
 }
 
@@ -98,6 +98,7 @@ type world struct {
 	id      base.DatabaseID
 	rows    int
 	sorted  bool
+	fed     bool // the rows come by a job.Feed, and never change
 	// crashesHard stops a machine at once. Otherwise it goes on working until it finds that it is fenced.
 	crashesHard bool
 	duplicated  bool // two rows may have been given one unique value
@@ -115,6 +116,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), objects: simstore.NewMemory(), id: base.NewDatabaseID(), tally: map[string]int{}}
 	w.rows, w.sorted, w.crashesHard = oneOf(w, 40, 200, 400), w.IntN(8) > 0, w.IntN(2) == 0
+	w.fed = w.sorted && seed%5 == 0
 	w.store = simstore.New(w.objects, seed)
 	w.store.SetFaults(oneOf(w, simstore.Typical(), simstore.Hostile()))
 	w.replace()
@@ -208,7 +210,7 @@ func (w *world) afterCrash() {
 	if w.IntN(4) == 0 {
 		w.branch()
 	}
-	if w.IntN(30) == 0 {
+	if w.IntN(30) == 0 && !w.fed {
 		w.duplicate()
 	}
 	pause := oneOf(w, 0, 0, 0, 0, 3*grace, retention/3, retention*3/2)
@@ -232,13 +234,17 @@ func (w *world) duplicate() {
 }
 
 func (w *world) spec() job.Spec {
-	return job.Spec{
+	spec := job.Spec{
 		ID: jobID, Source: source, Targets: targets, Scratch: scratch, Map: mapRows, Sorted: w.sorted, Serial: w.IntN(8) == 0,
 		Limits: job.Limits{
 			Workers: oneOf(w, 1, 3), BatchRows: oneOf(w, 3, 20), RunBytes: oneOf[int64](w, 1<<10, 3<<10), BlockBytes: oneOf(w, 300, 2<<10),
 			BlockRows: oneOf(w, 2, 0), FanIn: oneOf(w, 2, 3, 64), IngestBytes: oneOf[int64](w, 2<<10, 8<<10, 0), SliceBytes: oneOf[int64](w, 1, 4<<10, 0),
 		},
 	}
+	if w.fed {
+		spec.Source = nil
+	}
+	return spec
 }
 
 // attempt runs the job until it ends or the fuse blows. It returns the time of the switch, if this made it.
@@ -300,8 +306,16 @@ func (m *machine) finish(j *job.Job) (switchedAt base.Timestamp, _ error) {
 }
 
 func (m *machine) switchOver(j *job.Job) (base.Timestamp, error) {
+	if m.world.fed {
+		if err := m.feed(j); err != nil {
+			return 0, err
+		}
+	}
 	if err := j.Load(m.ctx); err != nil {
 		return 0, err
+	}
+	if m.world.fed {
+		return m.commitSwitch()
 	}
 	if err := j.CatchUp(m.ctx); err != nil {
 		return 0, err
@@ -311,6 +325,10 @@ func (m *machine) switchOver(j *job.Job) (base.Timestamp, error) {
 	if err := j.Drain(m.ctx); err != nil {
 		return 0, err
 	}
+	return m.commitSwitch()
+}
+
+func (m *machine) commitSwitch() (base.Timestamp, error) {
 	commit, err := m.txns.Run(m.ctx, txn.Options{}, func(tx *txn.Txn) error { return tx.Put(m.ctx, switchKey, kv.NewValue(nil)) })
 	return commit.Time, err
 }
@@ -429,7 +447,7 @@ func (w *world) abandon(copied *machine) error {
 	defer parent.Abort()
 	if begun, err := parent.Get(copied.ctx, append(slices.Clone(scratch), 'p'), txn.Access{}); err != nil {
 		return err
-	} else if begun.Exists() {
+	} else if begun.Exists() && !w.fed { // a feed has no hold to lose, so only its caller can tell
 		j := job.New(copied.db, parent, w.spec())
 		defer j.Close()
 		if err := j.Load(copied.ctx); err != job.ErrAbandoned {

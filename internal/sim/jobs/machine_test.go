@@ -147,7 +147,7 @@ func (m *machine) change(tx *txn.Txn, rng *rand.Rand) error {
 	if err := tx.Put(ctx, fmt.Appendf(nil, "other%d", rng.IntN(50)), kv.NewValue(nil)); err != nil {
 		return err
 	}
-	if switched, err := tx.Get(ctx, switchKey, txn.Access{}); err != nil || switched.Exists() {
+	if switched, err := tx.Get(ctx, switchKey, txn.Access{}); err != nil || switched.Exists() || m.world.fed {
 		return err
 	}
 	var freed []int
