@@ -140,7 +140,7 @@ func parse(t *testing.T, path string) (b bug) {
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "jobs":
-			b.catchers = append(b.catchers, failingTest("sim/jobs", "TestJobs", `seed \d+ failed.*\n.*`, "-seeds=2000", "-cpu=2"))
+			b.catchers = append(b.catchers, failingTest("sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-cpu=2"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
