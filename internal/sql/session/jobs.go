@@ -9,7 +9,9 @@ import (
 )
 
 // jobUnits says what each phase of a job counts.
-var jobUnits = map[string]string{"reading rows": "rows", "merging runs": "runs", "writing pages": "entries", "catching up": "commits"}
+var jobUnits = map[string]string{
+	"reading rows": "rows", "receiving rows": "rows", "merging runs": "runs", "writing pages": "entries", "catching up": "commits",
+}
 
 // Jobs lists those of the databases that are open here.
 func (e *Engine) Jobs() (jobs []activity.Job) {
