@@ -128,7 +128,7 @@ func (g *generator) selection(enclosing *scope, kinds []kind, depth int, use usa
 	r.outer = enclosing.outer
 	for _, v := range r.star {
 		if r.isJoin && count(r.star, v.name) == 1 && count(r.own, v.name) > 1 { // USING has merged it
-			r.own = append(slices.Clip(r.own), value{node: sqlf(v.name), kind: v.kind})
+			r.own = append(slices.Clip(r.own), value{node: sqlf(v.name).notInMariaDB(v.foreign), kind: v.kind})
 		}
 	}
 	from := sqlf("from $$", r.node, g.where(&r.scope, depth))
