@@ -36,21 +36,21 @@ bin/versitygw:
 
 # The quality of plans against MariaDB's: the rows that an application's statements examine, and the times of TPC-H's queries.
 plans:
-	$(GO_TEST) -count=1 -timeout 30m -v ./internal/sql/differential -run 'TestRowsExamined|TestTPCH' -workloads
+	$(GO_TEST) -count=1 -timeout 30m -v ./internal/lab/differential -run 'TestRowsExamined|TestTPCH' -workloads
 
 # go-mysql-server's own tests, and how many pass.
 enginetest:
-	cd internal/sql/conformance && $(GO_TEST)
+	cd internal/lab/enginetest && $(GO_TEST)
 
 # The relational part of MariaDB's own tests, played to MariaDB and to Varve. Needs mariadb-server and mariadb-test-data.
 MARIADB_TESTS ?= /usr/share/mysql/mysql-test
 corpus:
-	cd internal/sql/corpus && $(GO_TEST) -timeout 1h -suite $(MARIADB_TESTS) $(FLAGS)
+	cd internal/lab/corpus && $(GO_TEST) -timeout 1h -suite $(MARIADB_TESTS) $(FLAGS)
 
 # Random statements, 600 to a seed, against the unoptimised plan and MariaDB: see docs/testing.md.
 fuzz: SEEDS = 120
 fuzz:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sql/differential/fuzz -mariadb -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/differential/fuzz -mariadb -first $(FIRST) -seeds $(SEEDS)
 
 # A cluster of real processes under load, and faults drawn at random for DURATION. SEED repeats the draw.
 DURATION ?= 3m
@@ -90,21 +90,21 @@ FIRST ?= 1
 SEEDS ?= 5000
 SIM ?= TestSimulation
 sim:
-	$(GO_TEST) -count=1 -timeout 6h ./internal/sim -first $(FIRST) -seeds $(SEEDS)
-	$(GO_TEST) -count=1 -timeout 6h ./internal/failover -run Simulation -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -timeout 6h ./internal/lab/sim -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -timeout 6h ./internal/cluster/failover -run Simulation -first $(FIRST) -seeds $(SEEDS)
 
 # Go's scheduler is not seeded, so this tries until the seed fails, at most 100 times.
 sim-replay:
-	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/sim -run '^$(SIM)$$' -first $(SEED) -seeds 1 -story
+	$(GO_TEST) -cpu 1,4 -count=50 -failfast ./internal/lab/sim -run '^$(SIM)$$' -first $(SEED) -seeds 1 -story
 
 seasons:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/sim/jobs -first $(FIRST) -seeds 2000
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
 
 planted:
-	$(GO_TEST) -count=1 -timeout 1h -v ./internal/sim/planted -planted
+	$(GO_TEST) -count=1 -timeout 1h -v ./internal/lab/sim/planted -planted
 
 # Those that varve verify catches in a drill, again under its random load. It wants a quiet machine.
 planted-outside:
-	$(GO_TEST) -count=1 -timeout 1h -parallel 4 -v ./internal/sim/planted -planted -outside
+	$(GO_TEST) -count=1 -timeout 1h -parallel 4 -v ./internal/lab/sim/planted -planted -outside

@@ -17,7 +17,7 @@ it held. What got through never had to open the other database with the tenant's
 | An account with only `PROCESS` could read every schema. | Any global privilege counted as one on every database. |
 | A dropped account kept its row locks, and could commit. | Nothing closed its connections. They would also have had the privileges of the next account of that name. |
 
-The scenarios are in `internal/sql/server/testdata/tenants.txt`, and run through a forwarding node too.
+The scenarios are in `internal/sql/wire/testdata/tenants.txt`, and run through a forwarding node too.
 On a cluster of three, `KILL`, the process list, `AS OF`, all fifteen `CALL varve...` commands and the status
 page refused a tenant, and the peer port refused a stranger. `/metrics` shows every database's name to anybody.
 

@@ -9,7 +9,7 @@ hardly depend on that; times do. The traffic is synthetic, not a trace.
 
 ## How hit rates were measured
 
-`go test ./internal/cache -run - -bench HitRate -benchtime 1x` runs each tier alone, with room for
+`go test ./internal/engine/cache -run - -bench HitRate -benchtime 1x` runs each tier alone, with room for
 20,000 pages: 600,000 Zipf lookups, every answer checked, hits counted over the second half.
 
 | name | pages | besides |

@@ -23,7 +23,7 @@ The loser is in history: `5946002` (checkpoint: a benchmark that ages a table...
 the benchmark. `05a6955` (tree: let scattered writes wait in delta pages) replaced it.
 
 ## Measurements
-`BenchmarkCatalog` in `internal/checkpoint`: 200-byte rows that compress to about half, and one index.
+`BenchmarkCatalog` in `internal/engine/checkpoint`: 200-byte rows that compress to about half, and one index.
 A commit updates a Zipf-0.99 row and a uniform one, appends a row, and adds a scattered index entry.
 The cache is a tenth of the rows, with no disk; the bucket is in memory. Rows that are read are checked, and so is the whole
 tree at the end. The machine was shared (load 10-34 on 32 cores): trust the bytes and requests, and

@@ -42,7 +42,7 @@ it, and tries on each name any condition that reads nothing else. Teaching the i
 ## Whom to follow
 
 We claim to be MySQL 8.0, and ORMs choose how to read a default by the version that they are told. Only MariaDB is at hand, so
-a test compares 5,600 fields with it, and [lists](../internal/sql/differential/testdata/described-differences.txt) each
+a test compares 5,600 fields with it, and [lists](../internal/lab/differential/testdata/described-differences.txt) each
 difference with its reason. What that list says of MySQL comes from its manual and from what the ORMs expect, not from running it.
 
 We depart from MySQL on purpose in one place. It marks a computed default with `DEFAULT_GENERATED` in `EXTRA`. Debian's mydumper 0.10

@@ -34,7 +34,7 @@ Of 9,632 writes, 9,350 leave the same tables, 199 are left open, 5 are listed an
 views that we cannot write. Of 11,462 definitions, 77 are refused. Most of the refused reads are in MariaDB's own
 dialect: about 130 have `VALUES` without `ROW`, and others `PERCENTILE_CONT`, `MEDIAN`, `LIMIT` in `GROUP_CONCAT`, or mutual recursion.
 
-Not all of [the 35](../internal/sql/corpus/testdata/dialect.txt) are MariaDB's dialect alone. In 13, `STR_TO_DATE` meets a zero
+Not all of [the 35](../internal/lab/corpus/testdata/dialect.txt) are MariaDB's dialect alone. In 13, `STR_TO_DATE` meets a zero
 month or day, which MySQL would also keep outside its default `sql_mode`. In one, a recursive query outgrows its seed's `INT`,
 and Varve keeps the value where MariaDB clamps it. [They were all gone through later](accepted-differences.md), and four more turned out to be ours.
 
@@ -52,12 +52,12 @@ its wording for warnings, and it takes any deliberate error where the library's 
 
 The first figure fell, chiefly because `SHOW`, `information_schema` and error codes no longer follow the library. The two
 percentages are not strictly comparable with the old one, since the comparison changed. The old one was also flattered: the cases of
-`QueryErrors` returned before they ran, and counted as passes. Which of [the failures](../internal/sql/conformance/testdata/known_failures.txt)
+`QueryErrors` returned before they ran, and counted as passes. Which of [the failures](../internal/lab/enginetest/testdata/known_failures.txt)
 are the library's fault is our judgement, by group, from MariaDB and from what we know of MySQL.
 
 ## What they found
 
-Each has a test in `internal/sql/server/testdata/corners.txt`.
+Each has a test in `internal/sql/wire/testdata/corners.txt`.
 
 - A subquery that selected and grouped by a column of the outer query sent the optimiser into an endless loop. Both suites had one.
 - `DELETE FROM t a, t b` deleted from the first table, where it is a syntax error: the repair of an alias had rewritten it.

@@ -39,7 +39,7 @@ memory. The time runs to the copy's first read and commit; then every row, sale 
 objects are forged as a writer at 5,000 commits/s would leave them, and the store is in the node's process, with no sockets.
 
 ```
-go test -tags gms_pure_go ./internal/steward -run '^$' -bench Restore -benchtime 1x -timeout 1h \
+go test -tags gms_pure_go ./internal/tenant/lifecycle -run '^$' -bench Restore -benchtime 1x -timeout 1h \
     -rows 50000000 -commits 6000000 -keep DIR
 ```
 

@@ -9,7 +9,7 @@ is the time until that read. A late listing hid the last thousand slots. The sea
 creates, and a round of 64 has a stuck request almost every other time. None was hedged, and the moment was noted only when a round ended.
 
 ## Steps
-`go test ./internal/db -run TakeoverTimes -v -takeovers 100` kills an owner at 100 moments between two merges. Time is virtual, so these
+`go test ./internal/engine/db -run TakeoverTimes -v -takeovers 100` kills an owner at 100 moments between two merges. Time is virtual, so these
 are the store's share alone. Each row adds to the last. The figures are the median and the worst, in seconds.
 
 | | busy, standby: sound | rough | busy, no standby, rough | quiet: sound | rough | PUTs, second column |

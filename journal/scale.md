@@ -9,7 +9,7 @@ benchmark cannot have virtual time.
 
 ## Opening and taking over: flat from 100 MB to 10 GB
 
-    go test ./internal/db -run 'TestScale$' -v -timeout 0 -scale.mb 10000    # about 10 GB in TMPDIR
+    go test ./internal/engine/db -run 'TestScale$' -v -timeout 0 -scale.mb 10000    # about 10 GB in TMPDIR
 
 The engine without SQL: rows of 1 KB that compress by half, default options, 64 MiB of cache and no disk cache.
 Before each handover or crash come 25 s of 5,000 one-row writes a second, with a Zipf skew over all the rows.
@@ -43,7 +43,7 @@ store read only if the disk cache holds those parents, and otherwise two.
 
 ## The accounts of 20 TB
 
-    go test ./internal/collect -run 'TestScale$' -v -timeout 0 -scale.gb 20000    # -scale.cache 64 for the last column
+    go test ./internal/engine/gc -run 'TestScale$' -v -timeout 0 -scale.gb 20000    # -scale.cache 64 for the last column
 
 This is not scaled down: the real ledger has an account for each of 4.8 million packs of 4 MiB, and listings show
 every one. It has no blobs, next to no history and an empty data tree, so a checkpoint's figures are the ledger's

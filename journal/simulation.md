@@ -1,7 +1,7 @@
 # The seeded simulation
 
 The model checks the protocol, and package tests check scenarios that someone thought of. Neither shows that
-the code keeps its promises when faults overlap. `internal/sim` is for that; `docs/testing.md` describes it.
+the code keeps its promises when faults overlap. `internal/lab/sim` is for that; `docs/testing.md` describes it.
 It was written by someone who had not written the engine. All figures are from a busy, shared machine.
 
 ## Choices

@@ -25,4 +25,4 @@ constants, so `CHAR('123')` became one in a `WHERE`. A call now remembers what i
 
 `make test` makes one call in 23. For all of them, and for what is refused:
 
-    go test -tags gms_pure_go ./internal/sql/differential -run TestSweep -stride 1 -refusals
+    go test -tags gms_pure_go ./internal/lab/differential -run TestSweep -stride 1 -refusals

@@ -12,32 +12,32 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/rig/rigtest"
-	"github.com/varvedb/varve/internal/status"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/server/status"
 )
 
 // pair is a cluster of two nodes, with an administrator ops and a tenant app, whose database shop is on the second.
 type pair struct {
 	t             *testing.T
-	rig           *rig.Rig
-	etcd          *rig.Etcd
-	first, second *rig.Node
+	rig           *localcluster.Rig
+	etcd          *localcluster.Etcd
+	first, second *localcluster.Node
 }
 
 func startPair(t *testing.T) pair {
-	r := rigtest.Start(t, "--latency", "5ms")
+	r := clustertest.Start(t, "--latency", "5ms")
 	etcd, err := r.StartEtcd(t.Context(), "127.0.0.1:0")
 	must(t, err)
-	p := pair{t, r, etcd, rigtest.StartNode(t, r, "first", etcd.Join("first")...), rigtest.StartNode(t, r, "second", etcd.Join("second")...)}
+	p := pair{t, r, etcd, clustertest.StartNode(t, r, "first", etcd.Join("first")...), clustertest.StartNode(t, r, "second", etcd.Join("second")...)}
 	p.exec(p.first, "create database shop; create table shop.t (id int primary key, n int); insert into shop.t values (7, 0);"+
 		"create user ops identified by 'secret'; grant super on *.* to ops; call varve.move('shop', 'second'); call varve.move('mysql', 'first')")
 	return p
 }
 
-func (p pair) exec(through *rig.Node, statements string) {
+func (p pair) exec(through *localcluster.Node, statements string) {
 	p.t.Helper()
-	_, err := rigtest.Connect(p.t, through.MySQL, "").Exec(statements)
+	_, err := clustertest.Connect(p.t, through.MySQL, "").Exec(statements)
 	must(p.t, err)
 }
 
@@ -48,11 +48,11 @@ func (p pair) varve(args ...string) (string, error) {
 
 // block has a client of the first node wait for a row that a client of the second holds, until release.
 func (p pair) block() (release func()) {
-	holder, err := rigtest.Connect(p.t, p.second.MySQL, "shop").Begin()
+	holder, err := clustertest.Connect(p.t, p.second.MySQL, "shop").Begin()
 	must(p.t, err)
 	_, err = holder.Exec("update t set n = n + 1 where id = 7")
 	must(p.t, err)
-	waiter, done := rigtest.Connect(p.t, p.first.MySQL, "shop"), make(chan error, 1)
+	waiter, done := clustertest.Connect(p.t, p.first.MySQL, "shop"), make(chan error, 1)
 	go func() {
 		_, err := waiter.Exec("set innodb_lock_wait_timeout = 1000; update t set n = 0 where id = 7")
 		done <- err
@@ -108,9 +108,9 @@ func TestStatisticsCoverTheCluster(t *testing.T) {
 	const read = "select n from shop.t where id = 7;"
 	p.exec(p.first, read+read) // forwarded, and counted once
 	p.exec(p.second, read+"call varve.move('shop', 'first');"+read+"call varve.move('shop', 'second')")
-	for _, node := range []*rig.Node{p.first, p.second} {
+	for _, node := range []*localcluster.Node{p.first, p.second} {
 		var calls, rows int
-		must(t, rigtest.Connect(t, node.MySQL, "").QueryRow(`select calls, rows_returned from information_schema.varve_statements
+		must(t, clustertest.Connect(t, node.MySQL, "").QueryRow(`select calls, rows_returned from information_schema.varve_statements
 			where db = 'shop' and statement = 'select n from shop.t where id = ?'`).Scan(&calls, &rows))
 		if calls != 4 || rows != 4 {
 			t.Errorf("%s counts %d calls and %d rows", node.Name, calls, rows)
@@ -137,7 +137,7 @@ func TestADeadNodeIsListedUntilItReturnsOrIsRemoved(t *testing.T) {
 		p.second.Kill()
 		p.await("etcd lose it", func() bool {
 			var members int
-			rows, err := rigtest.Connect(t, p.first.MySQL, "").Query("call varve.nodes()")
+			rows, err := clustertest.Connect(t, p.first.MySQL, "").Query("call varve.nodes()")
 			for must(t, err); rows.Next(); {
 				members++
 			}
@@ -146,7 +146,7 @@ func TestADeadNodeIsListedUntilItReturnsOrIsRemoved(t *testing.T) {
 	}
 	kill()
 	p.first.Stop() // so it is not only in the memory of a witness
-	p.first = rigtest.StartNode(t, p.rig, "first", p.etcd.Join("first")...)
+	p.first = clustertest.StartNode(t, p.rig, "first", p.etcd.Join("first")...)
 	if nodes, warnings := p.nodes(), p.status().Warnings; nodes != "first up;second down;" || !slices.Contains(warnings, "second is down") {
 		t.Errorf("after its death: %s %q", nodes, warnings)
 	}
@@ -154,7 +154,7 @@ func TestADeadNodeIsListedUntilItReturnsOrIsRemoved(t *testing.T) {
 		level, message string
 		code           int
 	}
-	db := rigtest.Connect(t, p.first.MySQL, "")
+	db := clustertest.Connect(t, p.first.MySQL, "")
 	db.SetMaxOpenConns(1)
 	_, err := db.Exec("select * from information_schema.varve_statements")
 	must(t, err)
@@ -163,13 +163,13 @@ func TestADeadNodeIsListedUntilItReturnsOrIsRemoved(t *testing.T) {
 		t.Errorf("the statistics come with %+v", warning)
 	}
 
-	p.second = rigtest.StartNode(t, p.rig, "second", p.etcd.Join("second")...)
+	p.second = clustertest.StartNode(t, p.rig, "second", p.etcd.Join("second")...)
 	p.await("it return", func() bool { return p.nodes() == "first up;second up;" })
 	kill()
 	if out, err := p.varve("remove-node", "second"); err != nil || p.nodes() != "first up;" {
 		t.Errorf("after %s: %s", out, p.nodes())
 	}
-	p.second = rigtest.StartNode(t, p.rig, "second", p.etcd.Join("second")...)
+	p.second = clustertest.StartNode(t, p.rig, "second", p.etcd.Join("second")...)
 	p.second.Stop()
 	p.await("a node that was stopped leave the list", func() bool { return p.nodes() == "first up;" })
 }

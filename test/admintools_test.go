@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 func TestAdminTools(t *testing.T) {
 	t.Parallel()
-	node := rigtest.StartNode(t, rigtest.Start(t, "--latency", "1ms"), "node")
-	_, err := rigtest.Connect(t, node.MySQL, "").Exec(`create database shop; create table shop.t (id int primary key); insert into shop.t values (1);
+	node := clustertest.StartNode(t, clustertest.Start(t, "--latency", "1ms"), "node")
+	_, err := clustertest.Connect(t, node.MySQL, "").Exec(`create database shop; create table shop.t (id int primary key); insert into shop.t values (1);
 		create user app identified by 'pw'; grant all on shop.* to app`)
 	must(t, err)
 	host, port, _ := net.SplitHostPort(node.MySQL)
@@ -61,7 +61,7 @@ func startPHPMyAdmin(t *testing.T, host, port string) (url string) {
 	need(t, "php")
 	_, err := os.Stat(installed)
 	skipIfMissing(t, err)
-	dir, address := filepath.Join(t.TempDir(), "site"), rigtest.FreeAddress(t)
+	dir, address := filepath.Join(t.TempDir(), "site"), clustertest.FreeAddress(t)
 	must(t, exec.Command("cp", "-r", installed, dir).Run())
 	paths, config := filepath.Join(dir, "libraries", "vendor_config.php"), filepath.Join(dir, "config.inc.php")
 	moved := strings.NewReplacer("/etc/phpmyadmin/config.inc.php", config, "/var/lib/phpmyadmin/tmp/", t.TempDir()).Replace(readFile(t, paths))

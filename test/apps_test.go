@@ -6,8 +6,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 const (
@@ -38,7 +38,7 @@ const tenantPassword = "a long secret"
 func TestApplications(t *testing.T) {
 	t.Parallel()
 	r, nodes := startQuickCluster(t)
-	root := rigtest.Connect(t, nodes[0].MySQL, "")
+	root := clustertest.Connect(t, nodes[0].MySQL, "")
 	asTenants := func(name string, run func(*testing.T, tenant)) {
 		for i, route := range []string{"direct", "forwarded"} {
 			t.Run(name+"/"+route, func(t *testing.T) {
@@ -72,12 +72,12 @@ func runApplication(t *testing.T, command ...string) error {
 }
 
 // startQuickCluster runs two nodes on a store that hardly delays.
-func startQuickCluster(t *testing.T) (r *rig.Rig, nodes []*rig.Node) {
-	r = rigtest.Start(t, "--latency", "1ms-5ms")
+func startQuickCluster(t *testing.T) (r *localcluster.Rig, nodes []*localcluster.Node) {
+	r = clustertest.Start(t, "--latency", "1ms-5ms")
 	etcd, err := r.StartEtcd(t.Context(), "127.0.0.1:0")
 	must(t, err)
 	for _, name := range []string{"node1", "node2"} {
-		nodes = append(nodes, rigtest.StartNode(t, r, name, etcd.Join(name)...))
+		nodes = append(nodes, clustertest.StartNode(t, r, name, etcd.Join(name)...))
 	}
 	return r, nodes
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 var writeBucket = flag.String("write-bucket", "", "`name` of a bucket to add to testdata/buckets")
@@ -46,7 +46,7 @@ func TestWriteBucket(t *testing.T) {
 	}
 	dir := t.TempDir()
 	_, node := serveBucket(t, dir)
-	db := rigtest.Connect(t, node.MySQL, "")
+	db := clustertest.Connect(t, node.MySQL, "")
 	db.SetMaxOpenConns(1)
 	for _, step := range fillBucket {
 		execute(t, db, step.statements)
@@ -62,9 +62,9 @@ func TestWriteBucket(t *testing.T) {
 	must(t, archive.Close())
 }
 
-func serveBucket(t *testing.T, dir string) (*rig.Rig, *rig.Node) {
-	r := rigtest.Start(t)
-	return r, rigtest.StartNode(t, r, "node", "--store", "file://"+dir, "--retention", "876000h")
+func serveBucket(t *testing.T, dir string) (*localcluster.Rig, *localcluster.Node) {
+	r := clustertest.Start(t)
+	return r, clustertest.StartNode(t, r, "node", "--store", "file://"+dir, "--retention", "876000h")
 }
 
 // TestOldBucketsOpen holds this version to what earlier ones have stored. Never
@@ -112,7 +112,7 @@ func askOldBucket(t *testing.T, address string) {
 	fern, err := sql.Open("mysql", "fern:secret@tcp("+address+")/shop")
 	must(t, err)
 	defer fern.Close()
-	staging := rigtest.Connect(t, address, "staging")
+	staging := clustertest.Connect(t, address, "staging")
 
 	expect(fern, "2999 1127875.00 14995", "COUNT(*), SUM(price), SUM(sold)", "photos")
 	expect(fern, `42 10.50 2026-05-17 06:30:15.500000 -1.5 live 100`, "id, price, DATE_FORMAT(taken, '%Y-%m-%d %T.%f'), ratio, state, camera->>'$.iso'", "photos WHERE title = 'FOUGERE 42'")

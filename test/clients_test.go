@@ -11,7 +11,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 // tools runs stock clients against a node of its own, on a quick store.
@@ -48,7 +48,7 @@ func must(t testing.TB, err error) {
 func startTools(t *testing.T, needed ...string) tools {
 	t.Parallel()
 	need(t, needed...)
-	node := rigtest.StartNode(t, rigtest.Start(t, "--latency", "1ms-5ms"), "node")
+	node := clustertest.StartNode(t, clustertest.Start(t, "--latency", "1ms-5ms"), "node")
 	host, port, _ := net.SplitHostPort(node.MySQL)
 	return tools{t, host, port}
 }
@@ -209,7 +209,7 @@ func TestImport(t *testing.T) {
 	c.run("", "mydumper", "--host", c.host, "--port", c.port, "--user", "root", "--database", "shop", "--outputdir", dir,
 		"--triggers", "--routines", "--no-locks", "--verbose", "1", "--compress", "--rows", "3000")
 	for name, path := range map[string]string{"one_file": file, "many_files": dir, "theirs": "testdata/shop-dumped-by-mariadb.sql"} {
-		output, err := exec.CommandContext(t.Context(), rigtest.Binary(t), "import", name, path, "--server", net.JoinHostPort(c.host, c.port)).CombinedOutput()
+		output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "import", name, path, "--server", net.JoinHostPort(c.host, c.port)).CombinedOutput()
 		if err != nil {
 			t.Fatalf("importing %s: %v\n%s", name, err, output)
 		}

@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/rig/rigtest"
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/simstore/service"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 )
 
 var (
@@ -29,8 +29,8 @@ var (
 // cluster is three nodes and etcd, whose addresses outlast their processes.
 type cluster struct {
 	t       *testing.T
-	rig     *rig.Rig
-	etcd    *rig.Etcd
+	rig     *localcluster.Rig
+	etcd    *localcluster.Etcd
 	etcdAt  string
 	members map[string]*member
 	flags   []string // for each node, besides the usual
@@ -39,9 +39,9 @@ type cluster struct {
 }
 
 type member struct {
-	*rig.Node
+	*localcluster.Node
 	mysql, peer string
-	inbound     *peertest.Wire // from other nodes
+	inbound     *rpctest.Wire // from other nodes
 }
 
 var names = []string{"node1", "node2", "node3"}
@@ -55,10 +55,10 @@ func startCluster(t *testing.T) *cluster {
 // newCluster starts the store and etcd, but no node.
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
-	c := &cluster{t: t, rig: rigtest.Start(t, roughStore...), etcdAt: rigtest.FreeAddress(t), members: map[string]*member{}}
+	c := &cluster{t: t, rig: clustertest.Start(t, roughStore...), etcdAt: clustertest.FreeAddress(t), members: map[string]*member{}}
 	for _, name := range names {
-		m := &member{mysql: rigtest.FreeAddress(t), peer: rigtest.FreeAddress(t)}
-		m.inbound, c.members[name] = peertest.NewWire(t, m.peer), m
+		m := &member{mysql: clustertest.FreeAddress(t), peer: clustertest.FreeAddress(t)}
+		m.inbound, c.members[name] = rpctest.NewWire(t, m.peer), m
 	}
 	c.startEtcd()
 	return c
@@ -179,9 +179,9 @@ var faults = map[string]func(*cluster){
 		owner.Kill()
 		c.start(name) // with its old disk
 		user := fmt.Sprint("u", rand.Uint32())
-		execute(c.t, rigtest.Connect(c.t, c.other(owner).mysql, ""), "CREATE USER "+user)
+		execute(c.t, clustertest.Connect(c.t, c.other(owner).mysql, ""), "CREATE USER "+user)
 		for _, m := range c.members {
-			execute(c.t, rigtest.Connect(c.t, m.mysql, ""), "SHOW GRANTS FOR "+user)
+			execute(c.t, clustertest.Connect(c.t, m.mysql, ""), "SHOW GRANTS FOR "+user)
 		}
 	},
 	"the store's replies are lost": func(c *cluster) {

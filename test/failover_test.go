@@ -12,8 +12,8 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/bench/fernleaf"
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/bench/fernleaf"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -70,8 +70,8 @@ func underLoad(t *testing.T, servers []string, script func(awaitSales func())) {
 
 func TestKillAndLostCacheLoseNothing(t *testing.T) {
 	t.Parallel()
-	r, address := rigtest.Start(t, roughStore...), rigtest.FreeAddress(t)
-	node := rigtest.StartNode(t, r, "node", "--listen", address)
+	r, address := clustertest.Start(t, roughStore...), clustertest.FreeAddress(t)
+	node := clustertest.StartNode(t, r, "node", "--listen", address)
 	underLoad(t, []string{address}, func(awaitSales func()) {
 		for range 3 {
 			awaitSales()
@@ -79,7 +79,7 @@ func TestKillAndLostCacheLoseNothing(t *testing.T) {
 			if err := os.RemoveAll(node.CacheDir); err != nil {
 				t.Fatal(err)
 			}
-			node = rigtest.StartNode(t, r, "node", "--listen", address)
+			node = clustertest.StartNode(t, r, "node", "--listen", address)
 		}
 		awaitSales()
 	})
@@ -87,12 +87,12 @@ func TestKillAndLostCacheLoseNothing(t *testing.T) {
 
 func TestPauseAndTakeoverUnderLoad(t *testing.T) {
 	t.Parallel()
-	r, second := rigtest.Start(t, roughStore...), rigtest.FreeAddress(t)
-	first := rigtest.StartNode(t, r, "first")
+	r, second := clustertest.Start(t, roughStore...), clustertest.FreeAddress(t)
+	first := clustertest.StartNode(t, r, "first")
 	underLoad(t, []string{first.MySQL, second}, func(awaitSales func()) {
 		awaitSales()
 		first.Pause()
-		successor := rigtest.StartNode(t, r, "second", "--listen", second)
+		successor := clustertest.StartNode(t, r, "second", "--listen", second)
 		awaitSales()
 		first.Resume()
 		awaitSales()
@@ -104,9 +104,9 @@ func TestPauseAndTakeoverUnderLoad(t *testing.T) {
 
 func TestWokenNodeCommitsNothingAndAnswersNothingStale(t *testing.T) {
 	t.Parallel()
-	r := rigtest.Start(t)
-	first := rigtest.StartNode(t, r, "first")
-	execute(t, rigtest.Connect(t, first.MySQL, ""), `CREATE DATABASE shop; USE shop;
+	r := clustertest.Start(t)
+	first := clustertest.StartNode(t, r, "first")
+	execute(t, clustertest.Connect(t, first.MySQL, ""), `CREATE DATABASE shop; USE shop;
 		CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 1), (2, 1), (3, 1), (4, 1)`)
 
 	// Each of these would succeed, or fail for the wrong reason, on what the first node remembers.
@@ -122,7 +122,7 @@ func TestWokenNodeCommitsNothingAndAnswersNothingStale(t *testing.T) {
 		{"BEGIN", "SELECT n FROM stock WHERE id = 1; COMMIT"},
 		{"START TRANSACTION READ ONLY", "SELECT n FROM stock WHERE id = 1"},
 	}
-	old, conns := rigtest.Connect(t, first.MySQL, "shop"), make([]*sql.Conn, len(probes))
+	old, conns := clustertest.Connect(t, first.MySQL, "shop"), make([]*sql.Conn, len(probes))
 	for i, probe := range probes {
 		conn, err := old.Conn(t.Context())
 		if err != nil {
@@ -135,7 +135,7 @@ func TestWokenNodeCommitsNothingAndAnswersNothingStale(t *testing.T) {
 	}
 
 	first.Pause()
-	current := rigtest.Connect(t, rigtest.StartNode(t, r, "second").MySQL, "shop")
+	current := clustertest.Connect(t, clustertest.StartNode(t, r, "second").MySQL, "shop")
 	execute(t, current, "UPDATE stock SET n = 2 WHERE id = 1; DELETE FROM stock WHERE id = 4; INSERT INTO stock VALUES (5, 2), (6, 2)")
 
 	// The statements wait in the sockets, so they race the woken node's discovery that it was replaced.

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 // TestFirstCluster follows docs/first-cluster.md in one shell. Only addresses and sizes differ.
@@ -24,11 +24,11 @@ func TestFirstCluster(t *testing.T) {
 	}
 	need(t, "mysql", "bash", "openssl", "curl")
 	t.Parallel()
-	r, dir, bin := rigtest.Start(t, "--latency", "2ms"), t.TempDir(), t.TempDir()
-	must(t, os.Symlink(rigtest.Binary(t), filepath.Join(bin, "varve")))
+	r, dir, bin := clustertest.Start(t, "--latency", "2ms"), t.TempDir(), t.TempDir()
+	must(t, os.Symlink(clustertest.Binary(t), filepath.Join(bin, "varve")))
 	ours := []string{"10.0.0.", fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)), "200GiB", "1GiB", "8GiB", "1GiB"}
 	for _, port := range []string{"3306", "7306", "8306", "2379"} {
-		_, free, _ := net.SplitHostPort(rigtest.FreeAddress(t))
+		_, free, _ := net.SplitHostPort(clustertest.FreeAddress(t))
 		ours = append(ours, port, free)
 	}
 

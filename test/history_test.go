@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
-	"github.com/varvedb/varve/internal/simstore/service"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 )
 
 // historian is one client of a cluster. It keeps to node3, which owns nothing that it reads.
@@ -54,7 +54,7 @@ func (h historian) killDuringRestore(node, source, at, as string) {
 	h.must(err)
 	h.must(store.Patch(h.t.Context(), map[string]any{"latency": "600ms"})) // which leaves seconds for the kill
 	owner := h.members[node]
-	admin, ended := rigtest.Connect(h.t, owner.mysql, ""), make(chan error, 1)
+	admin, ended := clustertest.Connect(h.t, owner.mysql, ""), make(chan error, 1)
 	go func() {
 		_, err := admin.Exec("CALL varve.restore(?, ?, ?)", source, at, as)
 		ended <- err
@@ -77,7 +77,7 @@ func (h historian) killDuringRestore(node, source, at, as string) {
 
 func TestClusterRestoresBranchesAndReadsThePast(t *testing.T) {
 	c := startCluster(t)
-	conn, err := rigtest.Connect(t, c.members["node3"].mysql, "").Conn(t.Context())
+	conn, err := clustertest.Connect(t, c.members["node3"].mysql, "").Conn(t.Context())
 	c.must(err)
 	defer conn.Close()
 	h := historian{c, conn}

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 // step is a command in a document, and the output that is shown after it.
@@ -45,7 +45,7 @@ func TestReadme(t *testing.T) {
 	}
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "bin"), 0o755))
-	must(t, os.Symlink(rigtest.Binary(t), filepath.Join(dir, "bin", "varve")))
+	must(t, os.Symlink(clustertest.Binary(t), filepath.Join(dir, "bin", "varve")))
 
 	shown, running := devNode.FindAllStringSubmatch(steps[1].output, -1), devNode.FindAllStringSubmatch(startDev(t, dir), -1)
 	if len(shown) != len(running) {

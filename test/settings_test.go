@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -29,12 +29,12 @@ func hasCode(err error, code sqlerr.Code) bool {
 
 func TestANodesFlagCannotShortenRetention(t *testing.T) {
 	t.Parallel()
-	r := rigtest.Start(t)
-	node := rigtest.StartNode(t, r, "node", "--retention", "72h")
-	execute(t, rigtest.Connect(t, node.MySQL, ""), "CREATE DATABASE shop")
+	r := clustertest.Start(t)
+	node := clustertest.StartNode(t, r, "node", "--retention", "72h")
+	execute(t, clustertest.Connect(t, node.MySQL, ""), "CREATE DATABASE shop")
 	node.Stop()
 
-	node = rigtest.StartNode(t, r, "node", "--retention", "10s")
+	node = clustertest.StartNode(t, r, "node", "--retention", "10s")
 	expect := func(want string, args ...string) {
 		t.Helper()
 		out, err := r.Command("admin", append(args, "--server", node.MySQL)...).CombinedOutput()
@@ -55,7 +55,7 @@ func TestNothingCommitsOnceReadOnlyHasReturned(t *testing.T) {
 	c := startCluster(t)
 	var pools []*sql.DB
 	for _, name := range names {
-		pools = append(pools, rigtest.Connect(t, c.members[name].mysql, ""))
+		pools = append(pools, clustertest.Connect(t, c.members[name].mysql, ""))
 	}
 	execute(t, pools[0], "CREATE DATABASE shop; CREATE TABLE shop.sales (id INT AUTO_INCREMENT PRIMARY KEY)")
 	const count = "SELECT COUNT(*) FROM shop.sales"
@@ -80,7 +80,7 @@ func TestNothingCommitsOnceReadOnlyHasReturned(t *testing.T) {
 	c.members[names[0]].Stop()
 	c.start(names[0])
 	for _, name := range names {
-		pool := rigtest.Connect(t, c.members[name].mysql, "")
+		pool := clustertest.Connect(t, c.members[name].mysql, "")
 		var variable, shown string
 		c.must(pool.QueryRow("SHOW VARIABLES LIKE 'read_only'").Scan(&variable, &shown))
 		values := queryText(t, pool, "SELECT CONCAT(@@read_only, @@global.super_read_only)")

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 // browse has Chromium use the page for five seconds of its virtual time, and
@@ -63,7 +63,7 @@ func TestStatusPageInABrowser(t *testing.T) {
 	r, first, second := p.rig, p.first, p.second
 	p.exec(first, "create database `<img src=x onerror=alert(1)>`; create table shop.sales (id int);"+
 		"set long_query_time = 0; select n as `<img src=x onerror=alert(2)>` from shop.t")
-	db := rigtest.Connect(t, first.MySQL, "")
+	db := clustertest.Connect(t, first.MySQL, "")
 	selling, stop := context.WithCancel(t.Context())
 	defer stop()
 	go func() {

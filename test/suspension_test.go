@@ -12,7 +12,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 func (c *cluster) connectAs(user string, m *member) *sql.DB {
@@ -34,11 +34,11 @@ func isSuspended(err error) bool {
 func TestAnAccountThatKeepsEndingNodesIsHeldOff(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		first, second, third := c.members[names[0]], c.members[names[1]], c.members[names[2]]
-		execute(t, rigtest.Connect(t, third.mysql, ""), "CREATE USER mallory, alice")
+		execute(t, clustertest.Connect(t, third.mysql, ""), "CREATE USER mallory, alice")
 		endNode := func(m *member, statement string) {
 			c.owners()
 			go c.connectAs("mallory", m).Exec(statement)
-			root := rigtest.Connect(t, m.mysql, "")
+			root := clustertest.Connect(t, m.mysql, "")
 			c.await("the statement has run for a while", func() bool {
 				var seconds int
 				root.QueryRow("SELECT time FROM information_schema.processlist WHERE user = 'mallory' AND command = 'Query'").Scan(&seconds)
@@ -118,8 +118,8 @@ func killTwoOwnersDuring(t *testing.T, statement string, blameless bool) {
 	}
 	c := startCluster(t)
 	first, second, third := c.members[names[0]], c.members[names[1]], c.members[names[2]]
-	execute(t, rigtest.Connect(t, third.mysql, ""), "CREATE DATABASE d")
-	root := rigtest.Connect(t, third.mysql, "d")
+	execute(t, clustertest.Connect(t, third.mysql, ""), "CREATE DATABASE d")
+	root := clustertest.Connect(t, third.mysql, "d")
 	execute(t, root, "CREATE TABLE t (id INT PRIMARY KEY, k INT)")
 	execute(t, root, `INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 399)
 		SELECT a.n * 400 + b.n, b.n FROM r a, r b`)

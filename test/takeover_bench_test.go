@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/rig/rigtest"
-	"github.com/varvedb/varve/internal/simstore/service"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 )
 
 // These benchmarks time failovers of real processes. Each run has a new store and new nodes, and
@@ -56,8 +56,8 @@ func onEachStore(b *testing.B, run func(*trial) time.Duration) {
 func BenchmarkFailoverOfABusyDatabase(b *testing.B) {
 	for _, fault := range []struct {
 		name   string
-		injure func(*rig.Process)
-	}{{"kill", (*rig.Process).Kill}, {"pause", (*rig.Process).Pause}} {
+		injure func(*localcluster.Process)
+	}{{"kill", (*localcluster.Process).Kill}, {"pause", (*localcluster.Process).Pause}} {
 		b.Run(fault.name, func(b *testing.B) {
 			onEachStore(b, func(t *trial) time.Duration {
 				t.startCluster()
@@ -95,8 +95,8 @@ func BenchmarkFailoverWithoutEtcd(b *testing.B) {
 			onEachStore(b, func(t *trial) time.Duration {
 				first, err := t.rig.StartNode(t.ctx, "node1")
 				must(b, err)
-				t.nodes = []*rig.Node{first}
-				tenants, second := t.createTenants(1), rigtest.FreeAddress(b)
+				t.nodes = []*localcluster.Node{first}
+				tenants, second := t.createTenants(1), clustertest.FreeAddress(b)
 				t.slowTheStore()
 				t.workers.Go(func() { t.rig.StartNode(t.ctx, "node2", "--listen", second) }) // which returns only once it serves
 				t.insert(tenants[0], 100, 0, first.MySQL, second)
@@ -166,9 +166,9 @@ func BenchmarkStartTogether(b *testing.B) {
 type trial struct {
 	b      *testing.B
 	faults map[string]any
-	rig    *rig.Rig
-	etcd   *rig.Etcd
-	nodes  []*rig.Node
+	rig    *localcluster.Rig
+	etcd   *localcluster.Etcd
+	nodes  []*localcluster.Node
 	flags  []string // for the cluster's nodes, besides the usual
 
 	ctx       context.Context
@@ -194,7 +194,7 @@ type tenantLoad struct {
 const stall = 1500 * time.Millisecond
 
 func newTrial(b *testing.B, faults map[string]any) *trial {
-	r, err := rig.Start(b.Context(), *measured, b.TempDir(), "--latency", "0s")
+	r, err := localcluster.Start(b.Context(), *measured, b.TempDir(), "--latency", "0s")
 	must(b, err)
 	b.Cleanup(r.Kill)
 	t := &trial{b: b, faults: faults, rig: r, injured: make(chan struct{})}
@@ -222,7 +222,7 @@ func (t *trial) startCluster() {
 	t.etcd, err = t.rig.StartEtcd(t.ctx, "127.0.0.1:0")
 	must(t.b, err)
 	for range names {
-		t.nodes = append(t.nodes, &rig.Node{MySQL: rigtest.FreeAddress(t.b)})
+		t.nodes = append(t.nodes, &localcluster.Node{MySQL: clustertest.FreeAddress(t.b)})
 	}
 	t.startNodes()
 	time.Sleep(time.Second) // until all have heard that all serve
@@ -250,7 +250,7 @@ func (t *trial) restartCluster(after time.Duration) {
 	t.startNodes()
 }
 
-func (t *trial) root() *sql.DB { return rigtest.Connect(t.b, t.nodes[len(t.nodes)-1].MySQL, "") }
+func (t *trial) root() *sql.DB { return clustertest.Connect(t.b, t.nodes[len(t.nodes)-1].MySQL, "") }
 
 func (t *trial) createTenants(n int) (tenants []*tenantLoad) {
 	var group errgroup.Group
@@ -292,7 +292,7 @@ func (t *trial) awaitAllClosed() {
 func (t *trial) insert(d *tenantLoad, clients int, rest time.Duration, servers ...string) {
 	d.servers = servers
 	for i := range clients {
-		pool, injured := rigtest.Connect(t.b, servers[i%len(servers)], d.name), t.injured
+		pool, injured := clustertest.Connect(t.b, servers[i%len(servers)], d.name), t.injured
 		t.workers.Go(func() {
 			for t.ctx.Err() == nil {
 				id, afterFault, pause := d.nextID.Add(1), t.injuredAt.Load() != nil, rest
@@ -374,7 +374,7 @@ func (d *tenantLoad) audit(t *trial) error {
 	var err error
 	// The last node that answers will do. Without etcd only one does.
 	for _, server := range slices.Backward(d.servers) {
-		if stored, err = readIDs(rigtest.Connect(t.b, server, d.name)); err == nil {
+		if stored, err = readIDs(clustertest.Connect(t.b, server, d.name)); err == nil {
 			break
 		}
 	}

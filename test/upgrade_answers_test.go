@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -138,14 +138,14 @@ func TestUpgradeMixesNoAnswers(t *testing.T) {
 		t.Skip("run by make upgrade")
 	}
 	t.Parallel()
-	r, stop := rigtest.Start(t, "--latency", "1ms-5ms"), func() {}
+	r, stop := clustertest.Start(t, "--latency", "1ms-5ms"), func() {}
 	serveWith := func(build string) *sql.DB {
 		stop()
 		r.UseBuild("node", build)
-		node := rigtest.StartNode(t, r, "node")
+		node := clustertest.StartNode(t, r, "node")
 		stop = func() { node.Stop() }
-		execute(t, rigtest.Connect(t, node.MySQL, ""), "create database if not exists d")
-		return rigtest.Connect(t, node.MySQL, "d")
+		execute(t, clustertest.Connect(t, node.MySQL, ""), "create database if not exists d")
+		return clustertest.Connect(t, node.MySQL, "d")
 	}
 	tables, columns := generatedTables(), "id int primary key"
 	for _, column := range sampleColumns {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -41,7 +41,7 @@ func tellerDatabase(owner string) string { return "bank_" + owner }
 
 func startTellers(c *cluster) *tellers {
 	ts := &tellers{cluster: c, inUse: map[string]*sync.RWMutex{}}
-	root := rigtest.Connect(c.t, c.members[names[0]].mysql, "")
+	root := clustertest.Connect(c.t, c.members[names[0]].mysql, "")
 	for _, owner := range names {
 		ts.inUse[owner] = new(sync.RWMutex)
 		execute(c.t, root, fmt.Sprintf(`CREATE DATABASE %s; USE %[1]s;
@@ -51,7 +51,7 @@ func startTellers(c *cluster) *tellers {
 		for account, node := range names {
 			ts.all = append(ts.all, &teller{
 				account: account, node: node, database: tellerDatabase(owner),
-				pool: rigtest.Connect(c.t, c.members[node].mysql, tellerDatabase(owner)),
+				pool: clustertest.Connect(c.t, c.members[node].mysql, tellerDatabase(owner)),
 			})
 		}
 	}
@@ -203,7 +203,7 @@ func (k *keptSchemas) addAndCheck() {
 	}
 	work.Wait()
 	// Names, accounts and copies, through another node each time.
-	root := rigtest.Connect(k.t, k.members[names[k.made%len(names)]].mysql, "")
+	root := clustertest.Connect(k.t, k.members[names[k.made%len(names)]].mysql, "")
 	for _, statement := range []string{
 		"CALL varve.branch('" + tellerDatabase(names[k.made%len(names)]) + "', 'copy@@')",
 		"CREATE USER user@@ IDENTIFIED BY 'p'", "GRANT SELECT ON copy@@.* TO user@@",
@@ -222,7 +222,7 @@ func (k *keptSchemas) addAndCheck() {
 // exercise makes the next schema in a database, and then writes and reads each so far.
 func (k *keptSchemas) exercise(through, database string) error {
 	ctx := k.t.Context()
-	conn, err := rigtest.Connect(k.t, k.members[through].mysql, database).Conn(ctx)
+	conn, err := clustertest.Connect(k.t, k.members[through].mysql, database).Conn(ctx)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/server/status"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/status"
 )
 
 var previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
@@ -121,7 +121,7 @@ func (c *cluster) expectNewFeaturesOff() {
 	c.expectFailure("varve upgrade", "retain", "--default", "1h")
 	c.expectFailure("varve upgrade", "pipeline", tellerDatabase(names[0]), "on")
 	for _, statement := range []string{"SET GLOBAL read_only = ON", "ALTER DATABASE " + tellerDatabase(names[0]) + " READ ONLY = 1"} {
-		if _, err := rigtest.Connect(c.t, c.members[names[0]].mysql, "").Exec(statement); !hasCode(err, sqlerr.Unsupported) {
+		if _, err := clustertest.Connect(c.t, c.members[names[0]].mysql, "").Exec(statement); !hasCode(err, sqlerr.Unsupported) {
 			c.t.Errorf("%s, before finalising: %v", statement, err)
 		}
 	}
@@ -171,9 +171,9 @@ func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
 	clients.spread()
 	clients.stopAndAudit()
 
-	old, root := c.members[names[2]], rigtest.Connect(t, c.members[names[0]].mysql, "")
+	old, root := c.members[names[2]], clustertest.Connect(t, c.members[names[0]].mysql, "")
 	table := tellerDatabase(old.Name) + ".entries"
-	stale := rigtest.Connect(t, old.mysql, "")
+	stale := clustertest.Connect(t, old.mysql, "")
 	before := queryText(t, stale, "SELECT COUNT(*) FROM "+table)
 	execute(t, stale, "CREATE USER reader") // so that its copy of the system database is fresh
 	old.Pause()
@@ -207,9 +207,9 @@ func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
 		t.Skip("run by make upgrade")
 	}
 	t.Parallel()
-	r := rigtest.Start(t)
-	node := rigtest.StartNode(t, r, "node")
-	execute(t, rigtest.Connect(t, node.MySQL, ""), "CREATE DATABASE shop; CREATE TABLE shop.t (id INT PRIMARY KEY); INSERT INTO shop.t VALUES (1)")
+	r := clustertest.Start(t)
+	node := clustertest.StartNode(t, r, "node")
+	execute(t, clustertest.Connect(t, node.MySQL, ""), "CREATE DATABASE shop; CREATE TABLE shop.t (id INT PRIMARY KEY); INSERT INTO shop.t VALUES (1)")
 	node.Stop()
 
 	r.UseBuild("old", *previous)
@@ -217,7 +217,7 @@ func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "version of Varve") || strings.Contains(err.Error(), "damaged") {
 		t.Errorf("the previous release started on a new store, with %v", err)
 	}
-	if got := queryText(t, rigtest.Connect(t, rigtest.StartNode(t, r, "node").MySQL, ""), "SELECT id FROM shop.t"); got != "1" {
+	if got := queryText(t, clustertest.Connect(t, clustertest.StartNode(t, r, "node").MySQL, ""), "SELECT id FROM shop.t"); got != "1" {
 		t.Errorf("afterwards the store has %q", got)
 	}
 }

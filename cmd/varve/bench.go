@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/varvedb/varve/internal/bench/fernleaf"
-	"github.com/varvedb/varve/internal/check"
-	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/lab/bench/fernleaf"
+	"github.com/varvedb/varve/internal/tool/check"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -11,13 +11,13 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/cache"
-	"github.com/varvedb/varve/internal/check"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/inspect"
-	"github.com/varvedb/varve/internal/layout"
-	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tool/check"
+	"github.com/varvedb/varve/internal/tool/inspect"
 )
 
 // readStore runs work on a store, as a node that will claim nothing.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // followClockFile returns a clock that is as wrong as a file says: an offset and a drift,

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/varvedb/varve/internal/cluster"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/serve"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/server"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // clusterOptions are the flags of serve that make a node one of a cluster.
 type clusterOptions struct {
-	serve.ClusterConfig
+	server.ClusterConfig
 	etcdCA, etcdCert, etcdKey string
 	allowWeakSecret           bool
 }
@@ -41,10 +41,10 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.etcdKey, "etcd-key", "", "PEM `file` of its private key")
 }
 
-func (o clusterOptions) load(pairs *keyPairs) (cfg serve.ClusterConfig, err error) {
+func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err error) {
 	cfg = o.ClusterConfig
 	cfg.Secret, cfg.Etcd.Password = os.Getenv(clusterSecretVariable), os.Getenv(etcdPasswordVariable)
-	switch weakness := peer.CheckSecret(cfg.Secret); {
+	switch weakness := rpc.CheckSecret(cfg.Secret); {
 	case len(cfg.Etcd.Endpoints) == 0:
 		return cfg, nil
 	case cfg.Secret == "":

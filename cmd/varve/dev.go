@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varvedb/varve/internal/rig"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/lab/localcluster"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 type devOptions struct {
@@ -61,7 +61,7 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	if err != nil {
 		return err
 	}
-	r, err := rig.Start(ctx, self, options.dir, "--latency", options.latency)
+	r, err := localcluster.Start(ctx, self, options.dir, "--latency", options.latency)
 	if err != nil {
 		return err
 	}
@@ -92,8 +92,8 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) error {
 	return watchDev(ctx, out, r, etcd, nodes)
 }
 
-func startNodes(ctx context.Context, r *rig.Rig, etcd *rig.Etcd, options devOptions) ([]*rig.Node, error) {
-	nodes := make([]*rig.Node, options.nodes)
+func startNodes(ctx context.Context, r *localcluster.Rig, etcd *localcluster.Etcd, options devOptions) ([]*localcluster.Node, error) {
+	nodes := make([]*localcluster.Node, options.nodes)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range nodes {
 		name, port := fmt.Sprint("node", i+1), 0
@@ -109,9 +109,9 @@ func startNodes(ctx context.Context, r *rig.Rig, etcd *rig.Etcd, options devOpti
 }
 
 // watchDev carries on when etcd or a node is killed, since that is worth trying.
-func watchDev(ctx context.Context, out io.Writer, r *rig.Rig, etcd *rig.Etcd, nodes []*rig.Node) error {
-	ended := make(chan *rig.Process, len(nodes)+1)
-	watch := func(p *rig.Process) {
+func watchDev(ctx context.Context, out io.Writer, r *localcluster.Rig, etcd *localcluster.Etcd, nodes []*localcluster.Node) error {
+	ended := make(chan *localcluster.Process, len(nodes)+1)
+	watch := func(p *localcluster.Process) {
 		<-p.Exited()
 		ended <- p
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/doctor"
-	"github.com/varvedb/varve/internal/wal"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/tool/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/cluster/etcd"
+	"github.com/varvedb/varve/internal/lab/etcd"
 )
 
 func newEtcdCommand() *cobra.Command {

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/check"
-	"github.com/varvedb/varve/internal/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/stores"
-	"github.com/varvedb/varve/internal/serve"
+	"github.com/varvedb/varve/internal/server"
+	"github.com/varvedb/varve/internal/tool/check"
 )
 
 // TestHistoryCommands goes through an accident as an operator would.
@@ -26,7 +26,7 @@ func TestHistoryCommands(t *testing.T) {
 	store := "file://" + t.TempDir()
 	bucket, err := stores.Open(t.Context(), store)
 	must(err)
-	p, err := serve.Start(t.Context(), serve.Config{
+	p, err := server.Start(t.Context(), server.Config{
 		Bucket: bucket, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: 256 << 20, MaxConnections: 10,
 		Options: dbtest.Unpaced(), Logger: slog.New(slog.DiscardHandler),
 	})

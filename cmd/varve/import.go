@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/importer"
+	"github.com/varvedb/varve/internal/tool/importer"
 )
 
 func newImportCommand() *cobra.Command {

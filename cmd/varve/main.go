@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/base/version"
 )
 
 func main() {

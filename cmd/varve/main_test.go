@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/serve"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 func varve(t *testing.T, args ...string) (status int, stdout, stderr string) {
@@ -22,9 +22,9 @@ func varve(t *testing.T, args ...string) (status int, stdout, stderr string) {
 }
 
 func TestExitStatusAndNextStep(t *testing.T) {
-	node, err := serve.Start(t.Context(), serve.Config{
+	node, err := server.Start(t.Context(), server.Config{
 		Bucket: simstore.NewMemory(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", RootPassword: "secret",
-		MemoryBytes: serve.MinMemoryBytes, MaxConnections: 10, Options: dbtest.Unpaced(), Logger: slog.New(slog.DiscardHandler),
+		MemoryBytes: server.MinMemoryBytes, MaxConnections: 10, Options: dbtest.Unpaced(), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)

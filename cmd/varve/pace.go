@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/steward"
-	"github.com/varvedb/varve/internal/wal"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
 )
 
 func newPaceCommand() *cobra.Command {
@@ -47,5 +47,5 @@ func (p *paceFlag) Set(text string) error {
 		return errors.New("want a whole number, such as 25")
 	}
 	p.Max = float64(n)
-	return steward.CheckPace(n)
+	return lifecycle.CheckPace(n)
 }

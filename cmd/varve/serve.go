@@ -15,21 +15,21 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/manifest"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/serve"
+	"github.com/varvedb/varve/internal/server"
 	"github.com/varvedb/varve/internal/sql/session"
-	"github.com/varvedb/varve/internal/steward"
-	"github.com/varvedb/varve/internal/system"
-	"github.com/varvedb/varve/internal/version"
-	"github.com/varvedb/varve/internal/wal"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 const rootPasswordVariable = "VARVE_ROOT_PASSWORD"
 
 type serveOptions struct {
-	serve.Config
+	server.Config
 	store, tlsCert, tlsKey string
 	cluster                clusterOptions
 	logLevel               slog.Level
@@ -39,7 +39,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{Config: serve.Config{CacheBytes: 200 << 30, SpillBytes: serve.DefaultSpillBytes, MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
+	options := serveOptions{Config: server.Config{CacheBytes: 200 << 30, SpillBytes: server.DefaultSpillBytes, MemoryBytes: 8 << 30, Options: db.Options{Pace: wal.DefaultPace}}}
 	cmd := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Serve a store's databases to MySQL clients",
@@ -104,8 +104,8 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if lease := options.Options.Lease; lease <= 0 || lease > manifest.MaxLease {
 		return usageError("--lease must be positive, and at most %v", manifest.MaxLease)
 	}
-	if options.MemoryBytes < serve.MinMemoryBytes {
-		return usageError("--memory must be at least %s", humanize.IBytes(serve.MinMemoryBytes))
+	if options.MemoryBytes < server.MinMemoryBytes {
+		return usageError("--memory must be at least %s", humanize.IBytes(server.MinMemoryBytes))
 	}
 	if options.longQueryTime < 0 || session.SetSlowAfter(options.longQueryTime) != nil {
 		return usageError("--long-query-time must be between 0 and a year")
@@ -132,9 +132,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	}
 	store, _, _ := strings.Cut(options.store, "?") // an endpoint's URL could hold a password
 	cfg.Logger.Info("starting", "version", version.String(), "store", store, "memory", (*byteSize)(&cfg.MemoryBytes).String())
-	serve.TuneRuntime(cfg.MemoryBytes)
-	go serve.GovernCores(ctx)
-	process, err := serve.Start(ctx, cfg)
+	server.TuneRuntime(cfg.MemoryBytes)
+	go server.GovernCores(ctx)
+	process, err := server.Start(ctx, cfg)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if errors.Is(err, objstore.ErrNotAtomic) {
@@ -182,7 +182,7 @@ func (r *retentionFlag) String() string {
 }
 
 func (r *retentionFlag) Set(text string) error {
-	retention, err := steward.ParseRetention(text)
+	retention, err := lifecycle.ParseRetention(text)
 	*r = retentionFlag(retention)
 	return err
 }

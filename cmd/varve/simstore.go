@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/varvedb/varve/internal/bench/fernleaf"
-	"github.com/varvedb/varve/internal/bench/generated"
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/simstore/service"
+	"github.com/varvedb/varve/internal/lab/bench/fernleaf"
+	"github.com/varvedb/varve/internal/lab/bench/generated"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 )
 
 type simstoreOptions struct {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/simstore/service"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 )
 
 func TestEveryFaultHasAFlagOfTheSameName(t *testing.T) {

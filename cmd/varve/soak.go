@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/bench/soak"
-	"github.com/varvedb/varve/internal/cache"
-	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/lab/bench/soak"
 	"github.com/varvedb/varve/internal/objstore"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/status"
+	"github.com/varvedb/varve/internal/server/status"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/varvedb/varve/internal/status"
+	"github.com/varvedb/varve/internal/server/status"
 )
 
 // These are a terminal's escape sequences.

@@ -12,7 +12,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/upgrade"
+	"github.com/varvedb/varve/internal/server/upgrade"
 )
 
 func newUpgradeCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varvedb/varve/internal/verify"
-	"github.com/varvedb/varve/internal/verify/judge"
-	"github.com/varvedb/varve/internal/verify/nemesis"
+	"github.com/varvedb/varve/internal/lab/verify"
+	"github.com/varvedb/varve/internal/lab/verify/judge"
+	"github.com/varvedb/varve/internal/lab/verify/nemesis"
 )
 
 func newVerifyCommand() *cobra.Command {

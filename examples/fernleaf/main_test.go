@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 // flaky loses one COMMIT in four on its way there, and the reply to another.
@@ -34,9 +34,9 @@ func (c flaky) Write(packet []byte) (int, error) {
 }
 
 func TestEachSaleCountsOnceThoughCommitsAreLost(t *testing.T) {
-	node := rigtest.StartNode(t, rigtest.Start(t), "node")
+	node := clustertest.StartNode(t, clustertest.Start(t), "node")
 	var commits atomic.Int64
-	dial, cfg := dialAny([]string{rigtest.FreeAddress(t), node.MySQL}), mysql.NewConfig()
+	dial, cfg := dialAny([]string{clustertest.FreeAddress(t), node.MySQL}), mysql.NewConfig()
 	cfg.User, cfg.Logger = "root", &mysql.NopLogger{}
 	cfg.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)

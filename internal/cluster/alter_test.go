@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/serve"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 // tripwire is a bucket that, once armed, stops the first large write for as long as it is told.
@@ -40,7 +40,7 @@ func TestAnAlterAcrossAChangeOfOwnerIsWholeOrNothing(t *testing.T) {
 func testAlterAcross(t *testing.T, way, alter string) {
 	const rows = 4096
 	var armed atomic.Pointer[func()]
-	r := newRig(t, func(cfg *serve.Config) { cfg.Bucket = tripwire{cfg.Bucket, &armed} })
+	r := newRig(t, func(cfg *server.Config) { cfg.Bucket = tripwire{cfg.Bucket, &armed} })
 	c, admin, writer := r.dial("a", "root@/d"), r.dial("a", "root@/"), r.dial("c", "root@/d")
 	for n := 1; n < rows; n *= 2 {
 		c.must(fmt.Sprintf("insert into t select id + %d, v + %[1]d from t", n))

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/serve"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 // clocks are a node's own, and the store's as that node hears it.
@@ -23,7 +23,7 @@ func newClocks() clocks {
 	return clocks{clock.NewFaulty(clock.System{}), clock.NewFaulty(clock.System{})}
 }
 
-func (c clocks) install(cfg *serve.Config) {
+func (c clocks) install(cfg *server.Config) {
 	cfg.Clock, cfg.Bucket = c.machine, simstore.Dated{Bucket: cfg.Bucket, Now: c.store.Wall}
 }
 
@@ -107,15 +107,15 @@ func TestANodeDoesNotStartWithItsClockFarOut(t *testing.T) {
 	c.machine.Set(-30*24*time.Hour, 0)
 	ctx, giveUp := context.WithCancel(t.Context())
 	log := &watchedLog{awaited: "the time of day is in doubt", seen: giveUp}
-	cfg := serve.Config{Bucket: simstore.NewMemory(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: 256 << 20, Logger: log.logger()}
+	cfg := server.Config{Bucket: simstore.NewMemory(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: 256 << 20, Logger: log.logger()}
 	c.install(&cfg)
-	if p, err := serve.Start(ctx, cfg); !errors.Is(err, context.Canceled) {
+	if p, err := server.Start(ctx, cfg); !errors.Is(err, context.Canceled) {
 		p.Close()
 		t.Fatalf("it started, with error %v", err)
 	}
 
 	log.seen = func() { c.machine.Set(0, 0) }
-	p, err := serve.Start(t.Context(), cfg)
+	p, err := server.Start(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

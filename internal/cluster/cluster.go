@@ -21,13 +21,13 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/node"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -35,7 +35,7 @@ import (
 type Config struct {
 	// Node describes this node's databases. Its Env.Owner must end in "/" and Self.ID,
 	// which should begin with a system.NewReader.
-	Node     node.Config
+	Node     hosting.Config
 	Self     placement.Node
 	Listener net.Listener // for peers
 	Secret   string
@@ -51,14 +51,14 @@ const DefaultPatience = 800 * time.Millisecond
 
 // Cluster is one node's part in a cluster. It is a tenant.Host.
 type Cluster struct {
-	*node.Node
-	Peers     *peer.Network
+	*hosting.Node
+	Peers     *rpc.Network
 	Directory *directory.Directory
 	// System is this node's copy of the system database, wherever that is.
 	System *system.Cache
 
 	cfg    Config
-	self   peer.ID
+	self   rpc.ID
 	env    *db.Env
 	log    *slog.Logger
 	herald *system.Herald
@@ -78,10 +78,10 @@ type Cluster struct {
 
 // hint is news of a database that the directory does not have yet.
 type hint struct {
-	node  peer.ID
+	node  rpc.ID
 	until time.Time
 	// If node is this one, from is the owner that is still to be asked to let go, if any.
-	from peer.ID
+	from rpc.ID
 }
 
 // hintLife is short because, while etcd is away, nothing else corrects a hint.
@@ -96,11 +96,11 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		hints: map[base.DatabaseID]hint{}, tenures: map[base.DatabaseID]*tenure{},
 		standbys: map[base.DatabaseID]*standby{}, jobs: map[any]bool{}, joined: make(chan struct{}),
 	}
-	key, err := peer.NewKey(cfg.Secret)
+	key, err := rpc.NewKey(cfg.Secret)
 	if err != nil {
 		return nil, err
 	}
-	c.Peers = peer.Listen(cfg.Listener, peer.Config{Self: c.self, Key: key, Patience: cfg.Patience, Relay: c.relay})
+	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, Patience: cfg.Patience, Relay: c.relay})
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
@@ -115,7 +115,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	cfg.Node.Open = c.take
-	c.Node = node.New(cfg.Node)
+	c.Node = hosting.New(cfg.Node)
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
 	c.System.Drive(env.Version)
 	c.herald = &system.Herald{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
@@ -146,7 +146,7 @@ var ErrWrongStore = errors.New("it serves another store: check --store, or give 
 // checkStore refuses to go on beside a running node that has another store. Whatever
 // one of them committed, the other would not find when it took the database over.
 func (c *Cluster) checkStore(ctx context.Context) error {
-	var strangers []peer.ID
+	var strangers []rpc.ID
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
 			if n.Store != "" && n.Store != c.cfg.Self.Store {
@@ -155,7 +155,7 @@ func (c *Cluster) checkStore(ctx context.Context) error {
 		}
 	})
 	for _, id := range strangers {
-		if health, _ := c.Peers.Check(ctx, id); health != peer.Gone && health != peer.Refusing {
+		if health, _ := c.Peers.Check(ctx, id); health != rpc.Gone && health != rpc.Refusing {
 			return fmt.Errorf("cannot join node %s: %w", id.Address(), ErrWrongStore)
 		}
 	}
@@ -169,7 +169,7 @@ func (c *Cluster) checkVersions(ctx context.Context) error {
 		if err == nil {
 			continue
 		}
-		if health, _ := c.Peers.Check(ctx, id); health != peer.Gone && health != peer.Refusing {
+		if health, _ := c.Peers.Check(ctx, id); health != rpc.Gone && health != rpc.Refusing {
 			return fmt.Errorf("cannot join node %s: %w", id.Address(), err)
 		}
 	}
@@ -183,8 +183,8 @@ func (c *Cluster) checkSecret(ctx context.Context) (err error) {
 		health, why := c.Peers.Check(ctx, other)
 		if !health.Down() {
 			return nil
-		} else if errors.Is(why, peer.ErrWrongSecret) {
-			err = fmt.Errorf("cannot join node %s: %w", other.Address(), peer.ErrWrongSecret)
+		} else if errors.Is(why, rpc.ErrWrongSecret) {
+			err = fmt.Errorf("cannot join node %s: %w", other.Address(), rpc.ErrWrongSecret)
 		}
 	}
 	return err
@@ -228,12 +228,12 @@ func (c *Cluster) mustAwaitStart(id base.DatabaseID) bool {
 	return !invited && c.route(id) == c.self
 }
 
-func elsewhere(id base.DatabaseID, at peer.ID) error {
+func elsewhere(id base.DatabaseID, at rpc.ID) error {
 	return &base.Elsewhere{DB: id, Node: string(at)}
 }
 
 // Locate returns the node that has a database, or that would take it, as far as this one knows.
-func (c *Cluster) Locate(id base.DatabaseID) peer.ID {
+func (c *Cluster) Locate(id base.DatabaseID) rpc.ID {
 	if _, hinted := c.hint(id); !hinted && c.Holds(id) {
 		return c.self
 	}
@@ -241,7 +241,7 @@ func (c *Cluster) Locate(id base.DatabaseID) peer.ID {
 }
 
 // route is Locate for a database that is not open here.
-func (c *Cluster) route(id base.DatabaseID) (at peer.ID) {
+func (c *Cluster) route(id base.DatabaseID) (at rpc.ID) {
 	if h, ok := c.hint(id); ok {
 		return h.node
 	}
@@ -256,12 +256,12 @@ func (c *Cluster) route(id base.DatabaseID) (at peer.ID) {
 }
 
 // judge rates nodes by what this one has heard from them, and rules one out.
-func (c *Cluster) judge(except peer.ID) placement.Judge {
-	return func(id peer.ID) placement.Fitness {
+func (c *Cluster) judge(except rpc.ID) placement.Judge {
+	return func(id rpc.ID) placement.Fitness {
 		switch health := c.Peers.Health(id); {
 		case id == except || health.Down() || c.tooOld(id):
 			return placement.Unfit
-		case health == peer.CutOff:
+		case health == rpc.CutOff:
 			return placement.Reluctant
 		}
 		return placement.Fit
@@ -270,14 +270,14 @@ func (c *Cluster) judge(except peer.ID) placement.Judge {
 
 // tooOld reports whether a node's build cannot serve the store. One that was paused
 // through a finalisation becomes a member again when it wakes, but can run no statement.
-func (c *Cluster) tooOld(id peer.ID) bool { return !id.Supports(c.env.Version.Current()) }
+func (c *Cluster) tooOld(id rpc.ID) bool { return !id.Supports(c.env.Version.Current()) }
 
 func (c *Cluster) hint(id base.DatabaseID) (hint, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h, ok := c.hints[id]
 	// A node that is cut off from the store has no other way to find out.
-	if ok && (time.Now().After(h.until) && c.Peers.Health(c.self) != peer.CutOff || c.Peers.Health(h.node).Down()) {
+	if ok && (time.Now().After(h.until) && c.Peers.Health(c.self) != rpc.CutOff || c.Peers.Health(h.node).Down()) {
 		delete(c.hints, id)
 		return hint{}, false
 	}
@@ -298,7 +298,7 @@ func (c *Cluster) dropHint(id base.DatabaseID) {
 }
 
 // sample returns up to n members at random, other than this node and one more.
-func (c *Cluster) sample(n int, except peer.ID) (some []peer.ID) {
+func (c *Cluster) sample(n int, except rpc.ID) (some []rpc.ID) {
 	c.Directory.Read(func(v *placement.View) {
 		for id := range v.Nodes {
 			if id != c.self && id != except && len(some) < n {
@@ -309,7 +309,7 @@ func (c *Cluster) sample(n int, except peer.ID) (some []peer.ID) {
 	return some
 }
 
-func (c *Cluster) relay(to peer.ID) peer.ID {
+func (c *Cluster) relay(to rpc.ID) rpc.ID {
 	select {
 	case <-c.joined:
 		return cmp.Or(c.sample(1, to)...)

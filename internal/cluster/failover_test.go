@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/cluster"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/serve"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 func TestAnOwnerThatNobodyCanReach(t *testing.T) {
@@ -151,7 +151,7 @@ func TestStoppingTheOwnerLeavesNothingInDoubt(t *testing.T) {
 
 func TestANodeWithAnotherStoreDoesNotStart(t *testing.T) {
 	r := newRig(t, nil)
-	r.edit = func(cfg *serve.Config) { cfg.Bucket = simstore.NewMemory() }
+	r.edit = func(cfg *server.Config) { cfg.Bucket = simstore.NewMemory() }
 	if err := r.start("mistyped", "secret"); !errors.Is(err, cluster.ErrWrongStore) {
 		t.Errorf("got %v", err)
 	}
@@ -159,7 +159,7 @@ func TestANodeWithAnotherStoreDoesNotStart(t *testing.T) {
 
 func TestANodeWithAnotherSecretDoesNotStart(t *testing.T) {
 	r := newRig(t, nil)
-	if err := r.start("z", "guess"); !errors.Is(err, peer.ErrWrongSecret) {
+	if err := r.start("z", "guess"); !errors.Is(err, rpc.ErrWrongSecret) {
 		t.Errorf("got %v", err)
 	}
 }

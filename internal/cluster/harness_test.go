@@ -12,12 +12,12 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/cluster/directory"
-	"github.com/varvedb/varve/internal/cluster/etcd"
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/rig/rigtest"
-	"github.com/varvedb/varve/internal/serve"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/etcd"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
 )
 
 // rig is a cluster inside the test's process, with wires that can be cut. What
@@ -27,23 +27,23 @@ type rig struct {
 	store *simstore.Store
 	etcd  string
 	nodes map[string]*member
-	edit  func(*serve.Config)
+	edit  func(*server.Config)
 }
 
 type member struct {
-	*serve.Process
-	inbound, toEtcd *peertest.Wire
+	*server.Process
+	inbound, toEtcd *rpctest.Wire
 }
 
 // newRig starts the nodes a, b and c. The system database is on a, and the
 // database d on b, with the table t(id, v) and its row (1 10).
-func newRig(t *testing.T, edit func(*serve.Config)) *rig {
+func newRig(t *testing.T, edit func(*server.Config)) *rig {
 	t.Parallel()
 	return newLoneRig(t, edit)
 }
 
 // newLoneRig is for a test that changes the whole process, so that no other may run beside it.
-func newLoneRig(t *testing.T, edit func(*serve.Config)) *rig {
+func newLoneRig(t *testing.T, edit func(*server.Config)) *rig {
 	server, err := etcd.Start(t.Context(), "127.0.0.1:0", t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -64,14 +64,14 @@ func newLoneRig(t *testing.T, edit func(*serve.Config)) *rig {
 }
 
 func (r *rig) start(name, secret string) (err error) {
-	address, options := rigtest.FreeAddress(r.t), dbtest.Unpaced()
+	address, options := clustertest.FreeAddress(r.t), dbtest.Unpaced()
 	options.Lease = 500 * time.Millisecond
-	m := &member{inbound: peertest.NewWire(r.t, address), toEtcd: peertest.NewWire(r.t, r.etcd)}
-	cfg := serve.Config{
+	m := &member{inbound: rpctest.NewWire(r.t, address), toEtcd: rpctest.NewWire(r.t, r.etcd)}
+	cfg := server.Config{
 		Bucket: r.store.Bucket(name), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Options: options,
 		MemoryBytes: 256 << 20, MaxConnections: 100,
 		Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", name),
-		Cluster: serve.ClusterConfig{
+		Cluster: server.ClusterConfig{
 			Etcd:   directory.Config{Endpoints: []string{m.toEtcd.Address}, Prefix: "/varve"},
 			Secret: secret, PeerListen: address, PeerAddress: m.inbound.Address, Name: name, Patience: patience,
 		},
@@ -79,7 +79,7 @@ func (r *rig) start(name, secret string) (err error) {
 	if r.edit != nil {
 		r.edit(&cfg)
 	}
-	if m.Process, err = serve.Start(r.t.Context(), cfg); err == nil {
+	if m.Process, err = server.Start(r.t.Context(), cfg); err == nil {
 		r.nodes[name] = m
 		r.t.Cleanup(func() {
 			r.store.SetOutage(name, simstore.NoOutage)

@@ -9,21 +9,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // The target drives a move. It warms its cache while the owner goes on serving,
 // and starts to open the database, so that statements can queue for it. Only then
 // does it ask the owner to close it, which spares the wait for a lease.
 const (
-	adopt   peer.Method[adoption, struct{}]        = "adopt/1"
-	prepare peer.Method[base.DatabaseID, struct{}] = "prepare/1"
-	release peer.Method[base.DatabaseID, parting]  = "release/2"
+	adopt   rpc.Method[adoption, struct{}]        = "adopt/1"
+	prepare rpc.Method[base.DatabaseID, struct{}] = "prepare/1"
+	release rpc.Method[base.DatabaseID, parting]  = "release/2"
 	// drain empties a node or, with false, has it take databases again.
-	drain peer.Method[bool, struct{}] = "drain/1"
+	drain rpc.Method[bool, struct{}] = "drain/1"
 
 	// A move goes ahead after warmLimit even if the target is not warm. A node that
 	// has been told to stop cannot wait as long.
@@ -40,7 +40,7 @@ type adoption struct {
 	Pinned    bool
 	WarmLimit time.Duration
 	// Relieves is the owner, if the move is only to even the load.
-	Relieves peer.ID `json:",omitempty"`
+	Relieves rpc.ID `json:",omitempty"`
 }
 
 type parting struct {
@@ -49,17 +49,17 @@ type parting struct {
 }
 
 func (c *Cluster) serveMoves() {
-	adopt.Serve(c.Peers, func(ctx context.Context, _ peer.ID, a adoption) (struct{}, error) {
+	adopt.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, a adoption) (struct{}, error) {
 		return struct{}{}, c.adopt(ctx, a)
 	})
-	prepare.Serve(c.Peers, func(ctx context.Context, _ peer.ID, id base.DatabaseID) (_ struct{}, err error) {
+	prepare.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (_ struct{}, err error) {
 		if manager := c.Opened(id); manager != nil {
 			err = manager.DB().PrepareHandover(ctx)
 		}
 		return struct{}{}, err
 	})
 	release.Serve(c.Peers, c.leaveTo)
-	drain.Serve(c.Peers, func(ctx context.Context, _ peer.ID, draining bool) (struct{}, error) {
+	drain.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, draining bool) (struct{}, error) {
 		if !draining {
 			c.setDraining(false)
 			return struct{}{}, nil
@@ -68,7 +68,7 @@ func (c *Cluster) serveMoves() {
 	})
 }
 
-func (c *Cluster) leaveTo(ctx context.Context, heir peer.ID, id base.DatabaseID) (f parting, err error) {
+func (c *Cluster) leaveTo(ctx context.Context, heir rpc.ID, id base.DatabaseID) (f parting, err error) {
 	if f.Held = c.Holds(id); !f.Held {
 		return f, nil
 	}
@@ -84,7 +84,7 @@ func (c *Cluster) leaveTo(ctx context.Context, heir peer.ID, id base.DatabaseID)
 
 // Move returns when a database is open on target. It then stays there until it
 // is moved again, closed as idle, or that node fails or drains.
-func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target peer.ID) error {
+func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target rpc.ID) error {
 	_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit})
 	return err
 }
@@ -105,7 +105,7 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		return errors.New("it is no longer to be moved")
 	}
 	// This node may be wrong about the owner, and is then told better.
-	err := c.Peers.Chase(ctx, c.Locate(a.DB), func(owner peer.ID) error {
+	err := c.Peers.Chase(ctx, c.Locate(a.DB), func(owner rpc.ID) error {
 		if c.Opened(a.DB) == nil {
 			c.setHint(a.DB, hint{node: c.self, from: owner}, hintLife)
 		}
@@ -132,12 +132,12 @@ func (c *Cluster) checkFit() error {
 
 // askToLeave has a database's owner close it, and returns false if that is not the owner
 // after all. With no owner named, the caller has seen to it.
-func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer.ID) (none db.Parting, yielded bool) {
+func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner rpc.ID) (none db.Parting, yielded bool) {
 	if owner == "" {
 		return none, true
 	}
 	if owner != c.self {
-		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, peer.ErrNoAnswer) {
+		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, rpc.ErrNoAnswer) {
 			return f.Parting, true
 		}
 	}
@@ -146,7 +146,7 @@ func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner peer
 }
 
 // Drain returns when a node has no database left, or with draining false, has it take them again.
-func (c *Cluster) Drain(ctx context.Context, node peer.ID, draining bool) error {
+func (c *Cluster) Drain(ctx context.Context, node rpc.ID, draining bool) error {
 	_, err := drain.Call(ctx, c.Peers, node, draining)
 	return err
 }
@@ -194,7 +194,7 @@ func (c *Cluster) drain(ctx context.Context, warmLimit time.Duration) (err error
 }
 
 func (c *Cluster) giveAway(ctx context.Context, id base.DatabaseID, warmLimit time.Duration) error {
-	var heir peer.ID
+	var heir rpc.ID
 	var fitness placement.Fitness
 	c.Directory.Read(func(v *placement.View) { heir, fitness = v.Place(id, c.judge(c.self)) })
 	if fitness != placement.Fit {

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // An owner streams its db.Position to the database's standby, which could otherwise only go by listings.
@@ -20,7 +20,7 @@ const (
 )
 
 // sendPositions serves one standby, for as long as the database is open here.
-func (c *Cluster) sendPositions(ctx context.Context, conn *peer.Conn) {
+func (c *Cluster) sendPositions(ctx context.Context, conn *rpc.Conn) {
 	var id base.DatabaseID
 	if conn.ReceiveJSON(&id) != nil {
 		return
@@ -42,7 +42,7 @@ func (c *Cluster) advise(ctx context.Context, id base.DatabaseID, following *db.
 	}
 }
 
-func (c *Cluster) receivePositions(ctx context.Context, id base.DatabaseID, owner peer.ID, following *db.Standby) {
+func (c *Cluster) receivePositions(ctx context.Context, id base.DatabaseID, owner rpc.ID, following *db.Standby) {
 	conn, err := c.Peers.Dial(ctx, owner, positionService)
 	if err != nil {
 		return

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/layout"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/peer"
 )
 
 // A node that was cut off is given nothing until the store has answered it for this many Patiences.
@@ -57,12 +57,12 @@ func (c *Cluster) storeAnswers(ctx context.Context) bool {
 }
 
 // evict asks a node to abandon a database if the store still does not answer it.
-const evict peer.Method[base.DatabaseID, bool] = "evict/1"
+const evict rpc.Method[base.DatabaseID, bool] = "evict/1"
 
 // rescue takes a database from a node that is cut off. The store must answer this
 // node and, after that, still not the owner. So in an outage of the whole store
 // nothing moves, not even as it ends.
-func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner peer.ID) {
+func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner rpc.ID) {
 	evicted := false
 	if c.storeAnswers(ctx) {
 		evicted, _ = evict.Call(ctx, c.Peers, owner, id)
@@ -71,13 +71,13 @@ func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner peer.ID)
 		clock.Sleep(ctx, c.cfg.Patience/2)
 		return
 	}
-	c.log.Warn("taking a database over", "db", id, "from", owner, "state", peer.CutOff)
+	c.log.Warn("taking a database over", "db", id, "from", owner, "state", rpc.CutOff)
 	c.setHint(id, hint{node: c.self}, hintLife)
 	c.Open(ctx, id)
 }
 
 // evict frees the owner's clients at once. It would not learn from the store that it was replaced.
-func (c *Cluster) evict(ctx context.Context, heir peer.ID, id base.DatabaseID) (bool, error) {
+func (c *Cluster) evict(ctx context.Context, heir rpc.ID, id base.DatabaseID) (bool, error) {
 	if c.storeAnswers(ctx) || c.env.Store.Silence() < c.cfg.Patience {
 		return false, nil
 	}

@@ -11,18 +11,18 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/directory"
-	"github.com/varvedb/varve/internal/cluster/etcd"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/node"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/etcd"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -84,11 +84,11 @@ func newCrowd(t *testing.T) *crowd {
 }
 
 func join(t *testing.T, name, etcd string, bucket objstore.Bucket) *cluster.Cluster {
-	listener, env := peertest.Listener(t), dbtest.NewEnv(t, bucket)
-	self := placement.Node{ID: peer.NewID(listener.Addr().String()), Name: name, CacheBytes: 1 << 40}
+	listener, env := rpctest.Listener(t), dbtest.NewEnv(t, bucket)
+	self := placement.Node{ID: rpc.NewID(listener.Addr().String()), Name: name, CacheBytes: 1 << 40}
 	env.Owner, env.Logger = "/"+string(self.ID), slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
 	n, err := cluster.Join(t.Context(), cluster.Config{
-		Node: node.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
+		Node: hosting.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
 		Etcd: directory.Config{Endpoints: []string{etcd}, Prefix: "/varve"}, Patience: patience, ReportEvery: second,
 	})
 	must(t, err)

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -150,7 +150,7 @@ func near(reported, measured, slack int64) bool {
 
 // prevails reports whether this node has a database that the directory gives to
 // another. Asking the store makes it let go if it has been replaced.
-func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival peer.ID) bool {
+func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival rpc.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, hintLife)
 	defer cancel()
 	if holds, _ := askHolds.Call(ctx, c.Peers, rival, id); !c.Serves(ctx, id) || holds {
@@ -163,7 +163,7 @@ func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival peer.I
 // relieve is given, and returns, how many surveys in a row have wanted a move.
 func (c *Cluster) relieve(strained int) int {
 	var id base.DatabaseID
-	var target peer.ID
+	var target rpc.ID
 	c.Directory.Read(func(v *placement.View) { id, target = v.Relieve(c.self, c.judge("")) })
 	if target == "" {
 		return 0

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/serve"
+	"github.com/varvedb/varve/internal/server"
 )
 
 func TestASessionOutlastsMoves(t *testing.T) {
@@ -218,7 +218,7 @@ func TestNamedLocksAreOnePerDatabaseAndLostLoudly(t *testing.T) {
 }
 
 func TestOneDatabaseCannotTakeEveryConnection(t *testing.T) {
-	r := newRig(t, func(cfg *serve.Config) { cfg.MaxPerDatabase = 2 })
+	r := newRig(t, func(cfg *server.Config) { cfg.MaxPerDatabase = 2 })
 	first := r.dial("a", "root@/d").must("select * from t")
 	r.dial("a", "root@/d").must("select * from t")
 	if _, err := r.tryDial("a", "root@/d"); render(nil, err) != "error 1203" {
@@ -232,7 +232,7 @@ func TestOneDatabaseCannotTakeEveryConnection(t *testing.T) {
 }
 
 func TestAnIdleDatabaseIsClosedAndCostsNothing(t *testing.T) {
-	r := newRig(t, func(cfg *serve.Config) { cfg.IdleAfter = 300 * time.Millisecond })
+	r := newRig(t, func(cfg *server.Config) { cfg.IdleAfter = 300 * time.Millisecond })
 	c := r.dial("a", "root@/d").must("begin", "update t set v = 11")
 	time.Sleep(time.Second)
 	c.must("commit")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
+	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // standby is a db.Standby that may still be starting.

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // startGate holds tenants back for as long as placement.Start says.
@@ -17,7 +17,7 @@ type startGate struct {
 }
 
 // run returns when the gate is open for good.
-func (g *startGate) run(ctx context.Context, d *directory.Directory, self peer.ID, unit time.Duration) {
+func (g *startGate) run(ctx context.Context, d *directory.Directory, self rpc.ID, unit time.Duration) {
 	defer g.open.Store(true)
 	start := placement.Start{Unit: unit}
 	for over := false; !over && ctx.Err() == nil; clock.Sleep(ctx, tendAtMost) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // Status is the cluster as one node sees it.
@@ -28,7 +28,7 @@ type NodeStatus struct {
 func (c *Cluster) Status() Status {
 	s := Status{Databases: map[base.DatabaseID]placement.Assignment{}}
 	c.Directory.Read(func(v *placement.View) {
-		owned := map[peer.ID]int{}
+		owned := map[rpc.ID]int{}
 		for id := range v.Nodes {
 			owned[id] = 0
 		}
@@ -61,7 +61,7 @@ func (c *Cluster) StatusWithAbsent() Status {
 			continue
 		}
 		state := "down"
-		if health := c.Peers.Health(n.ID); health == peer.Alive || health == peer.CutOff {
+		if health := c.Peers.Health(n.ID); health == rpc.Alive || health == rpc.CutOff {
 			state = c.stateOf(n, false)
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{Node: n, State: state})
@@ -74,7 +74,7 @@ func (c *Cluster) stateOf(n placement.Node, member bool) string {
 	switch health := c.Peers.Health(n.ID); {
 	case health.Down():
 		return "down"
-	case n.CutOff || health == peer.CutOff:
+	case n.CutOff || health == rpc.CutOff:
 		return "no store"
 	case !member || n.ID == c.self && !c.Directory.Current():
 		return "no etcd"
@@ -99,7 +99,7 @@ func (s Status) Find(name string) (found NodeStatus, _ error) {
 }
 
 // NameOf returns a node's name, or "" for no node.
-func (s Status) NameOf(id peer.ID) string {
+func (s Status) NameOf(id rpc.ID) string {
 	if i := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == id }); i >= 0 {
 		return s.Nodes[i].Name
 	}

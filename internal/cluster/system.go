@@ -6,21 +6,21 @@ import (
 	"fmt"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
-	"github.com/varvedb/varve/internal/version"
 )
 
 const (
-	readSystem peer.Method[system.Version, *system.State] = "system.read/1"
+	readSystem rpc.Method[system.Version, *system.State] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
-	applySystem peer.Method[system.Change, bool]       = "system.apply/2"
-	markLog     peer.Method[base.DatabaseID, txn.Mark] = "system.mark/1"
+	applySystem rpc.Method[system.Change, bool]       = "system.apply/2"
+	markLog     rpc.Method[base.DatabaseID, txn.Mark] = "system.mark/1"
 	// systemChanged is answered once a node will no longer act on an earlier state.
-	systemChanged peer.Method[struct{}, struct{}] = "system.changed/1"
+	systemChanged rpc.Method[struct{}, struct{}] = "system.changed/1"
 	// farewell says that the caller has given up its copy for good.
-	farewell peer.Method[struct{}, struct{}] = "system.farewell/1"
+	farewell rpc.Method[struct{}, struct{}] = "system.farewell/1"
 )
 
 // sharedSystem is the system.Store of every node. The system database has one
@@ -29,7 +29,7 @@ type sharedSystem struct{ c *Cluster }
 
 func (s sharedSystem) Read(ctx context.Context, since system.Version) (state *system.State, err error) {
 	c := s.c
-	err = c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
+	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
 		if at == c.self {
 			state, err = c.readSystem(ctx, c.self, since)
 		} else {
@@ -46,7 +46,7 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 	if _, err := c.env.CheckClock(); err != nil && len(change.Bury)+len(change.Record) > 0 {
 		return fmt.Errorf("%w: %w", base.ErrNotCommitted, err)
 	}
-	return c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
+	return c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
 		if !at.Supports(change.Needs()) {
 			return fmt.Errorf("%w: node %s has the system database, and supports only %v", version.ErrIncompatible, at.Address(), at.Versions())
 		}
@@ -57,10 +57,10 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 			applied, err = applySystem.Call(ctx, c.Peers, at, change)
 		}
 		switch {
-		case errors.Is(err, peer.ErrNoAnswer):
+		case errors.Is(err, rpc.ErrNoAnswer):
 			return fmt.Errorf("%w: %v", base.ErrUnknownOutcome, err)
 		case ownerHasLeft(err) && !errors.Is(err, base.ErrUnknownOutcome):
-			return fmt.Errorf("%w: %v", peer.ErrNotSent, err)
+			return fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 		case err == nil && !applied:
 			return system.ErrStale
 		}
@@ -70,7 +70,7 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 
 func (s sharedSystem) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Mark, err error) {
 	c := s.c
-	err = c.Peers.Chase(ctx, c.self, func(at peer.ID) (err error) {
+	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
 		if at == c.self {
 			mark, err = c.markLog(ctx, c.self, id)
 		} else {
@@ -83,8 +83,8 @@ func (s sharedSystem) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Ma
 
 // repeatable has a call that does no harm twice sent again, if its node has gone.
 func repeatable(err error) error {
-	if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrUnknownOutcome) || ownerHasLeft(err) {
-		return fmt.Errorf("%w: %v", peer.ErrNotSent, err)
+	if errors.Is(err, rpc.ErrNoAnswer) || errors.Is(err, base.ErrUnknownOutcome) || ownerHasLeft(err) {
+		return fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
 	return err
 }
@@ -97,24 +97,24 @@ func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
 	applySystem.Serve(c.Peers, c.applySystem)
 	markLog.Serve(c.Peers, c.markLog)
-	systemChanged.Serve(c.Peers, func(ctx context.Context, _ peer.ID, none struct{}) (struct{}, error) {
+	systemChanged.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, none struct{}) (struct{}, error) {
 		c.System.CatchUp(context.WithoutCancel(ctx))
 		return none, nil
 	})
-	farewell.Serve(c.Peers, func(ctx context.Context, reader peer.ID, none struct{}) (struct{}, error) {
+	farewell.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, none struct{}) (struct{}, error) {
 		return none, c.herald.Dismiss(ctx, system.Reader(reader))
 	})
 }
 
-func (c *Cluster) markLog(ctx context.Context, _ peer.ID, id base.DatabaseID) (txn.Mark, error) {
+func (c *Cluster) markLog(ctx context.Context, _ rpc.ID, id base.DatabaseID) (txn.Mark, error) {
 	return system.Local{Opener: c}.Mark(ctx, id)
 }
 
-func (c *Cluster) readSystem(ctx context.Context, reader peer.ID, since system.Version) (*system.State, error) {
+func (c *Cluster) readSystem(ctx context.Context, reader rpc.ID, since system.Version) (*system.State, error) {
 	return c.herald.Read(ctx, system.Reader(reader), since)
 }
 
-func (c *Cluster) applySystem(ctx context.Context, _ peer.ID, change system.Change) (applied bool, _ error) {
+func (c *Cluster) applySystem(ctx context.Context, _ rpc.ID, change system.Change) (applied bool, _ error) {
 	err := c.herald.Apply(ctx, change)
 	if errors.Is(err, system.ErrStale) {
 		return false, nil
@@ -124,17 +124,17 @@ func (c *Cluster) applySystem(ctx context.Context, _ peer.ID, change system.Chan
 
 // Tell implements system.Audience.
 func (s sharedSystem) Tell(ctx context.Context, reader system.Reader) bool {
-	if peer.ID(reader) == s.c.self { // which it may be unable to dial
+	if rpc.ID(reader) == s.c.self { // which it may be unable to dial
 		s.c.System.CatchUp(context.WithoutCancel(ctx))
 		return true
 	}
-	_, err := systemChanged.Call(ctx, s.c.Peers, peer.ID(reader), struct{}{})
+	_, err := systemChanged.Call(ctx, s.c.Peers, rpc.ID(reader), struct{}{})
 	return err == nil
 }
 
 // Expects implements system.Audience.
 func (s sharedSystem) Expects(reader system.Reader) bool {
-	_, member := s.c.Directory.Member(peer.ID(reader))
+	_, member := s.c.Directory.Member(rpc.ID(reader))
 	return member
 }
 

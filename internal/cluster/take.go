@@ -9,28 +9,28 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/failover"
-	"github.com/varvedb/varve/internal/node"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
 const (
 	// askHolds asks whether a node has a database open, or is opening it.
-	askHolds peer.Method[base.DatabaseID, bool] = "holds/1"
+	askHolds rpc.Method[base.DatabaseID, bool] = "holds/1"
 	// askWitness asks whether a node finds another down. It makes it look, too.
-	askWitness peer.Method[peer.ID, bool] = "witness/1"
+	askWitness rpc.Method[rpc.ID, bool] = "witness/1"
 
 	// swapLimit is how long a takeover waits for etcd before it goes on without.
 	swapLimit = 300 * time.Millisecond
 )
 
 func (c *Cluster) serveTakeovers() {
-	askHolds.Serve(c.Peers, func(_ context.Context, _ peer.ID, id base.DatabaseID) (bool, error) {
+	askHolds.Serve(c.Peers, func(_ context.Context, _ rpc.ID, id base.DatabaseID) (bool, error) {
 		return c.Holds(id), nil
 	})
-	askWitness.Serve(c.Peers, func(ctx context.Context, _, suspect peer.ID) (bool, error) {
+	askWitness.Serve(c.Peers, func(ctx context.Context, _, suspect rpc.ID) (bool, error) {
 		health, _ := c.Peers.Check(ctx, suspect)
 		return health.Down(), nil
 	})
@@ -56,7 +56,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 
 // takeover is one call of take. Package failover makes its decisions.
 type takeover struct {
-	*node.Inquiry
+	*hosting.Inquiry
 	c  *Cluster
 	id base.DatabaseID
 
@@ -153,7 +153,7 @@ func (t *takeover) askPeers(ctx context.Context, step failover.Step, in *failove
 
 // assign names a new owner. The database's load goes with it, so that the next
 // to be placed sees it there.
-func (c *Cluster) assign(ctx context.Context, id base.DatabaseID, old placement.Assignment, owner peer.ID) error {
+func (c *Cluster) assign(ctx context.Context, id base.DatabaseID, old placement.Assignment, owner rpc.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, swapLimit)
 	defer cancel()
 	next := placement.Assignment{Owner: owner, Usage: old.Usage}
@@ -163,7 +163,7 @@ func (c *Cluster) assign(ctx context.Context, id base.DatabaseID, old placement.
 	return c.Directory.Swap(ctx, id, old, next)
 }
 
-func (c *Cluster) standingOf(ctx context.Context, id peer.ID) failover.Standing {
+func (c *Cluster) standingOf(ctx context.Context, id rpc.ID) failover.Standing {
 	health, _ := c.Peers.Check(ctx, id)
 	_, member := c.Directory.Member(id)
 	return failover.Standing{
@@ -173,7 +173,7 @@ func (c *Cluster) standingOf(ctx context.Context, id peer.ID) failover.Standing 
 }
 
 // witnessesAgree returns as soon as enough of a few members have found a node down.
-func (c *Cluster) witnessesAgree(ctx context.Context, suspect peer.ID) bool {
+func (c *Cluster) witnessesAgree(ctx context.Context, suspect rpc.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
 	defer cancel()
 	witnesses := c.sample(failover.MaxWitnesses, suspect)

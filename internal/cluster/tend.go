@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/failover"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 const (
@@ -22,7 +22,7 @@ type (
 	inheriting  base.DatabaseID
 	auditing    base.DatabaseID
 	withdrawing base.DatabaseID
-	alerting    struct{ heir, owner peer.ID }
+	alerting    struct{ heir, owner rpc.ID }
 )
 
 // tendLoop acts on what others' entries and pulses say, so that a failover need
@@ -42,7 +42,7 @@ func (c *Cluster) tendLoop() {
 func (c *Cluster) tend() {
 	followed := map[base.DatabaseID]bool{}
 	c.Directory.Read(func(v *placement.View) {
-		troubled := map[peer.ID]bool{}
+		troubled := map[rpc.ID]bool{}
 		for id, a := range v.Databases {
 			if a.Standby == c.self {
 				followed[id] = true
@@ -51,7 +51,7 @@ func (c *Cluster) tend() {
 			trouble, judged := troubled[a.Owner]
 			if !judged {
 				owner, member := v.Nodes[a.Owner]
-				trouble = !member || owner.CutOff || c.Peers.Health(a.Owner) >= peer.CutOff
+				trouble = !member || owner.CutOff || c.Peers.Health(a.Owner) >= rpc.CutOff
 				troubled[a.Owner] = trouble
 			}
 			if a.Owner == c.self {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/simstore"
 )
 
 var whole objstore.Range

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/simstore"
 )
 
 // perWorker is the calls a second of one worker that never waits its turn, at

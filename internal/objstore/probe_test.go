@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/simstore"
 )
 
 func TestProbeRefusesBrokenStores(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/simstore"
 )
 
 func racing(t *testing.T, r rig, budget float64) *objstore.Client {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // scheduler is what all views of a Client share: the lanes, and what has been

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/simstore"
 )
 
 // vanishing refuses each create for the sake of an object that is then deleted.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // A child is a separate transaction, with its own snapshot and its own commit, that another one

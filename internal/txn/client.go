@@ -3,7 +3,7 @@ package txn
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 const (

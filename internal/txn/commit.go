@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/invariants"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/invariants"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Commit makes the transaction's writes durable. If there are none, it confirms

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
-	"github.com/varvedb/varve/internal/meter"
+	"github.com/varvedb/varve/internal/base/histogram"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // This file only reports on waits for locks. Nothing is decided by it.
@@ -31,7 +31,7 @@ func (w *LockWaits) add(other LockWaits) {
 // contention finds the keys that are waited for longest, in bounded memory.
 type contention struct {
 	mu     sync.Mutex
-	recent meter.Window[map[string]*LockWaits]
+	recent histogram.Window[map[string]*LockWaits]
 }
 
 // noteWait counts a wait that has ended, for the transaction's caller and against its key. Admission has no key.

@@ -3,8 +3,8 @@ package txn
 import (
 	"context"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // Each restart locks more, until a transaction is doing strict two-phase locking.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // A pipelined transaction may read a value that another, its leader, has written and not yet

@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/spin"
+	"github.com/varvedb/varve/internal/base/spinlock"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // historyBytes holds some ten thousand small commits. Transactions that outlast
@@ -131,7 +131,7 @@ type history struct {
 	trimming   atomic.Bool
 	lastWrites lastWrites
 
-	mu      spin.Mutex
+	mu      spinlock.Mutex
 	readers map[*readSet]struct{}
 }
 

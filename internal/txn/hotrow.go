@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // A statement that inserts many rows would visit the lock table for each, and a

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/lock"
-	"github.com/varvedb/varve/internal/spin"
+	"github.com/varvedb/varve/internal/base/spinlock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // Manager runs the transactions of one database. All writes to the database
@@ -17,7 +17,7 @@ type Manager struct {
 	view *db.View // if set, all transactions read this, and none writes
 
 	// commitMu makes the last validation, the append and the history's record of it one step.
-	commitMu spin.Mutex
+	commitMu spinlock.Mutex
 	history  history
 	marks    atomic.Uint64 // how often Mark has been called
 	quiet    atomic.Pointer[quietSpell]

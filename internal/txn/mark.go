@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Mark is a place in a database's log, between two commit times.

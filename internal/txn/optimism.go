@@ -6,8 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/spin"
+	"github.com/varvedb/varve/internal/base/spinlock"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // A lock that is held through a client's round trips caps its row at one commit
@@ -34,7 +34,7 @@ const (
 
 // optimism is what has been learned about skipping queues.
 type optimism struct {
-	mu         spin.Mutex
+	mu         spinlock.Mutex
 	balance    int // good replays less the cost of failed ones
 	nextTrial  time.Time
 	pauseUntil time.Time

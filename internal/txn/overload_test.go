@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // An overload is an application with one pool of connections, on virtual time. Some of its sales

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Pipelining still holds a row for the round trip from its locking read to its write, so from

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // maxQuietKeys bounds memory against a client that asks for names that do not exist.

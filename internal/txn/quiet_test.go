@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Each commit gives a remembered key and an ordinary one the same value, so every snapshot must agree.

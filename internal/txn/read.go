@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Get returns the value of key, or nil if it is absent.

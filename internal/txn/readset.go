@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // readSet is what a transaction has read, and how long that has stayed true.

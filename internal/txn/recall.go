@@ -3,7 +3,7 @@ package txn
 import (
 	"bytes"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Short transactions read the same few keys over and over: the schema in each

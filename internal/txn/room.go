@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // A transaction with a large value may have to wait for room: in memory, or on the

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 )
 
 // buy has n transactions lock a row and change it, and returns how long the last waited for the lock.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // A rush is clients that never rest, on virtual time. Each transaction reads some

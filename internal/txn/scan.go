@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Scan returns the keys of span. It reads and locks only as far as it is

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Whoever cannot be expected to try again cheaply waits, even while others are turned away.

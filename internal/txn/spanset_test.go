@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 func TestSpanSetHoldsExactlyWhatWasAddedAndItsOutlineNoLess(t *testing.T) {

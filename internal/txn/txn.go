@@ -25,8 +25,8 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/lock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 var (

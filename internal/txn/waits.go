@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/meter"
+	"github.com/varvedb/varve/internal/base/histogram"
 )
 
 // Cause is something that a transaction waits for on its way to a commit.
@@ -25,7 +25,7 @@ func (c Cause) String() string { return [Causes]string{"locks", "uploads", "back
 
 // Waits says how long acknowledged commits waited, over all their attempts, and for what.
 type Waits struct {
-	Commits meter.Counts          `json:"commits,omitempty"` // by the sum of their causes
+	Commits histogram.Counts      `json:"commits,omitempty"` // by the sum of their causes
 	Causes  [Causes]time.Duration `json:"causes,omitzero"`
 	// These count the commits that failed, other than by a conflict.
 	NotCommitted uint64 `json:"notCommitted,omitzero"`
@@ -58,7 +58,7 @@ func (m *Manager) Waits() Waits {
 }
 
 type waitCounters struct {
-	commits               meter.Histogram
+	commits               histogram.Histogram
 	causes                [Causes]atomic.Int64
 	notCommitted, unknown atomic.Uint64
 }

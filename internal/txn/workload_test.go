@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // A workload is sales arriving at random, on virtual time, at a real database on

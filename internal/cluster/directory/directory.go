@@ -28,7 +28,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // MaxNodes bounds the numbers of nodes, which begin at 1.
@@ -69,7 +69,7 @@ type Directory struct {
 	mu       sync.RWMutex
 	self     placement.Node
 	view     *placement.View
-	numbers  map[uint32]peer.ID
+	numbers  map[uint32]rpc.ID
 	roster   map[string]placement.Node // by name
 	revision int64
 	advanced chan struct{} // closed and replaced when revision changes
@@ -136,7 +136,7 @@ func (d *Directory) Assignment(id base.DatabaseID) (a placement.Assignment) {
 }
 
 // Member returns a node's entry, if it has one.
-func (d *Directory) Member(id peer.ID) (n placement.Node, ok bool) {
+func (d *Directory) Member(id rpc.ID) (n placement.Node, ok bool) {
 	d.Read(func(v *placement.View) { n, ok = v.Nodes[id] })
 	return n, ok
 }
@@ -145,7 +145,7 @@ func (d *Directory) Member(id peer.ID) (n placement.Node, ok bool) {
 func (d *Directory) Number() uint32 { return d.number.Load() }
 
 // Numbered returns the member with a number, or "".
-func (d *Directory) Numbered(number uint32) peer.ID {
+func (d *Directory) Numbered(number uint32) rpc.ID {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.numbers[number]

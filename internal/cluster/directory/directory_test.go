@@ -25,11 +25,11 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/directory"
-	"github.com/varvedb/varve/internal/cluster/etcd"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/rig/rigtest"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/lab/etcd"
+	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
 func must[T any](value T, err error) T {
@@ -39,7 +39,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func join(ctx context.Context, t testing.TB, cfg directory.Config, id peer.ID) (*directory.Directory, error) {
+func join(ctx context.Context, t testing.TB, cfg directory.Config, id rpc.ID) (*directory.Directory, error) {
 	cfg.Prefix = "/varve"
 	d, err := directory.Join(ctx, cfg, placement.Node{ID: id, Name: string(id), CacheBytes: 1}, slog.New(slog.DiscardHandler))
 	if err == nil {
@@ -65,12 +65,12 @@ func eventually(t testing.TB, what string, holds func() bool) {
 // Two wires to one server stand for two members of etcd. Which one a node's watch and its lease take is chance.
 func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
 	t.Parallel()
-	ctx, address := t.Context(), rigtest.FreeAddress(t)
+	ctx, address := t.Context(), clustertest.FreeAddress(t)
 	defer must(etcd.Start(ctx, address, t.TempDir())).Close()
-	silent, whole := peertest.NewWire(t, address), peertest.NewWire(t, address)
+	silent, whole := rpctest.NewWire(t, address), rpctest.NewWire(t, address)
 	var copies []*directory.Directory
 	for i := range 16 {
-		copies = append(copies, must(join(ctx, t, directory.Config{Endpoints: []string{silent.Address, whole.Address}}, peer.ID(fmt.Sprint(i)))))
+		copies = append(copies, must(join(ctx, t, directory.Config{Endpoints: []string{silent.Address, whole.Address}}, rpc.ID(fmt.Sprint(i)))))
 	}
 	silent.Cut()
 	defer silent.Mend()
@@ -82,7 +82,7 @@ func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
 
 func TestTheCopyOutlastsEtcdAndAWipedEtcdIsRejoined(t *testing.T) {
 	t.Parallel()
-	ctx, address := t.Context(), rigtest.FreeAddress(t)
+	ctx, address := t.Context(), clustertest.FreeAddress(t)
 	server := must(etcd.Start(ctx, address, t.TempDir()))
 	cfg := directory.Config{Endpoints: []string{address}}
 	a, b := must(join(ctx, t, cfg, "a")), must(join(ctx, t, cfg, "b"))
@@ -183,12 +183,12 @@ func BenchmarkManyNodes(b *testing.B) {
 		b.Logf("%s: %.2f s, and %.2f s of processor", name, time.Since(began).Seconds(), (cpu() - before).Seconds())
 	}
 	phase("join", func(i int) {
-		all[i] = must(join(ctx, b, directory.Config{Endpoints: []string{server.URL}}, peer.ID(fmt.Sprint("n", i))))
+		all[i] = must(join(ctx, b, directory.Config{Endpoints: []string{server.URL}}, rpc.ID(fmt.Sprint("n", i))))
 	}, func(v *placement.View) bool { return len(v.Nodes) == nodes })
 	phase("assign", func(i int) {
-		id, owner := base.NewDatabaseID(), peer.ID("")
+		id, owner := base.NewDatabaseID(), rpc.ID("")
 		all[i].Read(func(v *placement.View) {
-			owner, _ = v.Place(id, func(peer.ID) placement.Fitness { return placement.Fit })
+			owner, _ = v.Place(id, func(rpc.ID) placement.Fitness { return placement.Fit })
 		})
 		all[i].Swap(ctx, id, placement.Assignment{}, placement.Assignment{Owner: owner})
 	}, func(v *placement.View) bool { return len(v.Databases) == databases })

@@ -15,9 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/placement"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 const (
@@ -169,7 +169,7 @@ func (d *Directory) load(ctx context.Context, client *clientv3.Client) (revision
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.view, d.numbers, d.roster = placement.NewView(), map[uint32]peer.ID{}, map[string]placement.Node{}
+	d.view, d.numbers, d.roster = placement.NewView(), map[uint32]rpc.ID{}, map[string]placement.Node{}
 	for _, kv := range response.Kvs {
 		d.setLocked(string(kv.Key), kv.Value)
 	}

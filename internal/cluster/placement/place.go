@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // A node is given nothing when its load is crowded times the mean, and gives some
@@ -35,7 +35,7 @@ const (
 )
 
 // Judge returns the Fitness of a node.
-type Judge func(peer.ID) Fitness
+type Judge func(rpc.ID) Fitness
 
 func (j Judge) of(n Node) Fitness {
 	if n.Draining || n.CutOff {
@@ -50,7 +50,7 @@ func (j Judge) of(n Node) Fitness {
 // a hash, weighted by their caches, and takes the first that has room. So a
 // database that was closed comes back to the disk that has its pages, a dead
 // node's databases scatter, and a new node changes few answers.
-func (v *View) Place(id base.DatabaseID, judge Judge) (peer.ID, Fitness) {
+func (v *View) Place(id base.DatabaseID, judge Judge) (rpc.ID, Fitness) {
 	a := v.Databases[id]
 	if standby, ok := v.Nodes[a.Standby]; ok && judge.of(standby) == Fit {
 		return standby.ID, Fit
@@ -59,7 +59,7 @@ func (v *View) Place(id base.DatabaseID, judge Judge) (peer.ID, Fitness) {
 		fitness Fitness
 		crowded int
 		ticket  float64
-		node    peer.ID
+		node    rpc.ID
 	}
 	best, seed := rank{fitness: Unfit}, xxh3.Hash(id[:])
 	for _, n := range v.Nodes {
@@ -85,7 +85,7 @@ func ticket(seed uint64, n Node) float64 {
 	return -math.Log(uniform) / float64(max(n.CacheBytes, 1))
 }
 
-func (v *View) exceeds(factor float64, node peer.ID, more int64) bool {
+func (v *View) exceeds(factor float64, node rpc.ID, more int64) bool {
 	mean := float64(v.total.Load) / float64(len(v.Nodes))
 	return float64(v.used[node].Load+more) > factor*mean+loadSlack
 }
@@ -100,7 +100,7 @@ func (v *View) cacheShare(n Node, more int64) float64 {
 // The k-th busiest node gives only to the k-th quietest, so all can act at once
 // without piling onto one. A move never leaves its target wanting to give the
 // database back, so with steady loads the moves come to an end.
-func (v *View) Relieve(node peer.ID, judge Judge) (id base.DatabaseID, target peer.ID) {
+func (v *View) Relieve(node rpc.ID, judge Judge) (id base.DatabaseID, target rpc.ID) {
 	nodes := slices.DeleteFunc(slices.Collect(maps.Values(v.Nodes)), func(n Node) bool { return judge.of(n) != Fit })
 	if v.exceeds(overloaded, node, 0) {
 		to, ok := partner(nodes, node, func(n Node) float64 { return float64(v.used[n.ID].Load) })
@@ -125,7 +125,7 @@ func (v *View) Relieve(node peer.ID, judge Judge) (id base.DatabaseID, target pe
 }
 
 // partner returns the node that is as far from the bottom as node is from the top.
-func partner(nodes []Node, node peer.ID, burden func(Node) float64) (Node, bool) {
+func partner(nodes []Node, node rpc.ID, burden func(Node) float64) (Node, bool) {
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(burden(b), burden(a)), cmp.Compare(a.ID, b.ID)) })
 	k := slices.IndexFunc(nodes, func(n Node) bool { return n.ID == node })
 	if k < 0 || k >= len(nodes)/2 {
@@ -135,7 +135,7 @@ func partner(nodes []Node, node peer.ID, burden func(Node) float64) (Node, bool)
 }
 
 // largest returns the largest of a node's movable databases that suits.
-func (v *View) largest(node peer.ID, size func(Usage) int64, suits func(Usage) bool) (best base.DatabaseID, found bool) {
+func (v *View) largest(node rpc.ID, size func(Usage) int64, suits func(Usage) bool) (best base.DatabaseID, found bool) {
 	for id, a := range v.Databases {
 		if a.Owner != node || !a.Movable || !suits(a.Usage) {
 			continue

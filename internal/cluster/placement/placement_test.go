@@ -7,15 +7,15 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 const cacheBytes = 200 << 30
 
-func allFit(peer.ID) Fitness { return Fit }
+func allFit(rpc.ID) Fitness { return Fit }
 
-func without(dead peer.ID) Judge {
-	return func(id peer.ID) Fitness {
+func without(dead rpc.ID) Judge {
+	return func(id rpc.ID) Fitness {
 		if id == dead {
 			return Unfit
 		}
@@ -23,7 +23,7 @@ func without(dead peer.ID) Judge {
 	}
 }
 
-func nodeID(i int) peer.ID { return peer.ID(fmt.Sprint("n", i)) }
+func nodeID(i int) rpc.ID { return rpc.ID(fmt.Sprint("n", i)) }
 
 func database(i int) (id base.DatabaseID) {
 	binary.BigEndian.PutUint64(id[:], uint64(i+1))
@@ -57,7 +57,7 @@ func busiest(v *View) (load int64) {
 // settle lets every node act at once on the same view, until none wants to.
 func settle(t *testing.T, v *View) (rounds, moves int) {
 	for ; rounds < 100; rounds++ {
-		planned := map[base.DatabaseID]peer.ID{}
+		planned := map[base.DatabaseID]rpc.ID{}
 		for node := range v.Nodes {
 			if id, target := v.Relieve(node, allFit); target != "" {
 				planned[id] = target
@@ -80,7 +80,7 @@ func settle(t *testing.T, v *View) (rounds, moves int) {
 func TestShareFollowsCacheSize(t *testing.T) {
 	v := clusterOf(3)
 	v.Nodes["n0"] = Node{ID: "n0", Name: "n0", CacheBytes: 2 * cacheBytes}
-	counts := map[peer.ID]int{}
+	counts := map[rpc.ID]int{}
 	for i := range 4000 {
 		owner, _ := v.Place(database(i), allFit)
 		counts[owner]++
@@ -91,7 +91,7 @@ func TestShareFollowsCacheSize(t *testing.T) {
 }
 
 func TestOnlyTheDeadNodesDatabasesMoveAndTheyScatter(t *testing.T) {
-	v, heirs := clusterOf(10), map[peer.ID]int{}
+	v, heirs := clusterOf(10), map[rpc.ID]int{}
 	for i := range 2000 {
 		before, _ := v.Place(database(i), allFit)
 		after, _ := v.Place(database(i), without("n3"))
@@ -124,7 +124,7 @@ func TestPreferences(t *testing.T) {
 		if got, _ := v.Place(id, allFit); got == favourite {
 			t.Errorf("a node that is %s was chosen", name)
 		}
-		onlyIt := func(id peer.ID) Fitness { return Unfit - without(favourite)(id) }
+		onlyIt := func(id rpc.ID) Fitness { return Unfit - without(favourite)(id) }
 		if got, _ := v.Place(id, onlyIt); got != favourite {
 			t.Errorf("the last node, which is %s, was not chosen", name)
 		}

@@ -3,7 +3,7 @@ package placement
 import (
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // A new node's waits, in units of Start.Unit.
@@ -19,15 +19,15 @@ type Start struct {
 	// Unit is a second, unless a test cannot wait so long.
 	Unit time.Duration
 
-	members             map[peer.ID]bool
+	members             map[rpc.ID]bool
 	joined, lastArrival time.Time
 	served              time.Time
 }
 
 // Observe takes in the view. It returns whether self should wait before it takes a tenant, and whether it never need again.
-func (s *Start) Observe(now time.Time, v *View, self peer.ID) (wait, over bool) {
+func (s *Start) Observe(now time.Time, v *View, self rpc.ID) (wait, over bool) {
 	if s.members == nil {
-		s.members, s.joined = map[peer.ID]bool{}, now
+		s.members, s.joined = map[rpc.ID]bool{}, now
 	}
 	othersStarting := false
 	for id, n := range v.Nodes {

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 func TestANewNodeWaitsForThoseThatStartWithIt(t *testing.T) {
 	s, v := Start{Unit: time.Second}, NewView()
 	for _, step := range []struct {
 		at             time.Duration
-		node           peer.ID
+		node           rpc.ID
 		starting, wait bool
 	}{
 		{0, "self", true, true},

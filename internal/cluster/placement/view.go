@@ -5,12 +5,12 @@ package placement
 
 import (
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // Node is a member of the cluster, as it describes itself.
 type Node struct {
-	ID peer.ID `json:"id"`
+	ID rpc.ID `json:"id"`
 	// Name outlasts a restart, so that databases find their way back to its disk.
 	Name       string `json:"name"`
 	MySQL      string `json:"mysql"`
@@ -23,8 +23,8 @@ type Node struct {
 
 // Assignment says where an open database is. A closed one has none.
 type Assignment struct {
-	Owner   peer.ID `json:"owner"`
-	Standby peer.ID `json:"standby,omitempty"`
+	Owner   rpc.ID `json:"owner"`
+	Standby rpc.ID `json:"standby,omitempty"`
 	Usage
 	// Movable means that it has been there for a while, and not on an operator's orders.
 	Movable bool `json:"movable,omitempty"`
@@ -42,16 +42,16 @@ func (u Usage) plus(other Usage, sign int64) Usage {
 
 // View is the cluster at one moment. Change Databases only through Assign.
 type View struct {
-	Nodes     map[peer.ID]Node
+	Nodes     map[rpc.ID]Node
 	Databases map[base.DatabaseID]Assignment
 
-	used  map[peer.ID]Usage
+	used  map[rpc.ID]Usage
 	total Usage
 }
 
 // NewView returns an empty View.
 func NewView() *View {
-	return &View{Nodes: map[peer.ID]Node{}, Databases: map[base.DatabaseID]Assignment{}, used: map[peer.ID]Usage{}}
+	return &View{Nodes: map[rpc.ID]Node{}, Databases: map[base.DatabaseID]Assignment{}, used: map[rpc.ID]Usage{}}
 }
 
 // Assign replaces a database's assignment. The zero Assignment removes it.
@@ -64,7 +64,7 @@ func (v *View) Assign(id base.DatabaseID, a Assignment) {
 }
 
 func (v *View) count(a Assignment, sign int64) {
-	add := func(node peer.ID, u Usage) {
+	add := func(node rpc.ID, u Usage) {
 		v.total = v.total.plus(u, sign)
 		if v.used[node] = v.used[node].plus(u, sign); v.used[node] == (Usage{}) {
 			delete(v.used, node)
@@ -77,4 +77,4 @@ func (v *View) count(a Assignment, sign int64) {
 }
 
 // Used returns the sum of what a node's databases and standbys ask of it.
-func (v *View) Used(node peer.ID) Usage { return v.used[node] }
+func (v *View) Used(node rpc.ID) Usage { return v.used[node] }

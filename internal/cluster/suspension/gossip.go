@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // A node keeps a connection to each of its witnesses. It sends a report whenever something
@@ -35,7 +35,7 @@ type report struct {
 
 // witnessesOf returns the members that are 1, 2, 3, 4, 8, 16... places after self, in a ring. So
 // a cluster of five is fully connected, and in any other news takes a logarithmic number of hops.
-func witnessesOf(self peer.ID, members []peer.ID) (witnesses []peer.ID) {
+func witnessesOf(self rpc.ID, members []rpc.ID) (witnesses []rpc.ID) {
 	ring := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(members), self))))
 	at := slices.Index(ring, self)
 	for distance := 1; distance < len(ring); distance++ {
@@ -46,11 +46,11 @@ func witnessesOf(self peer.ID, members []peer.ID) (witnesses []peer.ID) {
 	return witnesses
 }
 
-func (m *Monitor) witnesses() []peer.ID { return witnessesOf(m.cfg.Peers.Self(), m.cfg.Members()) }
+func (m *Monitor) witnesses() []rpc.ID { return witnessesOf(m.cfg.Peers.Self(), m.cfg.Members()) }
 
 // keepWitnesses follows the membership, starting from the witnesses that it is given.
-func (m *Monitor) keepWitnesses(wanted []peer.ID) {
-	current := map[peer.ID]context.CancelFunc{}
+func (m *Monitor) keepWitnesses(wanted []rpc.ID) {
+	current := map[rpc.ID]context.CancelFunc{}
 	for {
 		for witness, dismiss := range current {
 			if !slices.Contains(wanted, witness) {
@@ -72,7 +72,7 @@ func (m *Monitor) keepWitnesses(wanted []peer.ID) {
 	}
 }
 
-func (m *Monitor) keepReporting(ctx context.Context, witness peer.ID) {
+func (m *Monitor) keepReporting(ctx context.Context, witness rpc.ID) {
 	for {
 		conn, err := m.cfg.Peers.Dial(ctx, witness, service)
 		if err == nil {
@@ -87,7 +87,7 @@ func (m *Monitor) keepReporting(ctx context.Context, witness peer.ID) {
 }
 
 // reportOn returns when the connection fails, or ctx has ended and the witness has been told so.
-func (m *Monitor) reportOn(ctx context.Context, conn *peer.Conn) {
+func (m *Monitor) reportOn(ctx context.Context, conn *rpc.Conn) {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(spreadLimit, conn.Close) })()
 	var sentEdition uint64
 	for {
@@ -160,7 +160,7 @@ func (m *Monitor) mergeLedger(records []record) {
 
 // witness listens to one node, and records its last report if it goes without saying that it is leaving.
 // It does not wait to be sure: the client's retry is on its way, and a node that lives will refute it.
-func (m *Monitor) witness(_ context.Context, conn *peer.Conn) {
+func (m *Monitor) witness(_ context.Context, conn *rpc.Conn) {
 	silence := time.AfterFunc(silenceLimit, conn.Close)
 	defer silence.Stop()
 	var last report

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/peer/peertest"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 )
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -24,17 +24,17 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 type members struct {
 	mu  sync.Mutex
-	ids []peer.ID
+	ids []rpc.ID
 }
 
-func (all *members) list() []peer.ID {
+func (all *members) list() []rpc.ID {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return slices.Clone(all.ids)
 }
 
 func (all *members) join(t *testing.T) *Monitor {
-	peers := peertest.Listen(t)
+	peers := rpctest.Listen(t)
 	all.mu.Lock()
 	all.ids = append(all.ids, peers.Self())
 	all.mu.Unlock()
@@ -44,7 +44,7 @@ func (all *members) join(t *testing.T) *Monitor {
 }
 
 // hangUp has a witness lose a node whose last report named one suspect.
-func hangUp(t *testing.T, from *peer.Network, witness *Monitor, leaving bool) {
+func hangUp(t *testing.T, from *rpc.Network, witness *Monitor, leaving bool) {
 	conn, err := from.Dial(t.Context(), witness.cfg.Peers.Self(), service)
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +54,7 @@ func hangUp(t *testing.T, from *peer.Network, witness *Monitor, leaving bool) {
 	conn.ReceiveJSON(&report{})
 }
 
-func (m *Monitor) recordOf(node peer.ID) (record, bool) {
+func (m *Monitor) recordOf(node rpc.ID) (record, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r, ok := m.ledger[node]
@@ -77,9 +77,9 @@ func TestHoldsAndReleasesReachEveryNode(t *testing.T) {
 	running.Begin(Running, "select 1")
 	running.StallBegan()
 
-	hangUp(t, peertest.Listen(t), nodes[0], false)
+	hangUp(t, rpctest.Listen(t), nodes[0], false)
 	time.Sleep(500 * time.Millisecond) // far more than the two deaths' times can shift in transit
-	hangUp(t, peertest.Listen(t), nodes[7], false)
+	hangUp(t, rpctest.Listen(t), nodes[7], false)
 	eventually(t, "every node holds the account off", everyNodeHolds(1))
 	eventually(t, "its running statement is interrupted", interrupted.Load)
 	nodes = append(nodes, all.join(t))
@@ -96,7 +96,7 @@ func TestHoldsAndReleasesReachEveryNode(t *testing.T) {
 
 func TestOnlyARealDeathLeavesAMark(t *testing.T) {
 	var all members
-	witness, alive, stopping := all.join(t), all.join(t), peertest.Listen(t)
+	witness, alive, stopping := all.join(t), all.join(t), rpctest.Listen(t)
 	hangUp(t, stopping, witness, true)
 	hangUp(t, alive.cfg.Peers, witness, false)
 	eventually(t, "the node has refuted its death", func() bool {
@@ -110,7 +110,7 @@ func TestOnlyARealDeathLeavesAMark(t *testing.T) {
 
 func TestAWitnessTellsSilenceFromAHangUp(t *testing.T) {
 	var all members
-	witness, silent, killed := all.join(t), peertest.Listen(t), peertest.Listen(t)
+	witness, silent, killed := all.join(t), rpctest.Listen(t), rpctest.Listen(t)
 	conn, err := silent.Dial(t.Context(), witness.cfg.Peers.Self(), service)
 	if err != nil {
 		t.Fatal(err)
@@ -118,7 +118,7 @@ func TestAWitnessTellsSilenceFromAHangUp(t *testing.T) {
 	defer conn.Close()
 	conn.SendJSON(report{Seq: 1})
 	hangUp(t, killed, witness, false)
-	for node, want := range map[peer.ID]bool{silent.Self(): true, killed.Self(): false} {
+	for node, want := range map[rpc.ID]bool{silent.Self(): true, killed.Self(): false} {
 		var r record
 		eventually(t, "the death is on record", func() (known bool) {
 			r, known = witness.recordOf(node)
@@ -132,9 +132,9 @@ func TestAWitnessTellsSilenceFromAHangUp(t *testing.T) {
 
 func TestEveryNodeIsWitnessed(t *testing.T) {
 	for size, want := range map[int]int{1: 0, 2: 1, 3: 2, 5: 4, 1000: 11} {
-		var ring []peer.ID
+		var ring []rpc.ID
 		for i := range size {
-			ring = append(ring, peer.ID(fmt.Sprint(i)))
+			ring = append(ring, rpc.ID(fmt.Sprint(i)))
 		}
 		if got := witnessesOf(ring[0], ring); len(got) != want || slices.Contains(got, ring[0]) {
 			t.Errorf("of %d nodes: %v", size, got)

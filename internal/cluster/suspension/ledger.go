@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 const (
@@ -27,7 +27,7 @@ type suspect struct {
 
 // record is the latest that is known of a node that a witness has lost.
 type record struct {
-	Node peer.ID
+	Node rpc.ID
 	Seq  uint64 // of the node's report. The record with the highest wins.
 	// Dead is false once the node itself has refuted the record.
 	Dead bool
@@ -46,7 +46,7 @@ func (r record) expired(now time.Time) bool {
 }
 
 // ledger is a state-based CRDT: ledgers that have merged the same records are equal, in whatever order they did.
-type ledger map[peer.ID]record
+type ledger map[rpc.ID]record
 
 // merge reports whether r told it anything new.
 func (l ledger) merge(r record, now time.Time) bool {
@@ -87,7 +87,7 @@ func (l ledger) evict() {
 // expire reports whether it dropped any record.
 func (l ledger) expire(now time.Time) bool {
 	before := len(l)
-	maps.DeleteFunc(l, func(_ peer.ID, r record) bool { return r.expired(now) })
+	maps.DeleteFunc(l, func(_ rpc.ID, r record) bool { return r.expired(now) })
 	return len(l) < before
 }
 

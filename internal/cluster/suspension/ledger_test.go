@@ -10,14 +10,14 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // death is that of a node, some time after epoch. Each suspect is "ACCOUNT SHAPE", and began a second earlier.
 func death(node string, at time.Duration, suspects ...string) record {
-	r := record{Node: peer.ID("id@" + node), Seq: 5, Dead: true, at: epoch.Add(at)}
+	r := record{Node: rpc.ID("id@" + node), Seq: 5, Dead: true, at: epoch.Add(at)}
 	for _, s := range suspects {
 		account, shape, _ := strings.Cut(s, " ")
 		r.Suspects = append(r.Suspects, suspect{Account: account + "@%", Shape: shape, Age: time.Second})

@@ -21,7 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 const (
@@ -63,9 +63,9 @@ func (h *Hold) scope() string {
 
 // Config is what a Monitor needs.
 type Config struct {
-	Peers *peer.Network
+	Peers *rpc.Network
 	// Members returns the nodes that take part, in any order, with or without this one.
-	Members func() []peer.ID
+	Members func() []rpc.ID
 	// ShortOfMemory reports whether the process is over its memory limit.
 	ShortOfMemory func() bool
 	Logger        *slog.Logger
@@ -87,16 +87,16 @@ type Monitor struct {
 	suspects   map[*Tracker]sighting
 	shortSince time.Time // when the process passed its memory limit; zero while it is within it
 	ledger     ledger
-	edition    uint64             // counts changes to the ledger
-	seq        uint64             // counts changes to the ledger or to the suspects
-	acked      map[peer.ID]uint64 // the seq that each connected witness has heard
-	changed    signal             // of seq
-	heard      signal             // of acked
+	edition    uint64            // counts changes to the ledger
+	seq        uint64            // counts changes to the ledger or to the suspects
+	acked      map[rpc.ID]uint64 // the seq that each connected witness has heard
+	changed    signal            // of seq
+	heard      signal            // of acked
 }
 
 // Start returns once this node has its witnesses' ledgers, or has waited for a second.
 func Start(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, suspects: map[*Tracker]sighting{}, ledger: ledger{}, edition: 1, seq: 1, acked: map[peer.ID]uint64{}}
+	m := &Monitor{cfg: cfg, suspects: map[*Tracker]sighting{}, ledger: ledger{}, edition: 1, seq: 1, acked: map[rpc.ID]uint64{}}
 	m.running, m.stop = context.WithCancel(context.Background())
 	m.verdict.Store(&verdict{})
 	cfg.Peers.Handle(service, m.witness)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
 // Machines also fail by themselves, and then an innocent statement is a suspect. So a death
@@ -49,7 +49,7 @@ type verdict struct {
 
 // strike is one suspect at one death.
 type strike struct {
-	node           peer.ID
+	node           rpc.ID
 	account, shape string
 }
 

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/s3"
 )

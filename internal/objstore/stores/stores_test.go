@@ -17,11 +17,11 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore/service"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/objstore/buckettest"
 	"github.com/varvedb/varve/internal/objstore/stores"
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/simstore/service"
 )
 
 func open(t *testing.T, url string) objstore.Bucket {

@@ -13,7 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Root is the account that a new store begins with. It may log in from any host.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/varvedb/varve/internal/clock"
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // literalRows gives the literals of an abridged INSERT the values that binding them would.
-type literalRows struct{ *statement.Rows }
+type literalRows struct{ *parse.Rows }
 
 func textType(ctx *sql.Context) sql.Type {
 	if ctx.GetCollation() == sql.Collation_binary {
@@ -38,7 +38,7 @@ func (r literalRows) Each(ctx *sql.Context, visit func([]any, []sql.Type) error)
 }
 
 // valueOf makes an expression only of the rarer kinds of number.
-func valueOf(literal statement.Literal, text sql.Type) (any, sql.Type, error) {
+func valueOf(literal parse.Literal, text sql.Type) (any, sql.Type, error) {
 	switch {
 	case literal.Null:
 		return nil, types.Null, nil

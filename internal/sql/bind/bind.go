@@ -19,9 +19,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // Catalog finds what a statement names.
@@ -80,7 +80,7 @@ type Options struct {
 	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.
 	Star func(*sqlparser.StarExpr, []plan.Result)
 	// Rows has all the rows of an abridged INSERT.
-	Rows *statement.Rows
+	Rows *parse.Rows
 	// Hold, if it is not nil, is asked for the memory that planning will take, as the plan grows.
 	Hold func(bytes int64) error
 	// Builder makes the expressions. If it is nil, there are only the built-in functions.

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // scalar binds an expression that has one value.
@@ -58,12 +58,12 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 			return b.variable(s, v)
 		}
 		return b.resolve(s, ast)
-	case statement.TypedLiteral:
+	case parse.TypedLiteral:
 		if err := expr.CheckLiteral(strings.ToUpper(ast.Type.Type), string(ast.Expr.(*sqlparser.SQLVal).Val)); err != nil {
 			fail(err)
 		}
 		return b.scalar(s, ast.ConvertExpr)
-	case statement.Assign:
+	case parse.Assign:
 		return b.assignVariable(s, ast)
 	case *sqlparser.SQLVal:
 		if ast.Type == sqlparser.ValArg {
@@ -93,14 +93,14 @@ func (b *binder) scoped(s *scope, ast sqlparser.Expr) expr.Expr {
 		return b.aggregate(s, "group_concat", ast.Exprs, ast.Distinct != "", ast)
 	case *sqlparser.Default:
 		return b.defaultOf(s, &sqlparser.ColName{Name: sqlparser.NewColIdent(ast.ColName)})
-	case statement.DefaultOf:
+	case parse.DefaultOf:
 		return b.defaultOf(s, ast.ColName)
 	case *sqlparser.IsExpr:
 		return b.isNullOrZeroDate(s, ast)
 	case *sqlparser.ValuesFuncExpr: // outside ON DUPLICATE KEY UPDATE
 		b.scalar(s, ast.Name)
 		return expr.Null
-	case statement.Quantified, statement.Rollup:
+	case parse.Quantified, parse.Rollup:
 		refuse("%s is not supported here", sqlparser.String(ast))
 	}
 	return nil
@@ -229,7 +229,7 @@ func (b *binder) variable(s *scope, v variableName) expr.Expr {
 	return must(b.build.UserVariable(v.name))
 }
 
-func (b *binder) assignVariable(s *scope, ast statement.Assign) expr.Expr {
+func (b *binder) assignVariable(s *scope, ast parse.Assign) expr.Expr {
 	if s.storedWithTable {
 		refuse("A variable is not supported in a default, a generated column or a check")
 	}
@@ -239,7 +239,7 @@ func (b *binder) assignVariable(s *scope, ast statement.Assign) expr.Expr {
 
 // ParseExpression parses the stored text of a default, a generated column or a CHECK.
 func ParseExpression(text string) (sqlparser.Expr, error) {
-	st, err := statement.ParseOne("SELECT ("+text+")", sqlparser.ParserOptions{})
+	st, err := parse.ParseOne("SELECT ("+text+")", sqlparser.ParserOptions{})
 	if err != nil {
 		return nil, err
 	}

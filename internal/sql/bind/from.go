@@ -12,9 +12,9 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -302,7 +302,7 @@ func lock(clause *sqlparser.Lock, sources []*source) {
 		return
 	}
 	access := txn.Access{Mode: txn.Update, Explicit: true}
-	if clause.Type == sqlparser.ShareModeStr || strings.HasPrefix(clause.Type, statement.ForShare) {
+	if clause.Type == sqlparser.ShareModeStr || strings.HasPrefix(clause.Type, parse.ForShare) {
 		access.Mode = txn.Share
 	}
 	switch {

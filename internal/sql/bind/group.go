@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 var countType = types.Int64
@@ -45,7 +45,7 @@ func (q *block) groupColumns() (ids plan.ColumnSet) {
 
 func splitRollup(keys sqlparser.GroupBy) (sqlparser.GroupBy, bool) {
 	if len(keys) > 0 {
-		if _, ok := keys[len(keys)-1].(statement.Rollup); ok {
+		if _, ok := keys[len(keys)-1].(parse.Rollup); ok {
 			return keys[:len(keys)-1], true
 		}
 	}

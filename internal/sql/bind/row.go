@@ -4,9 +4,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // operand is one side of a comparison: a value, or a row of operands.
@@ -36,7 +36,7 @@ func (b *binder) rowComparison(s *scope, ast *sqlparser.ComparisonExpr) expr.Exp
 	var rows []*plan.Subquery // those that are rows, inside which the comparison must be made
 	var result expr.Expr
 	left := b.operand(s, ast.Left, &rows)
-	switch right, quantified := ast.Right.(statement.Quantified); {
+	switch right, quantified := ast.Right.(parse.Quantified); {
 	case in && listedSubquery(ast.Right) != nil:
 		result = b.quantify(s, expr.Equal, left, listedSubquery(ast.Right), false)
 	case in:
@@ -57,7 +57,7 @@ func (b *binder) rowComparison(s *scope, ast *sqlparser.ComparisonExpr) expr.Exp
 
 func mayBeRow(ast sqlparser.Expr) bool {
 	switch unwrap(ast).(type) {
-	case sqlparser.ValTuple, *sqlparser.Subquery, statement.Quantified:
+	case sqlparser.ValTuple, *sqlparser.Subquery, parse.Quantified:
 		return true
 	}
 	return false

@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -90,7 +90,7 @@ func (b *binder) chooseRows(s *scope, node plan.Node, where *sqlparser.Where, or
 func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	outer := b.with(top, ast.With)
 	node, visible := b.from(outer, ast.TableExprs, tables{})
-	w := &plan.Write{Kind: plan.Delete, Ignore: statement.Ignores(ast)}
+	w := &plan.Write{Kind: plan.Delete, Ignore: parse.Ignores(ast)}
 	doomed := visible.sources
 	if len(ast.Targets) > 0 {
 		doomed = deleteTargets(visible, ast.Targets)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // The keys of a database. Names are in lower case, and IDs are uvarints.

@@ -1,6 +1,6 @@
 package catalog
 
-// Partition is the tree.Partition for a database's keys. No two indexes share a leaf. At every level
+// Partition is the btree.Partition for a database's keys. No two indexes share a leaf. At every level
 // below the root the schema and the counters are apart from the data, since it takes both to drop a
 // corrupt index.
 func Partition(level int, key []byte) []byte {

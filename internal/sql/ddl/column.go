@@ -8,15 +8,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 // column returns one that must exist.
 func (e *edit) column(named string) *catalog.Column {
-	i := e.find(statement.ColumnObject, named)
+	i := e.find(parse.ColumnObject, named)
 	if i < 0 {
 		fail(errUnknownColumn.New("Unknown column '%s' in '%s'", named, e.To.Name))
 	}
@@ -62,19 +62,19 @@ func (e *edit) addColumn(c catalog.Column) *catalog.Column {
 }
 
 // defineColumns gives the table its new list of columns, as yet without their new expressions.
-func (e *edit) defineColumns(clauses []statement.Clause) {
+func (e *edit) defineColumns(clauses []parse.Clause) {
 	var defined []row.ColumnID
 	for _, clause := range clauses {
 		switch clause := clause.(type) {
-		case *statement.RenameClause:
-			if clause.Object == statement.ColumnObject {
+		case *parse.RenameClause:
+			if clause.Object == parse.ColumnObject {
 				e.claim(clause.From).Name = checkColumnName(clause.To)
 			}
-		case *statement.ColumnClause:
+		case *parse.ColumnClause:
 			defined = append(defined, e.defineColumn(clause))
 		}
 	}
-	for i, clause := range only[*statement.ColumnClause](clauses) {
+	for i, clause := range only[*parse.ColumnClause](clauses) {
 		if clause.First || clause.After != "" {
 			e.place(defined[i], clause.After)
 		}
@@ -93,14 +93,14 @@ func (e *edit) defineColumns(clauses []statement.Clause) {
 }
 
 func checkColumnName(named string) string {
-	checkName(errColumnName, statement.ColumnObject, named)
+	checkName(errColumnName, parse.ColumnObject, named)
 	if strings.Contains(strings.ToLower(named), sql.HiddenSystemColumnPrefix) {
 		fail(errColumnName.New("Incorrect column name '%s'", named))
 	}
 	return named
 }
 
-func (e *edit) defineColumn(clause *statement.ColumnClause) row.ColumnID {
+func (e *edit) defineColumn(clause *parse.ColumnClause) row.ColumnID {
 	c := catalog.Column{
 		Name: checkColumnName(clause.Name), Nullable: !clause.NotNull && !clause.AutoIncrement, AutoIncrement: clause.AutoIncrement,
 		Virtual: clause.Generated != nil && !clause.Stored, Hidden: clause.Invisible,
@@ -137,7 +137,7 @@ func (e *edit) putHiddenLast() {
 
 // addSelected adds a column of CREATE TABLE ... SELECT at the end. If the statement declares it too, that definition is used.
 func (e *edit) addSelected(result plan.Result) {
-	if i := e.find(statement.ColumnObject, result.Name); i >= 0 && e.declared[e.To.Columns[i].ID] != nil {
+	if i := e.find(parse.ColumnObject, result.Name); i >= 0 && e.declared[e.To.Columns[i].ID] != nil {
 		c := e.To.Columns[i]
 		e.To.Columns = append(slices.Delete(e.To.Columns, i, i+1), c)
 		return

@@ -9,10 +9,10 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
-func (r *runner) defineDatabase(ast *statement.DefineDatabase) {
+func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 	given, n := optionsOf(ast.Options), name{Database: ast.Name}
 	given.refuseEncryption()
 	collation := given.collation(must(catalog.ParseCollation(must(r.ctx.GetSessionVariable(r.ctx, "collation_server")).(string))))
@@ -49,16 +49,16 @@ func (r *runner) dropDatabase(n name, ifExists bool) types.OkResult {
 // options has the last value that a statement gives each option.
 type options map[string]string
 
-func optionsOf(clauses []statement.Clause) options {
+func optionsOf(clauses []parse.Clause) options {
 	given := options{}
-	for _, option := range only[*statement.OptionClause](clauses) {
+	for _, option := range only[*parse.OptionClause](clauses) {
 		given[option.Name] = option.Value
 	}
 	return given
 }
 
 // only returns the clauses of one type.
-func only[T any](clauses []statement.Clause) (found []T) {
+func only[T any](clauses []parse.Clause) (found []T) {
 	for _, clause := range clauses {
 		if c, ok := clause.(T); ok {
 			found = append(found, c)

@@ -23,10 +23,10 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -55,7 +55,7 @@ type Host interface {
 type runner struct {
 	ctx  *sql.Context
 	host Host
-	st   *statement.Statement
+	st   *parse.Statement
 }
 
 func fail(err error) { sqlerr.Abort(err) }
@@ -73,23 +73,23 @@ func must[T any](v T, err error) T {
 
 func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, args...)) }
 
-// Run runs a statement of the kind statement.Define, other than TRUNCATE, in the session's transaction.
-func Run(ctx *sql.Context, host Host, st *statement.Statement) (result types.OkResult, err error) {
+// Run runs a statement of the kind parse.Define, other than TRUNCATE, in the session's transaction.
+func Run(ctx *sql.Context, host Host, st *parse.Statement) (result types.OkResult, err error) {
 	defer sqlerr.Catch(&err)
 	r := &runner{ctx, host, st}
 	switch ast := st.AST.(type) {
-	case *statement.DefineDatabase:
+	case *parse.DefineDatabase:
 		r.defineDatabase(ast)
 		return types.NewOkResult(1), nil
-	case *statement.CreateTable:
+	case *parse.CreateTable:
 		return r.createTable(ast), nil
-	case *statement.AlterTable:
+	case *parse.AlterTable:
 		r.alterTable(ast)
-	case *statement.Import:
+	case *parse.Import:
 		return r.importStep(ast), nil
-	case *statement.RenameTables:
+	case *parse.RenameTables:
 		r.renameTables(ast)
-	case *statement.Drop:
+	case *parse.Drop:
 		return r.drop(ast), nil
 	case *sqlparser.DDL:
 		r.createStoredCode(ast)
@@ -100,7 +100,7 @@ func Run(ctx *sql.Context, host Host, st *statement.Statement) (result types.OkR
 }
 
 // name is an ObjectName that has its database.
-type name = statement.ObjectName
+type name = parse.ObjectName
 
 // qualify completes a name, and checks privileges on what it names.
 func (r *runner) qualify(n name, privileges ...sql.PrivilegeType) name {
@@ -142,7 +142,7 @@ func (r *runner) excuse(excused bool, err error) {
 }
 
 // checkName refuses a name that MySQL would.
-func checkName(wrong sqlerr.Code, of statement.Object, named string) {
+func checkName(wrong sqlerr.Code, of parse.Object, named string) {
 	const maxRunes = 64
 	if utf8.RuneCountInString(named) > maxRunes {
 		fail(errLongName.New("Identifier name '%.100s' is too long", named))

@@ -9,13 +9,13 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/version"
 )
 
 // edit applies the clauses of one statement to a table's description.
@@ -28,21 +28,21 @@ type edit struct {
 	selected []plan.Result // by CREATE TABLE ... SELECT
 	// declared has the columns that the statement defines. Their expressions use the new
 	// names of other columns, and are bound once every column is in its place.
-	declared map[row.ColumnID]*statement.ColumnClause
+	declared map[row.ColumnID]*parse.ColumnClause
 	claimed  []row.ColumnID // by MODIFY, CHANGE and RENAME
 	neutral  *sql.Context   // made on first use
 }
 
 func (r *runner) newEdit(d *storage.Database, from, to *catalog.Table) *edit {
-	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, declared: map[row.ColumnID]*statement.ColumnClause{}}
+	return &edit{runner: r, Alteration: storage.Alteration{To: to}, db: d, from: from, declared: map[row.ColumnID]*parse.ColumnClause{}}
 }
 
 // apply takes the clauses in MySQL's order, not in the statement's. What is dropped, changed
 // or renamed goes by its old name. Everything else sees the table's new columns.
-func (e *edit) apply(clauses []statement.Clause) {
+func (e *edit) apply(clauses []parse.Clause) {
 	given := optionsOf(clauses)
 	e.setOptions(given)
-	for _, clause := range only[*statement.DropClause](clauses) {
+	for _, clause := range only[*parse.DropClause](clauses) {
 		e.dropPart(clause)
 	}
 	e.defineColumns(clauses)
@@ -50,14 +50,14 @@ func (e *edit) apply(clauses []statement.Clause) {
 		e.convertColumns()
 	}
 	e.carryExpressions()
-	e.declareExpressions(only[*statement.DefaultClause](clauses))
-	e.carryIndexes(only[*statement.RenameClause](clauses))
-	e.addIndexes(only[*statement.IndexClause](clauses))
-	e.addChecks(only[*statement.CheckClause](clauses))
-	for _, clause := range only[*statement.SwitchClause](clauses) {
+	e.declareExpressions(only[*parse.DefaultClause](clauses))
+	e.carryIndexes(only[*parse.RenameClause](clauses))
+	e.addIndexes(only[*parse.IndexClause](clauses))
+	e.addChecks(only[*parse.CheckClause](clauses))
+	for _, clause := range only[*parse.SwitchClause](clauses) {
 		e.switchPart(clause)
 	}
-	e.defineForeignKeys(only[*statement.ForeignKeyClause](clauses))
+	e.defineForeignKeys(only[*parse.ForeignKeyClause](clauses))
 	e.checkColumns()
 	e.checkIndexes()
 }
@@ -140,61 +140,61 @@ func checkComment(tooLong sqlerr.Code, of, comment string, maxRunes int) string 
 }
 
 // find returns the position of a part of the table, or -1.
-func (e *edit) find(object statement.Object, named string) int {
+func (e *edit) find(object parse.Object, named string) int {
 	t := e.To
 	switch object {
-	case statement.ColumnObject:
+	case parse.ColumnObject:
 		return slices.IndexFunc(t.Columns, func(c catalog.Column) bool { return !c.ForIndex && strings.EqualFold(c.Name, named) })
-	case statement.IndexObject:
+	case parse.IndexObject:
 		return slices.IndexFunc(t.Indexes, func(ix catalog.Index) bool { return len(ix.Parts) > 0 && strings.EqualFold(ix.Name, named) })
-	case statement.ForeignKeyObject:
+	case parse.ForeignKeyObject:
 		return slices.IndexFunc(t.ForeignKeys, func(key catalog.ForeignKey) bool { return strings.EqualFold(key.Name, named) })
-	case statement.CheckObject:
+	case parse.CheckObject:
 		return slices.IndexFunc(t.Checks, func(c catalog.Check) bool { return strings.EqualFold(c.Name, named) })
 	}
 	return -1
 }
 
 // constraintNamed tells what kind of constraint has a name.
-func (e *edit) constraintNamed(named string) statement.Object {
-	kinds := slices.DeleteFunc([]statement.Object{statement.CheckObject, statement.ForeignKeyObject, statement.IndexObject}, func(kind statement.Object) bool {
+func (e *edit) constraintNamed(named string) parse.Object {
+	kinds := slices.DeleteFunc([]parse.Object{parse.CheckObject, parse.ForeignKeyObject, parse.IndexObject}, func(kind parse.Object) bool {
 		i := e.find(kind, named)
-		return i < 0 || kind == statement.IndexObject && !e.To.Indexes[i].Unique
+		return i < 0 || kind == parse.IndexObject && !e.To.Indexes[i].Unique
 	})
 	if len(kinds) > 1 {
 		fail(errAmbiguousName.New("Table has multiple constraints with the name '%s'. Use constraint specific 'DROP' clause.", named))
 	}
-	return append(kinds, statement.ConstraintObject)[0]
+	return append(kinds, parse.ConstraintObject)[0]
 }
 
-func (e *edit) dropPart(clause *statement.DropClause) {
+func (e *edit) dropPart(clause *parse.DropClause) {
 	t, object := e.To, clause.Object
-	if object == statement.ConstraintObject {
+	if object == parse.ConstraintObject {
 		object = e.constraintNamed(clause.Name)
 	}
 	switch i := e.find(object, clause.Name); {
-	case object == statement.ConstraintObject:
+	case object == parse.ConstraintObject:
 		e.excuse(clause.IfExists, errNoConstraint.New("Constraint '%s' does not exist.", clause.Name))
-	case i < 0 && object == statement.CheckObject:
+	case i < 0 && object == parse.CheckObject:
 		e.excuse(clause.IfExists, errNoCheck.New("Check constraint '%s' is not found in the table.", clause.Name))
 	case i < 0:
 		e.excuse(clause.IfExists, errCannotDrop.New("Can't DROP '%s'; check that column/key exists", clause.Name))
-	case object == statement.ColumnObject:
+	case object == parse.ColumnObject:
 		t.Columns = slices.Delete(t.Columns, i, i+1)
-	case object == statement.IndexObject:
+	case object == parse.IndexObject:
 		e.dropIndex(i)
-	case object == statement.ForeignKeyObject:
+	case object == parse.ForeignKeyObject:
 		t.ForeignKeys = slices.Delete(t.ForeignKeys, i, i+1)
 	default:
 		t.Checks = slices.Delete(t.Checks, i, i+1)
 	}
 }
 
-func (e *edit) switchPart(clause *statement.SwitchClause) {
+func (e *edit) switchPart(clause *parse.SwitchClause) {
 	switch i := e.find(clause.Object, clause.Name); {
-	case clause.Object == statement.ColumnObject:
+	case clause.Object == parse.ColumnObject:
 		e.column(clause.Name).Hidden = !clause.On
-	case clause.Object == statement.IndexObject:
+	case clause.Object == parse.IndexObject:
 		e.index(clause.Name).Invisible = !clause.On
 	case i < 0:
 		fail(errNoCheck.New("Check constraint '%s' is not found in the table.", clause.Name))
@@ -204,15 +204,15 @@ func (e *edit) switchPart(clause *statement.SwitchClause) {
 	}
 }
 
-func (e *edit) addChecks(clauses []*statement.CheckClause) {
+func (e *edit) addChecks(clauses []*parse.CheckClause) {
 	var names []string
 	for _, c := range e.To.Checks {
 		names = append(names, c.Name)
 	}
 	for _, clause := range clauses {
 		named := cmp.Or(clause.Name, nextNumbered(e.To.Name+storage.CheckInfix, names))
-		checkName(errIndexName, statement.CheckObject, named)
-		if e.find(statement.CheckObject, named) >= 0 {
+		checkName(errIndexName, parse.CheckObject, named)
+		if e.find(parse.CheckObject, named) >= 0 {
 			fail(errDuplicateCheck.New("Duplicate check constraint name '%s'.", named))
 		}
 		text, _ := e.expression(inCheck, named, clause.Expr)

@@ -15,9 +15,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -63,7 +63,7 @@ func (e *edit) bind(ast sqlparser.Expr) expr.Expr {
 // expression checks an expression of the statement, and returns the text to store for it.
 func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr.Expr) {
 	size := 0
-	statement.Inspect(ast, func(node any) {
+	parse.Inspect(ast, func(node any) {
 		literal, _ := node.(sqlparser.SQLVal)
 		if size += 1 + len(literal.Val); size > maxExpressionBytes {
 			fail(sqlerr.TooLarge.New("%s '%s' is too large", u.what, owner))
@@ -97,7 +97,7 @@ func isVariable(c sqlparser.ColName) bool {
 // columnsReadBy lists the columns in a stored expression.
 func columnsReadBy(text string) (names []string) {
 	if strings.Contains(text, "`") {
-		statement.Inspect(must(bind.ParseExpression(text)), func(node any) {
+		parse.Inspect(must(bind.ParseExpression(text)), func(node any) {
 			if c, ok := node.(sqlparser.ColName); ok {
 				names = append(names, c.Name.String())
 			}
@@ -157,7 +157,7 @@ func (e *edit) carry(u use, owner, text, format string) string {
 }
 
 // declareExpressions gives the columns their new defaults and generation expressions.
-func (e *edit) declareExpressions(defaults []*statement.DefaultClause) {
+func (e *edit) declareExpressions(defaults []*parse.DefaultClause) {
 	for i := range e.To.Columns {
 		if c := &e.To.Columns[i]; e.declared[c.ID] != nil {
 			e.declareColumn(c, e.declared[c.ID])
@@ -177,7 +177,7 @@ func (e *edit) declareExpressions(defaults []*statement.DefaultClause) {
 	}
 }
 
-func (e *edit) declareColumn(c *catalog.Column, clause *statement.ColumnClause) {
+func (e *edit) declareColumn(c *catalog.Column, clause *parse.ColumnClause) {
 	if clause.Generated != nil {
 		if clause.OnUpdate != nil || c.AutoIncrement {
 			fail(errWrongUsage.New("Incorrect usage of ON UPDATE or AUTO_INCREMENT and generated column"))

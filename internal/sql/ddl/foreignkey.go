@@ -8,10 +8,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 func (r *runner) checksForeignKeys() bool {
@@ -19,7 +19,7 @@ func (r *runner) checksForeignKeys() bool {
 }
 
 // defineForeignKeys adds foreign keys, and makes sure that the edit breaks none that has either end in the table.
-func (e *edit) defineForeignKeys(clauses []*statement.ForeignKeyClause) {
+func (e *edit) defineForeignKeys(clauses []*parse.ForeignKeyClause) {
 	t, carried := e.To, len(e.To.ForeignKeys)
 	for i := range t.ForeignKeys {
 		key := &t.ForeignKeys[i]
@@ -60,7 +60,7 @@ func (e *edit) described(table string) *catalog.Table {
 	return must(e.db.Entry(e.ctx, table)).Table
 }
 
-func (e *edit) addForeignKey(clause *statement.ForeignKeyClause) {
+func (e *edit) addForeignKey(clause *parse.ForeignKeyClause) {
 	parent := e.qualify(name{Database: cmp.Or(clause.Parent.Database, e.db.Name()), Name: clause.Parent.Name}, sql.PrivilegeType_References)
 	if !system.SameName(parent.Database, e.db.Name()) {
 		refuse("Foreign keys between databases are not supported")
@@ -76,7 +76,7 @@ func (e *edit) addForeignKey(clause *statement.ForeignKeyClause) {
 	}
 	ix := catalog.Index{Implicit: true}
 	for _, column := range clause.Columns {
-		e.addPart(&ix, statement.KeyPart{Column: column})
+		e.addPart(&ix, parse.KeyPart{Column: column})
 		key.Columns = append(key.Columns, e.column(column).Name)
 	}
 	if indexOn(e.To, key.Columns) == nil {
@@ -95,8 +95,8 @@ func (e *edit) foreignKeyName(given string) string {
 		names = append(names, key.Name)
 	}
 	named := cmp.Or(given, nextNumbered(e.To.Name+storage.ForeignKeyInfix, names))
-	checkName(errIndexName, statement.ForeignKeyObject, named)
-	if e.find(statement.ForeignKeyObject, named) >= 0 {
+	checkName(errIndexName, parse.ForeignKeyObject, named)
+	if e.find(parse.ForeignKeyObject, named) >= 0 {
 		fail(errDuplicateKeyName.New("Duplicate foreign key constraint name '%s'", named))
 	} else if !slices.ContainsFunc(names, func(own string) bool { return strings.EqualFold(own, named) }) {
 		check(e.db.CheckForeignKeyName(e.ctx, named))

@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // These limits are MySQL's.
@@ -25,7 +25,7 @@ const (
 
 // index returns one that must exist.
 func (e *edit) index(named string) *catalog.Index {
-	i := e.find(statement.IndexObject, named)
+	i := e.find(parse.IndexObject, named)
 	if i < 0 {
 		fail(errUnknownIndex.New("Key '%s' doesn't exist in table '%s'", named, e.To.Name))
 	}
@@ -44,10 +44,10 @@ func (e *edit) dropIndex(i int) {
 }
 
 // carryIndexes makes the indexes that the table had follow its columns, and renames some.
-func (e *edit) carryIndexes(renames []*statement.RenameClause) {
+func (e *edit) carryIndexes(renames []*parse.RenameClause) {
 	newNames := map[*catalog.Index]string{}
 	for _, clause := range renames {
-		if clause.Object == statement.IndexObject {
+		if clause.Object == parse.IndexObject {
 			newNames[e.index(checkIndexName(clause.From))] = checkIndexName(clause.To)
 		}
 	}
@@ -74,7 +74,7 @@ func (e *edit) replaceDropped(ix *catalog.Index, p *catalog.Part) {
 	if e.withID(p.Column) != nil {
 		return
 	}
-	i := e.find(statement.ColumnObject, e.from.Columns[e.from.ColumnWithID(p.Column)].Name)
+	i := e.find(parse.ColumnObject, e.from.Columns[e.from.ColumnWithID(p.Column)].Name)
 	if i >= 0 && e.To.Columns[i].ID > e.from.LastColumn {
 		p.Column, p.Prefix = e.To.Columns[i].ID, checkPart(ix, &e.To.Columns[i], p.Prefix)
 	}
@@ -108,25 +108,25 @@ func hiddenName(index string, part int) string {
 }
 
 func checkIndexName(named string) string {
-	if checkName(errIndexName, statement.IndexObject, named); strings.EqualFold(named, catalog.PrimaryName) {
+	if checkName(errIndexName, parse.IndexObject, named); strings.EqualFold(named, catalog.PrimaryName) {
 		fail(errIndexName.New("Incorrect index name '%s'", named))
 	}
 	return named
 }
 
 // freeIndexName is how MySQL names an index that was given no name: a, a_2, a_3.
-func (e *edit) freeIndexName(stem string, reserved []*statement.IndexClause) string {
+func (e *edit) freeIndexName(stem string, reserved []*parse.IndexClause) string {
 	for n, named := 2, stem; ; n++ {
-		if e.To.IndexNamed(named) < 0 && !slices.ContainsFunc(reserved, func(c *statement.IndexClause) bool { return strings.EqualFold(c.Name, named) }) {
+		if e.To.IndexNamed(named) < 0 && !slices.ContainsFunc(reserved, func(c *parse.IndexClause) bool { return strings.EqualFold(c.Name, named) }) {
 			return named
 		}
 		named = fmt.Sprintf("%.61s_%d", stem, n)
 	}
 }
 
-func (e *edit) addIndexes(clauses []*statement.IndexClause) {
+func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 	for _, clause := range clauses {
-		if clause.IfNotExists && e.find(statement.IndexObject, clause.Name) >= 0 {
+		if clause.IfNotExists && e.find(parse.IndexObject, clause.Name) >= 0 {
 			e.excuse(true, errDuplicateIndex.New("Duplicate key name '%s'", clause.Name))
 			continue
 		}
@@ -150,8 +150,8 @@ func (e *edit) addIndexes(clauses []*statement.IndexClause) {
 	}
 }
 
-func (e *edit) stemOf(first statement.KeyPart) string {
-	if i := e.find(statement.ColumnObject, first.Column); i >= 0 {
+func (e *edit) stemOf(first parse.KeyPart) string {
+	if i := e.find(parse.ColumnObject, first.Column); i >= 0 {
 		return e.To.Columns[i].Name
 	}
 	return "functional_index"
@@ -169,14 +169,14 @@ func (e *edit) addIndex(ix catalog.Index) {
 // so, and tools that copy a schema count on it. Release 0.1.0 marked such an index only by its name.
 func (e *edit) supersede(by catalog.Index) {
 	e.To.Indexes = slices.DeleteFunc(e.To.Indexes, func(old catalog.Index) bool {
-		implicit := old.Implicit || !old.Unique && strings.EqualFold(old.Name, by.Name) && e.find(statement.ForeignKeyObject, old.Name) >= 0
+		implicit := old.Implicit || !old.Unique && strings.EqualFold(old.Name, by.Name) && e.find(parse.ForeignKeyObject, old.Name) >= 0
 		return implicit && len(by.Parts) >= len(old.Parts) && old.SameKeys(&catalog.Index{Parts: by.Parts[:len(old.Parts)]})
 	})
 }
 
-func (e *edit) addPart(ix *catalog.Index, part statement.KeyPart) {
+func (e *edit) addPart(ix *catalog.Index, part parse.KeyPart) {
 	var c *catalog.Column
-	switch i := e.find(statement.ColumnObject, part.Column); {
+	switch i := e.find(parse.ColumnObject, part.Column); {
 	case len(ix.Parts) == maxParts:
 		fail(errTooManyParts.New("Too many key parts specified; max %d parts allowed", maxParts))
 	case part.Expr != nil:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // print returns the text to store for an expression. It is close to what MySQL shows: every
@@ -113,7 +113,7 @@ func (p printer) function(e sqlparser.Expr) string {
 	switch e := e.(type) {
 	case *sqlparser.FuncExpr:
 		return e.Name.Lowered() + "(" + p.arguments(e.Exprs) + ")"
-	case statement.TypedLiteral:
+	case parse.TypedLiteral:
 		return p.expr(e.ConvertExpr)
 	case *sqlparser.ConvertExpr:
 		return p.format("cast(%s as %s)", e.Expr, strings.ToLower(sqlparser.String(e.Type)))

@@ -9,12 +9,12 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // storedCode is a view, a trigger or a procedure that is being made. Each is stored as the text of
@@ -22,7 +22,7 @@ import (
 type storedCode struct {
 	*runner
 	db          *storage.Database
-	edits       statement.Edits // of the statement's text
+	edits       parse.Edits // of the statement's text
 	definer     catalog.Account
 	ifNotExists bool
 }
@@ -51,7 +51,7 @@ func (r *runner) newStoredCode(n name) *storedCode {
 	case header.User == "" || named == own:
 	case r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) != nil:
 		c.takeOver("you need the SUPER privilege to name another")
-	case !exists && header.Object != statement.ProcedureObject: // whose definer is looked up when it runs
+	case !exists && header.Object != parse.ProcedureObject: // whose definer is looked up when it runs
 		c.takeOver("the account that was named does not exist")
 	default:
 		c.definer = named
@@ -80,8 +80,8 @@ func (c *storedCode) authorize(needed []plan.Privilege) {
 // routine returns what is to be stored, and its tree.
 func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	mode := sql.LoadSqlMode(c.ctx)
-	edited := must(statement.ParseOne(c.edits.Apply(checkText(c.st.Text)), mode.ParserOptions()))
-	final := must(statement.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
+	edited := must(parse.ParseOne(c.edits.Apply(checkText(c.st.Text)), mode.ParserOptions()))
+	final := must(parse.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
 	if c.st.Params > 0 {
 		fail(errViewVariable.New("A view, a trigger or a procedure cannot contain a placeholder"))
 	}
@@ -95,7 +95,7 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 
 // confine refuses a body that names another database.
 func (c *storedCode) confine(body sqlparser.Statement) {
-	for _, database := range statement.Databases(body) {
+	for _, database := range parse.Databases(body) {
 		if !system.SameName(database, c.db.Name()) && !system.SameName(database, sql.InformationSchemaDatabaseName) {
 			fail(errOtherDatabase.New("A view, trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", c.db.Name(), database))
 		}
@@ -113,7 +113,7 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 		r.qualify(n, sql.PrivilegeType_Drop)
 	}
 	c := r.newStoredCode(n)
-	checkName(errTableName, statement.TableObject, n.Name)
+	checkName(errTableName, parse.TableObject, n.Name)
 	c.bindView(spec)
 	switch e := must(c.db.Entry(r.ctx, n.Name)); {
 	case ast.OrReplace && e.Table != nil:
@@ -129,16 +129,16 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer}))
 
 	// Reading it shows whether its columns have names of their own, and whether it now contains itself.
-	reading := must(statement.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))
+	reading := must(parse.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))
 	must(r.host.Bind(r.ctx, reading.AST, c.options(), nil))
 }
 
 // bindView checks the query's privileges. It also writes out each *, as MySQL does, or else the
 // view would show columns that were added to its tables later.
 func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
-	statement.Inspect(spec.ViewExpr, func(node any) {
+	parse.Inspect(spec.ViewExpr, func(node any) {
 		column, isColumn := node.(sqlparser.ColName)
-		if _, assigns := node.(statement.Assign); assigns || isColumn && isVariable(column) {
+		if _, assigns := node.(parse.Assign); assigns || isColumn && isVariable(column) {
 			fail(errViewVariable.New("View's SELECT contains a variable or parameter"))
 		}
 	})
@@ -166,12 +166,12 @@ func (c *storedCode) dropModes() {
 		editEnds[edited.Start] = max(editEnds[edited.Start], edited.End)
 	}
 	for _, t := range c.st.Tokens {
-		at := statement.Extent{Start: t.Start, End: t.End()}
+		at := parse.Extent{Start: t.Start, End: t.End()}
 		editedUpTo = max(editedUpTo, editEnds[at.Start])
 		switch {
 		case t.Is("||") && pipesAsConcat:
 			fail(sqlerr.Unsupported.New("|| as concatenation is not supported in a view, which a dump would reload with OR in its place; write CONCAT()"))
-		case t.Kind == statement.Name && t.Text[0] == '"' && at.Start >= editedUpTo:
+		case t.Kind == parse.Name && t.Text[0] == '"' && at.Start >= editedUpTo:
 			c.edits[at] = quoteName(t.Value())
 		}
 	}
@@ -179,16 +179,16 @@ func (c *storedCode) dropModes() {
 
 // renameView puts the new name in the view's text too, which is what a dump has.
 func (r *runner) renameView(d *storage.Database, view catalog.View, to string) {
-	st := must(statement.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions()))
+	st := must(parse.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions()))
 	check(d.SetView(r.ctx, view.Name, nil))
-	view.Name, view.Create = to, statement.Edits{st.Header().Name: quoteName(to)}.Apply(st.Text)
+	view.Name, view.Create = to, parse.Edits{st.Header().Name: quoteName(to)}.Apply(st.Text)
 	check(d.SetView(r.ctx, to, &view))
 }
 
 func (r *runner) createProcedure(spec *sqlparser.ProcedureSpec) {
 	database := r.qualify(name{Database: spec.ProcName.Qualifier.String()}, sql.PrivilegeType_CreateRoutine)
 	c, named := r.newStoredCode(database), spec.ProcName.Name.String()
-	checkName(errRoutineName, statement.ProcedureObject, named)
+	checkName(errRoutineName, parse.ProcedureObject, named)
 	if must(c.db.Procedure(r.ctx, named)) != nil {
 		r.excuse(c.ifNotExists, errProcedureExists.New("PROCEDURE %s already exists", named))
 		return
@@ -207,9 +207,9 @@ func (procedureChecker) Statement(ast sqlparser.Statement, _ procedure.Variables
 	switch ast := ast.(type) {
 	case *sqlparser.Use, *sqlparser.LockTables, *sqlparser.UnlockTables, *sqlparser.Load:
 		return errNotInRoutine.New("USE, LOCK, UNLOCK and LOAD DATA are not allowed in stored procedures")
-	case *statement.Nested:
-		drop, _ := ast.Inner.AST.(*statement.Drop)
-		if _, defines := ast.Inner.AST.(*statement.DefineDatabase); defines || drop != nil && drop.Object == statement.DatabaseObject {
+	case *parse.Nested:
+		drop, _ := ast.Inner.AST.(*parse.Drop)
+		if _, defines := ast.Inner.AST.(*parse.DefineDatabase); defines || drop != nil && drop.Object == parse.DatabaseObject {
 			return ErrDatabaseInRoutine
 		}
 	}

@@ -11,14 +11,14 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-func (r *runner) createTable(ast *statement.CreateTable) (result types.OkResult) {
+func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 	n := r.qualify(ast.Table, sql.PrivilegeType_Create)
 	var original name
 	var selected []plan.Result
@@ -33,7 +33,7 @@ func (r *runner) createTable(ast *statement.CreateTable) (result types.OkResult)
 		check(r.host.Authorize(r.ctx, catalog.Account{}, query.Privileges...))
 		selected = query.Results
 	}
-	checkName(errTableName, statement.TableObject, n.Name)
+	checkName(errTableName, parse.TableObject, n.Name)
 	if r.isTaken(d, n.Name) {
 		r.excuse(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return result
@@ -69,7 +69,7 @@ func emptyCopy(original *storage.Table, named string) *catalog.Table {
 	return t
 }
 
-func insertionOf(ast *statement.CreateTable, into name, selected []plan.Result) *sqlparser.Insert {
+func insertionOf(ast *parse.CreateTable, into name, selected []plan.Result) *sqlparser.Insert {
 	insert := &sqlparser.Insert{Action: sqlparser.InsertStr, Rows: ast.Query.(sqlparser.InsertRows)}
 	insert.Table = sqlparser.TableName{DbQualifier: sqlparser.NewTableIdent(into.Database), Name: sqlparser.NewTableIdent(into.Name)}
 	for _, c := range selected {
@@ -83,14 +83,14 @@ func insertionOf(ast *statement.CreateTable, into name, selected []plan.Result) 
 	return insert
 }
 
-func (r *runner) alterTable(ast *statement.AlterTable) {
+func (r *runner) alterTable(ast *parse.AlterTable) {
 	needed := sql.PrivilegeType_Alter
 	if ast.OnlyIndex {
 		needed = sql.PrivilegeType_Index
 	}
 	n := r.qualify(ast.Table, needed)
 	renamed := n
-	for _, clause := range only[*statement.RenameTableClause](ast.Clauses) {
+	for _, clause := range only[*parse.RenameTableClause](ast.Clauses) {
 		_, renamed = r.mayRename(n, clause.To)
 	}
 	d := r.open(n)
@@ -107,7 +107,7 @@ func (r *runner) alterTable(ast *statement.AlterTable) {
 }
 
 // importStep counts, as rows affected, the chunks that START finds or the rows that FINISH adds.
-func (r *runner) importStep(ast *statement.Import) types.OkResult {
+func (r *runner) importStep(ast *parse.Import) types.OkResult {
 	n := r.qualify(ast.Table, sql.PrivilegeType_Alter, sql.PrivilegeType_Insert)
 	t := r.table(r.open(n), n.Name)
 	var count int64
@@ -122,7 +122,7 @@ func (r *runner) importStep(ast *statement.Import) types.OkResult {
 	return types.OkResult{RowsAffected: uint64(count)}
 }
 
-func (r *runner) renameTables(ast *statement.RenameTables) {
+func (r *runner) renameTables(ast *parse.RenameTables) {
 	from, to := slices.Clone(ast.From), slices.Clone(ast.To)
 	for i := range from {
 		from[i], to[i] = r.mayRename(from[i], to[i])
@@ -150,7 +150,7 @@ func sameDatabase(a, b name) {
 }
 
 func (r *runner) checkNewName(d *storage.Database, from, to string) {
-	checkName(errTableName, statement.TableObject, to)
+	checkName(errTableName, parse.TableObject, to)
 	if !catalog.SameName(from, to) && r.isTaken(d, to) {
 		fail(errTableExists.New("Table '%s' already exists", to))
 	}
@@ -172,13 +172,13 @@ func (r *runner) rename(d *storage.Database, from, to string) {
 	check(t.Rename(r.ctx, to))
 }
 
-func (r *runner) drop(ast *statement.Drop) (result types.OkResult) {
+func (r *runner) drop(ast *parse.Drop) (result types.OkResult) {
 	switch ast.Object {
-	case statement.DatabaseObject:
+	case parse.DatabaseObject:
 		return r.dropDatabase(ast.Names[0], ast.IfExists)
-	case statement.TriggerObject:
+	case parse.TriggerObject:
 		r.dropTrigger(ast.Names[0], ast.IfExists)
-	case statement.ProcedureObject:
+	case parse.ProcedureObject:
 		r.dropProcedure(ast.Names[0], ast.IfExists)
 	default:
 		r.dropTables(ast)
@@ -187,7 +187,7 @@ func (r *runner) drop(ast *statement.Drop) (result types.OkResult) {
 }
 
 // dropTables drops all the tables or views of a list, or none.
-func (r *runner) dropTables(ast *statement.Drop) {
+func (r *runner) dropTables(ast *parse.Drop) {
 	var names []name
 	var missing []string
 	listed := map[string]bool{} // by lower-case name, as all must be in one database
@@ -213,16 +213,16 @@ func (r *runner) dropTables(ast *statement.Drop) {
 }
 
 // dropTable reports whether there was anything to drop.
-func (r *runner) dropTable(object statement.Object, n name, alongWith map[string]bool) bool {
+func (r *runner) dropTable(object parse.Object, n name, alongWith map[string]bool) bool {
 	d, err := r.host.Open(r.ctx, n.Database)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return false
 	}
 	check(err)
 	switch e := must(d.Entry(r.ctx, n.Name)); {
-	case object == statement.ViewObject && e.Table != nil:
+	case object == parse.ViewObject && e.Table != nil:
 		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
-	case object == statement.ViewObject && e.View != nil:
+	case object == parse.ViewObject && e.View != nil:
 		check(d.SetView(r.ctx, n.Name, nil))
 	case e.Table != nil:
 		for _, key := range e.Children {

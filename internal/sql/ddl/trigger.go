@@ -9,12 +9,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 func (r *runner) createTrigger(ast *sqlparser.DDL) {
@@ -26,7 +26,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		fail(errTriggerElsewhere.New("Trigger in wrong schema"))
 	}
 	c := r.newStoredCode(table)
-	checkName(errRoutineName, statement.TriggerObject, named)
+	checkName(errRoutineName, parse.TriggerObject, named)
 	t, all := r.table(c.db, table.Name), must(c.db.Triggers(r.ctx))
 	if triggerNamed(all, named) >= 0 {
 		r.excuse(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
@@ -98,7 +98,7 @@ func (c *triggerChecker) Statement(ast sqlparser.Statement, in procedure.Variabl
 		c.bind(ast, in, sql.PrivilegeType_Update)
 	case *sqlparser.Delete:
 		c.bind(ast, in, sql.PrivilegeType_Delete)
-	case *statement.Nested, *sqlparser.DDL, *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback:
+	case *parse.Nested, *sqlparser.DDL, *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback:
 		return errCommitInTrigger.New("Explicit or implicit commit is not allowed in stored function or trigger.")
 	default:
 		return sqlerr.Unsupported.New("This statement is not supported in a trigger: %.80s", sqlparser.String(ast))

@@ -6,8 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/tenant/activity"
 )
 
 // This file has the tables that say what the whole cluster is doing: see docs/slow-queries.md.

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // This file prints SHOW CREATE TABLE. ORMs take it apart with regular expressions, so
@@ -25,7 +25,7 @@ func quoteString(text string) string { return "'" + stringEscapes.Replace(text) 
 
 // unenclosed returns an expression without the one pair of parentheses that is around all of it, if it has one.
 func unenclosed(expression string) string {
-	if statement.Enclosed(expression) {
+	if parse.Enclosed(expression) {
 		return expression[1 : len(expression)-1]
 	}
 	return expression

@@ -24,13 +24,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/activity"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Session is a sql.Context's session, if that can be shown a schema.
@@ -60,7 +60,7 @@ type Host interface {
 	// Status returns the status variables that the node keeps, or those of the session.
 	Status(global bool) map[string]string
 	// ParseStored parses the statement that made a view, a trigger or a procedure.
-	ParseStored(text, sqlMode string) (*statement.Statement, error)
+	ParseStored(text, sqlMode string) (*parse.Statement, error)
 }
 
 // row has a string, an int, an int64, a uint64, a float64, a time.Time or nil for each column.

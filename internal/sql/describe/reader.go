@@ -11,7 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 const informationSchema = sql.InformationSchemaDatabaseName

@@ -11,7 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -36,7 +36,7 @@ type routine struct {
 	trigger   *sqlparser.TriggerSpec
 	table     string // the trigger's
 	procedure *sqlparser.ProcedureSpec
-	parts     statement.Parts
+	parts     parse.Parts
 }
 
 // routines returns the triggers or the procedures that the account may know of.

@@ -13,7 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // This file lists the system's tables, and has those that describe the server and not a schema.

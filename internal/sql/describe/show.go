@@ -9,9 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 var (
@@ -26,7 +26,7 @@ var (
 // shower makes the table of one SHOW.
 type shower struct {
 	*reader
-	*statement.Show
+	*parse.Show
 	asOf  any
 	asked selection
 
@@ -36,7 +36,7 @@ type shower struct {
 }
 
 // Show returns the table that a SHOW's query reads. It has all its rows, so it serves one execution.
-func Show(ctx *sql.Context, show *statement.Show, asOf any) (plan.Table, error) {
+func Show(ctx *sql.Context, show *parse.Show, asOf any) (plan.Table, error) {
 	s := &shower{reader: newReader(ctx, ""), Show: show, asOf: asOf}
 	s.inShow = true
 	err := s.fill()
@@ -45,7 +45,7 @@ func Show(ctx *sql.Context, show *statement.Show, asOf any) (plan.Table, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	liked := plan.TableColumn{Name: statement.LikedColumn, Type: s.columns[s.liked].Type, Nullable: true, Hidden: true}
+	liked := plan.TableColumn{Name: parse.LikedColumn, Type: s.columns[s.liked].Type, Nullable: true, Hidden: true}
 	l := &listing{columns: append(slices.Clip(s.columns), liked)}
 	l.ofServer = func(*reader) (rows []row, _ error) {
 		for _, values := range s.rows {
@@ -53,7 +53,7 @@ func Show(ctx *sql.Context, show *statement.Show, asOf any) (plan.Table, error) 
 		}
 		return rows, nil
 	}
-	return newTable(informationSchema, statement.ShownTable, l, ""), nil
+	return newTable(informationSchema, parse.ShownTable, l, ""), nil
 }
 
 func (s *shower) set(list string, rows ...row) { s.columns, s.rows = columns(list), rows }

@@ -11,10 +11,10 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 var errInvalidView = sqlerr.Code{Number: 1356, State: "HY000"}
@@ -58,10 +58,10 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	return bind.Relation{View: bind.ViewOf(spec)}, nil
 }
 
-func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, statement.Parts, error) {
+func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, parse.Parts, error) {
 	st, err := d.session.ParseStored(view.Create, view.SQLMode)
 	if err != nil {
-		return nil, statement.Parts{}, err
+		return nil, parse.Parts{}, err
 	}
 	return st.AST.(*sqlparser.DDL).ViewSpec, st.Parts(), nil
 }
@@ -166,7 +166,7 @@ func viewTableUsage(d *database) (rows []row, _ error) {
 }
 
 func tablesNamed(query sqlparser.SelectStatement) (names []string) {
-	statement.Inspect(query, func(node any) {
+	parse.Inspect(query, func(node any) {
 		from, _ := node.(sqlparser.AliasedTableExpr)
 		if table, ok := from.Expr.(sqlparser.TableName); ok && fold(table.DbQualifier.String()) != informationSchema {
 			names = append(names, fold(table.Name.String()))

@@ -3,7 +3,7 @@ package exec
 import (
 	"math"
 
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/spill"

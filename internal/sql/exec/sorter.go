@@ -10,7 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/spill"
 )
 

@@ -3,7 +3,7 @@ package plan
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 )
 

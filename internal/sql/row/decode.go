@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 )
 
 // Decoder reads some of a row's columns, and spends nothing on the others.

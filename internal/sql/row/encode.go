@@ -24,8 +24,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/codec"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/varvedb/varve/internal/codec"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // Extrapolate returns the row that current becomes if its numbers are changed by as much as

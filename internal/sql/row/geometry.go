@@ -7,7 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 )
 
 var errMalformedGeometry = errors.New("malformed geometry")

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/sql/document"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/blob"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/blob"
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // memoryBlobs numbers its blobs from 0, as every database does.

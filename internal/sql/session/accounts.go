@@ -10,8 +10,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -29,7 +29,7 @@ func (s *Session) holds(ctx *sql.Context, privilege sql.PrivilegeType) bool {
 func (s *Session) administer(ctx *sql.Context, req *request, out *output) error {
 	st := req.statement
 	flush, flushes := st.AST.(*sqlparser.Flush)
-	if !flushes && st.Kind != statement.Account {
+	if !flushes && st.Kind != parse.Account {
 		return sqlerr.Unsupported.New("This statement is not supported: %.80s", st.Text) // the library cannot print every tree
 	} else if s.run.confinedTo != "" {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))

@@ -5,8 +5,8 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // Caller is who sent a statement.
@@ -33,7 +33,7 @@ func (s *Session) caller() Caller {
 
 // audit logs a statement that has changed who may do what, or has destroyed something. One that
 // failed has changed nothing, and any client can send those as fast as it likes, so it is left out.
-func (s *Session) audit(st *statement.Statement, err error) {
+func (s *Session) audit(st *parse.Statement, err error) {
 	if !isAudited(st) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
 		return
 	}
@@ -46,12 +46,12 @@ func (s *Session) audit(st *statement.Statement, err error) {
 	log.Info("an administrative statement is done")
 }
 
-func isAudited(st *statement.Statement) bool {
+func isAudited(st *parse.Statement) bool {
 	switch ast := st.AST.(type) {
-	case *statement.DefineDatabase, *statement.Drop, *statement.SetReadOnly, *statement.AlterReadOnly:
+	case *parse.DefineDatabase, *parse.Drop, *parse.SetReadOnly, *parse.AlterReadOnly:
 		return true
 	case *sqlparser.DDL:
-		return ast.Action == sqlparser.TruncateStr || ast.Action == sqlparser.DropStr || st.Kind == statement.Account
+		return ast.Action == sqlparser.TruncateStr || ast.Action == sqlparser.DropStr || st.Kind == parse.Account
 	}
-	return st.Kind == statement.Account
+	return st.Kind == parse.Account
 }

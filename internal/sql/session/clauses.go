@@ -8,13 +8,13 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // refuseIgnoredClauses stops an administrative statement that would succeed without doing what it says.
-func refuseIgnoredClauses(st *statement.Statement) error {
-	if st.Kind == statement.Account {
+func refuseIgnoredClauses(st *parse.Statement) error {
+	if st.Kind == parse.Account {
 		return account.Check(st.AST)
 	}
 	if flush, ok := st.AST.(*sqlparser.Flush); ok && flush.Option.ReadLock {
@@ -50,7 +50,7 @@ func (s *Session) refuseOtherEncodings(req *request) error {
 // lockTimeout returns how long the running statement may wait for a lock. A change of
 // schema also keeps to @@lock_wait_timeout, which migration tools lower.
 func (s *Session) lockTimeout() time.Duration {
-	if st := s.run.statement; st != nil && st.Kind == statement.Define {
+	if st := s.run.statement; st != nil && st.Kind == parse.Define {
 		return s.settings.schemaLockTimeout
 	}
 	return s.settings.lockTimeout

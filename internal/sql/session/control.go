@@ -8,25 +8,25 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // MaxPrepared is how many prepared statements of each protocol a session may have.
 const MaxPrepared = 4096
 
 // control runs a statement that acts on the session, and so needs no plan.
-func (s *Session) control(ctx *sql.Context, st *statement.Statement) error {
+func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 	switch ast := st.AST.(type) {
-	case *statement.Begin:
+	case *parse.Begin:
 		return s.begin(ctx, ast)
-	case *statement.End:
+	case *parse.End:
 		return s.end(ctx, ast)
 	case *sqlparser.Set:
 		return s.setNextTransaction(ast)
-	case *statement.SetReadOnly:
+	case *parse.SetReadOnly:
 		return s.setReadOnly(ctx, ast)
-	case *statement.AlterReadOnly:
+	case *parse.AlterReadOnly:
 		return s.alterReadOnly(ctx, ast)
 	case *sqlparser.LockTables:
 		return s.lockTables(ctx, ast)
@@ -51,7 +51,7 @@ func (s *Session) control(ctx *sql.Context, st *statement.Statement) error {
 	return nil
 }
 
-func (s *Session) begin(ctx *sql.Context, begin *statement.Begin) error {
+func (s *Session) begin(ctx *sql.Context, begin *parse.Begin) error {
 	if err := s.commit(ctx); err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *Session) takeSnapshot(ctx *sql.Context) error {
 	return err
 }
 
-func (s *Session) end(ctx *sql.Context, end *statement.End) (err error) {
+func (s *Session) end(ctx *sql.Context, end *parse.End) (err error) {
 	next := transaction{open: true, explicit: true, readOnly: s.tx.readOnly && !s.tx.upgradable}
 	if end.Keep {
 		err = s.commit(ctx)
@@ -149,10 +149,10 @@ func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 		}
 		text, _ = value.(string)
 	}
-	var st *statement.Statement
+	var st *parse.Statement
 	err := s.parsing(text, func() (err error) {
 		if err = s.affordParsing(ctx, text); err == nil {
-			st, err = statement.Prepare(text, s.ParserOptions())
+			st, err = parse.Prepare(text, s.ParserOptions())
 		}
 		return err
 	})

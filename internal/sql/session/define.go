@@ -11,7 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // define runs a statement that defines something.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // DescriptionHost implements describe.Session.
@@ -35,7 +35,7 @@ func (h descriptionHost) Confinement() (database string, inTrigger bool) {
 	return h.s.run.confinedTo, h.s.run.procedures.inTrigger
 }
 
-func (h descriptionHost) ParseStored(text, sqlMode string) (*statement.Statement, error) {
+func (h descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
 	return h.s.engine.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
 }
 
@@ -98,7 +98,7 @@ var maintenanceColumns = sql.Schema{
 }
 
 // maintain has nothing to do but find the tables: estimates come from the tree, and checkpoints keep that compact.
-func (s *Session) maintain(ctx *sql.Context, req *request, ast *statement.Maintain, out *output) error {
+func (s *Session) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, out *output) error {
 	var rows []sql.Row
 	for i := 0; i < len(ast.Tables) && !req.describe; i++ {
 		database, name := cmp.Or(ast.Tables[i].Database, s.GetCurrentDatabase()), ast.Tables[i].Name

@@ -16,17 +16,17 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/varvedb/varve/internal/activity"
-	"github.com/varvedb/varve/internal/fair"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/memo"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
-	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/spill"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/workmem"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/activity"
+	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Config is what an Engine needs.
@@ -47,7 +47,7 @@ type Config struct {
 	// Commands are the procedures of the schema "varve", by lower-case name.
 	Commands map[string]Command
 	// Shares divides the node between its tenants. If it is nil, none has any limit.
-	Shares  *fair.Shares
+	Shares  *quota.Shares
 	Cluster Cluster
 	// QueueHotRows turns load shedding off, whatever a session's varve_shed_hot_rows says.
 	QueueHotRows bool
@@ -66,12 +66,12 @@ type Engine struct {
 	system        *system.Cache
 	catalog       *tenant.Catalog
 	grants        *mysql_db.MySQLDb
-	statements    *statement.Cache
+	statements    *parse.Cache
 	plans         planCache
 	commands      map[string]Command
 	cluster       Cluster
-	host          *remote.Host // nil outside a cluster
-	shares        *fair.Shares
+	host          *forward.Host // nil outside a cluster
+	shares        *quota.Shares
 	namedLocks    namedLocks
 	memory        *sql.MemoryManager
 	replayBudget  *semaphore.Weighted
@@ -116,7 +116,7 @@ func NewEngine(cfg Config) *Engine {
 		log:             cfg.Logger,
 		system:          cfg.System,
 		cluster:         cfg.Cluster,
-		shares:          cmp.Or(cfg.Shares, fair.New(fair.Limits{})),
+		shares:          cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
 		namedLocks:      namedLocks{held: map[lockName]*namedLock{}},
 		memory:          sql.NewMemoryManager(sql.ProcessMemory),
 		pipelineHotRows: cfg.PipelineHotRows,
@@ -124,7 +124,7 @@ func NewEngine(cfg Config) *Engine {
 		replayBudget:    semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:      workmem.NewPool(cfg.WorkBytes),
 	}
-	e.statements = statement.NewCache(cacheBytes(cfg.WorkBytes))
+	e.statements = parse.NewCache(cacheBytes(cfg.WorkBytes))
 	e.plans.plans = memo.New[planKey, []*query](cacheBytes(cfg.WorkBytes))
 	if e.now == nil {
 		e.now = sql.Now

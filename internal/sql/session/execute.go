@@ -8,20 +8,20 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/activity"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // execution is the state of one run of a request.
 type execution struct {
 	request   *request
-	statement *statement.Statement // the request's, or one in a procedure that it called
+	statement *parse.Statement // the request's, or one in a procedure that it called
 	replaying bool
 	draws     int
 	random    *rand.ChaCha8
@@ -79,11 +79,11 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 func (s *Session) enlist(ctx context.Context, req *request) error {
 	kind := req.statement.Kind
 	if req.describe {
-		kind = statement.Read
+		kind = parse.Read
 	}
-	standsAlone := kind == statement.Define || kind == statement.Account
+	standsAlone := kind == parse.Define || kind == parse.Account
 	forbidden := s.tx.readOnly && !s.tx.upgradable || !s.tx.open && s.defaultReadOnly()
-	if forbidden && kind != statement.Read && mustWrite(req.statement.AST) {
+	if forbidden && kind != parse.Read && mustWrite(req.statement.AST) {
 		return txn.ErrReadOnly
 	}
 	if standsAlone {
@@ -94,8 +94,8 @@ func (s *Session) enlist(ctx context.Context, req *request) error {
 	switch {
 	case !s.tx.open:
 		s.tx.open = !s.settings.autocommit && !standsAlone
-		s.tx.readOnly = s.defaultReadOnly() || !s.tx.open && kind == statement.Read
-	case s.tx.upgradable && kind == statement.Write:
+		s.tx.readOnly = s.defaultReadOnly() || !s.tx.open && kind == parse.Read
+	case s.tx.upgradable && kind == parse.Write:
 		return s.upgrade(ctx)
 	}
 	return nil
@@ -212,17 +212,17 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		return errSpatial
 	}
 	switch ast := req.statement.AST.(type) {
-	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *statement.Show:
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *parse.Show:
 		return s.runQuery(ctx, req, out)
-	case *statement.Maintain:
+	case *parse.Maintain:
 		return s.maintain(ctx, req, ast, out)
 	case *sqlparser.DDL:
 		if ast.Action == sqlparser.TruncateStr {
 			return s.runQuery(ctx, req, out)
-		} else if req.statement.Kind == statement.Define {
+		} else if req.statement.Kind == parse.Define {
 			return s.define(ctx, req, out)
 		}
-	case statement.Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
+	case parse.Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
 		return s.define(ctx, req, out)
 	case *sqlparser.Explain:
 		return s.explain(ctx, req, ast, out)

@@ -9,15 +9,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -38,7 +38,7 @@ func (u *unreliable) Read(ctx context.Context, since system.Version) (*system.St
 func TestAnErrorAtHomeEndsTheTransactionThatIsAway(t *testing.T) {
 	_, host := sqltest.NewEngineOn(t, simstore.NewMemory())
 	store := &unreliable{Store: system.Local{Opener: host}}
-	start := func(cfg session.Config, peers *peer.Network) (*session.Engine, *system.Cache) {
+	start := func(cfg session.Config, peers *rpc.Network) (*session.Engine, *system.Cache) {
 		cfg.System, cfg.Cluster.Peers = system.NewCache(store, clock.System{}), peers
 		cfg.WorkBytes, cfg.Logger, cfg.Cluster.Limits.Visits = sqltest.WorkBytes, slog.Default(), 10
 		engine := session.NewEngine(cfg)
@@ -46,9 +46,9 @@ func TestAnErrorAtHomeEndsTheTransactionThatIsAway(t *testing.T) {
 		t.Cleanup(engine.Close)
 		return engine, cfg.System
 	}
-	far := peertest.Listen(t)
+	far := rpctest.Listen(t)
 	start(session.Config{Host: host}, far)
-	front, names := start(session.Config{Host: sqltest.Absent{Node: host, Owner: far.Self()}}, peertest.Listen(t))
+	front, names := start(session.Config{Host: sqltest.Absent{Node: host, Owner: far.Self()}}, rpctest.Listen(t))
 	s := front.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{})
 	defer s.Close()
 	run := func(queries ...string) (result *session.Result) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"strconv"
 
-	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/activity"
 )
 
 // jobUnits says what each phase of a job counts.

@@ -7,9 +7,9 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // runHere runs a request on this node. It returns a bare *base.Elsewhere only if
@@ -68,12 +68,12 @@ func (s *Session) failureOf(err error) rerun.Failure {
 }
 
 // commitsFirst reports whether a statement ends the open transaction before it looks for a database.
-func commitsFirst(st *statement.Statement) bool {
+func commitsFirst(st *parse.Statement) bool {
 	switch st.AST.(type) {
-	case *statement.Begin, *sqlparser.LockTables:
+	case *parse.Begin, *sqlparser.LockTables:
 		return true
 	}
-	return st.Kind == statement.Define
+	return st.Kind == parse.Define
 }
 
 // databaseHasLeft reports whether the statement failed because its database was

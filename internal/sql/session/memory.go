@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
@@ -63,7 +63,7 @@ func (s *Session) afford(ctx context.Context, bytes int64) error {
 
 // affordParsing waits for room for a statement's tree and plan, which can be a hundred times its text.
 func (s *Session) affordParsing(ctx context.Context, text string) error {
-	return s.afford(ctx, statement.TreeBytes(text, s.ParserOptions()))
+	return s.afford(ctx, parse.TreeBytes(text, s.ParserOptions()))
 }
 
 func (s *Session) affordWrites(ctx context.Context, bytes int64) error {

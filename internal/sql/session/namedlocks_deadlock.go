@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/varvedb/varve/internal/lock"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // rowCyclePoll is how often a transaction that waits for a named lock looks for a cycle through row locks.

@@ -7,12 +7,12 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/activity"
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/activity"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -34,7 +34,7 @@ type callMeter struct {
 func (s *Session) beginCall(req *request) {
 	s.meter = callMeter{request: req, trips: s.Trips()}
 	switch req.statement.AST.(type) {
-	case *statement.Begin, *statement.End: // either ends the open transaction
+	case *parse.Begin, *parse.End: // either ends the open transaction
 		if s.tx.home != nil {
 			s.noteUse(s.tx.home.database)
 		}
@@ -56,8 +56,8 @@ func (s *Session) noteUse(d *storage.Database) {
 	}
 }
 
-func (m *callMeter) databaseID(st *statement.Statement) base.DatabaseID {
-	if m.database == nil || m.strayed || m.database.Elsewhere() != nil || st.Kind == statement.Account {
+func (m *callMeter) databaseID(st *parse.Statement) base.DatabaseID {
+	if m.database == nil || m.strayed || m.database.Elsewhere() != nil || st.Kind == parse.Account {
 		return activity.NoDatabase
 	}
 	return m.database.Manager().DB().ID()
@@ -69,7 +69,7 @@ func (s *Session) endCall(req *request, result *Result, err error) {
 		return
 	}
 	m := &s.meter
-	if _, begins := req.statement.AST.(*statement.Begin); begins && m.database == nil && err == nil {
+	if _, begins := req.statement.AST.(*parse.Begin); begins && m.database == nil && err == nil {
 		return // it did nothing, and every client of the node would be counting in one entry
 	}
 	call := activity.Call{DB: m.databaseID(req.statement), Shape: req.statement.Shape(), Ended: time.Now(), Session: s.identity(), Work: m.work}

@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Outline returns a database's schema from its owner, which opens it if need be.
@@ -25,14 +25,14 @@ func (e *Engine) reach(ctx context.Context, entry system.Database) (d *storage.D
 	if peers == nil {
 		return e.catalog.OpenEntry(ctx, entry)
 	}
-	err = peers.Chase(ctx, peers.Self(), func(at peer.ID) error {
+	err = peers.Chase(ctx, peers.Self(), func(at rpc.ID) error {
 		if at == peers.Self() {
 			d, err = e.catalog.OpenEntry(ctx, entry)
 			return err
 		}
 		outline, err := fetchOutline.Call(ctx, peers, at, entry)
-		if errors.Is(err, peer.ErrNoAnswer) || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced) {
-			return peer.ErrNotSent // it only reads, so it may be sent again
+		if errors.Is(err, rpc.ErrNoAnswer) || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced) {
+			return rpc.ErrNotSent // it only reads, so it may be sent again
 		} else if err == nil {
 			d = storage.NewStandIn(entry.Name, outline, &base.Elsewhere{DB: entry.ID, Node: string(at)})
 		}

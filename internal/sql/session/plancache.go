@@ -9,7 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/memo"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // planCache has the plans of every statement that may run again, for all of a node's sessions.

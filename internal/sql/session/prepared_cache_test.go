@@ -11,10 +11,10 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 var preparedSteps = flag.Int("prepared-steps", 2500, "how many random statements to run both ways")
@@ -96,14 +96,14 @@ func TestPreparedStatementsAnswerLikeFreshOnes(t *testing.T) {
 	cached, fresh := sqltest.NewEngine(t).NewSession(client, session.Conn{}), sqltest.NewEngine(t).NewSession(client, session.Conn{})
 	defer cached.Close()
 	defer fresh.Close()
-	prepare := func(text string) *statement.Statement {
-		st, err := statement.Prepare(strings.NewReplacer("#", "?", "$", "?", "@", "?").Replace(text), cached.ParserOptions())
+	prepare := func(text string) *parse.Statement {
+		st, err := parse.Prepare(strings.NewReplacer("#", "?", "$", "?", "@", "?").Replace(text), cached.ParserOptions())
 		if err != nil {
 			t.Fatal(err)
 		}
 		return st
 	}
-	both := func(text string, st *statement.Statement, args []sqltypes.Value) string {
+	both := func(text string, st *parse.Statement, args []sqltypes.Value) string {
 		got, want := allOf(cached, st, args), allOf(fresh, prepare("/*! */ "+text), args)
 		if got != want {
 			t.Fatalf("seed %d: %s %v\ncached: %s\n fresh: %s", seed, text, args, got, want)
@@ -115,7 +115,7 @@ func TestPreparedStatementsAnswerLikeFreshOnes(t *testing.T) {
 			t.Fatalf("%s: %s", text, got)
 		}
 	}
-	texts, kept := preparedPoints, map[string]*statement.Statement{}
+	texts, kept := preparedPoints, map[string]*parse.Statement{}
 	for _, text := range texts {
 		kept[text] = prepare(text)
 		both(text, kept[text], randomArguments(random, text, false))
@@ -149,7 +149,7 @@ func randomArguments(random *rand.Rand, text string, unusual bool) (args []sqlty
 }
 
 // allOf runs a statement, and returns all that a client could learn of it.
-func allOf(s *session.Session, st *statement.Statement, args []sqltypes.Value) (all string) {
+func allOf(s *session.Session, st *parse.Statement, args []sqltypes.Value) (all string) {
 	defer s.Rest()
 	if result, err := s.Execute(st, args, nil); err != nil {
 		all = fmt.Sprint("error ", sqlerr.Translate(err))

@@ -9,13 +9,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/version"
 )
 
 const maxProcedureDepth = 64
@@ -190,8 +190,8 @@ func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure
 			return procedure.Result{}, sqlerr.Unsupported.New("This statement is not supported inside a trigger")
 		}
 	}
-	defer func(caller *statement.Statement) { s.run.statement = caller }(s.run.statement)
-	s.run.statement = statement.FromAST(ast)
+	defer func(caller *parse.Statement) { s.run.statement = caller }(s.run.statement)
+	s.run.statement = parse.FromAST(ast)
 	out := output{session: s, batch: &Result{}, unencoded: true}
 	defer out.tab.settle(ctx)
 	err := h.nested(ctx, func(ctx *sql.Context) error {
@@ -244,18 +244,18 @@ func (s *Session) runInProcedure(ctx *sql.Context, req *request, out *output) er
 		st, s.run.statement, req.locals = req.statement, req.statement, nil
 	}
 	switch ast := st.AST.(type) {
-	case *statement.Begin:
+	case *parse.Begin:
 		return s.crossBoundary(ctx, true, true)
-	case *statement.End:
+	case *parse.End:
 		return s.crossBoundary(ctx, ast.Keep, ast.Chain)
 	case *sqlparser.Prepare, *sqlparser.Deallocate:
 		s.run.irreversible = true
 		return s.control(ctx, st)
 	}
 	switch st.Kind {
-	case statement.Control, statement.Account:
+	case parse.Control, parse.Account:
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
-	case statement.Define:
+	case parse.Define:
 		if err := s.crossBoundary(ctx, true, false); err != nil {
 			return err
 		}
@@ -267,7 +267,7 @@ func (s *Session) runInProcedure(ctx *sql.Context, req *request, out *output) er
 		}
 		return err
 	}
-	if st.Kind == statement.Define {
+	if st.Kind == parse.Define {
 		return s.crossBoundary(ctx, true, false)
 	}
 	return nil

@@ -12,8 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // process is the part of a session that others may look at and interrupt. It
@@ -26,7 +26,7 @@ type process struct {
 	mu        sync.Mutex
 	running   context.Context // shared by statements until one is interrupted
 	interrupt context.CancelCauseFunc
-	statement *statement.Statement // nil when idle
+	statement *parse.Statement // nil when idle
 	database  string
 	since     time.Time
 	lastSpoke time.Time // when it last sent rows ahead of a reply
@@ -182,7 +182,7 @@ func (s *Session) describeProcess() sql.Process {
 	}
 	if st := p.statement; st != nil {
 		entry.Command = sql.ProcessCommandQuery
-		if st.Kind != statement.Account { // which may hold a password
+		if st.Kind != parse.Account { // which may hold a password
 			entry.Query = strings.ToValidUTF8(st.Text[:min(len(st.Text), maxTextBytes)], "?")
 		}
 	}

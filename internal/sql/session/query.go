@@ -15,10 +15,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/exec"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -47,8 +47,8 @@ type source struct {
 
 	values []any // of its placeholders
 	types  []sql.Type
-	rows   *statement.Rows     // of an abridged INSERT
-	show   *statement.Show     // if ast is its query
+	rows   *parse.Rows         // of an abridged INSERT
+	show   *parse.Show         // if ast is its query
 	locals procedure.Variables // nil outside a routine
 	more   func(*bind.Options) // may be nil
 }
@@ -60,7 +60,7 @@ func (s *Session) sourceOf(ctx *sql.Context, req *request, ast sqlparser.Stateme
 	if src.key.text, src.key.describe = st.Text, req.describe; st.Text == "" {
 		src.key.node = ast
 	}
-	if show, ok := ast.(*statement.Show); ok {
+	if show, ok := ast.(*parse.Show); ok {
 		src.ast, src.show, src.reusable = show.Query, show, false
 	}
 	src.values, src.types, err = s.arguments(ctx, req)
@@ -185,7 +185,7 @@ func expressionBytes(root plan.Node) (bytes int64) {
 
 // syntaxBytes is for the part of a routine's tree that a plan's key keeps alive.
 func syntaxBytes(ast sqlparser.Statement) (bytes int64) {
-	statement.Inspect(ast, func(node any) {
+	parse.Inspect(ast, func(node any) {
 		bytes += bytesPerNode
 		if literal, ok := node.(sqlparser.SQLVal); ok {
 			bytes += int64(len(literal.Val))

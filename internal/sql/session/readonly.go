@@ -12,11 +12,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // The read-only modes of the cluster and of each database are kept in the system database.
@@ -53,15 +53,15 @@ func (s *Session) checkStatement(d *storage.Database) error {
 	if !run.executing || run.readsCatalog || d.Elsewhere() != nil || run.statement == nil {
 		return nil
 	}
-	if kind := run.statement.Kind; kind != statement.Write && kind != statement.Define || !mustWrite(run.statement.AST) {
+	if kind := run.statement.Kind; kind != parse.Write && kind != parse.Define || !mustWrite(run.statement.AST) {
 		return nil
 	}
 	return s.checkWritable(d)
 }
 
 // guardSystem returns the context for a statement that may change names or accounts.
-func (s *Session) guardSystem(ctx context.Context, st *statement.Statement) (context.Context, error) {
-	if st.Kind != statement.Define && st.Kind != statement.Account {
+func (s *Session) guardSystem(ctx context.Context, st *parse.Statement) (context.Context, error) {
+	if st.Kind != parse.Define && st.Kind != parse.Account {
 		return ctx, nil
 	}
 	return system.WithGuard(ctx, s.allowChange), s.checkClusterWritable(s.engine.system.Last())
@@ -86,7 +86,7 @@ func (s *Session) allowCommand(state *system.State, change system.Change) error 
 }
 
 // setReadOnly runs SET GLOBAL read_only or super_read_only.
-func (s *Session) setReadOnly(ctx *sql.Context, set *statement.SetReadOnly) error {
+func (s *Session) setReadOnly(ctx *sql.Context, set *parse.SetReadOnly) error {
 	if !s.holds(ctx, sql.PrivilegeType_Super) {
 		return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
 	} else if s.tx.home != nil || s.router.inTransactionAway() {
@@ -109,7 +109,7 @@ func (s *Session) setReadOnly(ctx *sql.Context, set *statement.SetReadOnly) erro
 }
 
 // assignReadOnly ties the two variables together as MySQL does: super_read_only implies read_only.
-func assignReadOnly(settings system.ClusterSettings, assignments []statement.ReadOnlyAssignment) system.ClusterSettings {
+func assignReadOnly(settings system.ClusterSettings, assignments []parse.ReadOnlyAssignment) system.ClusterSettings {
 	for _, a := range assignments {
 		if a.Super {
 			settings.SuperReadOnly, settings.ReadOnly = a.On, settings.ReadOnly || a.On
@@ -121,7 +121,7 @@ func assignReadOnly(settings system.ClusterSettings, assignments []statement.Rea
 }
 
 // alterReadOnly runs ALTER DATABASE ... READ ONLY, which like other DDL first commits the open transaction.
-func (s *Session) alterReadOnly(ctx *sql.Context, alter *statement.AlterReadOnly) error {
+func (s *Session) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOnly) error {
 	name := cmp.Or(alter.Database, s.GetCurrentDatabase())
 	if name == "" {
 		return sql.ErrNoDatabaseSelected.New()
@@ -178,18 +178,18 @@ func defineReadOnlyVariables() {
 			},
 		}})
 	}
-	define(statement.ReadOnlyVariable, func(c system.ClusterSettings) bool { return c.ReadOnly })
-	define(statement.SuperReadOnlyVariable, func(c system.ClusterSettings) bool { return c.SuperReadOnly })
+	define(parse.ReadOnlyVariable, func(c system.ClusterSettings) bool { return c.ReadOnly })
+	define(parse.SuperReadOnlyVariable, func(c system.ClusterSettings) bool { return c.SuperReadOnly })
 	sql.SystemVariables = globalsWithReadOnly{sql.SystemVariables}
 }
 
 func isReadOnlyVariable(name string) bool {
-	return strings.EqualFold(name, statement.ReadOnlyVariable) || strings.EqualFold(name, statement.SuperReadOnlyVariable)
+	return strings.EqualFold(name, parse.ReadOnlyVariable) || strings.EqualFold(name, parse.SuperReadOnlyVariable)
 }
 
 // withReadOnly puts the current values in a list for SHOW VARIABLES, which go-mysql-server makes from stored ones.
 func withReadOnly(values map[string]any) map[string]any {
-	for _, name := range []string{statement.ReadOnlyVariable, statement.SuperReadOnlyVariable} {
+	for _, name := range []string{parse.ReadOnlyVariable, parse.SuperReadOnlyVariable} {
 		_, values[name], _ = sql.SystemVariables.GetGlobal(name)
 	}
 	return values

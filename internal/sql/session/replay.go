@@ -13,10 +13,10 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/remote"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -37,13 +37,13 @@ const (
 // request is a statement with all that running it depends on, other than the
 // database and the session's variables.
 type request struct {
-	statement *statement.Statement
+	statement *parse.Statement
 	args      []sqltypes.Value
 	using     []string            // the variables of an EXECUTE, in place of args
 	locals    procedure.Variables // of the routine that it is part of, or nil
 	describe  bool
 
-	remote.Progress
+	forward.Progress
 	followed int // how often Follows has changed
 
 	time     time.Time // for NOW()

@@ -8,18 +8,18 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // resolver finds the tables of one statement for the binder, and notes what its plan comes to depend on.
 type resolver struct {
 	session     *Session
 	query       *query
-	show        *statement.Show // if the statement is its query
-	presentOnly bool            // the time after AS OF may be a placeholder, which has no value yet
+	show        *parse.Show // if the statement is its query
+	presentOnly bool        // the time after AS OF may be a placeholder, which has no value yet
 	unshared    bool
 }
 
@@ -59,7 +59,7 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 // systemTable returns a table of information_schema or mysql, or the one that a SHOW reads.
 func (c *resolver) systemTable(ctx *sql.Context, name bind.Name) (found bind.Relation, err error) {
 	switch {
-	case c.show != nil && name.Table == statement.ShownTable:
+	case c.show != nil && name.Table == parse.ShownTable:
 		if c.unshared = true; c.presentOnly {
 			name.AsOf = nil
 		}

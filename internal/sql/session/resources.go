@@ -8,7 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/workmem"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 var _ exec.Session = (*Session)(nil)

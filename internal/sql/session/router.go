@@ -12,11 +12,11 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // In a cluster, a session lives on the node that its client is connected to. When
@@ -32,13 +32,13 @@ type router struct {
 }
 
 // inTransactionAway reports whether the session's open transaction has used a database on another node.
-func (r *router) inTransactionAway() bool { return r.away.flags.Has(remote.Bound) }
+func (r *router) inTransactionAway() bool { return r.away.flags.Has(forward.Bound) }
 
 // away is a session's stay on another node.
 type away struct {
-	link  *remote.Link // nil while it is at home
+	link  *forward.Link // nil while it is at home
 	untie func() bool
-	flags remote.Flags // as of the last reply
+	flags forward.Flags // as of the last reply
 	// stale means that the session has changed here since then.
 	stale bool
 }
@@ -51,7 +51,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return s.runHere(ctx, req, stream)
 	}
 	if r.away.link != nil && r.staysHome(req) {
-		bound := r.away.flags.Has(remote.Bound)
+		bound := r.away.flags.Has(forward.Bound)
 		r.away.stale = !bound
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
 			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
@@ -59,10 +59,10 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return result, err
 	}
 	first := peers.Self()
-	if _, isCommand := s.command(req); r.away.link != nil && (!isCommand || r.away.flags.Has(remote.Bound|remote.Locking)) {
+	if _, isCommand := s.command(req); r.away.link != nil && (!isCommand || r.away.flags.Has(forward.Bound|forward.Locking)) {
 		first = r.away.link.Peer()
 	}
-	err = peers.Chase(ctx, first, func(at peer.ID) (err error) {
+	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
 		if err = r.goTo(ctx, at); err != nil {
 			return err
 		}
@@ -97,15 +97,15 @@ var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databas
 // staysHome reports whether a request needs no other node. BEGIN is the one that
 // matters: it saves a transaction one of its round trips.
 func (r *router) staysHome(req *request) bool {
-	bound := r.away.flags.Has(remote.Bound)
+	bound := r.away.flags.Has(forward.Bound)
 	switch ast := req.statement.AST.(type) {
 	case *sqlparser.Kill:
 		return true
-	case *statement.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
+	case *parse.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
 		return true
-	case *statement.Begin:
-		return !bound && !ast.Snapshot && !r.away.flags.Has(remote.Locking) // it ends LOCK TABLES
-	case *statement.End, *sqlparser.Use:
+	case *parse.Begin:
+		return !bound && !ast.Snapshot && !r.away.flags.Has(forward.Locking) // it ends LOCK TABLES
+	case *parse.End, *sqlparser.Use:
 		return !bound
 	}
 	if showsClientsNode(req.statement) {
@@ -114,20 +114,20 @@ func (r *router) staysHome(req *request) bool {
 	return !bound && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
-func (r *router) goTo(ctx context.Context, node peer.ID) error {
+func (r *router) goTo(ctx context.Context, node rpc.ID) error {
 	s := r.local
 	peers := s.engine.cluster.Peers
 	if r.away.link != nil && r.away.link.Peer() == node {
 		return nil
 	}
-	if r.away.flags.Has(remote.Locking) {
+	if r.away.flags.Has(forward.Locking) {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
 	r.comeHome()
 	if node == peers.Self() {
 		return nil
 	}
-	link, err := remote.Dial(ctx, peers, node, r.visitor())
+	link, err := forward.Dial(ctx, peers, node, r.visitor())
 	if err == nil {
 		r.away = away{link: link, stale: true, untie: context.AfterFunc(s.process.life, link.Close)}
 		for _, x := range s.customised() {
@@ -138,9 +138,9 @@ func (r *router) goTo(ctx context.Context, node peer.ID) error {
 	return err
 }
 
-func (r *router) visitor() remote.Visitor {
+func (r *router) visitor() forward.Visitor {
 	s := r.local
-	return remote.Visitor{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
+	return forward.Visitor{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
 }
 
 func (r *router) comeHome() {
@@ -155,16 +155,16 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 	s := r.local
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
-	if (mayCommit || !r.away.flags.Has(remote.Bound|remote.Locking)) && r.away.link.Broken() {
+	if (mayCommit || !r.away.flags.Has(forward.Bound|forward.Locking)) && r.away.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
-	order := remote.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
+	order := forward.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
 	if r.away.stale {
 		order.State = new(s.export(r.away.link.Peer()))
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it
-	reply, err := r.away.link.Run(ctx, &order, remote.Client{
+	reply, err := r.away.link.Run(ctx, &order, forward.Client{
 		Stream: func(batch *sqltypes.Result) error {
 			if involved = true; stream == nil {
 				rows = append(rows, batch.Rows...)
@@ -181,7 +181,7 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 		err = s.adopt(&reply.State)
 	}
 	if err != nil {
-		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, peer.ErrNotSent), MayCommit: mayCommit})
+		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
 	r.away.flags, r.away.stale, req.Progress = reply.State.Flags, false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
@@ -201,7 +201,7 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 // mayCommit reports whether running a request could make anything durable.
 func (r *router) mayCommit(req *request) bool {
 	s := r.local
-	st, wrote := req.statement, r.away.flags.Has(remote.Wrote)
+	st, wrote := req.statement, r.away.flags.Has(forward.Wrote)
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		st = s.named[strings.ToLower(execute.Name)]
 	}
@@ -209,11 +209,11 @@ func (r *router) mayCommit(req *request) bool {
 		return false
 	}
 	switch ast := st.AST.(type) {
-	case *sqlparser.Call, *statement.AlterReadOnly:
+	case *sqlparser.Call, *parse.AlterReadOnly:
 		return true
-	case *statement.End:
+	case *parse.End:
 		return ast.Keep && wrote
-	case *statement.Begin, *sqlparser.LockTables, *sqlparser.UnlockTables:
+	case *parse.Begin, *sqlparser.LockTables, *sqlparser.UnlockTables:
 		return wrote
 	case *sqlparser.Set:
 		return wrote && strings.Contains(strings.ToLower(st.Text), "autocommit")
@@ -221,7 +221,7 @@ func (r *router) mayCommit(req *request) bool {
 		return false
 	}
 	alone := !s.tx.open && s.settings.autocommit
-	return st.Kind == statement.Define || st.Kind == statement.Account || st.Kind == statement.Write && alone
+	return st.Kind == parse.Define || st.Kind == parse.Account || st.Kind == parse.Write && alone
 }
 
 // loseLink returns what to do about a request that will never be answered. The caller
@@ -230,14 +230,14 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	s := r.local
 	flags, node := r.away.flags, r.away.link.Peer().Address()
 	r.comeHome()
-	if flags.Has(remote.Locking) {
+	if flags.Has(forward.Locking) {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
-	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(remote.Bound), s.process.life.Err() != nil
+	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.life.Err() != nil
 	outcome := base.ErrNotCommitted
 	switch rerun.Decide(lost) {
 	case rerun.StartOver:
-		return fmt.Errorf("%w: %v", peer.ErrNotSent, cause)
+		return fmt.Errorf("%w: %v", rpc.ErrNotSent, cause)
 	case rerun.FailInDoubt:
 		outcome = base.ErrUnknownOutcome
 	}
@@ -246,14 +246,14 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 }
 
 // killElsewhere sends a KILL to the node that its victim is connected to.
-func (r *router) killElsewhere(ctx context.Context, node peer.ID, st *statement.Statement) error {
+func (r *router) killElsewhere(ctx context.Context, node rpc.ID, st *parse.Statement) error {
 	visitor := r.visitor()
 	visitor.Connection = r.local.engine.NewConnectionID() // this session may be visiting that node already
-	link, err := remote.Dial(ctx, r.local.engine.cluster.Peers, node, visitor)
-	var reply remote.Reply
+	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, visitor)
+	var reply forward.Reply
 	if err == nil {
 		defer link.Close()
-		reply, err = link.Run(ctx, &remote.Order{Statement: st}, remote.Client{})
+		reply, err = link.Run(ctx, &forward.Order{Statement: st}, forward.Client{})
 	}
 	if err != nil {
 		return sqlerr.NoSuchConnection.New("That thread is on node %s, which does not answer: %v", node.Address(), err)

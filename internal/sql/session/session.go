@@ -12,15 +12,15 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
-	"github.com/varvedb/varve/internal/fair"
-	"github.com/varvedb/varve/internal/peer"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -60,9 +60,9 @@ type Session struct {
 	lastCommit   base.Commit
 	replayFailed bool // since then
 	released     bool
-	named        map[string]*statement.Statement // from PREPARE
-	heldLocks    map[lockName]int32              // how often it has taken each named lock
-	seat         *fair.Seat
+	named        map[string]*parse.Statement // from PREPARE
+	heldLocks    map[lockName]int32          // how often it has taken each named lock
+	seat         *quota.Seat
 	client       txn.Client
 	lastOpened   *storage.Database // by the running statement
 
@@ -71,8 +71,8 @@ type Session struct {
 	unregistered bool // guarded by the engine's status.mu
 
 	// These matter only in a cluster.
-	visiting bool    // its client is connected to another node
-	origin   peer.ID // that node
+	visiting bool   // its client is connected to another node
+	origin   rpc.ID // that node
 	router   router
 	changes  changes
 	locking  locking
@@ -89,7 +89,7 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 }
 
 // newSession takes the node that the client is connected to, if that is another.
-func (e *Engine) newSession(client sql.Client, conn Conn, origin peer.ID) *Session {
+func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Session {
 	if conn.ID == 0 {
 		conn.ID = e.NewConnectionID()
 	}
@@ -100,7 +100,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin peer.ID) *Sessi
 		visiting:    origin != "",
 		origin:      origin,
 		seat:        e.shares.NewSeat(),
-		named:       map[string]*statement.Statement{},
+		named:       map[string]*parse.Statement{},
 		heldLocks:   map[lockName]int32{},
 	}
 	s.router.local = s
@@ -149,7 +149,7 @@ func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.pa
 
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
-func (s *Session) Parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
+func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
 	err = s.parsing(text, func() (err error) {
 		st, args, rest, err = s.parse(text, several)
 		return err
@@ -161,8 +161,8 @@ func (s *Session) Parse(text string, several bool) (st *statement.Statement, arg
 	return st, args, rest, err
 }
 
-func (s *Session) parse(text string, several bool) (st *statement.Statement, args []sqltypes.Value, rest string, err error) {
-	if st, rest := statement.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
+func (s *Session) parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
+	if st, rest := parse.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
 		return st, nil, rest, nil
 	}
 	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
@@ -172,15 +172,15 @@ func (s *Session) parse(text string, several bool) (st *statement.Statement, arg
 		return nil, nil, "", err
 	}
 	if several {
-		st, rest, err = statement.Parse(text, s.ParserOptions())
+		st, rest, err = parse.Parse(text, s.ParserOptions())
 	} else {
-		st, err = statement.ParseOne(text, s.ParserOptions())
+		st, err = parse.ParseOne(text, s.ParserOptions())
 	}
 	return st, nil, rest, err
 }
 
 // Prepare parses a statement that may have placeholders.
-func (s *Session) Prepare(text string) (st *statement.Statement, err error) {
+func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 	err = s.parsing(text, func() (err error) {
 		if err = s.affordParsing(s.process.life, text); err == nil {
 			st, err = s.engine.statements.Prepare(text, s.ParserOptions())
@@ -205,13 +205,13 @@ func (s *Session) Query(text string) (*Result, error) {
 //
 // If stream is not nil, a long result goes to it in batches, each as safe to
 // tell, and only the last is returned.
-func (s *Session) Execute(st *statement.Statement, args []sqltypes.Value, stream func(*Result) error) (*Result, error) {
+func (s *Session) Execute(st *parse.Statement, args []sqltypes.Value, stream func(*Result) error) (*Result, error) {
 	return s.serve(&request{statement: st, args: args}, stream)
 }
 
 // Describe returns the columns that a statement would return, without running it.
-func (s *Session) Describe(st *statement.Statement) ([]*querypb.Field, error) {
-	if st.Kind != statement.Read && st.Kind != statement.Write {
+func (s *Session) Describe(st *parse.Statement) ([]*querypb.Field, error) {
+	if st.Kind != parse.Read && st.Kind != parse.Write {
 		return nil, nil
 	}
 	result, err := s.serve(&request{statement: st, describe: true}, nil)
@@ -223,7 +223,7 @@ func (s *Session) Describe(st *statement.Statement) ([]*querypb.Field, error) {
 
 // Use makes a database the current one.
 func (s *Session) Use(name string) error {
-	_, err := s.Execute(statement.Use(name), nil, nil)
+	_, err := s.Execute(parse.Use(name), nil, nil)
 	return err
 }
 
@@ -305,7 +305,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
-	if _, ends := req.statement.AST.(*statement.End); !ends {
+	if _, ends := req.statement.AST.(*parse.End); !ends {
 		if err := s.engine.Sync(ctx); err != nil {
 			return nil, err
 		}
@@ -313,7 +313,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	if command, ok := s.command(req); ok {
 		return s.runCommand(s.newContext(ctx, req), req, command)
 	}
-	if req.statement.Kind == statement.Control {
+	if req.statement.Kind == parse.Control {
 		s.run = execution{request: req, statement: req.statement}
 		if err := s.control(s.newContext(ctx, req), req.statement); err != nil {
 			return nil, err

@@ -10,10 +10,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/sql/remote"
-	"github.com/varvedb/varve/internal/sql/statement"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -59,14 +59,14 @@ func (tx *transaction) addBareSavepoint(name string) {
 }
 
 // export returns what another node needs in order to carry on the session.
-func (s *Session) export(to peer.ID) remote.State {
+func (s *Session) export(to rpc.ID) forward.State {
 	tx, info, next := &s.tx, s.GetLastQueryInfo(), s.nextReadOnly
-	state := remote.State{
-		Flags: remote.Flags(0).With(remote.Open, tx.open).With(remote.Explicit, tx.explicit).With(remote.ReadOnly, tx.open && tx.readOnly).
-			With(remote.Upgradable, tx.upgradable).With(remote.TableLocks, tx.tableLocks).
-			With(remote.NextReadOnly, next != nil && *next).With(remote.NextReadWrite, next != nil && !*next).
-			With(remote.Bound, tx.home != nil).With(remote.Wrote, tx.wrote()).
-			With(remote.Locking, s.locking.pin != nil).With(remote.Released, s.released),
+	state := forward.State{
+		Flags: forward.Flags(0).With(forward.Open, tx.open).With(forward.Explicit, tx.explicit).With(forward.ReadOnly, tx.open && tx.readOnly).
+			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
+			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
+			With(forward.Bound, tx.home != nil).With(forward.Wrote, tx.wrote()).
+			With(forward.Locking, s.locking.pin != nil).With(forward.Released, s.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.lastCommit, Variables: s.exportVariables(to),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
@@ -77,20 +77,20 @@ func (s *Session) export(to peer.ID) remote.State {
 }
 
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
-func (s *Session) adopt(state *remote.State) error {
+func (s *Session) adopt(state *forward.State) error {
 	s.abort()
 	has := state.Flags.Has
 	s.tx = transaction{
-		open: has(remote.Open), explicit: has(remote.Explicit), readOnly: has(remote.ReadOnly),
-		upgradable: has(remote.Upgradable), tableLocks: has(remote.TableLocks),
+		open: has(forward.Open), explicit: has(forward.Explicit), readOnly: has(forward.ReadOnly),
+		upgradable: has(forward.Upgradable), tableLocks: has(forward.TableLocks),
 	}
 	for _, name := range state.Savepoints {
 		s.tx.addBareSavepoint(name)
 	}
-	if s.nextReadOnly = nil; has(remote.NextReadOnly | remote.NextReadWrite) {
-		s.nextReadOnly = new(has(remote.NextReadOnly))
+	if s.nextReadOnly = nil; has(forward.NextReadOnly | forward.NextReadWrite) {
+		s.nextReadOnly = new(has(forward.NextReadOnly))
 	}
-	s.lastCommit, s.released = state.LastCommit, has(remote.Released)
+	s.lastCommit, s.released = state.LastCommit, has(forward.Released)
 	(&request{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s)
 	return s.adoptVariables(state.Variables)
 }
@@ -114,12 +114,12 @@ var newVariables = map[string]version.Cluster{
 	keepLocksVariable:   version.KeptLocks,
 }
 
-func (x variable) knownTo(node peer.ID) bool {
+func (x variable) knownTo(node rpc.ID) bool {
 	since, isNew := newVariables[x.name]
 	return !x.system || !isNew || node.Supports(since)
 }
 
-func (s *Session) exportVariables(to peer.ID) []byte {
+func (s *Session) exportVariables(to rpc.ID) []byte {
 	c := &s.changes
 	if c.told == c.count {
 		return nil
@@ -186,9 +186,9 @@ func (s *Session) adoptVariables(data []byte) error {
 func (s *Session) adoptVariable(p portable) (err error) {
 	x := variable{name: p.Name, system: p.System, prepared: p.Prepared}
 	if x.prepared {
-		var st *statement.Statement
+		var st *parse.Statement
 		if encoded, ok := p.Value.([]byte); ok {
-			st, err = statement.Decode(encoded)
+			st, err = parse.Decode(encoded)
 		}
 		s.setNamed(x.name, st)
 		return err
@@ -217,7 +217,7 @@ func typeNamed(p portable) sql.Type {
 }
 
 // setNamed names a statement, or with nil frees the name.
-func (s *Session) setNamed(name string, st *statement.Statement) {
+func (s *Session) setNamed(name string, st *parse.Statement) {
 	if s.named[name] == st {
 		return
 	}

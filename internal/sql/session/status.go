@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/activity"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/tenant/activity"
 )
 
 // Each session counts for itself, so that statements share no counter. SHOW GLOBAL STATUS adds up the
@@ -87,9 +87,9 @@ func (c *counters) countStatement(ast sqlparser.Statement) {
 		c.add(comCall, 1)
 	case *sqlparser.Set:
 		c.add(comSet, 1)
-	case *statement.Begin:
+	case *parse.Begin:
 		c.add(comBegin, 1)
-	case *statement.End:
+	case *parse.End:
 		if ast.Keep {
 			c.add(comCommit, 1)
 		} else {
@@ -205,7 +205,7 @@ func (h descriptionHost) Status(global bool) map[string]string {
 
 // showsClientsNode reports whether a statement is a SHOW STATUS that is about the client's connection or its
 // node. One that asks for the session's Rows_read is not: it goes to the node that has read the rows.
-func showsClientsNode(st *statement.Statement) bool {
-	show, ok := st.AST.(*statement.Show)
+func showsClientsNode(st *parse.Statement) bool {
+	show, ok := st.AST.(*parse.Show)
 	return ok && show.Subject == "status" && (show.Global || !strings.HasPrefix(strings.ToLower(show.Pattern), "rows"))
 }

@@ -2,8 +2,8 @@ package session
 
 import (
 	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // A session tells its suspension.Tracker when it parses or runs a statement, and when that
@@ -35,7 +35,7 @@ func (s *Session) parsing(text string, parse func() error) (err error) {
 }
 
 // beginWork must be followed by endWork, unless it fails.
-func (s *Session) beginWork(st *statement.Statement) error {
+func (s *Session) beginWork(st *parse.Statement) error {
 	if changesSystemDatabase(st) {
 		s.tracker.StallBegan()
 	}
@@ -46,26 +46,26 @@ func (s *Session) beginWork(st *statement.Statement) error {
 	return nil
 }
 
-func (s *Session) endWork(st *statement.Statement, err error) {
+func (s *Session) endWork(st *parse.Statement, err error) {
 	s.tracker.End(err == nil)
 	s.endWait(st)
 }
 
-func (s *Session) endWait(st *statement.Statement) {
+func (s *Session) endWait(st *parse.Statement) {
 	if changesSystemDatabase(st) {
 		s.tracker.StallEnded()
 	}
 }
 
 // changesSystemDatabase tells the statements that do little but wait for other nodes, longest when one has died.
-func changesSystemDatabase(st *statement.Statement) bool {
+func changesSystemDatabase(st *parse.Statement) bool {
 	switch ast := st.AST.(type) {
-	case *statement.DefineDatabase:
+	case *parse.DefineDatabase:
 		return true
-	case *statement.Drop:
-		return ast.Object == statement.DatabaseObject
+	case *parse.Drop:
+		return ast.Object == parse.DatabaseObject
 	}
-	return st.Kind == statement.Account
+	return st.Kind == parse.Account
 }
 
 // BeginRoutineWork implements storage.Session. To the tracker, such work is as harmless as waiting.

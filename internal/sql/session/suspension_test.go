@@ -5,7 +5,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 func TestStatementsThatWaitForOtherNodesAreToldApart(t *testing.T) {
@@ -17,7 +17,7 @@ func TestStatementsThatWaitForOtherNodesAreToldApart(t *testing.T) {
 		"drop table t":                    false,
 		"select 1":                        false,
 	} {
-		st, err := statement.ParseOne(text, sqlparser.ParserOptions{})
+		st, err := parse.ParseOne(text, sqlparser.ParserOptions{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,13 +11,13 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/statement"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -46,7 +46,7 @@ func (s *Session) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 		s.locking.database = d
 		return lockError(err, "")
 	}
-	if err := s.begin(ctx, &statement.Begin{ReadOnly: true}); err != nil {
+	if err := s.begin(ctx, &parse.Begin{ReadOnly: true}); err != nil {
 		return err
 	}
 	s.tx.tableLocks = true

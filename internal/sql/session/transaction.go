@@ -8,13 +8,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varvedb/varve/internal/lock"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // transaction is the session's open transaction or, between transactions, the

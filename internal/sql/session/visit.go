@@ -8,19 +8,19 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Cluster is an engine's way to the other nodes. The zero Cluster has none.
 type Cluster struct {
-	Peers  *peer.Network
+	Peers  *rpc.Network
 	Roster Roster
-	Limits remote.Limits
+	Limits forward.Limits
 	// Suspension may be nil.
 	Suspension *suspension.Monitor
 }
@@ -28,16 +28,16 @@ type Cluster struct {
 // Roster gives each node a number, which goes in the IDs of its connections.
 type Roster interface {
 	Number() uint32
-	Numbered(uint32) peer.ID
+	Numbered(uint32) rpc.ID
 }
 
 // connectionBits leaves room for 1,024 nodes in an ID that is positive as an int32.
 const connectionBits = 21
 
-const fetchOutline peer.Method[system.Database, *storage.Outline] = "outline/1"
+const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
-	e.host = remote.Serve(e.cluster.Peers, e.cluster.Limits, func(v *remote.Visit) remote.Session {
+	e.host = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Visit) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
 		for _, x := range s.customised() {
 			s.set(x, value{v: stockVariables[x.name]})
@@ -45,7 +45,7 @@ func (e *Engine) servePeers() {
 		s.changes = changes{}
 		return s
 	})
-	fetchOutline.Serve(e.cluster.Peers, func(ctx context.Context, _ peer.ID, entry system.Database) (*storage.Outline, error) {
+	fetchOutline.Serve(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, entry system.Database) (*storage.Outline, error) {
 		return e.outlineHere(ctx, entry)
 	})
 }
@@ -64,15 +64,15 @@ func (e *Engine) NewConnectionID() uint32 {
 }
 
 // nodeOf returns the other node that a connection is to, or "".
-func (e *Engine) nodeOf(connection uint32) peer.ID {
+func (e *Engine) nodeOf(connection uint32) rpc.ID {
 	if roster := e.cluster.Roster; roster != nil && connection>>connectionBits != roster.Number() {
 		return roster.Numbered(connection >> connectionBits)
 	}
 	return ""
 }
 
-// Obey implements remote.Session.
-func (s *Session) Obey(order *remote.Order, stream func(*sqltypes.Result) error) (reply remote.Reply) {
+// Obey implements forward.Session.
+func (s *Session) Obey(order *forward.Order, stream func(*sqltypes.Result) error) (reply forward.Reply) {
 	req := &request{statement: order.Statement, args: order.Args, describe: order.Describe, Progress: order.Progress}
 	defer s.Rest()
 	var result *Result

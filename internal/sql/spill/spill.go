@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/varvedb/varve/internal/codec"
+	"github.com/varvedb/varve/internal/base/codec"
 )
 
 var (

@@ -10,12 +10,12 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/fair"
-	"github.com/varvedb/varve/internal/history"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/workmem"
+	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/txn"
-	"github.com/varvedb/varve/internal/version"
 )
 
 // Code is an error's number and SQLSTATE.
@@ -122,7 +122,7 @@ var engineErrors = []struct {
 	{txn.ErrLockTimeout, LockTimeout, "Lock wait timeout exceeded; try restarting transaction"},
 	{txn.ErrLocked, Locked, "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set"},
 	{txn.ErrReadOnly, ReadOnly, "Cannot execute statement in a READ ONLY transaction"},
-	{fair.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
+	{quota.ErrOverloaded, NotCommitted, "Not committed; safe to retry after a pause"},
 	{txn.ErrUploadBacklog, OutOfResources, "The link to the store is full. The statement changed nothing; roll back, and retry after a pause"},
 	{txn.ErrHoldingUp, OutOfResources, "Nothing was changed; reconnect, and retry after a pause"},
 	{workmem.ErrExhausted, OutOfMemory, "Out of memory; the statement changed nothing. Make it handle fewer rows or smaller values at once"},

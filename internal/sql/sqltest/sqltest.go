@@ -7,20 +7,20 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/node"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
-	"github.com/varvedb/varve/internal/peer"
-	"github.com/varvedb/varve/internal/peer/peertest"
-	"github.com/varvedb/varve/internal/simstore"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/remote"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/system"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -33,54 +33,54 @@ func NewEngine(t testing.TB) *session.Engine {
 
 // NewEngineOn returns an engine, and its node, that last until the test ends. It
 // starts with empty caches, and takes over each database that it is asked for.
-func NewEngineOn(t testing.TB, bucket objstore.Bucket) (*session.Engine, *node.Node) {
+func NewEngineOn(t testing.TB, bucket objstore.Bucket) (*session.Engine, *hosting.Node) {
 	t.Helper()
 	return NewEngineIn(t, dbtest.NewEnv(t, bucket))
 }
 
 // NewColdEngine is NewEngine with a cache too small to keep a page, so that all which has been checkpointed is read from the store.
-func NewColdEngine(t testing.TB) (*session.Engine, *node.Node) {
+func NewColdEngine(t testing.TB) (*session.Engine, *hosting.Node) {
 	t.Helper()
 	return NewEngineIn(t, dbtest.NewEnvWithCache(t, simstore.NewMemory(), 1))
 }
 
 // NewEngineIn is NewEngineOn for a node with other limits than the usual.
-func NewEngineIn(t testing.TB, env *db.Env) (*session.Engine, *node.Node) {
+func NewEngineIn(t testing.TB, env *db.Env) (*session.Engine, *hosting.Node) {
 	t.Helper()
 	host, cache := newNode(t, env)
 	return newEngine(t, host, cache, session.Cluster{}), host
 }
 
 // NewForwardingEngine is NewEngineOn for two nodes, of which the second owns every database.
-func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *session.Engine, _ *node.Node) {
+func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *session.Engine, _ *hosting.Node) {
 	t.Helper()
 	return NewWatchedEngines(t, bucket, func(host tenant.Host) tenant.Host { return host })
 }
 
 // NewWatchedEngines is NewForwardingEngine with something between the owner and its node.
-func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host) (front, owner *session.Engine, _ *node.Node) {
+func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host) (front, owner *session.Engine, _ *hosting.Node) {
 	t.Helper()
 	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
-	near, far := peertest.Listen(t), peertest.Listen(t)
-	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: remote.Limits{Visits: 1000, OrderBytes: 64 << 20}})
+	near, far := rpctest.Listen(t), rpctest.Listen(t)
+	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Visits: 1000, OrderBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
 }
 
 // Absent is a host whose databases are all on another node.
 type Absent struct {
-	*node.Node
-	Owner peer.ID
+	*hosting.Node
+	Owner rpc.ID
 }
 
 func (a Absent) Open(_ context.Context, id base.DatabaseID) (*txn.Manager, error) {
 	return nil, &base.Elsewhere{DB: id, Node: string(a.Owner)}
 }
 
-func newNode(t testing.TB, env *db.Env) (*node.Node, *system.Cache) {
+func newNode(t testing.TB, env *db.Env) (*hosting.Node, *system.Cache) {
 	t.Helper()
 	options := dbtest.Unpaced()
 	options.Sizes.Partition = catalog.Partition
-	host := node.New(node.Config{Env: env, Options: options})
+	host := hosting.New(hosting.Config{Env: env, Options: options})
 	t.Cleanup(host.Close)
 	cache := system.NewCache(system.Local{Opener: host}, env.Clock)
 	t.Cleanup(cache.Close)

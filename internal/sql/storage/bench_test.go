@@ -8,7 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // BenchmarkStatement measures prepared statements on a warm table, inside transactions that are rolled back.
@@ -27,7 +27,7 @@ func BenchmarkStatement(b *testing.B) {
 		{"insert", "insert into t (k, n, s) values (?, 0, 'title')"},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			st, err := statement.Prepare(c.query, f.ParserOptions())
+			st, err := parse.Prepare(c.query, f.ParserOptions())
 			if err != nil {
 				b.Fatal(err)
 			}

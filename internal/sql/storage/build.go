@@ -12,12 +12,12 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/job"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/txn"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // build fills new indexes from a table's rows, or just checks the rows. A rewrite is a build of all the table's indexes.

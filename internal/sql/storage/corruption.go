@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/txn"
 )

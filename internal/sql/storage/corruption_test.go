@@ -10,17 +10,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/varvedb/varve/internal/check"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/pack"
-	"github.com/varvedb/varve/internal/page"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/btree/btreetest"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/pack"
+	"github.com/varvedb/varve/internal/engine/page"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/tree/treetest"
+	"github.com/varvedb/varve/internal/tool/check"
 )
 
 // The rows of t and the entries of its index are wide, so that a few thousand fill several interior pages.
@@ -50,12 +50,12 @@ func newCorruptFixture(t *testing.T) *corruptFixture {
 	return f
 }
 
-func (f *corruptFixture) eachPage(visit func(treetest.Page, []db.Subject)) {
+func (f *corruptFixture) eachPage(visit func(btreetest.Page, []db.Subject)) {
 	ctx, d := f.t.Context(), f.db()
 	snapshot, _ := d.Snapshot()
 	defer snapshot.Close()
 	env, namer := dbtest.NewEnv(f.t, f.objects), storage.NewNamer()
-	for _, p := range treetest.Pages(ctx, pack.NewStore(env.Store, env.Cache, d.Log().Lineage), d.Manifest().Checkpoint.Data) {
+	for _, p := range btreetest.Pages(ctx, pack.NewStore(env.Store, env.Cache, d.Log().Lineage), d.Manifest().Checkpoint.Data) {
 		if p.Kind == page.Delta {
 			p.Keys = kv.Span{Start: p.First, End: kv.Successor(p.Last)}
 		}
@@ -65,8 +65,8 @@ func (f *corruptFixture) eachPage(visit func(treetest.Page, []db.Subject)) {
 
 // corrupt spoils a page that holds only keys of one subject, and restarts with an empty cache.
 func (f *corruptFixture) corrupt(subject string, kind page.Kind, remove bool) (putBack func() error) {
-	var candidates []treetest.Page
-	f.eachPage(func(p treetest.Page, subjects []db.Subject) {
+	var candidates []btreetest.Page
+	f.eachPage(func(p btreetest.Page, subjects []db.Subject) {
 		if p.Kind == kind && len(subjects) == 1 && subjects[0].Name == subject {
 			candidates = append(candidates, p)
 		}
@@ -74,7 +74,7 @@ func (f *corruptFixture) corrupt(subject string, kind page.Kind, remove bool) (p
 	if len(candidates) == 0 {
 		f.t.Fatalf("%s has no %v page", subject, kind)
 	}
-	putBack, err := treetest.Corrupt(f.t.Context(), f.objects, f.db().Log().Lineage, candidates[len(candidates)/2].Pointer, remove)
+	putBack, err := btreetest.Corrupt(f.t.Context(), f.objects, f.db().Log().Lineage, candidates[len(candidates)/2].Pointer, remove)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -240,7 +240,7 @@ func TestTableInAMissingPackCanBeTruncated(t *testing.T) {
 // Whichever leaf of an index is corrupt, the first and last included, nothing else is in it.
 func TestEveryLeafHasOneSubject(t *testing.T) {
 	f := newCorruptFixture(t)
-	f.eachPage(func(p treetest.Page, subjects []db.Subject) {
+	f.eachPage(func(p btreetest.Page, subjects []db.Subject) {
 		if isData := p.Keys.Overlaps(catalog.Data); isData && p.Kind == page.Leaf && len(subjects) > 1 {
 			t.Errorf("the leaf for %q has %d subjects: %s, %s", p.Keys, len(subjects), subjects[0].Name, subjects[1].Name)
 		}

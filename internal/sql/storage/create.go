@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -166,7 +166,7 @@ func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) error {
 	routines := make([]catalog.Routine, len(triggers))
 	for i, t := range triggers {
 		routines[i] = t.Routine
-		routines[i].Create = statement.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))
+		routines[i].Create = parse.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))
 	}
 	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
 }

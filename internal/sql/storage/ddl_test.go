@@ -13,9 +13,9 @@ import (
 
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/sql/statement"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 const bigRows = 6000 // several batches
@@ -249,7 +249,7 @@ func TestForeignKeyDeclaredBeforeItsParent(t *testing.T) {
 	f.exec("set foreign_key_checks = 0",
 		"create table child (id int primary key, p int, foreign key (p) references parent (id) on delete cascade)",
 		"create table parent (id int primary key)", "insert into parent values (1)", "set foreign_key_checks = 1")
-	insert, err := statement.Prepare("insert into child values (?, 1)", f.ParserOptions())
+	insert, err := parse.Prepare("insert into child values (?, 1)", f.ParserOptions())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,12 +8,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/job"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // This file turns one row of a table into its entries in the indexes that a build fills.

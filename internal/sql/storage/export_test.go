@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"github.com/varvedb/varve/internal/job"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // SortEveryJob has all but the smallest builds sort and write pages, in many small steps, in

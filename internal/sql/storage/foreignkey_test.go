@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // One trip for each key would take 12.5 s of this virtual time.

@@ -9,13 +9,13 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/job"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // An import fills new indexes for an empty table with rows that clients send, and then swaps them in.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varvedb/varve/internal/job"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // JobStatus describes a job that is running, or that is paused until its statement is run again.

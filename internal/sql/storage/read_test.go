@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // The clocks of New York showed 01:00 to 02:00 twice on 2021-11-07, and skipped 02:00 to 03:00 on 2021-03-14.

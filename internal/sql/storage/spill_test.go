@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/version"
 )
 
 // A stored generated column, or an index on a virtual one, keeps the answers of the release

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sortkey"

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/simstore"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 )
 

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/system"
-	"github.com/varvedb/varve/internal/version"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 func TestASurveyListsWhatANewExpressionVersionWouldAffect(t *testing.T) {

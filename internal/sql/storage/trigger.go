@@ -8,8 +8,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/statement"
 )
 
 // Trigger is a trigger, parsed. Sessions share it.
@@ -53,7 +53,7 @@ func parserOptions(sqlMode string) sqlparser.ParserOptions {
 // parseTriggers follows FOLLOWS and PRECEDES, which release 0.1.0 left in the text.
 func parseTriggers(routines []catalog.Routine) (all []*Trigger, _ error) {
 	for _, r := range routines {
-		st, err := statement.ParseOne(r.Create, parserOptions(r.SQLMode))
+		st, err := parse.ParseOne(r.Create, parserOptions(r.SQLMode))
 		if err != nil {
 			return nil, err
 		}

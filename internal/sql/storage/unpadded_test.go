@@ -3,7 +3,7 @@ package storage_test
 import (
 	"testing"
 
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/tree"
 )
 
 // View is one unchanging state of a database, such as a db.Snapshot or a checkpoint's tree.
@@ -243,7 +243,7 @@ func (v *Verifier) checkOwners(span kv.Span) error {
 			return errStop
 		})
 		// What is left of a corrupt page after its index has been dropped holds nobody's keys.
-		if hidden, ok := tree.DamagedKeys(err); ok {
+		if hidden, ok := btree.DamagedKeys(err); ok {
 			rest.Start, more = hidden.End, true
 		} else if err != nil {
 			return err

@@ -7,13 +7,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/kv"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
-	"github.com/varvedb/varve/internal/version"
 )
 
 // writer changes a table's rows and index entries together, in one transaction.

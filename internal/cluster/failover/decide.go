@@ -1,0 +1,162 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+)
+
+// Step is a verdict, or else work whose result the caller enters in Attempt.Incumbent.
+type Step int
+
+// The first three steps are verdicts.
+const (
+	// Take lets the caller go on to the store, or try its claim.
+	Take Step = iota
+	// Defer leaves the database with the incumbent.
+	Defer
+	// Abstain leaves it because this node's clock is wrong.
+	Abstain
+
+	// FindNewestClaim looks past a listing, which may be stale. Give the result to SeeNewestClaim.
+	FindNewestClaim
+	// CheckHealth listens for a peer's heartbeat, and looks the peer up in the directory.
+	CheckHealth
+	// AskHolds asks a peer whether it has the database open, or is opening it.
+	AskHolds
+	// PollWitnesses asks up to MaxWitnesses bystanders whether they find the peer down. See Majority.
+	PollWitnesses
+	// AskServes asks a node whether it is claiming the database, or can prove that it holds the lease.
+	AskServes
+	// ConfirmSystem asks the same of this node, about the system database.
+	ConfirmSystem
+	// AskServesSystem asks it of the incumbent.
+	AskServesSystem
+	// BackOff waits for between one and two times Attempt.Pause.
+	BackOff
+)
+
+// IsVerdict reports whether the step ends the inquiry.
+func (s Step) IsVerdict() bool { return s <= Abstain }
+
+func (s Step) String() string {
+	return [...]string{
+		"take", "defer", "abstain", "find the newest claim", "check its health", "ask if it holds the database", "poll witnesses",
+		"ask if it serves the database", "confirm our system database", "ask if it serves the system database", "back off",
+	}[s]
+}
+
+// MaxWitnesses is how many bystanders are asked about a silent peer.
+const MaxWitnesses = 5
+
+// Majority reports whether enough of the witnesses that were asked find a peer down. The node
+// that asks counts for that and the peer against, so neither half of an even split prevails.
+func Majority(agreed, asked int) bool { return 2*(agreed+1) > asked+2 }
+
+// Next returns what to do now. It first forgets findings that are too old to act on.
+func (a *Attempt) Next(now clock.Instant) Step {
+	in := a.Incumbent
+	if in == nil {
+		return Take
+	}
+	if in.Findings == (Findings{At: in.At}) || now.Sub(in.At) > factLife {
+		in.Findings = Findings{At: now}
+	}
+	var step Step
+	if in.Peer != "" {
+		step = a.judgePeer(in)
+	} else {
+		step = a.judgeStranger(in)
+	}
+	// A claim on top of a stale manifest merely loses. But to wait for, or defer to, a
+	// node that no longer has the database would hold clients up for as long as listings lag.
+	if step != Take && in.Claim.Epoch != 0 && !a.isNewest {
+		return FindNewestClaim
+	}
+	return step
+}
+
+// judgePeer is for an incumbent in this node's cluster.
+func (a *Attempt) judgePeer(in *Incumbent) Step {
+	standing := in.Standing
+	switch {
+	case in.Yielded:
+		return Take
+	case standing.Health == rpc.Unknown:
+		return CheckHealth
+	case standing.TooOld:
+		return Take
+	case !standing.Health.Down():
+		return judgeLivePeer(in)
+	case standing.Health == rpc.Gone, standing.Expelled:
+		return Take
+	case in.Witnessed == Unasked:
+		return PollWitnesses
+	case in.Witnessed != Yes:
+		return Defer
+	case standing.Health == rpc.Silent && standing.Bystanders > MaxWitnesses:
+		// The witnesses were only a sample, so the other side of a split may find its own.
+		return a.takeAfterPause(in)
+	}
+	return Take
+}
+
+func judgeLivePeer(in *Incumbent) Step {
+	switch {
+	case in.Claim.Epoch == 0:
+		return Defer // the directory names it, and it withdraws from there what it closes
+	case in.Holds == Unasked:
+		return AskHolds
+	case in.Holds == No:
+		return Take
+	}
+	return Defer
+}
+
+// judgeStranger is for an incumbent that can only be asked over HTTP, with no witness.
+func (a *Attempt) judgeStranger(in *Incumbent) Step {
+	switch {
+	case a.ClockDisputed:
+		return Abstain
+	case in.Serves == Unasked:
+		return AskServes
+	case in.Serves != Yes:
+		return a.takeAfterPause(in)
+	case !a.FollowsSystem:
+		return Defer
+	case in.OwnSystem == Unasked:
+		return ConfirmSystem
+	case in.OwnSystem != Yes:
+		return Defer
+	case in.ServesSystem == Unasked:
+		return AskServesSystem
+	case in.ServesSystem == Yes:
+		// One node is taking it from the other. Until the seals land the loser can still renew its lease.
+		return Defer
+	}
+	return a.takeAfterPause(in)
+}
+
+func (a *Attempt) takeAfterPause(in *Incumbent) Step {
+	// Pause needs the claim, and there is no hurry until one is about to be replaced.
+	if in.Claim.Epoch != 0 && !in.BackedOff && a.Pause() > 0 {
+		return BackOff
+	}
+	return Take
+}
+
+const (
+	pauseUnit   = 250 * time.Millisecond
+	maxDoubling = 7
+)
+
+// Pause returns how long to back off. It doubles with each sign of a duel: a takeover
+// that nobody finished, or one that this node has lately made from the same incumbent.
+func (a *Attempt) Pause() time.Duration {
+	signs := a.Incumbent.Claim.Unfinished + a.Retakes(a.Incumbent.Name())
+	if signs == 0 {
+		return 0
+	}
+	return pauseUnit << min(signs-1, maxDoubling)
+}

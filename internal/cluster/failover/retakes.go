@@ -1,0 +1,50 @@
+package failover
+
+import (
+	"maps"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// duelMemory is how long a takeover counts as a sign of a duel.
+const duelMemory = 5 * time.Minute
+
+// Retakes counts the times that this node has taken each database from each other node since it last heard
+// from that node. Nodes that cannot hear each other take a database back and forth, so their counts rise.
+// Honest failovers do not add up, since in between the loser hears the winner say that it serves.
+//
+// The zero Retakes is ready to use. Its caller serializes calls.
+type Retakes struct {
+	from map[string]*retakes
+}
+
+type retakes struct {
+	counts map[base.DatabaseID]int
+	last   clock.Instant
+}
+
+// Count returns the count for one database and one node.
+func (r *Retakes) Count(now clock.Instant, id base.DatabaseID, from string) int {
+	if past := r.from[from]; past != nil && now.Sub(past.last) < duelMemory {
+		return past.counts[id]
+	}
+	return 0
+}
+
+// Add counts a takeover.
+func (r *Retakes) Add(now clock.Instant, id base.DatabaseID, from string) {
+	maps.DeleteFunc(r.from, func(_ string, past *retakes) bool { return now.Sub(past.last) >= duelMemory })
+	if r.from == nil {
+		r.from = map[string]*retakes{}
+	}
+	if r.from[from] == nil {
+		r.from[from] = &retakes{counts: map[base.DatabaseID]int{}}
+	}
+	r.from[from].counts[id]++
+	r.from[from].last = now
+}
+
+// Heard notes that a node has answered.
+func (r *Retakes) Heard(from string) { delete(r.from, from) }

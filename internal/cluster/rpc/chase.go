@@ -1,0 +1,44 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+)
+
+// ChaseLimit is how long a request waits for some node to serve its database.
+const ChaseLimit = 30 * time.Second
+
+// Chase tries a request at one node after another, starting at first. It follows
+// each *base.Elsewhere, and after ErrNotSent comes back to ask this node again.
+// Nodes disagree for a moment when a database moves, so it goes round patiently.
+func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) error {
+	const freeHops, pauseStep, longestPause = 2, 5 * time.Millisecond, 100 * time.Millisecond
+	var began time.Time
+	for at, hops := first, 0; ; hops++ {
+		err := try(at)
+		if err == nil {
+			return nil
+		} else if elsewhere, ok := errors.AsType[*base.Elsewhere](err); ok {
+			at = ID(elsewhere.Node)
+		} else if errors.Is(err, ErrNotSent) && !errors.Is(err, version.ErrIncompatible) {
+			at = n.cfg.Self
+		} else {
+			return err
+		}
+		if hops == 0 {
+			began = time.Now()
+		} else if time.Since(began) > ChaseLimit {
+			return fmt.Errorf("%w: no node has served the database for %v (%v)", base.ErrNotCommitted, ChaseLimit, err)
+		}
+		select {
+		case <-time.After(min(time.Duration(hops-freeHops)*pauseStep, longestPause)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

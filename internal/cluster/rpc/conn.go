@@ -1,0 +1,34 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+)
+
+// Conn carries frames. Only Close may be called while it is in use.
+type Conn struct {
+	Peer ID
+	framer
+
+	via    ID // the node that relays it, if any
+	socket net.Conn
+	tls    *tls.Conn
+	heard  atomic.Bool // as a trunk, it has carried something here since this was last cleared
+
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func newConn(socket net.Conn, secured *tls.Conn) *Conn {
+	c := &Conn{framer: newFramer(secured), socket: socket, tls: secured}
+	c.closed, c.close = context.WithCancel(context.Background())
+	return c
+}
+
+// Close hangs up at once. TLS's farewell is left out, as it could wait for the peer.
+func (c *Conn) Close() {
+	c.close()
+	c.socket.Close()
+}

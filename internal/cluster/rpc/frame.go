@@ -1,0 +1,80 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+)
+
+// A frame is | length uint32 | bytes |.
+const (
+	headerBytes = 4
+	// keptBytes is the largest buffer that is kept between frames.
+	keptBytes = 16 << 10
+)
+
+// framer cuts a sequence of bytes into frames.
+type framer struct {
+	wire   io.ReadWriter
+	header [headerBytes]byte
+	buffer []byte
+}
+
+func newFramer(wire io.ReadWriter) framer {
+	return framer{wire: wire, buffer: make([]byte, headerBytes, 256)}
+}
+
+// Frame returns an empty frame, to be appended to and sent.
+func (f *framer) Frame() []byte { return f.buffer[:headerBytes] }
+
+// Send sends a frame that began as the result of Frame.
+func (f *framer) Send(frame []byte) error {
+	if len(frame) > math.MaxInt32 {
+		return fmt.Errorf("a message of %d bytes is too large to send to another node", len(frame))
+	}
+	if cap(frame) <= keptBytes {
+		f.buffer = frame
+	}
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
+	_, err := f.wire.Write(frame)
+	return err
+}
+
+// Receive returns the next frame, which the caller may keep.
+func (f *framer) Receive() ([]byte, error) { return f.ReceiveWithin(nil) }
+
+// ReceiveWithin is Receive, but first passes the frame's size to admit, which may wait for memory.
+func (f *framer) ReceiveWithin(admit func(bytes int) error) ([]byte, error) {
+	if _, err := io.ReadFull(f.wire, f.header[:]); err != nil {
+		return nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(f.header[:]))
+	if admit != nil {
+		if err := admit(size); err != nil {
+			return nil, err
+		}
+	}
+	frame := make([]byte, size)
+	_, err := io.ReadFull(f.wire, frame)
+	return frame, err
+}
+
+// SendJSON sends v as one frame.
+func (f *framer) SendJSON(v any) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return f.Send(append(f.Frame(), data...))
+}
+
+// ReceiveJSON decodes the next frame into v.
+func (f *framer) ReceiveJSON(v any) error {
+	frame, err := f.Receive()
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(frame, v)
+}

@@ -1,0 +1,309 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+	"time"
+)
+
+// Health is what this node has itself seen of a peer.
+type Health int
+
+// From Silent on, a peer is down.
+const (
+	Unknown  Health = iota // it is not being watched
+	Alive                  // its pulses arrive
+	CutOff                 // alive, but it says that the store does not answer it
+	Silent                 // paused, unreachable or dead
+	Refusing               // nothing listens at its address, or a firewall says so
+	Gone                   // its process has ended
+)
+
+// Down reports whether it is no use sending the peer anything.
+func (h Health) Down() bool { return h >= Silent }
+
+func (h Health) String() string {
+	return [...]string{"not watched", "alive", "cut off from the store", "silent", "refusing connections", "gone"}[h]
+}
+
+// A node that is watched sends a pulse, of one byte, several times in each
+// Patience. It waits for each to be answered, so a node that cannot hear falls
+// silent too. Nodes watch only those that they have business with.
+const (
+	pulseService      = "pulse"
+	pulsesPerPatience = 4
+	// Connections to a silent peer are cut after this many Patiences. That can
+	// leave a commit in doubt, so it comes later than suspicion does.
+	patiencesToCut = 2
+	// watchLinger is how long a watch lasts after its last use.
+	watchLinger = 30 * time.Second
+)
+
+// watch listens to one peer. Network.mu guards its fields.
+type watch struct {
+	n        *Network
+	peer     ID
+	decided  chan struct{} // closed once health is not Unknown
+	detoured time.Time     // when run last tried a relay
+
+	via      ID // the node that relays its pulses, if any
+	health   Health
+	why      error // the last dial failed
+	used     time.Time
+	tethered map[*Conn]struct{}
+	hearing  context.Context // ends when the peer goes down, and is then replaced if it comes back
+	deafen   context.CancelFunc
+}
+
+// Changed receives when the health of some peer has changed.
+func (n *Network) Changed() <-chan struct{} { return n.changed }
+
+// SetCutOff tells watchers whether the store answers this node.
+func (n *Network) SetCutOff(cutOff bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cutOff = cutOff
+}
+
+// Health returns what is known already.
+func (n *Network) Health(id ID) Health {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch w := n.watches[id]; {
+	case id == n.cfg.Self && n.cutOff:
+		return CutOff
+	case id == n.cfg.Self:
+		return Alive
+	case w == nil:
+		return Unknown
+	default:
+		return w.health
+	}
+}
+
+// Watch starts to listen to a peer, or goes on doing so for a while longer.
+func (n *Network) Watch(id ID) { n.watch(id) }
+
+// Check is Watch and Health, but waits for a first verdict. That takes less than
+// Patience. For a peer that is down, it also returns why it could not be dialled.
+func (n *Network) Check(ctx context.Context, id ID) (Health, error) {
+	w := n.watch(id)
+	select {
+	case <-w.decided:
+	case <-ctx.Done():
+	case <-n.closed.Done():
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return w.health, w.why
+}
+
+// Tether has c closed if its peer or its relay ends, or stays silent. TCP alone
+// would wait for a paused process for ever.
+func (n *Network) Tether(c *Conn) {
+	n.watch(c.Peer).tether(c)
+	if c.via != "" {
+		n.watch(c.via).tether(c)
+	}
+}
+
+func (w *watch) tether(c *Conn) {
+	n := w.n
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	w.tethered[c] = struct{}{}
+	context.AfterFunc(c.closed, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(w.tethered, c)
+	})
+}
+
+func (n *Network) watch(id ID) *watch {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	w := n.watches[id]
+	if w == nil {
+		w = &watch{n: n, peer: id, decided: make(chan struct{}), tethered: map[*Conn]struct{}{}}
+		w.hearing, w.deafen = context.WithCancel(n.closed)
+		n.watches[id] = w
+		if n.closed.Err() == nil {
+			n.workers.Go(w.run)
+		}
+	}
+	w.used = time.Now()
+	return w
+}
+
+func (w *watch) heard() (hearing context.Context, via ID) {
+	w.n.mu.Lock()
+	defer w.n.mu.Unlock()
+	return w.hearing, w.via
+}
+
+func (n *Network) sendPulses(ctx context.Context, c *Conn) {
+	for c.Send(append(c.Frame(), byte(n.Health(n.cfg.Self)))) == nil {
+		select {
+		case <-time.After(n.cfg.Patience / pulsesPerPatience):
+		case <-ctx.Done():
+			return
+		}
+		if _, err := c.Receive(); err != nil {
+			return
+		}
+	}
+}
+
+func (w *watch) run() {
+	patience := w.n.cfg.Patience
+	hungUp := false // the peer's end closed the last stream, as when a process dies
+	for settled := time.Now(); !w.retire(); {
+		began := time.Now()
+		c, err := w.connect()
+		if err != nil {
+			w.set(verdict(err, hungUp), err)
+			if time.Since(settled) >= patiencesToCut*patience { // since it was last heard, or cut
+				w.cut()
+				settled = time.Now()
+			}
+			if !errors.Is(err, errReplaced) {
+				c = w.detour()
+			}
+		}
+		if c != nil {
+			hungUp, settled = w.listen(c) && c.via == "", time.Now()
+		}
+		select {
+		case <-time.After(time.Until(began.Add(patience / pulsesPerPatience))):
+		case <-w.n.closed.Done():
+		}
+	}
+}
+
+func verdict(dialing error, hungUp bool) Health {
+	switch refused := errors.Is(dialing, syscall.ECONNREFUSED); {
+	case errors.Is(dialing, errReplaced), refused && hungUp:
+		return Gone
+	case refused:
+		return Refusing
+	}
+	return Silent
+}
+
+// connect gives its verdict after half of Patience, but goes on waiting.
+func (w *watch) connect() (*Conn, error) {
+	patience := w.n.cfg.Patience
+	ctx, cancel := context.WithTimeout(w.n.closed, patiencesToCut*patience)
+	defer cancel()
+	doubted := make(chan struct{})
+	doubt := time.AfterFunc(patience/2, func() {
+		w.set(Silent, errors.New("no answer"))
+		close(doubted)
+	})
+	c, err := w.n.dial(ctx, w.peer, "", pulseService)
+	if !doubt.Stop() {
+		<-doubted
+	}
+	return c, err
+}
+
+// listen follows a stream of pulses to its end.
+func (w *watch) listen(c *Conn) (hungUp bool) {
+	defer c.Close()
+	defer context.AfterFunc(w.n.closed, c.Close)()
+	w.n.mu.Lock()
+	w.via = c.via
+	w.n.mu.Unlock()
+	for missed := 0; !w.idle(); {
+		pulse, err := w.nextPulse(c)
+		switch {
+		case err == nil && len(pulse) == 1:
+			missed = 0
+			w.set(min(Health(pulse[0]), CutOff), nil)
+			c.Send(c.Frame()) // if this fails, so will the next read
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return true
+		default:
+			w.set(Silent, errors.New("no pulse"))
+			if missed++; missed == patiencesToCut {
+				w.cut()
+				return false
+			}
+		}
+	}
+	return false
+}
+
+// nextPulse waits in two steps. If it is this process that was paused, the first
+// runs out with pulses waiting, and the second finds them.
+func (w *watch) nextPulse(c *Conn) (pulse []byte, err error) {
+	patience := w.n.cfg.Patience
+	for _, wait := range [...]time.Duration{patience - patience/8, patience / 8} {
+		c.socket.SetReadDeadline(time.Now().Add(wait))
+		if pulse, err = c.Receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
+	return pulse, err
+}
+
+func (w *watch) set(health Health, why error) {
+	if health == Gone || health == Refusing {
+		defer w.cut()
+	}
+	w.n.mu.Lock()
+	defer w.n.mu.Unlock()
+	old := w.health
+	w.health, w.why = health, why
+	if health == old {
+		return
+	}
+	if old == Unknown {
+		close(w.decided)
+	}
+	if health.Down() {
+		w.deafen()
+		for c := range w.tethered {
+			c.heard.Store(false)
+		}
+	} else if old.Down() {
+		w.hearing, w.deafen = context.WithCancel(w.n.closed)
+	}
+	select {
+	case w.n.changed <- struct{}{}:
+	default:
+	}
+}
+
+// cut spares a connection that is still in use. A peer that cannot be dialled may yet dial out.
+func (w *watch) cut() {
+	w.n.mu.Lock()
+	defer w.n.mu.Unlock()
+	for c := range w.tethered {
+		if !c.heard.Swap(false) {
+			go c.Close()
+		}
+	}
+}
+
+func (w *watch) idle() bool {
+	w.n.mu.Lock()
+	defer w.n.mu.Unlock()
+	return w.idleLocked()
+}
+
+func (w *watch) idleLocked() bool { return len(w.tethered) == 0 && time.Since(w.used) > watchLinger }
+
+// retire ends the watch if nobody needs it.
+func (w *watch) retire() bool {
+	w.n.mu.Lock()
+	defer w.n.mu.Unlock()
+	if !w.idleLocked() && w.n.closed.Err() == nil {
+		return false
+	}
+	w.deafen()
+	delete(w.n.watches, w.peer)
+	return true
+}

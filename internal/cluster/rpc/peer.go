@@ -1,0 +1,206 @@
+// Package rpc connects the nodes of a cluster to each other, and tells each
+// which of the others it can hear.
+//
+// Every connection is TLS, and both ends prove that they know the cluster's
+// secret. It then names the process that it is meant for and a service, so a
+// Dial that succeeds has found that very process running, and one that fails has
+// delivered nothing.
+package rpc
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/version"
+)
+
+// greetLimit bounds the opening of a connection, which a stranger could hold up.
+const greetLimit = 10 * time.Second
+
+// ID names one run of one process: RANDOM@HOST:PORT, where RANDOM ends with the version.Range.Tag of its build.
+type ID string
+
+// NewID returns an ID for a process that listens on address.
+func NewID(address string) ID { return ID(rand.Text()[:12] + version.Supported.Tag() + "@" + address) }
+
+// Address returns where the process listens, or "" if id is not an ID.
+func (id ID) Address() string {
+	_, address, _ := strings.Cut(string(id), "@")
+	return address
+}
+
+// Versions returns the cluster versions that the process's build supports.
+func (id ID) Versions() version.Range { return version.RangeOf(string(id)) }
+
+// Supports reports whether the process understands the messages of cluster version c.
+// Those may be sent to it before c is finalised, if they lead to nothing being stored.
+func (id ID) Supports(c version.Cluster) bool { return id.Versions().Latest >= c }
+
+// errReplaced means that another process now listens at a peer's address.
+var errReplaced = errors.New("it has been replaced by another process")
+
+// Config is what a Network needs.
+type Config struct {
+	Self ID
+	Key  *Key
+	// Patience is how long a peer may say nothing before it counts as silent.
+	Patience time.Duration
+	// Relay, if it is not nil, picks some other node through which to try a peer, or "".
+	Relay func(to ID) ID
+}
+
+// Network is one node's connections to the others.
+type Network struct {
+	cfg      Config
+	connect  func(ctx context.Context, address string) (net.Conn, error)
+	services sync.Map    // name to func(context.Context, *Conn)
+	complete atomic.Bool // see Complete
+	changed  chan struct{}
+
+	closed  context.Context
+	close   context.CancelFunc // under mu
+	workers sync.WaitGroup
+
+	mu      sync.Mutex
+	cutOff  bool
+	watches map[ID]*watch
+	trunks  map[route]*dialling
+}
+
+type greeting struct {
+	From, To ID
+	Via      ID `json:",omitempty"`
+	Service  string
+}
+
+// Listen answers peers on listener until Close.
+func Listen(listener net.Listener, cfg Config) *Network {
+	n := &Network{
+		cfg: cfg, connect: connectTCP, changed: make(chan struct{}, 1),
+		watches: map[ID]*watch{}, trunks: map[route]*dialling{},
+	}
+	n.closed, n.close = context.WithCancel(context.Background())
+	context.AfterFunc(n.closed, func() { listener.Close() })
+	n.Handle(pulseService, n.sendPulses)
+	n.Handle(relayService, n.relay)
+	n.workers.Go(func() { n.accept(listener) })
+	return n
+}
+
+// Self returns this process's ID.
+func (n *Network) Self() ID { return n.cfg.Self }
+
+// Close ends every stream, and every connection that others opened, and waits for their handlers.
+func (n *Network) Close() {
+	n.mu.Lock()
+	n.close()
+	n.mu.Unlock()
+	n.workers.Wait()
+}
+
+// Handle serves each connection to a service, which is closed when serve returns.
+func (n *Network) Handle(service string, serve func(context.Context, *Conn)) {
+	n.services.Store(service, serve)
+}
+
+// Complete says that every service has been added. A caller who asks for another
+// is then told so, and does not wait for this node to finish starting.
+func (n *Network) Complete() { n.complete.Store(true) }
+
+// noSuchService is the answer to such a greeting, in place of this node's ID.
+const noSuchService ID = "no such service"
+
+func (n *Network) accept(listener net.Listener) {
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // out of files, perhaps
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		n.workers.Go(func() { n.serve(newConn(socket, tls.Server(socket, n.cfg.Key.tls))) })
+	}
+}
+
+func (n *Network) serve(c *Conn) {
+	defer c.Close()
+	defer context.AfterFunc(n.closed, c.Close)()
+	c.socket.SetDeadline(time.Now().Add(greetLimit))
+	var hello greeting
+	if c.ReceiveJSON(&hello) != nil {
+		return
+	}
+	complete := n.complete.Load()
+	serve, known := n.services.Load(hello.Service)
+	if hello.To == n.cfg.Self && !known {
+		if complete {
+			c.SendJSON(noSuchService)
+		}
+		return
+	}
+	if c.SendJSON(n.cfg.Self) != nil || hello.To != n.cfg.Self {
+		return
+	}
+	c.socket.SetDeadline(time.Time{})
+	c.Peer, c.via = hello.From, hello.Via
+	serve.(func(context.Context, *Conn))(c.closed, c)
+}
+
+// Dial connects to a peer's service. The connection is tethered. If the peer is
+// or falls silent, Dial fails without waiting for ctx.
+func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error) {
+	if err := n.cfg.Self.Versions().CheckPeer(to.Versions()); err != nil {
+		return nil, fmt.Errorf("node %s: %w", to.Address(), err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, greetLimit)
+	defer cancel()
+	heard, via := n.watch(to).heard()
+	if heard.Err() != nil {
+		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
+	}
+	defer context.AfterFunc(heard, cancel)()
+	c, err := n.dial(ctx, to, via, service)
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %w", to, err)
+	}
+	n.Tether(c)
+	return c, nil
+}
+
+func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, error) {
+	socket, err := n.socketTo(ctx, to, via)
+	if err != nil {
+		return nil, err
+	}
+	c := newConn(socket, tls.Client(socket, n.cfg.Key.tls))
+	c.via = via
+	stop := context.AfterFunc(ctx, c.Close)
+	if err = c.SendJSON(greeting{From: n.cfg.Self, To: to, Via: via, Service: service}); err == nil {
+		err = c.ReceiveJSON(&c.Peer)
+	}
+	if !stop() {
+		err = errors.New("no answer")
+	} else if err == nil && c.Peer == noSuchService {
+		err = fmt.Errorf("%w: its build, which supports %v, has no service %q", version.ErrIncompatible, to.Versions(), service)
+	} else if err == nil && c.Peer != to {
+		err = errReplaced
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,145 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/lab/verify/netcut"
+)
+
+const echo rpc.Method[string, string] = "echo"
+
+func listen(t *testing.T, listener net.Listener, address string, key *rpc.Key) *rpc.Network {
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(address), Key: key, Patience: 400 * time.Millisecond})
+	t.Cleanup(n.Close)
+	return n
+}
+
+func awaitHealth(t *testing.T, n *rpc.Network, of rpc.ID, want rpc.Health) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		if health, _ := n.Check(t.Context(), of); health == want {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the peer is %v, and not %v", health, want)
+		}
+	}
+}
+
+func TestErrorsKeepTheirClass(t *testing.T) {
+	a, b := rpctest.Listen(t), rpctest.Listen(t)
+	echo.Serve(b, func(_ context.Context, from rpc.ID, in string) (string, error) {
+		switch in {
+		case "doubt":
+			return "", errors.Join(base.ErrUnknownOutcome, base.ErrFenced)
+		case "moved":
+			return "", fmt.Errorf("opening: %w", &base.Elsewhere{Node: "c"})
+		}
+		return in + string(from), nil
+	})
+	if got, err := echo.Call(t.Context(), a, b.Self(), "from "); got != "from "+string(a.Self()) || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	_, err := echo.Call(t.Context(), a, b.Self(), "doubt")
+	if !errors.Is(err, base.ErrUnknownOutcome) || !errors.Is(err, base.ErrFenced) || errors.Is(err, base.ErrNotCommitted) {
+		t.Errorf("got %v", err)
+	}
+	_, err = echo.Call(t.Context(), a, b.Self(), "moved")
+	if moved, ok := errors.AsType[*base.Elsewhere](err); !ok || moved.Node != "c" {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyTheRightProcessWithTheRightSecretIsServed(t *testing.T) {
+	otherKey, _ := rpc.NewKey("guess")
+	listener := rpctest.Listener(t)
+	member, stranger := rpctest.Listen(t), listen(t, listener, listener.Addr().String(), otherKey)
+	for _, n := range []*rpc.Network{member, stranger} {
+		echo.Serve(n, func(context.Context, rpc.ID, string) (string, error) {
+			t.Error("served")
+			return "", nil
+		})
+	}
+	for _, call := range []struct {
+		from *rpc.Network
+		to   rpc.ID
+	}{
+		{stranger, member.Self()}, {member, stranger.Self()}, {rpctest.Listen(t), rpc.NewID(member.Self().Address())},
+	} {
+		if _, err := echo.Call(t.Context(), call.from, call.to, ""); !errors.Is(err, rpc.ErrNotSent) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestHealth(t *testing.T) {
+	near, far := rpctest.Listener(t), rpctest.Listener(t)
+	a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, far.Addr().String(), rpctest.Key())
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+	b.SetCutOff(true)
+	awaitHealth(t, a, b.Self(), rpc.CutOff)
+	awaitHealth(t, a, rpc.NewID(far.Addr().String()), rpc.Gone)
+	b.Close()
+	awaitHealth(t, a, b.Self(), rpc.Gone)
+	// Without having seen it end, a node cannot tell that from a firewall.
+	awaitHealth(t, rpctest.Listen(t), b.Self(), rpc.Refusing)
+}
+
+func TestANodeThatCannotHearIsSilent(t *testing.T) {
+	near, far, proxy := rpctest.Listener(t), rpctest.Listener(t), rpctest.Listener(t)
+	defer proxy.Close()
+	var link netcut.Link
+	go link.Proxy(proxy, far.Addr().String())
+	a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, proxy.Addr().String(), rpctest.Key())
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+	link.Set(netcut.HoldRequests)
+	awaitHealth(t, a, b.Self(), rpc.Silent)
+	link.Set(netcut.Whole)
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+}
+
+func TestSilenceEndsCallsAndIsForgiven(t *testing.T) {
+	near, far := rpctest.Listener(t), rpctest.Listener(t)
+	wire := rpctest.NewWire(t, far.Addr().String())
+	a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, wire.Address, rpctest.Key())
+	var calls atomic.Int32
+	echo.Serve(b, func(context.Context, rpc.ID, string) (string, error) {
+		calls.Add(1)
+		return "", nil
+	})
+	arrived := make(chan struct{})
+	const hang rpc.Method[string, string] = "hang"
+	hang.Serve(b, func(ctx context.Context, _ rpc.ID, _ string) (string, error) {
+		close(arrived)
+		<-ctx.Done()
+		return "", nil
+	})
+	ended := make(chan error)
+	go func() {
+		ended <- a.Chase(t.Context(), b.Self(), func(rpc.ID) error {
+			_, err := hang.Call(t.Context(), a, b.Self(), "")
+			return err
+		})
+	}()
+	<-arrived
+	wire.Cut()
+	if err := <-ended; !errors.Is(err, rpc.ErrNoAnswer) {
+		t.Errorf("the call under way: %v", err)
+	}
+	if _, err := echo.Call(t.Context(), a, b.Self(), ""); !errors.Is(err, rpc.ErrNotSent) {
+		t.Errorf("a later call: %v", err)
+	}
+	wire.Mend()
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+	if calls.Load() != 0 {
+		t.Error("a call that was not sent has arrived")
+	}
+}

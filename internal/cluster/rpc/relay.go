@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/tenant/quota"
+)
+
+// Two nodes that cannot reach each other go through a third. That one is sent an
+// address, connects to it, says so, and from then on only copies bytes, below TLS.
+// So the two ends greet and trust each other just as they would without it.
+const relayService = "relay/1"
+
+func (n *Network) relay(ctx context.Context, c *Conn) {
+	var address string
+	if c.ReceiveJSON(&address) != nil {
+		return
+	}
+	n.Tether(c)
+	far, err := n.connect(ctx, address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	defer context.AfterFunc(ctx, func() { far.Close() })()
+	if quota.CheckFiles(far) != nil || c.Send(c.Frame()) != nil {
+		return
+	}
+	go func() {
+		defer c.Close()
+		pass(far, c.socket)
+	}()
+	pass(c.socket, far)
+}
+
+// pass hides the sockets' types, or each copy would hold a pipe, and so two more files.
+func pass(to io.Writer, from io.Reader) {
+	io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 8<<10))
+}
+
+// socketTo connects to a peer: through another, unless via is "".
+func (n *Network) socketTo(ctx context.Context, to, via ID) (net.Conn, error) {
+	if via == "" {
+		return n.connect(ctx, to.Address())
+	}
+	c, err := n.dial(ctx, via, "", relayService)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, c.Close)
+	if err = c.SendJSON(to.Address()); err == nil {
+		_, err = c.Receive()
+	}
+	if !stop() || err != nil {
+		c.Close()
+		return nil, errors.New("no answer by way of " + string(via))
+	}
+	return c.socket, nil
+}
+
+// detour returns a stream of pulses through some other node, or nil. The stream
+// is closed as soon as the peer can be reached without.
+func (w *watch) detour() *Conn {
+	n := w.n
+	if n.cfg.Relay == nil || time.Since(w.detoured) < n.cfg.Patience {
+		return nil
+	}
+	w.detoured = time.Now()
+	via := n.cfg.Relay(w.peer)
+	if via == "" || n.Health(via).Down() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.closed, n.cfg.Patience)
+	defer cancel()
+	c, err := n.dial(ctx, w.peer, via, pulseService)
+	if err != nil {
+		return nil
+	}
+	// It may only have come back this moment, and a session keeps its connection for long.
+	if w.reachable(n.closed) {
+		c.Close()
+		return nil
+	}
+	w.cut() // those that went the direct way
+	go func() {
+		defer c.Close()
+		for clock.Sleep(c.closed, n.cfg.Patience) == nil && !w.reachable(c.closed) {
+		}
+	}()
+	return c
+}
+
+func (w *watch) reachable(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, w.n.cfg.Patience/2)
+	defer cancel()
+	c, err := w.n.dial(ctx, w.peer, "", pulseService)
+	if err == nil {
+		c.Close()
+	}
+	return err == nil
+}

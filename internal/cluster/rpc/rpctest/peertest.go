@@ -1,0 +1,123 @@
+// Package rpctest gives tests nodes to talk between, and wires to cut.
+package rpctest
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/cluster/rpc"
+)
+
+// Listen returns a node's Network. It is too patient to doubt a peer on a busy machine.
+func Listen(t testing.TB) *rpc.Network {
+	t.Helper()
+	listener := Listener(t)
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: Key(), Patience: time.Minute})
+	t.Cleanup(n.Close)
+	return n
+}
+
+// Key returns the key of every Network from Listen.
+var Key = sync.OnceValue(func() *rpc.Key {
+	key, err := rpc.NewKey("secret")
+	if err != nil {
+		panic(err)
+	}
+	return key
+})
+
+// Listener listens on a free port until the test ends.
+func Listener(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// Wire passes connections on to an address. While it is cut it holds their bytes
+// back and closes nothing, as a network that loses packets does.
+type Wire struct {
+	Address string
+	cut     sync.RWMutex
+	isCut   bool
+
+	listener net.Listener
+	whole    context.Context // until Reject
+	reset    context.CancelFunc
+}
+
+// NewWire returns a wire to target that lasts until the test ends.
+func NewWire(t testing.TB, target string) *Wire {
+	listener := Listener(t)
+	w := &Wire{Address: listener.Addr().String(), listener: listener}
+	w.whole, w.reset = context.WithCancel(context.Background())
+	t.Cleanup(w.Mend)
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go w.connect(near, target)
+		}
+	}()
+	return w
+}
+
+// Cut stops all traffic. It and Mend are for one goroutine.
+func (w *Wire) Cut() {
+	w.cut.Lock()
+	w.isCut = true
+}
+
+// Reject ends every connection and refuses new ones for good, as a firewall may.
+func (w *Wire) Reject() {
+	w.listener.Close()
+	w.reset()
+}
+
+// Mend lets traffic through again.
+func (w *Wire) Mend() {
+	if w.isCut {
+		w.isCut = false
+		w.cut.Unlock()
+	}
+}
+
+func (w *Wire) await() {
+	w.cut.RLock()
+	defer w.cut.RUnlock()
+}
+
+func (w *Wire) connect(near net.Conn, target string) {
+	defer near.Close()
+	defer context.AfterFunc(w.whole, func() { near.Close() })()
+	w.await()
+	far, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	pass := func(to, from net.Conn) {
+		io.Copy(to, gated{from, w})
+		to.Close()
+	}
+	go pass(far, near)
+	pass(near, far)
+}
+
+type gated struct {
+	io.Reader
+	wire *Wire
+}
+
+func (g gated) Read(p []byte) (int, error) {
+	defer g.wire.await()
+	return g.Reader.Read(p)
+}

@@ -1,0 +1,297 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// A trunk is one connection that carries many streams, a piece at a time:
+//
+//	| stream uint64 | kind | number uint32 | as many bytes, if it is data |
+//
+// Only the end that dialled opens streams. Neither end's reader ever waits for a
+// stream, so one that is not being read holds up no other.
+const (
+	openPiece   = iota + 1
+	dataPiece   // number is its length
+	creditPiece // the other end may send number more bytes; the first answers an open
+	endPiece    // nothing follows; it is answered in kind
+
+	pieceHeaderBytes = 13
+	maxPieceBytes    = 32 << 10
+	// keptQueueBytes is the largest queue whose memory is used again.
+	keptQueueBytes = 1 << 20
+	// trunkLinger is how long a trunk outlasts its last stream.
+	trunkLinger = 30 * time.Second
+)
+
+var errHungUp = errors.New("the connection has closed")
+
+type trunk struct {
+	conn   *Conn
+	queued chan struct{} // the queue is not empty
+	// room is for the pieces of large frames in the queue, which have taken largeBytes of it.
+	room       *semaphore.Weighted
+	largeBytes atomic.Int64
+
+	mu      sync.Mutex // also guards the streams' fields
+	streams map[uint64]*Stream
+	lastID  uint64
+	queue   []byte      // pieces to be written; bounded by the streams' windows
+	linger  *time.Timer // nil at the end that was dialled
+	ended   bool
+}
+
+func newTrunk(conn *Conn) *trunk {
+	return &trunk{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
+}
+
+// route names a trunk that this node has dialled, and dialling is that trunk in the making.
+type (
+	route struct {
+		to, via ID // a relayed trunk gets no more streams once there is a direct way
+		service string
+	}
+	dialling struct {
+		done  chan struct{} // closed once trunk or err is set
+		trunk *trunk
+		err   error
+	}
+)
+
+// HandleStreams serves each stream to a service, which is closed when serve returns.
+// Its context ends when either end closes it, or the peer has long been silent.
+func (n *Network) HandleStreams(service string, serve func(context.Context, *Stream)) {
+	n.Handle(service, func(_ context.Context, c *Conn) {
+		n.Tether(c)
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		newTrunk(c).run(func(s *Stream) {
+			serving.Go(func() {
+				defer s.Close()
+				serve(s.life, s)
+			})
+		})
+	})
+}
+
+// Open is Dial for a service of which there are thousands of users at once. They
+// share one connection, and so its handshake, its file and its system calls.
+func (n *Network) Open(ctx context.Context, to ID, service string) (*Stream, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard, via := n.watch(to).heard()
+	if heard.Err() != nil {
+		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
+	}
+	defer context.AfterFunc(heard, cancel)()
+	d := n.dialOnce(route{to, via, service})
+	select {
+	case <-d.done:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("node %s: no answer", to)
+	}
+	if d.err != nil {
+		return nil, d.err
+	}
+	s, err := d.trunk.open(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("node %s: %w", to, err)
+	}
+	return s, nil
+}
+
+func (n *Network) dialOnce(r route) *dialling {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d := n.trunks[r]
+	if d != nil && !d.over() {
+		return d
+	}
+	d = &dialling{done: make(chan struct{})}
+	if d.err = n.closed.Err(); d.err != nil {
+		close(d.done)
+		return d
+	}
+	n.trunks[r] = d
+	n.workers.Go(func() {
+		n.keepTrunk(r, d)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.trunks[r] == d {
+			delete(n.trunks, r)
+		}
+	})
+	return d
+}
+
+func (d *dialling) over() bool {
+	select {
+	case <-d.done:
+		return d.err != nil || d.trunk.conn.closed.Err() != nil
+	default:
+		return false
+	}
+}
+
+func (n *Network) keepTrunk(r route, d *dialling) {
+	var c *Conn
+	if c, d.err = n.Dial(n.closed, r.to, r.service); d.err != nil {
+		close(d.done)
+		return
+	}
+	defer context.AfterFunc(n.closed, c.Close)()
+	d.trunk = newTrunk(c)
+	d.trunk.linger = time.AfterFunc(trunkLinger, d.trunk.closeIfUnused)
+	defer d.trunk.linger.Stop()
+	close(d.done)
+	d.trunk.run(nil)
+}
+
+func (t *trunk) closeIfUnused() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.streams) == 0 {
+		t.ended = true
+		t.conn.Close()
+	}
+}
+
+// open waits for the other end to answer. That proves that it was still running
+// just now, and so spares a commit from being sent to a process that was not.
+func (t *trunk) open(ctx context.Context) (*Stream, error) {
+	t.mu.Lock()
+	if t.ended {
+		t.mu.Unlock()
+		return nil, errHungUp
+	}
+	t.lastID++
+	s := t.addLocked(t.lastID, 0)
+	t.queueLocked(s.id, openPiece, 0, nil)
+	t.mu.Unlock()
+
+	// A peer whose pulses arrive, but not this, has lost the connection without our knowing.
+	defer time.AfterFunc(greetLimit, t.conn.Close).Stop()
+	stop := context.AfterFunc(ctx, s.Close)
+	answered := s.awaitCredit()
+	if !stop() {
+		return nil, errors.New("no answer")
+	} else if !answered {
+		return nil, errHungUp
+	}
+	return s, nil
+}
+
+func (t *trunk) addLocked(id uint64, credit int) *Stream {
+	s := &Stream{Peer: t.conn.Peer, trunk: t, id: id, credit: credit}
+	s.framer, s.changed.L = newFramer(bytesOf{s}), &t.mu
+	s.life, s.end = context.WithCancel(context.Background())
+	t.streams[id] = s
+	return s
+}
+
+// removeLocked ends a stream. What has arrived can still be read.
+func (t *trunk) removeLocked(s *Stream) {
+	s.sendEndLocked()
+	s.ended = true
+	s.end()
+	s.changed.Broadcast()
+	if delete(t.streams, s.id); len(t.streams) == 0 && t.linger != nil && !t.ended {
+		t.linger.Reset(trunkLinger)
+	}
+}
+
+func (t *trunk) queueLocked(id uint64, kind byte, number int, data []byte) {
+	if len(t.queue) == 0 {
+		select {
+		case t.queued <- struct{}{}:
+		default:
+		}
+	}
+	t.queue = append(binary.LittleEndian.AppendUint64(t.queue, id), kind)
+	t.queue = append(binary.LittleEndian.AppendUint32(t.queue, uint32(number)), data...)
+}
+
+// run returns when the connection, and so every stream, has ended. It passes new streams to accept.
+func (t *trunk) run(accept func(*Stream)) {
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	writing.Go(t.writeLoop)
+	for in := bufio.NewReaderSize(t.conn.tls, pieceHeaderBytes+maxPieceBytes); t.readPiece(in, accept) == nil; {
+	}
+	t.conn.Close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ended = true
+	for _, s := range t.streams {
+		t.removeLocked(s)
+	}
+}
+
+func (t *trunk) writeLoop() {
+	defer t.conn.Close()
+	for batch := []byte(nil); ; {
+		select {
+		case <-t.queued:
+		case <-t.conn.closed.Done():
+			return
+		}
+		// Whoever is ready to run may have something to add. So an idle node sends
+		// at once, and the busier it is, the more each system call carries.
+		runtime.Gosched()
+		t.mu.Lock()
+		batch, t.queue = t.queue, batch[:0]
+		t.mu.Unlock()
+		t.room.Release(t.largeBytes.Swap(0))
+		if _, err := t.conn.tls.Write(batch); err != nil {
+			return
+		}
+		if cap(batch) > keptQueueBytes {
+			batch = nil
+		}
+	}
+}
+
+func (t *trunk) readPiece(in *bufio.Reader, accept func(*Stream)) error {
+	piece, err := in.Peek(pieceHeaderBytes)
+	if err != nil {
+		return err
+	}
+	id, kind, number := binary.LittleEndian.Uint64(piece), piece[8], int(binary.LittleEndian.Uint32(piece[9:]))
+	if kind == dataPiece {
+		if piece, err = in.Peek(pieceHeaderBytes + number); err != nil {
+			return err
+		}
+	}
+	defer in.Discard(len(piece))
+	t.conn.heard.Store(true)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch s := t.streams[id]; {
+	case kind == openPiece && s == nil && accept != nil:
+		t.queueLocked(id, creditPiece, windowBytes, nil)
+		accept(t.addLocked(id, windowBytes))
+	case s == nil: // this end has closed it
+	case kind == dataPiece && s.arrived.Len()+number <= windowBytes:
+		s.arrived.Write(piece[pieceHeaderBytes:])
+		s.changed.Broadcast()
+	case kind == creditPiece:
+		s.credit += number
+		s.changed.Broadcast()
+	case kind == endPiece:
+		t.removeLocked(s)
+	default:
+		return fmt.Errorf("a piece of kind %d is out of place", kind)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package btree
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/pack"
+)
+
+// Survey maps the keys that are in the cache. It reads only interior pages and rows that
+// are, so it costs in proportion to the cache, not to the tree. A plain map is one that
+// release 0.1.0 can read: it has only whole pages.
+func (t Tree) Survey(ctx context.Context, plain bool) (HeatMap, error) {
+	m := HeatMap{plain: plain}
+	if t.root.IsZero() {
+		return m, nil
+	}
+	err := t.survey(ctx, t.pages.NewReader(nil), &m, subtreeAt{t.root, kv.Span{}})
+	if err == nil && !plain {
+		t.surveyRows(ctx, &m)
+	}
+	return m, cmp.Or(err, ctx.Err())
+}
+
+// subtreeAt is a subtree and the keys that belong to it.
+type subtreeAt struct {
+	root Root
+	span kv.Span
+}
+
+func (t Tree) survey(ctx context.Context, r *pack.Reader, m *HeatMap, at subtreeAt) error {
+	switch {
+	case at.root.Level == 0:
+		t.surveyLeaf(m, at)
+		return nil
+	case t.pages.Heat(at.root.Page) == cache.Cold:
+		m.set(at.span.Start, unvisited)
+		return ctx.Err()
+	}
+	nodes, err := t.readAll(ctx, r, []Root{at.root}, pack.ForScan)
+	if err != nil {
+		return err
+	}
+	children, err := t.children(nodes[0])
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = t.survey(ctx, r, m, subtreeAt{children[i], nodes[0].bounds(at.span, i)})
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (t Tree) surveyLeaf(m *HeatMap, leaf subtreeAt) {
+	m.set(leaf.span.Start, visited(t.pages.Heat(leaf.root.Page)))
+	if filter := t.pages.FilterHeat(leaf.root.Page); filter != cache.Cold && !m.plain {
+		m.add(filterStep, leaf.span.Start, visited(filter))
+	}
+}
+
+// surveyRows adds the cached rows. If they are too many it takes those in memory, and then
+// those that the disk wrote last, among which are all that have lately been used.
+func (t Tree) surveyRows(ctx context.Context, m *HeatMap) {
+	type row struct {
+		offset uint32 // in keys, which spares millions of allocations
+		length uint16
+		heat   cache.Heat
+	}
+	const rowBytes = 8
+	var keys []byte
+	var rows []row
+	t.pages.EachRow(ctx, func(key []byte, heat cache.Heat) bool {
+		rows, keys = append(rows, row{uint32(len(keys)), uint16(len(key)), heat}), append(keys, key...)
+		return len(keys)+rowBytes*len(rows) < maxHeatMapBytes
+	})
+	keyOf := func(r row) []byte { return keys[r.offset:][:r.length] }
+	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(keyOf(a), keyOf(b)) })
+	for _, r := range rows {
+		m.add(rowStep, keyOf(r), visited(r.heat))
+	}
+}

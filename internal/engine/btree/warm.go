@@ -1,0 +1,216 @@
+package btree
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/pack"
+	"github.com/varvedb/varve/internal/engine/page"
+)
+
+const (
+	// Leaves are fetched in batches, so that neighbours share a request, with enough batches in
+	// flight to fill the link to the store or, if the leaves are scattered, the lane of requests.
+	warmBatchPages = 512
+	warmBatches    = 16
+	warmNodes      = 2048 // interior pages read at once
+	warmWorkers    = 4
+)
+
+// Warm loads what holds a map's keys, the hottest first: the upper levels, then what was in memory,
+// then onto disk what had been read from there, and then the rest. Each stage stops short
+// of filling its cache. It counts in loaded the stored bytes of the leaves so far.
+func (t Tree) Warm(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
+	if t.root.Level == 0 {
+		return nil
+	}
+	diskRoom := t.pages.Capacity(cache.Warm) * 7 / 8
+	for _, stage := range []warming{
+		{heat: cache.Cold},
+		{heat: cache.Hot, use: pack.ForQuery, roomBytes: t.pages.Capacity(cache.Hot) * 3 / 4},
+		{heat: cache.Reused, use: pack.ForDisk, roomBytes: diskRoom},
+		{heat: cache.Warm, use: pack.ForDisk, roomBytes: diskRoom},
+	} {
+		stage.loaded = loaded
+		if err := stage.run(ctx, t, m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// warming is one stage of Warm.
+type warming struct {
+	heat      cache.Heat // the least that a leaf or a filter must have; with Cold, none is loaded
+	use       pack.Use
+	roomBytes int64
+
+	tree    Tree
+	workers pack.Gate
+	cursors []*heatCursor // for each level
+	batch   warmBatch
+	loads   *errgroup.Group
+	loaded  *atomic.Int64
+}
+
+// warmBatch is what to load together.
+type warmBatch struct {
+	pages    []pack.Pointer
+	filtered []Root // leaves of which only the filter is wanted
+	rows     [][]byte
+}
+
+func (w *warming) run(ctx context.Context, t Tree, m HeatMap) error {
+	w.tree, w.workers = t, pack.NewGate(warmWorkers)
+	for range t.root.Level {
+		w.cursors = append(w.cursors, m.cursor())
+	}
+	w.loads, ctx = errgroup.WithContext(ctx)
+	w.loads.SetLimit(1 + warmBatches)
+	w.loads.Go(func() error {
+		defer w.flush(ctx)
+		w.loadRows(ctx, m)
+		return w.descend(ctx, []subtreeAt{{t.root, kv.Span{}}})
+	})
+	return w.loads.Wait()
+}
+
+// descend visits interior nodes of one level, in key order.
+func (w *warming) descend(ctx context.Context, level []subtreeAt) error {
+	roots := make([]Root, len(level))
+	for i, at := range level {
+		roots[i] = at.root
+	}
+	nodes, err := w.tree.readEach(ctx, w.tree.pages.NewReader(w.workers), roots, pack.ForQuery) // one that is corrupt has no entries
+	var below []subtreeAt
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		if below, err = w.visit(ctx, nodes[i], level[i].span, below); err != nil {
+			break
+		}
+		if len(below) >= warmNodes || len(below) > 0 && i == len(nodes)-1 {
+			err, below = w.descend(ctx, below), nil
+		}
+	}
+	return err
+}
+
+// visit loads n's wanted leaves, filters and delta pages, and appends its wanted interior children.
+func (w *warming) visit(ctx context.Context, n node, span kv.Span, below []subtreeAt) ([]subtreeAt, error) {
+	var marked [maxDeltas]bool
+	for i := range n.Len() {
+		bounds := n.bounds(span, i)
+		heat := w.cursors[n.Level()-1].over(bounds)
+		if heat.hottest() < visited(w.heat) {
+			continue
+		}
+		child, m, err := w.tree.child(n, i)
+		if err != nil {
+			return nil, err
+		}
+		whole := heat.pages >= visited(w.heat)
+		for at := 0; whole && at < len(m); at += markBytes {
+			marked[m[at]] = true
+		}
+		if child.Level > 0 {
+			below = append(below, subtreeAt{child, bounds})
+			continue
+		}
+		if whole {
+			w.loadPage(ctx, child)
+		}
+		if heat.filters >= visited(w.heat) {
+			w.loadFilter(ctx, child)
+		}
+	}
+	deltas, err := w.tree.deltas(n)
+	for i, delta := range deltas {
+		if i < maxDeltas && marked[i] {
+			w.loadPage(ctx, delta)
+		}
+	}
+	return below, err
+}
+
+// takeRoom reports whether the stage has room for some more bytes.
+func (w *warming) takeRoom(bytes int64) bool {
+	w.roomBytes -= bytes
+	return w.heat != cache.Cold && w.roomBytes >= 0
+}
+
+func (w *warming) loadPage(ctx context.Context, page Root) {
+	size := page.Bytes // decoded
+	if w.use == pack.ForDisk {
+		size = int64(page.Page.Length)
+	}
+	if w.takeRoom(size) {
+		w.batch.pages = append(w.batch.pages, page.Page)
+		w.flushIfFull(ctx)
+	}
+}
+
+func (w *warming) loadFilter(ctx context.Context, leaf Root) {
+	if w.takeRoom(page.FilterBytes(leaf.Keys)) && w.tree.pages.FilterHeat(leaf.Page) == cache.Cold {
+		w.batch.filtered = append(w.batch.filtered, leaf)
+		w.flushIfFull(ctx)
+	}
+}
+
+// loadRows takes no account of room, since rows displace pages. It loads no more than the last owner held.
+func (w *warming) loadRows(ctx context.Context, m HeatMap) {
+	if w.tree.pages.Capacity(w.heat) == 0 {
+		return
+	}
+	for key := range m.rows(w.heat) {
+		if ctx.Err() != nil {
+			return
+		}
+		w.batch.rows = append(w.batch.rows, key)
+		w.flushIfFull(ctx)
+	}
+}
+
+func (w *warming) flushIfFull(ctx context.Context) {
+	if len(w.batch.pages)+len(w.batch.filtered)+len(w.batch.rows) >= warmBatchPages {
+		w.flush(ctx)
+	}
+}
+
+func (w *warming) flush(ctx context.Context) {
+	batch := w.batch
+	w.batch = warmBatch{}
+	w.loads.Go(func() error {
+		var reads errgroup.Group
+		r := w.tree.pages.NewReader(w.workers)
+		reads.Go(func() error { return w.readPages(ctx, r, batch.pages) })
+		reads.Go(func() error { return w.readFilters(ctx, r, batch.filtered) })
+		reads.Go(func() error {
+			storedBytes, err := prefetcher{w.tree, r, pack.Once, w.heat}.fetch(ctx, batch.rows)
+			w.loaded.Add(storedBytes)
+			return err
+		})
+		return reads.Wait()
+	})
+}
+
+func (w *warming) readPages(ctx context.Context, r *pack.Reader, pages []pack.Pointer) error {
+	_, err := r.ReadEach(ctx, pages, w.use)
+	for i := 0; i < len(pages) && err == nil; i++ {
+		w.loaded.Add(int64(pages[i].Length))
+	}
+	return err
+}
+
+func (w *warming) readFilters(ctx context.Context, r *pack.Reader, roots []Root) error {
+	leaves, err := w.tree.readEach(ctx, r, roots, pack.Once)
+	for _, leaf := range leaves {
+		if leaf.damage == nil {
+			w.tree.pages.PutFilter(leaf.at, w.heat, leaf.Filter())
+			w.loaded.Add(int64(leaf.at.Length))
+		}
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package db
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+const (
+	// mergeBytes is the size at which log is archived without waiting for MergeEvery.
+	mergeBytes = 16 << 20
+	// mergeSlots is how many slots of mere lease renewals are worth a manifest.
+	mergeSlots = 1000
+)
+
+// archiver merges a database's durable log into archives, and deletes the slots that this leaves behind.
+type archiver struct {
+	ctx    context.Context // ends when the database stops
+	log    wal.Log
+	writer *wal.Writer
+	chain  *manifest.Chain
+	newID  func() base.ObjectID
+	update func(edit func(*manifest.Manifest)) error // creates the next manifest
+	// progress is rung when the log has grown, and when it has been merged.
+	progress bell
+
+	turn      chan struct{}               // held for the whole of a merge
+	raised    bell                        // the floor has risen
+	urgent    bell                        // a merge is wanted now
+	releasing atomic.Bool                 // Close is about to write the last manifest
+	last      atomic.Pointer[[]wal.Group] // what it archived for that
+
+	mu sync.Mutex
+	// spills are the archived groups whose bodies are blobs, until a checkpoint
+	// passes them and enters those blobs in the ledger.
+	spills []wal.Group
+}
+
+func (a *archiver) noteSpills(groups []wal.Group) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, g := range groups {
+		if g.Spilled() {
+			a.spills = append(a.spills, g)
+		}
+	}
+}
+
+// takeSpills returns the blobs of the groups that end at or before seq.
+func (a *archiver) takeSpills(seq base.Seq) (refs []base.BlobRef) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.spills) > 0 && a.spills[0].Last().Seq <= seq {
+		refs, a.spills = append(refs, a.spills[0].Spill), a.spills[1:]
+	}
+	return refs
+}
+
+// awaitWork returns when it is time to merge, which is a while after the log has grown, or else
+// false when the database has stopped. While the database is idle it has no timer running.
+func (a *archiver) awaitWork(delay time.Duration) bool {
+	var due <-chan time.Time
+	for {
+		select {
+		case <-a.writer.Grown():
+			a.progress.ring()
+			if due == nil {
+				due = time.After(delay)
+			}
+			if a.writer.Unmerged().Bytes() >= mergeBytes {
+				return true
+			}
+		case <-due:
+			return true
+		case <-a.urgent:
+			return true
+		case <-a.ctx.Done():
+			return false
+		}
+	}
+}
+
+// merge archives what is durable, and creates a manifest that raises the floor
+// above it. That also retires the earlier epochs, whose records came first, and
+// their lease debt, which was waited out before this writer started. And it drops
+// this epoch's stays in the logs that the writer has finished with.
+//
+// If edit is not nil there is a manifest in any case, and edit has its say in it.
+func (a *archiver) merge(edit func(*manifest.Manifest)) error {
+	select {
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-a.ctx.Done():
+		return context.Cause(a.ctx)
+	}
+	m := a.chain.Current()
+	if m.Released() {
+		return base.ErrClosed
+	}
+	u := a.writer.Unmerged()
+	groups := u.Groups
+	if edit == nil && !worthMerging(m, u) {
+		return nil
+	}
+
+	archives, archived := []base.ArchiveRef(nil), m.Archived
+	if len(groups) > 0 {
+		ref, err := a.log.WriteArchive(objstore.WithPriority(a.ctx, objstore.PriorityCheckpoint), a.newID(), archived, groups)
+		if err != nil {
+			return err
+		}
+		archives, archived = append(archives, ref), ref.Last
+	}
+	err := a.update(func(m *manifest.Manifest) {
+		m.Archives, m.Archived = slices.Concat(m.Archives, archives), archived
+		retireLogs(m, u)
+		if edit != nil {
+			edit(m)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if a.releasing.Load() && len(groups) > 0 {
+		a.last.Store(&groups)
+	}
+	a.writer.Merged(u, archived.Seq)
+	a.noteSpills(groups)
+	a.raised.ring()
+	a.progress.ring()
+	return nil
+}
+
+func worthMerging(m *manifest.Manifest, u wal.Unmerged) bool {
+	own := m.Find(m.Epoch, wal.Stay{})
+	inherited := m.Epochs[0].Number != m.Epoch || m.LeaseDebt != 0
+	return len(u.Groups) > 0 || len(u.Finished) > 0 || inherited || own != nil && u.Floor >= own.Floor+mergeSlots
+}
+
+// retireLogs takes out of a manifest the slots whose records are archived once u is.
+func retireLogs(m *manifest.Manifest, u wal.Unmerged) {
+	m.LeaseDebt, m.Unfinished = 0, 0
+	m.Epochs = slices.DeleteFunc(m.Epochs, func(e wal.Epoch) bool { return e.Number != m.Epoch || slices.Contains(u.Finished, e.Stay) })
+	if own := m.Find(m.Epoch, wal.Stay{}); own != nil {
+		own.Floor = max(own.Floor, u.Floor) // the stay may have begun since u was taken
+	}
+}
+
+// trimLoop deletes slots that manifests have left behind: first those of earlier
+// epochs, and then our own. Slots that it misses do no harm, and are left to the
+// next owner.
+func (a *archiver) trimLoop(warn func(what string, err error)) {
+	ctx := objstore.WithPriority(a.ctx, objstore.PriorityBackground)
+	report := func(err error) { warn("could not delete archived log", err) }
+	epoch := a.chain.Current().Epoch
+	// Deletion stays one floor behind, so that readers who follow the manifests
+	// seldom find that a slot has gone.
+	var trimmed, floor base.Slot
+	for swept := false; ; swept = true {
+		select {
+		case <-a.raised:
+		case <-a.ctx.Done():
+			return
+		}
+		// In this order: if the manifest lists no stay in our own log, it has dropped the one that ended there.
+		own := a.writer.OwnEpoch()
+		m := a.chain.Current()
+		if m.Released() {
+			return
+		}
+		if listed := m.Find(epoch, wal.Stay{}); listed != nil {
+			own = *listed
+		}
+		if !swept {
+			report(a.log.Sweep(ctx, epoch))
+		}
+		report(a.log.Trim(ctx, epoch, trimmed, floor))
+		trimmed, floor = floor, own.Floor
+	}
+}

@@ -1,0 +1,154 @@
+package db_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/history"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// timed is a database on a store that tells its time. Either clock can be made wrong.
+type timed struct {
+	*source
+	machine, store *clock.Faulty
+}
+
+func withClocks(t *testing.T, test func(timed)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := timed{source: &source{t: t}, store: clock.NewFaulty(clock.Runtime())}
+		s.bucket = simstore.NewMemory()
+		test(s.takeOver(base.NewDatabaseID()))
+	})
+}
+
+// takeOver opens a database on a new machine, whose clock is right.
+func (s timed) takeOver(id base.DatabaseID) timed {
+	s.machine = clock.NewFaulty(clock.Runtime())
+	client := objstore.NewClient(simstore.Dated{Bucket: s.bucket, Now: s.store.Wall}, objstore.Config{Clock: s.machine})
+	env := db.NewEnv(db.EnvConfig{Store: client, Cache: dbtest.NewEnv(s.t, s.bucket).Cache})
+	s.source = &source{t: s.t, bucket: s.bucket, env: env, DB: dbtest.OpenIn(s.t, env, id, db.Options{})}
+	return s
+}
+
+// commitWithin commits, and wants the commit's time to be this close to the true one.
+func (s timed) commitWithin(limit time.Duration) base.Commit {
+	s.t.Helper()
+	began := time.Now()
+	commit := s.set(s.DB, "k", kv.NewValue(nil))
+	if at := commit.Time.Time(); at.Before(began.Add(-limit).Truncate(time.Microsecond)) || at.After(time.Now().Add(limit)) {
+		s.t.Fatalf("a commit at %v has the time %v", began.UTC(), commit.Time)
+	}
+	time.Sleep(time.Millisecond)
+	return commit
+}
+
+func TestAWrongClockShiftsNoCommitByMoreThanTwoSeconds(t *testing.T) {
+	for _, offset := range []time.Duration{3 * time.Second, -3 * time.Second, 50 * time.Second, -40 * time.Second, 5 * time.Hour, -5 * time.Hour} {
+		withClocks(t, func(s timed) {
+			s.commitWithin(0)
+			s.machine.Set(offset, 0)
+			for range 30 {
+				s.commitWithin(clock.MaxError)
+				time.Sleep(333 * time.Millisecond)
+			}
+			s.machine.Set(0, 0)
+			time.Sleep(clock.MaxError)
+			s.commitWithin(0)
+
+			s.machine.Set(offset, 0)
+			s.commitWithin(clock.MaxError)
+			s = s.takeOver(s.ID())
+			s.commitWithin(clock.MaxError)
+		})
+	}
+}
+
+func TestAnIdleNodeAsksTheTimeBeforeItCommits(t *testing.T) {
+	for _, drift := range []float64{0.04, -0.04, 0.0001} {
+		withClocks(t, func(s timed) {
+			s.machine.Set(0, drift)
+			s.commitWithin(clock.MaxError)
+			time.Sleep(24 * time.Hour)
+			s.commitWithin(clock.MaxError)
+		})
+	}
+}
+
+func TestABatchThatWasPreparedLongAgoIsNotStamped(t *testing.T) {
+	withClocks(t, func(s timed) {
+		s.machine.Set(0, 0.04)
+		prepared, err := s.Prepare(s.t.Context(), kv.Batch{})
+		s.ok(err)
+		time.Sleep(time.Hour)
+		if _, err := s.Append(prepared); !errors.Is(err, base.ErrNotCommitted) {
+			t.Errorf("after a pause, Append gave %v", err)
+		}
+		s.commitWithin(clock.MaxError)
+	})
+}
+
+// The asker's clock, or that of the node which gave it NOW(), may be a little ahead of the owner's.
+func TestARestoreWaitsForATimeThatMayHaveCome(t *testing.T) {
+	withClocks(t, func(s timed) {
+		if _, err := s.restore(base.TimestampOf(time.Now().Add(clock.MaxError)) + 1); !errors.As(err, new(*history.RangeError)) {
+			t.Errorf("a restore to the future gave %v", err)
+		}
+		at, restored := base.TimestampOf(time.Now().Add(time.Second)), make(chan base.DatabaseID)
+		go func() {
+			id, err := s.restore(at)
+			if err != nil {
+				t.Error(err)
+			}
+			restored <- id
+		}()
+		time.Sleep(time.Second / 2)
+		s.set(s.DB, "k", kv.NewValue([]byte("meanwhile")))
+		if got := s.value(dbtest.OpenIn(s.t, s.env, <-restored, db.Options{}).Snapshot, "k"); string(got.Data()) != "meanwhile" {
+			t.Errorf("the copy has %q", got)
+		}
+	})
+}
+
+func TestAStrayClockDoesNotSayThatHistoryHasExpired(t *testing.T) {
+	withClocks(t, func(s timed) {
+		at := s.commitWithin(0).Time
+		s.machine.Set(2*fortnight, 0)
+		_, err := s.restore(at)
+		s.ok(err)
+
+		s.machine.Set(0, 0)
+		s.store.Set(2*fortnight, 0)
+		for err == nil { // until the node has heard enough to be in doubt
+			time.Sleep(time.Second)
+			s.commitOrRefuse()
+			_, err = s.env.CheckClock()
+		}
+		s.machine.Set(4*fortnight, 0)
+		if _, err := s.restore(at); !errors.Is(err, db.ErrClockSkew) || !errors.Is(err, base.ErrNotCommitted) {
+			t.Errorf("with the time in dispute, a restore gave %v", err)
+		}
+		if _, err := s.Commit(s.t.Context(), kv.Batch{}); !errors.Is(err, db.ErrClockSkew) {
+			t.Errorf("with the time in dispute, a commit gave %v", err)
+		}
+		s.machine.Set(2*fortnight, 0)
+		if _, err := s.restore(at); !errors.As(err, new(*history.RangeError)) {
+			t.Errorf("once both clocks agreed that the time had passed, it gave %v", err)
+		}
+	})
+}
+
+func (s timed) commitOrRefuse() {
+	commit, err := s.Commit(s.t.Context(), kv.Batch{})
+	if err == nil && time.Since(commit.Time.Time()).Abs() > clock.MaxError || err != nil && !errors.Is(err, db.ErrClockSkew) {
+		s.t.Fatalf("a commit has the time %v, and error %v", commit.Time, err)
+	}
+}

@@ -1,0 +1,142 @@
+package db
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/memtable"
+	"github.com/varvedb/varve/internal/engine/wal"
+)
+
+// A commit has three steps, so that a caller who orders transactions under a
+// mutex of its own never holds it while waiting:
+//
+//	Prepare      waits for room, in memory and in the log
+//	Append       takes a place in the log, and is seen by Latest; never waits
+//	WaitDurable  waits for the store
+
+// Prepared is a batch that has room, and can be appended without waiting.
+type Prepared struct {
+	db    *DB
+	batch kv.Batch
+	cost  int64
+	space memtable.Space
+	entry *wal.Entry // nil once appended or discarded
+}
+
+func notCommitted(err error) error { return fmt.Errorf("%w: %w", base.ErrNotCommitted, err) }
+
+// Prepare checks a batch and waits until there is room for it. The batch must not
+// be modified afterwards. Every error is a base.ErrNotCommitted.
+func (d *DB) Prepare(ctx context.Context, b kv.Batch) (*Prepared, error) {
+	if err := b.Check(); err != nil {
+		return nil, notCommitted(err)
+	}
+	payload := b.Encode()
+	if len(payload) > kv.MaxBatchBytes {
+		return nil, notCommitted(fmt.Errorf("transaction of %d bytes is %w: the limit is %d",
+			len(payload), base.ErrTooLarge, kv.MaxBatchBytes))
+	}
+	p := &Prepared{db: d, batch: b, cost: memtable.Cost(b)}
+	if err := d.reserve(ctx, p.cost); err != nil {
+		return nil, notCommitted(err)
+	}
+	entry, err := d.writer.Admit(ctx, payload)
+	if err != nil {
+		p.giveBack(entry)
+		return nil, notCommitted(err)
+	}
+	p.entry, p.space = entry, memtable.NewSpace(b)
+	if err := d.env.syncClock(ctx); err != nil { // last, since the other waits may be long
+		p.Discard()
+		return nil, notCommitted(err)
+	}
+	return p, nil
+}
+
+// Discard gives up a prepared batch. After Append it does nothing.
+func (p *Prepared) Discard() {
+	if p.entry != nil {
+		p.db.writer.Discard(p.entry)
+		p.giveBack(p.entry)
+		p.entry = nil
+	}
+}
+
+func (p *Prepared) giveBack(entry *wal.Entry) {
+	p.db.room.charge(-p.cost)
+	if spill := entry.Spill(); spill != nil {
+		p.db.abandon(*spill)
+	}
+}
+
+// Append gives a prepared batch its place in the log. From then on it commits
+// unless the database stops first, and later commits may build on it. Every
+// error is a base.ErrNotCommitted.
+func (d *DB) Append(p *Prepared) (base.Commit, error) {
+	defer p.Discard()
+	if err := d.env.checkClockIsFresh(); err != nil {
+		return base.Commit{}, notCommitted(err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	uploads, err := d.uploadsInLocked(p.batch)
+	if err != nil {
+		return base.Commit{}, notCommitted(err)
+	}
+	commit, err := d.writer.Append(p.entry)
+	if err != nil {
+		return base.Commit{}, notCommitted(err)
+	}
+	p.entry = nil
+	for _, u := range uploads {
+		u.used = true
+	}
+	d.applyLocked(commit, p)
+	return commit, nil
+}
+
+// applyLocked adds a commit, already charged to the room, to the active memtable.
+func (d *DB) applyLocked(commit base.Commit, p *Prepared) {
+	if commit.Seq != d.last.Seq+1 {
+		panic(fmt.Sprintf("db: applying commit %d after %d", commit.Seq, d.last.Seq))
+	}
+	active := d.current.Load().layers.Load().active
+	active.ApplyIn(p.space, commit.Seq, p.batch)
+	d.last = commit
+	d.applied.Store(uint64(commit.Seq))
+	d.noteGrowthLocked(active, p.cost)
+}
+
+// noteGrowthLocked tells the checkpointer what the active memtable has come to.
+func (d *DB) noteGrowthLocked(active *layer, cost int64) {
+	if active.firstAt == 0 {
+		active.firstAt = d.env.Clock.Now()
+		d.checkpointer.dirty.ring()
+	}
+	if active.charged += cost; active.charged >= d.opts.CheckpointBytes {
+		d.checkpointer.urgent.ring()
+	}
+}
+
+// WaitDurable waits until an appended commit is in the store, after which it may
+// be acknowledged. An error is a base.ErrNotCommitted or a base.ErrUnknownOutcome.
+func (d *DB) WaitDurable(ctx context.Context, seq base.Seq) error {
+	return d.writer.WaitDurable(ctx, seq)
+}
+
+// Commit takes a batch through all three steps. If its outcome is unknown, the
+// commit that it may have become is returned with the error.
+func (d *DB) Commit(ctx context.Context, b kv.Batch) (base.Commit, error) {
+	p, err := d.Prepare(ctx, b)
+	if err != nil {
+		return base.Commit{}, err
+	}
+	commit, err := d.Append(p)
+	if err != nil {
+		return base.Commit{}, err
+	}
+	return commit, d.WaitDurable(ctx, commit.Seq)
+}

@@ -1,0 +1,146 @@
+package db
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	clusterversion "github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/checkpoint"
+	"github.com/varvedb/varve/internal/engine/history"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/ledger"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/pack"
+	"github.com/varvedb/varve/internal/engine/replay"
+)
+
+// A copy is a new database that shares this one's objects. It is pinned here
+// first, and exists only once its first manifest does, which is the last step.
+// After an error the pin may remain: see Chores.Unpin.
+
+// A restore may take as much memory again as the node's memtables, in two runs:
+// most of its time goes on rewriting pages, which it does once for each run. Small
+// restores take less, so that they need not wait for a large one.
+const (
+	memoryPerLogByte = 8
+	minRestoreBytes  = 32 << 20
+)
+
+// roomToRestore waits for memory, and returns how much of it one run may take.
+func (e *Env) roomToRestore(ctx context.Context, log replay.Stretch) (runBytes int64, release func(), _ error) {
+	room := min(minRestoreBytes+memoryPerLogByte*log.Bytes(), e.MemtableBytes)
+	if err := e.restoreRoom.Acquire(ctx, room); err != nil {
+		return 0, nil, err
+	}
+	return room / 2, func() { e.restoreRoom.Release(room) }, nil
+}
+
+// Branch makes id a copy of every commit acknowledged so far, and returns the
+// last commit in it. It reads nothing: the copy starts from the same checkpoint
+// and archives as a successor would.
+func (d *DB) Branch(ctx context.Context, id base.DatabaseID) (base.Commit, error) {
+	if err := d.Stuck(); err != nil {
+		return base.Commit{}, err // the branch would be stuck too, and hold as much memory again
+	}
+	m, err := d.pin(ctx, id, func(m *manifest.Manifest) manifest.Hold {
+		return manifest.Hold{
+			Checkpoint: m.Checkpoint.Number, Through: history.Covering(m),
+			After: m.Checkpoint.Commit.Seq, Last: m.Archived.Seq,
+		}
+	})
+	if err != nil {
+		return base.Commit{}, err
+	}
+	first := d.firstOfCopy(id)
+	first.Checkpoint, first.Archives, first.Archived, first.Horizon = m.Checkpoint, m.Archives, m.Archived, m.Archived.Time
+	return first.Archived, manifest.Start(ctx, d.env.StoreFor(id), d.env.Clock, first)
+}
+
+// Progress is told how many commits a restore has replayed, of about how many.
+type Progress func(done, total uint64)
+
+// Restore makes id a copy of exactly the commits stamped at or before a time, and
+// returns the last of them. A time outside the Window is a *history.RangeError.
+func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp, retention time.Duration, progress Progress) (base.Commit, error) {
+	route, release, err := d.routeTo(ctx, at, retention, d.packsToAvoid())
+	if err != nil {
+		return base.Commit{}, err
+	}
+	defer release()
+	if _, err := d.pin(ctx, id, func(*manifest.Manifest) manifest.Hold { return route.Keeps }); err != nil {
+		return base.Commit{}, err
+	}
+
+	first := d.firstOfCopy(id)
+	if first.Checkpoint, err = d.replayInto(ctx, first, route, progress); err != nil {
+		return base.Commit{}, err
+	}
+	first.Archived, first.Horizon = first.Checkpoint.Commit, first.Checkpoint.Commit.Time
+	return first.Archived, manifest.Start(ctx, d.env.StoreFor(id), d.env.Clock, first)
+}
+
+// replayInto follows a route with checkpoints that belong to a copy, and returns the last.
+func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route history.Route, progress Progress) (ledger.Checkpoint, error) {
+	state, total := route.From, route.Log.Commits()
+	progress(0, total)
+	runBytes, release, err := d.env.roomToRestore(ctx, route.Log)
+	if err != nil {
+		return state, err
+	}
+	defer release()
+
+	pages := pack.NewStore(d.env.StoreFor(first.DB), d.env.Cache, first.Lineage)
+	last := base.ObjectID{Epoch: first.Epoch}
+	newID := func() base.ObjectID { last.Number++; return last }
+	sizes := d.hurriedSizes()
+	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
+	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
+		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes, MayQuarantine: d.Active(clusterversion.Quarantine)}
+		in.Mirroring = d.env.mirroring(first.DB)
+		if state, err = checkpoint.Write(ctx, pages, newID, state, in); err == nil {
+			progress(uint64(c.Last.Seq-route.From.Commit.Seq), total)
+		}
+		return err
+	})
+	return state, err
+}
+
+// hurriedSizes are for replaying the log, which somebody is waiting for.
+func (d *DB) hurriedSizes() checkpoint.Sizes {
+	sizes := d.opts.Sizes
+	sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
+	sizes.Hurried, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
+	return sizes
+}
+
+// firstOfCopy begins a copy's first manifest. Its epoch is above any that it can
+// share, which is how the owner of each object is told.
+func (d *DB) firstOfCopy(id base.DatabaseID) manifest.Manifest {
+	ancestors := append(slices.Clip(d.log.Lineage.Ancestors), layout.Ancestor{DB: d.ID(), Through: d.epoch})
+	return manifest.Manifest{Lineage: layout.Lineage{DB: id, Ancestors: ancestors}, Epoch: d.epoch + 1}
+}
+
+// pin creates a manifest that archives all that is durable and keeps a hold for
+// another database, and returns it.
+func (d *DB) pin(ctx context.Context, id base.DatabaseID, hold func(*manifest.Manifest) manifest.Hold) (*manifest.Manifest, error) {
+	var pinned *manifest.Manifest
+	err := d.detach(ctx, func() error {
+		return d.archiver.merge(func(m *manifest.Manifest) {
+			if len(m.Pins) < manifest.MaxPins {
+				m.Pins, pinned = append(m.Pins, manifest.Pin{For: id, Hold: hold(m)}), m
+			}
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if pinned == nil {
+		return nil, fmt.Errorf("%w: a database may have %d branches and restored copies, "+
+			"counting dropped ones until their retention ends", base.ErrTooLarge, manifest.MaxPins)
+	}
+	return pinned, nil
+}

@@ -1,0 +1,239 @@
+package db
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// This file tells people about corrupt pages. Package quarantine is what keeps the database going.
+//
+// A read that meets one gets an error that names the table or index, and the cure. The first is
+// logged, and it is listed by Corruption until its keys can be read again or have been cleared.
+
+const (
+	corruptionRecheck = 5 * time.Second
+	// maxCorruptions bounds the list. One bad interior page can affect thousands of small tables.
+	maxCorruptions = 100
+	// recheckKeys bounds the keys that are read to see whether a span is still unreadable.
+	recheckKeys = 10_000
+)
+
+// Subject is something that people know by name, such as a table or an index.
+type Subject struct {
+	Name, Cure string
+	Keys       kv.Span
+	// Derived means that it can be rebuilt from other data.
+	Derived bool
+}
+
+// Advice says that s is corrupt, and what to do.
+func (s Subject) Advice() string { return "A page of " + s.Name + " is corrupt: " + s.Cure }
+
+// Reader is one unchanging state of a database.
+type Reader interface {
+	Get(ctx context.Context, key []byte) (kv.Value, error)
+	Scan(context.Context, kv.Span, kv.Direction) kv.Iterator
+}
+
+// Namer returns the subjects that have keys in span. This package does not know what keys mean.
+type Namer func(ctx context.Context, state Reader, span kv.Span) []Subject
+
+// RestoreCure is the cure for data that cannot be rebuilt.
+const RestoreCure = "put the object back, or use varve restore to make a copy of the database as of now"
+
+// Unnamed is the Namer for a database whose keys nobody has explained.
+func Unnamed(context.Context, Reader, kv.Span) []Subject {
+	return []Subject{{Name: "the database", Cure: RestoreCure}}
+}
+
+// Corruption is a subject that cannot be read in full.
+type Corruption struct {
+	Subject
+	Err *base.DamageError // of the latest read that failed
+}
+
+// corruptions is what a database knows of its corrupt pages.
+type corruptions struct {
+	namer atomic.Pointer[Namer]
+	found bell // there may be something new to check
+
+	mu     sync.Mutex
+	byName map[string]Corruption
+}
+
+// SetNamer says how errors, the log and Corruption are to describe keys.
+func (d *DB) SetNamer(n Namer) {
+	d.corruptions.namer.Store(&n)
+	d.corruptions.found.ring()
+}
+
+// Corruption lists what is known to be unreadable, in order of name.
+func (d *DB) Corruption() []Corruption {
+	c := &d.corruptions
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.SortedFunc(maps.Values(c.byName), func(a, b Corruption) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// subjects names the keys in span. The namer's own reads are not explained, or a corrupt schema would make it recurse.
+func (s *Snapshot) subjects(ctx context.Context, span kv.Span) []Subject {
+	namer := Namer(Unnamed)
+	if set := s.version.db.corruptions.namer.Load(); set != nil {
+		namer = *set
+	}
+	return namer(ctx, s.unexplained(), span)
+}
+
+func (s *Snapshot) unexplained() *Snapshot { return &Snapshot{version: s.version, seq: s.seq} }
+
+// explain adds advice to the error of a read that met a corrupt page, and records that.
+func (s *Snapshot) explain(ctx context.Context, err error) error {
+	if err == nil || !s.explains {
+		return err
+	}
+	damage, ok := errors.AsType[*base.DamageError](err)
+	if !ok || damage.Keys == nil {
+		return err
+	}
+	subjects := s.subjects(ctx, kv.Span(*damage.Keys))
+	if len(subjects) == 0 {
+		return err
+	}
+	for _, subject := range subjects {
+		s.version.db.noteCorruption(subject, *damage)
+	}
+	explained := *damage
+	explained.Advice = subjects[0].Advice()
+	return &explained
+}
+
+func (d *DB) noteCorruption(subject Subject, damage base.DamageError) {
+	damage.Advice = subject.Advice()
+	c := &d.corruptions
+	c.mu.Lock()
+	_, known := c.byName[subject.Name]
+	isNew := !known && len(c.byName) < maxCorruptions
+	if known || isNew {
+		c.byName[subject.Name] = Corruption{subject, &damage}
+	}
+	c.mu.Unlock()
+	if isNew {
+		d.logger.Error("a page is corrupt", "in", subject.Name, "next", subject.Cure, "object", damage.Object, "offset", damage.Offset, "err", damage.Err)
+		c.found.ring()
+	}
+}
+
+// corruptionLoop keeps the list true for as long as anything is on it or in quarantine.
+func (d *DB) corruptionLoop() {
+	ctx := objstore.WithPriority(d.ctx, objstore.PriorityBackground)
+	for {
+		// The first pause also gives the layer above time to set its Namer.
+		for len(d.Corruption()) > 0 || !d.chain.Current().Checkpoint.Quarantine.IsZero() {
+			if clock.Sleep(ctx, corruptionRecheck) != nil {
+				return
+			}
+			d.warn("could not check the corrupt pages", d.recheckCorruption(ctx))
+		}
+		select {
+		case <-d.corruptions.found:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// recheckCorruption forgets what has been cured, and finds the subjects of what a checkpoint has put in quarantine.
+func (d *DB) recheckCorruption(ctx context.Context) error {
+	s, err := d.currentSnapshot(0) // not Snapshot, which would count as use
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	listed := make(map[string]bool)
+	for _, c := range d.Corruption() {
+		// A subject that was dropped and made again has its old name, but other keys.
+		span := kv.Span(*c.Err.Keys).Intersect(c.Keys)
+		exists := slices.ContainsFunc(s.subjects(ctx, span), func(now Subject) bool { return now.Name == c.Name })
+		listed[c.Name] = exists && s.firstError(ctx, span) != nil
+		if !listed[c.Name] {
+			d.forgetCorruption(c.Name)
+		}
+	}
+	l, err := s.layers(ctx)
+	if err != nil {
+		return err
+	}
+	spans, err := l.tree.Spans(ctx)
+	for _, span := range spans {
+		for _, subject := range s.subjects(ctx, span) {
+			if listed[subject.Name] {
+				continue
+			}
+			if damage, ok := errors.AsType[*base.DamageError](s.firstError(ctx, span.Intersect(subject.Keys))); ok && damage.Keys != nil {
+				d.noteCorruption(subject, *damage)
+				listed[subject.Name] = true
+			}
+		}
+	}
+	return err
+}
+
+func (d *DB) forgetCorruption(name string) {
+	c := &d.corruptions
+	c.mu.Lock()
+	delete(c.byName, name)
+	c.mu.Unlock()
+	d.logger.Info("corruption is no longer seen", "in", name)
+}
+
+// firstError reads the start of a span.
+func (s *Snapshot) firstError(ctx context.Context, span kv.Span) error {
+	it := s.unexplained().Scan(ctx, span, kv.Ascending)
+	defer it.Close()
+	for keys := 0; keys < recheckKeys && it.Next(); keys++ {
+	}
+	return it.Err()
+}
+
+// packsToAvoid returns the corrupt packs if they hold something that only a restore can bring back.
+// Avoiding them can mean replaying days of log, which an index is not worth.
+func (d *DB) packsToAvoid() []base.ObjectID {
+	if !slices.ContainsFunc(d.Corruption(), func(c Corruption) bool { return !c.Derived }) {
+		return nil
+	}
+	return d.pages.CorruptPacks()
+}
+
+// ScanAround visits the keys of span in order, and reports and steps over those that a corrupt page hides.
+func (s *Snapshot) ScanAround(ctx context.Context, span kv.Span, visit func(key []byte, value kv.Value) error, corrupt func(error) error) error {
+	for {
+		it := s.Scan(ctx, span, kv.Ascending)
+		var err error
+		for err == nil && it.Next() {
+			err = visit(it.Key(), it.Value())
+		}
+		failure := it.Err()
+		it.Close()
+		hidden, isDamage := btree.DamagedKeys(failure)
+		if err != nil || !isDamage {
+			return cmp.Or(err, failure)
+		}
+		if err := corrupt(failure); err != nil || len(hidden.End) == 0 {
+			return err
+		}
+		span.Start = hidden.End
+	}
+}

@@ -1,0 +1,154 @@
+package db
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	clusterversion "github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// EnvConfig is what all of a node's databases share. Store and Cache are required.
+type EnvConfig struct {
+	Store *objstore.Client
+	Cache *cache.Cache
+	// Clock defaults to the one that Store checks.
+	Clock clock.Clock
+	// Owner is this node's address. It goes in claims, so that another node can
+	// ask before it takes a database over.
+	Owner string
+	// MemtableBytes bounds the commits that wait for a checkpoint. Old snapshots
+	// may hold on to half as much again.
+	MemtableBytes int64
+	// UploadBytes bounds the blobs on their way to the store.
+	UploadBytes int64
+	Logger      *slog.Logger
+	// Version says which formats may be written. If it is nil, all may.
+	Version *clusterversion.Gate
+	// Sharing, if it is not nil, lets quiet databases share a log. The Env must then be closed.
+	Sharing *sharedlog.Config
+}
+
+// Env shares a node's memory between its databases.
+type Env struct {
+	EnvConfig
+	pool       *sharedlog.Pool // nil without Sharing
+	sharedLogs *sharedlog.Reader
+	tenants    atomic.Int64 // the open databases, but for the system database
+
+	uploadRoom     *semaphore.Weighted
+	restoreRoom    *semaphore.Weighted
+	checkpointRoom *semaphore.Weighted // of checkpointBytes
+	replayTurn     chan struct{}       // held by the database that is waiting to replay a long log
+	rebuildTurns   chan struct{}       // held by long readers that are replaying log
+	jobRoom        *semaphore.Weighted // of maxSortingJobs
+	used           atomic.Int64        // of MemtableBytes
+	relievedAt     atomic.Int64        // a clock.Instant
+
+	mu   sync.Mutex
+	open map[*DB]struct{}
+	// superseded holds the versions that snapshots may still be reading, oldest first.
+	superseded []*version
+}
+
+// NewEnv returns an Env with no database open.
+func NewEnv(cfg EnvConfig) *Env {
+	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, cfg.Store.Clock())
+	cfg.MemtableBytes = cmp.Or(cfg.MemtableBytes, 1<<30)
+	cfg.UploadBytes = cmp.Or(cfg.UploadBytes, 512<<20)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	e := &Env{
+		EnvConfig: cfg, uploadRoom: semaphore.NewWeighted(cfg.UploadBytes), open: make(map[*DB]struct{}),
+		restoreRoom: semaphore.NewWeighted(cfg.MemtableBytes * 5 / 4), rebuildTurns: make(chan struct{}, concurrentRebuilds),
+		jobRoom: semaphore.NewWeighted(maxSortingJobs),
+	}
+	e.checkpointRoom, e.replayTurn = semaphore.NewWeighted(e.checkpointBytes()), make(chan struct{}, 1)
+	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock)
+	if cfg.Sharing != nil {
+		e.pool = sharedlog.NewPool(*cfg.Sharing, cfg.Store, cfg.Clock, cfg.Owner, cfg.Logger)
+	}
+	return e
+}
+
+// Close ends the node's shared logs. Call it after closing the databases. Once ctx has
+// ended, it stops the logs as a crash would.
+func (e *Env) Close(ctx context.Context) {
+	if e.pool != nil {
+		e.pool.Close(ctx)
+	}
+}
+
+// SharedLogStats counts what has happened to the node's shared logs.
+func (e *Env) SharedLogStats() sharedlog.Stats {
+	if e.pool == nil {
+		return sharedlog.Stats{}
+	}
+	return e.pool.Stats()
+}
+
+func (e *Env) add(d *DB) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.open[d] = struct{}{}
+	if d.ID() != base.SystemDatabase {
+		e.tenants.Add(1)
+	}
+}
+
+// remove forgets a stopped database, and cuts off its remaining snapshots.
+func (e *Env) remove(d *DB) {
+	d.room.close()
+	d.mu.Lock()
+	d.current.Load().layers.Store(nil)
+	d.mu.Unlock()
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.open, d)
+	if d.ID() != base.SystemDatabase {
+		e.tenants.Add(-1)
+	}
+	e.superseded = slices.DeleteFunc(e.superseded, func(v *version) bool {
+		if v.db == d {
+			v.layers.Store(nil)
+		}
+		return v.db == d
+	})
+}
+
+// supersede keeps a replaced version for as long as it has readers. Readers must never hold up writers,
+// so when old versions hold too much memory, the oldest lose their memtables: see longreader.go.
+func (e *Env) supersede(v *version, last base.Seq) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	v.last = last
+	e.superseded = append(e.superseded, v)
+	held, counted := int64(0), make(map[*layer]bool)
+	for _, v := range slices.Backward(e.superseded) {
+		l := v.layers.Load()
+		if l == nil {
+			continue
+		}
+		for _, table := range []*layer{l.active, l.frozen} {
+			if table != nil && table.checkpointed.Load() && !counted[table] {
+				counted[table] = true
+				held += table.Bytes()
+			}
+		}
+		// The newest is spared: one large commit must not cut off every reader.
+		if held > e.MemtableBytes/2 && len(counted) > 1 {
+			v.layers.Store(nil)
+		}
+	}
+	e.superseded = slices.DeleteFunc(e.superseded, func(v *version) bool { return v.refs.Load() == 0 })
+}

@@ -1,0 +1,117 @@
+package db
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/blob"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/memtable"
+	"github.com/varvedb/varve/internal/engine/pack"
+	"github.com/varvedb/varve/internal/engine/wal"
+)
+
+// replica is the log after a checkpoint, replayed into a memtable. Open builds
+// one in a single go; a standby keeps one nearly up to date. It never answers a
+// read. A call that fails leaves it whole, only further behind.
+//
+// Invariant: checkpoint <= last <= the end of groups, which has no gap and holds
+// every record after checkpoint.
+type replica struct {
+	env   *Env
+	log   wal.Log
+	pages *pack.Store
+	room  *room
+	given []byte // an archive, perhaps, from a Parting
+
+	checkpoint base.Commit
+	groups     []wal.Group
+	table      *layer
+	last       base.Commit // the last record in table
+}
+
+func newReplica(env *Env, m *manifest.Manifest) *replica {
+	store := env.StoreFor(m.DB)
+	return &replica{
+		env:   env,
+		log:   wal.Log{Store: store, Blobs: blob.NewStore(store, env.Cache, m.Lineage), Lineage: m.Lineage},
+		pages: pack.NewStore(store, env.Cache, m.Lineage),
+		room:  newRoom(env),
+		table: new(layer),
+	}
+}
+
+// held returns the last record that need not be fetched again.
+func (r *replica) held() base.Commit {
+	if len(r.groups) == 0 {
+		return r.checkpoint
+	}
+	return r.groups[len(r.groups)-1].Last()
+}
+
+// catchUp moves to m's checkpoint, which must not be an earlier one, and replays m's archives.
+func (r *replica) catchUp(ctx context.Context, m *manifest.Manifest) error {
+	if at := m.Checkpoint.Commit; at.Seq > r.checkpoint.Seq {
+		r.room.charge(-r.table.charged)
+		r.checkpoint, r.last, r.table = at, at, new(layer)
+		r.groups = slices.DeleteFunc(r.groups, func(g wal.Group) bool { return g.Last().Seq <= at.Seq })
+	}
+	archives := make([][]wal.Group, len(m.Archives))
+	group, groupCtx := errgroup.WithContext(ctx)
+	for i, ref := range m.Archives {
+		if ref.Last.Seq > r.held().Seq {
+			group.Go(func() (err error) {
+				archives[i], err = r.readArchive(groupCtx, ref)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.extend(ctx, slices.Concat(archives...))
+}
+
+// extend replays those of groups that are new. The last writer had room for
+// them, so it does not wait for any.
+func (r *replica) extend(ctx context.Context, groups []wal.Group) error {
+	for _, g := range groups {
+		if g.Last().Seq > r.held().Seq {
+			r.groups = append(r.groups, g)
+		}
+	}
+	_, err := r.log.Replay(ctx, r.groups, r.last, func(record wal.Record) error {
+		batch, err := kv.DecodeBatch(record.Payload)
+		if err != nil {
+			return r.log.Damaged(record.Seq, err)
+		}
+		cost := memtable.Cost(batch)
+		r.room.charge(cost)
+		r.table.charged += cost
+		r.table.Apply(record.Seq, batch)
+		r.last = record.Commit
+		return nil
+	})
+	return err
+}
+
+// finish replays the tail that a takeover found after the archives. The takeover
+// alone decides where the log ends, so the replica must now end just there.
+func (r *replica) finish(ctx context.Context, archived base.Commit, tail []wal.Group) error {
+	if err := r.extend(ctx, tail); err != nil {
+		return err
+	}
+	end := archived
+	if len(tail) > 0 {
+		end = tail[len(tail)-1].Last()
+	}
+	if r.last != end {
+		return r.log.Damaged(end.Seq, fmt.Errorf("the sealed log ends here, but record %d was seen", r.last.Seq))
+	}
+	return nil
+}

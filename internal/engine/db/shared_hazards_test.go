@@ -1,0 +1,84 @@
+package db_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// These are hazards of shared logs that the simulation seldom or never reaches.
+
+// noBlobs fails every upload of a blob.
+type noBlobs struct{ objstore.Bucket }
+
+func (b noBlobs) Create(ctx context.Context, name string, data []byte) error {
+	if strings.Contains(name, "/blob/") {
+		return errors.New("no blobs today")
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+// A shared log sends whatever it is given, so it must not be given a group whose body is not in the store.
+func TestAMoveWaitsForTheOldLogsSpill(t *testing.T) {
+	inWorld(t, func(w *world) {
+		env := dbtest.NewSharingEnv(w, noBlobs{w.store.Bucket("a")})
+		d := dbtest.OpenIn(w, env, tenantID(0), db.Options{Log: db.LogOwn})
+		w.commit(d, set("first", "value"))
+
+		// Each is too small to be uploaded beforehand, and together they are too much to carry.
+		var commits sync.WaitGroup
+		var acknowledged atomic.Int64
+		for i := range 200 {
+			commits.Go(func() {
+				value := make([]byte, 20<<10)
+				rand.Read(value)
+				if _, err := d.Commit(w.Context(), set(fmt.Sprint(i), string(value))); err == nil {
+					acknowledged.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		d.ChooseLog(db.LogShared)
+		time.Sleep(5 * time.Second)
+		(&sharingNode{Env: env, dbs: []*db.DB{d}}).crash()
+		commits.Wait()
+		if acknowledged.Load() == 200 {
+			t.Error("commits were acknowledged whose bodies are nowhere")
+		}
+		next := dbtest.OpenIn(w, w.env("b"), tenantID(0), db.Options{})
+		w.wantCounts(1+int(acknowledged.Load()), next)
+	})
+}
+
+// Once the floor has passed a member's parts, only the log's manifest shows that there were any.
+func TestAReaderWithAnOldManifestDoesNotTakeATrimmedLogForIdleness(t *testing.T) {
+	inWorld(t, func(w *world) {
+		node := w.sharing(w.store.Bucket("a"), 3)
+		d, reader := node.dbs[0], w.env("reader")
+		time.Sleep(time.Minute) // until the stay in its own log has been dropped
+		old, err := manifest.Newest(w.Context(), reader.Store, d.ID())
+		w.must(err)
+		w.commit(d, set("key", "value"))
+
+		for _, after := range []string{"it is archived", "it has left the log"} {
+			time.Sleep(time.Minute)
+			if _, last, err := db.Peek(w.Context(), reader, old); !base.IsDamage(err) {
+				t.Errorf("after %s, a reader got as far as %v: %v", after, last, err)
+			}
+			w.must(d.Err())
+			d.ChooseLog(db.LogOwn)
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package db
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
+)
+
+const (
+	followEvery = time.Second
+	// followPatience bounds one look at the store, and slotPatience the reading of its
+	// slots. Those may have been deleted since they were listed, and are then in an archive.
+	followPatience, slotPatience = 20 * time.Second, 3 * time.Second
+)
+
+// Standby follows a database that another node writes, so that taking it over
+// finds the log replayed and the cache warm. It only reads, and nothing that it
+// learns decides anything: Promote is a whole takeover.
+type Standby struct {
+	opts    Options
+	clock   clock.Clock
+	advice  atomic.Pointer[advice]
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	asked   chan chan error // requests for a look at the store
+	warming chan warmUp     // the latest only
+
+	// These belong to followLoop while it runs.
+	replica *replica
+	newest  *manifest.Manifest
+	epoch   base.Epoch // and the last of its slots that was followed
+	slot    base.Slot
+}
+
+// warmUp asks for the cache to be warmed for a manifest's tree.
+type warmUp struct {
+	manifest *manifest.Manifest
+	waiting  []chan error
+}
+
+// Follow starts a standby. End it with Promote or Close.
+func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*Standby, error) {
+	m, err := find(ctx, env, id, &opts)
+	if err != nil {
+		return nil, err
+	}
+	s := &Standby{opts: opts, clock: env.Clock, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
+	s.warming <- warmUp{manifest: m}
+	ctx, s.stop = context.WithCancel(context.Background())
+	s.workers.Go(func() { s.followLoop(ctx) })
+	s.workers.Go(func() { s.warmLoop(ctx) })
+	return s, nil
+}
+
+// Warm returns once the standby has loaded what the heat map names, and has
+// nearly caught up with the log. Do not call it after Promote or Close.
+func (s *Standby) Warm(ctx context.Context) error {
+	done := make(chan error, 1)
+	for asked := s.asked; ; asked = nil {
+		select {
+		case asked <- done:
+		case err := <-done:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Promote ends the standby and opens its database, as OpenGuarded would. The zero Parting will do.
+func (s *Standby) Promote(ctx context.Context, p Parting, guard Guard) (*DB, error) {
+	s.stop()
+	s.workers.Wait()
+	r := s.replica
+	s.replica, r.given = nil, p.Archive
+	return open(ctx, r, p.after(s.newest), s.advised(), s.opts, guard)
+}
+
+// Close ends the standby. After Promote it does nothing.
+func (s *Standby) Close() {
+	s.stop()
+	if s.workers.Wait(); s.replica != nil {
+		s.replica.room.close()
+	}
+}
+
+func (s *Standby) followLoop(ctx context.Context) {
+	for wait := time.Duration(0); ; wait = followEvery {
+		var done chan error
+		select {
+		case <-time.After(wait):
+		case done = <-s.asked:
+		case <-ctx.Done():
+			return
+		}
+		before := s.newest
+		err := s.follow(ctx, done != nil)
+		switch {
+		case done != nil && err != nil:
+			done <- err
+		case done != nil:
+			s.requestWarmUp(done)
+		case s.newest.Checkpoint.Data != before.Checkpoint.Data || s.newest.Heat != before.Heat:
+			s.requestWarmUp()
+		}
+	}
+}
+
+// follow takes one look at the store. If it was asked for, the owner may have just made a manifest that it has not yet told of.
+func (s *Standby) follow(ctx context.Context, asked bool) error {
+	ctx, cancel := context.WithTimeout(ctx, followPatience)
+	defer cancel()
+	r, hint := s.replica, s.advised()
+	if err := s.followManifests(ctx, hint, asked); err != nil {
+		return err
+	}
+	if err := r.catchUp(ctx, s.newest); err != nil || len(s.newest.Epochs) != 1 {
+		return err // several mean a takeover or a change of logs, which will soon be archived
+	}
+	e := s.newest.Epochs[0]
+	if e.Stay.Shared() {
+		return s.followShared(ctx, e.Stay)
+	}
+	if e.Number == s.epoch {
+		e.Floor = max(e.Floor, s.slot)
+	}
+	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	defer cancel()
+	groups, slot, err := s.followSlots(reading, e, hint)
+	if reading.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	s.epoch, s.slot = e.Number, slot
+	return r.extend(ctx, groups)
+}
+
+func (s *Standby) followManifests(ctx context.Context, hint Position, alsoList bool) error {
+	id, store := s.newest.DB, s.replica.log.Store
+	if hint.Manifest > s.newest.Number {
+		if m, err := manifest.Peek(ctx, store, id, hint.Manifest); err == nil {
+			s.newest = m
+		}
+	}
+	if hint.Manifest == s.newest.Number && !alsoList {
+		return nil
+	}
+	m, err := manifest.Listed(ctx, store, id)
+	if err == nil && m.Number > s.newest.Number {
+		s.newest = m
+	}
+	return err
+}
+
+// followSlots is wal.Log.Follow, but goes as far as the owner says rather than a listing.
+func (s *Standby) followSlots(ctx context.Context, e wal.Epoch, hint Position) ([]wal.Group, base.Slot, error) {
+	r := s.replica
+	if hint.Epoch != e.Number {
+		return r.log.Follow(ctx, e, r.held())
+	}
+	e.Ended, e.Last = true, max(e.Floor, hint.slotIn(e))
+	groups, err := r.log.Tail(ctx, []wal.Epoch{e}, r.held())
+	return groups, e.Last, err
+}
+
+// followShared takes the database's part of what the node has lately read of a shared log.
+func (s *Standby) followShared(ctx context.Context, stay wal.Stay) error {
+	r := s.replica
+	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	defer cancel()
+	tail, err := r.env.sharedLogs.Follow(reading, s.newest.DB, stay, followEvery)
+	if reading.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	groups, err := tail.After(r.held())
+	if err != nil {
+		return nil // the rest is in an archive, which a later manifest will name
+	}
+	return r.extend(ctx, groups)
+}
+
+// requestWarmUp replaces any request that has not begun, and keeps its waiters.
+func (s *Standby) requestWarmUp(waiting ...chan error) {
+	select {
+	case old := <-s.warming:
+		waiting = append(waiting, old.waiting...)
+	default:
+	}
+	s.warming <- warmUp{s.newest, waiting}
+}
+
+func (s *Standby) warmLoop(ctx context.Context) {
+	for {
+		select {
+		case w := <-s.warming:
+			err := warm(ctx, s.replica.log.Store, btree.Open(s.replica.pages, w.manifest.Checkpoint.Data), w.manifest, new(atomic.Int64))
+			for _, done := range w.waiting {
+				done <- err
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package db
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// A successor waits a tenth longer than the lease. Reads are safe as long as no
+// node's clock runs that much faster than another's; real ones differ by parts
+// per million.
+const driftMarginDivisor = 10
+
+// rivalInterval is how often a takeover looks for a later claim. Most are over before the first look.
+const rivalInterval = 4 * time.Second
+
+// takeover is what a successor does between winning its claim and serving.
+type takeover struct {
+	env     *Env
+	chain   *manifest.Chain
+	claim   *manifest.Manifest
+	replica *replica
+	search  *wal.EndSearch
+}
+
+// runUnlessOvertaken gives up on seeing a later claim. That successor may
+// delete slots that we know to exist, and we would wait out each as a stale 404.
+func (t takeover) runUnlessOvertaken(ctx context.Context) (tail []wal.Group, _ error) {
+	group, ctx := errgroup.WithContext(ctx)
+	watching, stop := context.WithCancel(ctx)
+	group.Go(func() error { return t.chain.Watch(watching, rivalInterval) })
+	group.Go(func() (err error) {
+		defer stop()
+		tail, err = t.run(ctx)
+		return err
+	})
+	err := group.Wait()
+	return tail, err
+}
+
+// explain tells damage from being overtaken: a faster successor may have archived
+// and deleted what we found missing. Only creating a manifest can rule that out.
+func (t takeover) explain(ctx context.Context, err error) error {
+	if base.IsDamage(err) {
+		if err := t.chain.Update(ctx, func(*manifest.Manifest) {}); errors.Is(err, base.ErrFenced) {
+			return err
+		}
+	}
+	return err
+}
+
+// run returns when every earlier commit is in memory and no earlier writer
+// can answer a read. Its result is the recovered log that is in no archive.
+func (t takeover) run(ctx context.Context) (tail []wal.Group, _ error) {
+	var leaseEnd clock.Instant
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.replica.catchUp(groupCtx, t.claim) })
+	group.Go(func() (err error) {
+		tail, leaseEnd, err = t.recoverTail(groupCtx)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := t.replica.finish(ctx, t.claim.Archived, tail); err != nil {
+		return nil, err
+	}
+	for t.env.Clock.Now() < leaseEnd {
+		if err := clock.Sleep(ctx, max(leaseEnd.Sub(t.env.Clock.Now()), time.Millisecond)); err != nil {
+			return nil, err
+		}
+	}
+	return tail, nil
+}
+
+// waitedOut returns when a lease that began by the given moment is over on every clock.
+func waitedOut(start clock.Instant, lease time.Duration) clock.Instant {
+	return start.Add(lease + lease/driftMarginDivisor)
+}
+
+// recoverTail ends every log that earlier writers could use, and reads what follows the
+// archives. It also returns when the last of their leases is over.
+func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd clock.Instant, _ error) {
+	var epochs []wal.Epoch
+	var shared map[wal.Stay]sharedlog.Tail
+	var ownLeaseStart clock.Instant
+	group, groupCtx := errgroup.WithContext(objstore.WithPriority(ctx, objstore.PriorityLog))
+	group.Go(func() (err error) {
+		epochs, ownLeaseStart, err = t.sealEpochs(groupCtx)
+		return err
+	})
+	group.Go(func() (err error) {
+		shared, err = t.endSharedLogs(groupCtx)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, 0, err
+	}
+	leaseEnd = waitedOut(ownLeaseStart, t.claim.LeaseDebt)
+	for _, e := range epochs {
+		if e.Stay.Shared() {
+			leaseEnd = max(leaseEnd, waitedOut(shared[e.Stay].Seen, e.Lease))
+		}
+	}
+
+	// The ends count only once they are in a manifest, but the tail can be read meanwhile. A failure
+	// to read it must not cut the manifest short, since only that tells damage from being overtaken.
+	recording, reading := errgroup.WithContext(ctx)
+	recording.Go(func() error { return t.recordEnds(ctx, epochs) })
+	tail, err := t.readTail(reading, epochs, shared)
+	return tail, leaseEnd, cmp.Or(recording.Wait(), err)
+}
+
+func (t takeover) readTail(ctx context.Context, epochs []wal.Epoch, shared map[wal.Stay]sharedlog.Tail) (tail []wal.Group, _ error) {
+	last := t.claim.Archived
+	for _, e := range epochs {
+		var groups []wal.Group
+		var err error
+		if e.Stay.Shared() {
+			groups, err = shared[e.Stay].After(last)
+		} else {
+			groups, err = t.replica.log.Tail(ctx, []wal.Epoch{e}, last)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(groups) > 0 {
+			tail, last = append(tail, groups...), groups[len(groups)-1].Last()
+		}
+	}
+	return tail, nil
+}
+
+// sealEpochs seals the earlier epochs of the database's own log. It returns the claim's epochs
+// with those ended, and a moment that is after the start of every lease that they can have.
+func (t takeover) sealEpochs(ctx context.Context) (epochs []wal.Epoch, leaseStart clock.Instant, _ error) {
+	leaseStart = t.env.Clock.Now()
+	epochs = slices.Clone(t.claim.Epochs)
+	seen := make([]clock.Instant, len(epochs))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, e := range epochs {
+		if !e.Ended && !e.Stay.Shared() && e.Number != t.claim.Epoch {
+			group.Go(func() error {
+				sealed, err := t.search.Seal(ctx, e, t.env.Clock)
+				epochs[i], seen[i] = sealed.Epoch, sealed.Seen
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	return epochs, max(leaseStart, slices.Max(seen)), err
+}
+
+// recordEnds creates a manifest that says where the sealed epochs end, if there are any.
+func (t takeover) recordEnds(ctx context.Context, epochs []wal.Epoch) error {
+	if slices.Equal(epochs, t.claim.Epochs) {
+		return nil
+	}
+	// An epoch with nothing above its floor has nothing more to tell.
+	epochs = slices.DeleteFunc(slices.Clone(epochs), func(e wal.Epoch) bool { return e.Ended && e.Last == e.Floor })
+	return t.chain.Update(ctx, func(m *manifest.Manifest) { m.Epochs = epochs })
+}
+
+// endSharedLogs returns what each stay in a shared log has left there. Those logs' own
+// manifests record their ends. The stays remain listed until the first merge, which comes
+// after the wait, so a successor that dies leaves the next one the same wait.
+func (t takeover) endSharedLogs(ctx context.Context) (map[wal.Stay]sharedlog.Tail, error) {
+	tails := make([]sharedlog.Tail, len(t.claim.Epochs))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, e := range t.claim.Epochs {
+		if e.Stay.Shared() {
+			group.Go(func() (err error) {
+				tails[i], err = t.env.sharedLogs.End(ctx, t.claim.DB, e.Stay)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	byStay := make(map[wal.Stay]sharedlog.Tail)
+	for i, e := range t.claim.Epochs {
+		byStay[e.Stay] = tails[i]
+	}
+	return byStay, err
+}

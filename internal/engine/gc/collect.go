@@ -1,0 +1,191 @@
+// Package gc deletes what a database no longer needs.
+//
+// A round has four steps, and may die after any of them:
+//
+//  1. Plan which checkpoints to drop, how far to move the horizon, and which pins to release.
+//  2. Have the database put that in a manifest. What is garbage then follows from
+//     that manifest and the open readers alone: see history.Needs.
+//  3. Wait, for those who are still reading an earlier manifest, and delete.
+//  4. Have the database take the deleted objects out of its ledger.
+//
+// So nothing is deleted before it is declared dead, and nothing is forgotten
+// before it is deleted. A collector that has been replaced may go on deleting:
+// what its manifest declared dead is dead in every later one.
+package gc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/blob"
+	"github.com/varvedb/varve/internal/engine/checkpoint"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/ledger"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// batchRows bounds a round's memory, and what it adds to one checkpoint.
+const batchRows = 1 << 15
+
+// Policy is what a round needs to know that the database does not.
+type Policy struct {
+	Retention time.Duration
+	// Grace is how long an object outlives the manifest that declares it dead.
+	Grace time.Duration
+	// Open returns the database again, since an idle one may be closed during a round.
+	Open func(context.Context) (*db.DB, error)
+	// Gone returns those of some databases that no longer need their pins.
+	Gone func(context.Context, []base.DatabaseID) ([]base.DatabaseID, error)
+}
+
+// Report is what a round has done.
+type Report struct {
+	Objects, Bytes int64 // deleted
+	Orphans        int64 // of those objects
+	Unfinished     bool  // there is more to do at once
+}
+
+// Collector collects one database, one round at a time, over any number of
+// this node's tenures of it.
+type Collector struct {
+	env *db.Env
+	id  base.DatabaseID
+
+	// What believe last returned, and when.
+	believed   base.Timestamp
+	believedAt clock.Instant
+
+	swept   wal.Epoch // our own, as it was at the last sweep
+	sweptAt clock.Instant
+
+	restingSince clock.Instant // see survey
+}
+
+// New returns a Collector. It does no I/O.
+func New(env *db.Env, id base.DatabaseID) *Collector {
+	return &Collector{env: env, id: id, believedAt: env.Clock.Now()}
+}
+
+// Round collects an open database. If there is little to gain it writes nothing.
+func (c *Collector) Round(ctx context.Context, d *db.DB, p Policy) (Report, error) {
+	at, err := c.believe(d.Manifest(), p.Retention)
+	if err != nil {
+		return Report{}, err
+	}
+	return c.round(objstore.WithPriority(ctx, objstore.PriorityBackground), d, at, p)
+}
+
+func (c *Collector) round(ctx context.Context, d *db.DB, at moment, p Policy) (r Report, _ error) {
+	if c.sweepIsDue(d.Manifest().Epoch, p) {
+		if err := c.sweep(ctx, d, &r); err != nil {
+			return r, err
+		}
+	}
+	t, err := d.Timeline(ctx)
+	if err != nil {
+		return r, err
+	}
+	w, err := c.plan(ctx, t, at, p)
+	if err == nil && w.worthwhile {
+		err = carryOut(ctx, d, w.chores, p, &r)
+	}
+	// Sparse packs die when their pages are copied out, and go in a later round.
+	for batch := range slices.Chunk(w.sparse, checkpoint.MaxEvacuations) {
+		if err == nil {
+			err = p.tidy(ctx, db.Chores{Evacuate: batch})
+		}
+	}
+	if err == nil && w.drains {
+		err = drain(ctx, at.now, p, &r)
+	}
+	return r, err
+}
+
+// carryOut must be given the tenure that the chores were planned in: another
+// owner may since have come to rely on a checkpoint that they drop.
+func carryOut(ctx context.Context, d *db.DB, chores db.Chores, p Policy, r *Report) error {
+	t, needs, err := d.Tidy(ctx, chores)
+	if err != nil {
+		return err
+	}
+	if err := clock.Sleep(ctx, p.Grace); err != nil {
+		return err
+	}
+	b := bin{log: d.Log(), policy: p, report: r}
+	err = t.Garbage(ctx, needs,
+		func(dead ledger.Dead) error { return b.addDead(ctx, dead) },
+		func(a base.ArchiveRef) error { return b.addArchive(ctx, a) })
+	if err != nil {
+		return err
+	}
+	return b.empty(ctx)
+}
+
+// tidy does chores that are right in any tenure.
+func (p Policy) tidy(ctx context.Context, chores db.Chores) error {
+	d, err := p.Open(ctx)
+	if err == nil {
+		_, _, err = d.Tidy(ctx, chores)
+	}
+	return err
+}
+
+// bin gathers garbage, to delete and then forget it a batch at a time.
+type bin struct {
+	log     wal.Log
+	policy  Policy
+	report  *Report
+	rows    ledger.Prune
+	names   []string
+	mirrors []string // which may not exist, and so are not counted
+	bytes   int64
+}
+
+func (b *bin) addDead(ctx context.Context, d ledger.Dead) error {
+	b.rows.Dead = append(b.rows.Dead, d)
+	lineage := b.log.Lineage
+	if d.IsBlob {
+		return b.add(ctx, d.ID, d.Bytes, blob.Names(lineage, base.BlobRef{ID: d.ID, Bytes: d.Bytes})...)
+	}
+	// The ledger does not say whether a pack has a mirror, and it is free to delete what is not there.
+	if lineage.Owner(d.ID) == lineage.DB {
+		b.mirrors = append(b.mirrors, lineage.Mirror(d.ID))
+	}
+	return b.add(ctx, d.ID, d.Bytes, lineage.Pack(d.ID))
+}
+
+func (b *bin) addArchive(ctx context.Context, a base.ArchiveRef) error {
+	b.rows.Archives = append(b.rows.Archives, a)
+	return b.add(ctx, a.ID, a.Bytes, b.log.Lineage.Archive(a.ID))
+}
+
+func (b *bin) add(ctx context.Context, id base.ObjectID, bytes int64, names ...string) error {
+	// An ancestor's object is only forgotten: it is not ours to delete.
+	if b.log.Lineage.Owner(id) == b.log.Lineage.DB {
+		b.names, b.bytes = append(b.names, names...), b.bytes+bytes
+	}
+	if max(b.rows.Len(), len(b.names)) < batchRows {
+		return nil
+	}
+	return b.empty(ctx)
+}
+
+func (b *bin) empty(ctx context.Context) error {
+	if b.rows.Len() == 0 {
+		return nil
+	}
+	objects := len(b.names)
+	b.names = append(b.names, b.mirrors...)
+	if err := b.log.Store.Delete(ctx, b.names); err != nil {
+		return err
+	}
+	b.report.Objects += int64(objects)
+	b.report.Bytes += b.bytes
+	err := b.policy.tidy(ctx, db.Chores{Prune: b.rows})
+	b.rows, b.names, b.mirrors, b.bytes = ledger.Prune{}, nil, nil, 0
+	return err
+}

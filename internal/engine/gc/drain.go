@@ -1,0 +1,96 @@
+package gc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/history"
+	"github.com/varvedb/varve/internal/engine/ledger"
+)
+
+// A deletion that waits in a delta page frees nothing, and where no more writes
+// come it would wait for ever. So now and then a pass goes through the keys, and
+// sends all that waits to the leaves: see journal/delta-pages.md.
+const (
+	// A pass over everything may rewrite every leaf, so it is rare. A small write can
+	// free a large blob, so the parts that have those get passes of their own.
+	passesPerRetention, blobPassesPerRetention = 2, 14
+	minPassInterval                            = time.Hour
+	// drainPages bounds what a pass adds to one checkpoint, at about 16 MB.
+	drainPages = 2048
+	// drainSteps bounds the checkpoints for which it holds up the next round.
+	drainSteps = 16
+)
+
+// duePass returns a pass that is under way or should begin, if there is one.
+func duePass(ctx context.Context, t history.Timeline, now base.Timestamp, retention time.Duration) (pass ledger.Drain, due bool, err error) {
+	newest := t.Manifest.Checkpoint
+	turn := newest.Number%2 == 0 // so that a long pass does not hold up the other kind
+	for _, blobsOnly := range []bool{turn, !turn} {
+		if newest.Data.Level == 0 || blobsOnly && !newest.Data.Blobs {
+			continue
+		}
+		if pass, err = t.Ledger.Drain(ctx, blobsOnly); err != nil || len(pass.Resume) > 0 {
+			return pass, err == nil, err
+		}
+		interval := retention / passesPerRetention
+		if blobsOnly {
+			interval = retention / blobPassesPerRetention
+		}
+		if pass.Began == 0 {
+			pass.Began = t.Checkpoints[slices.IndexFunc(t.Checkpoints, func(c ledger.Checkpoint) bool { return c.Number > 0 })].Commit.Time
+		}
+		// One that began while the clock was far ahead must not put off the next.
+		if pass.Through < newest.Commit.Seq && now.Time().Sub(pass.Began.Time()).Abs() >= max(interval, minPassInterval) {
+			return ledger.Drain{BlobsOnly: blobsOnly, Began: now, Through: newest.Commit.Seq}, true, nil
+		}
+	}
+	return pass, false, nil
+}
+
+// drain takes the passes that are due some steps further.
+func drain(ctx context.Context, now base.Timestamp, p Policy, r *Report) error {
+	for range drainSteps {
+		d, err := p.Open(ctx)
+		if err != nil {
+			return err
+		}
+		t, err := d.Timeline(ctx)
+		if err != nil {
+			return err
+		}
+		pass, due, err := duePass(ctx, t, now, p.Retention)
+		if !due {
+			return err
+		}
+		if err := drainStep(ctx, d, t, pass); err != nil {
+			return err
+		}
+	}
+	r.Unfinished = true
+	return nil
+}
+
+func drainStep(ctx context.Context, d *db.DB, t history.Timeline, pass ledger.Drain) (err error) {
+	chores := db.Chores{Drained: &pass}
+	chores.Drain, pass.Resume, err = t.Data.PlanDrain(ctx, btree.Drain{
+		From: pass.Resume, BlobsOnly: pass.BlobsOnly, Shared: t.Manifest.Inherited(), MaxPages: drainPages,
+	})
+	if err != nil {
+		return err
+	}
+	if t, _, err = d.Tidy(ctx, chores); err != nil {
+		return err
+	}
+	done, err := t.Ledger.Drain(ctx, pass.BlobsOnly)
+	if err == nil && (done.Began != pass.Began || !bytes.Equal(done.Resume, pass.Resume)) {
+		return errors.New("a checkpoint failed, and was repeated without draining delta pages")
+	}
+	return err
+}

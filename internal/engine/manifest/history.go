@@ -1,0 +1,72 @@
+package manifest
+
+import (
+	"errors"
+	"math"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/ledger"
+)
+
+// History is what a manifest promises about the past. Together with the
+// checkpoint's ledger, it is also what declares objects dead.
+type History struct {
+	// Horizon is the earliest time that can be restored. It never moves back.
+	Horizon base.Timestamp `json:"horizon,omitempty"`
+	// Believed is the last time of day that a collector was sure had come.
+	Believed base.Timestamp `json:"believed,omitempty"`
+	Pins     []Pin          `json:"pins,omitempty"`
+	// Jobs are the checkpoints that unfinished long jobs read. A copy inherits none.
+	Jobs []JobHold `json:"jobs,omitempty"`
+	// Purged declares everything dead but the names that fence. Such a
+	// manifest is the last: it has no pins, and cannot be claimed.
+	Purged bool `json:"purged,omitempty"`
+}
+
+// ErrPurged means that a database was dropped, and its retention has ended.
+var ErrPurged = errors.New("database has been purged")
+
+// Hold is a reader's need for one checkpoint, and for some of what came after.
+type Hold struct {
+	Checkpoint ledger.Number `json:"checkpoint"`
+	// Through is a checkpoint that includes every later commit that the reader
+	// sees. The blobs of those commits are held too.
+	Through ledger.Number `json:"through"`
+	// The archives of the commits after After and up to Last are held.
+	After base.Seq `json:"after,omitempty"`
+	Last  base.Seq `json:"last,omitempty"`
+	// BlobsOnly lets go of the checkpoint's packs.
+	BlobsOnly bool `json:"blobsOnly,omitempty"`
+}
+
+// Onward returns a hold on a checkpoint and on all the log after it.
+func Onward(c ledger.Checkpoint) Hold {
+	return Hold{Checkpoint: c.Number, Through: math.MaxUint64, After: c.Commit.Seq, Last: math.MaxUint64}
+}
+
+// Pin is the hold of a database that was branched or restored from this one.
+type Pin struct {
+	For base.DatabaseID `json:"for"`
+	Hold
+}
+
+// JobHold keeps a checkpoint, and all the log after it, for a job that may outlive its writer.
+// It has the checkpoint's roots, since history may thin the checkpoint away meanwhile.
+type JobHold struct {
+	Job        uint64            `json:"job"`
+	Checkpoint ledger.Checkpoint `json:"checkpoint"`
+}
+
+// JobHolds returns what the jobs need.
+func (h History) JobHolds() (holds []Hold) {
+	for _, j := range h.Jobs {
+		holds = append(holds, Onward(j.Checkpoint))
+	}
+	return holds
+}
+
+// MaxJobs keeps the jobs' holds under about 20 KB.
+const MaxJobs = 32
+
+// MaxPins keeps a manifest under about 25 KB.
+const MaxPins = 256

@@ -1,0 +1,230 @@
+// Package memtable holds the commits since the last checkpoint, in key order
+// and with every version, so that a reader can see them as of any commit.
+package memtable
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/invariants"
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// Table is a run of commits. One goroutine at a time may call Apply, while any
+// number read. The zero Table is empty and takes no further memory.
+type Table struct {
+	list   skiplist
+	clears atomic.Pointer[[]clearing] // in commit order; only appended to
+	blobs  []base.BlobRef
+}
+
+// clearing is the deletion of a span. They come from schema changes, so they
+// are few, and a list will do.
+type clearing struct {
+	span kv.Span
+	seq  base.Seq
+}
+
+// Apply adds a commit, which must be later than all before it. Readers must not
+// ask for seq until Apply has returned.
+func (t *Table) Apply(seq base.Seq, b kv.Batch) {
+	for _, span := range b.Clears {
+		clears := append(t.clearings(), clearing{span.Clone(), seq})
+		t.clears.Store(&clears)
+	}
+	var f finger
+	t.list.growHints()
+	for _, w := range b.Writes {
+		t.list.put(&f, w.Key, w.Value, seq)
+		if w.Value.HasBlobs() {
+			t.blobs = append(t.blobs, w.Value.Blobs()...)
+		}
+	}
+	if invariants.Enabled {
+		invariants.Must("memtable", t.checkApplied(seq, b))
+	}
+}
+
+// ApplyIn is Apply for a commit that may have brought Space.
+func (t *Table) ApplyIn(space Space, seq base.Seq, b kv.Batch) {
+	t.list.arena.lent = loan{pieces: space}
+	t.Apply(seq, b)
+	t.list.arena.lent = loan{}
+}
+
+// Cost estimates how much applying b adds to Bytes.
+func Cost(b kv.Batch) int64 {
+	const perWrite = nodeHeaderBytes + versionHeaderBytes + 3*wordBytes
+	// Every read looks at every clear, so they count for far more than their
+	// size, and a run of them brings on a checkpoint.
+	const perClear = 64 << 10
+	n := len(b.Writes)*perWrite + len(b.Clears)*perClear
+	for _, w := range b.Writes {
+		n += len(w.Key) + len(w.Value)
+	}
+	return int64(n)
+}
+
+// Bytes returns the memory that the table holds.
+func (t *Table) Bytes() int64 { return t.list.arena.bytes.Load() }
+
+func (t *Table) clearings() []clearing {
+	if p := t.clears.Load(); p != nil {
+		return *p
+	}
+	return nil
+}
+
+// clearedAt returns the last commit up to seq that cleared key, or zero.
+func (t *Table) clearedAt(key []byte, seq base.Seq) base.Seq {
+	for _, c := range slices.Backward(t.clearings()) {
+		if c.seq <= seq && c.span.Contains(key) {
+			return c.seq
+		}
+	}
+	return 0
+}
+
+// written returns what was last written to n's key up to seq, unless a clear came after it.
+func (t *Table) written(n node, seq base.Seq) (_ kv.Value, ok bool) {
+	v := t.list.versionAt(n, seq)
+	if v == nil || v.seq() < t.clearedAt(n.key(), seq) {
+		return nil, false
+	}
+	if value := v.value(); value.Exists() {
+		return value, true
+	}
+	return nil, true
+}
+
+// Get returns key's value as of seq. If decided is false, no commit in the table
+// up to then touched the key, and older data has the answer.
+func (t *Table) Get(key []byte, seq base.Seq) (_ kv.Value, decided bool) {
+	if n := t.list.find(key); n != nil {
+		if value, ok := t.written(n, seq); ok {
+			return value, true
+		}
+	}
+	return nil, t.clearedAt(key, seq) != 0
+}
+
+// Over returns a scan of older data as changed by the table's commits up to seq.
+func (t *Table) Over(older kv.ScanFunc, seq base.Seq) kv.ScanFunc {
+	return func(span kv.Span, dir kv.Direction) kv.Iterator {
+		return kv.Overlay(&iterator{table: t, seq: seq, span: span, dir: dir}, t.clearsUpTo(seq), older, span, dir)
+	}
+}
+
+func (t *Table) clearsUpTo(seq base.Seq) (spans []kv.Span) {
+	for _, c := range t.clearings() {
+		if c.seq <= seq {
+			spans = append(spans, c.span)
+		}
+	}
+	return spans
+}
+
+// Changes returns the effect of all the table's commits as one batch, and every
+// blob that any of them mentioned. Nothing may be applied afterwards.
+func (t *Table) Changes() (kv.Batch, []base.BlobRef) {
+	if invariants.Enabled {
+		invariants.Must("memtable", t.list.check())
+	}
+	b := kv.Batch{Clears: t.clearsUpTo(math.MaxUint64)}
+	for it := (&iterator{table: t, seq: math.MaxUint64, dir: kv.Ascending}); it.Next(); {
+		b.Writes = append(b.Writes, kv.Write{Key: it.Key(), Value: it.Value()})
+	}
+	return b, t.blobs
+}
+
+// Between returns the effect on span of the commits after one and up to another. The values alias the table.
+func (t *Table) Between(span kv.Span, after, through base.Seq) (b kv.Batch) {
+	for _, c := range t.clearings() {
+		if after < c.seq && c.seq <= through && c.span.Overlaps(span) {
+			b.Clears = append(b.Clears, c.span)
+		}
+	}
+	for it := (&iterator{table: t, seq: through, span: span, dir: kv.Ascending}); it.Next(); {
+		if t.list.versionAt(it.at, through).seq() > after {
+			b.Writes = append(b.Writes, kv.Write{Key: it.Key(), Value: it.Value()})
+		}
+	}
+	return b
+}
+
+// Estimate returns roughly how many keys in span hold a value as of seq, and
+// their size. It samples the highest level of the list that has enough of them.
+func (t *Table) Estimate(span kv.Span, seq base.Seq) (keys, size int64) {
+	const enough = 64
+	var before node
+	for level := maxHeight - 1; level >= 0; level-- {
+		var n node
+		before, n = t.list.advance(before, level, startOf(span))
+		sampled := 0
+		for keys, size = 0, 0; n != nil && span.EndsAfter(n.key()); n = t.list.next(n, level) {
+			sampled++
+			if value, _ := t.written(n, seq); value.Exists() {
+				keys, size = keys+1, size+int64(len(n.key())+len(value))
+			}
+		}
+		if sampled >= enough {
+			return keys << (level * levelBits), size << (level * levelBits)
+		}
+	}
+	return keys, size
+}
+
+// startOf returns span.Start as a key for seek, to which nil means the end.
+func startOf(span kv.Span) []byte {
+	if span.Start == nil {
+		return []byte{}
+	}
+	return span.Start
+}
+
+// iterator yields a table's writes as of one commit, deletions included.
+type iterator struct {
+	table *Table
+	seq   base.Seq
+	span  kv.Span
+	dir   kv.Direction
+	at    node
+	value kv.Value
+	done  bool
+}
+
+func (it *iterator) Next() bool {
+	for !it.done {
+		if it.at = it.step(); it.at == nil || !it.span.Contains(it.at.key()) {
+			it.done = true
+		} else if value, ok := it.table.written(it.at, it.seq); ok {
+			it.value = value
+			return true
+		}
+	}
+	return false
+}
+
+func (it *iterator) step() (n node) {
+	list := &it.table.list
+	switch {
+	case it.dir == kv.Ascending && it.at == nil:
+		_, n = list.seek(startOf(it.span))
+	case it.dir == kv.Ascending:
+		n = list.next(it.at, 0)
+	case it.at != nil:
+		n, _ = list.seek(it.at.key())
+	case len(it.span.End) > 0:
+		n, _ = list.seek(it.span.End)
+	default:
+		n, _ = list.seek(nil)
+	}
+	return n
+}
+
+func (it *iterator) Key() []byte     { return it.at.key() }
+func (it *iterator) Value() kv.Value { return it.value }
+func (it *iterator) Err() error      { return nil }
+func (it *iterator) Close()          {}

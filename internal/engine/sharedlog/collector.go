@@ -1,0 +1,189 @@
+package sharedlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// Collector deletes the slots that the writers of shared logs have left behind. Any number
+// may run at once. Its times of day are only hints: wrong ones cost time or requests, but no data.
+type Collector struct {
+	Store *objstore.Client
+	Clock clock.Clock
+	// Grace is how long an open log must go without a manifest before it can be taken
+	// for abandoned, and how long segments outlive the manifest that declares them dead.
+	Grace time.Duration
+	// Linger is how long a collected log stays in the index, in case a paused writer wakes and sends to it.
+	Linger time.Duration
+}
+
+// Report is what a pass of the Collector has done.
+type Report struct {
+	Objects int64 // deleted
+	// Held are the databases whose parts may still be in some log.
+	Held map[base.DatabaseID]bool
+}
+
+// Pass visits every log in the index.
+func (c Collector) Pass(ctx context.Context) (Report, error) {
+	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
+	store, r := c.Store.For(Tenant), Report{Held: make(map[base.DatabaseID]bool)}
+	var failures []error // one damaged log must not keep the others
+	err := store.Walk(ctx, layout.LogIndex, func(page []objstore.Entry) (string, error) {
+		for _, entry := range page {
+			if id, ok := layout.ParseSharedLog(entry.Name); ok {
+				failures = append(failures, c.visit(ctx, log{id: id, store: store, clock: c.Clock}, nil, &r))
+			}
+		}
+		return page[len(page)-1].Name, ctx.Err()
+	})
+	return r, errors.Join(append(failures, err)...)
+}
+
+// visit starts from m, or from a later manifest if it finds one. m may be nil.
+func (c Collector) visit(ctx context.Context, l log, m *Manifest, r *Report) error {
+	m, err := c.find(ctx, l, m)
+	if err != nil {
+		return err
+	}
+	if m.State == Open {
+		abandoned, err := c.visitOpen(ctx, l, m, r)
+		if err != nil || !abandoned {
+			return err
+		}
+	}
+	if m.State != Collected {
+		m, err = c.declareDead(ctx, l, r)
+		if err != nil || m == nil {
+			return err
+		}
+	}
+	age := c.age(m)
+	if err := clock.Sleep(ctx, max(0, c.Grace-age)); err != nil {
+		return err
+	}
+	deleted, err := l.slots().SweepShared(ctx)
+	r.Objects += int64(deleted)
+	if err != nil || age < c.Linger || deleted > 0 {
+		return err
+	}
+	return l.store.Delete(ctx, []string{layout.LogIndexEntry(l.id)})
+}
+
+func (c Collector) age(m *Manifest) time.Duration { return c.Clock.Wall().Sub(m.Written.Time()).Abs() }
+
+// find returns a recent manifest. If the writer died before creating the first, it takes that name.
+func (c Collector) find(ctx context.Context, l log, known *Manifest) (*Manifest, error) {
+	_, err := l.peek(ctx, 1)
+	if errors.Is(err, objstore.ErrNotFound) {
+		_, err = l.propose(ctx, nil, &Manifest{Log: l.id, Number: 1, State: Collected, Window: 1, Lease: time.Second})
+	}
+	if err != nil {
+		return nil, err
+	}
+	m, err := l.listed(ctx)
+	if err == nil && known != nil && known.Number > m.Number {
+		return known, nil
+	}
+	return m, err
+}
+
+// visitOpen deletes segments that landed after the writer had trimmed their slots, and
+// reports whether the log seems to be abandoned.
+func (c Collector) visitOpen(ctx context.Context, l log, m *Manifest, r *Report) (abandoned bool, _ error) {
+	read := contents{manifest: m}
+	if c.age(m) >= c.Grace {
+		inUse, err := c.isListed(ctx, m)
+		if err != nil || !inUse {
+			return err == nil, err
+		}
+		// Its writer may be dead, and have had members that came after this manifest.
+		read, err = l.read(ctx, m, contents{})
+		if base.IsDamage(err) {
+			// Or it is alive after all, and has deleted these slots under a later manifest.
+			if later, _ := l.peek(ctx, m.Number+1); later != nil {
+				return false, c.visit(ctx, l, later, r)
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	r.hold(read.positions())
+
+	floor := layout.Slot(l.id, layout.SharedEpoch, m.Floor)
+	page, err := l.store.List(ctx, layout.EpochPrefix(l.id, layout.SharedEpoch), "", objstore.MaxBatch)
+	var late []string
+	for _, entry := range page {
+		if entry.Name <= floor {
+			late = append(late, entry.Name)
+		}
+	}
+	r.Objects += int64(len(late))
+	return false, errors.Join(err, l.store.Delete(ctx, late))
+}
+
+// isListed reports whether the manifest of any of a log's members has a stay in it.
+func (c Collector) isListed(ctx context.Context, m *Manifest) (bool, error) {
+	for _, member := range m.Members {
+		db, err := manifest.Listed(ctx, c.Store, member.DB)
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(db.Epochs, func(e wal.Epoch) bool { return e.Stay.Log == m.Log }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// declareDead ends a log and records that it is collected. It returns nil if a member has yet to
+// archive its parts. That member's own collector will open it, as it does any whose writer has died.
+func (c Collector) declareDead(ctx context.Context, l log, r *Report) (*Manifest, error) {
+	read, err := l.endAndRead(ctx)
+	if err != nil || read.manifest.State == Collected {
+		return read.manifest, err
+	}
+	m, positions := read.manifest, read.positions()
+	for _, p := range positions {
+		if slices.Contains(m.Members, p) { // it has nothing above the floor
+			continue
+		}
+		db, err := manifest.Newest(ctx, c.Store, p.DB)
+		if err != nil || db.Archived.Seq < p.Last {
+			r.hold(positions)
+			return nil, err
+		}
+	}
+	collected := m.next(Collected)
+	collected.Floor, collected.Parts, collected.Members = m.Last, m.Parts+base.Seq(len(read.parts)), positions
+	return l.propose(ctx, m, collected)
+}
+
+func (r *Report) hold(positions []wal.Position) {
+	for _, p := range positions {
+		r.Held[p.DB] = true
+	}
+}
+
+// positions returns the last record of each member, as far as the log has been read.
+func (c contents) positions() []wal.Position {
+	positions := slices.Clone(c.manifest.Members)
+	for _, part := range c.parts {
+		i := slices.IndexFunc(positions, func(p wal.Position) bool { return p.Member == part.Member })
+		if i < 0 {
+			i, positions = len(positions), append(positions, wal.Position{Member: part.Member})
+		}
+		positions[i].Last = part.Group.Last().Seq
+	}
+	return positions
+}

@@ -1,0 +1,143 @@
+package sharedlog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// collectedPoll is how often a slow reader looks whether the log has been collected under it.
+const collectedPoll = 4 * time.Second
+
+// contents is what has been read of a log: a manifest, and the parts above its floor.
+type contents struct {
+	manifest *Manifest
+	parts    []wal.Part // without a gap, from the one after manifest.Parts
+	slot     base.Slot  // the segment that they end with, or the floor
+	// seen is set if the log is over, to a moment by which its last segment had been sent.
+	seen clock.Instant
+}
+
+// read returns the contents as of m, reusing those of an earlier manifest if there are any.
+// If the log is not over, the parts go as far as a listing shows.
+func (l log) read(ctx context.Context, m *Manifest, earlier contents) (contents, error) {
+	c := contents{manifest: m, slot: m.Floor}
+	if earlier.manifest != nil && earlier.slot > m.Floor {
+		c.parts, c.slot = slices.Clip(earlier.parts[m.Parts-earlier.manifest.Parts:]), earlier.slot
+	}
+	e, after := m.epoch(), base.Commit{Seq: m.Parts + base.Seq(len(c.parts))}
+	e.Floor = c.slot
+
+	var groups []wal.Group
+	var err error
+	if m.over() {
+		groups, err = l.slots().Tail(ctx, []wal.Epoch{e}, after)
+		c.slot = m.Last
+	} else {
+		groups, c.slot, err = l.slots().Follow(ctx, e, after)
+	}
+	if err != nil {
+		return contents{}, err
+	}
+	for _, g := range groups {
+		parts, err := wal.DecodeParts(g)
+		if err != nil {
+			return contents{}, base.Unreadable(fmt.Sprintf("%spart %d", layout.EpochPrefix(l.id, layout.SharedEpoch), g.First), 0, err)
+		}
+		c.parts = append(c.parts, parts...)
+	}
+	return c, nil
+}
+
+// endAndRead ends the log, and returns all that is in it.
+//
+// The log may be collected meanwhile. Slots that we know to exist are then missing, and
+// each would be waited out as a stale 404. So this also watches for the manifest that says so.
+func (l log) endAndRead(ctx context.Context) (contents, error) {
+	m, err := l.listed(ctx)
+	if err != nil {
+		return contents{}, err
+	}
+	working, stop := context.WithCancel(ctx)
+	var collected *Manifest
+	var watcher errgroup.Group
+	watcher.Go(func() error {
+		defer stop()
+		for collected == nil && clock.Sleep(working, collectedPoll) == nil {
+			collected = l.findCollected(working)
+		}
+		return nil
+	})
+
+	var c contents
+	m, seen, err := l.end(working, m)
+	if err == nil {
+		c, err = l.read(working, m, contents{})
+	}
+	stop()
+	watcher.Wait()
+	if collected == nil && base.IsDamage(err) {
+		collected = l.findCollected(ctx)
+	}
+	if err != nil && collected != nil {
+		return contents{manifest: collected, slot: collected.Floor, seen: l.clock.Now()}, nil
+	}
+	c.seen = seen
+	return c, err
+}
+
+// findCollected returns the log's final manifest, or nil if it finds none.
+func (l log) findCollected(ctx context.Context) *Manifest {
+	m, err := l.listed(ctx)
+	for err == nil && m.State != Collected {
+		m, err = l.peek(ctx, m.Number+1)
+	}
+	if err != nil {
+		return nil
+	}
+	return m
+}
+
+// Tail is what a shared log holds of one stay.
+type Tail struct {
+	groups      []wal.Group
+	lastAtFloor base.Seq
+	source      string // the manifest that it was read by
+	// Seen is a moment by which the log's last segment had been sent, if the log was ended.
+	// The members' lease is over one lease after that.
+	Seen clock.Instant
+}
+
+func (c contents) tailOf(member wal.Member) Tail {
+	m := c.manifest
+	t := Tail{lastAtFloor: m.lastAtFloor(member), source: layout.LogManifest(m.Log, m.Number), Seen: c.seen}
+	for _, p := range c.parts {
+		if p.Member == member {
+			t.groups = append(t.groups, p.Group)
+		}
+	}
+	return t
+}
+
+// After returns the groups that follow a commit. If records in between are below the floor, a later
+// manifest of the database has archived them. That is reported as damage, with objstore.ErrNotFound,
+// just as a deleted slot of the database's own log would be.
+func (t Tail) After(have base.Commit) ([]wal.Group, error) {
+	groups, err := wal.Following(t.groups, have)
+	if err == nil && have.Seq < t.lastAtFloor {
+		err = fmt.Errorf("record %d is below the floor, but only %d is known", t.lastAtFloor, have.Seq)
+	}
+	if err != nil {
+		return nil, &base.DamageError{Object: t.source, Err: fmt.Errorf("%w: %w", objstore.ErrNotFound, err)}
+	}
+	return groups, nil
+}

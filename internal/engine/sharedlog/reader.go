@@ -1,0 +1,124 @@
+package sharedlog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// keepContents is how long a Reader remembers a log that nobody asks about.
+const keepContents = time.Minute
+
+// Reader reads shared logs for all of a node's databases, so that the work is done
+// once for each log and not once for each member. It is safe for concurrent use.
+type Reader struct {
+	store *objstore.Client
+	clock clock.Clock
+
+	mu       sync.Mutex
+	readings map[readingKey]*reading
+}
+
+// readingKey keeps following apart from ending, so that a takeover never waits for a standby.
+type readingKey struct {
+	log    base.DatabaseID
+	ending bool
+}
+
+// reading is a Reader's memory of one log.
+type reading struct {
+	expiry *time.Timer
+	turn   chan struct{} // held while the rest is used
+	contents
+	readAt clock.Instant
+}
+
+// NewReader returns a Reader. It does no I/O.
+func NewReader(store *objstore.Client, c clock.Clock) *Reader {
+	return &Reader{store: store.For(Tenant), clock: c, readings: make(map[readingKey]*reading)}
+}
+
+// End makes sure that a log is closed and sealed, and returns all that it holds of a stay.
+func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Tail, error) {
+	reading, err := r.takeTurn(ctx, readingKey{log: stay.Log, ending: true})
+	if err != nil {
+		return Tail{}, err
+	}
+	defer func() { <-reading.turn }()
+	if reading.manifest == nil {
+		c, err := r.log(stay.Log).endAndRead(ctx)
+		if err != nil {
+			return Tail{}, err
+		}
+		reading.contents = c
+	}
+	return reading.tailOf(wal.Member{DB: db, Stay: stay.Number}), nil
+}
+
+// Follow returns what a log held of a stay, as far as a listing showed, no more than maxAge
+// ago. It only reads. What it returns is final, though more may follow.
+func (r *Reader) Follow(ctx context.Context, db base.DatabaseID, stay wal.Stay, maxAge time.Duration) (Tail, error) {
+	asked := r.clock.Now()
+	reading, err := r.takeTurn(ctx, readingKey{log: stay.Log})
+	if err != nil {
+		return Tail{}, err
+	}
+	defer func() { <-reading.turn }()
+	if reading.manifest == nil || reading.readAt.Add(maxAge) <= asked {
+		if err := reading.refresh(ctx, r.log(stay.Log)); err != nil {
+			return Tail{}, err
+		}
+	}
+	return reading.tailOf(wal.Member{DB: db, Stay: stay.Number}), nil
+}
+
+func (r *reading) refresh(ctx context.Context, l log) error {
+	began := l.clock.Now()
+	m, err := l.listed(ctx)
+	if err != nil {
+		return err
+	}
+	if r.manifest != nil && r.manifest.Number > m.Number {
+		m = r.manifest
+	}
+	c, err := l.read(ctx, m, r.contents)
+	if err == nil {
+		r.contents, r.readAt = c, began
+	}
+	return err
+}
+
+func (r *Reader) log(id base.DatabaseID) log { return log{id: id, store: r.store, clock: r.clock} }
+
+func (r *Reader) takeTurn(ctx context.Context, key readingKey) (*reading, error) {
+	found := r.lookUp(key)
+	select {
+	case found.turn <- struct{}{}:
+		return found, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (r *Reader) lookUp(key readingKey) *reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	found := r.readings[key]
+	if found == nil {
+		found = &reading{turn: make(chan struct{}, 1), expiry: time.AfterFunc(keepContents, func() { r.forget(key) })}
+		r.readings[key] = found
+	}
+	found.expiry.Reset(keepContents)
+	return found
+}
+
+func (r *Reader) forget(key readingKey) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.readings, key)
+}

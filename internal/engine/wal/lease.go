@@ -1,0 +1,98 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/spinlock"
+)
+
+// ConfirmLease returns nil if no successor had begun to serve when it was
+// called. Call it after the last read that a reply depends on.
+//
+// Winning a slot proves that, up to one lease after the slot was first sent: a
+// successor must see that slot or a later one, and then wait as long. So the
+// proof may arrive late, even after its lease has run out, and still hold for
+// the moment in question.
+func (w *Writer) ConfirmLease(ctx context.Context) error {
+	// The time is read before the stay. A successor that was serving by then had
+	// claimed from a manifest that lists this stay, and so has waited for its log.
+	now := w.cfg.Clock.Now()
+	if err := w.Err(); err != nil {
+		return err
+	}
+	for {
+		s := w.stay.Load()
+		leased, renewed := s.sender.lease.confirm(now)
+		if leased {
+			return nil
+		}
+		select {
+		case <-renewed:
+		case <-s.left:
+		case <-w.stopped:
+			return w.Err()
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", base.ErrNoLease, context.Cause(ctx))
+		}
+	}
+}
+
+// Leased reports whether the lease holds now, without renewing it.
+func (w *Writer) Leased() bool {
+	return w.Err() == nil && w.stay.Load().sender.lease.covers(w.cfg.Clock.Now())
+}
+
+// lease is one log's lease. All the members of a shared log hold it together.
+type lease struct {
+	length time.Duration
+	wake   chan struct{} // the sender's
+
+	// These are written under mu, but may be read without it.
+	end       atomic.Int64 // a clock.Instant
+	renewFrom atomic.Int64 // a clock.Instant
+
+	mu      spinlock.Mutex
+	renewed chan struct{} // closed and replaced at each win
+}
+
+func newLease(length time.Duration, wake chan struct{}) *lease {
+	l := &lease{length: length, wake: wake, renewed: make(chan struct{})}
+	l.end.Store(int64(longAgo))
+	l.renewFrom.Store(int64(longAgo))
+	return l
+}
+
+func (l *lease) covers(t clock.Instant) bool { return t < clock.Instant(l.end.Load()) }
+
+// wantedFrom returns the earliest start of a lease that would satisfy the readers.
+func (l *lease) wantedFrom() clock.Instant { return clock.Instant(l.renewFrom.Load()) }
+
+// confirm reports whether the lease covers a moment, and if not, when to ask again.
+// It asks for a renewal when half the lease has gone, so that steady readers never wait.
+func (l *lease) confirm(now clock.Instant) (leased bool, renewed <-chan struct{}) {
+	halfway := now.Add(-l.length / 2)
+	if l.covers(now.Add(l.length/2)) || l.covers(now) && l.wantedFrom() >= halfway {
+		return true, nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wantedFrom() < halfway {
+		l.renewFrom.Store(int64(now.Add(-l.length / 4)))
+		signal(l.wake)
+	}
+	return l.covers(now), l.renewed
+}
+
+// renew takes in that a slot has been won, and when it was first sent.
+func (l *lease) renew(sent clock.Instant) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end.Store(int64(sent.Add(l.length)))
+	close(l.renewed)
+	l.renewed = make(chan struct{})
+}

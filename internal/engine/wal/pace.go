@@ -1,0 +1,93 @@
+package wal
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// Pace is a database's budget for log requests. More segments a second mean
+// shorter commit waits and a larger bill, so the rate follows the load:
+//
+//	segments/s = min(Max, Base + commits/s / CommitsPerSegment)
+//
+// Large commits count as many, by their size. An idle database sends nothing.
+// What it leaves unspent of Base it may spend within the hour: see savings.
+type Pace struct {
+	Base, Max         float64
+	CommitsPerSegment float64
+}
+
+// DefaultPace spends 10 requests a second on 50 commits a second, and reaches
+// its limit at 2,300.
+var DefaultPace = Pace{Base: 8, Max: 100, CommitsPerSegment: 25}
+
+func (p Pace) baseRate() float64  { return min(p.Base, p.Max) }
+func (p Pace) mostSaved() float64 { return p.baseRate() * savingsHorizon.Seconds() }
+
+const (
+	// burstSegments is the credit that a quiet database keeps at hand. It lets a lone
+	// commit go at once, and covers a surge until the load estimate catches up.
+	burstSegments = 20
+	// bytesPerCommit is how much of the log counts as one more commit.
+	bytesPerCommit = 8 << 10
+	loadHorizon    = 500 * time.Millisecond
+	// Savings are for a few clients, each of which waits for one commit before it makes the next.
+	// Segments that bring more new commits than this serve a load that pays its own way.
+	fewCommits = 4
+)
+
+// pacer is a token bucket that fills at the rate that its Pace allows.
+//
+// Crediting the bucket for each commit would be simpler, but oscillates: a long
+// gap gathers many commits, which pay for a burst, which leaves a long gap.
+type pacer struct {
+	pace      Pace
+	at        clock.Instant // when the fields below were last brought up to date
+	credit    float64       // in segments
+	perSecond float64       // smoothed commit rate
+	perSend   float64       // smoothed number of new commits in a request
+	savings   *savings      // takes the credit that overflows, and makes up what it lacks
+}
+
+func (p *pacer) rate() float64 {
+	return min(p.pace.Max, p.pace.Base+p.perSecond/p.pace.CommitsPerSegment)
+}
+
+// next returns when the next segment may go. idle says that every earlier one has been won, so that
+// nothing but the pace would hold up a commit. Only then is a segment worth savings: on a slow
+// store a busy log always has some in flight, and spends none.
+func (p *pacer) next(idle bool) clock.Instant {
+	seconds := max(1/p.pace.Max, (1-p.credit)/p.rate())
+	if idle && p.perSend < fewCommits {
+		seconds = min(seconds, spendDown.Seconds()/p.savings.balance()) // which is +Inf for none
+	}
+	return p.at.Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// spend pays for a request that brings the given number of new commits.
+func (p *pacer) spend(now clock.Instant, commits int) {
+	elapsed := now.Sub(p.at).Seconds()
+	p.credit += elapsed * p.rate()
+	p.savings.deposit(now, p.pace, max(p.credit-burstSegments, 0))
+	p.credit = min(p.credit, burstSegments) - 1
+	p.credit += p.savings.withdraw(max(-p.credit, 0))
+
+	p.perSecond = p.perSecond*math.Exp(-elapsed/loadHorizon.Seconds()) + float64(commits)/loadHorizon.Seconds()
+	p.perSend += (float64(commits) - p.perSend) / 8
+	p.at = now
+}
+
+// Schedule returns when segments would be sent, for commits that arrive at the
+// given times, in order, if the store never failed and there were no savings.
+func (p Pace) Schedule(arrivals []time.Duration) (sends []time.Duration) {
+	for pacer := (pacer{pace: p}); len(arrivals) > 0; {
+		at := max(arrivals[0], time.Duration(pacer.next(false)))
+		carried, _ := slices.BinarySearch(arrivals, at+1)
+		pacer.spend(clock.Instant(at), carried)
+		sends, arrivals = append(sends, at), arrivals[carried:]
+	}
+	return sends
+}

@@ -1,0 +1,122 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/codec"
+)
+
+var (
+	segmentFormat = codec.Format{Magic: "VSEG", Version: 1}
+	sealFormat    = codec.Format{Magic: "VSEL", Version: 1}
+)
+
+// seal is what a successor puts in a slot so that the old writer cannot. Any
+// successor's seal does that, so they are all alike: an empty envelope.
+var seal = codec.End(sealFormat.Begin(0))
+
+// IsSeal reports whether a slot's contents are a seal.
+func IsSeal(data []byte) bool { return bytes.Equal(data, seal) }
+
+// maxTrail is how far back a segment lists its chain, and so how many segments
+// recovery can fetch in one round trip.
+const maxTrail = 64
+
+// Segment is what a writer puts in a slot.
+type Segment struct {
+	DB    base.DatabaseID
+	Epoch base.Epoch
+	Slot  base.Slot
+	Nonce uint64
+	// Durable is the last record that was known to be durable. Groups holds
+	// those after it, and is empty if the segment only renews the lease.
+	Durable base.Seq
+	Groups  []Group
+	// Trail starts with the base: the won slot that ends with record Durable.
+	// It goes on with the base's base, and so on. It is empty if the writer had
+	// won nothing yet.
+	Trail []base.Slot
+}
+
+// Last returns the last record that is durable once this segment is.
+func (s *Segment) Last() base.Seq {
+	if len(s.Groups) == 0 {
+		return s.Durable
+	}
+	return s.Groups[len(s.Groups)-1].Last().Seq
+}
+
+// encode returns an envelope around
+//
+//	| database id, 16 bytes | epoch uvarint | slot uvarint | nonce u64 | durable seq uvarint |
+//	| trail length uvarint | step down from the slot before, uvarint ... | groups |
+func (s *Segment) encode() []byte {
+	out := append(segmentFormat.Begin(64+len(s.Trail)+groupsBytes(s.Groups...)), s.DB[:]...)
+	out = binary.AppendUvarint(out, uint64(s.Epoch))
+	out = binary.AppendUvarint(out, uint64(s.Slot))
+	out = binary.LittleEndian.AppendUint64(out, s.Nonce)
+	out = binary.AppendUvarint(out, uint64(s.Durable))
+	out = binary.AppendUvarint(out, uint64(len(s.Trail)))
+	above := s.Slot
+	for _, slot := range s.Trail {
+		out = binary.AppendUvarint(out, uint64(above-slot))
+		above = slot
+	}
+	return codec.End(appendGroups(out, s.Groups))
+}
+
+// DecodeSegment checks and decodes a segment. The result aliases data.
+func DecodeSegment(data []byte) (*Segment, error) {
+	body, err := segmentFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	r, s := codec.NewReader(body), new(Segment)
+	copy(s.DB[:], r.Take(len(s.DB)))
+	s.Epoch = base.Epoch(r.UvarintUpTo(math.MaxUint32))
+	s.Slot = base.Slot(r.UvarintUpTo(math.MaxInt64))
+	s.Nonce = r.Uint64()
+	s.Durable = base.Seq(r.UvarintUpTo(math.MaxInt64))
+	above := s.Slot
+	for range r.UvarintUpTo(maxTrail) {
+		step := base.Slot(r.Uvarint())
+		if step == 0 || step >= above {
+			r.Fail(errors.New("trail does not descend"))
+		}
+		above -= step
+		s.Trail = append(s.Trail, above)
+	}
+	s.Groups = readGroups(r)
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	if len(s.Groups) > 0 && s.Groups[0].First != s.Durable+1 {
+		return nil, fmt.Errorf("starts at record %d but builds on record %d", s.Groups[0].First, s.Durable)
+	}
+	return s, nil
+}
+
+// decodeSlot returns the segment in a slot, or nil if the slot is sealed.
+func (l Log) decodeSlot(epoch base.Epoch, slot base.Slot, data []byte) (*Segment, error) {
+	if IsSeal(data) {
+		return nil, nil
+	}
+	s, err := DecodeSegment(data)
+	if err == nil && (s.DB != l.Lineage.DB || s.Epoch != epoch || s.Slot != slot) {
+		return nil, fmt.Errorf("holds the segment for database %v, epoch %d, slot %d", s.DB, s.Epoch, s.Slot)
+	}
+	return s, err
+}
+
+// slotCheck returns a check for the store client that decodes a slot into *into.
+func (l Log) slotCheck(epoch base.Epoch, slot base.Slot, into **Segment) func([]byte) error {
+	return func(data []byte) (err error) {
+		*into, err = l.decodeSlot(epoch, slot, data)
+		return err
+	}
+}

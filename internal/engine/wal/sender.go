@@ -1,0 +1,205 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// fencedGrace is how long a fenced writer waits to hear about its last
+// segments. Each answer turns some unknown outcomes into known ones.
+const fencedGrace = 3 * time.Second
+
+// feed is where a sender's groups come from, and where the news of them goes.
+// Its methods are called on the sender's goroutine.
+type feed interface {
+	// queued reports whether cut may have something to add.
+	queued() bool
+	// payer returns the savings of the database whose commit is next, or nil.
+	payer() *savings
+	// cut adds groups to the pipeline, just before a segment is sent.
+	cut()
+	// won reports a slot that is higher than any won before, and the last record in it.
+	won(slot base.Slot, last base.Seq)
+	// sealed reports that a slot held a seal.
+	sealed()
+}
+
+// sender is the goroutine that owns a pipeline and does its I/O. It holds the lease.
+type sender struct {
+	senderConfig
+	lease *lease
+	pace  atomic.Pointer[Pace]
+
+	ctx     context.Context // ends when the sender stops
+	cancel  context.CancelFunc
+	wake    chan struct{} // tells run to look at the feed, the lease and fencing
+	fencing atomic.Bool
+	stopped chan struct{}
+	inDoubt base.Seq // once stopped: the last record that may have landed
+
+	// These belong to run until it has stopped.
+	pipe     *pipeline
+	results  chan result
+	spilled  chan base.Seq
+	tries    map[base.Slot]context.CancelFunc
+	requests sync.WaitGroup
+}
+
+type senderConfig struct {
+	log    Log
+	epoch  Epoch // it sends to the slots above the floor
+	feed   feed
+	clock  clock.Clock
+	logger *slog.Logger
+}
+
+type result struct {
+	flight  *flight
+	outcome outcome
+	err     error
+}
+
+// newSender returns a sender of the records after durable. It does nothing until it is run.
+func newSender(ctx context.Context, cfg senderConfig, pace Pace, durable base.Seq) *sender {
+	header := Segment{DB: cfg.log.Lineage.DB, Epoch: cfg.epoch.Number, Nonce: rand.Uint64()}
+	s := &sender{
+		senderConfig: cfg, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		pipe:    newPipeline(header, cfg.epoch.Window, pace, durable),
+		results: make(chan result), spilled: make(chan base.Seq), tries: make(map[base.Slot]context.CancelFunc),
+	}
+	s.pipe.startAbove(cfg.epoch.Floor)
+	s.pace.Store(&pace)
+	s.lease = newLease(cfg.epoch.Lease, s.wake)
+	s.ctx, s.cancel = context.WithCancel(objstore.WithPriority(ctx, objstore.PriorityLog))
+	return s
+}
+
+// fence has the sender send nothing more, learn what it can of the segments in flight, and stop.
+func (s *sender) fence() {
+	s.fencing.Store(true)
+	signal(s.wake)
+}
+
+// abort stops the sender at once.
+func (s *sender) abort() {
+	s.cancel()
+	<-s.stopped
+}
+
+func (s *sender) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for s.ctx.Err() == nil && !s.pipe.fenced {
+		timer.Stop()
+		due, now := s.poll(), s.clock.Now()
+		if due <= now {
+			s.feed.cut()
+			s.send(now)
+			due = s.poll()
+		}
+		if due != never {
+			timer.Reset(due.Sub(s.clock.Now()))
+		}
+		if !s.pipe.fenced {
+			s.await(timer.C)
+		}
+	}
+	for timer.Reset(fencedGrace); s.pipe.flyingBytes() > 0 && s.await(timer.C); {
+	}
+	s.cancel()
+	s.requests.Wait()
+	s.inDoubt = s.pipe.mayHaveLanded()
+	close(s.stopped)
+}
+
+// poll tells the pipeline what callers have asked for, and returns when it is due.
+func (s *sender) poll() clock.Instant {
+	s.pipe.pacer.pace = *s.pace.Load()
+	s.pipe.pacer.savings = s.feed.payer()
+	s.pipe.renewFrom = s.lease.wantedFrom()
+	s.pipe.fenced = s.pipe.fenced || s.fencing.Load()
+	return s.pipe.due(s.feed.queued())
+}
+
+// await handles one event. It returns false if time ran out or the sender was aborted.
+func (s *sender) await(timeout <-chan time.Time) bool {
+	select {
+	case r := <-s.results:
+		s.finish(r)
+	case first := <-s.spilled:
+		s.pipe.uploaded(first)
+	case <-s.wake:
+	case <-timeout:
+		return false
+	case <-s.ctx.Done():
+		return false
+	}
+	return true
+}
+
+// send starts the pipeline's next request. A lease may count from now, which is
+// safe because now was read before the request exists.
+func (s *sender) send(now clock.Instant) {
+	f := s.pipe.send(now)
+	if f == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.tries[f.slot] = cancel
+	s.requests.Go(func() {
+		var other *Segment
+		epoch := s.epoch.Number
+		r := result{flight: f}
+		r.err = s.log.Store.TryCreate(ctx, s.log.slotName(epoch, f.slot), f.data, s.log.slotCheck(epoch, f.slot, &other))
+		if _, taken := errors.AsType[*objstore.TakenError](r.err); taken {
+			// Only a seal can be there. Anything else would mean a second writer
+			// in our epoch, which is just as good a reason to stop.
+			r.outcome = outcomeSealed
+		} else if r.err == nil {
+			r.outcome = outcomeWon
+		}
+		select {
+		case s.results <- r:
+		case <-s.ctx.Done():
+		}
+	})
+}
+
+func (s *sender) finish(r result) {
+	s.tries[r.flight.slot]()
+	delete(s.tries, r.flight.slot)
+	won, failures := s.pipe.won, s.pipe.failures
+	s.pipe.finish(s.clock.Now(), r.flight, r.outcome)
+	switch {
+	case r.outcome == outcomeSealed:
+		s.feed.sealed()
+	case s.pipe.won > won:
+		s.lease.renew(s.pipe.wonSent)
+		s.feed.won(s.pipe.won, s.pipe.durable)
+		s.dropStragglers()
+	}
+	if outage := 2 * int(s.pipe.window); failures < outage && s.pipe.failures >= outage {
+		s.logger.Warn("the log cannot reach the store; commits are waiting", "err", r.err)
+	} else if failures >= outage && s.pipe.failures == 0 {
+		s.logger.Info("the log has reached the store again")
+	}
+}
+
+// dropStragglers cancels tries that a whole window has overtaken. Those merely
+// overtaken are left to finish, because cancelling costs their connection.
+func (s *sender) dropStragglers() {
+	for slot, cancel := range s.tries {
+		if slot+s.pipe.window <= s.pipe.won {
+			cancel()
+		}
+	}
+}

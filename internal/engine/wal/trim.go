@@ -1,0 +1,77 @@
+package wal
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+const sweepReads = 16
+
+// Trim deletes the slots of the caller's own epoch above from and up to floor.
+// The floor must be in a manifest that the caller created. That came before any
+// successor's claim, and successors seal only above the floor, so no seal is here.
+func (l Log) Trim(ctx context.Context, epoch base.Epoch, from, floor base.Slot) error {
+	var names []string
+	for slot := from + 1; slot <= floor; slot++ {
+		names = append(names, l.slotName(epoch, slot))
+	}
+	return l.Store.Delete(ctx, names)
+}
+
+// Sweep deletes the segments of all epochs before end, as their own successors
+// may not have lived to. A manifest must have recorded that they are ended and
+// fully archived.
+//
+// Their seals must stay, or a paused writer could wake and win those slots. So
+// a listing nominates, and a slot is deleted only after reading a segment in it.
+func (l Log) Sweep(ctx context.Context, end base.Epoch) error {
+	db := l.Lineage.DB
+	for after := layout.LogPrefix(db); after < layout.EpochPrefix(db, end); {
+		page, err := l.Store.List(ctx, layout.LogPrefix(db), after, objstore.MaxBatch)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		after = page[len(page)-1].Name
+		if _, err := l.deleteSegments(ctx, page, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SweepShared is Sweep for a shared log, whose manifest must have recorded that it is
+// collected. It returns how many segments it has deleted.
+func (l Log) SweepShared(ctx context.Context) (deleted int, _ error) {
+	err := l.Store.Walk(ctx, layout.EpochPrefix(l.Lineage.DB, layout.SharedEpoch), func(page []objstore.Entry) (string, error) {
+		n, err := l.deleteSegments(ctx, page, layout.SharedEpoch+1)
+		deleted += n
+		return page[len(page)-1].Name, err
+	})
+	return deleted, err
+}
+
+// deleteSegments deletes the listed slots of the epochs before end in which it can read a segment.
+func (l Log) deleteSegments(ctx context.Context, page []objstore.Entry, end base.Epoch) (deleted int, _ error) {
+	var reads errgroup.Group
+	reads.SetLimit(sweepReads)
+	names := make([]string, len(page))
+	for i, entry := range page {
+		if epoch, slot, ok := layout.ParseSlot(l.Lineage.DB, entry.Name); ok && epoch < end && !LooksSealed(entry) {
+			reads.Go(func() error {
+				if l.holdsSegment(ctx, epoch, slot) {
+					names[i] = entry.Name
+				}
+				return nil
+			})
+		}
+	}
+	reads.Wait()
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return len(names), l.Store.Delete(ctx, names)
+}

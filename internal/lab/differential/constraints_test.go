@@ -1,0 +1,137 @@
+package differential
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+)
+
+// TestSameWrites sends Varve and MariaDB random writes to tables that have foreign keys, unique keys, checks,
+// generated columns and triggers. It compares each reply, and then every table.
+func TestSameWrites(t *testing.T) {
+	mariaDB := startMariaDB(t)
+	if mariaDB == "" {
+		t.Skip()
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			compareWrites(t, seed, mariaDB)
+		})
+	}
+}
+
+// In these templates {a|b} is a choice, # a small number, and @ a foreign key's action.
+var (
+	writeSchema = []string{
+		"set sql_mode = '{STRICT_TRANS_TABLES|STRICT_TRANS_TABLES|NO_ENGINE_SUBSTITUTION}', auto_increment_increment = {1|1|2}",
+		"create table p (id int auto_increment primary key, u int unique, n tinyint not null default 7, s varchar(4) default 'd', g int as (n * 2) {stored|virtual})",
+		"create table c (id int primary key, p int, n int not null, check (n <> 3), constraint a foreign key (p) references p (id) on delete @ on update @)",
+		"create table d (id int primary key, c int, u int, constraint b foreign key (c) references c (id) on delete @ on update @, " +
+			"constraint c foreign key (u) references p (u) on delete @ on update @)",
+		"create table tree (id int primary key, up int, constraint d foreign key (up) references tree (id) on delete @ on update @)",
+		"create table bag (a int, b int default (a + 1){|, key (a)})",
+		"create table log (what varchar(9), a int, b int)",
+		"{select 1|create trigger bi before insert on p for each row set new.s = concat(left(new.s, 2), 't')}",
+		"{select 1|create trigger au after update on c for each row insert into log values ('au', old.n, new.n)}",
+		"{select 1|create trigger bu before update on c for each row set new.n = new.n + (old.id = 2)}",
+		"{select 1|create trigger ad after delete on p for each row insert into log values ('ad', old.id, old.g)}",
+		"{select 1|create trigger bd before delete on bag for each row insert into log values ('bd', old.a, old.b)}",
+	}
+	writeTemplates = []string{
+		"insert {ignore|} into p (id, u, n, s) values ({null|#|0}, {#|null}, {#, 'ab'|default, #|300, default|'2x', ''|null, null|#, 'abcdef'})",
+		"insert {ignore|} into p (u, n) values (#, #), ({#|null}, {#|null|u + 1}), ({#|null}, default(n))",
+		"insert into p (id, u) values ({#|null}, #){|, (#, null)} on duplicate key update n = {n + 1|values(u)|default|n}{|, s = n|, u = #}",
+		"replace into p (id, u) values (#, {#|null})",
+		"insert into c values (#, {#|null}, #){|, (#, #, #)}",
+		"insert ignore into c values (#, {#|null}, #), (#, #, #)", // for one row, MariaDB does not ignore a check
+		"insert ignore into c select id, id, # from p where id < 9 order by id",
+		"insert into c set id = #{|, n = #}",
+		"insert into c (id, n) select id, # from p where id < # order by id on duplicate key update c.n = c.n + p.n",
+		"replace into c values (#, {#|null}, #)",
+		"insert ignore into d values (#, {#|null}, {#|null}), (#, #, null)",
+		"insert ignore into tree values (#, {#|null}), (#, #), (#, #)",
+		"insert into bag {values (#, default), (null, null)|(a) values (#), (#)|values ()|select b, a from bag where a = #}",
+		"update {ignore|} p set {id = id + 1|u = u + 1|id = #|u = null|u = #} where id {=|<|>} # order by id {|desc} {|limit 2}",
+		"update {ignore|} p set n = {n + 60|null|default|#}, s = {n|concat(s, 'x')|s} where id {=|<} # order by id",
+		"update c set {p = #|n = n + 1|id = #|p = null|n = (select count(*) from c x where x.n < c.n)} where id {=|<} # order by id",
+		"update c {|left} join p on p.id = c.p set c.n = c.n + 4{|, p.s = 'j'} where c.id < #",
+		"update bag join p on bag.a = p.id set bag.b = bag.b + p.n",
+		"update bag set a = b, b = a where a {=|>} #",
+		"update tree set {id = #|up = #|up = null} where id = #",
+		"delete from {p|c|d|tree} where id {=|>} # order by id {|desc} {|limit 1}",
+		"delete ignore from {p|c|tree} where id {=|>} # order by id",
+		"delete from bag where {a = #|a is null|b in (select id from p)|a = (select max(a) from bag)}",
+		"delete {d|d, bag|bag} from d {|left} join bag on bag.a = d.id where d.id > #",
+		"{delete from|truncate} {d|bag|log}",
+	}
+	choice = regexp.MustCompile(`\{[^{}]*\}|#|@`)
+)
+
+func expand(random *rand.Rand, template string) string {
+	return choice.ReplaceAllStringFunc(template, func(mark string) string {
+		switch mark {
+		case "#":
+			return fmt.Sprint(1 + random.IntN(8))
+		case "@":
+			return pick(random, list("cascade|cascade|set null|restrict"))
+		}
+		return expand(random, pick(random, strings.Split(mark[1:len(mark)-1], "|")))
+	})
+}
+
+func compareWrites(t *testing.T, seed uint64, mariaDB string) {
+	random, name := rand.New(rand.NewPCG(seed, 3)), fmt.Sprint("writes", seed)
+	ours, theirs := &client{name: "varve"}, &client{name: "mariadb"}
+	ours.connect(t, startVarve(t, simstore.NewMemory()).address, "create database d", "use d")
+	theirs.connect(t, mariaDB, "create database "+name, "use "+name)
+	defer ours.close()
+	defer theirs.close()
+	var sent []string
+	send := func(template string) {
+		text := expand(random, template)
+		sent = append(sent, text)
+		if got, want := ours.write(t, text), theirs.write(t, text); got != want {
+			t.Fatalf("%s;\n\n  varve: %s\nmariadb: %s", strings.Join(sent, ";\n"), got, want)
+		}
+	}
+	for _, template := range writeSchema {
+		send(template)
+	}
+	for range 150 {
+		send(pick(random, writeTemplates))
+	}
+}
+
+// sameErrors makes one of the codes that MariaDB and MySQL give differently. A row that breaks
+// several constraints may be refused for any of them.
+var sameErrors = map[uint16]uint16{4025: 3819, 1761: 1062, 1451: 1062, 1452: 1062, 1366: 1265}
+
+// write returns the reply to a statement, and the tables after it.
+func (c *client) write(t *testing.T, text string) string {
+	var report string
+	result, err := c.conn.ExecContext(t.Context(), text)
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		if same, ok := sameErrors[refusal.Number]; ok {
+			refusal.Number = same
+		}
+		report = fmt.Sprint("error ", refusal.Number)
+	} else if err != nil {
+		t.Fatal(err)
+	} else if !strings.HasPrefix(text, "select") {
+		affected, _ := result.RowsAffected()
+		id, _ := result.LastInsertId()
+		report = fmt.Sprintf("%d affected, id %d", affected, id)
+	}
+	for _, table := range list("p|c|d|tree|bag|log") {
+		report += fmt.Sprintf("\n\t%s: %s", table, c.run(t.Context(), statement{text: "select * from " + table, isQuery: true}).text)
+	}
+	return report
+}

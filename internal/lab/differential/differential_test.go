@@ -1,0 +1,150 @@
+package differential
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed to run")
+	seeds     = flag.Uint64("seeds", 12, "how many seeds to run")
+)
+
+func TestSameAnswers(t *testing.T) {
+	mariaDB, count := startMariaDB(t), *seeds
+	if testing.Short() {
+		count = min(count, 3)
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			newTrial(t, seed, mariaDB).run()
+		})
+	}
+}
+
+// trial is the run of one seed.
+type trial struct {
+	t *testing.T
+	generator
+	bucket  objstore.Bucket
+	varve   *varve
+	ours    []*client
+	all     []*client
+	changes []string // all but the queries so far
+}
+
+func newTrial(t *testing.T, seed uint64, mariaDB string) *trial {
+	r := &trial{t: t, bucket: simstore.NewMemory()}
+	r.shape, r.constants = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	r.ours = []*client{{name: "indexed"}, {name: "prepared", prepares: true}, {name: "bare", bare: true}}
+	r.all = slices.Clone(r.ours)
+	r.start()
+	if mariaDB != "" {
+		reference, name := &client{name: "mariadb", bare: true}, fmt.Sprint("seed", seed)
+		// That collation is the nearest to Varve's default, utf8mb4_0900_bin.
+		reference.connect(t, mariaDB, "create database "+name+" collate utf8mb4_nopad_bin", "use "+name,
+			// With these, MariaDB 10.11 itself errs on NULLs in subqueries and joins.
+			"set optimizer_switch = 'materialization=off,derived_with_keys=off'")
+		r.all = append(r.all, reference)
+	}
+	t.Cleanup(func() {
+		for _, c := range r.all {
+			c.close()
+		}
+		if t.Failed() {
+			t.Log("after:\n" + strings.Join(r.changes, ";\n"))
+		}
+	})
+	return r
+}
+
+func (r *trial) start() {
+	r.varve = startVarve(r.t, r.bucket)
+	for _, c := range r.ours {
+		c.connect(r.t, r.varve.address, "create database if not exists "+c.name+" collate utf8mb4_0900_bin", "use "+c.name)
+	}
+}
+
+func (r *trial) run() {
+	for range 2 {
+		r.check(r.createTable())
+		t := r.tables[len(r.tables)-1]
+		r.check(r.createIndex(t), r.createIndex(t))
+		r.check(r.repeat(12, func() statement { return r.insert(t, 1, false) })...)
+		r.check(r.insert(t, 4, false), r.insert(t, 4, false), r.createIndex(t), dump(t))
+	}
+	for _, event := range []func(){r.checkpoint, r.restart, r.checkpoint, r.restart} {
+		for range 30 {
+			r.step()
+		}
+		event()
+		r.check(dump(r.tables[0]), dump(r.tables[1]))
+	}
+}
+
+func (r *trial) step() {
+	switch t, n := pick(r.shape, r.tables), r.shape.IntN(40); {
+	case n == 0:
+		r.check(r.alter(t), dump(t))
+	case n == 1:
+		r.check(r.transaction()...)
+		r.check(dump(r.tables[0]), dump(r.tables[1]))
+	case n < 10:
+		r.check(append(r.repeat(3, func() statement { return r.write(t) }), dump(t))...)
+	default:
+		r.check(r.repeat(3, r.query)...)
+	}
+}
+
+func (r *trial) checkpoint() {
+	for _, c := range r.ours {
+		r.varve.checkpoint(r.t, c.name)
+	}
+}
+
+func (r *trial) restart() {
+	for _, c := range r.ours {
+		c.close()
+	}
+	r.varve.stop()
+	r.start()
+}
+
+// check runs statements everywhere. Once the data may differ there is no use in going on.
+func (r *trial) check(statements ...statement) {
+	for _, s := range statements {
+		text := unmark.Replace(s.text)
+		clients := r.all
+		if s.varveOnly {
+			clients = r.ours
+		}
+		answers, same := make([]answer, len(clients)), true
+		for i, c := range clients {
+			answers[i] = c.run(r.t.Context(), s)
+			same = same && answers[i].text == answers[0].text
+		}
+		if !s.isQuery {
+			r.changes = append(r.changes, text)
+		}
+		if same && (answers[0].err == nil || s.isWrite) {
+			continue
+		}
+		report := "DIFFERENT: " + text
+		for i, c := range clients {
+			if report += fmt.Sprintf("\n%8s: %s", c.name, answers[i].text); answers[i].err != nil {
+				report += fmt.Sprintf(" (%v)", answers[i].err)
+			}
+		}
+		if r.t.Error(report); !s.isQuery || strings.HasPrefix(text, "select *") {
+			r.t.FailNow()
+		}
+	}
+}

@@ -1,0 +1,13 @@
+// Package differential holds a test, and nothing else. It sends the same random
+// schemas, writes and queries to several databases over the MySQL wire, and
+// requires the same answers of all:
+//
+//   - one with many indexes, which is checkpointed and restarted cold on the way;
+//   - the same, through prepared statements that run again with new arguments;
+//   - one with no index but its constraints, and whose queries cannot use even those;
+//   - MariaDB, if mariadbd is installed.
+//
+// A failure prints its seed and the statements that led to it. To run more seeds:
+//
+//	go test -tags gms_pure_go ./internal/lab/differential -args -first 1000 -seeds 500
+package differential

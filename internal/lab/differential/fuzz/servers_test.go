@@ -1,0 +1,144 @@
+package fuzz
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqltest"
+	"github.com/varvedb/varve/internal/sql/wire"
+	host "github.com/varvedb/varve/internal/tenant/hosting"
+)
+
+// servers are a Varve node and perhaps a MariaDB, with the same database on each.
+type servers struct {
+	t      *testing.T
+	engine *session.Engine
+	cold   *host.Node // if it is not nil, tables are checkpointed and every read goes to the store
+	// plain runs statements as an application would.
+	plain, prepared, unoptimized, partial *client
+
+	mariaDB *sqltest.MariaDB
+	// naive is a session on MariaDB with its optimisations off.
+	theirs, naive *client
+	loaded        *schema
+}
+
+func startServers(t *testing.T, mariaDB *sqltest.MariaDB, cold bool) *servers {
+	s := &servers{t: t, mariaDB: mariaDB}
+	if cold {
+		s.engine, s.cold = sqltest.NewColdEngine(t)
+	} else {
+		s.engine = sqltest.NewEngine(t)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	front, err := wire.Start(listener, wire.Config{Engine: s.engine, PacketBytes: 64 << 20, MaxConnections: 10, Logger: slog.Default()})
+	s.must(err)
+	t.Cleanup(front.Close)
+	for _, c := range []**client{&s.plain, &s.prepared, &s.unoptimized, &s.partial} {
+		*c = s.connect("tcp("+listener.Addr().String()+")", false)
+	}
+	s.prepared.prepares = true
+	s.must(s.unoptimized.exec("set varve_skip_optimizer_passes = 'all'"))
+	if mariaDB != nil {
+		s.connectToMariaDB()
+	}
+	return s
+}
+
+func (s *servers) must(err error) {
+	if err != nil {
+		s.t.Helper()
+		s.t.Fatal(err)
+	}
+}
+
+func (s *servers) connect(address string, isMariaDB bool) *client {
+	// A context that cannot end spares the driver a goroutine for each query.
+	c, err := connect(context.Background(), address, isMariaDB)
+	s.must(err)
+	s.t.Cleanup(c.close)
+	return c
+}
+
+func (s *servers) connectToMariaDB() {
+	s.theirs, s.naive = s.connect(s.mariaDB.Address, true), s.connect(s.mariaDB.Address, true)
+	switches, err := s.naive.fields("select @@optimizer_switch")
+	s.must(err)
+	off := strings.Replace(strings.ReplaceAll(switches[0][0], "=on", "=off"), "in_to_exists=off", "in_to_exists=on", 1)
+	s.must(s.naive.exec("set max_statement_time = 3, join_cache_level = 0, optimizer_switch = " + off))
+	s.must(s.theirs.exec("set max_statement_time = 3"))
+}
+
+// load replaces the database. MariaDB is spared that unless it is going to be asked.
+func (s *servers) load(db *schema, inMariaDB bool) error {
+	s.loaded = db
+	err := loadInto(db, s.plain, s.prepared, s.unoptimized, s.partial)
+	if s.cold != nil {
+		for _, manager := range s.cold.All() {
+			manager.DB().Checkpoint(s.t.Context()) // which fails only for a database that has been dropped
+		}
+	}
+	if err != nil || !inMariaDB {
+		return err
+	}
+	return loadInto(db, s.theirs, s.naive)
+}
+
+func loadInto(db *schema, clients ...*client) error {
+	err := clients[0].exec("drop database if exists fuzz", "create database fuzz collate "+collations[0][0])
+	for _, c := range clients {
+		if err == nil {
+			err = c.exec("use fuzz")
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c := clients[0]
+	for _, text := range db.script(!c.isMariaDB) {
+		// If MariaDB refuses a view, it just has no answer to the statements that read it.
+		if err := c.exec(text); err != nil && !(c.isMariaDB && strings.HasPrefix(text, "create view")) {
+			return err
+		}
+	}
+	return nil
+}
+
+// askMariaDB starts it again if the statement has crashed it.
+func (s *servers) askMariaDB(c *client, st statement) answer {
+	a := c.ask(st)
+	if a.code() < 0 {
+		s.mariaDB.Restart()
+		s.connectToMariaDB()
+		s.must(loadInto(s.loaded, s.theirs, s.naive))
+	}
+	return a
+}
+
+// way is one way to have a statement answered.
+type way struct {
+	name, detail string
+	ask          func(statement) answer
+}
+
+func (s *servers) skipping(passes []string) way {
+	set := fmt.Sprintf("set varve_skip_optimizer_passes = '%s'", strings.Join(passes, ","))
+	return way{"some passes", set, func(st statement) answer {
+		s.must(s.partial.exec(set))
+		return s.partial.ask(st)
+	}}
+}
+
+func (s *servers) spilling(bytes int64) way {
+	return way{"spilling", fmt.Sprint(bytes, " bytes"), func(st statement) answer {
+		s.engine.SetOperatorBytes(bytes)
+		defer s.engine.SetOperatorBytes(sqltest.WorkBytes / 8)
+		return s.plain.ask(st)
+	}}
+}

@@ -1,0 +1,110 @@
+package judge
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/lab/verify/record"
+)
+
+// fairCodes are those of docs/errors.md that faults and contention may bring about.
+// Code 0 is a connection that failed.
+var fairCodes = []uint16{0, 1205, 1213, 50001, 50002, 50003, 50004}
+
+func (j *judge) checkErrors() {
+	for _, op := range j.each {
+		if !slices.Contains(fairCodes, op.Code) {
+			j.breach(knownErrors, "%s: %s", op, op.Error)
+		}
+	}
+}
+
+// checkOutages wants no commit to begin and be acknowledged within an outage, and no
+// answer that depends on data once the lease must have run out.
+func (j *judge) checkOutages() {
+	for _, f := range j.Faults {
+		if !f.Outage {
+			continue
+		}
+		for _, op := range j.each {
+			if op.Start < f.Start || op.End > f.End {
+				continue
+			}
+			read := op.Outcome == record.OK && (op.Reads != nil || op.Swap != nil || op.Seen != nil)
+			if op.Acknowledged() || read && op.Start > f.Start+j.Lease {
+				j.breach(honestOutage, "%s succeeded, but the store was out from %.3f to %.3fs", op, f.Start.Seconds(), f.End.Seconds())
+			}
+		}
+	}
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// checkService wants commits to resume after each fault, and during one that the
+// cluster should survive. Where no fault is on record, it wants no long stall.
+func (j *judge) checkService() {
+	var commits []*record.Op
+	for _, op := range j.each {
+		if op.Acknowledged() {
+			commits = append(commits, op)
+		}
+	}
+	slices.SortFunc(commits, func(a, b *record.Op) int { return int(a.End - b.End) })
+	for _, f := range j.Faults {
+		if !f.Weather {
+			j.checkRecovery(commits, f)
+		}
+	}
+	j.checkStalls(commits)
+}
+
+func (j *judge) checkRecovery(commits []*record.Op, f record.Fault) {
+	if f.Survivable {
+		resumed := slices.Min(j.resumed(commits, f.Start))
+		if j.Failovers = append(j.Failovers, min(resumed, f.End)-f.Start); resumed > f.End {
+			j.breach(serviceReturns, "nothing was committed during %s (%s), from %.3f to %.3fs", f.Name, f.Detail, f.Start.Seconds(), f.End.Seconds())
+		}
+	}
+	byNode := j.resumed(commits, f.End)
+	resumed := slices.Min(byNode)
+	if j.EveryNode {
+		resumed = slices.Max(byNode)
+	}
+	if j.Recoveries = append(j.Recoveries, min(resumed-f.End, j.Patience)); resumed-f.End > j.Patience {
+		j.breach(serviceReturns, "node%d committed nothing for %v after %s (%s) ended at %.3fs", slices.Index(byNode, resumed)+1, j.Patience, f.Name, f.Detail, f.End.Seconds())
+	}
+}
+
+func (j *judge) checkStalls(commits []*record.Op) {
+	var last time.Duration
+	lastOn := make([]time.Duration, len(j.Nodes))
+	j.NodeStalls = make([]time.Duration, len(j.Nodes))
+	for _, op := range commits {
+		excuses := func(f record.Fault) bool { return !f.Weather && f.Start < op.End && f.End > last }
+		if op.Kind == record.Settle { // the load had ended; this one has its own time limit
+			continue
+		}
+		if op.End-last > j.Patience && !slices.ContainsFunc(j.Faults, excuses) {
+			j.breach(serviceReturns, "nothing was committed from %.3f to %.3fs", last.Seconds(), op.End.Seconds())
+		}
+		j.LongestStall, j.NodeStalls[op.Node] = max(j.LongestStall, op.End-last), max(j.NodeStalls[op.Node], op.End-lastOn[op.Node])
+		last, lastOn[op.Node] = op.End, op.End
+	}
+	for node, end := range lastOn {
+		j.NodeStalls[node] = max(j.NodeStalls[node], last-end).Round(100 * time.Millisecond)
+	}
+}
+
+// resumed returns when each node first acknowledged a commit that began after since.
+func (j *judge) resumed(commits []*record.Op, since time.Duration) []time.Duration {
+	byNode := slices.Repeat([]time.Duration{never}, len(j.Nodes))
+	from, _ := slices.BinarySearchFunc(commits, since, func(op *record.Op, t time.Duration) int { return int(op.End - t) })
+	for i, left := from, len(byNode); i < len(commits) && left > 0; i++ {
+		if op := commits[i]; op.Start > since && byNode[op.Node] == never {
+			byNode[op.Node] = op.End
+			left--
+		}
+	}
+	return byNode
+}

@@ -1,0 +1,78 @@
+package nemesis
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/lab/verify/record"
+)
+
+var outages = []simstore.Outage{simstore.Refuse, simstore.BlackHole, simstore.OneWay}
+
+// patch changes the store's faults, even once the run has been interrupted.
+func (r *round) patch(changes map[string]any) {
+	r.err = cmp.Or(r.err, r.Store.Patch(context.WithoutCancel(r.ctx), changes))
+}
+
+func (b *blow) cutStoreSomehow() { b.cutStore(pick(b.random, outages)) }
+
+func (b *blow) cutStore(way simstore.Outage) {
+	name := b.hit().name
+	b.say("%s", way)
+	b.patch(map[string]any{"client-outages": map[string]any{name: way}})
+	b.undo(func() { b.patch(map[string]any{"client-outages": map[string]any{name: nil}}) })
+}
+
+// shortOutage outlasts the lease, and sometimes the cached names and accounts too.
+func (b *blow) shortOutage() {
+	b.outageFor(pick(b.random, []time.Duration{4, 4, 8, 35}) * time.Second)
+}
+
+func (b *blow) outageFor(lasts time.Duration) {
+	b.lasts = lasts
+	b.outage(pick(b.random, outages))
+}
+
+func (b *blow) outage(way simstore.Outage) {
+	b.say("%s", way)
+	b.Outage = true
+	b.patch(map[string]any{"outage": way})
+	b.undo(func() { b.patch(map[string]any{"outage": simstore.NoOutage}) })
+}
+
+// weathers are the store's lesser faults, each at a strength for use on its own.
+var weathers = map[string]any{
+	"slow": 0.1, "throttled": 0.25, "failed": 0.2, "conflicts": 0.2, "lost-replies": 0.2, "late": 0.1,
+	"truncated": 0.1, "damaged": 0.1, "total-bandwidth": "40MB", "prefix-writes": 60,
+	"stale-listings": "0s-10s", "cached-404s": "0s-5s",
+}
+
+// changeWeather makes the store unreliable in one way, or a little in every way, or
+// leaves it alone. That lasts until the round's recovery is over.
+func (r *round) changeWeather() (clear func()) {
+	name, kind := pick(r.random, slices.Sorted(maps.Keys(weathers))), r.random.IntN(3)
+	if kind == 0 {
+		return func() {}
+	}
+	before, err := r.Store.Faults(r.ctx)
+	if r.err = cmp.Or(r.err, err); err != nil {
+		return func() {}
+	}
+	if kind == 1 {
+		r.patch(map[string]any{name: weathers[name]})
+	} else {
+		name = "hostile"
+		hostile := simstore.Hostile()
+		hostile.Latency = before.Latency
+		r.err = cmp.Or(r.err, r.Store.SetFaults(r.ctx, hostile))
+	}
+	start := r.now()
+	return func() {
+		r.note(record.Fault{Name: "weather", Detail: name, Start: start, End: r.now(), Weather: true})
+		r.err = cmp.Or(r.err, r.Store.SetFaults(context.WithoutCancel(r.ctx), before))
+	}
+}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// standbyEvery is how often a node that stands by asks the one that serves. It costs no request to the store.
+const standbyEvery = 250 * time.Millisecond
+
+func (p *Process) standAlone(cfg hosting.Config) {
+	solo := new(hosting.Solo)
+	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+		opened, err := solo.Open(ctx, id)
+		if id == base.SystemDatabase && (err == nil || errors.Is(err, base.ErrFenced)) {
+			p.displaced.Store(err != nil)
+		}
+		return opened, err
+	}
+	p.node = hosting.New(cfg)
+	solo.Node = p.node
+	p.onClose(p.node.Close)
+	self := p.reader()
+	store := system.NewAlone(p.node, cfg.Env.Clock, self)
+	p.host, p.system = p.node, system.NewCache(store, cfg.Env.Clock)
+	p.system.Drive(cfg.Env.Version)
+	p.onClose(func() {
+		p.system.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), system.FarewellLimit)
+		defer cancel()
+		if p.node.Opened(base.SystemDatabase) != nil {
+			store.Dismiss(ctx, self)
+		}
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	p.onClose(stop)
+	go p.standBy(ctx)
+}
+
+// standBy has a node that was replaced while it ran ask for its turn again. It is not ready, so no client will.
+func (p *Process) standBy(ctx context.Context) {
+	for clock.Sleep(ctx, standbyEvery) == nil {
+		if p.ready.Load() && p.displaced.Load() {
+			p.system.Refresh(ctx)
+		}
+	}
+}

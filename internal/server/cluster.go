@@ -1,0 +1,202 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// ClusterConfig makes a node one of a cluster, if it has Etcd.Endpoints.
+type ClusterConfig struct {
+	Etcd   directory.Config
+	Secret string
+	// PeerListen is where it listens for other nodes, and PeerAddress where they
+	// find it, if that is different. Name is by default that address too.
+	PeerListen, PeerAddress, Name string
+	Patience                      time.Duration
+}
+
+func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error {
+	cfg := p.cfg.Cluster
+	listener, err := p.listen(cfg.PeerListen)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	address := cmp.Or(cfg.PeerAddress, advertise(listener.Addr()))
+	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
+	self.Store = p.storeID
+	nodeCfg.Env.Owner = hosting.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
+	p.cluster, err = cluster.Join(ctx, cluster.Config{
+		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, Patience: cfg.Patience,
+	})
+	if err == nil {
+		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System
+		p.onClose(p.cluster.Close)
+		p.startSuspension()
+	}
+	return err
+}
+
+func (p *Process) placedHere(id base.DatabaseID) bool {
+	return p.cluster == nil || p.cluster.Locate(id) == p.cluster.Peers.Self()
+}
+
+// isHomeOf reports whether this node would run a database's statements itself. It
+// is advice to a load balancer, so it goes by whatever names were last heard.
+func (p *Process) isHomeOf(name string) bool {
+	entry, ok := p.system.Last().Lookup(name)
+	return ok && p.placedHere(entry.ID)
+}
+
+// sqlCluster returns what sessions need of the cluster, if there is one.
+func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
+	if p.cluster == nil {
+		return session.Cluster{}
+	}
+	limits := forward.Limits{Visits: p.cfg.MaxConnections, OrderBytes: shares.packets}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits, Suspension: p.suspensions}
+}
+
+// status describes a node that serves alone as a cluster of one.
+func (p *Process) status() cluster.Status {
+	if p.cluster != nil {
+		return p.cluster.Status()
+	}
+	self := rpc.ID("alone" + version.Supported.Tag())
+	address := advertise(p.MySQLAddr)
+	s := cluster.Status{Databases: map[base.DatabaseID]placement.Assignment{}}
+	for _, id := range p.node.Held() {
+		s.Databases[id] = placement.Assignment{Owner: self}
+	}
+	s.Nodes = []cluster.NodeStatus{{Node: placement.Node{ID: self, Name: address, MySQL: address, CacheBytes: p.cacheBytes}, State: "up", Databases: len(s.Databases)}}
+	return s
+}
+
+// statusWithAbsent is status for an operator.
+func (p *Process) statusWithAbsent() cluster.Status {
+	if p.cluster == nil {
+		return p.status()
+	}
+	return p.cluster.StatusWithAbsent()
+}
+
+func (p *Process) removeNode(ctx context.Context, args []string) ([][]string, error) {
+	n, err := p.statusWithAbsent().Find(args[0])
+	if err != nil {
+		return nil, sqlerr.WrongArguments.New("%v", err)
+	}
+	if n.State != "down" {
+		return nil, sqlerr.WrongArguments.New("%s is not down; stop it with SIGTERM, and it leaves the list by itself", n.Name)
+	}
+	return [][]string{{n.Name}}, final(p.cluster.Directory.Remove(ctx, n.Name))
+}
+
+func (p *Process) addClusterCommands(commands map[string]session.Command) map[string]session.Command {
+	commands["nodes"] = session.Command{
+		Columns: []string{"name", "state", "mysql", "peer", "databases", "load", "cached_bytes", "cache_bytes"}, Run: p.listNodes,
+	}
+	commands["owners"] = session.Command{Columns: []string{"name", "id", "owner", "standby", "load", "cached_bytes"}, Run: p.listDatabases}
+	commands["move"] = session.Command{Args: 2, Run: p.move}
+	commands["remove_node"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.removeNode}
+	commands["drain"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.drain(true)}
+	commands["undrain"] = session.Command{Args: 1, Columns: []string{"node"}, Run: p.drain(false)}
+	return commands
+}
+
+func number(n int64) string { return strconv.FormatInt(n, 10) }
+
+func (p *Process) listNodes(context.Context, []string) (rows [][]string, _ error) {
+	for _, n := range p.status().Nodes {
+		rows = append(rows, []string{n.Name, n.State, n.MySQL, n.ID.Address(), strconv.Itoa(n.Databases), number(n.Load), number(n.Bytes), number(n.CacheBytes)})
+	}
+	return rows, nil
+}
+
+// everyDatabase includes the system database, and is keyed by folded name.
+func (p *Process) everyDatabase(ctx context.Context) (map[string]system.Database, error) {
+	state, err := p.system.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.WithSystem(), nil
+}
+
+func (p *Process) listDatabases(ctx context.Context, _ []string) (rows [][]string, _ error) {
+	all, err := p.everyDatabase(ctx)
+	status := p.status()
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		d := all[name]
+		a := status.Databases[d.ID]
+		rows = append(rows, []string{d.Name, d.ID.String(), status.NameOf(a.Owner), status.NameOf(a.Standby), number(a.Load), number(a.Bytes)})
+	}
+	return rows, err
+}
+
+// findNode takes no name for this node.
+func (p *Process) findNode(ctx context.Context, name string) (rpc.ID, error) {
+	if p.cluster == nil {
+		return "", sqlerr.Unsupported.New("This node is in no cluster; start it with --etcd")
+	}
+	if name == "" {
+		return p.cluster.Peers.Self(), nil
+	}
+	n, err := p.status().Find(name)
+	if err == nil { // it may be the entry of a process that has since been restarted
+		p.cluster.Peers.Check(ctx, n.ID)
+		n, err = p.status().Find(name)
+	}
+	if err != nil {
+		return "", sqlerr.WrongArguments.New("%v", err)
+	}
+	return n.ID, nil
+}
+
+func (p *Process) move(ctx context.Context, args []string) ([][]string, error) {
+	target, err := p.findNode(ctx, args[1])
+	if err != nil {
+		return nil, err
+	}
+	all, err := p.everyDatabase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d, ok := all[system.Fold(args[0])]
+	if !ok {
+		return nil, sqlerr.WrongArguments.New("no database is called %q; varve status lists them", args[0])
+	}
+	return nil, final(p.cluster.Move(ctx, d.ID, target))
+}
+
+func (p *Process) drain(draining bool) procedure {
+	return func(ctx context.Context, args []string) ([][]string, error) {
+		target, err := p.findNode(ctx, args[0])
+		if err != nil {
+			return nil, err
+		}
+		return [][]string{{p.status().NameOf(target)}}, final(p.cluster.Drain(ctx, target, draining))
+	}
+}
+
+// final keeps a session from taking a command's failure for a reason to run it on another node.
+func final(err error) error {
+	if err == nil {
+		return nil
+	}
+	return sqlerr.Failed.New("%v", err)
+}

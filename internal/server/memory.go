@@ -1,0 +1,102 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/sql/spill"
+)
+
+// MinMemoryBytes is the least that a node can be given.
+const MinMemoryBytes = 256 << 20
+
+// memoryShares divides --memory between the things that would grow without a bound.
+type memoryShares struct {
+	pages, readAhead, memtables, uploads, packets, replay, work, statistics int64
+}
+
+// divideMemory hands out three quarters, not all of which is full at once. Old
+// snapshots keep half as much again as the memtables, a packet is copied a few
+// times on its way to a row, and the garbage collector needs room to work in.
+func divideMemory(cfg Config) (memoryShares, error) {
+	bytes := cfg.MemoryBytes
+	if bytes < MinMemoryBytes {
+		return memoryShares{}, fmt.Errorf("--memory must be at least %s", humanize.IBytes(MinMemoryBytes))
+	}
+	if cfg.CacheDir != "" { // the disk cache's buffers, and its index when it is full
+		bytes -= min(192<<20+cfg.CacheBytes/450, bytes/2)
+	}
+	percent := bytes / 100
+	shares := memoryShares{pages: 30 * percent, memtables: 12 * percent, uploads: 6 * percent, packets: 3 * percent, replay: 3 * percent, work: 20 * percent}
+	shares.statistics = 2 * percent // if every shape were as large as one can be
+	// A small node scans more slowly, as a scan at full speed would take half its memory.
+	shares.readAhead = max(shares.pages/4, min(cache.FullReadAheadBytes, cfg.MemoryBytes/8))
+	return shares, nil
+}
+
+// DefaultSpillBytes bounds the temporary files of a node's statements.
+const DefaultSpillBytes = 64 << 30
+
+// openSpill returns nil for a node that has no disk.
+func openSpill(cfg Config) *spill.Dir {
+	if cfg.CacheDir == "" {
+		return nil
+	}
+	return spill.Open(filepath.Join(cfg.CacheDir, "spill"), cmp.Or(cfg.SpillBytes, DefaultSpillBytes))
+}
+
+// TuneRuntime fits the garbage collector to --memory, unless GOMEMLIMIT or GOGC
+// has. Statements make much garbage and keep little, so while there is room the
+// heap may grow well past what is live; the limit takes over as caches fill.
+func TuneRuntime(memoryBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		askForHugePages(int(memoryBytes / 2))
+		debug.SetMemoryLimit(memoryBytes / 10 * 9)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+}
+
+// watchMemory calls shed whenever a collection leaves the process nearly at its
+// limit. The shares should prevent that, but they rest on estimates.
+func watchMemory(ctx context.Context, shed func()) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
+	ticker := time.NewTicker(50 * time.Millisecond)
+	defer ticker.Stop()
+	for settled := uint64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		live, limit, cycle := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		if live > limit/20*19 && cycle >= settled {
+			shed()
+			settled = cycle + 2 // the one under way may still count what has been shed
+		}
+	}
+}
+
+// overMemoryLimit reports whether the process has clearly more memory than the collector aims
+// to leave it. That is half way from the collector's limit to --memory, where it may be killed.
+func overMemoryLimit() bool {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+	}
+	metrics.Read(samples)
+	used, limit := samples[0].Value.Uint64()-samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	return used > limit+limit/18
+}

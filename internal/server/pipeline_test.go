@@ -1,0 +1,58 @@
+package server_test
+
+import (
+	"database/sql"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/server"
+)
+
+func TestWhoDecidesOnPipelining(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		node              bool
+		database, session string
+		want              bool
+	}{
+		{false, "default", "inherit", false},
+		{true, "default", "inherit", true},
+		{true, "off", "inherit", false},
+		{false, "on", "inherit", true},
+		{true, "on", "off", false},
+		{false, "off", "on", true},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			cfg := config(simstore.NewMemory(), "127.0.0.1:0", "")
+			cfg.PipelineHotRows = c.node
+			p, err := startWith(t.Context(), t, cfg)
+			must(t, err)
+			must(t, exec(p, "root", "create database d; create table d.t (id int primary key, n int); insert into d.t values (1, 0)"))
+			must(t, exec(p, "root", "call varve.set_pipeline_hot_rows('d', 'on'); call varve.set_pipeline_hot_rows('d', '"+c.database+"')"))
+			if exec(p, "root", "call varve.set_pipeline_hot_rows('d', 'sometimes')") == nil {
+				t.Error("any word is accepted")
+			}
+			if got := follows(t, p, c.session); got != c.want {
+				t.Errorf("following is %v", got)
+			}
+		})
+	}
+}
+
+// follows reports whether one session gets a row that another has written and not committed.
+func follows(t *testing.T, p *server.Process, setting string) bool {
+	begin := "set varve_pipeline_hot_rows = " + setting + ", innodb_lock_wait_timeout = 1; begin; " +
+		"select n into @n from d.t where id = 1 for update; update d.t set n = n + 1 where id = 1"
+	pool, err := sql.Open("mysql", fmt.Sprintf("root@tcp(%s)/?multiStatements=true", p.MySQLAddr))
+	must(t, err)
+	defer pool.Close()
+	_, err = pool.Exec(begin)
+	must(t, err)
+	if err = exec(p, "root", begin); err != nil && !strings.Contains(err.Error(), "1205") {
+		t.Fatal(err)
+	}
+	return err == nil
+}

@@ -1,0 +1,379 @@
+// Package server puts a node together: store, caches, databases, SQL and HTTP.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/sharedlog"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/server/metrics"
+	"github.com/varvedb/varve/internal/server/status"
+	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/wire"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+const (
+	// probeLimit is how long the store has to answer before the log says that it does not.
+	probeLimit = 10 * time.Second
+	// createLimit outlasts a 404 that the store has cached.
+	createLimit = time.Minute
+	// logCloseLimit bounds the tidying up of shared logs at the end. The collector does it otherwise.
+	logCloseLimit = 3 * time.Second
+)
+
+// Config is a node's settings.
+type Config struct {
+	Bucket       objstore.Bucket
+	Listen, HTTP string
+	CacheDir     string
+	CacheBytes   int64
+	SpillBytes   int64 // under CacheDir too, beside the cache
+	MemoryBytes  int64
+	RacedReads   uint // extra GETs a second for each database
+	Options      db.Options
+	Retention    time.Duration // the default to record in a new store
+	// SharedLog lets the node's quiet databases write to one log.
+	SharedLog bool
+	// PipelineHotRows is for the databases that have no such setting of their own.
+	PipelineHotRows bool
+
+	RootPassword   string // for a new store
+	TLS            *tls.Config
+	RequireTLS     bool
+	MaxConnections int
+	// MaxPerDatabase bounds the sessions on one database, forwarded ones included.
+	MaxPerDatabase int
+	// QueueHotRows turns load shedding off in the databases that this node serves.
+	QueueHotRows bool
+	IdleAfter    time.Duration
+	Cluster      ClusterConfig
+	Clock        clock.Clock // the machine's, unless a test gives another
+	Logger       *slog.Logger
+}
+
+func (c Config) sharing() *sharedlog.Config {
+	if !c.SharedLog {
+		return nil
+	}
+	return &sharedlog.Config{Lease: c.Options.Lease, Window: c.Options.Window, Pace: sharedlog.PaceFor(c.Options.Pace)}
+}
+
+// Process is a running node.
+type Process struct {
+	MySQLAddr, HTTPAddr net.Addr
+
+	cfg         Config
+	store       *objstore.Client
+	cache       *cache.Cache
+	node        *hosting.Node
+	cluster     *cluster.Cluster    // nil if it serves alone
+	suspensions *suspension.Monitor // likewise
+	host        host                // the cluster, or else the node
+	system      *system.Cache
+	steward     *lifecycle.Steward
+	engine      *session.Engine
+	server      *wire.Server
+	logins      *account.Throttle // for MySQL clients and the status page alike
+
+	storeID    string // the nonce of the system database's first manifest
+	cacheBytes int64  // what the larger of its caches can hold
+	monitor    *metrics.Monitor
+	gatherer   *status.Gatherer
+	webLogins  accountSync
+
+	named     atomic.Bool // system has been set, so the log may use it
+	started   atomic.Bool // it has served, or is waiting for the store or its turn
+	hasSQL    atomic.Bool // engine has been set
+	ready     atomic.Bool
+	displaced atomic.Bool // it is in no cluster, and another node says that it has the system database
+	closers   []func()
+
+	clockWanted chan struct{} // a statement has found the clock due for a check
+}
+
+type host interface {
+	tenant.Host
+	lifecycle.Host
+}
+
+// Start returns when the node serves clients. If another node serves the store,
+// that is not until the other has stopped; if the store is out, not until it is back.
+func Start(ctx context.Context, cfg Config) (*Process, error) {
+	cfg.Options.Pace = cmp.Or(cfg.Options.Pace, wal.DefaultPace)
+	cfg.Options.Sizes.Partition = catalog.Partition
+	p := &Process{cfg: cfg, clockWanted: make(chan struct{}, 1)}
+	p.store = objstore.NewClient(cfg.Bucket, objstore.Config{Clock: cfg.Clock, RacedReads: float64(cfg.RacedReads)})
+	p.onClose(p.store.Close)
+	p.cfg.Logger = slog.New(naming{Handler: cfg.Logger.Handler(), names: p.databaseNames})
+	p.logins = account.NewThrottle(p.cfg.Logger)
+	if err := p.start(ctx); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Close answers the statements that are running, and hands every database back.
+func (p *Process) Close() {
+	if p.ready.Swap(false) {
+		p.cfg.Logger.Info("stopping: handing databases over, and answering the statements under way")
+		defer p.cfg.Logger.Info("stopped")
+	}
+	for _, closer := range slices.Backward(p.closers) {
+		closer()
+	}
+	p.closers = nil
+}
+
+func (p *Process) onClose(closer func()) { p.closers = append(p.closers, closer) }
+
+func (p *Process) start(ctx context.Context) error {
+	shares, err := divideMemory(p.cfg)
+	if err != nil {
+		return err
+	}
+	mysqlListener, err := p.listen(p.cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	httpListener, err := p.listen(p.cfg.HTTP)
+	if err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	p.MySQLAddr, p.HTTPAddr = mysqlListener.Addr(), httpListener.Addr()
+
+	// HTTP outlives the databases, so that other nodes can ask about them to the end.
+	web, mux := p.newWeb()
+	p.onClose(func() { web.Close() })
+	p.serveWeb(web, httpListener)
+	if err := p.startNode(ctx, mux, shares); err != nil {
+		return err
+	}
+
+	if err := p.persist(ctx, p.openSystem); err != nil {
+		return err
+	}
+	if err := p.startSQL(mysqlListener, shares); err != nil {
+		return err
+	}
+	p.webLogins.begin(p.engine.Sync) // so that a node which has had no client still has accounts in an outage
+	if p.cluster != nil {
+		p.cluster.Peers.Complete()
+		p.cluster.Serve()
+		p.onClose(p.cluster.Leave) // while it can still forward its own clients
+	}
+	p.startClockWatch()
+	p.started.Store(true)
+	p.ready.Store(true)
+	p.cfg.Logger.Info("serving", "mysql", p.MySQLAddr.String(), "http", p.HTTPAddr.String())
+	return nil
+}
+
+func (p *Process) listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		p.onClose(func() { listener.Close() })
+	}
+	return listener, err
+}
+
+func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memoryShares) (err error) {
+	cfg := p.cfg
+	p.cache, err = cache.New(cache.Config{MemoryBytes: shares.pages, ReadAheadBytes: shares.readAhead, Dir: cfg.CacheDir, DiskBytes: cfg.CacheBytes, Logger: cfg.Logger})
+	if err != nil {
+		return err
+	}
+	p.onClose(func() { p.cache.Close() })
+	if p.cacheBytes = shares.pages; cfg.CacheDir != "" {
+		p.cacheBytes = cfg.CacheBytes
+	}
+	env := db.NewEnv(db.EnvConfig{
+		Store: p.store, Cache: p.cache, Owner: hosting.NewOwnerURL(advertise(p.HTTPAddr)),
+		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
+		Sharing: cfg.sharing(),
+	})
+	p.onClose(func() {
+		closing, cancel := context.WithTimeout(context.Background(), logCloseLimit)
+		defer cancel()
+		env.Close(closing)
+	})
+	if err := p.persist(ctx, func(ctx context.Context) error { return p.probeStore(ctx, env) }); err != nil {
+		return err
+	}
+	nodeCfg := hosting.Config{Env: env, Options: cfg.Options, IdleAfter: cfg.IdleAfter}
+	if len(cfg.Cluster.Etcd.Endpoints) == 0 {
+		p.standAlone(nodeCfg)
+	} else if err := p.joinCluster(ctx, nodeCfg); err != nil {
+		return err
+	}
+	p.named.Store(true)
+	p.node.ServeClaims(mux)
+	p.steward = lifecycle.Start(lifecycle.Config{Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere})
+	p.onClose(p.steward.Close)
+	p.startMonitor(mux, env)
+	p.startStatus()
+	p.addAdminPages(mux)
+	p.followPaces()
+	return nil
+}
+
+// reader returns a new name for this process. Of its listeners, HTTP's is closed last.
+func (p *Process) reader() system.Reader { return system.NewReader(p.HTTPAddr.String()) }
+
+// advertise returns the address at which other machines can reach a listener.
+func advertise(addr net.Addr) string {
+	if tcp := addr.(*net.TCPAddr); tcp.IP.IsUnspecified() {
+		if host, err := os.Hostname(); err == nil {
+			return net.JoinHostPort(host, fmt.Sprint(tcp.Port))
+		}
+	}
+	return addr.String()
+}
+
+// persist repeats a step of starting until the store is there for it. A node that gave
+// up in an outage would stay down after it, until somebody started it again.
+func (p *Process) persist(ctx context.Context, step func(context.Context) error) error {
+	var complained time.Time
+	for {
+		err := step(ctx)
+		if !slices.ContainsFunc(passing, func(class error) bool { return errors.Is(err, class) }) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		p.started.Store(true)
+		standingBy, pause := errors.Is(err, base.ErrFenced), time.Second
+		if standingBy && p.cluster == nil {
+			pause = standbyEvery
+		}
+		switch {
+		case standingBy && complained.IsZero():
+			p.cfg.Logger.Info("standing by until the system database is free", "because", err)
+			complained = time.Now()
+		case !standingBy && time.Since(complained) > time.Minute:
+			p.cfg.Logger.Warn(`cannot start yet, and will keep trying; "varve doctor" tests the way to the store`, "err", err)
+			complained = time.Now()
+		}
+		if err := clock.Sleep(ctx, pause); err != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// passing are the errors of a store that is out, of a system database that another node
+// has or had, or of a clock that has yet to be set.
+var passing = []error{
+	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,
+}
+
+// probeStore tests the store, gives it a system database if it is new, and learns which store it is.
+func (p *Process) probeStore(ctx context.Context, env *db.Env) error {
+	probing, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	if err := p.store.Probe(probing); err != nil {
+		return fmt.Errorf("testing the store: %w", err)
+	}
+	if err := p.store.SyncClock(probing, 0); err != nil {
+		return fmt.Errorf("asking the store for the time: %w", err)
+	}
+	if _, err := env.CheckClock(); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, createLimit)
+	defer cancel()
+	if err := db.Create(ctx, env, base.SystemDatabase); err != nil {
+		return err
+	}
+	first, err := manifest.Read(ctx, p.store, base.SystemDatabase, 1)
+	if err == nil {
+		p.storeID = first.Nonce
+	}
+	return err
+}
+
+func (p *Process) openSystem(ctx context.Context) error {
+	state, err := p.system.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if !p.MySQLAddr.(*net.TCPAddr).IP.IsLoopback() {
+		if err := p.checkRootPassword(state.Accounts); err != nil {
+			return err
+		}
+	}
+	if err := account.Bootstrap(ctx, p.system, p.cfg.RootPassword); err != nil {
+		return err
+	}
+	return p.recordRetention(ctx)
+}
+
+func (p *Process) checkRootPassword(accounts system.Accounts) error {
+	if accounts.Version == 0 && p.cfg.RootPassword == "" {
+		return fmt.Errorf("refusing to listen on %v without a root password: set VARVE_ROOT_PASSWORD, or listen on 127.0.0.1", p.MySQLAddr)
+	}
+	open, err := account.RootIsOpen(accounts)
+	if open {
+		return fmt.Errorf("refusing to listen on %v, as root has no password in this store: "+
+			"listen on 127.0.0.1 and run ALTER USER root IDENTIFIED BY '...' first", p.MySQLAddr)
+	}
+	return err
+}
+
+func (p *Process) startSharing(memory memoryShares) *quota.Shares {
+	shares := quota.New(quota.Limits{Sessions: p.cfg.MaxPerDatabase, PacketBytes: memory.packets * 3 / 4})
+	ctx, stop := context.WithCancel(context.Background())
+	p.onClose(stop)
+	go shares.Regulate(ctx)
+	return shares
+}
+
+func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err error) {
+	cfg := p.cfg
+	p.engine = session.NewEngine(session.Config{
+		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
+		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
+		PipelineHotRows: cfg.PipelineHotRows,
+		QueueHotRows:    cfg.QueueHotRows,
+		Activity:        p.gatherer.Activity, StatisticsBytes: shares.statistics,
+		Spill: openSpill(cfg),
+	})
+	p.onClose(p.engine.Close)
+	p.hasSQL.Store(true)
+	p.forgetDropped()
+	watching, stop := context.WithCancel(context.Background())
+	go watchMemory(watching, p.engine.Shed)
+	p.onClose(stop)
+	p.server, err = wire.Start(listener, wire.Config{
+		Engine: p.engine, TLS: cfg.TLS, RequireTLS: cfg.RequireTLS,
+		PacketBytes: shares.packets, MaxConnections: cfg.MaxConnections, Logins: p.logins, Logger: cfg.Logger,
+	})
+	if err == nil {
+		p.onClose(p.server.Close)
+	}
+	return err
+}

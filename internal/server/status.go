@@ -1,0 +1,85 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/server/status"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/tenant/activity"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+)
+
+const (
+	// silenceWarning is far longer than the store should take over anything.
+	silenceWarning = 3 * time.Second
+	refreshLimit   = 500 * time.Millisecond
+)
+
+const askReport = rpc.Method[struct{}, status.Report]("report")
+
+func (p *Process) startStatus() {
+	p.gatherer = &status.Gatherer{Sources: status.Sources{
+		Cluster: p.statusWithAbsent, Ask: p.ask, AskActivity: p.askActivity, Size: p.steward.Size,
+		Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
+		Windows: func(ctx context.Context) ([]lifecycle.Window, error) { return p.steward.Windows(ctx, "") },
+	}}
+	if p.cluster != nil {
+		askReport.Serve(p.cluster.Peers, func(context.Context, rpc.ID, struct{}) (status.Report, error) { return p.report(), nil })
+		askActivity.Serve(p.cluster.Peers, func(ctx context.Context, _ rpc.ID, request activity.Request) (activity.Report, error) {
+			return p.activity(ctx, request), nil
+		})
+	}
+}
+
+func (p *Process) ask(ctx context.Context, node rpc.ID) (status.Report, error) {
+	if p.cluster == nil || node == p.cluster.Peers.Self() {
+		return p.report(), nil
+	}
+	return askReport.Call(ctx, p.cluster.Peers, node, struct{}{})
+}
+
+func (p *Process) report() status.Report {
+	r := status.Report{Report: p.monitor.Report(), Version: version.String(), CachedBytes: map[base.DatabaseID]int64{}}
+	r.RetentionFlag = p.steward.Retention
+	if p.ready.Load() {
+		r.Connections = p.server.Connections()
+	}
+	pages := p.cache.Stats()
+	for id, usage := range pages.Databases {
+		r.CachedBytes[id] = max(usage.DiskBytes, usage.MemoryBytes)
+	}
+	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
+	if pages.Disk.Failure != "" {
+		warn("the disk cache cannot be written: %s", pages.Disk.Failure)
+	}
+	if silence := p.store.Silence(); silence > silenceWarning {
+		warn("the store has not answered for %v", silence.Round(time.Second))
+	}
+	if warning := clockWarning(p.store.Clock().Status()); warning != "" {
+		warn("%s", warning)
+	}
+	return r
+}
+
+func (p *Process) addOperatorCommands(commands map[string]session.Command) map[string]session.Command {
+	commands["status"] = session.Command{Columns: []string{"json"}, Run: p.describe}
+	commands["top"] = session.Command{Args: 2, Columns: []string{"json"}, Run: p.top}
+	commands["set_pace"] = session.Command{Args: 2, Run: coded(p.setPace)}
+	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
+	return commands
+}
+
+func (p *Process) describe(ctx context.Context, _ []string) ([][]string, error) {
+	brief, cancel := context.WithTimeout(ctx, refreshLimit)
+	defer cancel()
+	p.system.Refresh(brief) // if it fails, the names that it has will do
+	s := p.gatherer.Gather(ctx)
+	text, err := json.Marshal(s.WithoutPlots())
+	return [][]string{{string(text)}}, err
+}

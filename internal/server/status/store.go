@@ -1,0 +1,71 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// Store is what the system database says of the whole store. A node of release 0.1.0 reports none.
+type Store struct {
+	ClusterVersion version.Cluster `json:"cluster_version"`
+	// LatestVersion is the highest that the node which answered supports.
+	LatestVersion version.Cluster `json:"latest_cluster_version"`
+	// RetentionSeconds is the default retention, or zero while each node goes by its flag.
+	RetentionSeconds float64 `json:"retention_seconds"`
+	ReadOnly         bool    `json:"read_only"`
+	SuperReadOnly    bool    `json:"super_read_only"`
+}
+
+func (s *Status) describeStore(state *system.State) {
+	s.Store = Store{
+		ClusterVersion: state.ClusterVersion(), LatestVersion: version.Latest, RetentionSeconds: state.Cluster.Retention.Seconds(),
+		ReadOnly: state.Cluster.ReadOnly, SuperReadOnly: state.Cluster.SuperReadOnly,
+	}
+	if s.Store.SuperReadOnly {
+		s.warn("super_read_only is on, so no account can write")
+	} else if s.Store.ReadOnly {
+		s.warn("read_only is on, so only accounts with SUPER can write")
+	}
+}
+
+// buildOf names a node's build. Those before 0.2.0 report a commit at best, and are known by their IDs.
+func buildOf(id rpc.ID, r Report) string {
+	if id.Versions().Latest == version.Initial && r.Version != "" {
+		return version.Initial.Feature().Release
+	}
+	return r.Version
+}
+
+func (s Store) write(out io.Writer) {
+	if s.ClusterVersion == 0 {
+		return
+	}
+	fmt.Fprintf(out, "Store    cluster version %d", s.ClusterVersion)
+	if s.ClusterVersion < s.LatestVersion {
+		fmt.Fprintf(out, `, not yet finalised at %d: see "varve upgrade --dry-run"`, s.LatestVersion)
+	}
+	if s.RetentionSeconds > 0 {
+		fmt.Fprintf(out, "; default retention %s", formatRetention(time.Duration(s.RetentionSeconds)*time.Second))
+	}
+	fmt.Fprintln(out)
+}
+
+func formatRetention(retention time.Duration) string {
+	const day = 24 * time.Hour
+	if retention%day == 0 {
+		return fmt.Sprintf("%dd", retention/day)
+	}
+	return retention.String()
+}
+
+func (d Database) stateAndMode() string {
+	if d.ReadOnly {
+		return d.State + ", read-only"
+	}
+	return d.State
+}

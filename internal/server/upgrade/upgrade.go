@@ -1,0 +1,133 @@
+// Package upgrade plans and finalises the move of a store to this build's cluster version.
+// Package version describes the technique, and docs/upgrading.md the procedure.
+//
+// What makes a finalisation safe is a condition of one transaction on the system
+// database: see package system. The checks here come first so that the operator hears of
+// every obstacle at once, and of what the finalisation would affect.
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// parallelSurveys bounds how many databases are being opened at once.
+const parallelSurveys = 16
+
+// Plan says what a finalisation would do now.
+type Plan struct {
+	From    version.Cluster `json:"from"`
+	To      version.Cluster `json:"to"`
+	Changes []string        `json:"changes"`
+	// OlderNodes must all be replaced, or stopped, first.
+	OlderNodes []string   `json:"older_nodes"`
+	Databases  []Database `json:"databases"` // those that have anything to list
+}
+
+// Database is the survey of one database at cluster version Plan.To.
+type Database struct {
+	Name string
+	storage.Survey
+}
+
+// Upgrader has what an upgrade needs of a node.
+type Upgrader struct {
+	System  *system.Cache
+	Members func() cluster.Status
+	Outline func(context.Context, system.Database) (*storage.Outline, error)
+	// RetentionFlag asks a node for its --retention.
+	RetentionFlag func(context.Context, rpc.ID) (time.Duration, error)
+}
+
+// Plan changes nothing that is stored. It opens every database, which also takes each
+// from an older node that has died or been paused with it.
+func (u Upgrader) Plan(ctx context.Context) (Plan, error) {
+	state, err := u.System.Refresh(ctx)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := Plan{From: state.ClusterVersion(), To: version.Latest}
+	for c := plan.From + 1; c <= plan.To; c++ {
+		plan.Changes = append(plan.Changes, c.Feature().Summary)
+	}
+	plan.Databases, err = u.survey(ctx, state)
+	plan.OlderNodes = u.olderNodes()
+	return plan, err
+}
+
+func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, error) {
+	names := slices.Sorted(maps.Keys(state.Databases))
+	surveyed := make([]Database, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelSurveys)
+	for i, name := range names {
+		entry, d := state.Databases[name], &surveyed[i]
+		d.Name = entry.Name
+		group.Go(func() error {
+			outline, err := u.Outline(ctx, entry)
+			if err == nil {
+				d.Survey, err = outline.Survey(version.Latest.Expressions())
+			}
+			if err != nil {
+				// Not %w: a session would follow a *base.Elsewhere, and run the whole command there.
+				return fmt.Errorf("reading the schema of database %s: %v", entry.Name, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Expressions) == 0 }), err
+}
+
+// olderNodes lists those that are members, or answer although etcd has lost them.
+func (u Upgrader) olderNodes() (older []string) {
+	for _, n := range u.Members().Nodes {
+		isMember := n.MySQL != ""
+		if !n.ID.Supports(version.Latest) && (isMember || n.State != "down") {
+			older = append(older, fmt.Sprintf("%s (%v)", n.Name, n.ID.Versions()))
+		}
+	}
+	return older
+}
+
+// Finalise raises the store to version.Latest, for good. It returns once every node has heard.
+func (u Upgrader) Finalise(ctx context.Context) error {
+	if older := u.olderNodes(); len(older) > 0 {
+		return fmt.Errorf("%w: %s", system.ErrOlderNode, strings.Join(older, ", "))
+	}
+	return u.System.Update(ctx, func(state *system.State) (change system.Change, err error) {
+		change.Finalise = version.Latest
+		if state.Cluster.Retention == 0 {
+			change.Cluster = &system.ClusterChange{Old: state.Cluster, New: state.Cluster}
+			change.Cluster.New.Retention, err = u.longestRetentionFlag(ctx)
+		}
+		return change, err
+	})
+}
+
+// longestRetentionFlag is the one to store, so that the finalisation shortens no database's history.
+func (u Upgrader) longestRetentionFlag(ctx context.Context) (longest time.Duration, _ error) {
+	for _, n := range u.Members().Nodes {
+		if n.State == "down" {
+			continue
+		}
+		flag, err := u.RetentionFlag(ctx, n.ID)
+		if err != nil {
+			return 0, fmt.Errorf("asking node %s for its --retention: %v", n.Name, err)
+		}
+		longest = max(longest, flag)
+	}
+	return longest, nil
+}

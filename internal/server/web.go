@@ -1,0 +1,126 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"github.com/soheilhy/cmux"
+
+	"github.com/varvedb/varve/internal/sql/account"
+)
+
+const headerLimit = 10 * time.Second
+
+// newWeb returns a server whose probes work from the start. Neither sends the
+// store anything, so polling them is free, and an outage of the store gets no
+// node restarted: that would only lose its cache.
+func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
+	mux := http.NewServeMux()
+	probe := func(holds func() bool) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			if holds() {
+				fmt.Fprintln(w, "ok")
+			} else {
+				http.Error(w, "not serving", http.StatusServiceUnavailable)
+			}
+		}
+	}
+	mux.Handle("GET /healthz", probe(p.started.Load))
+	mux.Handle("GET /readyz", probe(func() bool { return p.ready.Load() && !p.displaced.Load() && !p.system.ShutOut() && !p.clockDisputed() }))
+	mux.HandleFunc("GET /readyz/{database}", func(w http.ResponseWriter, r *http.Request) {
+		probe(func() bool { return p.ready.Load() && !p.clockDisputed() && p.isHomeOf(r.PathValue("database")) })(w, r)
+	})
+	return &http.Server{
+		Handler: mux, ReadHeaderTimeout: headerLimit, IdleTimeout: 5 * time.Minute,
+		ErrorLog: slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
+	}, mux
+}
+
+// serveWeb speaks HTTP, and on the same port HTTPS if the node has a certificate.
+func (p *Process) serveWeb(web *http.Server, listener net.Listener) {
+	if p.cfg.TLS != nil {
+		both := cmux.New(listener)
+		both.SetReadTimeout(headerLimit)
+		go web.Serve(tls.NewListener(both.Match(cmux.TLS()), p.cfg.TLS))
+		listener = both.Match(cmux.Any())
+		go both.Serve()
+	}
+	go web.Serve(listener)
+}
+
+func (p *Process) addAdminPages(mux *http.ServeMux) {
+	pages := http.NewServeMux()
+	pages.Handle("/", p.gatherer.Handler(true))
+	pages.HandleFunc("/debug/pprof/", pprof.Index)
+	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	pages.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	// The page is most wanted in an outage of the store, when no login can be confirmed. Whoever was an
+	// administrator when this node last knew may then see the cluster's health, and nothing of its tenants' work.
+	unconfirmedPages := p.gatherer.Handler(false)
+	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
+		if p.cfg.RequireTLS && r.TLS == nil {
+			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+			return
+		}
+		if !p.ready.Load() {
+			p.explainNotReady(w)
+			return
+		}
+		confirmed := p.webLogins.current(p.engine.Sync)
+		switch {
+		case !p.admit(w, r):
+		case confirmed:
+			pages.ServeHTTP(w, r)
+		default:
+			unconfirmedPages.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (p *Process) explainNotReady(w http.ResponseWriter) {
+	text := "This node cannot check logins: it is starting, standing by or stopping."
+	if silence := p.store.Silence(); silence > silenceWarning { // as /metrics tells anyone
+		text = fmt.Sprintf("The store has not answered for %v, so this node cannot start, or check logins.", silence.Round(time.Second))
+	}
+	http.Error(w, text+" See its log and /metrics.", http.StatusServiceUnavailable)
+}
+
+var errNotAdmin = errors.New("not the login of an account that has the SUPER privilege")
+
+// admit answers a request itself, unless it is from an account that has the SUPER privilege.
+func (p *Process) admit(w http.ResponseWriter, r *http.Request) bool {
+	login := account.Login{User: account.Root, Encrypted: r.TLS != nil}
+	login.Host, _, _ = net.SplitHostPort(r.RemoteAddr)
+	user, password, given := r.BasicAuth()
+	if given {
+		login.User, login.Password = user, password
+	}
+	// No password will do only on this machine, and not for a foreign site whose name has been pointed at it.
+	local := isLoopback(login.Host) && isLoopback((&url.URL{Host: r.Host}).Hostname())
+	verify := func() error {
+		if (login.Password != "" || local) && account.IsAdmin(p.engine.Grants(), login) {
+			return nil
+		}
+		return errNotAdmin
+	}
+	// A browser first asks with no login at all, which is no guess.
+	if !given && verify() == nil || given && p.logins.Attempt(r.Context(), login.User, login.Host, verify) == nil {
+		return true
+	}
+	w.Header().Set("WWW-Authenticate", `Basic realm="Varve", charset="UTF-8"`)
+	http.Error(w, "Log in as root, or as another account that has the SUPER privilege.", http.StatusUnauthorized)
+	return false
+}
+
+func isLoopback(host string) bool {
+	address, _ := netip.ParseAddr(host)
+	return host == "localhost" || address.IsLoopback()
+}

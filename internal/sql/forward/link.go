@@ -1,0 +1,148 @@
+package forward
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+)
+
+// The services' names carry the protocol's version.
+const (
+	service                                      = "session/2"
+	interrupt rpc.Method[interruption, struct{}] = "interrupt/1"
+
+	filePieceBytes = 64 << 10
+	// interruptEvery is how often an interruption is repeated. It may overtake its statement.
+	interruptEvery = 250 * time.Millisecond
+)
+
+// Visitor is the client on whose behalf a link is opened. The node that it is
+// connected to has checked its password; the other checks its privileges.
+type Visitor struct {
+	Client     sql.Client
+	Connection uint32
+	Address    string
+}
+
+// interruption names a statement by its place on its link.
+type interruption struct {
+	Connection uint32
+	Order      uint64
+}
+
+// Link is a session's connection to its stand-in on another node.
+type Link struct {
+	peers      *rpc.Network
+	conn       *rpc.Stream
+	connection uint32
+	orders     uint64
+}
+
+// Dial starts a session on another node.
+func Dial(ctx context.Context, peers *rpc.Network, to rpc.ID, visitor Visitor) (*Link, error) {
+	conn, err := peers.Open(ctx, to, service)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
+	}
+	conn.SendJSON(visitor) // if that fails, so will the first order
+	return &Link{peers: peers, conn: conn, connection: visitor.Connection}, nil
+}
+
+// Peer returns the other node.
+func (l *Link) Peer() rpc.ID { return l.conn.Peer }
+
+// Broken reports whether an order would probably not be answered. Knowing that
+// before a commit is sent spares the client an unknown outcome.
+func (l *Link) Broken() bool { return l.conn.Closed() || l.peers.Health(l.Peer()).Down() }
+
+// Close ends the session on the other node, which rolls back its transaction.
+func (l *Link) Close() { l.conn.Close() }
+
+// Client is where the rows of a long result go, and files come from.
+type Client struct {
+	Stream   func(*sqltypes.Result) error
+	ReadFile func(name string) (io.ReadCloser, error)
+}
+
+// Run sends an order and waits for its reply. If ctx ends, the statement is
+// interrupted, and still answered. After an error the link must be closed. Only
+// rpc.ErrNotSent means that the statement has not been run.
+func (l *Link) Run(ctx context.Context, order *Order, client Client) (Reply, error) {
+	l.orders++
+	answered, which := make(chan struct{}), interruption{l.connection, l.orders}
+	defer close(answered)
+	defer context.AfterFunc(ctx, func() { l.interrupt(which, answered) })()
+	if err := l.conn.Send(frame(l.conn.Frame()).order(order)); err != nil {
+		return Reply{}, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
+	}
+	for {
+		data, err := l.conn.Receive()
+		if err != nil {
+			return Reply{}, err
+		}
+		r := reader{codec.NewReader(data)}
+		switch tag := r.Byte(); tag {
+		case rowsTag:
+			rows := r.result()
+			if err = r.Finish(); err == nil {
+				err = client.Stream(&rows)
+			}
+		case goodbyeTag:
+			err = fmt.Errorf("%w: it is stopping", rpc.ErrNotSent)
+		case wantFileTag:
+			l.sendFile(r.text(), client)
+		default:
+			reply := r.reply(tag)
+			return reply, r.Finish()
+		}
+		if err != nil {
+			return Reply{}, err
+		}
+	}
+}
+
+func (l *Link) interrupt(which interruption, answered <-chan struct{}) {
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		interrupt.Call(ctx, l.peers, l.Peer(), which)
+		cancel()
+		select {
+		case <-answered:
+			return
+		case <-time.After(interruptEvery):
+		}
+	}
+}
+
+// sendFile reads the client's file to its end, as the MySQL protocol requires, whatever happens.
+// If the other node hangs up meanwhile it may have answered first, so that is left for Receive to find.
+func (l *Link) sendFile(name string, client Client) {
+	file, err := client.ReadFile(name)
+	if err == nil {
+		defer file.Close()
+		defer io.Copy(io.Discard, file)
+		pieces := bufio.NewWriterSize(filePieces{l.conn}, filePieceBytes)
+		if _, err = pieces.ReadFrom(file); err == nil {
+			err = pieces.Flush()
+		}
+	}
+	if err != nil {
+		l.conn.Send(append(append(l.conn.Frame(), noFileTag), err.Error()...))
+		return
+	}
+	l.conn.Send(append(l.conn.Frame(), fileTag))
+}
+
+type filePieces struct{ conn *rpc.Stream }
+
+func (f filePieces) Write(piece []byte) (int, error) {
+	return len(piece), f.conn.Send(append(append(f.conn.Frame(), fileTag), piece...))
+}

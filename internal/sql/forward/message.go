@@ -1,0 +1,257 @@
+// Package forward is the protocol by which a session has its statements run on
+// the node that owns their database.
+//
+// The node that the client is connected to keeps the session, and sends an Order
+// for each statement. The other answers with any number of batches of rows, and
+// then a Reply. Both carry the session's State, so that the first node can go on
+// with any other when this one is lost.
+package forward
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/sql/parse"
+)
+
+// Flags are the parts of a State that are yes or no.
+type Flags uint64
+
+// All but the last four describe the transaction, or the next one.
+const (
+	Open Flags = 1 << iota
+	Explicit
+	ReadOnly
+	Upgradable
+	TableLocks
+	NextReadOnly
+	NextReadWrite
+
+	Bound    // the transaction has used a database, and so cannot leave that node
+	Wrote    // and has changed it
+	Locking  // the session holds named locks there
+	Released // the client has asked to be disconnected
+)
+
+// Has reports whether flag is set.
+func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
+
+// With returns f, and flag too if set is true.
+func (f Flags) With(flag Flags, set bool) Flags {
+	if set {
+		return f | flag
+	}
+	return f
+}
+
+// State is what a session is, apart from the reads and writes of its transaction.
+type State struct {
+	Flags                         Flags
+	Database                      string
+	RowCount, FoundRows, InsertID int64
+	LastCommit                    base.Commit
+	Savepoints                    []string
+	// Variables holds those that have changed since the other node last heard, in
+	// a form that only sessions understand.
+	Variables []byte
+}
+
+// Order asks for one statement to be run.
+type Order struct {
+	State     *State // nil if the other node has it already
+	Statement *parse.Statement
+	Args      []sqltypes.Value
+	Describe  bool
+	Progress
+}
+
+// Progress is how far a statement got on the nodes that it has been to.
+type Progress struct {
+	Follows base.DatabaseID // the database that it was last sent after
+	Created bool            // it is a CREATE DATABASE that has made its database
+}
+
+// Reply ends a statement. It has an Err, an Elsewhere, or neither and a Result.
+type Reply struct {
+	State    State
+	Warnings []*sql.Warning
+	Progress
+	Err       *mysql.SQLError
+	Elsewhere *base.Elsewhere
+	Result    sqltypes.Result
+	// Earlier has the result sets of a CALL before its last. It needs version.ResultSets.
+	Earlier []sqltypes.Result
+}
+
+// The first byte of a frame says what it is.
+const (
+	orderTag = iota + 1
+	rowsTag
+	resultTag
+	errorTag
+	elsewhereTag
+	goodbyeTag  // in place of any reply: the node is stopping
+	wantFileTag // the name of a file for LOAD DATA LOCAL
+	fileTag     // a piece of it; an empty one is its end
+	noFileTag   // it could not be read
+	resultsTag  // like resultTag, with earlier result sets first
+)
+
+// frame appends fields. Numbers are uvarints, and strings and lists have their length in front.
+type frame []byte
+
+func (f frame) number(n uint64) frame { return binary.AppendUvarint(f, n) }
+func (f frame) length(n int) frame    { return f.number(uint64(n)) }
+func (f frame) text(s string) frame   { return append(f.length(len(s)), s...) }
+func (f frame) flag(set bool) frame   { return f.number(uint64(Flags(0).With(1, set))) }
+
+// reader reads them.
+type reader struct{ *codec.Reader }
+
+func (r reader) text() string { return string(r.Bytes()) }
+func (r reader) flag() bool   { return r.Uvarint() != 0 }
+
+func readList[T any](r reader, read func() T) (list []T) {
+	if n := r.Count(); n > 0 {
+		list = make([]T, n)
+	}
+	for i := range list {
+		list[i] = read()
+	}
+	return list
+}
+
+func (f frame) state(s *State) frame {
+	f = f.number(uint64(s.Flags)).text(s.Database)
+	f = f.number(uint64(s.RowCount)).number(uint64(s.FoundRows)).number(uint64(s.InsertID))
+	f = f.number(uint64(s.LastCommit.Seq)).number(uint64(s.LastCommit.Time)).length(len(s.Savepoints))
+	for _, name := range s.Savepoints {
+		f = f.text(name)
+	}
+	return codec.AppendBytes(f, s.Variables)
+}
+
+func (r reader) state() State {
+	return State{
+		Flags: Flags(r.Uvarint()), Database: r.text(),
+		RowCount: int64(r.Uvarint()), FoundRows: int64(r.Uvarint()), InsertID: int64(r.Uvarint()),
+		LastCommit: base.Commit{Seq: base.Seq(r.Uvarint()), Time: base.Timestamp(r.Uvarint())},
+		Savepoints: readList(r, r.text), Variables: r.Bytes(),
+	}
+}
+
+func (f frame) progress(p Progress) frame { return append(f.flag(p.Created), p.Follows[:]...) }
+
+func (r reader) progress() Progress {
+	p := Progress{Created: r.flag()}
+	copy(p.Follows[:], r.Take(len(p.Follows)))
+	return p
+}
+
+func (f frame) values(values []sqltypes.Value) frame {
+	f = f.length(len(values))
+	for _, v := range values {
+		f = codec.AppendBytes(f.number(uint64(v.Type())), v.Raw())
+	}
+	return f
+}
+
+func (r reader) values() []sqltypes.Value {
+	return readList(r, func() sqltypes.Value { return sqltypes.MakeTrusted(querypb.Type(r.Uvarint()), r.Bytes()) })
+}
+
+func (f frame) result(result *sqltypes.Result) frame {
+	f = f.number(result.RowsAffected).number(result.InsertID).text(result.Info).length(len(result.Fields))
+	for _, c := range result.Fields {
+		f = f.text(c.Name).text(c.OrgName).text(c.Table).text(c.OrgTable).text(c.Database).number(uint64(c.Type))
+		f = f.number(uint64(c.ColumnLength)).number(uint64(c.Charset)).number(uint64(c.Decimals)).number(uint64(c.Flags))
+	}
+	f = f.length(len(result.Rows))
+	for _, row := range result.Rows {
+		f = f.values(row)
+	}
+	return f
+}
+
+func (r reader) result() sqltypes.Result {
+	field := func() *querypb.Field {
+		return &querypb.Field{
+			Name: r.text(), OrgName: r.text(), Table: r.text(), OrgTable: r.text(), Database: r.text(), Type: querypb.Type(r.Uvarint()),
+			ColumnLength: uint32(r.Uvarint()), Charset: uint32(r.Uvarint()), Decimals: uint32(r.Uvarint()), Flags: uint32(r.Uvarint()),
+		}
+	}
+	return sqltypes.Result{
+		RowsAffected: r.Uvarint(), InsertID: r.Uvarint(), Info: r.text(),
+		Fields: readList(r, field), Rows: readList(r, r.values),
+	}
+}
+
+func (f frame) order(o *Order) frame {
+	if f = append(f, orderTag).flag(o.State != nil); o.State != nil {
+		f = f.state(o.State)
+	}
+	f = f.flag(o.Describe).progress(o.Progress).values(o.Args)
+	return o.Statement.Append(f.length(o.Statement.EncodedBytes()))
+}
+
+// order leaves the statement encoded.
+func (r reader) order() (o Order, statement []byte) {
+	if tag := r.Byte(); tag != orderTag {
+		r.Fail(fmt.Errorf("frame %d is not an order", tag))
+	}
+	if r.flag() {
+		o.State = new(r.state())
+	}
+	o.Describe, o.Progress, o.Args = r.flag(), r.progress(), r.values()
+	return o, r.Bytes()
+}
+
+func (f frame) reply(reply *Reply) frame {
+	switch {
+	case reply.Elsewhere != nil:
+		f = append(append(f, elsewhereTag), reply.Elsewhere.DB[:]...).text(reply.Elsewhere.Node)
+	case reply.Err != nil:
+		f = append(f, errorTag).length(reply.Err.Num).text(reply.Err.State).text(reply.Err.Message)
+	case len(reply.Earlier) > 0:
+		f = append(f, resultsTag).length(len(reply.Earlier))
+		for i := range reply.Earlier {
+			f = f.result(&reply.Earlier[i])
+		}
+		f = f.result(&reply.Result)
+	default:
+		f = append(f, resultTag).result(&reply.Result)
+	}
+	f = f.state(&reply.State).progress(reply.Progress).length(len(reply.Warnings))
+	for _, w := range reply.Warnings {
+		f = f.text(w.Level).length(w.Code).text(w.Message)
+	}
+	return f
+}
+
+func (r reader) reply(tag byte) (reply Reply) {
+	switch tag {
+	case elsewhereTag:
+		reply.Elsewhere = new(base.Elsewhere)
+		copy(reply.Elsewhere.DB[:], r.Take(len(reply.Elsewhere.DB)))
+		reply.Elsewhere.Node = r.text()
+	case errorTag:
+		reply.Err = &mysql.SQLError{Num: int(r.Uvarint()), State: r.text(), Message: r.text()}
+	case resultsTag:
+		reply.Earlier = readList(r, r.result)
+		reply.Result = r.result()
+	case resultTag:
+		reply.Result = r.result()
+	default:
+		r.Fail(fmt.Errorf("frame %d is not a reply", tag))
+	}
+	reply.State, reply.Progress = r.state(), r.progress()
+	reply.Warnings = readList(r, func() *sql.Warning { return &sql.Warning{Level: r.text(), Code: int(r.Uvarint()), Message: r.text()} })
+	return reply
+}

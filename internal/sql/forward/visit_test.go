@@ -1,0 +1,142 @@
+package forward
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+type fragileSession struct {
+	Session
+	closed chan<- struct{}
+}
+
+func (fragileSession) Kill()    {}
+func (s fragileSession) Close() { s.closed <- struct{}{} }
+
+func (fragileSession) Obey(order *Order, _ func(*sqltypes.Result) error) Reply {
+	if order.Statement.Text == parse.Use("bug").Text {
+		panic("a bug")
+	}
+	return Reply{}
+}
+
+func TestAPanicCostsOnlyItsLink(t *testing.T) {
+	near, far := rpctest.Listen(t), rpctest.Listen(t)
+	closed := make(chan struct{}, 2)
+	defer Serve(far, Limits{Visits: 10, OrderBytes: 1 << 20}, func(*Visit) Session { return fragileSession{closed: closed} }).Close()
+	use := func(database string) error {
+		link, err := Dial(t.Context(), near, far.Self(), Visitor{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer link.Close()
+		_, err = link.Run(t.Context(), &Order{Statement: parse.Use(database)}, Client{})
+		return err
+	}
+	if err := use("bug"); err == nil || errors.Is(err, rpc.ErrNotSent) {
+		t.Errorf("got %v, but the statement may have run", err)
+	}
+	<-closed // which rolls back its transaction
+	if err := use("d"); err != nil {
+		t.Error(err)
+	}
+}
+
+// loader answers each order with how reading a file ended.
+type loader struct {
+	fragileSession
+	visit   *Visit
+	reading chan<- struct{}
+}
+
+func (l loader) Close() {}
+
+func (l loader) Obey(*Order, func(*sqltypes.Result) error) (reply Reply) {
+	file, _ := l.visit.ReadFile("f")
+	l.reading <- struct{}{}
+	if _, err := io.Copy(io.Discard, file); err != nil {
+		reply.Err = sqlerr.Translate(err)
+	}
+	return reply
+}
+
+type loading struct {
+	*Host
+	near, far *rpc.Network
+	reading   chan struct{}
+}
+
+func newLoading(t *testing.T) loading {
+	l := loading{near: rpctest.Listen(t), far: rpctest.Listen(t), reading: make(chan struct{}, 100)}
+	l.Host = Serve(l.far, Limits{Visits: 10, OrderBytes: 1 << 20}, func(v *Visit) Session { return loader{visit: v, reading: l.reading} })
+	t.Cleanup(l.Close)
+	return l
+}
+
+// load sends a file on a link that stays open, and returns the answer.
+func (l loading) load(t *testing.T, user string, file io.Reader) error {
+	t.Helper()
+	link, err := Dial(t.Context(), l.near, l.far.Self(), Visitor{Client: sql.Client{User: user}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(link.Close)
+	reply, err := link.Run(t.Context(), &Order{Statement: parse.Use("d"), State: &State{}}, Client{
+		ReadFile: func(string) (io.ReadCloser, error) { return io.NopCloser(file), nil },
+	})
+	if err != nil {
+		t.Fatalf("there was no answer: %v", err)
+	} else if reply.Err != nil {
+		return reply.Err
+	}
+	return nil
+}
+
+func TestAFileThatIsCutShortIsNotWhole(t *testing.T) {
+	half := io.MultiReader(strings.NewReader("1\t1"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if newLoading(t).load(t, "u", half) == nil {
+		t.Error("it was loaded")
+	}
+}
+
+// stopper is a file that stops its host, and only then has more to send.
+type stopper struct{ loading }
+
+func (s stopper) Read([]byte) (int, error) {
+	<-s.reading
+	s.Close()
+	return 0, io.EOF
+}
+
+func TestStoppingLeavesNoLoadInDoubt(t *testing.T) {
+	l := newLoading(t)
+	if err := l.load(t, "u", io.MultiReader(stopper{l}, strings.NewReader("1\t1"))); !sqlerr.NotCommitted.Is(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each node keeps some places from a user, but two nodes have more between them than an owner has.
+func TestOneUserCannotTakeEveryVisit(t *testing.T) {
+	l := newLoading(t)
+	var err error
+	for range 11 {
+		err = l.load(t, "greedy", strings.NewReader(""))
+	}
+	if !sqlerr.TooManyConnections.Is(err) {
+		t.Errorf("the greedy user got %v", err)
+	}
+	if err := l.load(t, "other", strings.NewReader("")); err != nil {
+		t.Errorf("the other got %v", err)
+	}
+}

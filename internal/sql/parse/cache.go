@@ -1,0 +1,79 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/memo"
+)
+
+// maxCachedBytes is the longest text whose tree is kept.
+const maxCachedBytes = 16 << 10
+
+// Cache keeps parsed statements for all of a node's sessions. A tree depends on nothing but
+// its text and the parser's options, so tenants may share it.
+type Cache struct {
+	known *memo.Cache[cacheKey, *Statement] // nil for a text that does not parse
+}
+
+type cacheKey struct {
+	text    string
+	options sqlparser.ParserOptions
+}
+
+// NewCache returns a cache that holds about so many bytes.
+func NewCache(bytes int64) *Cache { return &Cache{memo.New[cacheKey, *Statement](bytes)} }
+
+// Match returns a prepared statement and arguments that mean the same as text, or nil. So
+// statements that differ only in their constants are parsed and planned once.
+func (c *Cache) Match(text string, options sqlparser.ParserOptions) (*Statement, []sqltypes.Value) {
+	if len(text) > maxCachedBytes {
+		return nil, nil
+	}
+	var few [48]Token
+	l := lexer{text: text, ansiQuotes: options.AnsiQuotes}
+	tokens, err := tokenize(&l, few[:0])
+	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) || len(l.wrappers) > 0 || strings.Trim(text[l.at:], separators) != "" {
+		return nil, nil
+	}
+	shape, args := template(text, tokens)
+	if s, _ := c.lookUp(shape, options); s != nil && s.Params == len(args) {
+		return s, args
+	}
+	return nil, nil
+}
+
+// Prepare is the package's Prepare. Some drivers prepare a statement anew each time that they run it.
+func (c *Cache) Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
+	if first, _ := newLexer(text, options).next(); len(text) > maxCachedBytes || !first.Is(queriesAndWrites...) {
+		return Prepare(text, options)
+	}
+	return c.Stored(text, options)
+}
+
+// Stored parses the definition of a view or a routine. Its plans are found by the addresses
+// of its nodes, so they are of use for as long as the tree is kept.
+func (c *Cache) Stored(text string, options sqlparser.ParserOptions) (*Statement, error) {
+	if s, err := c.lookUp(text, options); s != nil || err != nil {
+		return s, err
+	}
+	return Prepare(text, options) // for its error
+}
+
+func (c *Cache) lookUp(text string, options sqlparser.ParserOptions) (*Statement, error) {
+	key := cacheKey{text, options}
+	if s, seen := c.known.Get(key); seen {
+		return s, nil
+	}
+	s, err := Prepare(text, options)
+	bytes := int64(256 + len(text))
+	if s != nil {
+		bytes += s.Bytes()
+	}
+	c.known.Put(key, s, bytes)
+	return s, err
+}
+
+var queriesAndWrites = []string{"select", "insert", "update", "delete", "replace", "with", "("}

@@ -1,0 +1,267 @@
+package parse
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// TokenKind is the class of a token.
+type TokenKind uint8
+
+const (
+	Word     TokenKind = iota // a keyword, or a name that could be taken for one
+	Name                      // in quotes, or after a dot
+	String                    // with its quotes
+	Number                    // in decimal
+	Bytes                     // 0x41, x'41', 0b1 or b'1'
+	AtName                    // a variable, or the host of an account
+	Symbol                    // an operator, punctuation or a placeholder
+	Unclosed                  // a quote or a comment that never ends, or a byte that means nothing
+)
+
+// Token is one token of a statement.
+type Token struct {
+	Text  string
+	Start int // its offset in the text
+	Kind  TokenKind
+
+	// These come from outline.
+	clause  clause
+	named   bool  // it is inside an expression that may give a column its name, or be matched with one
+	nested  bool  // it is inside parentheses
+	partner int32 // the index of the matching parenthesis, or -1
+}
+
+// End returns the offset just past the token.
+func (t Token) End() int { return t.Start + len(t.Text) }
+
+// Is reports whether the token is one of the given keywords or symbols.
+func (t Token) Is(words ...string) bool {
+	for _, word := range words {
+		if len(word) == len(t.Text) && (t.Kind == Word || t.Kind == Symbol) && strings.EqualFold(word, t.Text) {
+			return true
+		}
+	}
+	return false
+}
+
+// Value returns a string or a name without its quotes and escapes.
+func (t Token) Value() string {
+	if t.Kind != String && t.Kind != Name || !isQuote(t.Text[0]) {
+		return t.Text
+	}
+	quote, inside := t.Text[:1], t.Text[1:len(t.Text)-1]
+	if t.Kind == Name {
+		return strings.ReplaceAll(inside, quote+quote, quote)
+	}
+	return unescape(inside, quote[0])
+}
+
+// escapes has what each letter stands for after a backslash. Any other stands for itself.
+var escapes = map[byte]string{'0': "\x00", 'b': "\b", 'n': "\n", 'r': "\r", 't': "\t", 'Z': "\x1a", '%': `\%`, '_': `\_`}
+
+// unescape reads the inside of a string. \% and \_ keep their backslash, for LIKE to see.
+func unescape(text string, quote byte) string {
+	special := string([]byte{'\\', quote})
+	if !strings.ContainsAny(text, special) {
+		return text
+	}
+	var out strings.Builder
+	out.Grow(len(text))
+	for i := strings.IndexAny(text, special); i >= 0; i = strings.IndexAny(text, special) {
+		out.WriteString(text[:i])
+		if meant, ok := escapes[text[i+1]]; ok {
+			out.WriteString(meant)
+		} else {
+			out.WriteByte(text[i+1])
+		}
+		text = text[i+2:]
+	}
+	out.WriteString(text)
+	return out.String()
+}
+
+// mysqlVersion decides which comments of the form /*!50003 ... */ are read as SQL.
+const mysqlVersion = 80033
+
+// lexer splits text into tokens by MySQL's rules. The library's tokenizer has rules of its own,
+// by which a--1 is a, for one, so it is only ever shown what this lexer has made of the text.
+type lexer struct {
+	text       string
+	at         int
+	ansiQuotes bool
+
+	previous  Token
+	versioned bool     // it is inside a version comment
+	wrappers  [][2]int // the extents of the two ends of each version comment so far
+}
+
+func newLexer(text string, options sqlparser.ParserOptions) *lexer {
+	return &lexer{text: text, ansiQuotes: options.AnsiQuotes}
+}
+
+// next returns false at the end of the text.
+func (l *lexer) next() (Token, bool) {
+	closed := l.skipSpace()
+	if l.at == len(l.text) {
+		return Token{}, false
+	}
+	kind, n := Unclosed, len(l.text)-l.at
+	if closed {
+		kind, n = l.scan(l.text[l.at:])
+	}
+	l.previous = Token{Text: l.text[l.at : l.at+n], Start: l.at, Kind: kind, partner: -1}
+	l.at += n
+	return l.previous, true
+}
+
+// skipSpace passes blanks and comments. It returns false at a comment that never ends.
+func (l *lexer) skipSpace() (closed bool) {
+	for l.at < len(l.text) {
+		switch rest := l.text[l.at:]; {
+		case rest[0] == ' ' || '\t' <= rest[0] && rest[0] <= '\r':
+			l.at++
+		case rest[0] == '#' || strings.HasPrefix(rest, "--") && (len(rest) == 2 || rest[2] <= ' '):
+			line, _, _ := strings.Cut(rest, "\n")
+			l.at += len(line)
+		case l.versioned && strings.HasPrefix(rest, "*/"):
+			l.unwrap(len("*/"))
+		case strings.HasPrefix(rest, "/*"):
+			if n := versionPrefix(rest); n > 0 && !l.versioned {
+				l.unwrap(n)
+			} else if end := strings.Index(rest[2:], "*/"); end >= 0 {
+				l.at += end + len("/**/")
+			} else {
+				return false
+			}
+		default:
+			return true
+		}
+	}
+	return true
+}
+
+func (l *lexer) unwrap(bytes int) {
+	l.wrappers = append(l.wrappers, [2]int{l.at, l.at + bytes})
+	l.at, l.versioned = l.at+bytes, !l.versioned
+}
+
+// versionPrefix returns the length of the start of a comment whose inside is SQL, or else 0.
+func versionPrefix(comment string) int {
+	inside, ok := strings.CutPrefix(comment, "/*!")
+	if !ok {
+		return 0
+	}
+	digits := span(inside, isDigit)
+	if digits < len("50003") {
+		return len("/*!")
+	}
+	if version, err := strconv.Atoi(inside[:digits]); err != nil || version > mysqlVersion {
+		return 0
+	}
+	return len("/*!") + digits
+}
+
+var longSymbols = []string{"<=>", "->>", "<=", ">=", "<>", "!=", "<<", ">>", "||", "&&", ":=", "->"}
+
+// scan measures the token that text begins with.
+func (l *lexer) scan(text string) (TokenKind, int) {
+	adjacent := l.previous.End() == l.at && l.at > 0
+	switch c := text[0]; {
+	case isQuote(c):
+		if c == '`' || c == '"' && l.ansiQuotes {
+			return quoted(Name, text, 0)
+		}
+		return quoted(String, text, 0)
+	case c == '@':
+		return scanAtName(text)
+	case isWordByte(c) && adjacent && l.previous.Is("."):
+		return Name, span(text, isWordByte)
+	case len(text) > 1 && text[1] == '\'' && (c|0x20 == 'x' || c|0x20 == 'b'):
+		return quoted(Bytes, text, 1)
+	case isDigit(c), c == '.' && len(text) > 1 && isDigit(text[1]) && !(adjacent && l.previous.Kind <= Name):
+		return scanNumber(text)
+	case isWordByte(c):
+		return Word, span(text, isWordByte)
+	case c < ' ' || c == '\\':
+		return Unclosed, 1
+	case strings.IndexByte("<->!|&:", c) >= 0:
+		for _, symbol := range longSymbols {
+			if strings.HasPrefix(text, symbol) {
+				return Symbol, len(symbol)
+			}
+		}
+	}
+	return Symbol, 1
+}
+
+// quoted measures a token whose opening quote is at an offset.
+func quoted(kind TokenKind, text string, opening int) (TokenKind, int) {
+	quote := text[opening]
+	for at := opening + 1; ; at++ {
+		n := strings.IndexByte(text[at:], quote)
+		if n < 0 {
+			return Unclosed, len(text)
+		}
+		backslashes := n - len(strings.TrimRight(text[at:at+n], `\`))
+		at += n
+		switch {
+		case kind != Name && backslashes%2 == 1:
+		case at+1 < len(text) && text[at+1] == quote:
+			at++
+		default:
+			return kind, at + 1
+		}
+	}
+}
+
+func scanAtName(text string) (TokenKind, int) {
+	n := span(text[:min(2, len(text))], func(c byte) bool { return c == '@' })
+	n += span(text[n:], func(c byte) bool { return isWordByte(c) || c == '.' })
+	if n < len(text) && isQuote(text[n]) && (text[n-1] == '@' || text[n-1] == '.') {
+		kind, end := quoted(Name, text, n)
+		if kind == Unclosed {
+			return kind, end
+		}
+		n = end
+	}
+	return AtName, n
+}
+
+// scanNumber also meets names, since those may begin with a digit.
+func scanNumber(text string) (TokenKind, int) {
+	word := text[:span(text, isWordByte)]
+	if len(word) > 2 && (word[:2] == "0x" && span(word[2:], isHexDigit) == len(word)-2 || word[:2] == "0b" && strings.Trim(word[2:], "01") == "") {
+		return Bytes, len(word)
+	}
+	n := span(text, isDigit)
+	if n < len(text) && text[n] == '.' {
+		n += 1 + span(text[n+1:], isDigit)
+	}
+	if n+1 < len(text) && text[n]|0x20 == 'e' {
+		sign := span(text[n+1:n+2], func(c byte) bool { return c == '+' || c == '-' })
+		if digits := span(text[n+1+sign:], isDigit); digits > 0 {
+			return Number, n + 1 + sign + digits
+		}
+	}
+	if n < len(word) {
+		return Word, len(word)
+	}
+	return Number, n
+}
+
+func span(text string, is func(byte) bool) (n int) {
+	for n < len(text) && is(text[n]) {
+		n++
+	}
+	return n
+}
+
+func isQuote(c byte) bool    { return c == '\'' || c == '"' || c == '`' }
+func isDigit(c byte) bool    { return '0' <= c && c <= '9' }
+func isHexDigit(c byte) bool { return isDigit(c) || 'a' <= c|0x20 && c|0x20 <= 'f' }
+func isWordByte(c byte) bool {
+	return 'a' <= c|0x20 && c|0x20 <= 'z' || isDigit(c) || c == '_' || c == '$' || c >= 0x80
+}

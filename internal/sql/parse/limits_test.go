@@ -1,0 +1,49 @@
+package parse
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+func TestWhatIsTooDeep(t *testing.T) {
+	r := strings.Repeat
+	sum := "1" + r("+1", 20_000)
+	for text, refused := range map[string]bool{
+		"explain select " + sum:                                         true,
+		"insert into t values (" + sum + ")":                            true,
+		"create table t (a int default (" + sum + "))":                  true,
+		"create procedure p() begin select " + sum + "; end":            true,
+		"create procedure p() " + r("begin ", 5000) + r("end; ", 5000):  true,
+		"select " + r("'a' ", 20_000):                                   true,
+		"select " + r(`'a'"b"`, 20_000):                                 true,
+		"select /* ' */ " + r(`'\'' `, 20_000):                          true,
+		"select " + r(`'x''"y' "'" `, 20_000):                           true,
+		r("select a + a as a from (", 40) + "select 1 a" + r(") d", 40): false,
+		"select " + r("not ", 3_000_000) + "1":                          true,
+		"select 1 " + r("For\tNOT\x00", 1_500_000):                      true,
+		"select /*!50000 " + r("for\n", 3_000_000) + "*/":               true,
+
+		"insert into t values " + r(`('', 'it''s', 'a "b" ', ' '), `, 20_000) + "(1)": false,
+		"select '" + r(`{"a": "b", "c": ""} `, 20_000) + "'":                          false,
+		"select '" + r(`a''b `, 20_000) + "'":                                         false,
+		"select '" + r("\x00", 100_000) + "'":                                         false,
+		"select '" + r("not for you ", 20_000) + "'":                                  false,
+		"select 1 where " + r("a between 1 and 2 or ", 1000) + "0":                    false,
+	} {
+		TreeBytes(text, sqlparser.ParserOptions{}) // a session calls this before the parser
+		if _, _, err := Parse(text, sqlparser.ParserOptions{}); refused != sqlerr.TooDeep.Is(err) || !refused && err != nil {
+			t.Errorf("%.60s: got %.100v", text, err)
+		}
+	}
+}
+
+// The library's tokenizer takes a zero byte for a quote, and would join such strings by recursion.
+func TestAZeroByteOutsideAStringIsASyntaxError(t *testing.T) {
+	if _, _, err := Parse("select 'a'"+strings.Repeat("\x00b\x00 ", 20_000), sqlparser.ParserOptions{}); !sqlerr.Syntax.Is(err) {
+		t.Errorf("got %.100v", err)
+	}
+}

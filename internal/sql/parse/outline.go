@@ -1,0 +1,77 @@
+package parse
+
+// clause is the part of a statement that a token is in, as far as keywords alone can tell.
+type clause uint8
+
+const (
+	inOther      clause = iota
+	inSelectList        // or RETURNING
+	inCondition         // WHERE or ON
+	inValues
+	inSet
+	inLimit
+	inGrouping // GROUP BY, HAVING, WINDOW or ORDER BY
+)
+
+// clauseOf returns the clause that a token begins, if it begins one.
+func clauseOf(t, previous Token) (clause, bool) {
+	switch {
+	case t.Kind != Word && !t.Is(";"):
+		return 0, false
+	case t.Is("select", "returning"):
+		return inSelectList, true
+	case t.Is("where", "on"):
+		return inCondition, true
+	case t.Is("values") && previous.Kind != Symbol || t.Is("values") && previous.Is(")"): // and not the function
+		return inValues, true
+	case t.Is("set") && !previous.Is("character"), t.Is("update") && previous.Is("key"):
+		return inSet, true
+	case t.Is("limit"):
+		return inLimit, true
+	case t.Is("group", "having", "window", "order"):
+		return inGrouping, true
+	case t.Is("from", "join", "into", "union", "intersect", "except", "for", "lock", "with", ";"):
+		return inOther, true
+	}
+	return 0, false
+}
+
+// tokenize returns the tokens of the first statement of a text, outlined. Those of a routine go on
+// to the end of the text, as it may have semicolons inside. It stops early at one that is too deep.
+func tokenize(l *lexer, tokens []Token) ([]Token, error) {
+	type level struct {
+		open   int32
+		clause clause
+		named  bool
+	}
+	var few [8]level
+	outer, at := few[:0], level{open: -1}
+	var depth depthGauge
+	compound, previous := false, Token{}
+	for t, ok := l.next(); ok; t, ok = l.next() {
+		if t.Is(";") && len(tokens) == 0 {
+			continue
+		} else if t.Is(";") && !compound {
+			l.at = t.Start
+			break
+		}
+		compound = compound || len(tokens) > 0 && tokens[0].Is("create", "alter") && t.Is("procedure", "trigger", "function", "event")
+		if c, begins := clauseOf(t, previous); begins {
+			at.clause = c
+		}
+		if t.Is(")") && len(outer) > 0 {
+			t.partner, tokens[at.open].partner = at.open, int32(len(tokens))
+			at, outer = outer[len(outer)-1], outer[:len(outer)-1]
+		}
+		t.clause, t.named = at.clause, at.named || at.clause == inSelectList || at.clause == inGrouping
+		t.nested = len(outer) > 0
+		if t.Is("(") {
+			outer, at = append(outer, at), level{int32(len(tokens)), at.clause, t.named}
+		}
+		if !depth.add(t) {
+			return nil, errTooDeep
+		}
+		tokens, previous = append(tokens, t), t
+	}
+	return tokens, nil
+}

@@ -1,0 +1,38 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// refusals are statements of MySQL's that no parser here knows, by their first words. They are no errors of syntax.
+var refusals = []struct{ words, instead string }{
+	{"check table", "use varve check"},
+	{"checksum table", "use varve check, or compare the sums of the rows' hashes"},
+	{"repair table", "use varve check"},
+	{"do", "use SELECT or SET"},
+	{"handler", "use SELECT"},
+	{"xa", "use an ordinary transaction"},
+	{"create function", "use a procedure with an OUT parameter, or a view"},
+	{"alter procedure", "drop the procedure and make it again"},
+	{"set password", "use ALTER USER ... IDENTIFIED BY"},
+	{"set role all", "every granted role is active"},
+	{"set role default", "every granted role is active"},
+	{"set default role", "every granted role is active"},
+	{"get diagnostics", "use SHOW WARNINGS"},
+	{"load xml", "use LOAD DATA LOCAL"},
+	{"lock instance", "for a consistent dump, use --single-transaction"},
+}
+
+func refuseByFirstWords(tokens []Token) error {
+	for _, r := range refusals {
+		if first, _, _ := strings.Cut(r.words, " "); len(tokens) == 0 || !tokens[0].Is(first) {
+			continue
+		}
+		if g := (&grammar{draft: &draft{tokens: tokens}}); g.take(r.words) {
+			return sqlerr.Unsupported.New("%s is not supported; %s", strings.ToUpper(r.words), r.instead)
+		}
+	}
+	return nil
+}

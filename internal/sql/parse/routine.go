@@ -1,0 +1,383 @@
+package parse
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// Views, triggers and procedures are stored as the statements that made them. This file has
+// what those statements need beyond the library's grammar, and the means to edit their text.
+
+const nestedStandIn = "varve:nested"
+
+// Header is what the tree of a CREATE VIEW, TRIGGER or PROCEDURE leaves out.
+type Header struct {
+	Object      Object
+	User, Host  string // the DEFINER; both are empty for the current user
+	Definer     Extent // the whole clause
+	IfNotExists Extent
+	Name        Extent // with its database
+	parameters  Extent // of a procedure, without their parentheses
+	body        int    // the token at which the body of a trigger or a procedure begins
+}
+
+// Header reads the start of a statement that makes a view, a trigger or a procedure.
+func (s *Statement) Header() Header { return (&draft{tokens: s.Tokens}).header() }
+
+func (d *draft) header() (h Header) {
+	g := &grammar{draft: d}
+	if g.takeOne("create or replace", "create", "alter") == "" {
+		return h
+	}
+	if g.take("algorithm =") {
+		g.next++
+	}
+	if first := g.next; g.take("definer =") {
+		if !g.take("current_user ( )") && !g.take("current_user") {
+			h.User, h.Host = g.peek().Value(), "%"
+			if g.next++; g.peek().Kind == AtName {
+				h.Host = strings.Trim(g.peek().Text[1:], "'\"`")
+				g.next++
+			}
+		}
+		h.Definer = Extent{d.at(first).Start, d.at(g.next - 1).End()}
+	}
+	g.takeOne("sql security definer", "sql security invoker")
+	h.Object = Object(g.takeOne("view", "trigger", "procedure"))
+	if first := g.next; g.take("if not exists") {
+		h.IfNotExists = Extent{d.at(first).Start, d.at(g.next - 1).End()}
+	}
+	if h.Name.Start = g.peek().Start; g.at(g.next + 1).Is(".") {
+		g.next += 2
+	}
+	h.Name.End = g.peek().End()
+	for h.Object == TriggerObject && g.next < len(d.tokens) && !g.take("for each row") {
+		g.next++
+	}
+	if g.takeOne("follows", "precedes") != "" {
+		g.next++
+	}
+	if h.Object == ProcedureObject && g.closing(g.next+1) > 0 {
+		h.parameters = Extent{g.at(g.next + 1).End(), g.at(g.closing(g.next + 1)).Start}
+		g.next = g.closing(g.next+1) + 1
+		g.skipCharacteristics()
+	}
+	h.body = g.next
+	return h
+}
+
+func (g *grammar) skipCharacteristics() {
+	for {
+		if g.take("comment") {
+			g.next++
+		} else if g.takeOne("language sql", "deterministic", "not deterministic", "contains sql", "no sql", "reads sql data",
+			"modifies sql data", "sql security definer", "sql security invoker") == "" {
+			return
+		}
+	}
+}
+
+// Parts are pieces of the text of a CREATE VIEW, TRIGGER or PROCEDURE.
+type Parts struct {
+	Parameters  string // of a procedure
+	Body        string // or a view's query
+	CheckOption string // of a view: LOCAL, CASCADED or nothing
+}
+
+// Parts takes such a statement apart, for it to be shown.
+func (s *Statement) Parts() (p Parts) {
+	d, h, end := &draft{tokens: s.Tokens}, s.Header(), len(s.Tokens)
+	for d.at(end - 1).Is(";") {
+		end--
+	}
+	if h.Object == ViewObject {
+		h.body += slices.IndexFunc(s.Tokens[h.body:], func(t Token) bool { return t.Is("as") }) + 1
+		if d.at(end-2).Is("check") && d.at(end-1).Is("option") {
+			p.CheckOption = "CASCADED"
+			for end -= 3; !d.at(end).Is("with"); end-- {
+				p.CheckOption = strings.ToUpper(d.at(end).Text)
+			}
+		}
+	}
+	p.Parameters = s.Text[h.parameters.Start:h.parameters.End]
+	p.Body = s.Text[d.at(h.body).Start:d.at(end-1).End()]
+	if h.Object == ViewObject {
+		p.Body = portableText(s.Text, s.Tokens[h.body:end])
+	}
+	return p
+}
+
+// portableText returns some tokens without comments, and with no name in the quotes of ANSI_QUOTES. A dump
+// puts a view inside a comment of its own, and does not set the sql_mode that the view was made under.
+func portableText(text string, tokens []Token) string {
+	var out strings.Builder
+	for i, t := range tokens {
+		if i > 0 {
+			gap := text[tokens[i-1].End():t.Start]
+			if strings.TrimSpace(gap) != "" {
+				gap = " "
+			}
+			out.WriteString(gap)
+		}
+		if t.Kind == Name && t.Text[0] == '"' {
+			t.Text = backquote(t.Value())
+		}
+		out.WriteString(t.Text)
+	}
+	return out.String()
+}
+
+// Enclosed reports whether one pair of parentheses is around all of an expression.
+func Enclosed(expression string) bool {
+	tokens, err := tokenize(&lexer{text: expression}, nil)
+	return err == nil && (&draft{tokens: tokens}).closing(0) == len(tokens)-1 && len(tokens) > 0 &&
+		tokens[0].Start == 0 && tokens[len(tokens)-1].End() == len(expression)
+}
+
+// respellRoutine hides from the parser what Header reports, and the definitions inside a routine.
+func (d *draft) respellRoutine() error {
+	h := d.header()
+	if h.Object == "" {
+		return nil
+	}
+	for i, t := range d.tokens[:min(h.body, len(d.tokens))] {
+		if h.User == "" && h.Definer.has(t) || h.IfNotExists.has(t) {
+			d.replace(i, i, "")
+		} else if t.Kind == Word && h.Object == TriggerObject && (h.Name.has(t) || i == h.body-1 && !t.Is("row")) {
+			d.replace(i, i, backquote(t.Text)) // the parser takes no keyword for a trigger's name
+		}
+	}
+	if h.Object == ViewObject && d.at(0).Is("alter") {
+		d.replace(0, 0, "create or replace")
+	}
+	last := d.endOfStatement(h.body)
+	if h.Object == ViewObject || last < h.body {
+		return nil
+	}
+	err := d.respellNested(h.body, last)
+	if h.Object == TriggerObject && !d.at(h.body).Is("begin", "set", "call", "insert", "replace", "update", "delete") {
+		d.wrap(h.body, last, "begin ", " ; end") // the parser takes no other statement by itself
+	}
+	return err
+}
+
+func (e Extent) has(t Token) bool { return e.Start <= t.Start && t.Start < e.End }
+
+// endOfStatement returns the last token of a statement that may be compound.
+func (d *draft) endOfStatement(i int) int {
+	for depth, sawCase := 0, false; i < len(d.tokens); i++ {
+		t, before := d.tokens[i], d.at(i-1)
+		sawCase = sawCase && !t.Is(";") || t.Is("case") // or else END may be a column
+		switch {
+		case t.Is(";") && depth <= 0:
+			return i - 1
+		case t.nested || before.Is("end"):
+		case t.Is("end") && (d.at(i+1).Is(";", "if", "case", "loop", "while", "repeat") || before.Is(";", "begin") || sawCase):
+			depth--
+		case t.Is("begin") && !d.at(i+1).Is(";"), t.Is("case", "loop", "while"), t.Is("if", "repeat") && d.opensBlock(i):
+			depth++
+		}
+	}
+	return len(d.tokens) - 1
+}
+
+// opensBlock tells the statements IF and REPEAT from the functions, and from IF EXISTS in a definition.
+func (d *draft) opensBlock(i int) bool {
+	for j, last := i+2, d.closing(i+1); j < last; j = max(j, d.closing(j)) + 1 {
+		if d.tokens[j].Is(",") && !d.startsQuery(i+1) {
+			return false
+		}
+	}
+	return !(d.at(i+1).Is("exists") && !d.at(i+2).Is("(") || d.at(i+2).Is("exists") && !d.at(i+3).Is("("))
+}
+
+// respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in its place.
+func (d *draft) respellNested(first, last int) error {
+	for i := first; i <= last; i++ {
+		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat")) && (&grammar{draft: d, next: i}).isShow()
+		defines := d.at(i).Is("create", "alter", "drop", "rename") && !d.at(i-1).Is("grant", "revoke", ",") && !d.at(i+1).Is("prepare")
+		if !shows && !defines {
+			continue
+		}
+		end := i
+		for end < last && !d.at(end+1).Is(";") {
+			end++
+		}
+		if object := (&draft{tokens: d.tokens[i : end+1]}).header().Object; object == TriggerObject || object == ProcedureObject {
+			return sqlerr.Code{Number: 1303, State: "2F003"}.New("Can't create a %s from within another stored routine", strings.ToUpper(string(object)))
+		}
+		inner, err := parseOne(d.text[d.at(i).Start:d.at(end).End()], originOf(d.options))
+		if err != nil {
+			return err
+		}
+		if inner.Kind == Define || shows {
+			clear(d.shown[i : end+1])
+			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
+			d.nested = append(d.nested, inner)
+		}
+		i = end
+	}
+	return nil
+}
+
+// restoreNested returns the definition that a CALL stands for, or else the CALL.
+func (r *restorer) restoreNested(call *sqlparser.Call) sqlparser.Statement {
+	if call.ProcName.Name.EqualString(nestedStandIn) && len(call.Params) == 1 {
+		if n, err := strconv.Atoi(sqlparser.String(call.Params[0])); err == nil && n >= 0 && n < len(r.nested) {
+			return &Nested{Inner: r.nested[n]}
+		}
+	}
+	return call
+}
+
+// Edits say what is to stand in place of some parts of a statement's text. The parts do not overlap.
+type Edits map[Extent]string
+
+// Apply returns the edited text.
+func (edits Edits) Apply(text string) string {
+	extents := make([]Extent, 0, len(edits))
+	for e := range edits {
+		extents = append(extents, e)
+	}
+	slices.SortFunc(extents, func(a, b Extent) int { return cmp.Or(a.Start-b.Start, a.End-b.End) })
+	var out strings.Builder
+	done := 0
+	for _, e := range extents {
+		if e.End > 0 && e.Start >= done {
+			out.WriteString(text[done:e.Start] + edits[e])
+			done = e.End
+		}
+	}
+	return out.String() + text[done:]
+}
+
+// Normalize returns the edits after which the library's own grammar takes the frame of a CREATE
+// VIEW, TRIGGER or PROCEDURE, and the statement makes the same thing wherever it is run.
+func (s *Statement) Normalize() Edits {
+	h, edits := s.Header(), Edits{}
+	if edits[h.IfNotExists] = ""; h.User == "" {
+		edits[h.Definer] = ""
+	}
+	if first := s.Tokens[0]; first.Is("alter") {
+		edits[Extent{first.Start, first.End()}] = "CREATE OR REPLACE"
+	}
+	if spec := s.AST.(*sqlparser.DDL).TriggerSpec; spec != nil {
+		if _, isBlock := spec.Body.(*sqlparser.BeginEndBlock); isBlock && !s.Tokens[h.body].Is("begin") {
+			start, end := s.Tokens[h.body].Start, s.Tokens[len(s.Tokens)-1].End()
+			edits[Extent{start, start}], edits[Extent{end, end}] = "BEGIN ", "; END"
+		}
+	}
+	return edits
+}
+
+// Unqualified returns the statement's text without a database's name before those of its tables and
+// routines. Only the parser can tell shop.t from shop.id, so it is shown a marker in place of each.
+func (s *Statement) Unqualified(database string) (string, error) {
+	const marker = "varve_marker_"
+	markers, positions, edits := Edits{}, map[string]int{}, Edits{}
+	d := &draft{tokens: s.Tokens}
+	hidden := d.cteNames()
+	for i, t := range s.Tokens {
+		if t.Kind <= Name && system.SameName(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
+			markers[Extent{t.Start, t.End()}] = " " + marker + strconv.Itoa(i)
+			positions[marker+strconv.Itoa(i)] = i
+		}
+	}
+	if len(markers) == 0 {
+		return s.Text, nil
+	}
+	marked, err := parseOne(markers.Apply(s.Text), s.origin)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range Databases(marked.AST) {
+		if i, ok := positions[name]; ok {
+			named := d.at(i + 2) // in quotes, since a keyword is a name only after a dot
+			edits[Extent{d.at(i).Start, named.End()}] = backquote(named.Value())
+		}
+	}
+	return edits.Apply(s.Text), nil
+}
+
+// cteNames lists, in lower case, what may be the names of common table expressions. One would hide a table of its name.
+func (d *draft) cteNames() map[string]bool {
+	names := map[string]bool{}
+	for i, t := range d.tokens {
+		as := max(i, d.closing(i+1)) + 1
+		if d.at(as).Is("as") && d.at(as+1).Is("(") && d.at(i-1).Is("with", "recursive", ",") {
+			names[strings.ToLower(t.Value())] = true
+		}
+	}
+	return names
+}
+
+// Databases lists the databases that a tree names.
+func Databases(ast any) (names []string) {
+	Inspect(ast, func(node any) {
+		switch node := node.(type) {
+		case sqlparser.TableName:
+			names = append(names, node.DbQualifier.String())
+		case sqlparser.ProcedureName:
+			names = append(names, node.Qualifier.String())
+		case sqlparser.TriggerName:
+			names = append(names, node.Qualifier.String())
+		case ObjectName:
+			names = append(names, node.Database)
+		}
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// Inspect calls visit with the value of every struct in a tree. Unlike sqlparser.Walk, it misses no clause.
+func Inspect(ast any, visit func(any)) { inspect(reflect.ValueOf(ast), visit) }
+
+func inspect(v reflect.Value, visit func(any)) {
+	if !v.IsValid() || !v.CanInterface() {
+		return
+	}
+	switch v.Kind() {
+	case reflect.Interface, reflect.Pointer:
+		inspect(v.Elem(), visit)
+	case reflect.Slice:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			inspect(v.Index(i), visit)
+		}
+	case reflect.Struct:
+		visit(v.Interface())
+		for i := range v.NumField() {
+			inspect(v.Field(i), visit)
+		}
+	}
+}
+
+// TriggerOn returns the text of a stored trigger, with the given table in it. It leaves out FOLLOWS and
+// PRECEDES, as MySQL does, since the trigger that they name may be dropped.
+func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
+	tokens, _ := tokenize(newLexer(text, options), nil)
+	g, edits := &grammar{draft: &draft{tokens: tokens}}, Edits{}
+	for g.next < len(tokens) && !g.take("on") {
+		g.next++
+	}
+	first := g.next
+	last := g.peek()
+	for g.next < len(tokens) && !g.take("for each row") {
+		last = g.peek()
+		g.next++
+	}
+	if last.Value() != table {
+		edits[Extent{g.at(first).Start, last.End()}] = backquote(table)
+	}
+	if g.peek().Is("follows", "precedes") {
+		edits[Extent{g.peek().Start, g.at(g.next + 2).Start}] = ""
+	}
+	return edits.Apply(text)
+}

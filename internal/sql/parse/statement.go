@@ -1,0 +1,204 @@
+// Package parse parses SQL, and learns from the syntax alone what a session must know
+// before it runs a statement: whether it writes, and whether it commits.
+//
+// A text is split into tokens once (lex.go). From those come the template under which it is
+// cached (template.go), and the draft that the library's parser is shown (draft.go), where
+// all of that parser's faults are mended.
+package parse
+
+import (
+	"cmp"
+	"reflect"
+	"strings"
+	"sync/atomic"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// Kind is a statement's bearing on transactions.
+type Kind int
+
+const (
+	// Read changes nothing but, at most, the session's variables.
+	Read Kind = iota
+	// Write changes or locks rows.
+	Write
+	// Define changes a schema, or the list of databases. It commits the open
+	// transaction first, and then itself.
+	Define
+	// Account changes accounts or grants, and commits like Define.
+	Account
+	// Control acts on the transaction or the session itself, such as BEGIN or
+	// USE. Its AST says how, or is nil if the statement is empty.
+	Control
+)
+
+// Statement is one parsed statement. One that comes from a Cache is shared, and must not be modified.
+type Statement struct {
+	Text    string
+	AST     sqlparser.Statement
+	Rows    *Rows // if it is abridged
+	Kind    Kind
+	Params  int  // how many placeholders it has, if it came from Prepare
+	Spatial bool // it names a spatial type
+
+	// These are kept for a statement that defines something, as its tree leaves much out.
+	Tokens []Token
+	Stars  map[*sqlparser.StarExpr]Extent
+
+	tokens int // how many it has
+	origin origin
+	shape  atomic.Pointer[string]
+}
+
+// Extent is a part of a statement's Text.
+type Extent struct{ Start, End int }
+
+const separators = "; \t\r\n"
+
+// Parse parses the first statement of text, and returns the rest.
+func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest string, err error) {
+	return parse(text, originOf(options))
+}
+
+func parse(text string, from origin) (s *Statement, rest string, err error) {
+	text = strings.TrimLeft(text, separators)
+	if s, rest := parseBoundary(text); s != nil {
+		return s, rest, nil
+	}
+	l := newLexer(text, from.options())
+	tokens, err := tokenize(l, nil)
+	if err == nil {
+		err = refuseByFirstWords(tokens)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	end := l.at
+	s = &Statement{origin: from}
+	if alter, ok := alterReadOnlyFrom(tokens); ok {
+		s.AST = alter
+	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {
+		d, taken := newDraft(text, tokens, from.options()), 0
+		if s.AST, taken, err = d.parse(); err != nil {
+			return nil, "", err
+		}
+		if taken < len(tokens) {
+			end = tokens[taken].Start
+		}
+		d.tokens, d.shown = d.tokens[:taken], d.shown[:taken]
+		if definesRoutine(s.AST) && len(l.wrappers) > 0 && l.wrappers[0][0] < end {
+			s, _, err = parse(withoutWrappers(text[:end], l.wrappers), from)
+		} else {
+			err = s.complete(d)
+		}
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	if s.Kind = max(s.Kind, kindOf(s.AST)); s.Text == "" {
+		s.Text = strings.TrimRight(text[:end], separators)
+	}
+	return s, strings.TrimLeft(text[end:], separators), nil
+}
+
+// complete finishes a statement that has its AST from the parser.
+func (s *Statement) complete(d *draft) error {
+	if kind := kindOf(s.AST); kind == Define || kind == Account {
+		s.Tokens, s.Stars = d.tokens, map[*sqlparser.StarExpr]Extent{}
+	}
+	r := restorer{draft: d, statement: s, allShare: s.origin&forShare != 0}
+	r.walk(reflect.ValueOf(&s.AST).Elem(), 0)
+	if r.locks {
+		s.Kind = Write
+	}
+	for _, t := range d.tokens {
+		if s.tokens++; t.Is("?") && s.origin&prepared != 0 {
+			s.Params++
+		}
+	}
+	s.AST = withOptions(s.AST, d.tokens)
+	set, err := setReadOnlyFrom(s.AST)
+	if set != nil {
+		s.AST = set
+	}
+	return cmp.Or(r.err, err)
+}
+
+// definesRoutine reports whether a statement's text is to be stored.
+func definesRoutine(ast sqlparser.Statement) bool {
+	ddl, ok := ast.(*sqlparser.DDL)
+	return ok && (ddl.TriggerSpec != nil || ddl.ViewSpec != nil || ddl.ProcedureSpec != nil)
+}
+
+// withoutWrappers unwraps the parts of a trigger, view or procedure that a dump puts in comments
+// for old servers to skip. Their text is stored, and the next dump would wrap it again, which does not parse.
+func withoutWrappers(text string, wrappers [][2]int) string {
+	var out strings.Builder
+	done := 0
+	for _, w := range wrappers {
+		if w[1] <= len(text) {
+			out.WriteString(text[done:w[0]] + " ")
+			done = w[1]
+		}
+	}
+	return out.String() + text[done:]
+}
+
+// ParseOne parses text, which must hold a single statement.
+func ParseOne(text string, options sqlparser.ParserOptions) (*Statement, error) {
+	return parseOne(text, originOf(options))
+}
+
+func parseOne(text string, from origin) (*Statement, error) {
+	s, rest, err := parse(text, from)
+	for err == nil && rest != "" { // a comment may follow the semicolon
+		var next *Statement
+		if next, rest, err = parse(rest, from); err == nil && next.AST != nil {
+			return nil, sqlerr.Syntax.New("only one statement is allowed here, but found another: %.80s", next.Text)
+		}
+	}
+	return s, err
+}
+
+// Prepare parses a statement that may have placeholders.
+func Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
+	return parseOne(text, originOf(options)|prepared)
+}
+
+// FromAST returns a statement that is part of a routine. It has no text of its own.
+func FromAST(ast sqlparser.Statement) *Statement {
+	if nested, ok := ast.(*Nested); ok {
+		return nested.Inner
+	}
+	ast = withOptions(ast, nil)
+	return &Statement{AST: ast, Kind: kindOf(ast)}
+}
+
+func kindOf(ast sqlparser.Statement) Kind {
+	switch ast := ast.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.Call:
+		return Write
+	case *sqlparser.DDL:
+		if !ast.User.IsEmpty() {
+			return Account
+		}
+		return Define
+	case Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
+		return Define
+	case *sqlparser.CreateUser, *sqlparser.RenameUser, *sqlparser.DropUser, *sqlparser.CreateRole, *sqlparser.DropRole,
+		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.GrantProxy,
+		*sqlparser.RevokePrivilege, *sqlparser.RevokeRole, *sqlparser.RevokeProxy:
+		return Account
+	case nil, *Begin, *End, *AlterReadOnly, *SetReadOnly, *sqlparser.LockTables, *sqlparser.UnlockTables,
+		*sqlparser.Use, *sqlparser.Kill, *sqlparser.Prepare, *sqlparser.Deallocate:
+		return Control
+	case *sqlparser.Set: // SET TRANSACTION with no scope sets no variable
+		if first := ast.Exprs[0]; first.Scope == sqlparser.SetScope_None && first.Name.EqualString(sqlparser.TransactionStr) {
+			return Control
+		}
+	}
+	return Read
+}

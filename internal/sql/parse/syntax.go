@@ -1,0 +1,53 @@
+package parse
+
+import "github.com/dolthub/vitess/go/vt/sqlparser"
+
+// These nodes stand in a syntax tree for what the library's parser has no node for. Each
+// embeds one of the parser's, which makes it a sqlparser.Expr and lets sqlparser.Walk into it.
+
+// Quantified is ANY (subquery) or ALL (subquery), as the right side of a ComparisonExpr.
+type Quantified struct {
+	*sqlparser.Subquery
+	All bool
+}
+
+// Rollup is WITH ROLLUP, as the last element of a GroupBy.
+type Rollup struct{ *sqlparser.NullVal }
+
+// Assign is @Name := (value).
+type Assign struct {
+	*sqlparser.ParenExpr
+	Name string
+}
+
+// TypedLiteral is DATE '2027-01-04', or the like with TIME or TIMESTAMP. Unlike the cast that it
+// embeds, it is an error if the string is no such value.
+type TypedLiteral struct{ *sqlparser.ConvertExpr }
+
+// DefaultOf is DEFAULT(column), where the parser does not make a sqlparser.Default of it.
+type DefaultOf struct{ *sqlparser.ColName }
+
+// ignoreComment stands for the IGNORE of a DELETE.
+const ignoreComment = "/*ignore*/"
+
+// Ignores reports whether a DELETE says IGNORE.
+func Ignores(ast *sqlparser.Delete) bool {
+	return len(ast.Comments) == 1 && string(ast.Comments[0]) == ignoreComment
+}
+
+// ForShare begins the Type of the sqlparser.Lock of FOR SHARE.
+const ForShare = " for share"
+
+func (q Quantified) Format(buf *sqlparser.TrackedBuffer) {
+	if q.All {
+		buf.Myprintf("all %v", q.Subquery)
+	} else {
+		buf.Myprintf("any %v", q.Subquery)
+	}
+}
+
+func (d DefaultOf) Format(buf *sqlparser.TrackedBuffer) { buf.Myprintf("default(%v)", d.ColName) }
+
+func (a Assign) Format(buf *sqlparser.TrackedBuffer) {
+	buf.Myprintf("(@%s := %v)", backquote(a.Name), a.Expr)
+}

@@ -1,0 +1,33 @@
+package wire_test
+
+import "testing"
+
+// TestForwarded runs again the tests that reach a database,
+// through a node that owns no database.
+// The rig knows by the test's name.
+func TestForwarded(t *testing.T) {
+	for name, test := range map[string]func(*testing.T){
+		"CommitInAnOutageIsInDoubt":        TestCommitInAnOutageIsInDoubt,
+		"ReplacedNodeAnswersNothingStale":  TestReplacedNodeAnswersNothingStale,
+		"DurableReads":                     TestDurableReads,
+		"ShutdownAnswersRunningCommits":    TestShutdownAnswersRunningCommits,
+		"ContendedTransfers":               TestContendedTransfers,
+		"ReplayUploadsNoImageTwice":        TestReplayUploadsNoImageTwice,
+		"HistoryIsBounded":                 TestHistoryIsBounded,
+		"RowsOfOneInsertGetConsecutiveIDs": TestRowsOfOneInsertGetConsecutiveIDs,
+		"Scripts":                          TestScripts,
+		"StatusFlags":                      TestStatusFlags,
+		"HangingUpRollsBack":               TestHangingUpRollsBack,
+		"MultiStatements":                  TestMultiStatements,
+		"ErrorInTheMiddleOfAResult":        TestErrorInTheMiddleOfAResult,
+		"PreparedStatements":               TestPreparedStatements,
+		"LoadDataLocal":                    TestLoadDataLocal,
+		"HalfAFileIsNotLoaded":             TestHalfAFileIsNotLoaded,
+		"RunawayStatementsStop":            TestRunawayStatementsStop,
+		"Timeouts":                         TestTimeouts,
+		"SeveralResultSets":                TestSeveralResultSets,
+		"Images":                           TestImages,
+	} {
+		t.Run(name, test)
+	}
+}

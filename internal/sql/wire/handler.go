@@ -1,0 +1,307 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+const statusInReadOnlyTransaction = 0x2000
+
+// client is the state of one connection.
+type client struct {
+	server        *Server
+	socket        *socket
+	conn          *mysql.Conn
+	holder        string          // the user whose place it has, which COM_CHANGE_USER does not change
+	loginBegan    system.Accounts // until it has logged in
+	unsynced      error           // why the accounts that its login is checked against may be stale
+	packets       *packets
+	session       atomic.Pointer[session.Session] // nil until it has logged in
+	prepared      map[uint32]*parse.Statement
+	preparedBytes int64
+	file          io.ReadCloser // that the running statement has asked for
+}
+
+func (c *client) kill() {
+	if s := c.session.Load(); s != nil {
+		s.Kill()
+	}
+	c.socket.Close()
+}
+
+// handler is what the protocol library calls, on each connection's own goroutine.
+type handler struct{ server *Server }
+
+func clientOf(conn *mysql.Conn) *client { return conn.ClientData.(*client) }
+
+func (h handler) NewConnection(conn *mysql.Conn) {
+	c := conn.Conn.(*socket).client
+	c.conn, conn.ClientData = conn, c
+	conn.ConnectionID, conn.StatusFlags = h.server.cfg.Engine.NewConnectionID(), mysql.ServerStatusAutocommit
+	c.loginBegan, c.unsynced = c.accounts()
+}
+
+func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
+	c, cfg := clientOf(conn), h.server.cfg
+	c.holder = conn.UserData.(sql.MysqlConnectionUser).User
+	if c.unsynced == nil {
+		c.unsynced = c.confirmLogin(c.loginBegan, conn.UserData)
+	}
+	c.loginBegan = system.Accounts{}
+	switch _, encrypted := conn.Conn.(*tls.Conn); {
+	case c.unsynced != nil:
+		return sqlerr.Translate(c.unsynced)
+	case cfg.RequireTLS && !encrypted:
+		return sqlerr.NeedsTLS.New("Connections using insecure transport are prohibited; connect with TLS")
+	case quota.CheckFiles(c.socket.Conn) != nil:
+		return sqlerr.TooManyConnections.New("Too many connections: %v", quota.ErrNoFiles)
+	case !h.server.places.Take(c.holder):
+		return sqlerr.TooManyConnections.New("Too many connections")
+	}
+	c.socket.trust()
+	c.packets = interpose(conn, h.server.budget, c.socket.closed)
+	c.packets.statistics = func() string { return statistics(cfg.Engine.Status()) }
+	c.startSession()
+	return nil
+}
+
+func (c *client) startSession() {
+	user := c.conn.UserData.(sql.MysqlConnectionUser)
+	c.prepared, c.preparedBytes = map[uint32]*parse.Statement{}, 0
+	var encryption *tls.ConnectionState
+	if conn, ok := c.packets.Conn.(*tls.Conn); ok {
+		encryption = new(conn.ConnectionState())
+	}
+	c.session.Store(c.server.cfg.Engine.NewSession(
+		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities},
+		session.Conn{
+			ID:        c.conn.ConnectionID,
+			Address:   c.socket.RemoteAddr().String(),
+			Close:     func() { c.socket.Close() },
+			ReadFile:  c.readFile,
+			Collation: sql.CollationID(c.conn.CharacterSet),
+			TLS:       encryption,
+		}))
+	c.packets.count = c.session.Load().CountTraffic
+	c.packets.loan.borrow = c.session.Load().Borrow
+	c.packets.awaitMemory = c.session.Load().AwaitMemory
+	c.updateStatus()
+}
+
+func (c *client) readFile(name string) (_ io.ReadCloser, err error) {
+	c.packets.inFile = true
+	if c.file, err = c.conn.LoadInfile(name); err != nil {
+		return nil, err
+	}
+	return wholeFile{c.file, c.packets}, nil
+}
+
+// wholeFile ends only where the client says that it does. The protocol library
+// reports a lost connection as io.EOF, so half a file would be loaded and committed.
+type wholeFile struct {
+	io.ReadCloser
+	packets *packets
+}
+
+func (f wholeFile) Read(p []byte) (int, error) {
+	n, err := f.ReadCloser.Read(p)
+	if err == io.EOF && f.packets.inFile {
+		err = errors.New("the connection ended before the file did")
+	}
+	return n, err
+}
+
+func (h handler) ConnectionAborted(*mysql.Conn, string) error { return nil }
+
+func (h handler) ConnectionClosed(conn *mysql.Conn) {
+	c := clientOf(conn)
+	defer h.server.sockets.Done()
+	defer h.server.connected.Add(-1)
+	defer h.server.clients.Delete(c)
+	if s := c.session.Load(); s != nil {
+		h.server.places.Give(c.holder)
+		s.Close()
+		c.packets.finish()
+	}
+}
+
+func (h handler) ComResetConnection(conn *mysql.Conn) error {
+	c := clientOf(conn)
+	if old := c.session.Load(); c.packets.changeUser == nil {
+		old.Close()
+		c.startSession()
+		c.session.Load().SetCurrentDatabase(old.GetCurrentDatabase())
+	} else if err := c.changeUser(c.packets.changeUser); err != nil {
+		c.packets.instead, c.packets.denied = errorBody(sqlerr.Translate(err)), true
+		return nil
+	}
+	c.packets.instead = okBody(conn.StatusFlags) // the library's would say that autocommit is off
+	return nil
+}
+
+func (h handler) ComInitDB(conn *mysql.Conn, name string) error {
+	c := clientOf(conn)
+	defer c.updateStatus()
+	if err := c.session.Load().Use(name); err != nil {
+		return sqlerr.Translate(err)
+	}
+	return nil
+}
+
+func (h handler) ComQuery(_ context.Context, conn *mysql.Conn, text string, send mysql.ResultSpoolFn) error {
+	_, err := clientOf(conn).query(text, false, send)
+	return err
+}
+
+func (h handler) ComMultiQuery(_ context.Context, conn *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
+	return clientOf(conn).query(text, true, send)
+}
+
+// query runs the first statement of text. The first to fail is the last to run.
+func (c *client) query(text string, several bool, send mysql.ResultSpoolFn) (rest string, _ error) {
+	defer c.session.Load().Rest()
+	st, args, rest, err := c.session.Load().Parse(text, several)
+	if err != nil {
+		return "", sqlerr.Translate(err)
+	}
+	if ok, err := c.execute(st, args, textProtocol, func(r *sqltypes.Result) error { return send(r, rest != "") }); !ok {
+		return "", err
+	}
+	return rest, nil
+}
+
+func (h handler) ComPrepare(_ context.Context, conn *mysql.Conn, _ string, data *mysql.PrepareData) ([]*querypb.Field, error) {
+	fields, err := clientOf(conn).prepare(data)
+	if err != nil {
+		delete(conn.PrepareData, data.StatementID)
+		return nil, sqlerr.Translate(err)
+	}
+	own := make([]*querypb.Field, len(fields)) // the library writes to these, and sessions share a plan's
+	for i, field := range fields {
+		own[i] = proto.CloneOf(field)
+	}
+	return own, nil
+}
+
+func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
+	defer c.updateStatus()
+	defer c.session.Load().Rest()
+	live := c.conn.PrepareData
+	if len(live) > session.MaxPrepared {
+		return nil, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
+	}
+	if len(c.prepared) >= 2*len(live) || len(c.prepared) >= len(live) && c.preparedBytes > 1<<20 {
+		c.forgetClosed()
+	}
+	s := c.session.Load()
+	st, err := s.Prepare(c.packets.prepareText)
+	c.packets.prepareText = ""
+	if err != nil {
+		return nil, err
+	}
+	if st.Params > math.MaxUint16-7 { // the library's arithmetic overflows above this
+		return nil, sqlerr.TooManyParams.New("Prepared statement contains too many placeholders")
+	}
+	fields, err := s.Describe(st)
+	if err == nil {
+		err = s.KeepPrepared(c.preparedBytes + st.Bytes())
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.preparedBytes += st.Bytes()
+	c.prepared[data.StatementID] = st
+	data.ParamsCount, data.ParamsType = uint16(st.Params), make([]int32, st.Params)
+	data.BindVars = map[string]*querypb.BindVariable{}
+	return fields, nil
+}
+
+// forgetClosed drops the prepared statements that the client has closed. The library does not say when it does.
+func (c *client) forgetClosed() {
+	for id, st := range c.prepared {
+		if c.conn.PrepareData[id] == nil {
+			c.preparedBytes -= st.Bytes()
+			delete(c.prepared, id)
+		}
+	}
+}
+
+func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql.PrepareData, send func(*sqltypes.Result) error) error {
+	c := clientOf(conn)
+	defer c.session.Load().Rest()
+	args := make([]sqltypes.Value, data.ParamsCount)
+	for i := range args {
+		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)])
+	}
+	_, err := c.execute(c.prepared[data.StatementID], args, binaryProtocol, send)
+	return err
+}
+
+// execute runs a statement and answers it. It returns an error only if the
+// library is to send that, or to hang up.
+func (c *client) execute(st *parse.Statement, args []sqltypes.Value, in protocol, send func(*sqltypes.Result) error) (ok bool, _ error) {
+	s, began := c.session.Load(), false
+	result, err := s.Execute(st, args, func(batch *session.Result) error {
+		began = true
+		return send(in.show(&batch.Wire))
+	})
+	if c.file != nil { // it must be read to its end, however the statement ended
+		c.file.Close()
+		c.file = nil
+	}
+	c.updateStatus()
+	c.socket.released = s.Released()
+	switch {
+	case err == nil:
+		if err := c.sendEarlier(result.EarlierWire, in); err != nil {
+			c.kill() // the client is in the middle of a result
+			return false, err
+		}
+		return true, send(in.show(&result.Wire))
+	case !began:
+		return false, sqlerr.Translate(err)
+	}
+	// The library believes that the result is complete, and sends its last packet.
+	flushErr := c.conn.FlushBuffer()
+	c.packets.instead = errorBody(sqlerr.Translate(err))
+	return false, flushErr
+}
+
+func (c *client) updateStatus() {
+	s, status := c.session.Load(), uint16(0)
+	if s.Autocommit() {
+		status |= mysql.ServerStatusAutocommit
+	}
+	if open, readOnly := s.InTransaction(); readOnly {
+		status |= mysql.ServerInTransaction | statusInReadOnlyTransaction
+	} else if open {
+		status |= mysql.ServerInTransaction
+	}
+	c.conn.StatusFlags = status
+}
+
+func (h handler) WarningCount(conn *mysql.Conn) uint16 {
+	return clientOf(conn).session.Load().WarningCount()
+}
+
+func (h handler) ParserOptionsForConnection(conn *mysql.Conn) (sqlparser.ParserOptions, error) {
+	return clientOf(conn).session.Load().ParserOptions(), nil
+}

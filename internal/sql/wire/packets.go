@@ -1,0 +1,296 @@
+package wire
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"reflect"
+	"time"
+	"unsafe"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+const (
+	bufferBytes = 4 << 10
+	headerBytes = 4 // | length uint24 | sequence number |
+
+	// freeBytes is the size up to which a command does not count against the budget.
+	freeBytes = 64 << 10
+	// budgetLimit is how long a packet may wait for the budget. A client that holds
+	// some may fall stallLimit behind slowestByte, so none can sit on it.
+	budgetLimit = 2 * time.Minute
+	stallLimit  = time.Minute
+	slowestByte = 4 * time.Microsecond
+)
+
+// prepareStandIn is what the protocol library gets in place of every
+// COM_STMT_PREPARE. It would parse the real one, with no limit on its depth and no
+// FOR SHARE, and take the string ':v' for a placeholder.
+var prepareStandIn = []byte{9, 0, 0, 0, mysql.ComPrepare, 'S', 'E', 'L', 'E', 'C', 'T', ' ', '1'}
+
+// packets sits between the protocol library and a client that has logged in, and
+// does what the library has no hook for. It makes a large packet wait for memory
+// before it is read, enforces max_allowed_packet, and can end a result with an
+// error rather than by hanging up.
+type packets struct {
+	net.Conn
+	in     *bufio.Reader
+	out    *bufio.Writer
+	closed context.Context
+	// longData returns how much the library holds of parameters that were sent ahead.
+	longData func() int
+	// awaitMemory, if it is set, is told of each wait for memory: see Session.AwaitMemory.
+	awaitMemory func(context.Context, func(context.Context) error) error
+	// count, if it is set, is told of all traffic.
+	count func(received, sent int)
+	// statistics returns the reply to COM_STATISTICS.
+	statistics func() string
+
+	pending []byte // to be read before anything else
+	left    int    // of the current packet, header included
+	more    bool   // the current packet's message goes on in the next
+	inFile  bool   // the client is sending a file, not commands
+	ahead   bool   // parameters have been sent ahead of their statement
+	bytes   int    // of the current message and such parameters
+	loan    loan
+	due     time.Time // when the client must have sent what the loan is for
+
+	prepareText string // of the last COM_STMT_PREPARE
+	changeUser  []byte // the COM_CHANGE_USER that the library has been told is a reset
+	denied      bool   // it failed, so no command may follow
+	unseen      byte   // packets of this exchange that the library has not counted
+	instead     []byte // a body to send in place of the next packet, which must end a reply
+	muted       bool   // it has been sent, and the rest of that packet is dropped
+}
+
+// interpose puts a packets below c. The library reads through a buffer that it
+// does not export, and which would read ahead of any budget, so that is taken over.
+func interpose(c *mysql.Conn, b *budget, closed context.Context) *packets {
+	buffer := unexported[*bufio.Reader](c, "bufferedReader")
+	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, loan: loan{budget: b}}
+	p.longData = func() (n int) {
+		for _, prepared := range c.PrepareData {
+			for _, v := range prepared.BindVars {
+				n += len(v.GetValue())
+			}
+		}
+		return n
+	}
+	c.Conn, *buffer = p, nil
+	return p
+}
+
+// unexported returns a field of the library's connection. It panics if an upgrade has changed that field.
+func unexported[T any](c *mysql.Conn, name string) *T {
+	field := reflect.ValueOf(c).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T)
+}
+
+func (p *packets) Read(b []byte) (n int, err error) {
+	if len(p.pending) == 0 && p.left == 0 {
+		if err := p.nextPacket(); err != nil {
+			return 0, err
+		}
+	}
+	if len(p.pending) > 0 {
+		n = copy(b, p.pending)
+		p.pending = p.pending[n:]
+		return n, nil
+	}
+	n, err = p.in.Read(b[:min(len(b), p.left)])
+	p.left -= n
+	return n, err
+}
+
+func (p *packets) nextPacket() error {
+	first := !p.more
+	if first {
+		p.endMessage()
+	}
+	if err := p.out.Flush(); err != nil {
+		return err
+	} else if p.denied {
+		return io.EOF
+	}
+	size, sequence, err := p.peekHeader()
+	if err != nil {
+		return err
+	}
+	p.left, p.more = headerBytes+size, size == mysql.MaxPacketSize
+	if p.count != nil {
+		p.count(p.left, 0)
+	}
+	if err := p.admit(size); err != nil {
+		return p.refuse(err, sequence)
+	}
+	switch {
+	case !first:
+		return nil
+	case p.inFile:
+		p.inFile = size > 0
+		return nil
+	case size == 0 || sequence != 0:
+		return errors.New("malformed command")
+	}
+	return p.inspectCommand(size)
+}
+
+func (p *packets) peekHeader() (size int, sequence byte, err error) {
+	header, err := p.in.Peek(headerBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	return int(binary.LittleEndian.Uint32(header) & mysql.MaxPacketSize), header[3], nil
+}
+
+// endMessage gives back the memory of a command that has been answered.
+func (p *packets) endMessage() {
+	p.bytes, p.muted, p.changeUser, p.unseen = 0, false, nil, 0
+	if p.ahead {
+		p.bytes = p.longData()
+		p.ahead = p.bytes > 0
+	}
+	if !p.ahead && p.loan.held() {
+		p.loan.repay()
+		p.SetReadDeadline(time.Time{})
+	}
+}
+
+func (p *packets) admit(size int) *mysql.SQLError {
+	if p.bytes += size; p.bytes > session.MaxPacketBytes {
+		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", session.MaxPacketBytes)
+	}
+	if p.bytes <= freeBytes || size == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(p.closed, budgetLimit)
+	defer cancel()
+	left := time.Until(p.due)
+	if !p.loan.held() {
+		left = stallLimit
+	}
+	err := p.borrow(ctx, int64(size))
+	if errors.Is(err, txn.ErrHoldingUp) {
+		return sqlerr.Translate(err)
+	} else if err != nil {
+		return sqlerr.OutOfResources.New("The server had no memory for this packet for %v; nothing was changed, so try again", budgetLimit)
+	}
+	p.due = time.Now().Add(left + time.Duration(size)*slowestByte)
+	p.SetReadDeadline(p.due)
+	return nil
+}
+
+func (p *packets) borrow(ctx context.Context, bytes int64) error {
+	grow := func(ctx context.Context) error { return p.loan.grow(ctx, bytes) }
+	if p.awaitMemory == nil || p.inFile { // a file is read in the middle of a statement
+		return grow(ctx)
+	}
+	return p.awaitMemory(ctx, grow)
+}
+
+// refuse ends the connection with an error. It first skips the rest of the
+// message, as the client reads nothing until it has sent that.
+func (p *packets) refuse(refusal *mysql.SQLError, sequence byte) error {
+	p.loan.repay()
+	p.SetReadDeadline(time.Now().Add(stallLimit))
+	for {
+		if _, err := p.in.Discard(p.left); err != nil {
+			return err
+		}
+		if !p.more {
+			p.left = 0
+			return errors.Join(refusal, p.send(errorBody(refusal), sequence+1))
+		}
+		size, next, err := p.peekHeader()
+		if err != nil {
+			return err
+		}
+		p.left, p.more, sequence = headerBytes+size, size == mysql.MaxPacketSize, next
+	}
+}
+
+func (p *packets) inspectCommand(size int) error {
+	const cursorFlags = headerBytes + 5 // after the command and a statement's id
+	head, err := p.in.Peek(min(p.left, cursorFlags+1))
+	if err != nil {
+		return err
+	}
+	switch head[headerBytes] {
+	case mysql.ComStmtSendLongData:
+		p.ahead = true
+	case mysql.ComStmtExecute:
+		// A server may decline a cursor, and send all rows at once. The library's
+		// would use the session from a second goroutine, and lose its errors.
+		if len(head) > cursorFlags {
+			head[cursorFlags] = mysql.NoCursor
+		}
+	case mysql.ComPrepare:
+		if p.more {
+			return p.refuse(sqlerr.PacketTooLarge.New("A prepared statement must be under 16 MiB; send large values as parameters"), 0)
+		}
+		text, err := p.replaceCommand(prepareStandIn)
+		p.prepareText = string(text)
+		return err
+	case comChangeUser:
+		if size > loginBytes {
+			return p.refuse(sqlerr.PacketTooLarge.New("COM_CHANGE_USER is too large"), 0)
+		}
+		p.changeUser, err = p.replaceCommand(resetStandIn)
+	case comStatistics, comProcessInfo, comProcessKill:
+		return p.translateLegacy(head[headerBytes], size)
+	}
+	return err
+}
+
+// replaceCommand gives the library another packet than the current one, and returns the arguments of that.
+func (p *packets) replaceCommand(standIn []byte) ([]byte, error) {
+	packet := make([]byte, p.left)
+	_, err := io.ReadFull(p.in, packet)
+	p.pending, p.left = standIn, 0
+	return packet[headerBytes+1:], err
+}
+
+// Write holds small packets back until the next Read, so that a reply is one segment.
+func (p *packets) Write(b []byte) (int, error) {
+	if p.count != nil {
+		p.count(0, len(b))
+	}
+	switch {
+	case p.muted:
+		return len(b), nil
+	case p.instead != nil:
+		body := p.instead
+		p.instead, p.muted = nil, true
+		return len(b), p.send(body, b[headerBytes-1]+p.unseen)
+	}
+	return p.out.Write(b)
+}
+
+func errorBody(e *mysql.SQLError) []byte {
+	body := binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, uint16(e.Num))
+	return append(body, "#"+e.State+e.Message...)
+}
+
+func okBody(status uint16) []byte {
+	return []byte{mysql.OKPacket, 0, 0, byte(status), byte(status >> 8), 0, 0}
+}
+
+func (p *packets) send(body []byte, sequence byte) error {
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(body))|uint32(sequence)<<24)
+	p.out.Write(append(header, body...))
+	return p.out.Flush()
+}
+
+// finish sends what is left, and gives back all memory.
+func (p *packets) finish() {
+	p.loan.repay()
+	p.out.Flush()
+}

@@ -1,0 +1,191 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/session"
+)
+
+// The protocol library sends one result set for a statement, but a procedure may return several.
+// This file sends all but the last, which the library then sends as usual.
+
+// protocol is the form of a result's rows: text for COM_QUERY, and binary for COM_STMT_EXECUTE.
+type protocol struct {
+	appendRow    func(body []byte, row []sqltypes.Value) ([]byte, error)
+	roundsFloats bool
+}
+
+var textProtocol, binaryProtocol = protocol{textRow, true}, protocol{binaryRow, false}
+
+// show returns a result, having changed its values to those that the protocol sends.
+func (p protocol) show(result *sqltypes.Result) *sqltypes.Result {
+	if p.roundsFloats {
+		session.ShowFloats(result)
+	}
+	return result
+}
+
+// sendEarlier sends result sets, each marked as having another after it.
+func (c *client) sendEarlier(sets []sqltypes.Result, in protocol) error {
+	if len(sets) == 0 {
+		return nil
+	}
+	if err := c.conn.FlushBuffer(); err != nil {
+		return err
+	}
+	status := c.conn.StatusFlags | mysql.ServerMoreResultsExists
+	end := binary.LittleEndian.AppendUint16([]byte{mysql.EOFPacket, 0, 0}, status)
+	hasEOF := c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0
+	if !hasEOF {
+		end = append(end, 0, 0) // an OK has its warnings after its status, and two zeros before it as well
+	}
+	for _, set := range sets {
+		c.sendPacket(appendLength(nil, len(set.Fields)))
+		for _, field := range set.Fields {
+			c.sendPacket(columnDefinition(field))
+		}
+		if hasEOF {
+			c.sendPacket(end)
+		}
+		for _, row := range in.show(&set).Rows {
+			body, err := in.appendRow(nil, row)
+			if err != nil {
+				return err
+			}
+			c.sendPacket(body)
+		}
+		c.sendPacket(end)
+	}
+	return c.packets.out.Flush()
+}
+
+// sendPacket leaves any error for the next flush.
+func (c *client) sendPacket(body []byte) {
+	sequence := unexported[uint8](c.conn, "sequence")
+	for {
+		n := min(len(body), mysql.MaxPacketSize)
+		c.packets.out.Write(binary.LittleEndian.AppendUint32(nil, uint32(n)|uint32(*sequence)<<24))
+		c.packets.out.Write(body[:n])
+		*sequence++
+		if n < mysql.MaxPacketSize {
+			return
+		}
+		body = body[n:]
+	}
+}
+
+func appendLength(body []byte, n int) []byte {
+	if n < 0xfb {
+		return append(body, byte(n))
+	}
+	if n <= math.MaxUint16 {
+		return binary.LittleEndian.AppendUint16(append(body, 0xfc), uint16(n))
+	}
+	return binary.LittleEndian.AppendUint64(append(body, 0xfe), uint64(n))
+}
+
+func appendString[T string | []byte](body []byte, s T) []byte {
+	return append(appendLength(body, len(s)), s...)
+}
+
+func columnDefinition(f *querypb.Field) (body []byte) {
+	for _, name := range []string{"def", f.Database, f.Table, f.OrgTable, f.Name, f.OrgName} {
+		body = appendString(body, name)
+	}
+	const fixedBytes = 12
+	code, flags := sqltypes.TypeToMySQL(f.Type)
+	if f.Flags != 0 {
+		flags = int64(f.Flags)
+	}
+	body = binary.LittleEndian.AppendUint16(append(body, fixedBytes), uint16(f.Charset))
+	body = binary.LittleEndian.AppendUint32(body, f.ColumnLength)
+	body = binary.LittleEndian.AppendUint16(append(body, byte(code)), uint16(flags))
+	return append(body, byte(f.Decimals), 0, 0)
+}
+
+func textRow(body []byte, row []sqltypes.Value) ([]byte, error) {
+	for _, v := range row {
+		if v.IsNull() {
+			body = append(body, mysql.NullValue)
+		} else {
+			body = appendString(body, v.Raw())
+		}
+	}
+	return body, nil
+}
+
+// binaryRow has a zero, a bitmap of NULLs whose first two bits are unused, and the other values.
+func binaryRow(body []byte, row []sqltypes.Value) (_ []byte, err error) {
+	const unusedBits = 2
+	bitmap := len(body) + 1
+	body = append(body, make([]byte, 1+(len(row)+unusedBits+7)/8)...)
+	for i, v := range row {
+		if v.IsNull() {
+			body[bitmap+(i+unusedBits)/8] |= 1 << ((i + unusedBits) % 8)
+		} else if body, err = appendBinary(body, v); err != nil {
+			return nil, fmt.Errorf("encoding %v: %w", v, err)
+		}
+	}
+	return body, nil
+}
+
+var integerBytes = map[querypb.Type]int{
+	sqltypes.Int8: 1, sqltypes.Uint8: 1, sqltypes.Int16: 2, sqltypes.Uint16: 2, sqltypes.Year: 2,
+	sqltypes.Int24: 4, sqltypes.Uint24: 4, sqltypes.Int32: 4, sqltypes.Uint32: 4, sqltypes.Int64: 8, sqltypes.Uint64: 8,
+}
+
+func appendBinary(body []byte, v sqltypes.Value) ([]byte, error) {
+	le, text := binary.LittleEndian, v.ToString()
+	if width := integerBytes[v.Type()]; width > 0 {
+		digits, negative := strings.CutPrefix(text, "-")
+		n, err := strconv.ParseUint(digits, 10, 64)
+		if negative {
+			n = -n
+		}
+		return append(body, le.AppendUint64(nil, n)[:width]...), err
+	}
+	switch v.Type() {
+	case sqltypes.Float32:
+		f, err := strconv.ParseFloat(text, 32)
+		return le.AppendUint32(body, math.Float32bits(float32(f))), err
+	case sqltypes.Float64:
+		f, err := strconv.ParseFloat(text, 64)
+		return le.AppendUint64(body, math.Float64bits(f)), err
+	case sqltypes.Date: // each of these three begins with its length
+		part, _, err := timeParts(text)
+		return append(le.AppendUint16(append(body, 4), uint16(part[0])), byte(part[1]), byte(part[2])), err
+	case sqltypes.Datetime, sqltypes.Timestamp:
+		part, micros, err := timeParts(text)
+		body = le.AppendUint16(append(body, 11), uint16(part[0]))
+		return le.AppendUint32(append(body, byte(part[1]), byte(part[2]), byte(part[3]), byte(part[4]), byte(part[5])), micros), err
+	case sqltypes.Time:
+		part, micros, err := timeParts(text)
+		sign := byte(0)
+		if strings.HasPrefix(text, "-") {
+			sign = 1
+		}
+		body = le.AppendUint32(append(body, 12, sign), uint32(part[0]/24))
+		return le.AppendUint32(append(body, byte(part[0]%24), byte(part[1]), byte(part[2])), micros), err
+	}
+	return appendString(body, v.Raw()), nil
+}
+
+// timeParts returns the numbers in a date or a time, without a sign.
+func timeParts(text string) (parts [6]int, micros uint32, err error) {
+	whole, fraction, _ := strings.Cut(text, ".")
+	numbers := strings.FieldsFunc(whole, func(r rune) bool { return r < '0' || r > '9' })
+	for i := 0; i < min(len(numbers), len(parts)) && err == nil; i++ {
+		parts[i], err = strconv.Atoi(numbers[i])
+	}
+	n, fractionErr := strconv.ParseUint((fraction + "000000")[:6], 10, 32)
+	return parts, uint32(n), cmp.Or(err, fractionErr)
+}

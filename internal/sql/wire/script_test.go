@@ -1,0 +1,130 @@
+package wire_test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/wire"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// PANICS(x) stands for a bug in a function.
+func init() {
+	expr.Define(&expr.Function{Name: "panics", Operands: "x", Result: expr.ReturnsText(1), Eval: func(*expr.Arguments) any { panic("a bug") }})
+}
+
+// TestScripts runs the scenarios in testdata, each on a new server that has the
+// table t(id, v) with the rows (1 10) (2 20). A line is one of
+//
+//	== name of a scenario
+//	session: statement                   which must succeed
+//	session: statement => outcome        rows, "empty", "error N", "blocks" or "queues" (for a row's lock)
+//	session: ... => outcome              of the statement that blocked
+//
+// A session called user@db logs in as that user, with the password p.
+func TestScripts(t *testing.T) {
+	files, _ := filepath.Glob("testdata/*.txt")
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, scenario := range strings.Split("\n"+string(text), "\n== ")[1:] {
+			name, script, _ := strings.Cut(scenario, "\n")
+			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				runScript(t, script)
+			})
+		}
+	}
+}
+
+type actor struct {
+	*client
+	id      string
+	blocked chan string
+}
+
+func runScript(t *testing.T, script string) {
+	r := newRig(t, wire.Config{})
+	root := r.dial("root@/d").must("create table t (id int primary key, v int)", "insert into t values (1, 10), (2, 20)")
+	actors := map[string]*actor{}
+	for line := range strings.Lines(script) {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		name, query, _ := strings.Cut(line, ": ")
+		query, want, exact := strings.Cut(query, " => ")
+		a := actors[name]
+		if a == nil {
+			dsn := "root@/d"
+			if user, database, ok := strings.Cut(name, "@"); ok {
+				dsn = user + ":p@/" + database
+			}
+			a = &actor{client: r.dial(dsn), blocked: make(chan string, 1)}
+			a.id = strings.Trim(a.run("select connection_id()"), "()")
+			actors[name] = a
+		}
+		for other, b := range actors {
+			query = strings.ReplaceAll(query, "{"+other+"}", b.id)
+		}
+		if !exact {
+			a.must(query)
+		} else if got := a.step(r, root, query, want); got != want {
+			t.Errorf("%s\ngot %s (%v)", line, got, a.lastErr)
+		}
+	}
+}
+
+func (a *actor) step(r *rig, root *client, query, want string) string {
+	switch {
+	case query == "...":
+		eventually(a.t, "a blocked statement ends", func() bool { return len(a.blocked) > 0 })
+		return <-a.blocked
+	case want == "queues": // unlike "blocks", this proves that it has got as far as the lock
+		go func() { a.blocked <- a.run(query) }()
+		eventually(a.t, query+" queues", func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(r.node.All())), func(m *txn.Manager) bool { return m.Stats().Locks.Waiting > 0 })
+		})
+		return want
+	case want != "blocks":
+		return a.run(query)
+	}
+	go func() { a.blocked <- a.run(query) }()
+	eventually(a.t, query+" runs", func() bool {
+		return len(a.blocked) > 0 || root.run("select command from information_schema.processlist where id = "+a.id) == "(Query)"
+	})
+	select { // a slow machine can only make this pass
+	case got := <-a.blocked:
+		return got
+	case <-time.After(100 * time.Millisecond):
+		return "blocks"
+	}
+}
+
+func TestDigitsOfATimeAreDumped(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table s (a time, b time(3) default '1:2:3.4567')")
+	if got := c.run("show create table s"); !strings.Contains(got, "`a` time DEFAULT NULL,") || !strings.Contains(got, "`b` time(3) DEFAULT '01:02:03.457'") {
+		t.Error(got)
+	}
+}
+
+func TestChecksBesideAVirtualColumnAreDumped(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table s (n int, m int as (n) virtual, constraint positive check (n > 0))")
+	if got := c.run("show create table s"); !strings.Contains(got, "CONSTRAINT `positive` CHECK ((`n` > 0))") {
+		t.Error(got)
+	}
+}
+
+func TestBoundsOfNumbersAreDumped(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table s (a double(5,2) unsigned not null, b decimal(4,1) unsigned)")
+	if got := c.run("show create table s"); !strings.Contains(got, "`a` double(5,2) unsigned NOT NULL,") || !strings.Contains(got, "`b` decimal(4,1) unsigned") {
+		t.Error(got)
+	}
+}

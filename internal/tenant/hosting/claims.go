@@ -1,0 +1,108 @@
+package hosting
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/failover"
+)
+
+// A node signs its claims with a URL, at which a node that is not its peer can ask about them:
+//
+//	GET URL/ID   204 if it serves that database, and otherwise 404
+//	GET URL      the ids of the databases that it has open, as JSON
+
+const (
+	// askLimit is how long a claimant has to answer. It leaves time for an idle
+	// database to renew its lease.
+	askLimit = 2 * time.Second
+	// The list of open databases only saves time, so it is not waited for long.
+	listLimit    = 250 * time.Millisecond
+	maxListBytes = 4 << 20
+)
+
+// NewOwnerURL returns the name by which a node with this HTTP address signs its
+// claims, which is also where others can ask about them. Its random part tells
+// this process from an earlier one on the same address.
+func NewOwnerURL(httpAddress string) string { return OwnerURL(httpAddress, rand.Text()) }
+
+// OwnerURL is NewOwnerURL for a process that has a unique name already.
+func OwnerURL(httpAddress, process string) string {
+	return "http://" + httpAddress + "/claims/" + process
+}
+
+func hostOf(ownerURL string) string {
+	host, _, _ := strings.Cut(strings.TrimPrefix(ownerURL, "http://"), "/")
+	return host
+}
+
+// ServeClaims answers questions at the owner's URL.
+func (n *Node) ServeClaims(mux *http.ServeMux) {
+	isMine := func(r *http.Request) bool { return r.PathValue("owner") == path.Base(n.cfg.Env.Owner) }
+	mux.HandleFunc("GET /claims/{owner}/{id}", func(w http.ResponseWriter, r *http.Request) {
+		var id base.DatabaseID
+		if isMine(r) && id.UnmarshalText([]byte(r.PathValue("id"))) == nil && n.keeps(r.Context(), id) {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+	mux.HandleFunc("GET /claims/{owner}", func(w http.ResponseWriter, r *http.Request) {
+		if isMine(r) {
+			json.NewEncoder(w).Encode(slices.Collect(maps.Keys(n.All())))
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// keeps reports whether another node had better leave a database here.
+func (n *Node) keeps(ctx context.Context, id base.DatabaseID) bool {
+	_, disputed := n.cfg.Env.CheckClock() // then this node commits nothing
+	if disputed == nil && n.Serves(ctx, id) {
+		return true
+	}
+	// A clean close is quicker than a takeover, which would cut it short.
+	if d := n.lookup(id); d != nil && d.released.Err() != nil {
+		await(ctx, d.ended)
+	}
+	return false
+}
+
+func askServes(ctx context.Context, ownerURL string, id base.DatabaseID) failover.Answer {
+	status, _, err := get(ctx, ownerURL+"/"+id.String(), askLimit)
+	return failover.AnswerOf(status == http.StatusNoContent, err)
+}
+
+// askOpen returns false if the node does not say which databases it has open. Release 0.1.0 does not.
+func askOpen(ctx context.Context, ownerURL string) (ids []base.DatabaseID, ok bool) {
+	status, body, err := get(ctx, ownerURL, listLimit)
+	ok = err == nil && status == http.StatusOK && json.Unmarshal(body, &ids) == nil
+	return ids, ok
+}
+
+func get(ctx context.Context, url string, limit time.Duration) (status int, body []byte, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	// A transport of its own goes through no proxy and keeps no connection.
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxListBytes))
+	return response.StatusCode, body, err
+}

@@ -1,0 +1,317 @@
+// Package hosting keeps the databases that are open in this process. Each is
+// opened on first use, once, and again if it is needed after it has stopped.
+package hosting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+const (
+	// openWait is how long a caller waits for a database. The opening goes on
+	// without it, for up to openLimit, since a long log takes time to replay.
+	openWait  = 30 * time.Second
+	openLimit = 10 * time.Minute
+	// closeLimit bounds a clean close. Past it the next owner waits out a lease.
+	closeLimit = 20 * time.Second
+	// Those who waited for a database are let in this far apart, in the order in which
+	// they came. Thousands at once would advance in step, and none commit until all did.
+	queueStep = 100 * time.Microsecond
+)
+
+// Config is what a Node needs.
+type Config struct {
+	Env     *db.Env
+	Options db.Options
+	// Open, if it is not nil, takes the place of db.Open. It can ask before it takes a database over: see Inquire.
+	Open func(context.Context, base.DatabaseID) (*db.DB, error)
+	// IdleAfter is how long a database stays open with no transaction, or up to
+	// twice that. If it is zero, it stays open, as the system database always does.
+	IdleAfter time.Duration
+}
+
+// Node is a set of open databases.
+type Node struct {
+	cfg      Config
+	stopping context.Context
+	stop     context.CancelFunc
+	keepers  sync.WaitGroup
+	retakes  retakes
+
+	mu        sync.Mutex
+	databases map[base.DatabaseID]*database // opening, open or closing
+}
+
+// database is one tenure of a database on this node.
+type database struct {
+	released context.Context // ends with a call of release
+	release  context.CancelFunc
+	opened   chan struct{} // closed once manager or err is set
+	queued   atomic.Int64  // how many have waited for that
+	claiming atomic.Bool   // an Inquiry has let it claim the database
+	manager  *txn.Manager
+	err      error
+	ended    chan struct{} // closed once it has left Node.databases
+}
+
+// New returns a node with no database open.
+func New(cfg Config) *Node {
+	if cfg.Open == nil {
+		cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+			return db.Open(ctx, cfg.Env, id, cfg.Options)
+		}
+	}
+	n := &Node{cfg: cfg, databases: map[base.DatabaseID]*database{}}
+	n.stopping, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+// Create makes an empty database in the store, unless it is there already.
+func (n *Node) Create(ctx context.Context, id base.DatabaseID) error {
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	return db.Create(ctx, n.cfg.Env, id)
+}
+
+// Open returns the database, which it takes over first if it is not open here.
+func (n *Node) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, error) {
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	for {
+		d, err := n.tenure(id)
+		if err == nil {
+			err = d.awaitTurn(ctx)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("opening database %s: %w", id, err)
+		}
+		if d.err != nil || d.released.Err() == nil && d.manager.DB().Err() == nil {
+			return d.manager, d.err
+		}
+		if err := await(ctx, d.ended); err != nil {
+			return nil, fmt.Errorf("reopening database %s: %w", id, err)
+		}
+	}
+}
+
+func (d *database) awaitTurn(ctx context.Context) error {
+	select {
+	case <-d.opened:
+		return nil
+	default:
+	}
+	ahead := d.queued.Add(1) - 1
+	if err := await(ctx, d.opened); err != nil || d.err != nil {
+		return err
+	}
+	return clock.Sleep(ctx, min(time.Duration(ahead)*queueStep, time.Second))
+}
+
+func await(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// tenure returns the current tenure of a database, starting one if need be.
+func (n *Node) tenure(id base.DatabaseID) (*database, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopping.Err() != nil {
+		return nil, base.ErrClosed
+	}
+	d := n.databases[id]
+	if d == nil {
+		ctx, release := context.WithCancel(n.stopping)
+		d = &database{released: ctx, release: release, opened: make(chan struct{}), ended: make(chan struct{})}
+		n.databases[id] = d
+		n.keepers.Go(func() { n.keep(ctx, id, d) })
+	}
+	return d, nil
+}
+
+// keep opens a database, and closes it when it stops or ctx ends.
+func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
+	log, began := n.cfg.Env.Logger.With("db", id), time.Now()
+	opened, err := n.takeOver(ctx, id)
+	if err != nil {
+		standingBy := id == base.SystemDatabase && errors.Is(err, base.ErrFenced) // and so keeps asking
+		if _, elsewhere := errors.AsType[*base.Elsewhere](err); !elsewhere && !standingBy {
+			log.Warn("database not opened", "err", err)
+		}
+		d.err = fmt.Errorf("opening database %s: %w", id, err)
+		n.forget(id, d)
+		close(d.opened)
+		return
+	}
+	defer n.forget(id, d)
+	log.Info("database opened", "took", time.Since(began).Round(time.Millisecond))
+	d.manager = txn.NewManager(opened)
+	defer d.manager.Close()
+	close(d.opened)
+	if n.cfg.IdleAfter > 0 && id != base.SystemDatabase {
+		defer d.releaseWhenIdle(n.cfg.IdleAfter)()
+	}
+
+	select {
+	case <-opened.Done():
+		log.Warn("database stopped", "err", opened.Err())
+		opened.Abort()
+	case <-ctx.Done():
+		ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+		defer cancel()
+		if err := opened.Close(ctx); err != nil {
+			log.Warn("database not closed cleanly", "err", err)
+			opened.Abort()
+		}
+	}
+}
+
+// releaseWhenIdle uses a timer, not a goroutine, until stop is called.
+func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
+	var timer *time.Timer
+	var begun uint64
+	started := make(chan struct{})
+	defer close(started)
+	timer = time.AfterFunc(after, func() {
+		<-started
+		if now := d.manager.Stats(); now.Begun == begun && now.Ended == begun || d.manager.DB().Err() != nil {
+			d.release()
+		} else {
+			begun = now.Begun
+			timer.Reset(after)
+		}
+	})
+	return timer.Stop
+}
+
+func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *db.DB, err error) {
+	ctx, cancel := context.WithTimeout(released, openLimit)
+	defer cancel()
+	opened, err = n.cfg.Open(ctx, id)
+	if errors.Is(err, context.Canceled) {
+		err = base.ErrClosed
+	}
+	return opened, err
+}
+
+func (n *Node) forget(id base.DatabaseID, d *database) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.databases, id)
+	d.release()
+	close(d.ended)
+}
+
+func (n *Node) lookup(id base.DatabaseID) *database {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.databases[id]
+}
+
+// Opened returns the database if it is open here, and otherwise nil.
+func (n *Node) Opened(id base.DatabaseID) *txn.Manager {
+	if d := n.lookup(id); d != nil {
+		select {
+		case <-d.opened:
+			return d.manager
+		default:
+		}
+	}
+	return nil
+}
+
+// Release starts to close a database cleanly, if it is open here.
+func (n *Node) Release(id base.DatabaseID) {
+	if d := n.lookup(id); d != nil {
+		d.release()
+	}
+}
+
+// Released waits until a database that is closing has closed.
+func (n *Node) Released(ctx context.Context, id base.DatabaseID) error {
+	if d := n.lookup(id); d != nil {
+		return await(ctx, d.ended)
+	}
+	return nil
+}
+
+// Abort stops a database, or the opening of it, without a word to the store.
+func (n *Node) Abort(id base.DatabaseID) {
+	if manager := n.Opened(id); manager != nil {
+		manager.DB().Abort()
+	} else {
+		n.Release(id)
+	}
+}
+
+// Holds reports whether a database is open, opening or closing here.
+func (n *Node) Holds(id base.DatabaseID) bool { return n.lookup(id) != nil }
+
+// Held lists the databases that the node Holds.
+func (n *Node) Held() []base.DatabaseID {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Collect(maps.Keys(n.databases))
+}
+
+// All returns the databases that are open and serving.
+func (n *Node) All() map[base.DatabaseID]*txn.Manager {
+	all := map[base.DatabaseID]*txn.Manager{}
+	for _, id := range n.Held() {
+		if manager := n.Opened(id); manager != nil && manager.DB().Err() == nil {
+			all[id] = manager
+		}
+	}
+	return all
+}
+
+// Serves reports whether this node is claiming the database, or has it open and can
+// prove that it holds the lease. Merely asking another node for it does not count.
+func (n *Node) Serves(ctx context.Context, id base.DatabaseID) bool {
+	d := n.lookup(id)
+	if d == nil {
+		return false
+	}
+	select {
+	case <-d.opened:
+		return d.err == nil && d.manager.DB().Confirm(ctx, 0) == nil
+	default:
+		return d.claiming.Load()
+	}
+}
+
+func (n *Node) setClaiming(id base.DatabaseID, claiming bool) {
+	if d := n.lookup(id); d != nil {
+		d.claiming.Store(claiming)
+	}
+}
+
+// Len returns how many databases are open, opening or closing.
+func (n *Node) Len() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.databases)
+}
+
+// Close hands every database back, so that the next owner waits for no lease.
+func (n *Node) Close() {
+	n.mu.Lock()
+	n.stop()
+	n.mu.Unlock()
+	n.keepers.Wait()
+}

@@ -1,0 +1,161 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/activity"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// abandonLimit bounds the tidying up after a copy has failed. The janitor does it otherwise.
+const abandonLimit = 5 * time.Second
+
+// Copy is a database that was restored or branched.
+type Copy struct {
+	system.Database
+	Last base.Commit // the last of the source's commits that it has
+}
+
+// Progress is how far a restore has got.
+type Progress struct{ Done, Total uint64 }
+
+// Restore makes a new database of exactly the transactions that another had
+// committed at or before a time. The other may have been dropped.
+func (s *Steward) Restore(ctx context.Context, source string, at base.Timestamp, as string) (Copy, error) {
+	defer s.restores.Delete(system.Fold(as))
+	began := time.Now()
+	return s.copy(ctx, source, at, as, func(d *db.DB, id base.DatabaseID, retention time.Duration) (base.Commit, error) {
+		return d.Restore(ctx, id, at, retention, func(done, total uint64) {
+			s.restores.Store(system.Fold(as), restoring{Progress{done, total}, d.ID(), as, began})
+		})
+	})
+}
+
+// restoring is a restore that is under way.
+type restoring struct {
+	Progress
+	source base.DatabaseID
+	as     string
+	began  time.Time
+}
+
+// Restores lists those that this node is making, each under its source.
+func (s *Steward) Restores() (jobs []activity.Job) {
+	for _, stored := range s.restores.Range {
+		r := stored.(restoring)
+		jobs = append(jobs, activity.Job{
+			DB: r.source, Kind: "restore", Object: r.as, Phase: "replaying", Done: int64(r.Done), Total: int64(r.Total), Unit: "commits", Started: r.began,
+		})
+	}
+	return jobs
+}
+
+// Progress reports on a call of Restore with the same arguments, if one is running.
+// Like that, it fails on a node that cannot open the source.
+func (s *Steward) Progress(ctx context.Context, source string, at base.Timestamp, as string) (p Progress, running bool, _ error) {
+	state, err := s.System.Get(ctx)
+	if err != nil {
+		return p, false, err
+	}
+	from, err := find(state, source, at)
+	if err == nil {
+		_, err = s.open(ctx, from.ID)
+	}
+	stored, _ := s.restores.Load(system.Fold(as))
+	r, running := stored.(restoring)
+	return r.Progress, running, err
+}
+
+// Branch makes a new database of all that another has committed.
+func (s *Steward) Branch(ctx context.Context, source, as string) (Copy, error) {
+	return s.copy(ctx, source, present, as, func(d *db.DB, id base.DatabaseID, _ time.Duration) (base.Commit, error) {
+		last, err := d.Branch(ctx, id)
+		if err != nil {
+			return last, err
+		}
+		// A dropped source is emptied when it expires, which it may have done before it was pinned.
+		state, err := s.System.Refresh(ctx)
+		if err == nil {
+			_, err = find(state, d.ID().String(), present)
+		}
+		return last, err
+	})
+}
+
+type fill func(source *db.DB, id base.DatabaseID, retention time.Duration) (base.Commit, error)
+
+func (s *Steward) copy(ctx context.Context, source string, at base.Timestamp, as string, fill fill) (Copy, error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return Copy{}, err
+	}
+	from, err := find(state, source, at)
+	if err = cmp.Or(err, checkFree(state, as)); err != nil {
+		return Copy{}, err
+	}
+	d, err := s.open(ctx, from.ID)
+	if err != nil {
+		return Copy{}, err
+	}
+	retention := state.Retention(from.ID, s.Retention)
+	if at != present {
+		if err := d.CheckWindow(at, retention); err != nil {
+			return Copy{}, err
+		}
+	}
+
+	made := Copy{Database: system.Database{Name: as, ID: base.NewDatabaseID()}}
+	unfinished := system.Tombstone{Database: made.Database, Dropped: s.now(), Stage: system.Unfinished}
+	settings := state.Settings[from.ID]
+	settings.ReadOnly = false // a copy is made to be written
+	err = s.System.Apply(ctx, system.Change{
+		Bury: []system.Tombstone{unfinished}, Configure: map[base.DatabaseID]system.Settings{made.ID: settings},
+	})
+	if err == nil {
+		made.Last, err = fill(d, made.ID, retention)
+	}
+	if err == nil {
+		err = s.finish(ctx, unfinished)
+	}
+	if err != nil {
+		s.abandon(ctx, unfinished)
+		return Copy{}, err
+	}
+	return made, nil
+}
+
+// finish gives a copy its name, which is when anybody can first see it.
+func (s *Steward) finish(ctx context.Context, unfinished system.Tombstone) error {
+	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
+		if !slices.Contains(state.Tombstones, unfinished) {
+			return system.Change{}, fmt.Errorf("the copy was given up for lost after %v", unfinishedLimit)
+		}
+		return system.Change{Exhume: []system.Tombstone{unfinished}, Link: []system.Database{unfinished.Database}},
+			checkFree(state, unfinished.Name)
+	})
+}
+
+// abandon has the janitor remove a copy that has failed, unless it got its name
+// after all. The janitor may have given it up already, and we may have written to
+// it since, so its tombstone is renewed in any case.
+func (s *Steward) abandon(ctx context.Context, t system.Tombstone) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonLimit)
+	defer cancel()
+	t.Dropped, t.Stage = s.now(), system.Expired
+	err := s.System.Update(ctx, func(state *system.State) (change system.Change, _ error) {
+		if _, finished := state.Find(t.ID.String()); !finished {
+			change.Exhume = slices.DeleteFunc(slices.Clone(state.Tombstones), func(o system.Tombstone) bool { return o.ID != t.ID })
+			change.Bury = []system.Tombstone{t}
+		}
+		return change, nil
+	})
+	if err != nil {
+		s.Env.Logger.Warn("a failed copy is left to time out", "db", t.ID, "err", err)
+	}
+}

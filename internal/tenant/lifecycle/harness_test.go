@@ -1,0 +1,90 @@
+package lifecycle_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// rig is one node, without SQL.
+type rig struct {
+	*lifecycle.Steward
+	t    testing.TB
+	ctx  context.Context
+	node *hosting.Node
+	// interloper, if it is set, acts once, just before the next tombstone of a stage is written.
+	interloper atomic.Pointer[interloper]
+}
+
+type interloper struct {
+	before system.Stage
+	act    func()
+}
+
+type interruptible struct {
+	system.Local
+	*rig
+}
+
+func (s interruptible) Apply(ctx context.Context, change system.Change) error {
+	i := s.interloper.Load()
+	if i != nil && len(change.Bury) > 0 && change.Bury[0].Stage == i.before && s.interloper.CompareAndSwap(i, nil) {
+		i.act()
+	}
+	return s.Local.Apply(ctx, change)
+}
+
+func newRig(t testing.TB, env *db.Env, opts db.Options, retention time.Duration) *rig {
+	r := &rig{t: t, ctx: t.Context(), node: hosting.New(hosting.Config{Env: env, Options: opts})}
+	r.must(r.node.Create(r.ctx, base.SystemDatabase))
+	names := system.NewCache(interruptible{system.Local{Opener: r.node}, r}, env.Clock)
+	r.Steward = lifecycle.Start(lifecycle.Config{Env: env, Host: r.node, System: names, Retention: retention})
+	t.Cleanup(r.stop)
+	return r
+}
+
+func (r *rig) stop() {
+	r.Close()
+	r.node.Close()
+	r.System.Close()
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) state() *system.State {
+	r.t.Helper()
+	state, err := r.System.Refresh(r.ctx)
+	r.must(err)
+	return state
+}
+
+func (r *rig) create(name string) *db.DB {
+	r.t.Helper()
+	d := system.Database{Name: name, ID: base.NewDatabaseID()}
+	r.must(r.node.Create(r.ctx, d.ID))
+	r.must(r.System.Update(r.ctx, func(*system.State) (system.Change, error) { return system.Change{Link: []system.Database{d}}, nil }))
+	return r.open(name)
+}
+
+func (r *rig) open(name string) *db.DB {
+	r.t.Helper()
+	d, ok := r.state().Lookup(name)
+	if !ok {
+		r.t.Fatalf("there is no database %s", name)
+	}
+	m, err := r.node.Open(r.ctx, d.ID)
+	r.must(err)
+	return m.DB()
+}

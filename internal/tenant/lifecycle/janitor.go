@@ -1,0 +1,284 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/gc"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// unfinishedLimit is how long a copy may take before it is taken to have crashed.
+const unfinishedLimit = 24 * time.Hour
+
+// roundEvery is both the time between a database's rounds and the grace of its
+// dead objects: ten minutes, unless its whole retention is under a few hours.
+func roundEvery(retention time.Duration) time.Duration {
+	return min(max(retention/20, 5*time.Second), 10*time.Minute)
+}
+
+// janitor visits every database in turn. Each node has one, and the one that
+// can open a database does the work.
+type janitor struct {
+	stop    context.CancelFunc
+	woken   chan struct{}
+	workers sync.WaitGroup
+	wards   map[base.DatabaseID]*ward // belongs to patrol
+	logs    ward                      // stands for all shared logs
+
+	objects, bytes, failures atomic.Int64
+}
+
+// ward is what the janitor remembers of a database. Its fields belong to whoever set busy.
+type ward struct {
+	id        base.DatabaseID
+	busy      atomic.Bool
+	collector *gc.Collector
+	lookedAt  clock.Instant
+}
+
+// look reports whether it is time to look again at a database that nobody is using.
+func (w *ward) look(now clock.Instant, p gc.Policy) bool {
+	if w.lookedAt != 0 && now.Sub(w.lookedAt) < p.Retention/gc.LooksPerRetention {
+		return false
+	}
+	w.lookedAt = now
+	return true
+}
+
+func (s *Steward) startJanitor() {
+	ctx, stop := context.WithCancel(context.Background())
+	s.janitor.stop, s.janitor.woken = stop, make(chan struct{}, 1)
+	s.janitor.workers.Go(func() { s.patrol(ctx) })
+}
+
+// Close stops the janitor. A round that it cuts short loses nothing.
+func (s *Steward) Close() {
+	s.janitor.stop()
+	s.janitor.workers.Wait()
+}
+
+// Deleted returns what this node's collectors have deleted since it started.
+func (s *Steward) Deleted() (objects, bytes int64) {
+	return s.janitor.objects.Load(), s.janitor.bytes.Load()
+}
+
+// Failures returns how many of their rounds have failed.
+func (s *Steward) Failures() int64 { return s.janitor.failures.Load() }
+
+// wake has the janitor read the retentions again.
+func (j *janitor) wake() {
+	select {
+	case j.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Steward) patrol(ctx context.Context) {
+	for every := roundEvery(s.Retention); ; {
+		select {
+		case <-time.After(every):
+		case <-s.janitor.woken:
+		case <-ctx.Done():
+			return
+		}
+		state, err := s.System.Get(ctx)
+		if err != nil {
+			continue
+		}
+		every = roundEvery(state.ClusterRetention(s.Retention))
+		for id := range state.Settings {
+			every = min(every, roundEvery(state.Retention(id, s.Retention)))
+		}
+		s.visitAll(ctx, state)
+	}
+}
+
+// visitAll starts a visit to each database that is due one. Visits mostly wait,
+// and the store client keeps their requests behind all others.
+func (s *Steward) visitAll(ctx context.Context, state *system.State) {
+	known, wards := s.janitor.wards, make(map[base.DatabaseID]*ward)
+	visit := func(id base.DatabaseID, work func(context.Context, *ward, gc.Policy) (gc.Report, error)) {
+		w := known[id]
+		if s.Placed != nil && !s.Placed(id) && (w == nil || !w.busy.Load()) {
+			return
+		}
+		if w == nil {
+			w = &ward{id: id, collector: gc.New(s.Env, id)}
+		}
+		if wards[id] = w; !w.busy.CompareAndSwap(false, true) {
+			return
+		}
+		retention := state.Retention(id, s.Retention)
+		s.janitor.workers.Go(func() {
+			defer w.busy.Store(false)
+			open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
+			r, err := work(ctx, w, gc.Policy{Retention: retention, Grace: roundEvery(retention), Open: open, Gone: s.gone})
+			if errors.Is(err, base.ErrClosed) || r.Unfinished {
+				w.lookedAt = 0 // the work is half done, perhaps because it was closed for being idle
+			}
+			s.report(ctx, slog.Any("db", id), r, err)
+		})
+	}
+	visit(base.SystemDatabase, s.tendSystem)
+	if s.Placed == nil || s.Placed(base.SystemDatabase) {
+		s.visitLogs(ctx, state.ClusterRetention(s.Retention))
+	}
+	for _, d := range state.Databases {
+		visit(d.ID, s.tend)
+	}
+	for _, t := range state.Tombstones {
+		if wards[t.ID] != nil {
+			continue // a request that was sent twice has buried a copy again after it got its name
+		}
+		visit(t.ID, func(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
+			return s.tendGrave(ctx, w, p, t)
+		})
+	}
+	s.janitor.wards = wards
+}
+
+func (s *Steward) report(ctx context.Context, subject slog.Attr, r gc.Report, err error) {
+	s.janitor.objects.Add(r.Objects)
+	s.janitor.bytes.Add(r.Bytes)
+	if r.Objects > 0 {
+		s.Env.Logger.Info("collected", subject, "objects", r.Objects, "bytes", r.Bytes, "orphans", r.Orphans)
+	}
+	if err != nil && ctx.Err() == nil && !isAnothers(err) {
+		s.janitor.failures.Add(1)
+		s.Env.Logger.Warn("collection failed, and will be tried again", subject, "err", err)
+	}
+}
+
+// isAnothers reports whether err only means that the work has fallen to somebody else.
+func isAnothers(err error) bool {
+	_, elsewhere := errors.AsType[*base.Elsewhere](err)
+	return elsewhere || errors.Is(err, base.ErrFenced) || errors.Is(err, base.ErrClosed) || errors.Is(err, system.ErrStale)
+}
+
+// tend collects a database that can still be restored. It opens one only if a
+// look at the store suggests that there is work.
+func (s *Steward) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, _ error) {
+	if m := s.Host.Opened(w.id); m != nil {
+		return w.collector.Round(ctx, m.DB(), p)
+	}
+	if !w.look(s.Env.Clock.Now(), p) {
+		return r, nil
+	}
+	if wanted, err := w.collector.Wanted(ctx, p); !wanted || err != nil {
+		return r, err
+	}
+	d, err := p.Open(ctx)
+	if err != nil {
+		return r, err
+	}
+	return w.collector.Round(ctx, d, p)
+}
+
+func (s *Steward) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, err error) {
+	switch t.Stage {
+	case system.Unfinished:
+		if _, err := s.Env.CheckClock(); err != nil || s.now().Time().Sub(t.Dropped.Time()) < unfinishedLimit {
+			return r, err
+		}
+		return r, s.advance(ctx, t, system.Expired, s.now())
+	case system.Expired:
+		return s.remove(ctx, w, p, t)
+	case system.Erased:
+		// If its only manifest was written while the clock was far ahead, that was believed.
+		if t.Dropped.Time().Sub(s.now().Time()) > p.Retention {
+			return r, s.advance(ctx, t, system.Erased, s.now())
+		}
+	}
+	over, err := s.retentionIsOver(ctx, w, p, t)
+	switch {
+	case err != nil, t.Stage == system.Erased && !over:
+		return r, err
+	case !over:
+		return s.tend(ctx, w, p)
+	case t.Stage == system.Dropped:
+		w.lookedAt = 0
+		return r, s.advance(ctx, t, system.Expired, s.now())
+	}
+	if r, err = w.collector.Erase(ctx, p); err != nil {
+		return r, err
+	}
+	return r, s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Configure: map[base.DatabaseID]system.Settings{t.ID: {}}})
+}
+
+// retentionIsOver asks the clock first, which costs nothing, but does not take its word.
+func (s *Steward) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (bool, error) {
+	end := base.TimestampOf(t.Dropped.Time().Add(p.Retention))
+	if s.now() <= end {
+		return false, nil
+	}
+	now, err := w.collector.Now(ctx, p)
+	return now > end, err
+}
+
+// remove deletes what it can of an expired database, which is everything once it has no pins.
+func (s *Steward) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, _ error) {
+	if !w.look(s.Env.Clock.Now(), p) {
+		return r, nil
+	}
+	// An unfinished copy may have objects but no manifest to declare them dead.
+	if s.Host.Opened(w.id) == nil {
+		if err := db.Create(ctx, s.Env, w.id); err != nil {
+			return r, err
+		}
+	}
+	d, err := p.Open(ctx)
+	purged := errors.Is(err, manifest.ErrPurged)
+	if err == nil {
+		purged, r, err = w.collector.Dismantle(ctx, d, p)
+	}
+	if !purged {
+		return r, err
+	}
+	erased, err := w.collector.Erase(ctx, p)
+	if r.Objects, r.Bytes = r.Objects+erased.Objects, r.Bytes+erased.Bytes; err != nil {
+		return r, err
+	}
+	held, swept, err := s.logs.pass(ctx, p)
+	r.Objects, r.Unfinished = r.Objects+swept.Objects, held[w.id]
+	if err != nil || r.Unfinished {
+		return r, err // some of its last commits may still be in a shared log
+	}
+	now, err := w.collector.Now(ctx, p)
+	if err != nil {
+		return r, err
+	}
+	return r, s.advance(ctx, t, system.Erased, now)
+}
+
+// gone returns those of the databases that are erased or forgotten.
+// Each was entered there before it was pinned, so the state must be read now.
+func (s *Steward) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.DatabaseID, error) {
+	state, err := s.System.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	exists := make(map[base.DatabaseID]bool)
+	for _, d := range state.Databases {
+		exists[d.ID] = true
+	}
+	for _, t := range state.Tombstones {
+		exists[t.ID] = t.Stage != system.Erased
+	}
+	return slices.DeleteFunc(pinning, func(id base.DatabaseID) bool { return exists[id] }), nil
+}
+
+// advance moves a tombstone on, for good, if it is still as it was read.
+func (s *Steward) advance(ctx context.Context, t system.Tombstone, to system.Stage, now base.Timestamp) error {
+	next := system.Tombstone{Database: t.Database, Dropped: now, Stage: to}
+	return s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Bury: []system.Tombstone{next}})
+}

@@ -1,0 +1,102 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/gc"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// present stands for now where a time may be given.
+const present = base.Timestamp(math.MaxInt64)
+
+// find returns the database that a name, or an ID, stood for at a time.
+func find(state *system.State, name string, at base.Timestamp) (system.Database, error) {
+	var holder system.Database
+	if at != present {
+		var err error
+		if holder, err = state.Holder(name, at); err != nil {
+			return holder, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	if holder == (system.Database{}) {
+		if d, ok := state.Find(name); ok {
+			return d, nil
+		}
+		return holder, fmt.Errorf("%w: %q", ErrNotFound, name)
+	}
+	if d, ok := state.Find(holder.ID.String()); ok {
+		return d, nil
+	}
+	return holder, fmt.Errorf("%w: the retention has ended of the one that was called %q at %v", ErrNotFound, name, at)
+}
+
+func checkFree(state *system.State, name string) error {
+	if _, taken := state.Lookup(name); taken {
+		return fmt.Errorf("%w: %q", ErrExists, name)
+	}
+	return nil
+}
+
+// Undrop brings back, with all its history, the last database that was dropped
+// under a name. It gets the name as, or if that is empty the one that it had.
+func (s *Steward) Undrop(ctx context.Context, name, as string) (back system.Database, _ error) {
+	err := s.System.Update(ctx, func(state *system.State) (system.Change, error) {
+		dropped := state.DroppedAs(name)
+		if len(dropped) == 0 {
+			return system.Change{}, fmt.Errorf("%w: %q has not been dropped, or its retention has ended", ErrNotFound, name)
+		}
+		last := dropped[len(dropped)-1]
+		back = system.Database{Name: cmp.Or(as, last.Name), ID: last.ID}
+		return system.Change{Exhume: []system.Tombstone{last}, Link: []system.Database{back}}, checkFree(state, back.Name)
+	})
+	return back, err
+}
+
+// Rename gives a database another name. If replace is set, a database that has
+// that name is dropped in the same step, so the name never stands for nothing.
+func (s *Steward) Rename(ctx context.Context, from, to string, replace bool) error {
+	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
+		d, ok := state.Lookup(from)
+		if !ok {
+			return system.Change{}, fmt.Errorf("%w: %q", ErrNotFound, from)
+		}
+		change := system.Change{Unlink: []system.Database{d}, Link: []system.Database{{Name: to, ID: d.ID}}}
+		if old, taken := state.Lookup(to); taken && old != d {
+			if !replace {
+				return change, checkFree(state, to)
+			}
+			change.Unlink, change.Bury = append(change.Unlink, old), []system.Tombstone{system.Dropping(old, s.Env.Clock.Wall())}
+		}
+		return change, nil
+	})
+}
+
+// tendSystem collects the system database, and forgets who had a name once no
+// database can be restored to that time.
+func (s *Steward) tendSystem(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
+	r, err := s.tend(ctx, w, p)
+	state := s.System.Last()
+	longest := state.ClusterRetention(s.Retention)
+	for _, settings := range state.Settings {
+		longest = max(longest, settings.Retention)
+	}
+	outlived := func(now base.Timestamp) []system.Former {
+		horizon := base.TimestampOf(now.Time().Add(-longest - 2*clock.MaxUnexplained))
+		return slices.DeleteFunc(slices.Clone(state.Formers), func(f system.Former) bool { return max(f.Until, f.Succeeded) >= horizon })
+	}
+	if err != nil || len(outlived(s.now())) == 0 {
+		return r, err
+	}
+	now, err := w.collector.Now(ctx, p) // the clock's word is not taken
+	if forget := outlived(now); err == nil && len(forget) > 0 {
+		err = s.System.Apply(ctx, system.Change{Forget: forget})
+	}
+	return r, err
+}

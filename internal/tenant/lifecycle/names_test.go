@@ -1,0 +1,180 @@
+package lifecycle_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/tenant/lifecycle"
+	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// skewed lets one node play several, whose clocks differ.
+type skewed struct {
+	clock.Clock
+	skew atomic.Int64
+}
+
+func (c *skewed) Wall() time.Time { return c.Clock.Wall().Add(time.Duration(c.skew.Load())) }
+
+func (r *rig) setSkew(skew time.Duration) { r.Env.Clock.(*skewed).skew.Store(int64(skew)) }
+
+// said checks what a name's database said at a time.
+func (r *rig) said(name string, at base.Timestamp, want string) {
+	r.t.Helper()
+	as := fmt.Sprint("copy ", base.NewDatabaseID())
+	r.must(second(r.Restore(r.ctx, name, at, as)))
+	r.says(as, want)
+}
+
+// handovers are the ways in which the name shop can pass to another database.
+var handovers = map[string]func(*rig){
+	"replace": func(r *rig) {
+		r.create("next")
+		r.must(r.Rename(r.ctx, "next", "shop", true))
+	},
+	"drop and create": func(r *rig) {
+		r.drop("shop")
+		r.create("shop")
+	},
+	"two renames": func(r *rig) {
+		r.create("next")
+		r.must(r.Rename(r.ctx, "shop", "old", false))
+		r.must(r.Rename(r.ctx, "next", "shop", false))
+	},
+	"undrop under another name": func(r *rig) {
+		r.drop("shop")
+		r.create("shop")
+		r.must(second(r.Undrop(r.ctx, "shop", "old")))
+	},
+	"branch": func(r *rig) {
+		r.must(r.Rename(r.ctx, "shop", "old", false))
+		r.must(second(r.Branch(r.ctx, "old", "shop")))
+	},
+}
+
+func TestANameLeadsToTheDatabaseThatMadeTheCommit(t *testing.T) {
+	for way, handOver := range handovers {
+		t.Run(way, func(t *testing.T) {
+			run(t, func(r *rig) {
+				r.create("shop")
+				before := r.say("shop", "before")
+				time.Sleep(time.Minute)
+				handOver(r)
+				after := r.say("shop", "after")
+				time.Sleep(time.Hour)
+
+				r.said("shop", before, "before")
+				r.said("shop", before+30e6, "before")
+				r.said("shop", after, "after")
+			})
+		})
+	}
+}
+
+func TestANameIsRefusedIfClocksMakeItsHoldersOverlap(t *testing.T) {
+	for way, handOver := range handovers {
+		if way == "branch" {
+			continue // a copy's commits come after its source's
+		}
+		t.Run(way, func(t *testing.T) {
+			run(t, func(r *rig) {
+				r.create("shop")
+				r.setSkew(40 * time.Second)
+				before := r.say("shop", "before")
+				r.setSkew(0)
+				handOver(r)
+				after := r.say("shop", "after")
+				if time.Sleep(time.Minute); after >= before {
+					r.t.Fatal("they do not overlap")
+				}
+
+				r.refused(second(r.Restore(r.ctx, "shop", before, "copy")), lifecycle.ErrInvalid)
+				r.refused(second(r.Restore(r.ctx, "shop", after, "copy")), lifecycle.ErrInvalid)
+				r.said("shop", before+1, "after")
+			})
+		})
+	}
+}
+
+func TestANameIsRefusedForATimeAtWhichItWasChangingHands(t *testing.T) {
+	run(t, func(r *rig) {
+		old := r.create("shop").ID()
+		r.create("next")
+		before := r.say("shop", "before")
+		var during base.Timestamp
+		r.interloper.Store(&interloper{system.Dropped, func() {
+			time.Sleep(time.Second)
+			during = r.say("shop", "during")
+		}})
+		r.must(r.Rename(r.ctx, "next", "shop", true))
+		after := r.say("shop", "after")
+
+		r.refused(second(r.Restore(r.ctx, "shop", during, "by name")), lifecycle.ErrInvalid)
+		r.said(old.String(), during, "during")
+		r.said("shop", before, "before")
+		r.said("shop", after, "after")
+	})
+}
+
+func TestACommitUnderWayCannotSlipInAfterAHandover(t *testing.T) {
+	for way, handOver := range handovers {
+		t.Run(way, func(t *testing.T) {
+			run(t, func(r *rig) {
+				late := r.node.Opened(r.create("shop").ID()).Begin(txn.Options{})
+				defer late.Abort()
+				r.must(late.Put(r.ctx, []byte("k"), kv.NewValue([]byte("late"))))
+				handOver(r)
+				r.refused(second(late.Commit(r.ctx)), txn.ErrConflict)
+			})
+		})
+	}
+}
+
+func TestFormerNamesAreForgottenWithTheLongestRetention(t *testing.T) {
+	run(t, func(r *rig) {
+		r.create("shop")
+		r.must(r.SetRetention(r.ctx, "shop", 2*retention))
+		then := r.say("shop", "old")
+		handovers["two renames"](r)
+		time.Sleep(retention * 3 / 2)
+		r.said("shop", then, "old")
+		if time.Sleep(retention); len(r.state().Formers) > 0 {
+			r.t.Errorf("left: %+v", r.state().Formers)
+		}
+	})
+}
+
+// closing closes a database the first time that it is opened, as a statement does on learning of a drop.
+type closing struct {
+	*hosting.Node
+	once sync.Once
+}
+
+func (c *closing) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager, error) {
+	m, err := c.Node.Open(ctx, id)
+	c.once.Do(func() {
+		c.Release(id)
+		err = cmp.Or(err, c.Released(ctx, id))
+	})
+	return m, err
+}
+
+func TestMarkOutlastsTheClosingOfItsDatabase(t *testing.T) {
+	run(t, func(r *rig) {
+		id := r.create("shop").ID()
+		last := r.say("shop", "last")
+		if mark, err := (system.Local{Opener: &closing{Node: r.node}}).Mark(r.ctx, id); err != nil || mark.Last != last {
+			r.t.Errorf("got %+v, %v, after a commit at %v", mark, err, last)
+		}
+	})
+}

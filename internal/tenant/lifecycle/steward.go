@@ -1,0 +1,105 @@
+// Package lifecycle looks after the past of a node's databases: it restores,
+// branches, undrops and renames them, and its janitor has them collected.
+//
+// It joins two records. The system database says which databases exist, and each
+// database's manifests say which objects it needs. A database is in the system
+// database from before its first object or pin until after its last is gone:
+//
+//	unfinished ──► named ◄──► dropped ──► expired ──► erased ──► forgotten
+//	     └───────────────────────────────────▲
+//
+// Each arrow is a compare-and-swap there, so a restore or an undrop that races
+// the janitor either wins whole or fails.
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// The bounds on any retention.
+const (
+	MinRetention = 10 * time.Second
+	MaxRetention = 100 * 365 * 24 * time.Hour
+)
+
+// Errors that the caller can put right.
+var (
+	ErrNotFound = errors.New("no such database")
+	ErrExists   = errors.New("database exists")
+	ErrInvalid  = errors.New("invalid request")
+)
+
+// Host opens databases on this node.
+type Host interface {
+	// Open may refuse, because another node has the database.
+	Open(context.Context, base.DatabaseID) (*txn.Manager, error)
+	// Opened returns the database if it is open here already, and otherwise nil.
+	Opened(base.DatabaseID) *txn.Manager
+}
+
+// Config is what a Steward needs.
+type Config struct {
+	Env       *db.Env
+	Host      Host
+	System    *system.Cache
+	Retention time.Duration // the node's flag: see system.State.ClusterRetention
+	// Placed, if it is not nil, reports whether a database falls to this node. The
+	// janitor leaves the others alone, so that not every node reads them all.
+	Placed func(base.DatabaseID) bool
+}
+
+// Steward is safe for concurrent use.
+type Steward struct {
+	Config
+	restores sync.Map // from the folded name of a copy to its Progress
+	janitor  janitor
+	logs     logCollector
+}
+
+// Start returns a Steward whose janitor runs until Close.
+func Start(cfg Config) *Steward {
+	cfg.Retention = cmp.Or(cfg.Retention, system.DefaultRetention)
+	s := &Steward{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}
+	s.startJanitor()
+	return s
+}
+
+// CheckRetention returns ErrInvalid unless a retention is within bounds.
+func CheckRetention(retention time.Duration) error {
+	if retention < MinRetention || retention > MaxRetention {
+		return fmt.Errorf("%w: a retention of %v is not between %v and 100 years", ErrInvalid, retention, MinRetention)
+	}
+	return nil
+}
+
+// SetRetention gives a database, or a dropped one, a retention of its own, or
+// with zero the default. A longer one does not bring back what has expired.
+func (s *Steward) SetRetention(ctx context.Context, name string, retention time.Duration) error {
+	if err := CheckRetention(cmp.Or(retention, s.Retention)); err != nil {
+		return err
+	}
+	defer s.janitor.wake()
+	return s.configure(ctx, name, func(settings *system.Settings) { settings.Retention = retention })
+}
+
+func (s *Steward) now() base.Timestamp { return base.TimestampOf(s.Env.Clock.Wall()) }
+
+// open returns a database, and keeps it for a while from being closed as idle.
+func (s *Steward) open(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+	m, err := s.Host.Open(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	m.Begin(txn.Options{ReadOnly: true}).Abort()
+	return m.DB(), nil
+}

@@ -1,0 +1,137 @@
+// Package quota keeps one tenant from taking all of a node's connections, its
+// memory for large statements, or its processors. The store client, the memtables
+// and the cache each see to their own sharing.
+package quota
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// ErrFull means that a tenant has all the sessions that it may.
+var ErrFull = errors.New("too many connections")
+
+// Limits are what each tenant may have. Zero is no limit.
+type Limits struct {
+	Sessions    int
+	PacketBytes int64
+}
+
+// Shares is a node's tenants: each database that is some session's current one,
+// and "" for the sessions that have none.
+type Shares struct {
+	limits Limits
+
+	mu      sync.Mutex
+	tenants map[string]*tenant
+}
+
+type tenant struct {
+	name    string
+	seats   int                 // guarded by Shares.mu
+	packets *semaphore.Weighted // nil if there is no limit
+	gate    gate
+	active  atomic.Bool // it has begun a statement since the regulator last looked
+}
+
+// New returns Shares that hold back no statement until Regulate runs.
+func New(limits Limits) *Shares { return &Shares{limits: limits, tenants: map[string]*tenant{}} }
+
+// Seat is one session's place among its tenant's.
+type Seat struct {
+	shares *Shares
+	tenant *tenant
+
+	mu    sync.Mutex
+	state seatState
+}
+
+// NewSeat returns a seat with the tenant "". End it with Close.
+func (s *Shares) NewSeat() *Seat {
+	seat := &Seat{shares: s}
+	seat.Move("")
+	return seat
+}
+
+// Move gives the seat to another tenant, unless that is full.
+func (s *Seat) Move(name string) error {
+	if s.tenant != nil && s.tenant.name == name {
+		return nil
+	}
+	all := s.shares
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := all.tenants[name]
+	if t == nil {
+		t = &tenant{name: name}
+		if all.limits.PacketBytes > 0 {
+			t.packets = semaphore.NewWeighted(all.limits.PacketBytes)
+		}
+		all.tenants[name] = t
+	}
+	if name != "" && all.limits.Sessions > 0 && t.seats >= all.limits.Sessions {
+		return fmt.Errorf("%w: the limit is %d", ErrFull, all.limits.Sessions)
+	}
+	s.vacateLocked()
+	s.tenant = t
+	t.seats++
+	return nil
+}
+
+// Neighbours returns how many seats the seat's tenant has, this one included.
+func (s *Seat) Neighbours() int {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	if s.tenant == nil {
+		return 0
+	}
+	return s.tenant.seats
+}
+
+// Close gives the seat up. It is harmless to do so twice.
+func (s *Seat) Close() {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	s.vacateLocked()
+}
+
+func (s *Seat) vacateLocked() {
+	if t := s.tenant; t != nil {
+		if t.seats--; t.seats == 0 {
+			delete(s.shares.tenants, t.name)
+		}
+		s.tenant = nil
+	}
+}
+
+// Borrow waits until the tenant may read a large packet. Call it before waiting
+// for the node's memory, so that a tenant's backlog is not in front of the others.
+func (s *Seat) Borrow(ctx context.Context, bytes int64) (repay func(), _ error) {
+	packets := s.tenant.packets
+	if packets == nil {
+		return func() {}, nil
+	}
+	bytes = min(bytes, s.shares.limits.PacketBytes)
+	if err := packets.Acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	return func() { packets.Release(bytes) }, nil
+}
+
+// TryBorrow is Borrow if that needs no wait, and otherwise returns nil.
+func (s *Seat) TryBorrow(bytes int64) (repay func()) {
+	packets := s.tenant.packets
+	if packets == nil {
+		return func() {}
+	}
+	bytes = min(bytes, s.shares.limits.PacketBytes)
+	if !packets.TryAcquire(bytes) {
+		return nil
+	}
+	return func() { packets.Release(bytes) }
+}

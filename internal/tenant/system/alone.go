@@ -1,0 +1,37 @@
+package system
+
+import (
+	"context"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Alone is the Store of a node in no cluster. It can tell no other node of a
+// change, so it waits out the copy of one that it may have replaced while that ran.
+type Alone struct {
+	*Herald
+	self Reader
+}
+
+// NewAlone returns the Store of the reader self.
+func NewAlone(opener Opener, clock clock.Clock, self Reader) Alone {
+	return Alone{&Herald{Opener: opener, Clock: clock, Audience: only(self)}, self}
+}
+
+// Read implements Store.
+func (a Alone) Read(ctx context.Context, since Version) (*State, error) {
+	return a.Herald.Read(ctx, a.self, since)
+}
+
+// Mark implements Store.
+func (a Alone) Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error) {
+	return Local{Opener: a.Opener}.Mark(ctx, id)
+}
+
+// only is an Audience of one, whose Cache makes every change and so needs no telling.
+type only Reader
+
+func (o only) Tell(_ context.Context, r Reader) bool { return r == Reader(o) }
+func (o only) Expects(r Reader) bool                 { return r == Reader(o) }

@@ -1,0 +1,193 @@
+package system
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
+)
+
+// MaxAge is the longest that a node acts on names and accounts that another
+// node may have changed. It is long enough to ride out a failover of the system
+// database. Past it the node refuses to work rather than guess.
+const MaxAge = 30 * time.Second
+
+// refreshAge is the age at which a cache that is in use starts to refresh, so
+// that statements need not wait. A cache that nobody uses sends nothing.
+const refreshAge = MaxAge / 3
+
+// Cache is a node's copy of the system database.
+type Cache struct {
+	store   Store
+	clock   clock.Clock
+	current atomic.Pointer[reading]
+	turn    chan struct{} // holds a token while a Read is under way
+	reads   atomic.Uint64 // how many Reads have begun
+	gate    *version.Gate // raised to the cluster version of each reading
+	shutOut atomic.Bool   // see ShutOut
+
+	closed     context.Context
+	close      context.CancelFunc
+	refreshing atomic.Bool
+	mu         sync.Mutex // orders close before any more of background
+	background sync.WaitGroup
+}
+
+type reading struct {
+	state  *State
+	asked  clock.Instant // the state was current at some moment after this
+	number uint64        // which Read this was
+}
+
+// NewCache returns a cache that is filled on first use.
+func NewCache(store Store, clock clock.Clock) *Cache {
+	c := &Cache{store: store, clock: clock, turn: make(chan struct{}, 1), gate: new(version.Gate)}
+	c.closed, c.close = context.WithCancel(context.Background())
+	c.current.Store(&reading{state: &State{}, asked: clock.Now().Add(-MaxAge)})
+	return c
+}
+
+// Drive has the cache keep gate at the cluster version that it reads. Call it before any other method.
+func (c *Cache) Drive(gate *version.Gate) { c.gate = gate }
+
+// Now returns the time of day by which this node dates its changes.
+func (c *Cache) Now() time.Time { return c.clock.Wall() }
+
+// Get returns a state that is less than MaxAge old.
+func (c *Cache) Get(ctx context.Context) (*State, error) {
+	if c.closed.Err() != nil {
+		return nil, base.ErrClosed
+	}
+	r := c.current.Load()
+	age := c.clock.Now().Sub(r.asked)
+	if age >= MaxAge {
+		return c.Refresh(ctx)
+	}
+	if age >= refreshAge && c.refreshing.CompareAndSwap(false, true) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.closed.Err() == nil {
+			c.background.Go(c.refreshAhead)
+		}
+	}
+	return r.state, nil
+}
+
+// ShutOut reports whether the last reading failed because this build cannot work with the store, or with its owner.
+func (c *Cache) ShutOut() bool { return c.shutOut.Load() }
+
+// Last returns the newest state that has been read, however old. It never waits.
+func (c *Cache) Last() *State { return c.current.Load().state }
+
+func (c *Cache) refreshAhead() {
+	defer c.refreshing.Store(false)
+	if _, err := c.Refresh(c.closed); err != nil {
+		// Get reports a failure that lasts. Until then, pace the attempts.
+		clock.Sleep(c.closed, time.Second)
+	}
+}
+
+// Refresh returns a state that includes every change made before the call.
+// Callers that wait together share one Read.
+func (c *Cache) Refresh(ctx context.Context) (*State, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if c.closed.Err() != nil { // a Read would put this node on the list of readers again
+		return nil, base.ErrClosed
+	}
+	begun := c.reads.Load()
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("system database: %w", ctx.Err())
+	}
+	last := c.current.Load()
+	if last.number > begun {
+		return last.state, nil
+	}
+	next := &reading{state: last.state, asked: c.clock.Now(), number: c.reads.Add(1)}
+	state, err := c.store.Read(ctx, last.state.Version)
+	c.shutOut.Store(errors.Is(err, version.ErrIncompatible))
+	if err != nil {
+		return nil, err
+	}
+	if state != nil {
+		next.state = state
+		c.gate.Raise(state.ClusterVersion())
+	}
+	c.current.Store(next)
+	return next.state, nil
+}
+
+// Update applies the change that decide makes of the current state, and asks
+// again if that state turns out to be stale. The next Get includes the change.
+func (c *Cache) Update(ctx context.Context, decide func(*State) (Change, error)) error {
+	for {
+		state, err := c.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		change, err := decide(state)
+		if err == nil {
+			err = applyGuard(ctx, state, &change)
+		}
+		if err != nil {
+			return err
+		}
+		overlapping, err := c.recordFormers(ctx, state, &change)
+		if err != nil {
+			return err
+		}
+		// Each ErrStale is another change that succeeded, so this loop starves
+		// only while the system as a whole makes progress.
+		if err := c.store.Apply(ctx, change); !errors.Is(err, ErrStale) {
+			c.CatchUp(ctx)
+			if err == nil {
+				c.followUp(ctx, change, overlapping)
+			}
+			return err
+		}
+	}
+}
+
+// followUp records what is known only once everybody has heard of a change.
+func (c *Cache) followUp(ctx context.Context, change Change, overlapping []Former) {
+	if len(change.Unlink) > 0 && len(change.Bury) > 0 {
+		c.endDrops(ctx, change.Bury)
+	}
+	for _, f := range overlapping {
+		c.narrow(ctx, f)
+	}
+}
+
+// Apply makes a change once, and returns ErrStale if it no longer applies.
+func (c *Cache) Apply(ctx context.Context, change Change) error {
+	defer c.CatchUp(ctx)
+	return c.store.Apply(ctx, change)
+}
+
+// CatchUp learns of a change that may have been made. If it cannot, it retires
+// the cached state, which could otherwise let in an account that was revoked.
+func (c *Cache) CatchUp(ctx context.Context) {
+	if _, err := c.Refresh(ctx); err == nil {
+		return
+	}
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	c.current.Store(&reading{state: c.current.Load().state, asked: c.clock.Now().Add(-MaxAge)})
+}
+
+// Close gives the copy up, so that every later Get fails.
+func (c *Cache) Close() {
+	c.mu.Lock()
+	c.close()
+	c.mu.Unlock()
+	c.background.Wait()
+}

@@ -1,0 +1,214 @@
+package system
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+const (
+	// copyLife is MaxAge by the clock of another node.
+	copyLife = MaxAge + MaxAge/10
+	// tellLimit is how long a change that takes nothing away waits for readers to hear of it.
+	tellLimit = 500 * time.Millisecond
+	tellPause = 100 * time.Millisecond
+	// FarewellLimit is how long a node that is stopping should try to be dismissed.
+	FarewellLimit = 2 * time.Second
+)
+
+// Audience is the way from the owner of the system database to its readers.
+type Audience interface {
+	// Tell returns true once a reader will no longer act on an earlier state.
+	Tell(context.Context, Reader) bool
+	// Expects reports whether a reader is likely to read again, and so worth keeping on the list.
+	Expects(Reader) bool
+}
+
+// Herald serves the system database on the node that owns it, and sees to it that
+// no copy outlives a change that takes something away.
+//
+// Readers are listed in the database before they read, because a new owner must
+// know whom the last one served, and etcd does not know a node that is cut off
+// from it. One leaves the list when it says so, when it is superseded, or when
+// its copy is too old to use.
+type Herald struct {
+	Opener   Opener
+	Clock    clock.Clock
+	Audience Audience
+
+	mu   sync.Mutex
+	roll *roll // of this node's latest tenure
+}
+
+// Read is Store.Read for a reader.
+func (h *Herald) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
+	r, err := h.open(ctx)
+	if err == nil {
+		err = r.enrol(ctx, reader)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.strikeOff(ctx, func(other Reader, age time.Duration) bool { return age > 2*MaxAge && !h.Audience.Expects(other) })
+	return r.local.Read(ctx, since)
+}
+
+// Apply is Store.Apply.
+func (h *Herald) Apply(ctx context.Context, change Change) error {
+	r, err := h.open(ctx)
+	if err == nil {
+		h.strikeOffOlder(ctx, r, change.Finalise)
+		err = r.local.Apply(ctx, change)
+	}
+	if err != nil {
+		return err
+	}
+	patience := copyLife
+	if !change.MustBeHeard() {
+		patience = tellLimit
+	}
+	var group sync.WaitGroup
+	for reader, read := range r.all() {
+		group.Go(func() { h.tell(ctx, r, reader, min(patience, read.Add(copyLife).Sub(h.Clock.Now()))) })
+	}
+	if group.Wait(); ctx.Err() != nil {
+		return fmt.Errorf("%w: the change is made, but some nodes may not have heard: %v", base.ErrUnknownOutcome, ctx.Err())
+	}
+	return nil
+}
+
+// tell returns when a reader has heard of a change or has left the list, or after limit.
+func (h *Herald) tell(ctx context.Context, r *roll, reader Reader, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for ctx.Err() == nil && r.has(reader) && !h.Audience.Tell(ctx, reader) {
+		clock.Sleep(ctx, tellPause)
+	}
+}
+
+// Dismiss takes a reader off the list. It must have closed its Cache.
+func (h *Herald) Dismiss(ctx context.Context, reader Reader) error {
+	r, err := h.open(ctx)
+	if err == nil {
+		r.strikeOff(ctx, func(other Reader, _ time.Duration) bool { return other == reader })
+	}
+	return err
+}
+
+func (h *Herald) open(ctx context.Context) (*roll, error) {
+	manager, err := h.Opener.Open(ctx, base.SystemDatabase)
+	if err != nil {
+		return nil, err
+	}
+	if r := h.adopt(manager, nil); r != nil {
+		return r, nil
+	}
+	r := &roll{manager: manager, clock: h.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
+	r.local = Local{Opener: r}
+	listed, err := r.local.readers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, reader := range listed {
+		r.lastRead[reader] = h.Clock.Now()
+	}
+	return h.adopt(manager, r), nil
+}
+
+// adopt returns the roll of a tenure, which is offered if it has none yet.
+func (h *Herald) adopt(manager *txn.Manager, offered *roll) *roll {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.roll != nil && h.roll.manager == manager {
+		return h.roll
+	}
+	if offered != nil && manager.DB().Err() == nil {
+		h.roll = offered
+	}
+	return offered
+}
+
+// roll is the list of readers, during one tenure of the system database.
+type roll struct {
+	manager *txn.Manager
+	local   Local
+	clock   clock.Clock
+	// listing is shared by those who add to the list, and taken whole to remove one who may come back.
+	listing *semaphore.Weighted
+
+	mu       sync.Mutex
+	lastRead map[Reader]clock.Instant // or when this tenure began
+}
+
+const wholeListing = 1 << 20
+
+// Open implements Opener, and keeps to one tenure.
+func (r *roll) Open(context.Context, base.DatabaseID) (*txn.Manager, error) { return r.manager, nil }
+
+func (r *roll) enrol(ctx context.Context, reader Reader) error {
+	if err := r.listing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.listing.Release(1)
+	if !r.has(reader) {
+		ended := r.find(func(other Reader, _ time.Duration) bool { return reader.supersedes(other) })
+		r.forget(ended)
+		if err := r.local.editReaders(ctx, reader, ended); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastRead[reader] = r.clock.Now()
+	return nil
+}
+
+// strikeOff may fail to store what it does, which only costs the next owner a wait.
+func (r *roll) strikeOff(ctx context.Context, due func(reader Reader, age time.Duration) bool) {
+	if r.find(due) == nil || r.listing.Acquire(ctx, wholeListing) != nil {
+		return
+	}
+	defer r.listing.Release(wholeListing)
+	struck := r.find(due)
+	r.forget(struck)
+	r.local.editReaders(ctx, "", struck)
+}
+
+func (r *roll) find(matches func(reader Reader, age time.Duration) bool) (found []Reader) {
+	now := r.clock.Now()
+	for reader, read := range r.all() {
+		if matches(reader, now.Sub(read)) {
+			found = append(found, reader)
+		}
+	}
+	return found
+}
+
+func (r *roll) forget(readers []Reader) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, reader := range readers {
+		delete(r.lastRead, reader)
+	}
+}
+
+func (r *roll) has(reader Reader) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, listed := r.lastRead[reader]
+	return listed
+}
+
+func (r *roll) all() map[Reader]clock.Instant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.lastRead)
+}

@@ -1,0 +1,57 @@
+package system
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// ClusterSettings apply to every database. They are all zero before cluster version StoredSettings.
+type ClusterSettings struct {
+	// Retention is that of the databases that have none of their own.
+	Retention time.Duration `json:"retention,omitempty"`
+	// ReadOnly refuses the writes of accounts that lack SUPER, and SuperReadOnly, which implies it, those of all.
+	ReadOnly      bool `json:"readOnly,omitempty"`
+	SuperReadOnly bool `json:"superReadOnly,omitempty"`
+}
+
+// ClusterChange replaces the ClusterSettings, which must be Old. If New is the same, it is only a condition.
+type ClusterChange struct {
+	Old ClusterSettings `json:"old"`
+	New ClusterSettings `json:"new"`
+}
+
+func (c *ClusterChange) changes() bool { return c != nil && c.Old != c.New }
+
+// DefaultRetention is that of a new store, unless its first node is given another.
+const DefaultRetention = 14 * 24 * time.Hour
+
+// ClusterRetention returns the retention of the databases that have none of their own.
+// The node's flag, which may be zero, counts only in a store that has none recorded.
+func (s *State) ClusterRetention(flag time.Duration) time.Duration {
+	return cmp.Or(s.Cluster.Retention, flag, DefaultRetention)
+}
+
+// Retention returns how long a database's history is kept. See ClusterRetention for flag.
+func (s *State) Retention(id base.DatabaseID, flag time.Duration) time.Duration {
+	return cmp.Or(s.Settings[id].Retention, s.ClusterRetention(flag))
+}
+
+func applyCluster(ctx context.Context, t *txn.Txn, change *ClusterChange) error {
+	if change == nil {
+		return nil
+	}
+	return swap(ctx, t, []byte{clusterTag}, encodeCluster(change.Old), encodeCluster(change.New))
+}
+
+// encodeCluster returns nil for settings that need no entry.
+func encodeCluster(settings ClusterSettings) kv.Value {
+	if settings == (ClusterSettings{}) {
+		return nil
+	}
+	return encode(settings)
+}

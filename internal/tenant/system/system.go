@@ -1,0 +1,144 @@
+// Package system keeps what all of a store's databases share: their names and
+// the accounts that may use them. Both live in the system database.
+package system
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Version counts the changes made to the system database. Zero is a new store.
+type Version uint64
+
+// Database is a name and what it stands for.
+type Database struct {
+	Name string          `json:"name"` // as its creator spelled it
+	ID   base.DatabaseID `json:"id"`
+}
+
+// Is reports whether a name, or the text of an ID, is the database's.
+func (d Database) Is(name string) bool { return Fold(d.Name) == Fold(name) || d.ID.String() == name }
+
+// Tombstone records a database that has no name, but may have objects in the store.
+type Tombstone struct {
+	Database
+	Dropped base.Timestamp `json:"dropped"` // or when it reached another Stage
+	// Until is when the drop had ended, or a bound on that. Commits may go on to then.
+	Until base.Timestamp `json:"until,omitempty"`
+	Stage Stage          `json:"stage,omitempty"`
+}
+
+// Stage says what may become of a tombstone.
+type Stage string
+
+const (
+	// Dropped can be restored, or brought back.
+	Dropped Stage = ""
+	// Unfinished is a restore or a branch that is under way, or has crashed.
+	Unfinished Stage = "unfinished"
+	// Expired is being deleted.
+	Expired Stage = "expired"
+	// Erased has been deleted. It is looked at once more, for what a paused writer has added.
+	Erased Stage = "erased"
+)
+
+// Settings are one database's own. A zero field leaves the choice to the cluster or the node.
+type Settings struct {
+	Retention time.Duration `json:"retention,omitempty"`
+	Pace      int           `json:"pace,omitempty"`     // the most log requests a second
+	ReadOnly  bool          `json:"readOnly,omitempty"` // needs version.StoredSettings
+
+	PipelineHotRows Switch `json:"pipelineHotRows,omitempty"` // needs version.PipelinedHotRows
+}
+
+// Switch is a setting that is On, Off, or if it is empty left to the node.
+type Switch string
+
+const On, Off Switch = "on", "off"
+
+// Or reports whether the switch is on, given what the node would choose.
+func (s Switch) Or(node bool) bool { return s == On || s == "" && node }
+
+// Accounts holds every account and grant, in a form that only SQL understands.
+type Accounts struct {
+	Version Version `json:"version"` // counts changes to the accounts alone
+	Data    []byte  `json:"data"`
+}
+
+// State is the whole system database at one version. It is never modified.
+type State struct {
+	Version    Version                      `json:"version"`
+	Databases  map[string]Database          `json:"databases"` // by Fold(name)
+	Tombstones []Tombstone                  `json:"tombstones"`
+	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
+	Settings   map[base.DatabaseID]Settings `json:"settings"`
+	Cluster    ClusterSettings              `json:"cluster,omitzero"`
+	Accounts   Accounts                     `json:"accounts"`
+	Finalised  version.Cluster              `json:"finalised,omitempty"` // read it with ClusterVersion: release 0.1.0 sends none
+}
+
+// Fold returns the form in which database names are compared.
+func Fold(name string) string { return strings.ToLower(name) }
+
+// SameName reports whether two names are one database's. strings.EqualFold must not be used for
+// that: it takes "ſ" for "s" and "ς" for "σ", where Fold, and so the catalog and the grants, do not.
+func SameName(a, b string) bool { return a == b || Fold(a) == Fold(b) }
+
+// Lookup finds a database by name.
+func (s *State) Lookup(name string) (Database, bool) {
+	d, ok := s.Databases[Fold(name)]
+	return d, ok
+}
+
+// Name is what the system database is called in commands. No other database may be.
+const Name = "mysql"
+
+// WithSystem returns Databases together with the system database.
+func (s *State) WithSystem() map[string]Database {
+	all := map[string]Database{Name: {Name: Name, ID: base.SystemDatabase}}
+	maps.Copy(all, s.Databases)
+	return all
+}
+
+// Change is applied whole or not at all, in the order of its fields. Each part
+// carries its own condition, so unrelated changes do not fail each other.
+type Change struct {
+	Unlink    []Database                   `json:"unlink"` // each name must stand for that ID
+	Link      []Database                   `json:"link"`   // each name must be free
+	Exhume    []Tombstone                  `json:"exhume"` // each must be there, just so
+	Bury      []Tombstone                  `json:"bury"`
+	Forget    []Former                     `json:"forget"` // each must be there, just so
+	Record    []Former                     `json:"record"` // each turn must be free
+	Expect    map[base.DatabaseID]Settings `json:"expect"` // each must have just those settings
+	Configure map[base.DatabaseID]Settings `json:"configure"`
+	Cluster   *ClusterChange               `json:"cluster,omitempty"`
+	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
+	Await     bool                         `json:"await"`    // see MustBeHeard
+	// Finalise raises the cluster version. Every listed reader must support it.
+	Finalise version.Cluster `json:"finalise,omitempty"`
+}
+
+// MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.
+func (c Change) MustBeHeard() bool {
+	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes()
+}
+
+// ErrStale means that a condition of a Change did not hold, so nothing changed.
+var ErrStale = errors.New("the system database has changed")
+
+// Store is the way to the system database, wherever it is open.
+type Store interface {
+	// Read returns the current state, or nil if its version is still since.
+	Read(ctx context.Context, since Version) (*State, error)
+	// Apply makes a change durable.
+	Apply(ctx context.Context, change Change) error
+	// Mark marks the log of any database, wherever that is open.
+	Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error)
+}

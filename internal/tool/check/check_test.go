@@ -1,0 +1,157 @@
+package check_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/gc"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/tool/check"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// replaceImages overwrites one row's image three times a checkpoint.
+func replaceImages(t *testing.T, d *db.DB, n int) {
+	for i := range n {
+		u, err := d.Upload(t.Context(), fmt.Append(nil, "image", i))
+		must(t, err)
+		must(t, u.Wait(t.Context()))
+		_, err = d.Commit(t.Context(), kv.Batch{Writes: []kv.Write{{Key: []byte("k"), Value: kv.NewValue(nil, u.Ref)}}})
+		must(t, err)
+		u.Release()
+		time.Sleep(21 * time.Second)
+	}
+}
+
+// readOnly fails the test at any write, and calls before ahead of each read.
+type readOnly struct {
+	objstore.Bucket
+	before func(name string)
+}
+
+func (readOnly) Create(context.Context, string, []byte) error { panic("check has written") }
+func (readOnly) Delete(context.Context, []string) error       { panic("check has deleted") }
+
+func (r readOnly) Get(ctx context.Context, name string, part objstore.Range) ([]byte, error) {
+	r.before(name)
+	return r.Bucket.Get(ctx, name, part)
+}
+
+func TestEveryLostOrDamagedObjectIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket := t.Context(), simstore.NewMemory()
+		d := dbtest.OpenIn(t, dbtest.NewEnv(t, bucket), base.NewDatabaseID(), db.Options{})
+		replaceImages(t, d, 10)
+		must(t, d.Close(ctx))
+		run := func() check.Report {
+			report, err := check.Run(ctx, dbtest.NewEnv(t, readOnly{bucket, func(string) {}}), d.ID(), false)
+			must(t, err)
+			return report
+		}
+
+		entries, err := bucket.List(ctx, "", "", objstore.MaxBatch)
+		must(t, err)
+		if r := run(); len(r.Problems) > 0 || r.Garbage.Objects > 0 || r.Live.Objects+r.History.Objects+r.Fences.Objects+r.Mirrors.Objects != int64(len(entries)) {
+			t.Fatalf("of %d objects: %+v", len(entries), r)
+		}
+		for _, entry := range entries {
+			if _, accounted := layout.ParseShared(d.ID(), entry.Name); !accounted {
+				continue
+			}
+			whole, _ := bucket.Get(ctx, entry.Name, objstore.Range{})
+			flipped := slices.Clone(whole)
+			flipped[len(flipped)/2] ^= 1
+			for harm, err := range map[string]func() error{
+				"flipped": func() error { return bucket.Put(ctx, entry.Name, flipped) },
+				"lost":    func() error { return bucket.Delete(ctx, []string{entry.Name}) },
+			} {
+				must(t, err())
+				if problems := run().Problems; len(problems) != 1 || !strings.Contains(problems[0], entry.Name) {
+					t.Errorf("with %s %s: %q", entry.Name, harm, problems)
+				}
+			}
+			must(t, bucket.Put(ctx, entry.Name, whole))
+		}
+	})
+}
+
+func TestWhatTheCollectorDeletesMeanwhileIsNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket := t.Context(), simstore.NewMemory()
+		env := dbtest.NewEnv(t, bucket)
+		d := dbtest.OpenIn(t, env, base.NewDatabaseID(), db.Options{})
+		collector := gc.New(env, d.ID())
+		replaceImages(t, d, 10)
+		time.Sleep(time.Hour)
+
+		collected := make(chan struct{})
+		go func() {
+			defer close(collected)
+			time.Sleep(time.Second)
+			_, err := collector.Round(ctx, d, gc.Policy{Retention: time.Minute, Open: func(context.Context) (*db.DB, error) { return d, nil }})
+			if err != nil {
+				t.Error(err)
+			}
+		}()
+		slow := readOnly{bucket, func(name string) {
+			if strings.Contains(name, "/archive/") {
+				<-collected
+			}
+		}}
+		if report, err := check.Run(ctx, dbtest.NewEnv(t, slow), d.ID(), false); !errors.Is(err, check.ErrOvertaken) || len(report.Problems) > 0 {
+			t.Errorf("got %v, and %q", err, report.Problems)
+		}
+	})
+}
+
+// A writer deletes slots when it has archived its log twice more, and each branch makes it archive.
+func TestACheckOutlastsTheArchivingOfTheLog(t *testing.T) {
+	for n := range int64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, bucket := t.Context(), simstore.NewMemory()
+			d := dbtest.OpenIn(t, dbtest.NewEnv(t, bucket), base.NewDatabaseID(), db.Options{})
+			commit := func() {
+				if _, err := d.Commit(ctx, kv.Batch{}); err != nil {
+					t.Error(err)
+				}
+			}
+			commit()
+			commit()
+			var slotsRead atomic.Int64
+			late := readOnly{bucket, func(name string) {
+				if !strings.Contains(name, "/log/") || slotsRead.Add(1) != n+1 {
+					return
+				}
+				for range 3 {
+					commit()
+					if _, err := d.Branch(ctx, base.NewDatabaseID()); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(time.Millisecond)
+				}
+			}}
+			if report, err := check.Run(ctx, dbtest.NewEnv(t, late), d.ID(), false); err != nil || len(report.Problems) > 0 {
+				t.Errorf("slot %d: got %v, and %q", n, err, report.Problems)
+			}
+		})
+	}
+}

@@ -1,0 +1,147 @@
+// Package doctor tests whether a store is fit to hold databases, and predicts
+// what commits would wait and cost on it. It touches only objects of its own, so
+// it is safe on a store that is in use.
+package doctor
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// A node races a few creates as it starts. A store that only sometimes lets two win needs more.
+const probeRounds = 5
+
+// Report is what was found. It ends with the first check that failed.
+type Report struct {
+	Checks      []Check      `json:"checks"`
+	Predictions []Prediction `json:"predictions"`
+}
+
+// Check is the outcome of one test.
+type Check struct {
+	Name   string `json:"name"`
+	Passed bool   `json:"passed"`
+	Detail string `json:"detail"`
+	Advice string `json:"advice,omitempty"`
+}
+
+// Config says what to test.
+type Config struct {
+	Bucket objstore.Bucket
+	Pace   wal.Pace
+	// Patience bounds each check.
+	Patience time.Duration
+	// OnCheck hears of each check as it ends.
+	OnCheck func(Check)
+}
+
+type examination struct {
+	Config
+	client  *objstore.Client
+	litter  []string
+	creates []time.Duration // how long each small one took
+}
+
+// Examine returns the failure of a check both in the report and as its error.
+func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
+	e := &examination{Config: cfg, client: objstore.NewClient(cfg.Bucket, objstore.Config{})}
+	defer func() { // what this leaves, the next node to start will delete
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		e.client.Delete(ctx, e.litter)
+	}()
+	for _, step := range []struct {
+		name   string
+		run    func(context.Context) (detail string, err error)
+		advice string
+	}{
+		{"list", e.list, "Check the URL, the region, and the credentials in AWS_* or ~/.aws. They need s3:ListBucket."},
+		{"write, read", e.writeAndRead, "The credentials need s3:PutObject, s3:GetObject and the use of any KMS key. A directory must be writable."},
+		{"atomic create", e.race, "Varve would lose data here. Use a store that honours If-None-Match: * on PUT, with no cache or proxy that drops it."},
+		{"clock", e.clock, "Set this machine's clock by NTP. A node refuses commits while it is this far out."},
+		{"small writes", e.timeCreates, "The store is failing too many requests to be measured. Try again, or look at its own health."},
+		{"small reads", e.timeReads, "The store is failing too many requests to be measured. Try again, or look at its own health."},
+		{"large objects", e.timeTransfers, "Checkpoints write objects of this size. Look for a proxy that limits them, or a slow link."},
+		{"delete", e.delete, "The credentials need s3:DeleteObject, or the log and old history would pile up for ever."},
+	} {
+		limited, cancel := context.WithTimeout(ctx, cfg.Patience)
+		detail, err := step.run(limited)
+		cancel()
+		check := Check{Name: step.name, Passed: err == nil, Detail: detail}
+		if ctx.Err() != nil {
+			return report, ctx.Err()
+		} else if err != nil {
+			check.Detail, check.Advice = err.Error(), step.advice
+		}
+		report.Checks = append(report.Checks, check)
+		if cfg.OnCheck(check); err != nil {
+			return report, err
+		}
+	}
+	report.Predictions = predictAll(cfg.Pace, e.creates)
+	return report, nil
+}
+
+func (e *examination) newName() string {
+	e.litter = append(e.litter, objstore.ProbeName())
+	return e.litter[len(e.litter)-1]
+}
+
+func noise(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func (e *examination) list(ctx context.Context) (string, error) {
+	entries, err := e.client.List(ctx, "", "", 1)
+	if len(entries) > 0 {
+		return "the store answers, and has objects under this prefix", err
+	}
+	return "the store answers, and this prefix is empty", err
+}
+
+func (e *examination) writeAndRead(ctx context.Context) (string, error) {
+	name, data := e.newName(), noise(smallBytes)
+	if err := e.client.Create(ctx, name, data, nil); err != nil {
+		return "", err
+	}
+	_, err := e.client.Read(ctx, name, objstore.Range{Offset: 100, Length: 200}, func(got []byte) error {
+		if !bytes.Equal(got, data[100:300]) {
+			return errors.New("a range of it is not what was written")
+		}
+		return nil
+	})
+	return "a range of an object comes back as it was written", err
+}
+
+func (e *examination) race(ctx context.Context) (_ string, err error) {
+	for i := 0; i < probeRounds && err == nil; i++ {
+		err = e.client.Probe(ctx)
+	}
+	return "every race for a name had one winner", err
+}
+
+func (e *examination) clock(context.Context) (string, error) {
+	status := e.client.Clock().Status()
+	if status.State == clock.Unchecked {
+		return "the store does not tell its time, so nothing will catch a wrong clock", nil
+	}
+	_, err := db.NewEnv(db.EnvConfig{Store: e.client}).CheckClock()
+	return fmt.Sprintf("within %v of the store's", status.Skew.Abs().Truncate(time.Second)+time.Second), err
+}
+
+func (e *examination) delete(ctx context.Context) (string, error) {
+	litter := e.litter
+	e.litter = nil
+	return fmt.Sprintf("removed the %d objects of these tests", len(litter)), e.client.Delete(ctx, litter)
+}

@@ -1,0 +1,192 @@
+// Package importer is the client's side of a bulk import. It reads mysqldump, mydumper and
+// CSV files as one stream, cuts their rows into chunks, and sends those over several connections.
+// The server parses and sorts them, and writes pages directly: see docs/import.md.
+//
+// Invariants:
+//   - Nothing is half visible. A dump goes into a staging database, which is renamed at the end.
+//     A table gets all its rows in one commit.
+//   - All progress is on the server. After any interruption the input is read again from its start, and
+//     what the server has is passed over: tables that have rows, and the chunks that it counts.
+//   - So the same files must always be cut into the same chunks.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// Config says what to import. Zero fields take the defaults.
+type Config struct {
+	// Connect returns a new pool of connections to any node. They must accept statements of any size.
+	Connect  func() (*sql.DB, error)
+	Database string
+	Paths    []string
+	// CSV, unless it is nil, says that the files are the rows of one table, which exists and is empty.
+	CSV *CSV
+	// Replace lets a dump take the place of a database that exists.
+	Replace bool
+	// AllowWarnings accepts values that the server changes to make them fit.
+	AllowWarnings bool
+	Connections   int
+
+	ChunkBytes int
+	// SmallTableBytes is the most of a dump's table that is loaded by an ordinary transaction, which starts sooner.
+	SmallTableBytes int
+	// Retrying, unless it is nil, hears why the import has to be resumed.
+	Retrying func(error)
+}
+
+// maxSetbacks is how often an import is resumed before it gives up.
+const maxSetbacks = 20
+
+// Import is one import.
+type Import struct {
+	Config
+	files []file
+	name  string // tells it from other imports
+	// into is the database that is written: a dump's staging database, or else Database.
+	into string
+
+	finishSent atomic.Bool // so a table that has rows may have ours
+	readBytes  atomic.Int64
+	rows       atomic.Int64
+	table      atomic.Pointer[string]
+}
+
+// New checks that the input's files exist.
+func New(cfg Config) (*Import, error) {
+	cfg.Connections = cmp.Or(cfg.Connections, 8)
+	cfg.ChunkBytes, cfg.SmallTableBytes = cmp.Or(cfg.ChunkBytes, 1<<20), cmp.Or(cfg.SmallTableBytes, 4<<20)
+	files, err := listFiles(cfg.Paths, cfg.CSV != nil)
+	if err != nil {
+		return nil, err
+	}
+	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
+	if cfg.CSV == nil {
+		im.into = fmt.Sprintf("%.40s_import_%s", cfg.Database, im.name)
+	}
+	im.table.Store(new(""))
+	return im, nil
+}
+
+// Progress is how much of the input has been read.
+type Progress struct {
+	ReadBytes, TotalBytes int64
+	Rows                  int64
+	Table                 string // whose rows are being read
+}
+
+// Progress may be called at any time. It goes back to zero when the import is resumed.
+func (im *Import) Progress() Progress {
+	p := Progress{ReadBytes: im.readBytes.Load(), Rows: im.rows.Load(), Table: *im.table.Load()}
+	for _, f := range im.files {
+		p.TotalBytes += f.info.Size()
+	}
+	return p
+}
+
+// Into returns the database that is written until the import ends.
+func (im *Import) Into() string { return im.into }
+
+// Run imports everything or nothing. After a *BadInput it has discarded its work. After any other
+// error, another Import of the same files goes on from where this one stopped.
+func (im *Import) Run(ctx context.Context) error {
+	pool, err := im.Connect()
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	pool.SetMaxIdleConns(0) // a connection's settings must not pass to its next user
+	if err := im.checkTarget(ctx, pool); err != nil {
+		return err
+	}
+	err = im.loadPersistently(ctx, pool)
+	if _, bad := errors.AsType[*BadInput](err); bad {
+		return errors.Join(err, im.discard(ctx, pool))
+	}
+	if err != nil || im.CSV != nil {
+		return err
+	}
+	procedure := "rename_database"
+	if im.Replace {
+		procedure = "replace_database"
+	}
+	_, err = pool.ExecContext(ctx, "CALL varve."+procedure+"(?, ?)", im.into, im.Database)
+	return err
+}
+
+// ErrExists means that a dump's database exists, and is not to be replaced.
+var ErrExists = errors.New("the database exists")
+
+func (im *Import) checkTarget(ctx context.Context, pool *sql.DB) error {
+	if im.CSV != nil {
+		_, err := pool.ExecContext(ctx, fmt.Sprintf("SELECT 1 FROM %s.%s LIMIT 0", quoteName(im.Database), quoteName(im.CSV.Table)))
+		return err
+	}
+	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.Database))
+	switch {
+	case codeOf(err) == unknownDatabase, err == nil && im.Replace:
+		return nil
+	case err == nil:
+		return fmt.Errorf("%w: %s", ErrExists, im.Database)
+	}
+	return err
+}
+
+func (im *Import) loadPersistently(ctx context.Context, pool *sql.DB) error {
+	for setbacks := 0; ; {
+		err := im.load(ctx, pool)
+		if err == nil || !isTransient(err) || setbacks == maxSetbacks || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		if codeOf(err) != lockTimeout { // which only means that the server is still finishing a table
+			setbacks++
+		}
+		if im.Retrying != nil {
+			im.Retrying(err)
+		}
+		if err := clock.Sleep(ctx, time.Duration(setbacks)*500*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func (im *Import) discard(ctx context.Context, pool *sql.DB) (err error) {
+	if im.CSV == nil {
+		_, err = pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into))
+	} else {
+		_, err = pool.ExecContext(ctx, im.step("CANCEL", im.CSV.Table))
+	}
+	if err != nil {
+		return fmt.Errorf("discarding the import into %s: %v", im.into, err)
+	}
+	return nil
+}
+
+func (im *Import) step(verb, table string) string {
+	return fmt.Sprintf("ALTER TABLE %s.%s %s IMPORT '%s'", quoteName(im.into), quoteName(table), verb, im.name)
+}
+
+// readAll gives the whole input to a consumer.
+func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
+	for _, f := range im.files {
+		err := f.read(progress, func(r *lineReader) error {
+			k := chunker{to: to, maxBytes: im.ChunkBytes}
+			if im.CSV != nil {
+				return readCSV(r, im.CSV, k)
+			}
+			return readDump(r, f, k)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

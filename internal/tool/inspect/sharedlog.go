@@ -1,0 +1,44 @@
+package inspect
+
+import (
+	"github.com/varvedb/varve/internal/engine/sharedlog"
+	"github.com/varvedb/varve/internal/engine/wal"
+)
+
+func (p printer) logManifest(object []byte) error {
+	m, err := sharedlog.DecodeManifest(object)
+	if err != nil {
+		return err
+	}
+	p.line("manifest %d of shared log %v, written at %v", m.Number, m.Log, m.Written)
+	p.line("the log is %s, and archived up to slot %d", m.State, m.Floor)
+	return p.json(m)
+}
+
+func (p printer) indexEntry(object []byte) error {
+	err := sharedlog.CheckIndexEntry(object)
+	if err == nil {
+		p.line("index entry: the shared log of this name may still have segments")
+	}
+	return err
+}
+
+func (p printer) sharedSegment(s *wal.Segment) error {
+	p.line("segment in slot %d of shared log %v", s.Slot, s.DB)
+	p.line("builds on part %d, by way of slots %v", s.Durable, s.Trail)
+	number := s.Durable
+	for _, g := range s.Groups {
+		parts, err := wal.DecodeParts(g)
+		if err != nil {
+			return err
+		}
+		for _, part := range parts {
+			number++
+			p.line("part %d is of database %v, in stay %d", number, part.DB, part.Stay)
+			if err := p.groups([]wal.Group{part.Group}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

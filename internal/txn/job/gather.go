@@ -1,0 +1,148 @@
+package job
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// piece is the sorted entries of one batch of input.
+type piece struct {
+	entries block
+	count   int
+	uploads *Uploads // that have succeeded
+	// receipt is committed with the run that has the entries, so that the input is not taken again.
+	receipt kv.Write
+}
+
+// gather makes runs of the pieces that produce sends. One is filled while the last is being written.
+func (j *Job) gather(ctx context.Context, produce func(ctx context.Context, add func(piece) error) error) error {
+	full := make(chan []piece)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(full)
+		var pieces []piece
+		size, began := int64(0), time.Now()
+		err := produce(ctx, func(p piece) error {
+			pieces, size = append(pieces, p), size+int64(len(p.entries))
+			if size < j.Limits.RunBytes && time.Since(began) < runInterval {
+				return nil
+			}
+			run := pieces
+			pieces, size, began = nil, 0, time.Now()
+			return send(ctx, full, run)
+		})
+		if err != nil {
+			return err
+		}
+		return send(ctx, full, pieces)
+	})
+	group.Go(func() error {
+		for pieces := range full {
+			if err := j.commitRun(ctx, pieces); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// endGathering records that every entry is in a run.
+func (j *Job) endGathering(ctx context.Context) error {
+	next := j.state
+	next.Stage = max(next.Stage, merging)
+	return j.commitState(ctx, next, kv.Batch{})
+}
+
+func (j *Job) commitRun(ctx context.Context, pieces []piece) error {
+	next := j.state
+	var blocks []block
+	var receipts kv.Batch
+	for _, p := range pieces {
+		defer p.uploads.release()
+		blocks, receipts.Writes = append(blocks, p.entries), append(receipts.Writes, p.receipt)
+		next.Entries += int64(p.count)
+	}
+	if next.Entries > j.state.Entries {
+		next.NextRun++
+		err := j.writeRun(ctx, func(ctx context.Context, visit func(Entry) error) error { return mergeInMemory(ctx, blocks, visit) })
+		if err != nil {
+			return err
+		}
+	}
+	return j.commitState(ctx, next, receipts)
+}
+
+// scanIntoRuns maps the baseline's rows, from where the last run ends.
+func (j *Job) scanIntoRuns(ctx context.Context) error {
+	position, err := j.get(ctx, j.key(positionTag))
+	if err != nil {
+		return err
+	}
+	rest, scanned := kv.Prefix(j.Source), uint64(0)
+	if position.Exists() {
+		r := codec.NewReader(position.Data())
+		scanned = r.Uvarint()
+		rest.Start = r.Take(r.Len())
+	}
+	if err := j.beginScan(ctx, int64(scanned)); err != nil {
+		return err
+	}
+	return j.gather(ctx, func(ctx context.Context, add func(piece) error) error {
+		return inOrder(ctx, j.mappers(j.Limits.Workers), func(ctx context.Context, start func(task[piece]) error) error {
+			return j.eachBatch(ctx, rest, func(rows []kv.Write) error {
+				batch := Batch{rows, int64(scanned), &Uploads{job: j}}
+				scanned += uint64(len(rows))
+				reached := append(binary.AppendUvarint(nil, scanned), kv.Successor(rows[len(rows)-1].Key)...)
+				receipt := kv.Write{Key: j.key(positionTag), Value: kv.NewValue(reached)}
+				return start(func(ctx context.Context) (piece, error) { return j.mapToPiece(ctx, batch, receipt) })
+			})
+		}, func(_ context.Context, p piece) error { return add(p) })
+	})
+}
+
+func (j *Job) beginScan(ctx context.Context, done int64) error {
+	rows, _, err := j.baseline.Estimate(ctx, kv.Prefix(j.Source))
+	j.beginPhase("reading rows", done, rows)
+	return err
+}
+
+func (j *Job) mapToPiece(ctx context.Context, batch Batch, receipt kv.Write) (piece, error) {
+	b := blockBuilder{places: make([]place, 0, len(batch.Rows)*len(j.Targets))}
+	err := j.Map(ctx, batch, func(_ int, e Entry) {
+		yield(len(b.places))
+		b.add(e)
+	})
+	if err != nil {
+		return piece{}, err
+	}
+	j.advance(len(batch.Rows))
+	return piece{b.sorted(), len(b.places), batch.Uploads, receipt}, batch.Uploads.wait(ctx)
+}
+
+// eachBatch visits the baseline's rows in a span.
+func (j *Job) eachBatch(ctx context.Context, span kv.Span, visit func([]kv.Write) error) error {
+	it := j.baseline.Scan(ctx, span, kv.Ascending)
+	defer it.Close()
+	var rows []kv.Write
+	for size := 0; it.Next(); {
+		rows, size = append(rows, kv.Write{Key: it.Key(), Value: it.Value()}), size+len(it.Value())
+		if len(rows) < j.Limits.BatchRows && size < batchBytes {
+			continue
+		}
+		if err := visit(rows); err != nil {
+			return err
+		}
+		rows, size = make([]kv.Write, 0, len(rows)), 0
+	}
+	if it.Err() != nil || len(rows) == 0 {
+		return it.Err()
+	}
+	return visit(rows)
+}

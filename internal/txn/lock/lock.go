@@ -1,0 +1,281 @@
+// Package lock queues transactions that want the same keys.
+//
+// No answer depends on it: package txn validates every commit, and uses locks
+// only so that validation seldom fails. That is what makes it safe to take a
+// lock from an owner who is not using it.
+//
+// Every lock covers a span; a lock on one key is the shortest span that holds
+// it. Requests that conflict are granted in the order they were made, unless
+// that order would itself be a deadlock.
+package lock
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+var (
+	// ErrDeadlock means that the owner was chosen to break a cycle of waits.
+	// The others go on once it has released its locks.
+	ErrDeadlock = errors.New("deadlock")
+
+	// ErrTimeout means that the request waited for as long as it was allowed to.
+	ErrTimeout = errors.New("lock wait timed out")
+
+	// ErrLocked means that a request which may not wait would have had to.
+	ErrLocked = errors.New("locked by another transaction")
+)
+
+// Mode says whether a lock excludes readers as well as writers.
+type Mode uint8
+
+// An Exclusive lock serves wherever a Shared one would.
+const (
+	Shared Mode = iota
+	Exclusive
+)
+
+func (m Mode) conflicts(other Mode) bool { return m == Exclusive || other == Exclusive }
+
+// Grip says when a lock may be taken from its owner. A tighter grip serves
+// wherever a looser one would.
+type Grip uint8
+
+const (
+	// Soft is a guess that the owner is about to need the lock. It may be taken
+	// once Request.Grace has passed, and never causes a deadlock.
+	Soft Grip = iota
+	// Revocable may be taken while the owner is stalled.
+	Revocable
+	// Firm is never taken.
+	Firm
+)
+
+// Request describes a lock. The table keeps the span's bytes.
+type Request struct {
+	Span kv.Span
+	Mode Mode
+	Grip Grip
+
+	// NoWait fails with ErrLocked instead of waiting. Such a request takes Soft
+	// locks at once, since a guess must not fail it, and takes no others.
+	NoWait bool
+	// Follows lets an Exclusive request for one key be granted behind retired locks: see chain.go.
+	Follows bool
+	// Timeout bounds the wait. Zero means no bound.
+	Timeout time.Duration
+
+	// Grace is how long a Soft lock is safe from being taken.
+	Grace time.Duration
+	// Patience ends a Soft request's wait, with ErrTimeout, once any one owner
+	// in its way has held on for that long. A queue that moves is waited out.
+	Patience time.Duration
+
+	// Tangled, if it is not nil, is called before a wait for an owner who is itself waiting.
+	Tangled func()
+}
+
+// serves reports whether a lock granted for r would do for other.
+func (r Request) serves(other Request) bool {
+	return r.Mode >= other.Mode && r.Grip >= other.Grip && r.Span.Covers(other.Span)
+}
+
+// Owner holds the locks of one transaction. Stall and Resume may be called from
+// any goroutine; the other methods from one at a time.
+type Owner struct {
+	table  *Table
+	born   uint64 // the youngest loses a deadlock, so the oldest always finishes
+	parent *Owner // see child.go
+	label  Label
+
+	volunteers bool // changes only while the owner is not waiting
+	waited     time.Duration
+
+	// A read for update is followed by a write of the same key, which need not
+	// go to the table if nothing has been taken since.
+	last   Request // the latest that was granted, if its Span has an End
+	robbed atomic.Bool
+
+	// Made before the table's mutex is taken, since an allocation may have to help
+	// the garbage collector. Whoever grants the request may use them.
+	spareEntry *entry
+	spareHold  *hold
+	firstHolds [6]*hold
+
+	// Guarded by table.mu.
+	holds      []*hold   // in the order granted, including those since taken
+	ranges     []*hold   // the latest that cover more than one key: a scan may extend them
+	contested  []*hold   // those that a waiter has found in its way
+	lost       []Request // taken, and not yet granted again
+	waiting    *waiter
+	childWaits []*waiter
+	stalls     int
+
+	chains
+}
+
+// NewOwner returns an owner who is younger than all before it.
+func (t *Table) NewOwner() *Owner {
+	o := &Owner{table: t, born: t.owners.Add(1)}
+	o.holds = o.firstHolds[:0]
+	return o
+}
+
+// TryAcquire grants r if that needs no wait.
+func (o *Owner) TryAcquire(r Request) bool {
+	if len(o.last.Span.End) > 0 && o.last.serves(r) && !o.robbed.Load() {
+		return true
+	}
+	o.allocate()
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	if !t.tryLocked(&claim{Request: r, owner: o}) {
+		return false
+	}
+	o.last = r
+	return true
+}
+
+// TryAcquireAll grants requests until one would have to wait, and returns how
+// many. It takes the table's mutex once, so they should be a few hundred at most.
+func (o *Owner) TryAcquireAll(requests []Request) int {
+	entries, holds := make([]entry, len(requests)), make([]hold, len(requests))
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	for i, r := range requests {
+		o.spareEntry, o.spareHold = &entries[i], &holds[i]
+		if !o.table.tryLocked(&claim{Request: r, owner: o}) {
+			return i
+		}
+	}
+	return len(requests)
+}
+
+// Waited returns the time that the owner has spent in queues.
+func (o *Owner) Waited() time.Duration { return o.waited }
+
+// Acquire waits until r is granted. A range that adjoins one of the owner's
+// latest extends it, so a scan of any length holds a single lock.
+func (o *Owner) Acquire(ctx context.Context, r Request) error {
+	o.allocate()
+	w, err := o.table.enqueue(claim{Request: r, owner: o})
+	if w != nil {
+		if w.tangled && r.Tangled != nil {
+			r.Tangled()
+		}
+		began := time.Now()
+		err = o.table.await(ctx, w)
+		o.waited += time.Since(began)
+	}
+	if err == nil {
+		o.last = r
+	}
+	return err
+}
+
+func (o *Owner) allocate() {
+	if o.spareEntry == nil {
+		o.spareEntry = new(entry)
+	}
+	if o.spareHold == nil {
+		o.spareHold = new(hold)
+	}
+}
+
+// Obstructed reports whether another owner has a lock that conflicts with this
+// one and could not be taken from it now.
+func (o *Owner) Obstructed(span kv.Span, mode Mode) bool {
+	t := o.table
+	if t.index.vacant(span) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.unlock()
+	return t.holdInWayLocked(&claim{Request: Request{Span: span, Mode: mode}, owner: o}) != nil
+}
+
+// Count returns how many separate locks the owner has been granted and not released.
+func (o *Owner) Count() int { return len(o.holds) }
+
+// Volunteer says whether the owner should lose a deadlock whatever its age.
+func (o *Owner) Volunteer(yes bool) { o.volunteers = yes }
+
+// Stall lets waiters take the owner's Soft and Revocable locks, until Resume.
+// Calls may nest.
+func (o *Owner) Stall() {
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	o.stalls++
+	o.reviewChainsLocked()
+	for _, h := range o.contested {
+		if h.entry != nil {
+			t.changed = append(t.changed, h.entry.span)
+		}
+	}
+}
+
+// Resume ends one Stall. The owner keeps the locks that nobody took.
+func (o *Owner) Resume() {
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	o.stalls--
+	o.reviewChainsLocked()
+}
+
+// Lost returns the Revocable locks that were taken from the owner. A request
+// for one of them goes to the front of its queue.
+func (o *Owner) Lost() []Request {
+	if !o.robbed.Load() {
+		return nil
+	}
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	return slices.DeleteFunc(slices.Clone(o.lost), func(r Request) bool { return r.Grip == Soft })
+}
+
+// Pass gives up the owner's lock on exactly span, unless that is Firm.
+func (o *Owner) Pass(span kv.Span) {
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	if e := t.index.find(span); e != nil {
+		if h := e.holdOf(o); h != nil && h.grip < Firm {
+			t.dropLocked(h)
+			o.last = Request{}
+		}
+	}
+}
+
+// Release gives up every lock whose grip is upTo or looser. Only Firm gives up a place in a chain.
+func (o *Owner) Release(upTo Grip) {
+	const releasesPerTurn = 256 // so that a huge transaction holds up nobody else for long
+
+	if len(o.holds) == 0 {
+		return // it is not waiting, so nobody else can be adding to them
+	}
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	for i, h := range o.holds {
+		if h.entry != nil && h.grip <= upTo && (upTo == Firm || !h.chained()) {
+			t.dropLocked(h)
+		}
+		if i%releasesPerTurn == releasesPerTurn-1 {
+			t.unlock()
+			t.mu.Lock()
+		}
+	}
+	dropped := func(h *hold) bool { return h.entry == nil }
+	o.holds = slices.DeleteFunc(o.holds, dropped)
+	o.ranges = slices.DeleteFunc(o.ranges, dropped)
+	o.contested = slices.DeleteFunc(o.contested, dropped)
+	o.lost, o.last = nil, Request{}
+	o.robbed.Store(false)
+}

@@ -1,0 +1,185 @@
+package lock
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// waiter is a claim in a queue.
+type waiter struct {
+	claim
+	entry    *entry // nil once it has left the queue
+	behind   *hold  // if set, it is in no queue, but waits for that hold's leaders
+	outcome  error  // set as it leaves
+	done     chan struct{}
+	tangled  bool   // as it began to wait, so did an owner in its way
+	searched uint64 // the last deadlock search that came this way
+
+	since          time.Time
+	earlier, later *waiter // in Table.waiters
+}
+
+// enqueue returns a waiter for c, or else the outcome that needed no wait.
+func (t *Table) enqueue(c claim) (*waiter, error) {
+	t.mu.Lock()
+	defer t.unlock()
+	switch {
+	case t.tryLocked(&c):
+		return nil, nil
+	case c.NoWait:
+		return nil, ErrLocked
+	case c.Grip == Soft && t.patienceLocked(&c) <= 0:
+		return nil, ErrTimeout
+	}
+	w := &waiter{claim: c, entry: t.index.entry(c.Span, c.owner), done: make(chan struct{})}
+	w.entry.queue = append(w.entry.queue, w)
+	if w.jumps {
+		w.entry.jumpers = append(w.entry.jumpers, w)
+	}
+	if h := t.holdInWayLocked(&c); h != nil {
+		w.tangled = h.owner.waiting != nil && !h.chained()
+	}
+	w.owner.noteWaitLocked(w)
+	t.stats.Waits++
+	t.stats.Waiting++
+	if holds := w.entry.holds; len(holds) > 0 && holds[0].retired {
+		t.changed = append(t.changed, c.Span) // the queue may now be long enough to evict it
+	}
+	t.breakCyclesLocked(w)
+	return w, nil
+}
+
+func (t *Table) await(ctx context.Context, w *waiter) error {
+	var timeout, impatient <-chan time.Time
+	if w.Timeout > 0 {
+		timer := time.NewTimer(w.Timeout)
+		defer timer.Stop()
+		timeout = timer.C
+	}
+	if w.Grip == Soft {
+		impatient = time.After(w.Patience)
+	}
+	for {
+		select {
+		case <-w.done:
+			return w.outcome
+		case <-ctx.Done():
+			return t.abandon(w, ctx.Err())
+		case <-timeout:
+			return t.abandon(w, ErrTimeout)
+		case <-impatient:
+			left := t.patience(w)
+			if left <= 0 {
+				return t.abandon(w, ErrTimeout)
+			}
+			impatient = time.After(left)
+		}
+	}
+}
+
+// patience returns how much longer a Soft waiter should stay. One that is held
+// up only by other waiters has no progress to watch, and should go.
+func (t *Table) patience(w *waiter) time.Duration {
+	t.mu.Lock()
+	defer t.unlock()
+	t.wakeLocked(w.Span) // a grace may have ended this instant
+	if t.holdInWayLocked(&w.claim) == nil {
+		return 0
+	}
+	return t.patienceLocked(&w.claim)
+}
+
+func (t *Table) patienceLocked(c *claim) time.Duration {
+	if h := t.holdInWayLocked(c); h != nil {
+		return c.Patience - time.Since(h.since)
+	}
+	return c.Patience
+}
+
+// abandon ends w's wait with err, unless it has just ended otherwise.
+func (t *Table) abandon(w *waiter, err error) error {
+	t.mu.Lock()
+	if w.entry != nil {
+		t.dismissLocked(w, err)
+	}
+	t.unlock()
+	return w.outcome
+}
+
+func (t *Table) dismissLocked(w *waiter, outcome error) {
+	if w.behind != nil {
+		t.dismissBehindLocked(w, outcome)
+		return
+	}
+	e := w.entry
+	e.queue = without(e.queue, w)
+	if w.jumps {
+		e.jumpers = without(e.jumpers, w)
+	}
+	w.entry = nil
+	w.owner.noteWaitLocked(nil)
+	t.stats.Waiting--
+	t.pruneLocked(e)
+	t.changed = append(t.changed, e.span)
+	w.outcome, t.woken = outcome, append(t.woken, w)
+}
+
+// wakeLocked grants what it can to those who wait for any of span. It looks
+// only at the front of each queue, so a long one costs no more than a short one.
+func (t *Table) wakeLocked(span kv.Span) {
+	if t.stats.Waiting == 0 {
+		return
+	}
+	awaited := make([]*entry, 0, 4)
+	for e := range t.index.overlapping(span) {
+		if len(e.queue) > 0 {
+			awaited = append(awaited, e)
+		}
+	}
+	for _, e := range awaited {
+		t.evictSlowHeadLocked(e)
+		for _, w := range slices.Clone(e.jumpers) {
+			t.admitLocked(w)
+		}
+		for len(e.queue) > 0 && t.admitLocked(e.queue[0]) {
+		}
+	}
+}
+
+func (t *Table) admitLocked(w *waiter) bool {
+	if t.blockedLocked(&w.claim) {
+		return false
+	}
+	w.entry.turns++
+	t.takeLocked(&w.claim)
+	t.grantLocked(&w.claim)
+	t.dismissLocked(w, nil)
+	return true
+}
+
+// Waiters returns how many requests are waiting for any of span.
+func (t *Table) Waiters(span kv.Span) (n int) {
+	t.mu.Lock()
+	defer t.unlock()
+	for e := range t.index.overlapping(span) {
+		n += len(e.queue)
+	}
+	return n
+}
+
+// Crowded reports whether span has a queue that moves but does not drain: it is
+// wanted faster than its holders can pass it on.
+func (t *Table) Crowded(span kv.Span) bool {
+	const minTurns, minWaiters = 8, 4
+
+	if t.index.vacant(span) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.unlock()
+	e := t.index.find(span)
+	return e != nil && e.turns >= minTurns && len(e.queue) >= minWaiters
+}
