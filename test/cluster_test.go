@@ -158,7 +158,7 @@ func (c *cluster) other(than *member) *member {
 	return c.members[names[(slices.Index(names, than.Name)+1)%len(names)]]
 }
 
-// Each fault returns with everything mended. Sales must go on while it lasts.
+// Each fault returns with everything repaired. Sales must go on while it lasts.
 var faults = map[string]func(*cluster){
 	"kill": func(c *cluster) {
 		owner := c.salesOwner()
@@ -198,7 +198,7 @@ var faults = map[string]func(*cluster){
 			return err == nil && !strings.Contains(string(out), `"owner": "`+owner.Name+`"`)
 		})
 		c.sales()
-		owner.inbound.Mend()
+		owner.inbound.Repair()
 	},
 	"kill while etcd is down": func(c *cluster) {
 		owner := c.salesOwner()

@@ -105,7 +105,7 @@ func describeCheck(r check.Report) string {
 		fmt.Fprintf(&text, "table %s keeps answers of another release, so this build will refuse it until it is rebuilt\n", name)
 	}
 	if len(r.Problems) == 0 {
-		return text.String() + "no damage found"
+		return text.String() + "no corruption found"
 	}
 	return text.String() + strings.Join(r.Problems, "\n")
 }

@@ -32,7 +32,7 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.PeerListen, "peer-listen", "127.0.0.1:7306", "`address` for the cluster's other nodes")
 	flags.StringVar(&o.PeerAddress, "peer-advertise", "", "`address` at which they find it (default: that of --peer-listen)")
 	flags.StringVar(&o.Name, "name", "", "`name` of this node, the same after a restart (default: its peer address)")
-	flags.DurationVar(&o.Patience, "patience", cluster.DefaultPatience, "how long a node, or the store, may be silent before a failover")
+	flags.DurationVar(&o.FailureTimeout, "patience", cluster.DefaultFailureTimeout, "how long a node, or the store, may be silent before a failover")
 	flags.BoolVar(&o.allowWeakSecret, "allow-weak-secret", false, "join a cluster whose secret is too short, until it can be stopped to change that")
 	flags.StringVar(&o.Etcd.Prefix, "etcd-prefix", "/varve", "`prefix` of the cluster's keys; each store needs its own")
 	flags.StringVar(&o.Etcd.User, "etcd-user", "", "`user` to log in to etcd as, with $"+etcdPasswordVariable)
@@ -52,7 +52,7 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 	case weakness != nil && !o.allowWeakSecret:
 		return cfg, usageError("%s is too weak: %v. Make one with: openssl rand -hex 24. To join a cluster that already has this one, give --allow-weak-secret",
 			clusterSecretVariable, weakness)
-	case cfg.Patience <= 0:
+	case cfg.FailureTimeout <= 0:
 		return cfg, usageError("--patience must be positive")
 	case o.etcdCA == "" && o.etcdCert == "" && o.etcdKey == "":
 		return cfg, nil

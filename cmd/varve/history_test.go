@@ -99,7 +99,7 @@ func TestHistoryCommands(t *testing.T) {
 	if report.Rows != 1 || report.Entries != 1 || report.Shared.Bytes < 3000000 || len(report.Problems) > 0 {
 		t.Errorf("check gave %+v", report)
 	}
-	varve("no damage found", "check", "broken", "--deep")
+	varve("no corruption found", "check", "broken", "--deep")
 	varve(`"ancestors"`, "inspect", "staging")
 
 	p.Close()

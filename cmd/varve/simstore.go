@@ -104,7 +104,7 @@ func addFaultFlags(flags *pflag.FlagSet, options *simstoreOptions) {
 	share(&f.Late, "late", "writes and deletes that fail, then take effect after --late-by")
 	delay(&f.LateBy, "late-by", "`delay` of a late write")
 	share(&f.Truncated, "truncated", "GETs whose body is cut short")
-	share(&f.Damaged, "damaged", "GETs with a bit of the body flipped")
+	share(&f.Corrupted, "damaged", "GETs with a bit of the body flipped")
 	delay(&f.StaleListings, "stale-listings", "`delay` until listings show a write or a delete")
 	delay(&f.StaleOverwrites, "stale-overwrites", "`delay` until reads show an overwrite")
 	delay(&f.Cached404s, "cached-404s", "`delay` until a name that was found missing is looked up again")

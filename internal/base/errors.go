@@ -40,9 +40,9 @@ var (
 	ErrSnapshotExpired = errors.New("snapshot expired")
 )
 
-// DamageError reports an object that is missing, or whose bytes are not the
+// CorruptionError reports an object that is missing, or whose bytes are not the
 // ones that were written. Retrying has been tried; for the next step, see docs/corruption.md.
-type DamageError struct {
+type CorruptionError struct {
 	Object string
 	Offset int64
 	Err    error
@@ -55,28 +55,28 @@ type DamageError struct {
 // KeyRange is a kv.Span, which this package cannot import.
 type KeyRange struct{ Start, End []byte }
 
-func (e *DamageError) Error() string {
-	text := fmt.Sprintf("object %s is damaged at offset %d: %v", e.Object, e.Offset, e.Err)
+func (e *CorruptionError) Error() string {
+	text := fmt.Sprintf("object %s is corrupt at offset %d: %v", e.Object, e.Offset, e.Err)
 	if e.Advice != "" {
 		return fmt.Sprintf("%s (%s)", e.Advice, text)
 	}
 	return text
 }
 
-// IsDamage reports whether err is or wraps a *DamageError.
-func IsDamage(err error) bool {
-	_, ok := errors.AsType[*DamageError](err)
+// IsCorruption reports whether err is or wraps a *CorruptionError.
+func IsCorruption(err error) bool {
+	_, ok := errors.AsType[*CorruptionError](err)
 	return ok
 }
 
-func (e *DamageError) Unwrap() error { return e.Err }
+func (e *CorruptionError) Unwrap() error { return e.Err }
 
-// Unreadable returns the error for an object that could not be decoded: a *DamageError, unless err is an ErrNewerFormat.
+// Unreadable returns the error for an object that could not be decoded: a *CorruptionError, unless err is an ErrNewerFormat.
 func Unreadable(object string, offset int64, err error) error {
 	if errors.Is(err, ErrNewerFormat) {
 		return fmt.Errorf("object %s: %w", object, err)
 	}
-	return &DamageError{Object: object, Offset: offset, Err: err}
+	return &CorruptionError{Object: object, Offset: offset, Err: err}
 }
 
 // Elsewhere reports that another node serves a database. Nothing has been done

@@ -51,7 +51,7 @@ func testAlterAcross(t *testing.T, way, alter string) {
 			r.store.SetOutage("b", simstore.OneWay) // the batch lands, unknown to its writer
 		}
 		close(tripped)
-		time.Sleep(patience / 4)
+		time.Sleep(failureTimeout / 4)
 	}))
 	outcome := c.start(alter)
 	<-tripped

@@ -40,14 +40,14 @@ type Config struct {
 	Listener net.Listener // for peers
 	Secret   string
 	Etcd     directory.Config
-	// Patience is how long a peer, or the store, may say nothing before that counts against it.
-	Patience time.Duration
+	// FailureTimeout is how long a peer, or the store, may say nothing before that counts against it.
+	FailureTimeout time.Duration
 	// ReportEvery is the unit of all of placement's times. It is a second, unless a test cannot wait for minutes.
 	ReportEvery time.Duration
 }
 
-// DefaultPatience leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
-const DefaultPatience = 800 * time.Millisecond
+// DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
+const DefaultFailureTimeout = 800 * time.Millisecond
 
 // Cluster is one node's part in a cluster. It is a tenant.Host.
 type Cluster struct {
@@ -57,11 +57,11 @@ type Cluster struct {
 	// System is this node's copy of the system database, wherever that is.
 	System *system.Cache
 
-	cfg    Config
-	self   rpc.ID
-	env    *db.Env
-	log    *slog.Logger
-	herald *system.Herald
+	cfg         Config
+	self        rpc.ID
+	env         *db.Env
+	log         *slog.Logger
+	invalidator *system.Invalidator
 
 	start   startGate
 	joined  chan struct{} // closed once Directory is set
@@ -89,7 +89,7 @@ const hintLife = 2 * time.Second
 
 // Join returns when this node is a member.
 func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
-	cfg.Patience, cfg.ReportEvery = cmp.Or(cfg.Patience, DefaultPatience), cmp.Or(cfg.ReportEvery, time.Second)
+	cfg.FailureTimeout, cfg.ReportEvery = cmp.Or(cfg.FailureTimeout, DefaultFailureTimeout), cmp.Or(cfg.ReportEvery, time.Second)
 	env := cfg.Node.Env
 	c := &Cluster{
 		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger,
@@ -100,7 +100,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, Patience: cfg.Patience, Relay: c.relay})
+	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, FailureTimeout: cfg.FailureTimeout, Relay: c.relay})
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
@@ -118,7 +118,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.Node = hosting.New(cfg.Node)
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
 	c.System.Drive(env.Version)
-	c.herald = &system.Herald{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
+	c.invalidator = &system.Invalidator{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}
 	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
 	c.serveTakeovers()
 	c.serveMoves()

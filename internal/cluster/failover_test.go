@@ -40,15 +40,15 @@ func TestAnOwnerThatNobodyCanReach(t *testing.T) {
 	reading.expect("(10)", "select v from t where id = 1")
 	idle.expect("(10)", "select v from t where id = 1") // it had sent nothing, so it notices nothing
 	// Nothing was sent again, and the old owner's own clients follow the database.
-	heir := r.owner("a", "d")
+	successor := r.owner("a", "d")
 	for range 10 {
 		local.must("update t set v = v + 1")
 		writing.must("update t set v = v + 1")
 	}
-	r.nodes["b"].inbound.Mend() // which delivers the commits that were in doubt
+	r.nodes["b"].inbound.Repair() // which delivers the commits that were in doubt
 	open.expect("(1 30)", "select * from t")
-	if now := r.owner("a", "d"); now != heir || now == "b" {
-		t.Errorf("it went to %s, and then to %s", heir, now)
+	if now := r.owner("a", "d"); now != successor || now == "b" {
+		t.Errorf("it went to %s, and then to %s", successor, now)
 	}
 }
 
@@ -89,7 +89,7 @@ func TestNothingMovesInAnOutageOfTheWholeStore(t *testing.T) {
 	c := r.dial("a", "root@/d")
 	r.store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
 	outcome := c.start("update t set v = 11")
-	time.Sleep(2 * patience)
+	time.Sleep(2 * failureTimeout)
 	r.store.SetFaults(simstore.Faults{})
 	if got := <-outcome; got != "ok" || r.owner("a", "d") != "b" {
 		t.Errorf("%s, on %s", got, r.owner("a", "d"))
@@ -101,9 +101,9 @@ func TestAnOwnerThatIsCutOffFromEtcdKeepsItsDatabase(t *testing.T) {
 	admin, c := r.dial("a", "root@/"), r.dial("c", "root@/d").must("begin", "update t set v = 11")
 	r.nodes["b"].toEtcd.Cut()
 	eventually(t, "etcd has lost b", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "no etcd") })
-	time.Sleep(patience)
+	time.Sleep(failureTimeout)
 	admin.expect("(10)", "select v from d.t")
-	r.nodes["b"].toEtcd.Mend()
+	r.nodes["b"].toEtcd.Repair()
 	eventually(t, "b is back", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "(b up ") })
 	c.must("commit")
 }

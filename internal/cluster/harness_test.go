@@ -73,7 +73,7 @@ func (r *rig) start(name, secret string) (err error) {
 		Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", name),
 		Cluster: server.ClusterConfig{
 			Etcd:   directory.Config{Endpoints: []string{m.toEtcd.Address}, Prefix: "/varve"},
-			Secret: secret, PeerListen: address, PeerAddress: m.inbound.Address, Name: name, Patience: patience,
+			Secret: secret, PeerListen: address, PeerAddress: m.inbound.Address, Name: name, FailureTimeout: failureTimeout,
 		},
 	}
 	if r.edit != nil {
@@ -83,16 +83,16 @@ func (r *rig) start(name, secret string) (err error) {
 		r.nodes[name] = m
 		r.t.Cleanup(func() {
 			r.store.SetOutage(name, simstore.NoOutage)
-			m.inbound.Mend()
-			m.toEtcd.Mend()
+			m.inbound.Repair()
+			m.toEtcd.Repair()
 			m.Close()
 		})
 	}
 	return err
 }
 
-// patience is long enough that a busy machine is not taken for a fault.
-const patience = 2 * time.Second
+// failureTimeout is long enough that a busy machine is not taken for a fault.
+const failureTimeout = 2 * time.Second
 
 // owner returns the node that a database is on according to another, or "" if it is closed.
 func (r *rig) owner(asked, database string) (owner string) {

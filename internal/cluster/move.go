@@ -68,12 +68,12 @@ func (c *Cluster) serveMoves() {
 	})
 }
 
-func (c *Cluster) leaveTo(ctx context.Context, heir rpc.ID, id base.DatabaseID) (f parting, err error) {
+func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.DatabaseID) (f parting, err error) {
 	if f.Held = c.Holds(id); !f.Held {
 		return f, nil
 	}
-	c.setHint(id, hint{node: heir}, closingLimit)
-	defer c.setHint(id, hint{node: heir}, hintLife)
+	c.setHint(id, hint{node: successor}, closingLimit)
+	defer c.setHint(id, hint{node: successor}, hintLife)
 	manager := c.Opened(id)
 	c.Release(id)
 	if err = c.Released(ctx, id); manager != nil {
@@ -157,7 +157,7 @@ func (c *Cluster) Leave() { c.leave(leavingWarmLimit) }
 func (c *Cluster) leave(warmLimit time.Duration) {
 	ctx, cancel := context.WithTimeout(c.running, leavingLimit)
 	defer cancel()
-	if err := c.drain(ctx, warmLimit); err != nil && !errors.Is(err, errNoHeir) {
+	if err := c.drain(ctx, warmLimit); err != nil && !errors.Is(err, errNoSuccessor) {
 		c.log.Warn("not every database was handed over", "err", err)
 	}
 }
@@ -174,13 +174,13 @@ func (c *Cluster) setDraining(draining bool) {
 	c.Directory.Announce(func(n *placement.Node) { n.Draining = draining })
 }
 
-var errNoHeir = errors.New("no other node can take its databases")
+var errNoSuccessor = errors.New("no other node can take its databases")
 
 func (c *Cluster) drain(ctx context.Context, warmLimit time.Duration) (err error) {
 	const rounds = 5 // more may arrive from nodes that have not heard, and targets may fail
 	c.setDraining(true)
 	for round := 0; c.Len() > 0; round++ {
-		if round == rounds || errors.Is(err, errNoHeir) || clock.Sleep(ctx, time.Duration(round)*c.cfg.Patience/4) != nil {
+		if round == rounds || errors.Is(err, errNoSuccessor) || clock.Sleep(ctx, time.Duration(round)*c.cfg.FailureTimeout/4) != nil {
 			return errors.Join(fmt.Errorf("%d databases are still there", c.Len()), err)
 		}
 		var group errgroup.Group
@@ -194,12 +194,12 @@ func (c *Cluster) drain(ctx context.Context, warmLimit time.Duration) (err error
 }
 
 func (c *Cluster) giveAway(ctx context.Context, id base.DatabaseID, warmLimit time.Duration) error {
-	var heir rpc.ID
+	var successor rpc.ID
 	var fitness placement.Fitness
-	c.Directory.Read(func(v *placement.View) { heir, fitness = v.Place(id, c.judge(c.self)) })
+	c.Directory.Read(func(v *placement.View) { successor, fitness = v.Place(id, c.judge(c.self)) })
 	if fitness != placement.Fit {
-		return errNoHeir
+		return errNoSuccessor
 	}
-	_, err := adopt.Call(ctx, c.Peers, heir, adoption{DB: id, WarmLimit: warmLimit})
+	_, err := adopt.Call(ctx, c.Peers, successor, adoption{DB: id, WarmLimit: warmLimit})
 	return err
 }

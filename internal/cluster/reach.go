@@ -12,8 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// A node that was cut off is given nothing until the store has answered it for this many Patiences.
-const patiencesToRecover = 5
+// A node that was cut off is given nothing until the store has answered it for this many Failure timeouts.
+const failureTimeoutsToRecover = 5
 
 type probing struct{}
 
@@ -21,22 +21,22 @@ type probing struct{}
 // requests may always be stuck, so it tries more of its own before it says so.
 // While nothing is asked of the store it sends nothing.
 func (c *Cluster) reachLoop() {
-	patience := c.cfg.Patience
+	failureTimeout := c.cfg.FailureTimeout
 	var cutOff bool
 	var lastSilent time.Time
-	for last := time.Now(); clock.Sleep(c.running, patience/8) == nil; last = time.Now() {
+	for last := time.Now(); clock.Sleep(c.running, failureTimeout/8) == nil; last = time.Now() {
 		silence := c.env.Store.Silence()
-		if silence > patience/4 {
-			c.job(probing{}, patience/8, func(ctx context.Context) { c.storeAnswers(ctx) })
+		if silence > failureTimeout/4 {
+			c.job(probing{}, failureTimeout/8, func(ctx context.Context) { c.storeAnswers(ctx) })
 		}
-		if paused := time.Since(last) > patience/2; paused {
-			clock.Sleep(c.running, patience/2) // the silence was this process's own
+		if paused := time.Since(last) > failureTimeout/2; paused {
+			clock.Sleep(c.running, failureTimeout/2) // the silence was this process's own
 			continue
 		}
-		if silence > patience*3/4 {
+		if silence > failureTimeout*3/4 {
 			lastSilent = time.Now()
 		}
-		if now := time.Since(lastSilent) < patiencesToRecover*patience; now != cutOff {
+		if now := time.Since(lastSilent) < failureTimeoutsToRecover*failureTimeout; now != cutOff {
 			cutOff = now
 			if cutOff {
 				c.log.Warn("the store does not answer; other nodes that can reach it will take this one's databases")
@@ -50,7 +50,7 @@ func (c *Cluster) reachLoop() {
 }
 
 func (c *Cluster) storeAnswers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityLog), c.cfg.Patience/2)
+	ctx, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityLog), c.cfg.FailureTimeout/2)
 	defer cancel()
 	_, err := c.env.Store.List(ctx, layout.ManifestPrefix(base.SystemDatabase), "", 1)
 	return err == nil
@@ -68,7 +68,7 @@ func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner rpc.ID) 
 		evicted, _ = evict.Call(ctx, c.Peers, owner, id)
 	}
 	if !evicted {
-		clock.Sleep(ctx, c.cfg.Patience/2)
+		clock.Sleep(ctx, c.cfg.FailureTimeout/2)
 		return
 	}
 	c.log.Warn("taking a database over", "db", id, "from", owner, "state", rpc.CutOff)
@@ -77,14 +77,14 @@ func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner rpc.ID) 
 }
 
 // evict frees the owner's clients at once. It would not learn from the store that it was replaced.
-func (c *Cluster) evict(ctx context.Context, heir rpc.ID, id base.DatabaseID) (bool, error) {
-	if c.storeAnswers(ctx) || c.env.Store.Silence() < c.cfg.Patience {
+func (c *Cluster) evict(ctx context.Context, successor rpc.ID, id base.DatabaseID) (bool, error) {
+	if c.storeAnswers(ctx) || c.env.Store.Silence() < c.cfg.FailureTimeout {
 		return false, nil
 	}
-	if h, given := c.hint(id); given && h.node != heir && h.node != c.self {
+	if h, given := c.hint(id); given && h.node != successor && h.node != c.self {
 		return false, nil
 	}
-	c.setHint(id, hint{node: heir}, hintLife)
+	c.setHint(id, hint{node: successor}, hintLife)
 	c.Abort(id)
 	return true, nil
 }

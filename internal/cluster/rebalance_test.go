@@ -89,7 +89,7 @@ func join(t *testing.T, name, etcd string, bucket objstore.Bucket) *cluster.Clus
 	env.Owner, env.Logger = "/"+string(self.ID), slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
 	n, err := cluster.Join(t.Context(), cluster.Config{
 		Node: hosting.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
-		Etcd: directory.Config{Endpoints: []string{etcd}, Prefix: "/varve"}, Patience: patience, ReportEvery: second,
+		Etcd: directory.Config{Endpoints: []string{etcd}, Prefix: "/varve"}, FailureTimeout: failureTimeout, ReportEvery: second,
 	})
 	must(t, err)
 	t.Cleanup(n.Close)

@@ -154,7 +154,7 @@ func TestRevokeWaitsForANodeThatOnlySeemsToHaveEnded(t *testing.T) {
 	select {
 	case <-revoked:
 		c.expect("error 1044", "use d")
-	case <-time.After(2 * patience): // it may wait for the age of a copy, but the test need not
+	case <-time.After(2 * failureTimeout): // it may wait for the age of a copy, but the test need not
 		r.nodes["c"].Close()
 		if got := <-revoked; got != "ok" {
 			t.Errorf("once the node has ended: %s", got)
@@ -173,7 +173,7 @@ func TestRevokeWaitsForANodeThatEtcdHasLostToo(t *testing.T) {
 	select {
 	case <-revoked:
 		c.expect("error 1044", "use d")
-	case <-time.After(2 * patience):
+	case <-time.After(2 * failureTimeout):
 		r.nodes["c"].Close()
 		if got := <-revoked; got != "ok" {
 			t.Errorf("once the node has ended: %s", got)
@@ -195,7 +195,7 @@ func TestDropIfExistsWaitsForADropThatNotEveryNodeHasHeardOf(t *testing.T) {
 			t.Errorf("a node still has %s", got)
 		}
 		r.nodes["c"].Close()
-	case <-time.After(2 * patience):
+	case <-time.After(2 * failureTimeout):
 		r.nodes["c"].Close()
 		if got := <-again; got != "ok" {
 			t.Errorf("once the node has ended: %s", got)

@@ -102,7 +102,7 @@ func (c *Cluster) serveSystem() {
 		return none, nil
 	})
 	farewell.Serve(c.Peers, func(ctx context.Context, reader rpc.ID, none struct{}) (struct{}, error) {
-		return none, c.herald.Dismiss(ctx, system.Reader(reader))
+		return none, c.invalidator.Dismiss(ctx, system.Reader(reader))
 	})
 }
 
@@ -111,11 +111,11 @@ func (c *Cluster) markLog(ctx context.Context, _ rpc.ID, id base.DatabaseID) (tx
 }
 
 func (c *Cluster) readSystem(ctx context.Context, reader rpc.ID, since system.Version) (*system.State, error) {
-	return c.herald.Read(ctx, system.Reader(reader), since)
+	return c.invalidator.Read(ctx, system.Reader(reader), since)
 }
 
 func (c *Cluster) applySystem(ctx context.Context, _ rpc.ID, change system.Change) (applied bool, _ error) {
-	err := c.herald.Apply(ctx, change)
+	err := c.invalidator.Apply(ctx, change)
 	if errors.Is(err, system.ErrStale) {
 		return false, nil
 	}
@@ -146,6 +146,6 @@ func (c *Cluster) closeSystem() {
 	if owner := c.Locate(base.SystemDatabase); owner != c.self {
 		farewell.Call(ctx, c.Peers, owner, struct{}{})
 	} else if c.Opened(base.SystemDatabase) != nil {
-		c.herald.Dismiss(ctx, system.Reader(c.self))
+		c.invalidator.Dismiss(ctx, system.Reader(c.self))
 	}
 }

@@ -174,7 +174,7 @@ func (c *Cluster) standingOf(ctx context.Context, id rpc.ID) failover.Standing {
 
 // witnessesAgree returns as soon as enough of a few members have found a node down.
 func (c *Cluster) witnessesAgree(ctx context.Context, suspect rpc.ID) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
 	defer cancel()
 	witnesses := c.sample(failover.MaxWitnesses, suspect)
 	answers := make(chan bool, len(witnesses))

@@ -22,10 +22,10 @@ type (
 	inheriting  base.DatabaseID
 	auditing    base.DatabaseID
 	withdrawing base.DatabaseID
-	alerting    struct{ heir, owner rpc.ID }
+	alerting    struct{ successor, owner rpc.ID }
 )
 
-// tendLoop acts on what others' entries and pulses say, so that a failover need
+// tendLoop acts on what others' entries and heartbeats say, so that a failover need
 // not wait for a client to ask, and all of a node's databases go at once.
 func (c *Cluster) tendLoop() {
 	for clock.Sleep(c.running, tendAtMost) == nil {
@@ -90,12 +90,12 @@ func (c *Cluster) withdraw() {
 
 func (c *Cluster) tendOrphan(v *placement.View, id base.DatabaseID, a placement.Assignment) {
 	owner, member := v.Nodes[a.Owner]
-	switch heir, fitness := v.Place(id, c.judge(a.Owner)); {
+	switch successor, fitness := v.Place(id, c.judge(a.Owner)); {
 	case c.Holds(id):
-	case heir == c.self:
+	case successor == c.self:
 		c.job(inheriting(id), tendAtMost, func(ctx context.Context) { c.inherit(ctx, id, a, owner, fitness) })
-	case heir != "" && member && c.Peers.Health(a.Owner).Down():
-		c.job(alerting{heir, a.Owner}, c.cfg.Patience, func(ctx context.Context) { askWitness.Call(ctx, c.Peers, heir, a.Owner) })
+	case successor != "" && member && c.Peers.Health(a.Owner).Down():
+		c.job(alerting{successor, a.Owner}, c.cfg.FailureTimeout, func(ctx context.Context) { askWitness.Call(ctx, c.Peers, successor, a.Owner) })
 	}
 }
 

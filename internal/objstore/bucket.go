@@ -2,7 +2,7 @@
 // requests; a Client adds deadlines, retries, hedging and priorities.
 //
 // The store is trusted for one thing: of several creates of one name, exactly
-// one wins. Listings and 404s may be stale, and bodies may be damaged.
+// one wins. Listings and 404s may be stale, and bodies may be corrupt.
 package objstore
 
 import (

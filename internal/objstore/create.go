@@ -24,7 +24,7 @@ func (e *TakenError) Unwrap() error { return ErrExists }
 // included, some try may have landed or may yet land. The caller must not
 // modify data afterwards.
 //
-// A nil check means that nobody else can want the name, so other bytes under it are a *base.DamageError.
+// A nil check means that nobody else can want the name, so other bytes under it are a *base.CorruptionError.
 //
 // The create is hedged. To the store a hedge is only one more try: whichever loses finds the other's bytes.
 func (c *Client) Create(ctx context.Context, name string, data []byte, check func([]byte) error) error {

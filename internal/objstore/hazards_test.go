@@ -17,9 +17,9 @@ import (
 
 var whole objstore.Range
 
-func isDamage(err error, name string) bool {
-	damage, ok := errors.AsType[*base.DamageError](err)
-	return ok && damage.Object == name
+func isCorruption(err error, name string) bool {
+	corruption, ok := errors.AsType[*base.CorruptionError](err)
+	return ok && corruption.Object == name
 }
 
 func TestCreateRecognizesItsOwnWrite(t *testing.T) {
@@ -74,7 +74,7 @@ func TestCreateOfTakenName(t *testing.T) {
 			t.Errorf("contested: %v", err)
 		}
 		for _, check := range []func([]byte) error{nil, oneOf("ours")} {
-			if err := r.Create(t.Context(), "slot", []byte("ours"), check); !isDamage(err, "slot") || errors.Is(err, objstore.ErrExists) {
+			if err := r.Create(t.Context(), "slot", []byte("ours"), check); !isCorruption(err, "slot") || errors.Is(err, objstore.ErrExists) {
 				t.Errorf("bytes that nobody should have written: %v", err)
 			}
 		}
@@ -107,7 +107,7 @@ func TestTryCreateSendsOnePut(t *testing.T) {
 
 func TestContestedCreatesAgreeUnderEveryFault(t *testing.T) {
 	faults := simstore.Hostile()
-	faults.LostReplies, faults.Late, faults.Conflicts, faults.Damaged, faults.Truncated = 0.2, 0.2, 0.2, 0.1, 0.1
+	faults.LostReplies, faults.Late, faults.Conflicts, faults.Corrupted, faults.Truncated = 0.2, 0.2, 0.2, 0.1, 0.1
 	racers := []string{"first", "second", "third", "fourth"}
 	for seed := range uint64(200) {
 		simulate(t, seed, faults, func(t *testing.T, r rig) {
@@ -161,24 +161,24 @@ func TestImpatientReadsFindOutThatAnObjectIsMissing(t *testing.T) {
 			_, err = r.Read(ctx, "gone", whole, nil)
 			cancel()
 		}
-		if !isDamage(err, "gone") || time.Since(start) < 30*time.Second {
+		if !isCorruption(err, "gone") || time.Since(start) < 30*time.Second {
 			t.Errorf("%v after %v", err, time.Since(start))
 		}
 	})
 }
 
-func TestLastingDamageNamesTheObject(t *testing.T) {
+func TestLastingCorruptionNamesTheObject(t *testing.T) {
 	simulate(t, 1, simstore.Typical(), func(t *testing.T, r rig) {
 		start := time.Now()
-		if _, err := r.Read(t.Context(), "gone", whole, nil); !isDamage(err, "gone") || time.Since(start) < 30*time.Second {
+		if _, err := r.Read(t.Context(), "gone", whole, nil); !isCorruption(err, "gone") || time.Since(start) < 30*time.Second {
 			t.Errorf("missing: %v after %v", err, time.Since(start))
 		}
 		r.plant("pack", []byte("pagf"))
-		if _, err := r.Peek(t.Context(), "pack", whole, oneOf("page")); !isDamage(err, "pack") || !errors.Is(err, errBadSum) {
+		if _, err := r.Peek(t.Context(), "pack", whole, oneOf("page")); !isCorruption(err, "pack") || !errors.Is(err, errBadSum) {
 			t.Errorf("altered: %v", err)
 		}
 		for _, offset := range []int64{2, 100} {
-			if _, err := r.Read(t.Context(), "pack", objstore.Range{Offset: offset, Length: 4}, nil); !isDamage(err, "pack") {
+			if _, err := r.Read(t.Context(), "pack", objstore.Range{Offset: offset, Length: 4}, nil); !isCorruption(err, "pack") {
 				t.Errorf("short at %d: %v", offset, err)
 			}
 		}
@@ -187,7 +187,7 @@ func TestLastingDamageNamesTheObject(t *testing.T) {
 
 func TestReadReturnsOnlyWhatItCheckedLast(t *testing.T) {
 	faults := simstore.Hostile()
-	faults.Slow, faults.Truncated, faults.Damaged = 0.05, 0.1, 0.1
+	faults.Slow, faults.Truncated, faults.Corrupted = 0.05, 0.1, 0.1
 	simulate(t, 1, faults, func(t *testing.T, r rig) {
 		r.plant("pack", []byte("..page.."))
 		arrivals(t, 1000, 10*time.Millisecond, func(int) error {

@@ -71,7 +71,7 @@ func TestARaceEndsAsAReadWould(t *testing.T) {
 		r.plant("good", []byte("page"))
 		r.plant("bad", []byte("junk"))
 		for _, name := range []string{"bad", "missing"} {
-			if err := race(t.Context(), name); !base.IsDamage(err) {
+			if err := race(t.Context(), name); !base.IsCorruption(err) {
 				t.Errorf("%s: %v", name, err)
 			}
 		}

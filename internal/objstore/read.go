@@ -20,7 +20,7 @@ const (
 
 // Read returns part or all of an object that is known to exist. If the object
 // stays missing, or its bytes stay short or keep failing check, the error is a
-// *base.DamageError. Other failures are retried until ctx ends.
+// *base.CorruptionError. Other failures are retried until ctx ends.
 //
 // check may be nil. It may be called several times, never concurrently, and its
 // last call is on the bytes returned.
@@ -66,13 +66,13 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 			}
 			c.count(countBadBodies, 1)
 			if badBodies++; badBodies == badBodyTries {
-				return nil, &base.DamageError{Object: name, Offset: part.Offset, Err: err}
+				return nil, &base.CorruptionError{Object: name, Offset: part.Offset, Err: err}
 			}
 			c.scheduler.pause(ctx, badBodies)
 		case !errors.Is(got.err, ErrNotFound) || patience == 0:
 			return nil, r.describe(got.err)
 		case waited >= patience:
-			return nil, &base.DamageError{Object: name, Offset: part.Offset, Err: ErrNotFound}
+			return nil, &base.CorruptionError{Object: name, Offset: part.Offset, Err: ErrNotFound}
 		default:
 			misses++
 			if misses == 1 {

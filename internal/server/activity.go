@@ -39,7 +39,7 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 		report.RunningStatements = p.engine.Running(request)
 	}
 	if request.Wants(activity.Jobs) {
-		for _, job := range append(p.engine.Jobs(), p.steward.Restores()...) {
+		for _, job := range append(p.engine.Jobs(), p.lifecycleManager.Restores()...) {
 			if request.Covers(job.DB) {
 				report.Jobs = append(report.Jobs, job)
 			}

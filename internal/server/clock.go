@@ -96,7 +96,7 @@ func (p *Process) standDown(ctx context.Context) {
 		defer resume()
 	}
 	for p.clockDisputed() && clock.Sleep(ctx, clockWatchEvery) == nil {
-		_ = p.store.SyncClock(ctx, syncAheadInDispute) // it may be the store's clock that is mended
+		_ = p.store.SyncClock(ctx, syncAheadInDispute) // it may be the store's clock that is repaired
 	}
 }
 

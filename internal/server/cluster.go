@@ -29,7 +29,7 @@ type ClusterConfig struct {
 	// PeerListen is where it listens for other nodes, and PeerAddress where they
 	// find it, if that is different. Name is by default that address too.
 	PeerListen, PeerAddress, Name string
-	Patience                      time.Duration
+	FailureTimeout                time.Duration
 }
 
 func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error {
@@ -43,7 +43,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	self.Store = p.storeID
 	nodeCfg.Env.Owner = hosting.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
-		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, Patience: cfg.Patience,
+		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout,
 	})
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System

@@ -14,7 +14,7 @@ import (
 )
 
 // historyCommands are the procedures behind varve restore and its kin: see docs/history.md.
-func historyCommands(s *lifecycle.Steward) map[string]session.Command {
+func historyCommands(s *lifecycle.Manager) map[string]session.Command {
 	h := historian{s}
 	copied := []string{"name", "id", "last_commit", "last_commit_time"}
 	return map[string]session.Command{
@@ -32,7 +32,7 @@ func historyCommands(s *lifecycle.Steward) map[string]session.Command {
 
 type procedure = func(ctx context.Context, args []string) ([][]string, error)
 
-// coded gives the steward's errors their MySQL codes.
+// coded gives the lifecycle manager's errors their MySQL codes.
 func coded(run procedure) procedure {
 	return func(ctx context.Context, args []string) ([][]string, error) {
 		rows, err := run(ctx, args)
@@ -48,7 +48,7 @@ func coded(run procedure) procedure {
 	}
 }
 
-type historian struct{ *lifecycle.Steward }
+type historian struct{ *lifecycle.Manager }
 
 // timeLayouts are RFC 3339 and SQL's forms. Parse accepts a fraction of a second after any, and takes UTC where there is no offset.
 var timeLayouts = []string{time.RFC3339, time.DateTime, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05"}

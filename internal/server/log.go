@@ -54,7 +54,7 @@ var queries = []string{"status", "top", "nodes", "owners", "suspensions", "histo
 
 // commands returns every administrative procedure. Those that change anything leave a line in the log.
 func (p *Process) commands() map[string]session.Command {
-	commands := p.addOperatorCommands(p.addSuspensionCommands(p.addClusterCommands(historyCommands(p.steward))))
+	commands := p.addOperatorCommands(p.addSuspensionCommands(p.addClusterCommands(historyCommands(p.lifecycleManager))))
 	p.addUpgradeCommands(commands)
 	for name, command := range commands {
 		if run := command.Run; !slices.Contains(queries, name) {

@@ -50,10 +50,10 @@ func (p *Process) collect(out chan<- prometheus.Metric) {
 	s.Gauge("memory_limit_bytes", "The node's --memory.", float64(p.cfg.MemoryBytes))
 	s.Gauge("connections_limit", "The node's --max-connections.", float64(p.cfg.MaxConnections))
 
-	objects, bytes := p.steward.Deleted()
+	objects, bytes := p.lifecycleManager.Deleted()
 	s.Counter("collected_objects_total", "Objects that the collector has deleted.", float64(objects))
 	s.Counter("collected_bytes_total", "Bytes that the collector has deleted.", float64(bytes))
-	s.Counter("collection_failures_total", "Rounds of the collector that failed.", float64(p.steward.Failures()))
+	s.Counter("collection_failures_total", "Rounds of the collector that failed.", float64(p.lifecycleManager.Failures()))
 	if !ready {
 		return // it may have no SQL yet
 	}

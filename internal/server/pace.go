@@ -33,11 +33,11 @@ func (p *Process) followPaces() {
 
 func (p *Process) setPace(ctx context.Context, args []string) ([][]string, error) {
 	if args[1] == "default" {
-		return nil, p.steward.SetPace(ctx, args[0], 0)
+		return nil, p.lifecycleManager.SetPace(ctx, args[0], 0)
 	}
 	pace, err := strconv.Atoi(args[1])
 	if err != nil || pace == 0 {
 		return nil, fmt.Errorf("%w: %q is neither a pace such as 25 nor \"default\"", lifecycle.ErrInvalid, args[1])
 	}
-	return nil, p.steward.SetPace(ctx, args[0], pace)
+	return nil, p.lifecycleManager.SetPace(ctx, args[0], pace)
 }

@@ -14,5 +14,5 @@ func (p *Process) setPipelineHotRows(ctx context.Context, args []string) ([][]st
 	if !ok {
 		return nil, fmt.Errorf("%w: %q is not on, off or default", lifecycle.ErrInvalid, args[1])
 	}
-	return nil, p.steward.SetPipelineHotRows(ctx, args[0], setting)
+	return nil, p.lifecycleManager.SetPipelineHotRows(ctx, args[0], setting)
 }

@@ -25,9 +25,9 @@ const askReport = rpc.Method[struct{}, status.Report]("report")
 
 func (p *Process) startStatus() {
 	p.gatherer = &status.Gatherer{Sources: status.Sources{
-		Cluster: p.statusWithAbsent, Ask: p.ask, AskActivity: p.askActivity, Size: p.steward.Size,
+		Cluster: p.statusWithAbsent, Ask: p.ask, AskActivity: p.askActivity, Size: p.lifecycleManager.Size,
 		Notices: p.suspensionWarnings, System: p.system, Pace: int(p.cfg.Options.Pace.Max),
-		Windows: func(ctx context.Context) ([]lifecycle.Window, error) { return p.steward.Windows(ctx, "") },
+		Windows: func(ctx context.Context) ([]lifecycle.Window, error) { return p.lifecycleManager.Windows(ctx, "") },
 	}}
 	if p.cluster != nil {
 		askReport.Serve(p.cluster.Peers, func(context.Context, rpc.ID, struct{}) (status.Report, error) { return p.report(), nil })
@@ -46,7 +46,7 @@ func (p *Process) ask(ctx context.Context, node rpc.ID) (status.Report, error) {
 
 func (p *Process) report() status.Report {
 	r := status.Report{Report: p.monitor.Report(), Version: version.String(), CachedBytes: map[base.DatabaseID]int64{}}
-	r.RetentionFlag = p.steward.Retention
+	r.RetentionFlag = p.lifecycleManager.Retention
 	if p.ready.Load() {
 		r.Connections = p.server.Connections()
 	}

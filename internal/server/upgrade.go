@@ -40,11 +40,11 @@ func (p *Process) addUpgradeCommands(commands map[string]session.Command) {
 
 // recordRetention gives a new store this node's --retention, and otherwise says so if the flag is not what counts.
 func (p *Process) recordRetention(ctx context.Context) error {
-	stored, err := p.steward.RecordRetention(ctx)
+	stored, err := p.lifecycleManager.RecordRetention(ctx)
 	if err != nil {
 		return fmt.Errorf("recording the default retention: %w", err)
 	}
-	if flag := p.steward.Retention; flag != stored && flag != system.DefaultRetention {
+	if flag := p.lifecycleManager.Retention; flag != stored && flag != system.DefaultRetention {
 		p.cfg.Logger.Warn(`--retention is ignored, as the store has a default of its own; "varve retain --default" changes that`,
 			"flag", flag, "stored", stored)
 	}

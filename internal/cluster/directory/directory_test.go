@@ -73,7 +73,7 @@ func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
 		copies = append(copies, must(join(ctx, t, directory.Config{Endpoints: []string{silent.Address, whole.Address}}, rpc.ID(fmt.Sprint(i)))))
 	}
 	silent.Cut()
-	defer silent.Mend()
+	defer silent.Repair()
 	must(join(ctx, t, directory.Config{Endpoints: []string{address}}, "new"))
 	eventually(t, "all have seen the new node", func() bool {
 		return !slices.ContainsFunc(copies, func(d *directory.Directory) bool { _, seen := d.Member("new"); return !seen })

@@ -128,7 +128,7 @@ func (w *world) checkReplacement(taker *node, db int, claim manifest) {
 	if old == nil || old == taker || claim.Epoch != w.newest(db).Epoch || old.tenures[db] < claiming || old.epochs[db] != claim.Epoch {
 		return
 	}
-	looked := w.now.Add(-factLife - patience)
+	looked := w.now.Add(-factLife - failureTimeout)
 	if old.dead || old.troubledAt >= looked {
 		return
 	}

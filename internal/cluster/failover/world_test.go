@@ -17,10 +17,10 @@ import (
 const system, databases = 0, 2
 
 const (
-	patience  = 800 * time.Millisecond
-	askLimit  = 2 * time.Second
-	leaseWait = 2200 * time.Millisecond
-	etcdLease = 3 * time.Second
+	failureTimeout = 800 * time.Millisecond
+	askLimit       = 2 * time.Second
+	leaseWait      = 2200 * time.Millisecond
+	etcdLease      = 3 * time.Second
 )
 
 // world is what an Attempt can see of nodes, a network, etcd and a store. Its
@@ -219,7 +219,7 @@ func (w *world) standing(p *process, other *node) Standing {
 			s.Health = rpc.Gone
 		}
 	}
-	p.sleep(w.between(0, patience))
+	p.sleep(w.between(0, failureTimeout))
 	return s
 }
 
@@ -239,7 +239,7 @@ func (w *world) poll(p *process, suspect *node) Answer {
 			agreed++
 		}
 	}
-	p.sleep(w.between(0, patience))
+	p.sleep(w.between(0, failureTimeout))
 	return AnswerOf(Majority(agreed, len(witnesses)), nil)
 }
 

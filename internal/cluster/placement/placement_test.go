@@ -91,18 +91,18 @@ func TestShareFollowsCacheSize(t *testing.T) {
 }
 
 func TestOnlyTheDeadNodesDatabasesMoveAndTheyScatter(t *testing.T) {
-	v, heirs := clusterOf(10), map[rpc.ID]int{}
+	v, successors := clusterOf(10), map[rpc.ID]int{}
 	for i := range 2000 {
 		before, _ := v.Place(database(i), allFit)
 		after, _ := v.Place(database(i), without("n3"))
 		if before == "n3" {
-			heirs[after]++
+			successors[after]++
 		} else if after != before {
 			t.Fatalf("database %d went from %s to %s", i, before, after)
 		}
 	}
-	if len(heirs) != 9 || heirs["n3"] > 0 {
-		t.Error(heirs)
+	if len(successors) != 9 || successors["n3"] > 0 {
+		t.Error(successors)
 	}
 }
 

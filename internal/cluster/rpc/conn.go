@@ -15,7 +15,7 @@ type Conn struct {
 	via    ID // the node that relays it, if any
 	socket net.Conn
 	tls    *tls.Conn
-	heard  atomic.Bool // as a trunk, it has carried something here since this was last cleared
+	heard  atomic.Bool // as a multiplexed connection, it has carried something here since this was last cleared
 
 	closed context.Context
 	close  context.CancelFunc

@@ -14,7 +14,7 @@ type Health int
 // From Silent on, a peer is down.
 const (
 	Unknown  Health = iota // it is not being watched
-	Alive                  // its pulses arrive
+	Alive                  // its heartbeats arrive
 	CutOff                 // alive, but it says that the store does not answer it
 	Silent                 // paused, unreachable or dead
 	Refusing               // nothing listens at its address, or a firewall says so
@@ -28,15 +28,15 @@ func (h Health) String() string {
 	return [...]string{"not watched", "alive", "cut off from the store", "silent", "refusing connections", "gone"}[h]
 }
 
-// A node that is watched sends a pulse, of one byte, several times in each
-// Patience. It waits for each to be answered, so a node that cannot hear falls
+// A node that is watched sends a heartbeat, of one byte, several times in each
+// Failure timeout. It waits for each to be answered, so a node that cannot hear falls
 // silent too. Nodes watch only those that they have business with.
 const (
-	pulseService      = "pulse"
-	pulsesPerPatience = 4
-	// Connections to a silent peer are cut after this many Patiences. That can
+	heartbeatService            = "pulse"
+	heartbeatsPerFailureTimeout = 4
+	// Connections to a silent peer are cut after this many Failure timeouts. That can
 	// leave a commit in doubt, so it comes later than suspicion does.
-	patiencesToCut = 2
+	failureTimeoutsToCut = 2
 	// watchLinger is how long a watch lasts after its last use.
 	watchLinger = 30 * time.Second
 )
@@ -48,7 +48,7 @@ type watch struct {
 	decided  chan struct{} // closed once health is not Unknown
 	detoured time.Time     // when run last tried a relay
 
-	via      ID // the node that relays its pulses, if any
+	via      ID // the node that relays its heartbeats, if any
 	health   Health
 	why      error // the last dial failed
 	used     time.Time
@@ -87,7 +87,7 @@ func (n *Network) Health(id ID) Health {
 func (n *Network) Watch(id ID) { n.watch(id) }
 
 // Check is Watch and Health, but waits for a first verdict. That takes less than
-// Patience. For a peer that is down, it also returns why it could not be dialled.
+// Failure timeout. For a peer that is down, it also returns why it could not be dialled.
 func (n *Network) Check(ctx context.Context, id ID) (Health, error) {
 	w := n.watch(id)
 	select {
@@ -143,10 +143,10 @@ func (w *watch) heard() (hearing context.Context, via ID) {
 	return w.hearing, w.via
 }
 
-func (n *Network) sendPulses(ctx context.Context, c *Conn) {
+func (n *Network) sendHeartbeats(ctx context.Context, c *Conn) {
 	for c.Send(append(c.Frame(), byte(n.Health(n.cfg.Self)))) == nil {
 		select {
-		case <-time.After(n.cfg.Patience / pulsesPerPatience):
+		case <-time.After(n.cfg.FailureTimeout / heartbeatsPerFailureTimeout):
 		case <-ctx.Done():
 			return
 		}
@@ -157,14 +157,14 @@ func (n *Network) sendPulses(ctx context.Context, c *Conn) {
 }
 
 func (w *watch) run() {
-	patience := w.n.cfg.Patience
+	failureTimeout := w.n.cfg.FailureTimeout
 	hungUp := false // the peer's end closed the last stream, as when a process dies
 	for settled := time.Now(); !w.retire(); {
 		began := time.Now()
 		c, err := w.connect()
 		if err != nil {
 			w.set(verdict(err, hungUp), err)
-			if time.Since(settled) >= patiencesToCut*patience { // since it was last heard, or cut
+			if time.Since(settled) >= failureTimeoutsToCut*failureTimeout { // since it was last heard, or cut
 				w.cut()
 				settled = time.Now()
 			}
@@ -176,7 +176,7 @@ func (w *watch) run() {
 			hungUp, settled = w.listen(c) && c.via == "", time.Now()
 		}
 		select {
-		case <-time.After(time.Until(began.Add(patience / pulsesPerPatience))):
+		case <-time.After(time.Until(began.Add(failureTimeout / heartbeatsPerFailureTimeout))):
 		case <-w.n.closed.Done():
 		}
 	}
@@ -192,24 +192,24 @@ func verdict(dialing error, hungUp bool) Health {
 	return Silent
 }
 
-// connect gives its verdict after half of Patience, but goes on waiting.
+// connect gives its verdict after half of Failure timeout, but goes on waiting.
 func (w *watch) connect() (*Conn, error) {
-	patience := w.n.cfg.Patience
-	ctx, cancel := context.WithTimeout(w.n.closed, patiencesToCut*patience)
+	failureTimeout := w.n.cfg.FailureTimeout
+	ctx, cancel := context.WithTimeout(w.n.closed, failureTimeoutsToCut*failureTimeout)
 	defer cancel()
 	doubted := make(chan struct{})
-	doubt := time.AfterFunc(patience/2, func() {
+	doubt := time.AfterFunc(failureTimeout/2, func() {
 		w.set(Silent, errors.New("no answer"))
 		close(doubted)
 	})
-	c, err := w.n.dial(ctx, w.peer, "", pulseService)
+	c, err := w.n.dial(ctx, w.peer, "", heartbeatService)
 	if !doubt.Stop() {
 		<-doubted
 	}
 	return c, err
 }
 
-// listen follows a stream of pulses to its end.
+// listen follows a stream of heartbeats to its end.
 func (w *watch) listen(c *Conn) (hungUp bool) {
 	defer c.Close()
 	defer context.AfterFunc(w.n.closed, c.Close)()
@@ -217,17 +217,17 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 	w.via = c.via
 	w.n.mu.Unlock()
 	for missed := 0; !w.idle(); {
-		pulse, err := w.nextPulse(c)
+		heartbeat, err := w.nextHeartbeat(c)
 		switch {
-		case err == nil && len(pulse) == 1:
+		case err == nil && len(heartbeat) == 1:
 			missed = 0
-			w.set(min(Health(pulse[0]), CutOff), nil)
+			w.set(min(Health(heartbeat[0]), CutOff), nil)
 			c.Send(c.Frame()) // if this fails, so will the next read
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return true
 		default:
-			w.set(Silent, errors.New("no pulse"))
-			if missed++; missed == patiencesToCut {
+			w.set(Silent, errors.New("no heartbeat"))
+			if missed++; missed == failureTimeoutsToCut {
 				w.cut()
 				return false
 			}
@@ -236,17 +236,17 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 	return false
 }
 
-// nextPulse waits in two steps. If it is this process that was paused, the first
-// runs out with pulses waiting, and the second finds them.
-func (w *watch) nextPulse(c *Conn) (pulse []byte, err error) {
-	patience := w.n.cfg.Patience
-	for _, wait := range [...]time.Duration{patience - patience/8, patience / 8} {
+// nextHeartbeat waits in two steps. If it is this process that was paused, the first
+// runs out with heartbeats waiting, and the second finds them.
+func (w *watch) nextHeartbeat(c *Conn) (heartbeat []byte, err error) {
+	failureTimeout := w.n.cfg.FailureTimeout
+	for _, wait := range [...]time.Duration{failureTimeout - failureTimeout/8, failureTimeout / 8} {
 		c.socket.SetReadDeadline(time.Now().Add(wait))
-		if pulse, err = c.Receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if heartbeat, err = c.Receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}
 	}
-	return pulse, err
+	return heartbeat, err
 }
 
 func (w *watch) set(health Health, why error) {

@@ -18,7 +18,7 @@ import (
 const echo rpc.Method[string, string] = "echo"
 
 func listen(t *testing.T, listener net.Listener, address string, key *rpc.Key) *rpc.Network {
-	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(address), Key: key, Patience: 400 * time.Millisecond})
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(address), Key: key, FailureTimeout: 400 * time.Millisecond})
 	t.Cleanup(n.Close)
 	return n
 }
@@ -137,7 +137,7 @@ func TestSilenceEndsCallsAndIsForgiven(t *testing.T) {
 	if _, err := echo.Call(t.Context(), a, b.Self(), ""); !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("a later call: %v", err)
 	}
-	wire.Mend()
+	wire.Repair()
 	awaitHealth(t, a, b.Self(), rpc.Alive)
 	if calls.Load() != 0 {
 		t.Error("a call that was not sent has arrived")

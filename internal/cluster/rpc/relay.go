@@ -63,11 +63,11 @@ func (n *Network) socketTo(ctx context.Context, to, via ID) (net.Conn, error) {
 	return c.socket, nil
 }
 
-// detour returns a stream of pulses through some other node, or nil. The stream
+// detour returns a stream of heartbeats through some other node, or nil. The stream
 // is closed as soon as the peer can be reached without.
 func (w *watch) detour() *Conn {
 	n := w.n
-	if n.cfg.Relay == nil || time.Since(w.detoured) < n.cfg.Patience {
+	if n.cfg.Relay == nil || time.Since(w.detoured) < n.cfg.FailureTimeout {
 		return nil
 	}
 	w.detoured = time.Now()
@@ -75,9 +75,9 @@ func (w *watch) detour() *Conn {
 	if via == "" || n.Health(via).Down() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(n.closed, n.cfg.Patience)
+	ctx, cancel := context.WithTimeout(n.closed, n.cfg.FailureTimeout)
 	defer cancel()
-	c, err := n.dial(ctx, w.peer, via, pulseService)
+	c, err := n.dial(ctx, w.peer, via, heartbeatService)
 	if err != nil {
 		return nil
 	}
@@ -89,16 +89,16 @@ func (w *watch) detour() *Conn {
 	w.cut() // those that went the direct way
 	go func() {
 		defer c.Close()
-		for clock.Sleep(c.closed, n.cfg.Patience) == nil && !w.reachable(c.closed) {
+		for clock.Sleep(c.closed, n.cfg.FailureTimeout) == nil && !w.reachable(c.closed) {
 		}
 	}()
 	return c
 }
 
 func (w *watch) reachable(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, w.n.cfg.Patience/2)
+	ctx, cancel := context.WithTimeout(ctx, w.n.cfg.FailureTimeout/2)
 	defer cancel()
-	c, err := w.n.dial(ctx, w.peer, "", pulseService)
+	c, err := w.n.dial(ctx, w.peer, "", heartbeatService)
 	if err == nil {
 		c.Close()
 	}

@@ -48,7 +48,7 @@ func TestTwoNodesThatCannotReachEachOtherGoThroughAThird(t *testing.T) {
 	direct, toRelay := rpctest.NewWire(t, far.Addr().String()), rpctest.NewWire(t, third.Addr().String())
 	relay, b := listen(t, third, toRelay.Address, rpctest.Key()), listen(t, far, far.Addr().String(), rpctest.Key())
 	a := rpc.Listen(near, rpc.Config{
-		Self: rpc.NewID(near.Addr().String()), Key: rpctest.Key(), Patience: 400 * time.Millisecond,
+		Self: rpc.NewID(near.Addr().String()), Key: rpctest.Key(), FailureTimeout: 400 * time.Millisecond,
 		Relay: func(rpc.ID) rpc.ID { return relay.Self() },
 	})
 	t.Cleanup(a.Close)
@@ -74,7 +74,7 @@ func TestTwoNodesThatCannotReachEachOtherGoThroughAThird(t *testing.T) {
 
 	// Both ends let go of a connection whose relay has fallen silent, though they hear each other again.
 	failed, abandoned := startHang(t, a, b)
-	direct.Mend()
+	direct.Repair()
 	toRelay.Cut()
 	within(t, "the caller has let go", failed)
 	within(t, "the other end has", abandoned)

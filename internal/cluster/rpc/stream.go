@@ -12,7 +12,7 @@ const (
 	// windowBytes is how much of a stream may be on its way, or waiting to be read.
 	// Between nodes that are 1 ms apart it allows one stream 256 MB/s.
 	windowBytes = 256 << 10
-	// Frames of over smallBytes take turns for roomBytes of their trunk's queue. Otherwise
+	// Frames of over smallBytes take turns for roomBytes of their multiplexed connection's queue. Otherwise
 	// a commit would wait behind a whole window of every long result and file.
 	smallBytes = 4 << 10
 	roomBytes  = 512 << 10
@@ -27,12 +27,12 @@ type Stream struct {
 	Peer ID
 	framer
 
-	trunk *trunk
-	id    uint64
-	life  context.Context
-	end   context.CancelFunc
+	muxConn *muxConn
+	id      uint64
+	life    context.Context
+	end     context.CancelFunc
 
-	// trunk.mu guards the rest.
+	// multiplexed connection.mu guards the rest.
 	changed sync.Cond
 	arrived bytes.Buffer
 	owed    int // bytes that have been read, for which the other end has had no credit
@@ -44,19 +44,19 @@ type Stream struct {
 
 // Close hangs up at once. What has been sent is still delivered, unless the connection fails.
 func (s *Stream) Close() {
-	s.trunk.mu.Lock()
-	defer s.trunk.mu.Unlock()
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
 	s.arrived = bytes.Buffer{}
-	s.trunk.removeLocked(s)
+	s.muxConn.removeLocked(s)
 }
 
 // Finish is Close, but first waits, for at most limit, until the other process has
 // all that was sent. This one can then exit without any of it being lost.
 func (s *Stream) Finish(limit time.Duration) {
 	defer s.Close()
-	s.trunk.mu.Lock()
+	s.muxConn.mu.Lock()
 	s.sendEndLocked()
-	s.trunk.mu.Unlock()
+	s.muxConn.mu.Unlock()
 	select {
 	case <-s.life.Done():
 	case <-time.After(limit):
@@ -64,26 +64,26 @@ func (s *Stream) Finish(limit time.Duration) {
 }
 
 func (s *Stream) sendEndLocked() {
-	if !s.sentEnd && !s.trunk.ended {
-		s.trunk.queueLocked(s.id, endPiece, 0, nil)
+	if !s.sentEnd && !s.muxConn.ended {
+		s.muxConn.queueLocked(s.id, endPiece, 0, nil)
 	}
 	s.sentEnd = true
 }
 
 // Closed reports whether either end has hung up, as far as this one has heard.
-func (s *Stream) Closed() bool { return s.life.Err() != nil || s.trunk.conn.closed.Err() != nil }
+func (s *Stream) Closed() bool { return s.life.Err() != nil || s.muxConn.conn.closed.Err() != nil }
 
 // StopReading makes the current Receive fail, and every later one. Send still works.
 func (s *Stream) StopReading() {
-	s.trunk.mu.Lock()
-	defer s.trunk.mu.Unlock()
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
 	s.stopped = true
 	s.changed.Broadcast()
 }
 
 func (s *Stream) awaitCredit() bool {
-	s.trunk.mu.Lock()
-	defer s.trunk.mu.Unlock()
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
 	return s.awaitCreditLocked()
 }
 
@@ -96,7 +96,7 @@ func (s *Stream) awaitCreditLocked() bool {
 
 // awaitRoomLocked lets go of the lock while it waits.
 func (s *Stream) awaitRoomLocked(bytes int64) bool {
-	t := s.trunk
+	t := s.muxConn
 	if !t.room.TryAcquire(bytes) {
 		t.mu.Unlock()
 		err := t.room.Acquire(s.life, bytes)
@@ -115,8 +115,8 @@ func (s *Stream) awaitRoomLocked(bytes int64) bool {
 type bytesOf struct{ *Stream }
 
 func (s bytesOf) Write(p []byte) (written int, _ error) {
-	s.trunk.mu.Lock()
-	defer s.trunk.mu.Unlock()
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
 	for written < len(p) {
 		if !s.awaitCreditLocked() {
 			return written, errHungUp
@@ -125,15 +125,15 @@ func (s bytesOf) Write(p []byte) (written int, _ error) {
 		if len(p) > smallBytes && !s.awaitRoomLocked(int64(n)) {
 			return written, errHungUp
 		}
-		s.trunk.queueLocked(s.id, dataPiece, n, p[written:written+n])
+		s.muxConn.queueLocked(s.id, dataPiece, n, p[written:written+n])
 		s.credit, written = s.credit-n, written+n
 	}
 	return written, nil
 }
 
 func (s bytesOf) Read(p []byte) (int, error) {
-	s.trunk.mu.Lock()
-	defer s.trunk.mu.Unlock()
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
 	for s.arrived.Len() == 0 && !s.ended && !s.stopped {
 		s.changed.Wait()
 	}
@@ -148,7 +148,7 @@ func (s bytesOf) Read(p []byte) (int, error) {
 		s.arrived = bytes.Buffer{}
 	}
 	if s.owed += n; s.owed >= windowBytes/4 && !s.sentEnd {
-		s.trunk.queueLocked(s.id, creditPiece, s.owed, nil)
+		s.muxConn.queueLocked(s.id, creditPiece, s.owed, nil)
 		s.owed = 0
 	}
 	return n, nil

@@ -149,8 +149,8 @@ func TestSilenceEndsStreamsAtBothEnds(t *testing.T) {
 	if _, err := a.Open(t.Context(), b.Self(), "echo"); err == nil {
 		t.Error("a stream was opened to a silent peer")
 	}
-	back.Mend()
-	forth.Mend()
+	back.Repair()
+	forth.Repair()
 	awaitHealth(t, a, b.Self(), rpc.Alive)
 	awaitHealth(t, b, a.Self(), rpc.Alive)
 	if err := roundTrip(open(t, a, b, "echo"), []byte("again")); err != nil {
@@ -164,7 +164,7 @@ func TestLargeFramesWaitOutsideTheQueue(t *testing.T) {
 	far := rpctest.Listener(t)
 	wire := rpctest.NewWire(t, far.Addr().String())
 	a := rpctest.Listen(t)
-	b := rpc.Listen(far, rpc.Config{Self: rpc.NewID(wire.Address), Key: rpctest.Key(), Patience: time.Minute})
+	b := rpc.Listen(far, rpc.Config{Self: rpc.NewID(wire.Address), Key: rpctest.Key(), FailureTimeout: time.Minute})
 	defer b.Close()
 	b.HandleStreams("measure", func(_ context.Context, s *rpc.Stream) {
 		frame, _ := s.Receive()
@@ -196,7 +196,7 @@ func TestLargeFramesWaitOutsideTheQueue(t *testing.T) {
 	for i := 1; i < senders; i += 2 { // those that give up must not keep their turns
 		streams[i].Close()
 	}
-	wire.Mend()
+	wire.Repair()
 	if err := group.Wait(); err != nil {
 		t.Error(err)
 	}

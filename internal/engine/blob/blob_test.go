@@ -100,9 +100,9 @@ func TestChunksTravelInBoundedWaves(t *testing.T) {
 	}
 }
 
-func TestDamageNamesTheChunk(t *testing.T) {
+func TestCorruptionNamesTheChunk(t *testing.T) {
 	other, _ := encodeChunk(bytes.Repeat([]byte{1}, 100))
-	for name, damage := range map[string]func([]byte) []byte{
+	for name, corruption := range map[string]func([]byte) []byte{
 		"header":        func(b []byte) []byte { b[4] ^= 1; return b },
 		"body":          func(b []byte) []byte { b[50] ^= 1; return b },
 		"checksum":      func(b []byte) []byte { b[len(b)-1] ^= 1; return b },
@@ -117,11 +117,11 @@ func TestDamageNamesTheChunk(t *testing.T) {
 				victim := Names(lineage, ref)[1]
 				stored, _ := f.backing.Get(ctx, victim, objstore.Range{})
 				f.backing.Delete(ctx, []string{victim})
-				if stored = damage(stored); stored != nil {
+				if stored = corruption(stored); stored != nil {
 					f.backing.Put(ctx, victim, stored)
 				}
-				var damaged *base.DamageError
-				if got, err := f.Read(ctx, ref); got != nil || !errors.As(err, &damaged) || damaged.Object != victim {
+				var corrupted *base.CorruptionError
+				if got, err := f.Read(ctx, ref); got != nil || !errors.As(err, &corrupted) || corrupted.Object != victim {
 					t.Errorf("got %d bytes and error %v", len(got), err)
 				}
 			})

@@ -191,10 +191,10 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 		return err
 	}
 	for i, n := range nodes {
-		if n.damage == nil {
+		if n.corruption == nil {
 			continue
 		}
-		if err := a.takeOut(touched[i], n.damage); err != nil {
+		if err := a.takeOut(touched[i], n.corruption); err != nil {
 			return err
 		}
 	}
@@ -212,7 +212,7 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 	return nil
 }
 
-// load reads the slots' pages, and notes which were in use. Those that are corrupt have their damage set.
+// load reads the slots' pages, and notes which were in use. Those that are corrupt have their corruption set.
 func (a *applier) load(ctx context.Context, level int, slots []*slot) ([]node, error) {
 	roots := make([]Root, len(slots))
 	for i, s := range slots {
@@ -284,7 +284,7 @@ func (a *applier) updateInterior(ctx context.Context, level int, s *slot, n node
 }
 
 // sendDown rewrites the children of a node with all the writes that wait for them. If
-// one of its delta pages is corrupt it changes nothing, and returns the damage.
+// one of its delta pages is corrupt it changes nothing, and returns the corruption.
 func (a *applier) sendDown(ctx context.Context, level int, s *slot, children []slot, deltas []Root) (corruptDelta, _ error) {
 	if level == 1 {
 		weight := min(touchedBytes(children), maxOpenLeafBytes)
@@ -293,7 +293,7 @@ func (a *applier) sendDown(ctx context.Context, level int, s *slot, children []s
 		}
 		defer a.leafBytes.Release(weight)
 	}
-	if err := a.unbuffer(ctx, s.change, children, deltas); base.IsDamage(err) {
+	if err := a.unbuffer(ctx, s.change, children, deltas); base.IsCorruption(err) {
 		return err, nil
 	} else if err != nil {
 		return nil, err

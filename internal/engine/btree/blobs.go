@@ -36,12 +36,12 @@ func (a *applier) findNewReferences(ctx context.Context, writes []kv.Write) (key
 			keys = append(keys, waveKeys...)
 			continue
 		}
-		if err := a.Prefetch(ctx, waveKeys); err != nil && !base.IsDamage(err) {
+		if err := a.Prefetch(ctx, waveKeys); err != nil && !base.IsCorruption(err) {
 			return nil, err
 		}
 		for _, w := range wave {
 			old, err := a.get(ctx, w.Key)
-			if err != nil && !base.IsDamage(err) { // the write goes down, and meets the damage there
+			if err != nil && !base.IsCorruption(err) { // the write goes down, and meets the corruption there
 				return nil, err
 			}
 			if !refersToAll(old, w.Value.Blobs()) {

@@ -18,7 +18,7 @@ func (a *applier) buffer(ctx context.Context, s *slot, n node, children []slot, 
 		switch merged, err := a.takeBack(ctx, deltas[last:], s.change); {
 		case err == nil:
 			writes, deltas = merged, deltas[:last]
-		case !base.IsDamage(err): // a corrupt page just stays where it is, under the new ones
+		case !base.IsCorruption(err): // a corrupt page just stays where it is, under the new ones
 			return err
 		}
 	}

@@ -88,7 +88,7 @@ func (a *applier) openNeighbours(ctx context.Context, level int, slots []slot) e
 	}
 	var e Effects
 	for i, n := range nodes {
-		if n.damage != nil {
+		if n.corruption != nil {
 			opened[i].dirty = false
 			continue
 		}

@@ -188,7 +188,7 @@ func (c checker) checkNode(ctx context.Context, n node, s subtree, below []subtr
 		}
 	}
 	if err := s.describes(n); err != nil {
-		return nil, c.pages.Damaged(n.at, err)
+		return nil, c.pages.Corrupted(n.at, err)
 	}
 	c.census.count(n)
 	return below, nil
@@ -216,7 +216,7 @@ func (c checker) checkDeltas(ctx context.Context, n node, bounds kv.Span) error 
 	}
 	for i := range want {
 		if _, m, _ := c.child(n, i); !bytes.Equal(m, want[i]) {
-			return c.pages.Damaged(n.at, fmt.Errorf("entry %d's marks are not those of the delta pages", i))
+			return c.pages.Corrupted(n.at, fmt.Errorf("entry %d's marks are not those of the delta pages", i))
 		}
 	}
 	return nil

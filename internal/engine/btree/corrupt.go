@@ -39,12 +39,12 @@ func (t Tree) ApplyAround(ctx context.Context, w *pack.Writer, shape Shape, hasM
 	return root, a.effects, a.unreadable, nil
 }
 
-// takeOut empties a slot whose subtree cannot be rewritten because of damage, or fails if
+// takeOut empties a slot whose subtree cannot be rewritten because of corruption, or fails if
 // the applier may not do that. Every node above has emptied its delta pages on the way
 // down, so the slot's change is all that is newer than the subtree.
-func (a *applier) takeOut(s *slot, damage error) error {
+func (a *applier) takeOut(s *slot, corruption error) error {
 	if !a.goesAround {
-		return Locate(damage, s.bounds)
+		return Locate(corruption, s.bounds)
 	}
 	u := Unreadable{Root: s.root}
 	for _, span := range s.bounds.Subtract(s.clears) {
@@ -85,7 +85,7 @@ func withoutPlaceholder(entries []kv.Write) []kv.Write {
 	return entries
 }
 
-// readEach is readAll, except that a corrupt page gives a node with only its damage set.
+// readEach is readAll, except that a corrupt page gives a node with only its corruption set.
 func (t Tree) readEach(ctx context.Context, r *pack.Reader, roots []Root, use pack.Use) ([]node, error) {
 	ptrs := make([]pack.Pointer, len(roots))
 	for i, root := range roots {
@@ -97,41 +97,41 @@ func (t Tree) readEach(ctx context.Context, r *pack.Reader, roots []Root, use pa
 	}
 	nodes := make([]node, len(roots))
 	for i, result := range results {
-		damage := result.Damage
-		if damage == nil {
-			nodes[i], damage = t.node(roots[i], result.Page)
+		corruption := result.Corruption
+		if corruption == nil {
+			nodes[i], corruption = t.node(roots[i], result.Page)
 		}
-		nodes[i].damage = damage
+		nodes[i].corruption = corruption
 	}
 	return nodes, nil
 }
 
-// firstDamage returns why the first of nodes that is corrupt could not be read, or nil.
-func firstDamage(nodes []node) error {
+// firstCorruption returns why the first of nodes that is corrupt could not be read, or nil.
+func firstCorruption(nodes []node) error {
 	for _, n := range nodes {
-		if n.damage != nil {
-			return n.damage
+		if n.corruption != nil {
+			return n.corruption
 		}
 	}
 	return nil
 }
 
-// Locate adds to an error about damage the keys that it keeps from being read.
+// Locate adds to an error about corruption the keys that it keeps from being read.
 func Locate(err error, span kv.Span) error {
-	damage, ok := errors.AsType[*base.DamageError](err)
+	corruption, ok := errors.AsType[*base.CorruptionError](err)
 	if !ok {
 		return err
 	}
-	located := *damage // the original is shared by all who read the page
+	located := *corruption // the original is shared by all who read the page
 	located.Keys = new(base.KeyRange(span.Clone()))
 	return &located
 }
 
-// DamagedKeys returns the keys that a read failed to get because of damage, if err is about that.
-func DamagedKeys(err error) (kv.Span, bool) {
-	damage, ok := errors.AsType[*base.DamageError](err)
-	if !ok || damage.Keys == nil {
+// CorruptKeys returns the keys that a read failed to get because of corruption, if err is about that.
+func CorruptKeys(err error) (kv.Span, bool) {
+	corruption, ok := errors.AsType[*base.CorruptionError](err)
+	if !ok || corruption.Keys == nil {
 		return kv.Span{}, false
 	}
-	return kv.Span(*damage.Keys), true
+	return kv.Span(*corruption.Keys), true
 }

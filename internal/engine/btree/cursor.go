@@ -115,5 +115,5 @@ func (c *cursor) readChild(ctx context.Context, f *frame) (n node, err error) {
 		}
 	}
 	n, f.ahead = f.ahead[0], f.ahead[1:]
-	return n, n.damage
+	return n, n.corruption
 }

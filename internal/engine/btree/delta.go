@@ -40,7 +40,7 @@ func (t Tree) delta(n node, i int) (Root, error) {
 	}
 	delta := readDelta(r)
 	if r.Err() != nil {
-		return Root{}, t.pages.Damaged(n.at, fmt.Errorf("delta %d: %w", i, r.Err()))
+		return Root{}, t.pages.Corrupted(n.at, fmt.Errorf("delta %d: %w", i, r.Err()))
 	}
 	return delta, nil
 }
@@ -52,7 +52,7 @@ func (t Tree) deltas(n node) (deltas []Root, err error) {
 	}
 	for r := codec.NewReader(n.Trailer()); r.Len() > 0; {
 		if deltas = append(deltas, readDelta(r)); r.Err() != nil {
-			return nil, t.pages.Damaged(n.at, fmt.Errorf("delta %d: %w", len(deltas)-1, r.Err()))
+			return nil, t.pages.Corrupted(n.at, fmt.Errorf("delta %d: %w", len(deltas)-1, r.Err()))
 		}
 	}
 	return deltas, nil

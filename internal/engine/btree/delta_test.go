@@ -216,7 +216,7 @@ func FuzzInterior(f *testing.F) {
 			for it.Next() {
 			}
 			for _, err := range []error{checked, got, estimated, released, it.Err(), f.Prefetch(ctx, [][]byte{key(60)})} {
-				if _, damage := errors.AsType[*base.DamageError](err); err != nil && (!damage || checked == nil) {
+				if _, corruption := errors.AsType[*base.CorruptionError](err); err != nil && (!corruption || checked == nil) {
 					f.Fatalf("got %v, and from Check %v", err, checked)
 				}
 			}

@@ -55,7 +55,7 @@ func (p *drainPlan) visit(ctx context.Context, slots []slot) error {
 	for i := 0; err == nil && p.resume == nil && i < len(slots); i++ {
 		if start := slots[i].bounds.Start; p.pages >= p.MaxPages && bytes.Compare(start, p.From) > 0 {
 			p.resume = bytes.Clone(start)
-		} else if nodes[i].damage == nil {
+		} else if nodes[i].corruption == nil {
 			err = p.visitNode(ctx, nodes[i], slots[i].change)
 		}
 	}

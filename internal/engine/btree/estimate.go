@@ -37,7 +37,7 @@ func (t Tree) estimate(ctx context.Context, root Root, bounds, span kv.Span, sum
 		return nil
 	}
 	n, err := t.read(ctx, root)
-	if base.IsDamage(err) { // a plan that does not read the page must not fail for it
+	if base.IsCorruption(err) { // a plan that does not read the page must not fail for it
 		sum.Keys += (root.Keys + 1) / 2
 		sum.Bytes += root.Bytes / 2
 		return nil

@@ -35,7 +35,7 @@ func PlanEvacuation(ctx context.Context, pages *pack.Store, packs []base.ObjectI
 			err := pages.Walk(ctx, id, worker, func(_ pack.Pointer, p page.Page) {
 				e.probes = append(e.probes, kv.Write{Key: bytes.Clone(p.Key(0))})
 			})
-			if base.IsDamage(err) {
+			if base.IsCorruption(err) {
 				return nil // its pages stay where they are, and keep it live
 			}
 			return err
@@ -93,7 +93,7 @@ func (m mover) move(ctx context.Context, slots []slot) error {
 		return err
 	}
 	for i := len(visit) - 1; i >= 0; i-- {
-		if nodes[i].damage != nil {
+		if nodes[i].corruption != nil {
 			visit, nodes = slices.Delete(visit, i, i+1), slices.Delete(nodes, i, i+1)
 		}
 	}

@@ -93,8 +93,8 @@ func summarize(p page.Page) Root {
 // node is a page with its address, for errors.
 type node struct {
 	page.Page
-	at     pack.Pointer
-	damage error // why there is no page; only readEach sets it
+	at         pack.Pointer
+	corruption error // why there is no page; only readEach sets it
 }
 
 // route returns the entry of an interior node whose subtree would hold key.
@@ -138,7 +138,7 @@ func (t Tree) child(n node, i int) (Root, marks, error) {
 		r.Fail(errors.New("not a subtree of the level below"))
 	}
 	if err := r.Finish(); err != nil {
-		return Root{}, nil, t.pages.Damaged(n.at, fmt.Errorf("entry %d: %w", i, err))
+		return Root{}, nil, t.pages.Corrupted(n.at, fmt.Errorf("entry %d: %w", i, err))
 	}
 	return child, m, nil
 }

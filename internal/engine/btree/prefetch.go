@@ -94,7 +94,7 @@ func (p prefetcher) nextVisits(visits []visit, nodes []node) (next []visit, _ er
 	var below rootSet
 	for i, v := range visits {
 		switch n := nodes[i]; {
-		case n.damage != nil:
+		case n.corruption != nil:
 		case v.remembers && p.use == pack.ForQuery && len(v.keys) > max(n.Len()/denseShare, 1):
 			p.remember(v.root, n, slices.DeleteFunc(v.keys, n.has), p.heat)
 		case v.remembers:

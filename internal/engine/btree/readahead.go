@@ -92,7 +92,7 @@ func (r *readAhead) next() (view, error) {
 	if b.views = b.views[1:]; len(b.views) == 0 {
 		r.pop()
 	}
-	return v, v.damage
+	return v, v.corruption
 }
 
 // fill starts batches until the window is full. A scan always gets one batch,

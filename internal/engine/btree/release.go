@@ -27,7 +27,7 @@ func Release(ctx context.Context, pages *pack.Store, detached []Root, maxPages i
 		}
 		e.Detached, maxPages = e.Detached[:rest], maxPages-len(nodes)
 		for i, n := range nodes {
-			if n.damage != nil {
+			if n.corruption != nil {
 				e.Freed, e.Leaked = append(e.Freed, wave[i].Page), append(e.Leaked, wave[i])
 			} else if err := t.release(n, &e); err != nil {
 				return Effects{}, err

@@ -59,7 +59,7 @@ func (it *iterator) nextView() (view, error) {
 	if err != nil {
 		return view{}, err
 	}
-	return views[0], views[0].damage
+	return views[0], views[0].corruption
 }
 
 func (it *iterator) Key() []byte     { return it.at.Key }

@@ -79,14 +79,14 @@ func (t Tree) read(ctx context.Context, root Root) (node, error) {
 // readAll reads the top page of each subtree. An empty subtree gives an empty node.
 func (t Tree) readAll(ctx context.Context, r *pack.Reader, roots []Root, use pack.Use) ([]node, error) {
 	nodes, err := t.readEach(ctx, r, roots, use)
-	return nodes, cmp.Or(err, firstDamage(nodes))
+	return nodes, cmp.Or(err, firstCorruption(nodes))
 }
 
 // node checks that p is of the kind and level that its parent says, which also
-// keeps a descent through damaged pages finite.
+// keeps a descent through corrupt pages finite.
 func (t Tree) node(root Root, p page.Page) (node, error) {
 	if p != nil && (p.Level() != root.Level || p.Kind() != root.kind()) {
-		return node{}, t.pages.Damaged(root.Page, fmt.Errorf("page is %v at level %d, not %v at level %d",
+		return node{}, t.pages.Corrupted(root.Page, fmt.Errorf("page is %v at level %d, not %v at level %d",
 			p.Kind(), p.Level(), root.kind(), root.Level))
 	}
 	return node{Page: p, at: root.Page}, nil

@@ -14,10 +14,10 @@ import (
 // view is what is left to scan of a stretch: some of a leaf's entries, and the
 // buffered writes that lie over them.
 type view struct {
-	leaf     page.Page
-	from, to int
-	writes   []kv.Write // in key order, each key once
-	damage   error      // why there is no leaf, to report when the scan gets here
+	leaf       page.Page
+	from, to   int
+	writes     []kv.Write // in key order, each key once
+	corruption error      // why there is no leaf, to report when the scan gets here
 }
 
 func newView(leaf page.Page, span kv.Span) view {
@@ -100,15 +100,15 @@ func (t Tree) readViews(ctx context.Context, r *pack.Reader, stretches []stretch
 	views := make([]view, len(stretches))
 	for i, s := range stretches {
 		leaf := nodes[set.index[s.leaf]]
-		damage := leaf.damage
+		corruption := leaf.corruption
 		views[i] = newView(leaf.Page, s.span)
 		for _, root := range s.deltas {
 			delta := nodes[set.index[root]]
-			damage = cmp.Or(damage, delta.damage)
+			corruption = cmp.Or(corruption, delta.corruption)
 			views[i].underlay(delta.Page, s.span)
 		}
-		if damage != nil {
-			views[i] = view{damage: Locate(damage, s.span)}
+		if corruption != nil {
+			views[i] = view{corruption: Locate(corruption, s.span)}
 		}
 	}
 	return views, nil

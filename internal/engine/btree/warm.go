@@ -207,7 +207,7 @@ func (w *warming) readPages(ctx context.Context, r *pack.Reader, pages []pack.Po
 func (w *warming) readFilters(ctx context.Context, r *pack.Reader, roots []Root) error {
 	leaves, err := w.tree.readEach(ctx, r, roots, pack.Once)
 	for _, leaf := range leaves {
-		if leaf.damage == nil {
+		if leaf.corruption == nil {
 			w.tree.pages.PutFilter(leaf.at, w.heat, leaf.Filter())
 			w.loaded.Add(int64(leaf.at.Length))
 		}

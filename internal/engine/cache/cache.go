@@ -3,7 +3,7 @@
 // Cache.
 //
 // Keys name immutable bytes, so an entry is never stale, only missing or
-// damaged. Either costs a read from the store, never an answer.
+// corrupt. Either costs a read from the store, never an answer.
 package cache
 
 import (

@@ -24,8 +24,8 @@ func expectWorking(t *testing.T, c client, from int) {
 	}
 }
 
-// damages strike files that the cache believes in.
-var damages = map[string]func(v *faultyVolume){
+// corrupts strike files that the cache believes in.
+var corruptions = map[string]func(v *faultyVolume){
 	"directory deleted": func(v *faultyVolume) { os.RemoveAll(v.path) },
 	"lock deleted":      func(v *faultyVolume) { os.Remove(filepath.Join(v.path, lockName)) },
 	"files deleted": func(v *faultyVolume) {
@@ -56,8 +56,8 @@ var damages = map[string]func(v *faultyVolume){
 	},
 }
 
-func TestDamageCostsOneFetch(t *testing.T) {
-	for name, damage := range damages {
+func TestCorruptionCostsOneFetch(t *testing.T) {
+	for name, corruption := range corruptions {
 		for when, restart := range map[string]bool{" while running": false, " while down": true} {
 			bubble(t, name+when, func(t *testing.T) {
 				c, v := onDisk(t, filepath.Join(t.TempDir(), "cache"))
@@ -66,7 +66,7 @@ func TestDamageCostsOneFetch(t *testing.T) {
 				if restart {
 					c.Close()
 				}
-				if damage(v); restart {
+				if corruption(v); restart {
 					c, _ = onDisk(t, v.path)
 				}
 				if fetches := c.read(0, 300, Point); (fetches == 0) != (name == "lock deleted") && !(restart && name == "files swapped") {
@@ -76,7 +76,7 @@ func TestDamageCostsOneFetch(t *testing.T) {
 				if fetches := c.read(0, 300, Point); fetches > 0 {
 					t.Errorf("%d pages were fetched twice", fetches)
 				}
-				c.read(1000, 1000+diskPages, Point) // reclaims the damaged files
+				c.read(1000, 1000+diskPages, Point) // reclaims the corrupt files
 				expectWorking(t, c, 5000)
 			})
 		}
@@ -236,10 +236,10 @@ func TestEveryFaultUnderLoad(t *testing.T) {
 			workers.Go(func() { mixedTraffic(clients[seed%2], rand.New(rand.NewPCG(seed, 0))) })
 		}
 		for range 2 {
-			for _, damage := range damages {
+			for _, corruption := range corruptions {
 				time.Sleep(retryInterval)
 				synctest.Wait()
-				damage(volumes[0])
+				corruption(volumes[0])
 			}
 			hang := make(chan struct{})
 			time.AfterFunc(3*retryInterval, func() { close(hang) })

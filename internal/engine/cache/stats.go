@@ -17,7 +17,7 @@ type DiskStats struct {
 
 	WrittenBytes int64
 	DroppedPuts  int64 // because the buffers were full
-	FailedReads  int64 // of entries that were damaged, missing or unreadable
+	FailedReads  int64 // of entries that were corrupt, missing or unreadable
 	SlowReads    int64 // given up, or not tried, because the disk did not answer
 
 	Failure string // why the disk cannot be written, if it cannot

@@ -126,7 +126,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 
 // Check reads every page of a checkpoint, and verifies checksums, order, counts,
 // and that the ledger's accounts equal a recount. It does not read blobs. What
-// is wrong comes back as a *base.DamageError.
+// is wrong comes back as a *base.CorruptionError.
 func Check(ctx context.Context, pages *pack.Store, c ledger.Checkpoint) (ledger.Totals, error) {
 	census := btree.NewCensus()
 	if err := c.Keys(pages).Check(ctx, census); err != nil {

@@ -199,8 +199,8 @@ func TestInterruptedOnAHostileStore(t *testing.T) {
 	}
 }
 
-// Whichever live pack is damaged, Check names it, and a reader either names it or is right.
-func TestDamageIsNeverAWrongAnswer(t *testing.T) {
+// Whichever live pack is corrupt, Check names it, and a reader either names it or is right.
+func TestCorruptionIsNeverAWrongAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHistory()
 		for seed := range 6 {
@@ -218,7 +218,7 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 			}
 			check(t, h.bucket.Put(ctx, name, bad))
 			names := func(err error) bool {
-				d, ok := errors.AsType[*base.DamageError](err)
+				d, ok := errors.AsType[*base.CorruptionError](err)
 				return ok && d.Object == name
 			}
 			if _, err := checkpoint.Check(ctx, h.Pages(), state); !names(err) {

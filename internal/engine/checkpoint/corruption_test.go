@@ -24,7 +24,7 @@ type corrupted struct {
 	*history
 	sizes    checkpoint.Sizes
 	putBacks []func() error
-	mended   bool // they have all been called
+	repaired bool // they have all been called
 	// doubtful are the keys that may be unreadable: a corrupt page is on their path, and they
 	// have not been written or cleared since.
 	doubtful map[string]bool
@@ -55,7 +55,7 @@ func (h *corrupted) corrupt(t *rapid.T) {
 	}
 	// Half of the time, a checkpoint is the first to meet the page, as it is after a failover.
 	if rapid.Bool().Draw(t, "noticed") {
-		if _, err := h.pages.Read(ctx, victim.Pointer); !base.IsDamage(err) {
+		if _, err := h.pages.Read(ctx, victim.Pointer); !base.IsCorruption(err) {
 			t.Fatalf("the corrupt page gave %v", err)
 		}
 		h.verify(t)
@@ -73,7 +73,7 @@ func (h *corrupted) step(t *rapid.T) {
 		in.Drain, _, err = btree.Open(h.pages, h.newest().Data).PlanDrain(ctx, btree.Drain{MaxPages: 1000})
 		check(t, err)
 	}
-	unaware := len(h.putBacks) > 0 && !h.mended && len(h.pages.CorruptPacks()) == 0 && h.newest().Quarantine.IsZero()
+	unaware := len(h.putBacks) > 0 && !h.repaired && len(h.pages.CorruptPacks()) == 0 && h.newest().Quarantine.IsZero()
 	h.write(t, in)
 	maps.DeleteFunc(h.doubtful, func(key string, _ bool) bool {
 		_, written := kv.Search(in.Changes.Writes, []byte(key))
@@ -103,7 +103,7 @@ func (h *corrupted) verify(t *rapid.T) {
 	check(t, keys.Prefetch(ctx, btreetest.Keys()))
 	for _, key := range btreetest.Keys() {
 		got, err := keys.Get(ctx, key)
-		if base.IsDamage(err) && h.doubtful[string(key)] {
+		if base.IsCorruption(err) && h.doubtful[string(key)] {
 			continue
 		}
 		if want := model[string(key)]; err != nil || !bytes.Equal(got, want) {
@@ -113,7 +113,7 @@ func (h *corrupted) verify(t *rapid.T) {
 	span := btreetest.Span(t)
 	_, _, err := keys.Estimate(ctx, span)
 	check(t, err)
-	if err := model.Verify(ctx, keys, span); !base.IsDamage(err) {
+	if err := model.Verify(ctx, keys, span); !base.IsCorruption(err) {
 		check(t, err)
 	}
 }
@@ -123,7 +123,7 @@ func (h *corrupted) putBack(t *rapid.T) {
 		check(t, putBack())
 	}
 	time.Sleep(time.Minute)
-	h.pages, h.doubtful, h.mended = h.Pages(), map[string]bool{}, true
+	h.pages, h.doubtful, h.repaired = h.Pages(), map[string]bool{}, true
 }
 
 // Checkpoints go on whichever pages are corrupt. Once the objects are put back, every checkpoint

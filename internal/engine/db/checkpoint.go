@@ -142,7 +142,7 @@ func (d *DB) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.Input) (ledg
 		d.becomeUnstuck()
 		return state, nil
 	}
-	if base.IsDamage(err) && len(in.Evacuate)+len(in.Drain)+len(in.Ingest.Grafts) == 0 {
+	if base.IsCorruption(err) && len(in.Evacuate)+len(in.Drain)+len(in.Ingest.Grafts) == 0 {
 		d.becomeStuck(err)
 	}
 	in.Evacuate, in.Drain, in.Drained = nil, nil, nil

@@ -62,7 +62,7 @@ func Unnamed(context.Context, Reader, kv.Span) []Subject {
 // Corruption is a subject that cannot be read in full.
 type Corruption struct {
 	Subject
-	Err *base.DamageError // of the latest read that failed
+	Err *base.CorruptionError // of the latest read that failed
 }
 
 // corruptions is what a database knows of its corrupt pages.
@@ -104,34 +104,34 @@ func (s *Snapshot) explain(ctx context.Context, err error) error {
 	if err == nil || !s.explains {
 		return err
 	}
-	damage, ok := errors.AsType[*base.DamageError](err)
-	if !ok || damage.Keys == nil {
+	corruption, ok := errors.AsType[*base.CorruptionError](err)
+	if !ok || corruption.Keys == nil {
 		return err
 	}
-	subjects := s.subjects(ctx, kv.Span(*damage.Keys))
+	subjects := s.subjects(ctx, kv.Span(*corruption.Keys))
 	if len(subjects) == 0 {
 		return err
 	}
 	for _, subject := range subjects {
-		s.version.db.noteCorruption(subject, *damage)
+		s.version.db.noteCorruption(subject, *corruption)
 	}
-	explained := *damage
+	explained := *corruption
 	explained.Advice = subjects[0].Advice()
 	return &explained
 }
 
-func (d *DB) noteCorruption(subject Subject, damage base.DamageError) {
-	damage.Advice = subject.Advice()
+func (d *DB) noteCorruption(subject Subject, corruption base.CorruptionError) {
+	corruption.Advice = subject.Advice()
 	c := &d.corruptions
 	c.mu.Lock()
 	_, known := c.byName[subject.Name]
 	isNew := !known && len(c.byName) < maxCorruptions
 	if known || isNew {
-		c.byName[subject.Name] = Corruption{subject, &damage}
+		c.byName[subject.Name] = Corruption{subject, &corruption}
 	}
 	c.mu.Unlock()
 	if isNew {
-		d.logger.Error("a page is corrupt", "in", subject.Name, "next", subject.Cure, "object", damage.Object, "offset", damage.Offset, "err", damage.Err)
+		d.logger.Error("a page is corrupt", "in", subject.Name, "next", subject.Cure, "object", corruption.Object, "offset", corruption.Offset, "err", corruption.Err)
 		c.found.ring()
 	}
 }
@@ -182,8 +182,8 @@ func (d *DB) recheckCorruption(ctx context.Context) error {
 			if listed[subject.Name] {
 				continue
 			}
-			if damage, ok := errors.AsType[*base.DamageError](s.firstError(ctx, span.Intersect(subject.Keys))); ok && damage.Keys != nil {
-				d.noteCorruption(subject, *damage)
+			if corruption, ok := errors.AsType[*base.CorruptionError](s.firstError(ctx, span.Intersect(subject.Keys))); ok && corruption.Keys != nil {
+				d.noteCorruption(subject, *corruption)
 				listed[subject.Name] = true
 			}
 		}
@@ -227,8 +227,8 @@ func (s *Snapshot) ScanAround(ctx context.Context, span kv.Span, visit func(key 
 		}
 		failure := it.Err()
 		it.Close()
-		hidden, isDamage := btree.DamagedKeys(failure)
-		if err != nil || !isDamage {
+		hidden, isCorruption := btree.CorruptKeys(failure)
+		if err != nil || !isCorruption {
 			return cmp.Or(err, failure)
 		}
 		if err := corrupt(failure); err != nil || len(hidden.End) == 0 {

@@ -116,7 +116,7 @@ func testCorruption(t *table, kind page.Kind, remove bool) {
 	// A new owner finds the corruption without waiting for a client to.
 	t.DB = t.open("third", smallPages)
 	time.Sleep(time.Minute)
-	if len(t.Corruption()) != 1 || !base.IsDamage(t.scanError(t.DB)) {
+	if len(t.Corruption()) != 1 || !base.IsCorruption(t.scanError(t.DB)) {
 		t.Fatalf("corruption is %v, and a scan gets %v", t.Corruption(), t.scanError(t.DB))
 	}
 
@@ -144,7 +144,7 @@ func testCorruption(t *table, kind page.Kind, remove bool) {
 	}
 }
 
-// The last copy of a page that was damaged is replaced before it can be damaged too.
+// The last copy of a page that was corrupt is replaced before it can be corrupt too.
 func TestAMirrorStandsInForAPageThatCheckpointsNeed(t *testing.T) {
 	for _, where := range []string{"ledger", "quarantine", "system database"} {
 		for _, remove := range []bool{false, true} {
@@ -218,7 +218,7 @@ func TestStuckDatabaseHoldsUpNoOther(t *testing.T) {
 				for i := 0; err == nil && i < 100; i++ {
 					err = t.overwrite(t.DB, 3, "new")
 				}
-				if !errors.Is(err, base.ErrNotCommitted) || !base.IsDamage(err) || !strings.Contains(err.Error(), "checkpoints have stopped") {
+				if !errors.Is(err, base.ErrNotCommitted) || !base.IsCorruption(err) || !strings.Contains(err.Error(), "checkpoints have stopped") {
 					t.Fatalf("commits ended with %v", err)
 				}
 				if _, err := t.Branch(t.Context(), base.DatabaseID{2}); err == nil || t.Checkpoint(t.Context()) == nil {

@@ -87,7 +87,7 @@ func overtake(t *testing.T, slowBucket func(objstore.Bucket) objstore.Bucket) (t
 		time.Sleep(time.Minute)
 		close(slow.resume)
 		resumed := time.Now()
-		if err, damage := <-result, new(*base.DamageError); !errors.Is(err, base.ErrFenced) || errors.As(err, damage) {
+		if err, corruption := <-result, new(*base.CorruptionError); !errors.Is(err, base.ErrFenced) || errors.As(err, corruption) {
 			t.Errorf("Open returned %v, want only ErrFenced", err)
 		}
 		took = time.Since(resumed)
@@ -95,7 +95,7 @@ func overtake(t *testing.T, slowBucket func(objstore.Bucket) objstore.Bucket) (t
 	return took
 }
 
-func TestOvertakenSuccessorIsFencedNotDamaged(t *testing.T) {
+func TestOvertakenSuccessorIsFencedNotCorrupted(t *testing.T) {
 	overtake(t, func(b objstore.Bucket) objstore.Bucket { return noListings{b, "/"} })
 }
 

@@ -56,7 +56,7 @@ func (s *Snapshot) rebuild(ctx context.Context) (*View, error) {
 	}
 	if view.seq != s.seq {
 		view.Close()
-		return nil, d.log.Damaged(view.seq+1, errors.New("missing from the archives"))
+		return nil, d.log.Corrupted(view.seq+1, errors.New("missing from the archives"))
 	}
 	s.rebuilt.Store(view)
 	if s.closed.Load() {

@@ -9,8 +9,8 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
-// Parting is a copy of what an owner stored last. Its heir would otherwise have
-// to read that while clients wait. Any part may be missing, old or damaged: the
+// Parting is a copy of what an owner stored last. Its successor would otherwise have
+// to read that while clients wait. Any part may be missing, old or corrupt: the
 // manifest is only where a claim starts, and holds the checksum of the archive.
 type Parting struct {
 	Manifest, Archive []byte

@@ -139,7 +139,7 @@ func TestRestoreRefusesAGapOrAShortArchive(t *testing.T) {
 				_, _, err := s.Tidy(ctx, db.Chores{Prune: ledger.Prune{Archives: []base.ArchiveRef{victim}}})
 				s.ok(err)
 			}
-			if _, err := s.restore(last.Time - 1); !errors.As(err, new(*base.DamageError)) {
+			if _, err := s.restore(last.Time - 1); !errors.As(err, new(*base.CorruptionError)) {
 				t.Errorf("%s: got %v", harm, err)
 			}
 		})

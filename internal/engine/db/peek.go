@@ -30,7 +30,7 @@ func peekSlots(ctx context.Context, r *replica, m *manifest.Manifest) error {
 	complete := true // all that has been read so far was known to be whole
 	for _, e := range m.Epochs {
 		groups, err := peekStay(ctx, r, e)
-		if base.IsDamage(err) && !complete {
+		if base.IsCorruption(err) && !complete {
 			return nil // this log builds on records that a listing of the last one did not show
 		}
 		if err == nil {

@@ -88,7 +88,7 @@ func (r *replica) extend(ctx context.Context, groups []wal.Group) error {
 	_, err := r.log.Replay(ctx, r.groups, r.last, func(record wal.Record) error {
 		batch, err := kv.DecodeBatch(record.Payload)
 		if err != nil {
-			return r.log.Damaged(record.Seq, err)
+			return r.log.Corrupted(record.Seq, err)
 		}
 		cost := memtable.Cost(batch)
 		r.room.charge(cost)
@@ -111,7 +111,7 @@ func (r *replica) finish(ctx context.Context, archived base.Commit, tail []wal.G
 		end = tail[len(tail)-1].Last()
 	}
 	if r.last != end {
-		return r.log.Damaged(end.Seq, fmt.Errorf("the sealed log ends here, but record %d was seen", r.last.Seq))
+		return r.log.Corrupted(end.Seq, fmt.Errorf("the sealed log ends here, but record %d was seen", r.last.Seq))
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func TestAReaderWithAnOldManifestDoesNotTakeATrimmedLogForIdleness(t *testing.T)
 
 		for _, after := range []string{"it is archived", "it has left the log"} {
 			time.Sleep(time.Minute)
-			if _, last, err := db.Peek(w.Context(), reader, old); !base.IsDamage(err) {
+			if _, last, err := db.Peek(w.Context(), reader, old); !base.IsCorruption(err) {
 				t.Errorf("after %s, a reader got as far as %v: %v", after, last, err)
 			}
 			w.must(d.Err())

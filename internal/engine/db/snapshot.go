@@ -225,7 +225,7 @@ func (it *iterator) Next() bool {
 		return true
 	}
 	it.layers = nil
-	if err := it.Err(); base.IsDamage(err) {
+	if err := it.Err(); base.IsCorruption(err) {
 		it.Close()
 		it.Iterator = kv.Failed(it.snapshot.explain(it.ctx, err))
 	}

@@ -14,7 +14,7 @@ import (
 // stuckShares is how many times CheckpointBytes a stuck database may fill before it refuses commits.
 const stuckShares = 2
 
-// stuckState says whether damage keeps a database from checkpointing.
+// stuckState says whether corruption keeps a database from checkpointing.
 type stuckState struct {
 	mu    sync.Mutex
 	ctx   context.Context // ends, with the reason, when the database becomes stuck
@@ -30,17 +30,17 @@ func (s *stuckState) context() context.Context {
 	return s.ctx
 }
 
-// Stuck returns the damage that keeps the database from checkpointing, or nil.
+// Stuck returns the corruption that keeps the database from checkpointing, or nil.
 func (d *DB) Stuck() error { return context.Cause(d.stuck.context()) }
 
 // becomeStuck and becomeUnstuck are called only by the goroutine that checkpoints.
-func (d *DB) becomeStuck(damage error) {
+func (d *DB) becomeStuck(corruption error) {
 	if s, err := d.currentSnapshot(0); err == nil {
-		damage = s.explain(d.ctx, damage)
+		corruption = s.explain(d.ctx, corruption)
 		s.Close()
 	}
 	d.stuck.context()
-	d.stuck.stick(fmt.Errorf("checkpoints have stopped, and commits will too, until the object is put back: %w", damage))
+	d.stuck.stick(fmt.Errorf("checkpoints have stopped, and commits will too, until the object is put back: %w", corruption))
 	d.room.setStuck(true)
 }
 

@@ -49,10 +49,10 @@ func (t takeover) runUnlessOvertaken(ctx context.Context) (tail []wal.Group, _ e
 	return tail, err
 }
 
-// explain tells damage from being overtaken: a faster successor may have archived
+// explain tells corruption from being overtaken: a faster successor may have archived
 // and deleted what we found missing. Only creating a manifest can rule that out.
 func (t takeover) explain(ctx context.Context, err error) error {
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		if err := t.chain.Update(ctx, func(*manifest.Manifest) {}); errors.Is(err, base.ErrFenced) {
 			return err
 		}
@@ -115,7 +115,7 @@ func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd c
 	}
 
 	// The ends count only once they are in a manifest, but the tail can be read meanwhile. A failure
-	// to read it must not cut the manifest short, since only that tells damage from being overtaken.
+	// to read it must not cut the manifest short, since only that tells corruption from being overtaken.
 	recording, reading := errgroup.WithContext(ctx)
 	recording.Go(func() error { return t.recordEnds(ctx, epochs) })
 	tail, err := t.readTail(reading, epochs, shared)

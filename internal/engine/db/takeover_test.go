@@ -142,7 +142,7 @@ func TestCommitTimesRiseAcrossTakeovers(t *testing.T) {
 }
 
 // The hazard: recovery meets a gap, or a truncated object, and carries on.
-func TestDamagedLogIsAnErrorThatNamesIt(t *testing.T) {
+func TestCorruptedLogIsAnErrorThatNamesIt(t *testing.T) {
 	for _, kind := range []string{"log/00000001", "archive", "manifest"} {
 		for _, how := range []string{"missing", "truncated"} {
 			if kind == "manifest" && how == "missing" {
@@ -167,7 +167,7 @@ func TestDamagedLogIsAnErrorThatNamesIt(t *testing.T) {
 						w.must(w.objects.Delete(w.Context(), []string{name}))
 					}
 					_, err = db.Open(w.Context(), w.env("b"), w.id, db.Options{})
-					if damage := new(*base.DamageError); !errors.As(err, damage) || !strings.Contains(err.Error(), name) {
+					if corruption := new(*base.CorruptionError); !errors.As(err, corruption) || !strings.Contains(err.Error(), name) {
 						w.Errorf("open gave %v, want damage to %s", err, name)
 					}
 				})

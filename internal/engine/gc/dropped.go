@@ -58,7 +58,7 @@ func empty(ctx context.Context, d *db.DB) error {
 	hasKeys, err := it.Next(), it.Err()
 	it.Close()
 	s.Close()
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		hasKeys, err = true, nil
 	}
 	if hasKeys {

@@ -80,7 +80,7 @@ func (t Timeline) Needs(readers ...manifest.Hold) Needs {
 }
 
 // Log visits the archives that hold the commits after the given one, in order.
-// A gap, or an end before the manifest's last archived commit, is damage.
+// A gap, or an end before the manifest's last archived commit, is corruption.
 func (t Timeline) Log(ctx context.Context, after base.Seq, visit func(base.ArchiveRef) error) error {
 	stopped := false
 	step := func(a base.ArchiveRef) (err error) {
@@ -110,7 +110,7 @@ func (t Timeline) Log(ctx context.Context, after base.Seq, visit func(base.Archi
 }
 
 func (t Timeline) missing(seq base.Seq) error {
-	return &base.DamageError{Object: layout.Manifest(t.Manifest.DB, t.Manifest.Number), Err: fmt.Errorf("no archive holds commit %d", seq)}
+	return &base.CorruptionError{Object: layout.Manifest(t.Manifest.DB, t.Manifest.Number), Err: fmt.Errorf("no archive holds commit %d", seq)}
 }
 
 // Route is the way to the state at a past moment.

@@ -104,7 +104,7 @@ func TestAHoleInTheLogIsCorruption(t *testing.T) {
 	s := newSample(t)
 	for name, archives := range map[string][]base.ArchiveRef{"a gap": {s.archive(50)}, "an early end": {s.archive(45)}} {
 		s.manifest.Archives, s.manifest.Archived = archives, commitAt(50)
-		if err := s.load(0).Log(t.Context(), 0, func(base.ArchiveRef) error { return nil }); !base.IsDamage(err) {
+		if err := s.load(0).Log(t.Context(), 0, func(base.ArchiveRef) error { return nil }); !base.IsCorruption(err) {
 			t.Errorf("%s gave %v", name, err)
 		}
 	}

@@ -94,7 +94,7 @@ func (l Ledger) readCarry(ctx context.Context) ([]packChange, error) {
 			changes[i], err = carryTable.decode(e.Key, e.Value)
 		}
 		if err != nil {
-			return nil, l.pages.Damaged(ptr, err)
+			return nil, l.pages.Corrupted(ptr, err)
 		}
 	}
 	return changes, nil

@@ -45,7 +45,7 @@ type audit struct {
 }
 
 func (a *audit) failf(format string, args ...any) error {
-	return a.damaged(fmt.Errorf(format, args...))
+	return a.corrupted(fmt.Errorf(format, args...))
 }
 
 // agrees compares a recount with an account, which may be the higher if a subtree has leaked.

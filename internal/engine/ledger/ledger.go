@@ -162,7 +162,7 @@ func scanSpan[R any](ctx context.Context, l Ledger, t table[R], span kv.Span, vi
 	for it.Next() {
 		row, err := t.decode(it.Key(), it.Value())
 		if err != nil {
-			return l.damaged(err)
+			return l.corrupted(err)
 		}
 		if err := visit(row); errors.Is(err, ErrStop) {
 			return nil
@@ -181,10 +181,10 @@ func get[R any](ctx context.Context, l Ledger, t table[R], like R) (row R, found
 		return row, false, err
 	}
 	if row, err = t.decode(key, value); err != nil {
-		return row, false, l.damaged(err)
+		return row, false, l.corrupted(err)
 	}
 	return row, true, nil
 }
 
-// damaged blames the ledger's root for accounts that make no sense.
-func (l Ledger) damaged(err error) error { return l.pages.Damaged(l.of.Ledger.Tree.Page, err) }
+// corrupt blames the ledger's root for accounts that make no sense.
+func (l Ledger) corrupted(err error) error { return l.pages.Corrupted(l.of.Ledger.Tree.Page, err) }

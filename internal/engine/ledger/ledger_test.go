@@ -43,9 +43,9 @@ func sample(t testing.TB) (*packtest.Env, Ledger) {
 	return env, l
 }
 
-func wantDamage(t *testing.T, err error, text string) {
+func wantCorruption(t *testing.T, err error, text string) {
 	t.Helper()
-	if _, ok := errors.AsType[*base.DamageError](err); !ok || !strings.Contains(err.Error(), text) {
+	if _, ok := errors.AsType[*base.CorruptionError](err); !ok || !strings.Contains(err.Error(), text) {
 		t.Errorf("got %v, want damage with %q", err, text)
 	}
 }
@@ -63,7 +63,7 @@ func TestCheckFindsWrongAccounts(t *testing.T) {
 		census.LiveBytes[aPack], census.BlobRefs[aBlob] = 100, 1
 		falsify(census)
 		if _, err := l.Check(ctx, census); text != "" {
-			wantDamage(t, err, text)
+			wantCorruption(t, err, text)
 		} else if err != nil {
 			t.Error(err)
 		}
@@ -80,7 +80,7 @@ func TestImpossibleEntriesAreRefused(t *testing.T) {
 		"already has an account": {Packs: []pack.Info{{ID: aPack, Bytes: 2, PageBytes: 1}}},
 	} {
 		_, err := next(env, l, e)
-		wantDamage(t, err, text)
+		wantCorruption(t, err, text)
 	}
 }
 

@@ -91,7 +91,7 @@ func sampleEnd[R any](ctx context.Context, l Ledger, t table[R], span kv.Span, d
 	for it.Next() {
 		row, err := t.decode(it.Key(), it.Value())
 		if err != nil {
-			return rows, rest, l.damaged(err)
+			return rows, rest, l.corrupted(err)
 		}
 		visit(row)
 		rows++

@@ -187,14 +187,14 @@ func (l Ledger) packsAfter(ctx context.Context, changes []packChange, by Number)
 		p := &packs[i]
 		switch {
 		case c.Bytes > 0 && old[i] != nil:
-			return nil, l.damaged(fmt.Errorf("new pack %v already has an account", c.ID))
+			return nil, l.corrupted(fmt.Errorf("new pack %v already has an account", c.ID))
 		case c.Bytes > 0:
 			*p = Pack{ID: c.ID, Born: by, Bytes: c.Bytes, LiveBytes: c.PageBytes}
 		case old[i] != nil:
 			*p = *old[i]
 		}
 		if p.LiveBytes -= c.freedBytes; p.LiveBytes < 0 {
-			return nil, l.damaged(fmt.Errorf("pack %v would have %d live bytes", c.ID, p.LiveBytes))
+			return nil, l.corrupted(fmt.Errorf("pack %v would have %d live bytes", c.ID, p.LiveBytes))
 		}
 	}
 	return packs, nil
@@ -238,7 +238,7 @@ func (u *update) enterBlob(old *Blob, c btree.BlobChange) error {
 	}
 	b.Refs, b.Died = b.Refs+c.Refs, 0
 	if b.Refs < 0 {
-		return u.damaged(fmt.Errorf("blob %v would have %d references", b.ID, b.Refs))
+		return u.corrupted(fmt.Errorf("blob %v would have %d references", b.ID, b.Refs))
 	}
 	if b.Refs == 0 {
 		b.Died = u.next.Number

@@ -11,7 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
-func TestANewerManifestIsNotCalledDamage(t *testing.T) {
+func TestANewerManifestIsNotCalledCorruption(t *testing.T) {
 	newer := format
 	newer.Version++
 	for name, object := range map[string][]byte{
@@ -24,7 +24,7 @@ func TestANewerManifestIsNotCalledDamage(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, err := Newest(t.Context(), store, testDB)
-			if _, damaged := errors.AsType[*base.DamageError](err); damaged || !errors.Is(err, base.ErrNewerFormat) {
+			if _, corrupted := errors.AsType[*base.CorruptionError](err); corrupted || !errors.Is(err, base.ErrNewerFormat) {
 				t.Errorf("a newer %s: %v", name, err)
 			}
 		})

@@ -37,7 +37,7 @@ type failure struct {
 
 // remember records err if it says that the page at ptr is corrupt or missing.
 func (c *negativeCache) remember(ptr Pointer, err error) {
-	if !base.IsDamage(err) {
+	if !base.IsCorruption(err) {
 		return
 	}
 	if errors.Is(err, objstore.ErrNotFound) {
@@ -101,7 +101,7 @@ func (c *negativeCache) forget(ptr Pointer) {
 func (s *Store) fetch(ctx context.Context, ptr Pointer, raced bool) ([]byte, error) {
 	part := objstore.Range{Offset: int64(ptr.Offset), Length: int64(ptr.Length)}
 	block, err := s.fetchOriginal(ctx, ptr, part, raced)
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		return s.readMirror(ctx, ptr, part, ptr.check, err)
 	}
 	return block, err
@@ -130,7 +130,7 @@ func (s *Store) fetchOriginal(ctx context.Context, ptr Pointer, part objstore.Ra
 	}
 	s.corrupt.forget(Pointer{Pack: ptr.Pack})
 	if err := ptr.check(block); err != nil {
-		return nil, s.Damaged(ptr, err)
+		return nil, s.Corrupted(ptr, err)
 	}
 	s.corrupt.forget(ptr)
 	return block, nil

@@ -15,7 +15,7 @@ import (
 
 // A checkpoint can go around a corrupt page of a tenant's data, but not one of the ledger or of the
 // quarantine, and no node starts without the system database. Such pages are few, so their packs are
-// stored twice. The second copy, the mirror, is read only when the first has been found damaged.
+// stored twice. The second copy, the mirror, is read only when the first has been found corrupt.
 // A mirror has its pack's ID, and is deleted with it. Only the pack's own magic says that there is one.
 
 // mirroredFormat is the envelope of a pack that has a mirror, and of the mirror, which has the same bytes.
@@ -56,15 +56,15 @@ func (w *Writer) mirrors() bool {
 	return w.mirroring == MirrorAll || w.mirroring == MirrorVital && w.vital.Load()
 }
 
-// readMirror is for a part of a pack that has failed with damage. It returns that error unless a mirror can stand in.
-func (s *Store) readMirror(ctx context.Context, ptr Pointer, part objstore.Range, check func([]byte) error, damage error) ([]byte, error) {
+// readMirror is for a part of a pack that has failed with corruption. It returns that error unless a mirror can stand in.
+func (s *Store) readMirror(ctx context.Context, ptr Pointer, part objstore.Range, check func([]byte) error, corruption error) ([]byte, error) {
 	if !s.corrupt.mayHaveMirror(ptr) {
-		return nil, damage
+		return nil, corruption
 	}
 	data, err := s.client.Peek(ctx, s.lineage.Mirror(ptr.Pack), part, check)
-	if errors.Is(err, objstore.ErrNotFound) || base.IsDamage(err) {
+	if errors.Is(err, objstore.ErrNotFound) || base.IsCorruption(err) {
 		s.corrupt.noteNoMirror(ptr)
-		return nil, damage
+		return nil, corruption
 	}
 	if err != nil {
 		return nil, err

@@ -140,8 +140,8 @@ func testReaderJoinsNeighbours(t *testing.T) {
 	}
 }
 
-func TestDamageNamesThePack(t *testing.T) {
-	for name, damage := range map[string]func([]byte) []byte{
+func TestCorruptionNamesThePack(t *testing.T) {
+	for name, corruption := range map[string]func([]byte) []byte{
 		"flipped":   func(b []byte) []byte { b[len(b)-20] ^= 1; return b },
 		"truncated": func(b []byte) []byte { return b[:len(b)-20] },
 		"missing":   func([]byte) []byte { return nil },
@@ -154,13 +154,13 @@ func TestDamageNamesThePack(t *testing.T) {
 			data, err := bucket.Get(ctx, object, objstore.Range{})
 			must(t, err)
 			must(t, bucket.Delete(ctx, []string{object}))
-			if data = damage(data); data != nil {
+			if data = corruption(data); data != nil {
 				must(t, bucket.Create(ctx, object, data))
 			}
 			_, one := env.Pages().Read(ctx, ptrs[2])
 			_, many := env.Pages().NewReader(nil).Read(ctx, ptrs, pack.ForScan)
 			for _, err := range []error{one, many} {
-				if d, ok := errors.AsType[*base.DamageError](err); !ok || d.Object != object {
+				if d, ok := errors.AsType[*base.CorruptionError](err); !ok || d.Object != object {
 					t.Errorf("%s: got %v", name, err)
 				}
 			}

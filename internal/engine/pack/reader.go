@@ -67,15 +67,15 @@ func (r *Reader) Read(ctx context.Context, ptrs []Pointer, use Use) ([]page.Page
 	results, err := r.ReadEach(ctx, ptrs, use)
 	pages := make([]page.Page, len(results))
 	for i, result := range results {
-		pages[i], err = result.Page, cmp.Or(err, result.Damage)
+		pages[i], err = result.Page, cmp.Or(err, result.Corruption)
 	}
 	return pages, err
 }
 
-// Result is a page, or the *base.DamageError that says why it cannot be read.
+// Result is a page, or the *base.CorruptionError that says why it cannot be read.
 type Result struct {
-	Page   page.Page
-	Damage error
+	Page       page.Page
+	Corruption error
 }
 
 // ReadEach is Read, except that a corrupt page spoils only its own result.
@@ -162,8 +162,8 @@ func (e extent) block(data []byte, w want) []byte {
 
 func (r *Reader) get(ctx context.Context, w want, use Use, raced bool) (err error) {
 	w.into.Page, err = r.store.get(ctx, w.Pointer, use.class(), r.workers, raced)
-	if base.IsDamage(err) {
-		w.into.Damage, err = err, nil
+	if base.IsCorruption(err) {
+		w.into.Corruption, err = err, nil
 	}
 	return err
 }
@@ -171,7 +171,7 @@ func (r *Reader) get(ctx context.Context, w want, use Use, raced bool) (err erro
 // fetchOrSplit reads an extent. If some of it is corrupt, it reads each page alone to find out which.
 func (r *Reader) fetchOrSplit(ctx context.Context, e extent, use Use) error {
 	err := r.fetch(ctx, e, use)
-	if !base.IsDamage(err) {
+	if !base.IsCorruption(err) {
 		return err
 	}
 	if len(e) == 1 || errors.Is(err, objstore.ErrNotFound) {

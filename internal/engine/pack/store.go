@@ -112,11 +112,11 @@ func (s *Store) put(ptr Pointer, class cache.Class, block []byte, p page.Page, i
 
 func (s *Store) decode(ptr Pointer, block []byte) (page.Page, error) {
 	if err := ptr.check(block); err != nil {
-		return nil, s.Damaged(ptr, err)
+		return nil, s.Corrupted(ptr, err)
 	}
 	p, err := page.Decode(block)
 	if err != nil {
-		return nil, s.Damaged(ptr, err)
+		return nil, s.Corrupted(ptr, err)
 	}
 	return p, nil
 }
@@ -130,7 +130,7 @@ func (s *Store) Walk(ctx context.Context, id base.ObjectID, workers Gate, visit 
 	workers.Enter()
 	defer workers.Leave()
 	if err := Walk(id, object, visit); err != nil {
-		return s.Damaged(Pointer{Pack: id}, err)
+		return s.Corrupted(Pointer{Pack: id}, err)
 	}
 	return nil
 }
@@ -144,14 +144,14 @@ func (s *Store) readWhole(ctx context.Context, id base.ObjectID) (object []byte,
 	if err = s.corrupt.missing(id); err == nil {
 		object, err = s.client.Read(ctx, s.lineage.Pack(id), objstore.Range{}, check)
 	}
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		return s.readMirror(ctx, Pointer{Pack: id}, objstore.Range{}, check, err)
 	}
 	return object, err
 }
 
-// Damaged returns the error for a page that is not what it should be.
-func (s *Store) Damaged(ptr Pointer, err error) error {
+// Corrupted returns the error for a page that is not what it should be.
+func (s *Store) Corrupted(ptr Pointer, err error) error {
 	return base.Unreadable(s.lineage.Pack(ptr.Pack), int64(ptr.Offset), err)
 }
 

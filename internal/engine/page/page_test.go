@@ -67,7 +67,7 @@ func plain(kind Kind, level int, trailer []byte) []byte {
 
 func TestDecodeRefuses(t *testing.T) {
 	const keysAt = headerBytes + 5*offsetBytes
-	for want, damage := range map[string]func([]byte) []byte{
+	for want, corruption := range map[string]func([]byte) []byte{
 		"truncated":    func(p []byte) []byte { return p[:3] },
 		"version 9":    func(p []byte) []byte { p[0] = 9; return p },
 		"kind 7":       func(p []byte) []byte { p[1] = 7; return p },
@@ -80,7 +80,7 @@ func TestDecodeRefuses(t *testing.T) {
 		"entry 0":      func(p []byte) []byte { p[keysAt+14] = 3; return p },
 		"no value":     func(p []byte) []byte { p[keysAt-8], p[keysAt-4] = 0, 12; return p },
 	} {
-		if _, err := Decode(codec.Compress(nil, damage(plain(Leaf, 0, nil)))); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Decode(codec.Compress(nil, corruption(plain(Leaf, 0, nil)))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}

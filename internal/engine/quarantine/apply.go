@@ -43,7 +43,7 @@ func (t Tree) Apply(ctx context.Context, w *pack.Writer, c Change) (Tree, btree.
 	u.shrink(before, c.Clears, copied.spans)
 	u.add(before, unreadable)
 	if len(u.after.layers) > maxLayers {
-		return Tree{}, btree.Effects{}, t.pages.Damaged(unreadable[0].Root.Page, fmt.Errorf("over %d subtrees are unreadable", maxLayers))
+		return Tree{}, btree.Effects{}, t.pages.Corrupted(unreadable[0].Root.Page, fmt.Errorf("over %d subtrees are unreadable", maxLayers))
 	}
 	var root Root
 	defer w.Vital()()

@@ -79,7 +79,7 @@ func (t Tree) stack(ctx context.Context) (*stack, error) {
 	for it.Next() {
 		l, err := decodeLayer(it.Key(), it.Value())
 		if err != nil {
-			return nil, t.pages.Damaged(t.quarantine.Layers.Page, fmt.Errorf("quarantine row %x: %w", it.Key(), err))
+			return nil, t.pages.Corrupted(t.quarantine.Layers.Page, fmt.Errorf("quarantine row %x: %w", it.Key(), err))
 		}
 		s.push(l)
 	}

@@ -54,7 +54,7 @@ func (t Tree) salvageSpan(ctx, limited context.Context, l *layer, span kv.Span, 
 		visible, err := t.notHidden(ctx, run.entries)
 		if err == nil && !run.complete.Empty() {
 			found.writes, found.spans[l] = append(found.writes, visible...), append(found.spans[l], run.complete)
-		} else if err != nil && !base.IsDamage(err) {
+		} else if err != nil && !base.IsCorruption(err) {
 			return err
 		}
 		found.bytes += run.bytes
@@ -88,7 +88,7 @@ func readRun(ctx context.Context, from btree.Tree, span kv.Span, maxBytes int) r
 	if len(r.entries) > 0 {
 		reached = kv.Successor(r.entries[len(r.entries)-1].Key)
 	}
-	if corrupt, ok := btree.DamagedKeys(it.Err()); ok {
+	if corrupt, ok := btree.CorruptKeys(it.Err()); ok {
 		r.resume = corrupt.End
 		if bytes.Compare(corrupt.Start, reached) > 0 {
 			reached = corrupt.Start

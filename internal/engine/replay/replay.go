@@ -198,7 +198,7 @@ func (f folder) fold(ctx context.Context, piece []wal.Group) (Changes, error) {
 			}
 			batch, err := kv.DecodeBatch(r.Payload)
 			if err != nil {
-				return Changes{}, f.log.Damaged(r.Seq, err)
+				return Changes{}, f.log.Corrupted(r.Seq, err)
 			}
 			g.add(r.Commit, batch)
 		}
@@ -215,7 +215,7 @@ func (f folder) merge(ctx context.Context, folded <-chan chan Changes, runBytes 
 		case ok && c.First == 0:
 			continue
 		case ok && c.First != reached+1:
-			err = f.log.Damaged(reached+1, fmt.Errorf("missing: the next record is %d", c.First))
+			err = f.log.Corrupted(reached+1, fmt.Errorf("missing: the next record is %d", c.First))
 		case len(pieces) > 0 && (!ok || pieces.bytes() >= runBytes):
 			err = send(ctx, runs, run{pieces.drain(), !ok})
 		}

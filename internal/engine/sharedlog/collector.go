@@ -37,7 +37,7 @@ type Report struct {
 func (c Collector) Pass(ctx context.Context) (Report, error) {
 	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
 	store, r := c.Store.For(Tenant), Report{Held: make(map[base.DatabaseID]bool)}
-	var failures []error // one damaged log must not keep the others
+	var failures []error // one corrupt log must not keep the others
 	err := store.Walk(ctx, layout.LogIndex, func(page []objstore.Entry) (string, error) {
 		for _, entry := range page {
 			if id, ok := layout.ParseSharedLog(entry.Name); ok {
@@ -108,7 +108,7 @@ func (c Collector) visitOpen(ctx context.Context, l log, m *Manifest, r *Report)
 		}
 		// Its writer may be dead, and have had members that came after this manifest.
 		read, err = l.read(ctx, m, contents{})
-		if base.IsDamage(err) {
+		if base.IsCorruption(err) {
 			// Or it is alive after all, and has deleted these slots under a later manifest.
 			if later, _ := l.peek(ctx, m.Number+1); later != nil {
 				return false, c.visit(ctx, l, later, r)

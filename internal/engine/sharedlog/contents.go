@@ -85,7 +85,7 @@ func (l log) endAndRead(ctx context.Context) (contents, error) {
 	}
 	stop()
 	watcher.Wait()
-	if collected == nil && base.IsDamage(err) {
+	if collected == nil && base.IsCorruption(err) {
 		collected = l.findCollected(ctx)
 	}
 	if err != nil && collected != nil {
@@ -129,7 +129,7 @@ func (c contents) tailOf(member wal.Member) Tail {
 }
 
 // After returns the groups that follow a commit. If records in between are below the floor, a later
-// manifest of the database has archived them. That is reported as damage, with objstore.ErrNotFound,
+// manifest of the database has archived them. That is reported as corruption, with objstore.ErrNotFound,
 // just as a deleted slot of the database's own log would be.
 func (t Tail) After(have base.Commit) ([]wal.Group, error) {
 	groups, err := wal.Following(t.groups, have)
@@ -137,7 +137,7 @@ func (t Tail) After(have base.Commit) ([]wal.Group, error) {
 		err = fmt.Errorf("record %d is below the floor, but only %d is known", t.lastAtFloor, have.Seq)
 	}
 	if err != nil {
-		return nil, &base.DamageError{Object: t.source, Err: fmt.Errorf("%w: %w", objstore.ErrNotFound, err)}
+		return nil, &base.CorruptionError{Object: t.source, Err: fmt.Errorf("%w: %w", objstore.ErrNotFound, err)}
 	}
 	return groups, nil
 }

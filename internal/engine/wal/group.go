@@ -128,13 +128,13 @@ func (l Log) Records(ctx context.Context, g Group) ([]Record, error) {
 	}
 	records, err := g.Decode(body)
 	if err != nil {
-		return nil, l.Damaged(g.First, err)
+		return nil, l.Corrupted(g.First, err)
 	}
 	return records, nil
 }
 
-// Damaged describes a record that passed its object's checksum but makes no sense.
-func (l Log) Damaged(seq base.Seq, err error) error {
+// Corrupt describes a record that passed its object's checksum but makes no sense.
+func (l Log) Corrupted(seq base.Seq, err error) error {
 	return base.Unreadable(fmt.Sprintf("%v/log record %d", l.Lineage.DB, seq), 0, err)
 }
 

@@ -31,13 +31,13 @@ func (l Log) Tail(ctx context.Context, epochs []Epoch, after base.Commit) ([]Gro
 					continue // carried again, or already archived
 				}
 				if err := checkFollows(after, g); err != nil {
-					return nil, l.damagedSlot(s, err)
+					return nil, l.corruptSlot(s, err)
 				}
 				tail, after = append(tail, g), g.Last()
 			}
 		}
 		if last := chain[len(chain)-1]; last.Last() != after.Seq && !e.Left {
-			return nil, l.damagedSlot(last, fmt.Errorf("ends at record %d, but the log reaches %d", last.Last(), after.Seq))
+			return nil, l.corruptSlot(last, fmt.Errorf("ends at record %d, but the log reaches %d", last.Last(), after.Seq))
 		}
 	}
 	return tail, nil
@@ -72,7 +72,7 @@ func (l Log) readChain(ctx context.Context, e Epoch, have base.Seq) ([]*Segment,
 		}
 		slots = slices.DeleteFunc(slices.Clone(oldest.Trail), func(slot base.Slot) bool { return slot <= e.Floor })
 		if len(slots) == 0 {
-			return nil, l.damagedSlot(oldest, fmt.Errorf("builds on record %d, but the log before it ends at %d", oldest.Durable, have))
+			return nil, l.corruptSlot(oldest, fmt.Errorf("builds on record %d, but the log before it ends at %d", oldest.Durable, have))
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 			name := l.slotName(epoch, slot)
 			_, err := l.Store.Read(ctx, name, objstore.Range{}, l.slotCheck(epoch, slot, &segments[i]))
 			if err == nil && segments[i] == nil {
-				err = &base.DamageError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
+				err = &base.CorruptionError{Object: name, Err: errors.New("is a seal, but the log builds on it")}
 			}
 			return err
 		})
@@ -94,7 +94,7 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 	return segments, group.Wait()
 }
 
-func (l Log) damagedSlot(s *Segment, err error) error {
+func (l Log) corruptSlot(s *Segment, err error) error {
 	return base.Unreadable(l.slotName(s.Epoch, s.Slot), 0, err)
 }
 
@@ -141,7 +141,7 @@ func (l Log) Replay(ctx context.Context, groups []Group, after base.Commit, appl
 					continue
 				}
 				if r.Seq != after.Seq+1 {
-					return l.Damaged(after.Seq+1, fmt.Errorf("missing: the next record is %d", r.Seq))
+					return l.Corrupted(after.Seq+1, fmt.Errorf("missing: the next record is %d", r.Seq))
 				}
 				if err := apply(r); err != nil {
 					return err

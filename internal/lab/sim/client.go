@@ -65,8 +65,8 @@ var excuses = []error{
 }
 
 func (c *client) expect(err error) {
-	var damage *base.DamageError
-	if err != nil && (errors.As(err, &damage) || !slices.ContainsFunc(excuses, func(e error) bool { return errors.Is(err, e) })) {
+	var corruption *base.CorruptionError
+	if err != nil && (errors.As(err, &corruption) || !slices.ContainsFunc(excuses, func(e error) bool { return errors.Is(err, e) })) {
 		c.world.fail("unexpected error: on %s: %v", c.name, err)
 	}
 }

@@ -82,8 +82,8 @@ func drawWeather(d dice) simstore.Faults {
 	for _, share := range []*float64{&f.Slow, &f.Throttled, &f.Failed, &f.Conflicts, &f.LostReplies, &f.Late} {
 		*share = oneOf(d, 0, 0, 0, 0.02, 0.02, 0.2)
 	}
-	// Twelve bad bodies in a row are taken for a damaged object, and rightly so.
-	f.Truncated, f.Damaged = oneOf(d, 0, 0.05), oneOf(d, 0, 0.05)
+	// Twelve bad bodies in a row are taken for a corrupt object, and rightly so.
+	f.Truncated, f.Corrupted = oneOf(d, 0, 0.05), oneOf(d, 0, 0.05)
 	for _, stale := range []*simstore.Delay{&f.StaleListings, &f.StaleOverwrites, &f.Cached404s} {
 		*stale = simstore.Between(0, oneOf(d, 0, 2*time.Second, 15*time.Second))
 	}

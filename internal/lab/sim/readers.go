@@ -33,7 +33,7 @@ func (i *incident) restore() {
 	defer cancel()
 	const retention = 1000 * time.Hour
 	_, err := in.db.Restore(ctx, c.id, c.at, retention, func(_, _ uint64) {})
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		i.fail("unexpected error: restoring %s on %s: %v", i.tenant.name, in.name, err)
 	}
 	if err == nil {
@@ -81,7 +81,7 @@ func (i *incident) peek() {
 		i.mu.Lock()
 		defer i.mu.Unlock()
 		i.tenant.peeks = append(i.tenant.peeks, peeked{last, all})
-	case ctx.Err() == nil && (!base.IsDamage(err) || i.objects.isNewest(m)):
+	case ctx.Err() == nil && (!base.IsCorruption(err) || i.objects.isNewest(m)):
 		i.fail("unexpected error: peeking at %s on %s: %v", i.tenant.name, p.name, err)
 	}
 }

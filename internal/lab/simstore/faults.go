@@ -44,10 +44,10 @@ type Faults struct {
 	// after that.
 	Late   float64 `json:"late"`
 	LateBy Delay   `json:"late-by"`
-	// Truncated and Damaged are the shares of reads whose body is cut short, or
+	// Truncated and Corrupt are the shares of reads whose body is cut short, or
 	// has one bit flipped. The stored object stays whole.
 	Truncated float64 `json:"truncated"`
-	Damaged   float64 `json:"damaged"`
+	Corrupted float64 `json:"damaged"`
 
 	// StaleListings is how long listings hide a new object or show a deleted one.
 	StaleListings Delay `json:"stale-listings"`
@@ -101,7 +101,7 @@ func Correlated() Faults {
 func Hostile() Faults {
 	f := Typical()
 	f.Slow, f.Throttled, f.Failed, f.Conflicts = 0.01, 0.02, 0.01, 0.01
-	f.LostReplies, f.Late, f.Truncated, f.Damaged = 0.02, 0.01, 0.01, 0.01
+	f.LostReplies, f.Late, f.Truncated, f.Corrupted = 0.02, 0.01, 0.01, 0.01
 	stale := Delay{0, 5 * time.Second}
 	f.StaleListings, f.StaleOverwrites, f.Cached404s = stale, stale, stale
 	return f
@@ -118,7 +118,7 @@ func (f *Faults) Validate() error {
 			errs = append(errs, fmt.Errorf("delay %v-%v: want 0 <= min <= max <= %v", d.Min, d.Max, maxDelay))
 		}
 	}
-	for _, share := range []float64{f.Slow, f.Throttled, f.Failed, f.Conflicts, f.LostReplies, f.Late, f.Truncated, f.Damaged} {
+	for _, share := range []float64{f.Slow, f.Throttled, f.Failed, f.Conflicts, f.LostReplies, f.Late, f.Truncated, f.Corrupted} {
 		if !(share >= 0 && share <= 1) {
 			errs = append(errs, fmt.Errorf("share %v: want a number from 0 to 1", share))
 		}

@@ -31,7 +31,7 @@ func (m *Memory) Create(ctx context.Context, name string, data []byte) error {
 }
 
 // Put stores data under name whether or not it is taken. Varve never does this;
-// tests do, to damage an object for good.
+// tests do, to corruption an object for good.
 func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err

@@ -185,7 +185,7 @@ func (r *request) waitOutOutage(ctx context.Context) error {
 
 // spoil does to a body what a bad network would. It may modify it.
 func (r *request) spoil(body []byte) []byte {
-	if len(body) > 0 && r.suffers(r.faults.Damaged, "damaged") {
+	if len(body) > 0 && r.suffers(r.faults.Corrupted, "damaged") {
 		body[r.rng.IntN(len(body))] ^= 1 << r.rng.IntN(8)
 	}
 	if len(body) > 0 && r.suffers(r.faults.Truncated, "truncated") {

@@ -238,7 +238,7 @@ func TestOutageOfOneClient(t *testing.T) {
 }
 
 func TestBodiesAreSpoiledOnlyOnTheWay(t *testing.T) {
-	simulate(t, Faults{Damaged: 1}, func(w world) {
+	simulate(t, Faults{Corrupted: 1}, func(w world) {
 		zeros := make([]byte, 100)
 		w.expect(w.Create(ctx, "x", zeros), nil)
 		flipped := 0

@@ -27,7 +27,7 @@ type bucket struct {
 }
 
 // Create leaves the body out of the signature, which would take SHA-256 over
-// every byte, and has the store check a CRC instead: an upload damaged on the
+// every byte, and has the store check a CRC instead: an upload corrupt on the
 // way must not be acknowledged. The SDK detaches the body before it returns, so
 // a cancelled request does not go on reading data.
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {

@@ -138,7 +138,7 @@ func TestFaultsOverHTTP(t *testing.T) {
 	brief := simstore.Between(0, 50*time.Millisecond)
 	c := objstore.NewClient(open(t, serveSimstore(t, simstore.Faults{
 		Latency:   simstore.Between(0, 5*time.Millisecond),
-		Throttled: often, Failed: often, Conflicts: often, LostReplies: often, Late: often, Truncated: often, Damaged: often,
+		Throttled: often, Failed: often, Conflicts: often, LostReplies: often, Late: often, Truncated: often, Corrupted: often,
 		LateBy: brief, Cached404s: brief,
 	})), objstore.Config{})
 	if err := c.Probe(t.Context()); err != nil {

@@ -43,9 +43,9 @@ func (g *Gatherer) Activity(ctx context.Context, request activity.Request) (merg
 }
 
 func (g *Gatherer) databases(ctx context.Context, request activity.Request) (all []activity.Database) {
-	patience, cancel := context.WithTimeout(ctx, firstSizesLimit)
+	failureTimeout, cancel := context.WithTimeout(ctx, firstSizesLimit)
 	defer cancel()
-	g.sizes.get(patience, g.databaseIDs(), g.Size)
+	g.sizes.get(failureTimeout, g.databaseIDs(), g.Size)
 	for _, d := range g.Gather(ctx).Databases {
 		all = append(all, activity.Database{
 			DB: d.id, State: d.State, Node: d.Owner, CommitsPerSecond: d.CommitsPerSecond, P50: fromMillis(d.P50Millis), P99: fromMillis(d.P99Millis),

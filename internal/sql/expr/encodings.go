@@ -174,7 +174,7 @@ func uncompressedLength(packed string) int64 {
 	return int64(binary.LittleEndian.Uint32(asBytes(packed)) & (1<<30 - 1))
 }
 
-// uncompress never inflates more than the header says, and takes a header that is too large for damage.
+// uncompress never inflates more than the header says, and takes a header that is too large for corruption.
 func uncompress(a *Arguments) any {
 	const bestRatio, errCorrupted = 1032, 1259
 	packed := a.raw(0)

@@ -3,7 +3,7 @@
 //
 // A text is split into tokens once (lex.go). From those come the template under which it is
 // cached (template.go), and the draft that the library's parser is shown (draft.go), where
-// all of that parser's faults are mended.
+// all of that parser's faults are repaired.
 package parse
 
 import (

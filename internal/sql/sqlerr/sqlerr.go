@@ -32,7 +32,7 @@ var (
 	NoLease        = Code{50004, "40000"}
 	TooLarge       = Code{50005, "54000"}
 	TwoDatabases   = Code{50006, "0A000"}
-	Damaged        = Code{50007, "HY000"}
+	Corrupted      = Code{50007, "HY000"}
 	Suspended      = Code{50020, "HY000"}
 )
 
@@ -141,8 +141,8 @@ func Translate(err error) *mysql.SQLError {
 	if coded, ok := errors.AsType[*mysql.SQLError](cause); ok {
 		return coded
 	}
-	if damage, ok := errors.AsType[*base.DamageError](cause); ok && !errors.Is(cause, base.ErrUnknownOutcome) {
-		return Damaged.New("%v", damage)
+	if corruption, ok := errors.AsType[*base.CorruptionError](cause); ok && !errors.Is(cause, base.ErrUnknownOutcome) {
+		return Corrupted.New("%v", corruption)
 	}
 	if outside, ok := errors.AsType[*history.RangeError](cause); ok {
 		return WrongArguments.New("%v", outside)

@@ -19,12 +19,12 @@ func TestTranslate(t *testing.T) {
 		ends bool
 	}{
 		{errors.Join(base.ErrUnknownOutcome, base.ErrFenced, context.Canceled), UnknownOutcome, true},
-		{errors.Join(base.ErrUnknownOutcome, &base.DamageError{}), UnknownOutcome, true},
+		{errors.Join(base.ErrUnknownOutcome, &base.CorruptionError{}), UnknownOutcome, true},
 		{errors.Join(base.ErrNotCommitted, base.ErrFenced), Replaced, true},
 		{errors.Join(base.ErrNotCommitted, txn.ErrLockTimeout), NotCommitted, true},
 		{errors.Join(base.ErrNoLease, context.DeadlineExceeded), NoLease, true},
 		{txn.ErrLockTimeout, LockTimeout, false},
-		{&base.DamageError{}, Code{50007, "HY000"}, false},
+		{&base.CorruptionError{}, Code{50007, "HY000"}, false},
 		{base.ErrTooLarge, Code{50005, "54000"}, false},
 		{sql.NewWrappedInsertError(nil, fmt.Errorf("table t: %w", txn.ErrConflict)), Conflict, true},
 		{sql.ErrInvalidValue.Wrap(txn.ErrDeadlock), Conflict, true},

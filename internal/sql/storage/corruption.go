@@ -90,7 +90,7 @@ func (d *Database) makeReadable(ctx context.Context, tx *txn.Txn, span kv.Span) 
 	view := d.m.Begin(txn.Options{ReadOnly: true, StoreTimeout: tx.StoreTimeout()})
 	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return errStop })
 	view.Abort()
-	if base.IsDamage(err) {
+	if base.IsCorruption(err) {
 		_, err = tx.RunChild(ctx, func(child *txn.Txn) error { return child.Clear(ctx, span) })
 	}
 	return err

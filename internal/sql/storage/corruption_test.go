@@ -103,7 +103,7 @@ func (f *corruptFixture) write() map[int]int {
 					inserted.Add(1)
 					if _, err := c.Query(fmt.Sprintf("update t set k = %s where id in (%s)", wide(k), strings.Join(ids, ","))); err != nil {
 						// A statement may time out before it is sure that an object is missing.
-						if !sqlerr.Damaged.Is(err) && !sqlerr.NotCommitted.Is(err) {
+						if !sqlerr.Corrupted.Is(err) && !sqlerr.NotCommitted.Is(err) {
 							f.t.Error(err)
 						}
 						continue
@@ -143,7 +143,7 @@ func (f *corruptFixture) expectNamed(query, subject, cure string) {
 	}
 	time.Sleep(time.Minute)
 	report, checkErr := check.Run(f.t.Context(), dbtest.NewEnv(f.t, f.objects), f.db().ID(), false)
-	if !sqlerr.Damaged.Is(err) || checkErr != nil {
+	if !sqlerr.Corrupted.Is(err) || checkErr != nil {
 		f.t.Fatalf("the query got %v, and the check %v", err, checkErr)
 	}
 	for source, text := range map[string]string{

@@ -172,7 +172,7 @@ func TestEachReadFailsInTurn(t *testing.T) {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()
 			want := runWithBadSpot(t, original, query, 0, false)
-			for corrupts, code := range map[bool]sqlerr.Code{false: sqlerr.NotCommitted, true: sqlerr.Damaged} {
+			for corrupts, code := range map[bool]sqlerr.Code{false: sqlerr.NotCommitted, true: sqlerr.Corrupted} {
 				failures, failed := 0, outcome{fmt.Sprint("error ", code.Number), untouched, true}
 				for n := 1; ; n++ {
 					got := runWithBadSpot(t, original, query, n, corrupts)

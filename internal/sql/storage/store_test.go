@@ -214,8 +214,8 @@ func TestRowOfManyMediumValuesFits(t *testing.T) {
 	f.expect("select "+strings.Join(same, " and ")+" from t", "1")
 }
 
-func TestVerifyFindsDamage(t *testing.T) {
-	for name, damage := range map[string]func(row, entry kv.Write) kv.Write{
+func TestVerifyFindsCorruption(t *testing.T) {
+	for name, corruption := range map[string]func(row, entry kv.Write) kv.Write{
 		"lost entry":    func(_, entry kv.Write) kv.Write { return kv.Write{Key: entry.Key} },
 		"lost row":      func(row, _ kv.Write) kv.Write { return kv.Write{Key: row.Key} },
 		"extra entry":   func(_, entry kv.Write) kv.Write { return kv.Write{Key: kv.Successor(entry.Key), Value: entry.Value} },
@@ -238,7 +238,7 @@ func TestVerifyFindsDamage(t *testing.T) {
 				data = append(data, kv.Write{Key: bytes.Clone(it.Key()), Value: it.Value()})
 			}
 			it.Close()
-			if _, err := f.db().Commit(t.Context(), kv.Batch{Writes: []kv.Write{damage(data[0], data[1])}}); err != nil {
+			if _, err := f.db().Commit(t.Context(), kv.Batch{Writes: []kv.Write{corruption(data[0], data[1])}}); err != nil {
 				t.Fatal(err)
 			}
 			if f.report().Problems == nil {

@@ -243,7 +243,7 @@ func (v *Verifier) checkOwners(span kv.Span) error {
 			return errStop
 		})
 		// What is left of a corrupt page after its index has been dropped holds nobody's keys.
-		if hidden, ok := btree.DamagedKeys(err); ok {
+		if hidden, ok := btree.CorruptKeys(err); ok {
 			rest.Start, more = hidden.End, true
 		} else if err != nil {
 			return err

@@ -66,7 +66,7 @@ func (e *edit) fillWithoutDefault(values sql.Row, ordinal int) error {
 	return e.run.tolerate(sqlerr.NoDefault.New("Field '%s' doesn't have a default value", c.Name))
 }
 
-// fillNulls deals with the NULLs that were left for a trigger to mend.
+// fillNulls deals with the NULLs that were left for a trigger to repair.
 func (e *edit) fillNulls(values sql.Row, except int) (err error) {
 	for i := range e.columns {
 		if c := &e.columns[i]; values[i] != nil || c.Nullable || c.Generated != "" || i == except {
@@ -113,7 +113,7 @@ func (e *edit) fireBefore(event plan.WriteKind, old, values sql.Row) error {
 	if err := e.run.judgeWarnings(); err != nil {
 		return err
 	}
-	// A trigger may yet mend a row whose columns cannot be generated. If it does not, this fails again later.
+	// A trigger may yet repair a row whose columns cannot be generated. If it does not, this fails again later.
 	if _, err := e.rows.Generate(values, e.run.applying); err != nil && !isOfRow(err) {
 		return err
 	}

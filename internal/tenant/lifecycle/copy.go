@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// abandonLimit bounds the tidying up after a copy has failed. The janitor does it otherwise.
+// abandonLimit bounds the tidying up after a copy has failed. The GC scheduler does it otherwise.
 const abandonLimit = 5 * time.Second
 
 // Copy is a database that was restored or branched.
@@ -27,7 +27,7 @@ type Progress struct{ Done, Total uint64 }
 
 // Restore makes a new database of exactly the transactions that another had
 // committed at or before a time. The other may have been dropped.
-func (s *Steward) Restore(ctx context.Context, source string, at base.Timestamp, as string) (Copy, error) {
+func (s *Manager) Restore(ctx context.Context, source string, at base.Timestamp, as string) (Copy, error) {
 	defer s.restores.Delete(system.Fold(as))
 	began := time.Now()
 	return s.copy(ctx, source, at, as, func(d *db.DB, id base.DatabaseID, retention time.Duration) (base.Commit, error) {
@@ -46,7 +46,7 @@ type restoring struct {
 }
 
 // Restores lists those that this node is making, each under its source.
-func (s *Steward) Restores() (jobs []activity.Job) {
+func (s *Manager) Restores() (jobs []activity.Job) {
 	for _, stored := range s.restores.Range {
 		r := stored.(restoring)
 		jobs = append(jobs, activity.Job{
@@ -58,7 +58,7 @@ func (s *Steward) Restores() (jobs []activity.Job) {
 
 // Progress reports on a call of Restore with the same arguments, if one is running.
 // Like that, it fails on a node that cannot open the source.
-func (s *Steward) Progress(ctx context.Context, source string, at base.Timestamp, as string) (p Progress, running bool, _ error) {
+func (s *Manager) Progress(ctx context.Context, source string, at base.Timestamp, as string) (p Progress, running bool, _ error) {
 	state, err := s.System.Get(ctx)
 	if err != nil {
 		return p, false, err
@@ -73,7 +73,7 @@ func (s *Steward) Progress(ctx context.Context, source string, at base.Timestamp
 }
 
 // Branch makes a new database of all that another has committed.
-func (s *Steward) Branch(ctx context.Context, source, as string) (Copy, error) {
+func (s *Manager) Branch(ctx context.Context, source, as string) (Copy, error) {
 	return s.copy(ctx, source, present, as, func(d *db.DB, id base.DatabaseID, _ time.Duration) (base.Commit, error) {
 		last, err := d.Branch(ctx, id)
 		if err != nil {
@@ -90,7 +90,7 @@ func (s *Steward) Branch(ctx context.Context, source, as string) (Copy, error) {
 
 type fill func(source *db.DB, id base.DatabaseID, retention time.Duration) (base.Commit, error)
 
-func (s *Steward) copy(ctx context.Context, source string, at base.Timestamp, as string, fill fill) (Copy, error) {
+func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as string, fill fill) (Copy, error) {
 	state, err := s.System.Refresh(ctx)
 	if err != nil {
 		return Copy{}, err
@@ -131,7 +131,7 @@ func (s *Steward) copy(ctx context.Context, source string, at base.Timestamp, as
 }
 
 // finish gives a copy its name, which is when anybody can first see it.
-func (s *Steward) finish(ctx context.Context, unfinished system.Tombstone) error {
+func (s *Manager) finish(ctx context.Context, unfinished system.Tombstone) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		if !slices.Contains(state.Tombstones, unfinished) {
 			return system.Change{}, fmt.Errorf("the copy was given up for lost after %v", unfinishedLimit)
@@ -141,10 +141,10 @@ func (s *Steward) finish(ctx context.Context, unfinished system.Tombstone) error
 	})
 }
 
-// abandon has the janitor remove a copy that has failed, unless it got its name
-// after all. The janitor may have given it up already, and we may have written to
+// abandon has the GC scheduler remove a copy that has failed, unless it got its name
+// after all. The GC scheduler may have given it up already, and we may have written to
 // it since, so its tombstone is renewed in any case.
-func (s *Steward) abandon(ctx context.Context, t system.Tombstone) {
+func (s *Manager) abandon(ctx context.Context, t system.Tombstone) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonLimit)
 	defer cancel()
 	t.Dropped, t.Stage = s.now(), system.Expired

@@ -15,7 +15,7 @@ import (
 
 // rig is one node, without SQL.
 type rig struct {
-	*lifecycle.Steward
+	*lifecycle.Manager
 	t    testing.TB
 	ctx  context.Context
 	node *hosting.Node
@@ -45,7 +45,7 @@ func newRig(t testing.TB, env *db.Env, opts db.Options, retention time.Duration)
 	r := &rig{t: t, ctx: t.Context(), node: hosting.New(hosting.Config{Env: env, Options: opts})}
 	r.must(r.node.Create(r.ctx, base.SystemDatabase))
 	names := system.NewCache(interruptible{system.Local{Opener: r.node}, r}, env.Clock)
-	r.Steward = lifecycle.Start(lifecycle.Config{Env: env, Host: r.node, System: names, Retention: retention})
+	r.Manager = lifecycle.Start(lifecycle.Config{Env: env, Host: r.node, System: names, Retention: retention})
 	t.Cleanup(r.stop)
 	return r
 }

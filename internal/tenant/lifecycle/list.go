@@ -24,7 +24,7 @@ type Window struct {
 
 // Windows lists the databases, dropped ones included, that have or had a name,
 // or all if it is empty. It opens none of them.
-func (s *Steward) Windows(ctx context.Context, name string) ([]Window, error) {
+func (s *Manager) Windows(ctx context.Context, name string) ([]Window, error) {
 	state, err := s.System.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -55,12 +55,12 @@ func (s *Steward) Windows(ctx context.Context, name string) ([]Window, error) {
 		})
 	}
 	err = group.Wait()
-	// The janitor may not yet have come to one whose retention has ended.
+	// The GC scheduler may not yet have come to one whose retention has ended.
 	return slices.DeleteFunc(windows, func(w Window) bool { return w.Dropped && w.Earliest > w.Latest }), err
 }
 
 // earliest is not before the database was made, although a restore to then would give an empty one.
-func (s *Steward) earliest(ctx context.Context, id base.DatabaseID, retention time.Duration) (base.Timestamp, error) {
+func (s *Manager) earliest(ctx context.Context, id base.DatabaseID, retention time.Duration) (base.Timestamp, error) {
 	store := s.Env.StoreFor(id)
 	newest, err := manifest.Listed(ctx, store, id)
 	if err != nil {

@@ -46,7 +46,7 @@ func checkFree(state *system.State, name string) error {
 
 // Undrop brings back, with all its history, the last database that was dropped
 // under a name. It gets the name as, or if that is empty the one that it had.
-func (s *Steward) Undrop(ctx context.Context, name, as string) (back system.Database, _ error) {
+func (s *Manager) Undrop(ctx context.Context, name, as string) (back system.Database, _ error) {
 	err := s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		dropped := state.DroppedAs(name)
 		if len(dropped) == 0 {
@@ -61,7 +61,7 @@ func (s *Steward) Undrop(ctx context.Context, name, as string) (back system.Data
 
 // Rename gives a database another name. If replace is set, a database that has
 // that name is dropped in the same step, so the name never stands for nothing.
-func (s *Steward) Rename(ctx context.Context, from, to string, replace bool) error {
+func (s *Manager) Rename(ctx context.Context, from, to string, replace bool) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, ok := state.Lookup(from)
 		if !ok {
@@ -80,7 +80,7 @@ func (s *Steward) Rename(ctx context.Context, from, to string, replace bool) err
 
 // tendSystem collects the system database, and forgets who had a name once no
 // database can be restored to that time.
-func (s *Steward) tendSystem(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
+func (s *Manager) tendSystem(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
 	r, err := s.tend(ctx, w, p)
 	state := s.System.Last()
 	longest := state.ClusterRetention(s.Retention)

@@ -13,11 +13,11 @@ import (
 // good: were it a flag of each node, one mistyped flag would be enough to lose it.
 
 // SetClusterRetention sets the retention of the databases that have none of their own.
-func (s *Steward) SetClusterRetention(ctx context.Context, retention time.Duration) error {
+func (s *Manager) SetClusterRetention(ctx context.Context, retention time.Duration) error {
 	if err := CheckRetention(retention); err != nil {
 		return err
 	}
-	defer s.janitor.wake()
+	defer s.gcScheduler.wake()
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		change := retaining(state, retention)
 		for _, t := range state.Tombstones {
@@ -31,8 +31,8 @@ func (s *Steward) SetClusterRetention(ctx context.Context, retention time.Durati
 
 // RecordRetention stores this node's Retention as the default, if the store can have
 // one and has none. It returns the default that is in force.
-func (s *Steward) RecordRetention(ctx context.Context) (time.Duration, error) {
-	defer s.janitor.wake() // until now it has paced itself by the flag
+func (s *Manager) RecordRetention(ctx context.Context) (time.Duration, error) {
+	defer s.gcScheduler.wake() // until now it has paced itself by the flag
 	errNothingToDo := errors.New("nothing to record")
 	err := s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		if state.Cluster.Retention != 0 || !state.Active(version.StoredSettings) {
@@ -52,7 +52,7 @@ func retaining(state *system.State, retention time.Duration) system.Change {
 	return system.Change{Cluster: &system.ClusterChange{Old: state.Cluster, New: settings}}
 }
 
-// touch rewrites a tombstone, which fails a janitor that is about to expire it under the old retention.
+// touch rewrites a tombstone, which fails a GC scheduler that is about to expire it under the old retention.
 func touch(change *system.Change, t system.Tombstone) {
 	change.Exhume = append(change.Exhume, t)
 	t.Dropped++

@@ -47,7 +47,7 @@ func CheckPace(pace int) error {
 }
 
 // SetPace gives a database a pace of its own, or with zero the node's.
-func (s *Steward) SetPace(ctx context.Context, name string, pace int) error {
+func (s *Manager) SetPace(ctx context.Context, name string, pace int) error {
 	if err := CheckPace(cmp.Or(pace, MinPace)); err != nil {
 		return err
 	}
@@ -55,11 +55,11 @@ func (s *Steward) SetPace(ctx context.Context, name string, pace int) error {
 }
 
 // SetPipelineHotRows gives a database that setting of its own, or with an empty one the node's.
-func (s *Steward) SetPipelineHotRows(ctx context.Context, name string, setting system.Switch) error {
+func (s *Manager) SetPipelineHotRows(ctx context.Context, name string, setting system.Switch) error {
 	return s.configure(ctx, name, func(settings *system.Settings) { settings.PipelineHotRows = setting })
 }
 
-func (s *Steward) configure(ctx context.Context, name string, edit func(*system.Settings)) error {
+func (s *Manager) configure(ctx context.Context, name string, edit func(*system.Settings)) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, err := find(state, name, present)
 		settings := state.Settings[d.ID]

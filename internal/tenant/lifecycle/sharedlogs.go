@@ -51,13 +51,13 @@ func (c *logCollector) pass(ctx context.Context, p gc.Policy) (held map[base.Dat
 	return report.Held, gc.Report{Objects: report.Objects}, err
 }
 
-// visitLogs starts a pass, as often as the janitor looks at a database that nobody uses.
-func (s *Steward) visitLogs(ctx context.Context, retention time.Duration) {
-	w, p := &s.janitor.logs, gc.Policy{Retention: retention, Grace: roundEvery(retention)}
+// visitLogs starts a pass, as often as the GC scheduler looks at a database that nobody uses.
+func (s *Manager) visitLogs(ctx context.Context, retention time.Duration) {
+	w, p := &s.gcScheduler.logs, gc.Policy{Retention: retention, Grace: roundEvery(retention)}
 	if !w.busy.CompareAndSwap(false, true) {
 		return
 	}
-	s.janitor.workers.Go(func() {
+	s.gcScheduler.workers.Go(func() {
 		defer w.busy.Store(false)
 		if w.look(s.Env.Clock.Now(), p) {
 			_, r, err := s.logs.pass(ctx, p)

@@ -52,7 +52,7 @@ func TestErasureWaitsForTheSharedLogThatHeldTheDatabase(t *testing.T) {
 			return slices.ContainsFunc(entries, func(e objstore.Entry) bool { return !strings.Contains(e.Name, "/manifest/") && !wal.LooksSealed(e) })
 		}
 
-		// While the neighbour has no name, no janitor opens it, and so its commit stays in the log.
+		// While the neighbour has no name, no GC scheduler opens it, and so its commit stays in the log.
 		r.must(r.System.Apply(r.ctx, system.Change{Link: []system.Database{secret}}))
 		r.drop("secret")
 		time.Sleep(3 * retention)

@@ -13,7 +13,7 @@ import (
 
 // Size measures a database from a recent manifest and its ledger, without opening it, so any node can.
 // Commits that are in no checkpoint yet count only as the archives of their log.
-func (s *Steward) Size(ctx context.Context, id base.DatabaseID) (activity.Size, error) {
+func (s *Manager) Size(ctx context.Context, id base.DatabaseID) (activity.Size, error) {
 	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
 	store := s.Env.StoreFor(id)
 	m, err := manifest.Listed(ctx, store, id)

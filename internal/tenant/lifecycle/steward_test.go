@@ -181,7 +181,7 @@ func TestBranchOfASourceThatExpiresMeanwhileIsNotEmpty(t *testing.T) {
 	})
 }
 
-func TestLongerRetentionStopsAJanitorThatHasAlreadyDecided(t *testing.T) {
+func TestLongerRetentionStopsAGcSchedulerThatHasAlreadyDecided(t *testing.T) {
 	run(t, func(r *rig) {
 		r.create("shop")
 		r.say("shop", "here")

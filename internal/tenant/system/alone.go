@@ -11,18 +11,18 @@ import (
 // Alone is the Store of a node in no cluster. It can tell no other node of a
 // change, so it waits out the copy of one that it may have replaced while that ran.
 type Alone struct {
-	*Herald
+	*Invalidator
 	self Reader
 }
 
 // NewAlone returns the Store of the reader self.
 func NewAlone(opener Opener, clock clock.Clock, self Reader) Alone {
-	return Alone{&Herald{Opener: opener, Clock: clock, Audience: only(self)}, self}
+	return Alone{&Invalidator{Opener: opener, Clock: clock, Audience: only(self)}, self}
 }
 
 // Read implements Store.
 func (a Alone) Read(ctx context.Context, since Version) (*State, error) {
-	return a.Herald.Read(ctx, a.self, since)
+	return a.Invalidator.Read(ctx, a.self, since)
 }
 
 // Mark implements Store.

@@ -84,7 +84,7 @@ func TestAnEarlierProcessDoesNotSupersedeALaterOne(t *testing.T) {
 	runSuccession(t, func(t *testing.T, s succession) {
 		cache, store := s.start("a-1")
 		for _, reader := range []system.Reader{"b-3", "b-2"} { // whose request was long on its way
-			store.Herald.Read(t.Context(), reader, 0)
+			store.Invalidator.Read(t.Context(), reader, 0)
 		}
 		store.Dismiss(t.Context(), "b-2")
 		if took := update(t, cache, revoke()); took < system.MaxAge {

@@ -52,7 +52,7 @@ type Opener interface {
 	Open(context.Context, base.DatabaseID) (*txn.Manager, error)
 }
 
-// Local is the system database on the node that owns it. As a Store it tells nobody of a change; see Herald.
+// Local is the system database on the node that owns it. As a Store it tells nobody of a change; see Invalidator.
 type Local struct{ Opener Opener }
 
 // Read implements Store.

@@ -103,7 +103,7 @@ func checkReader(ctx context.Context, t *txn.Txn, reader Reader) error {
 
 // strikeOffOlder removes the readers that would hold up a finalisation, if their copies
 // are too old to use and they are members no longer.
-func (h *Herald) strikeOffOlder(ctx context.Context, r *roll, target version.Cluster) {
+func (h *Invalidator) strikeOffOlder(ctx context.Context, r *roll, target version.Cluster) {
 	r.strikeOff(ctx, func(reader Reader, age time.Duration) bool {
 		return reader.Versions().Latest < target && age > copyLife && !h.Audience.Expects(reader)
 	})

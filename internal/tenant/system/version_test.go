@@ -43,7 +43,7 @@ func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 		if got := cache.Last().ClusterVersion(); got != version.Latest {
 			t.Errorf("the store is at cluster version %d", got)
 		}
-		if _, err := store.Herald.Read(t.Context(), "a-1", 0); !errors.Is(err, version.ErrIncompatible) {
+		if _, err := store.Invalidator.Read(t.Context(), "a-1", 0); !errors.Is(err, version.ErrIncompatible) {
 			t.Errorf("the older node came back, and got %v", err)
 		}
 		if took := update(t, cache, revoke()); took > time.Second {

@@ -54,7 +54,7 @@ type Report struct {
 
 	// Unportable are the tables that this build refuses until they are rebuilt: see docs/upgrading.md.
 	Unportable []string `json:"unportable,omitempty"`
-	// Problems name what is damaged.
+	// Problems name what is corrupt.
 	Problems []string `json:"problems"`
 }
 
@@ -74,16 +74,16 @@ type checker struct {
 	// progress is nil unless the check is to be resumable.
 	progress *progressFile
 
-	state      *db.Snapshot // nil if the recent log is damaged
+	state      *db.Snapshot // nil if the recent log is corrupt
 	timeline   history.Timeline
 	namer      db.Namer
 	scannedAll bool // every page of the newest state has been tried, so advice is complete
 
-	mu      sync.Mutex
-	report  Report
-	blobs   map[base.ObjectID]int64 // the sizes of those that have been read
-	damaged map[string]*base.DamageError
-	advice  map[string][]string // by damaged object, a sentence for each table or index that needs it
+	mu        sync.Mutex
+	report    Report
+	blobs     map[base.ObjectID]int64 // the sizes of those that have been read
+	corrupted map[string]*base.CorruptionError
+	advice    map[string][]string // by corrupt object, a sentence for each table or index that needs it
 }
 
 var errEnough = errors.New("too many problems")
@@ -92,7 +92,7 @@ var errEnough = errors.New("too many problems")
 // Every needed object is read and its checksum verified, but only the newest
 // checkpoint's trees are walked, unless deep is set.
 //
-// Damage goes in the report. An error means that the check could not be made.
+// Corruption goes in the report. An error means that the check could not be made.
 func Run(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool) (Report, error) {
 	return runWith(ctx, env, id, deep, nil)
 }
@@ -113,7 +113,7 @@ func Resume(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, pat
 }
 
 func runWith(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, progress *progressFile) (Report, error) {
-	c := &checker{env: env, deep: deep, progress: progress, blobs: map[base.ObjectID]int64{}, damaged: map[string]*base.DamageError{}}
+	c := &checker{env: env, deep: deep, progress: progress, blobs: map[base.ObjectID]int64{}, corrupted: map[string]*base.CorruptionError{}}
 	c.namer, c.advice = storage.NewNamer(), map[string][]string{}
 	if id == base.SystemDatabase {
 		c.namer = db.Unnamed
@@ -123,8 +123,8 @@ func runWith(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, pr
 	if err == nil || errors.Is(err, errEnough) {
 		err = c.excuseCollected(ctx)
 	}
-	for _, damage := range c.damaged {
-		c.report.Problems = append(c.report.Problems, c.describe(damage))
+	for _, corruption := range c.corrupted {
+		c.report.Problems = append(c.report.Problems, c.describe(corruption))
 	}
 	slices.Sort(c.report.Problems)
 	return c.report, err
@@ -171,7 +171,7 @@ func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error)
 		var failure error
 		c.state, c.report.Last, failure = db.Peek(ctx, c.env, m)
 		// An old manifest can also meet slots of a later stay, which look like a gap.
-		if failure != nil && (!base.IsDamage(failure) && !errors.Is(failure, objstore.ErrNotFound) || try == tries) {
+		if failure != nil && (!base.IsCorruption(failure) && !errors.Is(failure, objstore.ErrNotFound) || try == tries) {
 			return m, failure
 		}
 		tried := m
@@ -202,24 +202,24 @@ func (c *checker) fixState(ctx context.Context, newest *manifest.Manifest) (*man
 	return m, err
 }
 
-// describe says what is damaged and, if it is a pack, which tables and indexes suffer.
-func (c *checker) describe(damage *base.DamageError) string {
-	advice := c.advice[damage.Object]
-	if len(advice) == 0 && c.scannedAll && strings.Contains(damage.Object, "/pack/") {
+// describe says what is corrupt and, if it is a pack, which tables and indexes suffer.
+func (c *checker) describe(corruption *base.CorruptionError) string {
+	advice := c.advice[corruption.Object]
+	if len(advice) == 0 && c.scannedAll && strings.Contains(corruption.Object, "/pack/") {
 		advice = []string{"No table or index has current data in the damaged part"}
 	}
-	return strings.Join(append([]string{damage.Error()}, advice...), ". ")
+	return strings.Join(append([]string{corruption.Error()}, advice...), ". ")
 }
 
-// note records damage, and returns any other error.
+// note records corruption, and returns any other error.
 func (c *checker) note(err error) error {
-	damage, ok := errors.AsType[*base.DamageError](err)
+	corruption, ok := errors.AsType[*base.CorruptionError](err)
 	if !ok {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.damaged[damage.Object] = damage; len(c.damaged) >= maxProblems {
+	if c.corrupted[corruption.Object] = corruption; len(c.corrupted) >= maxProblems {
 		return errEnough
 	}
 	return nil
@@ -228,8 +228,8 @@ func (c *checker) note(err error) error {
 // excuseCollected tells a missing object from one that a later manifest has let go.
 func (c *checker) excuseCollected(ctx context.Context) error {
 	missing := make(map[string]bool)
-	for name, damage := range c.damaged {
-		if errors.Is(damage, objstore.ErrNotFound) {
+	for name, corruption := range c.corrupted {
+		if errors.Is(corruption, objstore.ErrNotFound) {
 			missing[name] = true
 		}
 	}
@@ -255,9 +255,9 @@ func (c *checker) excuseCollected(ctx context.Context) error {
 		}
 	}
 	for name := range missing {
-		delete(c.damaged, name)
+		delete(c.corrupted, name)
 	}
-	if len(missing) > 0 && len(c.damaged) == 0 {
+	if len(missing) > 0 && len(c.corrupted) == 0 {
 		return fmt.Errorf("manifest %d: %w", c.report.Manifest, ErrOvertaken)
 	}
 	return nil

@@ -56,7 +56,7 @@ func (r readOnly) Get(ctx context.Context, name string, part objstore.Range) ([]
 	return r.Bucket.Get(ctx, name, part)
 }
 
-func TestEveryLostOrDamagedObjectIsNamed(t *testing.T) {
+func TestEveryLostOrCorruptedObjectIsNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, bucket := t.Context(), simstore.NewMemory()
 		d := dbtest.OpenIn(t, dbtest.NewEnv(t, bucket), base.NewDatabaseID(), db.Options{})
@@ -94,7 +94,7 @@ func TestEveryLostOrDamagedObjectIsNamed(t *testing.T) {
 	})
 }
 
-func TestWhatTheCollectorDeletesMeanwhileIsNotDamage(t *testing.T) {
+func TestWhatTheCollectorDeletesMeanwhileIsNotCorruption(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, bucket := t.Context(), simstore.NewMemory()
 		env := dbtest.NewEnv(t, bucket)

@@ -105,7 +105,7 @@ func (c *checker) checkLog(ctx context.Context) error {
 	reached := c.timeline.Checkpoints[0].Commit
 	return c.timeline.Log(ctx, reached.Seq, func(a base.ArchiveRef) error {
 		if a.First.Seq > reached.Seq && a.First.Time <= reached.Time {
-			return c.log.Damaged(a.First.Seq, fmt.Errorf("its time, %v, is not after %v", a.First.Time, reached.Time))
+			return c.log.Corrupted(a.First.Seq, fmt.Errorf("its time, %v, is not after %v", a.First.Time, reached.Time))
 		}
 		reached = a.Last
 		return nil
@@ -181,7 +181,7 @@ func (p *part) checkArchive(ctx context.Context, ref base.ArchiveRef) error {
 	_, err = p.log.Replay(ctx, groups, after, func(r wal.Record) error {
 		batch, err := kv.DecodeBatch(r.Payload)
 		if err != nil {
-			return p.log.Damaged(r.Seq, err)
+			return p.log.Corrupted(r.Seq, err)
 		}
 		for _, w := range batch.Writes {
 			if err := p.checkRefs(ctx, w.Value.Blobs()); err != nil {

@@ -29,7 +29,7 @@ type partID struct {
 	Number int
 }
 
-// partResult is what a part has learned, apart from damage.
+// partResult is what a part has learned, apart from corruption.
 type partResult struct {
 	ID        partID
 	Census    btree.Census
@@ -83,7 +83,7 @@ func (p *pass) start(work func(context.Context, *part) error) error {
 		}
 		p.add(one.result)
 		// A part that found something wrong is done again, to find it again.
-		if one.metDamage.Load() || len(one.result.Rows.Problems) > 0 {
+		if one.metCorruption.Load() || len(one.result.Rows.Problems) > 0 {
 			return nil
 		}
 		return p.progress.record(one.result)
@@ -119,15 +119,15 @@ func (p *pass) wait() error { return p.parts.Wait() }
 // part is one part while it runs.
 type part struct {
 	*checker
-	reads     []func(context.Context) error
-	metDamage atomic.Bool
-	result    partResult // its Blobs are guarded by checker.mu
+	reads         []func(context.Context) error
+	metCorruption atomic.Bool
+	result        partResult // its Blobs are guarded by checker.mu
 }
 
-// note records damage, and returns any other error.
+// note records corruption, and returns any other error.
 func (p *part) note(err error) error {
-	if base.IsDamage(err) {
-		p.metDamage.Store(true)
+	if base.IsCorruption(err) {
+		p.metCorruption.Store(true)
 	}
 	return p.checker.note(err)
 }

@@ -93,7 +93,7 @@ func TestAnInterruptedCheckGoesOnAndReportsTheSame(t *testing.T) {
 	})
 }
 
-func TestDamageFoundBeforeAnInterruptionIsStillReported(t *testing.T) {
+func TestCorruptionFoundBeforeAnInterruptionIsStillReported(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "progress")
 	synctest.Test(t, func(t *testing.T) {
 		bucket := simstore.NewMemory()

@@ -79,10 +79,10 @@ func (c *checker) checkTree(ctx context.Context, of ledger.Checkpoint, scan *sta
 			return scan.read(ctx, p, pages.Span)
 		})
 	})
-	if base.IsDamage(topErr) { // the keys from there on could not be divided
+	if base.IsCorruption(topErr) { // the keys from there on could not be divided
 		parts.next = partID{Pass: "after a corrupt page"}
 		topErr = cmp.Or(parts.start(func(ctx context.Context, p *part) error {
-			p.metDamage.Store(true)
+			p.metCorruption.Store(true)
 			return scan.read(ctx, p, rest)
 		}), topErr)
 	}
@@ -101,7 +101,7 @@ func (c *checker) checkTree(ctx context.Context, of ledger.Checkpoint, scan *sta
 // On the way it finds every corrupt page of that state. A nil stateScan does nothing.
 type stateScan struct {
 	rows   *storage.Verifier // nil if the database has no schema that can be read
-	gaveUp atomic.Bool       // on some part, at damage that it could not go around
+	gaveUp atomic.Bool       // on some part, at corruption that it could not go around
 }
 
 func (s *stateScan) read(ctx context.Context, p *part, span kv.Span) error {
@@ -123,11 +123,11 @@ func (s *stateScan) read(ctx context.Context, p *part, span kv.Span) error {
 		return nil
 	}
 	err := p.state.ScanAround(ctx, span, visit, func(err error) error {
-		damage, _ := errors.AsType[*base.DamageError](err)
+		corruption, _ := errors.AsType[*base.CorruptionError](err)
 		if rows != nil {
-			rows.Hidden = append(rows.Hidden, kv.Span(*damage.Keys))
+			rows.Hidden = append(rows.Hidden, kv.Span(*corruption.Keys))
 		}
-		p.noteSubjects(ctx, damage)
+		p.noteSubjects(ctx, corruption)
 		return p.note(err)
 	})
 	if err != nil {
@@ -143,13 +143,13 @@ func (s *stateScan) merge(r partResult) {
 }
 
 // noteSubjects records the tables and indexes that have keys in a corrupt page of the newest state.
-func (c *checker) noteSubjects(ctx context.Context, damage *base.DamageError) {
-	subjects := c.namer(ctx, c.state, kv.Span(*damage.Keys))
+func (c *checker) noteSubjects(ctx context.Context, corruption *base.CorruptionError) {
+	subjects := c.namer(ctx, c.state, kv.Span(*corruption.Keys))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, subject := range subjects {
-		if advice := c.advice[damage.Object]; !slices.Contains(advice, subject.Advice()) {
-			c.advice[damage.Object] = append(advice, subject.Advice())
+		if advice := c.advice[corruption.Object]; !slices.Contains(advice, subject.Advice()) {
+			c.advice[corruption.Object] = append(advice, subject.Advice())
 		}
 	}
 }

@@ -74,8 +74,8 @@ func TestWorkloads(t *testing.T) {
 	}
 }
 
-func TestAuditFindsEveryKindOfDamage(t *testing.T) {
-	for _, damage := range []string{
+func TestAuditFindsEveryKindOfCorruption(t *testing.T) {
+	for _, corruption := range []string{
 		"UPDATE photos SET sold = sold + 1 WHERE id = 7",
 		"UPDATE photos SET caption = '' WHERE id = 200",
 		"DELETE FROM photos WHERE id = 200",
@@ -90,19 +90,19 @@ func TestAuditFindsEveryKindOfDamage(t *testing.T) {
 		cfg.ImageShare, cfg.ImageMax, cfg.Duration = 1, cfg.ImageMin, 10*time.Millisecond
 		cfg.OnPhase = func(phase string) {
 			if phase == Auditing {
-				if _, err := db.Exec("USE fernleaf_0_0; " + damage); err != nil {
+				if _, err := db.Exec("USE fernleaf_0_0; " + corruption); err != nil {
 					t.Error(err)
 				}
 			}
 		}
 		if _, err := Run(t.Context(), cfg); !errors.Is(err, ErrWrongAnswer) {
-			t.Errorf("after %s: %v", damage, err)
+			t.Errorf("after %s: %v", corruption, err)
 		}
 	}
 }
 
-func TestAuditOfTheMixFindsEveryKindOfDamage(t *testing.T) {
-	for _, damage := range []string{
+func TestAuditOfTheMixFindsEveryKindOfCorruption(t *testing.T) {
+	for _, corruption := range []string{
 		"UPDATE orders SET edition = edition + 1 LIMIT 1",
 		"UPDATE orders SET buyer = buyer + 1 LIMIT 1",
 		"DELETE FROM orders LIMIT 1",
@@ -115,13 +115,13 @@ func TestAuditOfTheMixFindsEveryKindOfDamage(t *testing.T) {
 		cfg.Workload, cfg.Rate, cfg.Duration = Mix, 5000, 10*time.Millisecond
 		cfg.OnPhase = func(phase string) {
 			if phase == Auditing {
-				if _, err := db.Exec("USE fernleaf_0_0; " + damage); err != nil {
+				if _, err := db.Exec("USE fernleaf_0_0; " + corruption); err != nil {
 					t.Error(err)
 				}
 			}
 		}
 		if _, err := Run(t.Context(), cfg); !errors.Is(err, ErrWrongAnswer) {
-			t.Errorf("after %s: %v", damage, err)
+			t.Errorf("after %s: %v", corruption, err)
 		}
 	}
 }

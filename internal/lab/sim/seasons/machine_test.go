@@ -38,13 +38,13 @@ type machine struct {
 	name  string
 	skew  atomic.Int64 // a time.Duration
 
-	env     *db.Env
-	node    *hosting.Node
-	system  *system.Cache
-	steward *lifecycle.Steward
-	ctx     context.Context
-	cancel  context.CancelFunc
-	calls   sync.WaitGroup // that the driver has made of it
+	env              *db.Env
+	node             *hosting.Node
+	system           *system.Cache
+	lifecycleManager *lifecycle.Manager
+	ctx              context.Context
+	cancel           context.CancelFunc
+	calls            sync.WaitGroup // that the driver has made of it
 
 	trap           atomic.Pointer[trap]
 	freeze         func()
@@ -95,7 +95,7 @@ func (w *world) boot() *machine {
 	}
 	m.node = hosting.New(cfg)
 	m.system = system.NewCache(system.Local{Opener: systemOwner{m}}, m.env.Clock)
-	m.steward = lifecycle.Start(lifecycle.Config{Env: m.env, Host: m.node, System: m.system, Retention: w.retention})
+	m.lifecycleManager = lifecycle.Start(lifecycle.Config{Env: m.env, Host: m.node, System: m.system, Retention: w.retention})
 	return m
 }
 
@@ -138,7 +138,7 @@ func (o systemOwner) Open(ctx context.Context, id base.DatabaseID) (*txn.Manager
 func (m *machine) stop() {
 	m.trap.Store(nil)
 	m.cancel()
-	m.steward.Close()
+	m.lifecycleManager.Close()
 	m.calls.Wait()
 	m.node.Close()
 	closing, cancel := context.WithTimeout(context.Background(), 3*time.Second)
@@ -219,7 +219,7 @@ func (m *machine) List(ctx context.Context, prefix, after string, limit int) ([]
 	return m.Bucket.List(ctx, prefix, after, limit)
 }
 
-// alarm is a machine's log. A machine that is in charge must never meet damage.
+// alarm is a machine's log. A machine that is in charge must never meet corruption.
 type alarm struct{ *machine }
 
 func (alarm) Enabled(context.Context, slog.Level) bool { return true }
@@ -229,7 +229,7 @@ func (a alarm) WithGroup(string) slog.Handler          { return a }
 func (a alarm) Handle(_ context.Context, r slog.Record) error {
 	r.Attrs(func(attr slog.Attr) bool {
 		err, _ := attr.Value.Any().(error)
-		if _, damage := errors.AsType[*base.DamageError](err); damage && a.world.active.Load() == a.machine && !a.isFrozen() {
+		if _, corruption := errors.AsType[*base.CorruptionError](err); corruption && a.world.active.Load() == a.machine && !a.isFrozen() {
 			a.world.fail("damage: %s: %s: %v", a.name, r.Message, err)
 		}
 		if attr.Key == "orphans" {

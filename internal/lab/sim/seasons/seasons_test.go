@@ -35,7 +35,7 @@ var (
 )
 
 // One seed in twenty has the real retention. The rest have hours, which leaves
-// out only the janitor's idle rounds.
+// out only the GC scheduler's idle rounds.
 func retentionOf(seed uint64) time.Duration {
 	if seed%20 == 0 {
 		return system.DefaultRetention

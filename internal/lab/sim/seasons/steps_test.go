@@ -178,7 +178,7 @@ func (w *world) undrop(t *tenant) {
 	w.must("undrop "+t.name, func(ctx context.Context, m *machine) error {
 		state, err := m.system.Refresh(ctx)
 		if err == nil && len(state.DroppedAs(t.name)) > 0 { // or else an earlier try did it
-			_, err = m.steward.Undrop(ctx, t.name, "")
+			_, err = m.lifecycleManager.Undrop(ctx, t.name, "")
 		}
 		return err
 	})
@@ -352,7 +352,7 @@ func expect(ctx context.Context, d *db.DB, open func() (*db.Snapshot, error), wa
 
 func (w *world) restore(t *tenant) {
 	at := w.moment(t)
-	if w.copy(t, fmt.Sprint("restore to ", at), t.at(at), func(ctx context.Context, s *lifecycle.Steward, as string) (lifecycle.Copy, error) {
+	if w.copy(t, fmt.Sprint("restore to ", at), t.at(at), func(ctx context.Context, s *lifecycle.Manager, as string) (lifecycle.Copy, error) {
 		return s.Restore(ctx, t.name, at, as)
 	}) {
 		t.settled = max(t.settled, at)
@@ -363,21 +363,21 @@ func (w *world) restore(t *tenant) {
 }
 
 func (w *world) branch(t *tenant) {
-	if w.copy(t, "branch", t.now(), func(ctx context.Context, s *lifecycle.Steward, as string) (lifecycle.Copy, error) {
+	if w.copy(t, "branch", t.now(), func(ctx context.Context, s *lifecycle.Manager, as string) (lifecycle.Copy, error) {
 		return s.Branch(ctx, t.name, as)
 	}) {
 		w.count("branches", 1)
 	}
 }
 
-func (w *world) copy(t *tenant, what string, want *state, make func(context.Context, *lifecycle.Steward, string) (lifecycle.Copy, error)) bool {
+func (w *world) copy(t *tenant, what string, want *state, make func(context.Context, *lifecycle.Manager, string) (lifecycle.Copy, error)) bool {
 	as := w.newName("db")
 	if w.chance(0.15) {
 		w.setTrap()
 	}
 	var made lifecycle.Copy
 	if !w.on(t, what+" as "+as+" of", func(ctx context.Context, m *machine, _ *db.DB) (err error) {
-		made, err = make(ctx, m.steward, as)
+		made, err = make(ctx, m.lifecycleManager, as)
 		return err
 	}) {
 		w.count("copies interrupted", 1)

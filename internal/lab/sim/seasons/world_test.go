@@ -133,11 +133,11 @@ func (w *world) must(what string, work func(context.Context, *machine) error) {
 }
 
 func (w *world) judge(what string, err error) {
-	_, damage := errors.AsType[*base.DamageError](err)
+	_, corruption := errors.AsType[*base.CorruptionError](err)
 	_, outside := errors.AsType[*history.RangeError](err)
 	switch {
 	case err == nil:
-	case damage:
+	case corruption:
 		w.fail("damage: %s: %v", what, err)
 	case outside:
 		w.fail("expired early: %s: %v", what, err)

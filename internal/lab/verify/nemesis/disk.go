@@ -34,7 +34,7 @@ var (
 		os.Rename(dir+".swap", dir+".old")
 	}}
 
-	damaged = diskFate{"damaged", eachFile(func(random *rand.Rand, file *os.File, size int64) {
+	corrupted = diskFate{"damaged", eachFile(func(random *rand.Rand, file *os.File, size int64) {
 		for range 1 + size>>14 {
 			file.WriteAt([]byte{byte(random.Uint32())}, random.Int64N(size))
 		}

@@ -88,7 +88,7 @@ func (b *blow) hit() *Node {
 func (b *blow) kill() {
 	b.hit().end((*localcluster.Process).Kill)
 	b.undo(b.victim.start)
-	fate := pick(b.random, []diskFate{{}, wiped, damaged, old})
+	fate := pick(b.random, []diskFate{{}, wiped, corrupted, old})
 	fate.befall(b)
 }
 
@@ -154,7 +154,7 @@ func (b *blow) isolate() {
 
 func (b *blow) spoilDisk() {
 	b.hit()
-	pick(b.random, []diskFate{wiped, damaged, full}).befall(b)
+	pick(b.random, []diskFate{wiped, corrupted, full}).befall(b)
 }
 
 func (b *blow) move() {

@@ -51,8 +51,8 @@ var errReplaced = errors.New("it has been replaced by another process")
 type Config struct {
 	Self ID
 	Key  *Key
-	// Patience is how long a peer may say nothing before it counts as silent.
-	Patience time.Duration
+	// FailureTimeout is how long a peer may say nothing before it counts as silent.
+	FailureTimeout time.Duration
 	// Relay, if it is not nil, picks some other node through which to try a peer, or "".
 	Relay func(to ID) ID
 }
@@ -69,10 +69,10 @@ type Network struct {
 	close   context.CancelFunc // under mu
 	workers sync.WaitGroup
 
-	mu      sync.Mutex
-	cutOff  bool
-	watches map[ID]*watch
-	trunks  map[route]*dialling
+	mu       sync.Mutex
+	cutOff   bool
+	watches  map[ID]*watch
+	muxConns map[route]*dialling
 }
 
 type greeting struct {
@@ -85,11 +85,11 @@ type greeting struct {
 func Listen(listener net.Listener, cfg Config) *Network {
 	n := &Network{
 		cfg: cfg, connect: connectTCP, changed: make(chan struct{}, 1),
-		watches: map[ID]*watch{}, trunks: map[route]*dialling{},
+		watches: map[ID]*watch{}, muxConns: map[route]*dialling{},
 	}
 	n.closed, n.close = context.WithCancel(context.Background())
 	context.AfterFunc(n.closed, func() { listener.Close() })
-	n.Handle(pulseService, n.sendPulses)
+	n.Handle(heartbeatService, n.sendHeartbeats)
 	n.Handle(relayService, n.relay)
 	n.workers.Go(func() { n.accept(listener) })
 	return n

@@ -1,5 +1,5 @@
 // Package lifecycle looks after the past of a node's databases: it restores,
-// branches, undrops and renames them, and its janitor has them collected.
+// branches, undrops and renames them, and its GC scheduler has them collected.
 //
 // It joins two records. The system database says which databases exist, and each
 // database's manifests say which objects it needs. A database is in the system
@@ -9,7 +9,7 @@
 //	     └───────────────────────────────────▲
 //
 // Each arrow is a compare-and-swap there, so a restore or an undrop that races
-// the janitor either wins whole or fails.
+// the GC scheduler either wins whole or fails.
 package lifecycle
 
 import (
@@ -47,30 +47,30 @@ type Host interface {
 	Opened(base.DatabaseID) *txn.Manager
 }
 
-// Config is what a Steward needs.
+// Config is what a Lifecycle manager needs.
 type Config struct {
 	Env       *db.Env
 	Host      Host
 	System    *system.Cache
 	Retention time.Duration // the node's flag: see system.State.ClusterRetention
 	// Placed, if it is not nil, reports whether a database falls to this node. The
-	// janitor leaves the others alone, so that not every node reads them all.
+	// GC scheduler leaves the others alone, so that not every node reads them all.
 	Placed func(base.DatabaseID) bool
 }
 
-// Steward is safe for concurrent use.
-type Steward struct {
+// Manager is safe for concurrent use.
+type Manager struct {
 	Config
-	restores sync.Map // from the folded name of a copy to its Progress
-	janitor  janitor
-	logs     logCollector
+	restores    sync.Map // from the folded name of a copy to its Progress
+	gcScheduler gcScheduler
+	logs        logCollector
 }
 
-// Start returns a Steward whose janitor runs until Close.
-func Start(cfg Config) *Steward {
+// Start returns a Lifecycle manager whose GC scheduler runs until Close.
+func Start(cfg Config) *Manager {
 	cfg.Retention = cmp.Or(cfg.Retention, system.DefaultRetention)
-	s := &Steward{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}
-	s.startJanitor()
+	s := &Manager{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}
+	s.startGCScheduler()
 	return s
 }
 
@@ -84,18 +84,18 @@ func CheckRetention(retention time.Duration) error {
 
 // SetRetention gives a database, or a dropped one, a retention of its own, or
 // with zero the default. A longer one does not bring back what has expired.
-func (s *Steward) SetRetention(ctx context.Context, name string, retention time.Duration) error {
+func (s *Manager) SetRetention(ctx context.Context, name string, retention time.Duration) error {
 	if err := CheckRetention(cmp.Or(retention, s.Retention)); err != nil {
 		return err
 	}
-	defer s.janitor.wake()
+	defer s.gcScheduler.wake()
 	return s.configure(ctx, name, func(settings *system.Settings) { settings.Retention = retention })
 }
 
-func (s *Steward) now() base.Timestamp { return base.TimestampOf(s.Env.Clock.Wall()) }
+func (s *Manager) now() base.Timestamp { return base.TimestampOf(s.Env.Clock.Wall()) }
 
 // open returns a database, and keeps it for a while from being closed as idle.
-func (s *Steward) open(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
+func (s *Manager) open(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
 	m, err := s.Host.Open(ctx, id)
 	if err != nil {
 		return nil, err

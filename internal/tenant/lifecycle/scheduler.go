@@ -26,9 +26,9 @@ func roundEvery(retention time.Duration) time.Duration {
 	return min(max(retention/20, 5*time.Second), 10*time.Minute)
 }
 
-// janitor visits every database in turn. Each node has one, and the one that
+// gcScheduler visits every database in turn. Each node has one, and the one that
 // can open a database does the work.
-type janitor struct {
+type gcScheduler struct {
 	stop    context.CancelFunc
 	woken   chan struct{}
 	workers sync.WaitGroup
@@ -38,7 +38,7 @@ type janitor struct {
 	objects, bytes, failures atomic.Int64
 }
 
-// ward is what the janitor remembers of a database. Its fields belong to whoever set busy.
+// ward is what the GC scheduler remembers of a database. Its fields belong to whoever set busy.
 type ward struct {
 	id        base.DatabaseID
 	busy      atomic.Bool
@@ -55,39 +55,39 @@ func (w *ward) look(now clock.Instant, p gc.Policy) bool {
 	return true
 }
 
-func (s *Steward) startJanitor() {
+func (s *Manager) startGCScheduler() {
 	ctx, stop := context.WithCancel(context.Background())
-	s.janitor.stop, s.janitor.woken = stop, make(chan struct{}, 1)
-	s.janitor.workers.Go(func() { s.patrol(ctx) })
+	s.gcScheduler.stop, s.gcScheduler.woken = stop, make(chan struct{}, 1)
+	s.gcScheduler.workers.Go(func() { s.patrol(ctx) })
 }
 
-// Close stops the janitor. A round that it cuts short loses nothing.
-func (s *Steward) Close() {
-	s.janitor.stop()
-	s.janitor.workers.Wait()
+// Close stops the GC scheduler. A round that it cuts short loses nothing.
+func (s *Manager) Close() {
+	s.gcScheduler.stop()
+	s.gcScheduler.workers.Wait()
 }
 
 // Deleted returns what this node's collectors have deleted since it started.
-func (s *Steward) Deleted() (objects, bytes int64) {
-	return s.janitor.objects.Load(), s.janitor.bytes.Load()
+func (s *Manager) Deleted() (objects, bytes int64) {
+	return s.gcScheduler.objects.Load(), s.gcScheduler.bytes.Load()
 }
 
 // Failures returns how many of their rounds have failed.
-func (s *Steward) Failures() int64 { return s.janitor.failures.Load() }
+func (s *Manager) Failures() int64 { return s.gcScheduler.failures.Load() }
 
-// wake has the janitor read the retentions again.
-func (j *janitor) wake() {
+// wake has the GC scheduler read the retentions again.
+func (j *gcScheduler) wake() {
 	select {
 	case j.woken <- struct{}{}:
 	default:
 	}
 }
 
-func (s *Steward) patrol(ctx context.Context) {
+func (s *Manager) patrol(ctx context.Context) {
 	for every := roundEvery(s.Retention); ; {
 		select {
 		case <-time.After(every):
-		case <-s.janitor.woken:
+		case <-s.gcScheduler.woken:
 		case <-ctx.Done():
 			return
 		}
@@ -105,8 +105,8 @@ func (s *Steward) patrol(ctx context.Context) {
 
 // visitAll starts a visit to each database that is due one. Visits mostly wait,
 // and the store client keeps their requests behind all others.
-func (s *Steward) visitAll(ctx context.Context, state *system.State) {
-	known, wards := s.janitor.wards, make(map[base.DatabaseID]*ward)
+func (s *Manager) visitAll(ctx context.Context, state *system.State) {
+	known, wards := s.gcScheduler.wards, make(map[base.DatabaseID]*ward)
 	visit := func(id base.DatabaseID, work func(context.Context, *ward, gc.Policy) (gc.Report, error)) {
 		w := known[id]
 		if s.Placed != nil && !s.Placed(id) && (w == nil || !w.busy.Load()) {
@@ -119,7 +119,7 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 			return
 		}
 		retention := state.Retention(id, s.Retention)
-		s.janitor.workers.Go(func() {
+		s.gcScheduler.workers.Go(func() {
 			defer w.busy.Store(false)
 			open := func(ctx context.Context) (*db.DB, error) { return s.open(ctx, id) }
 			r, err := work(ctx, w, gc.Policy{Retention: retention, Grace: roundEvery(retention), Open: open, Gone: s.gone})
@@ -144,17 +144,17 @@ func (s *Steward) visitAll(ctx context.Context, state *system.State) {
 			return s.tendGrave(ctx, w, p, t)
 		})
 	}
-	s.janitor.wards = wards
+	s.gcScheduler.wards = wards
 }
 
-func (s *Steward) report(ctx context.Context, subject slog.Attr, r gc.Report, err error) {
-	s.janitor.objects.Add(r.Objects)
-	s.janitor.bytes.Add(r.Bytes)
+func (s *Manager) report(ctx context.Context, subject slog.Attr, r gc.Report, err error) {
+	s.gcScheduler.objects.Add(r.Objects)
+	s.gcScheduler.bytes.Add(r.Bytes)
 	if r.Objects > 0 {
 		s.Env.Logger.Info("collected", subject, "objects", r.Objects, "bytes", r.Bytes, "orphans", r.Orphans)
 	}
 	if err != nil && ctx.Err() == nil && !isAnothers(err) {
-		s.janitor.failures.Add(1)
+		s.gcScheduler.failures.Add(1)
 		s.Env.Logger.Warn("collection failed, and will be tried again", subject, "err", err)
 	}
 }
@@ -167,7 +167,7 @@ func isAnothers(err error) bool {
 
 // tend collects a database that can still be restored. It opens one only if a
 // look at the store suggests that there is work.
-func (s *Steward) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, _ error) {
+func (s *Manager) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, _ error) {
 	if m := s.Host.Opened(w.id); m != nil {
 		return w.collector.Round(ctx, m.DB(), p)
 	}
@@ -184,7 +184,7 @@ func (s *Steward) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, 
 	return w.collector.Round(ctx, d, p)
 }
 
-func (s *Steward) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, err error) {
+func (s *Manager) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, err error) {
 	switch t.Stage {
 	case system.Unfinished:
 		if _, err := s.Env.CheckClock(); err != nil || s.now().Time().Sub(t.Dropped.Time()) < unfinishedLimit {
@@ -216,7 +216,7 @@ func (s *Steward) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.
 }
 
 // retentionIsOver asks the clock first, which costs nothing, but does not take its word.
-func (s *Steward) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (bool, error) {
+func (s *Manager) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (bool, error) {
 	end := base.TimestampOf(t.Dropped.Time().Add(p.Retention))
 	if s.now() <= end {
 		return false, nil
@@ -226,7 +226,7 @@ func (s *Steward) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t s
 }
 
 // remove deletes what it can of an expired database, which is everything once it has no pins.
-func (s *Steward) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, _ error) {
+func (s *Manager) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, _ error) {
 	if !w.look(s.Env.Clock.Now(), p) {
 		return r, nil
 	}
@@ -262,7 +262,7 @@ func (s *Steward) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tom
 
 // gone returns those of the databases that are erased or forgotten.
 // Each was entered there before it was pinned, so the state must be read now.
-func (s *Steward) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.DatabaseID, error) {
+func (s *Manager) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.DatabaseID, error) {
 	state, err := s.System.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -278,7 +278,7 @@ func (s *Steward) gone(ctx context.Context, pinning []base.DatabaseID) ([]base.D
 }
 
 // advance moves a tombstone on, for good, if it is still as it was read.
-func (s *Steward) advance(ctx context.Context, t system.Tombstone, to system.Stage, now base.Timestamp) error {
+func (s *Manager) advance(ctx context.Context, t system.Tombstone, to system.Stage, now base.Timestamp) error {
 	next := system.Tombstone{Database: t.Database, Dropped: now, Stage: to}
 	return s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Bury: []system.Tombstone{next}})
 }

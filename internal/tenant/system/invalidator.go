@@ -32,14 +32,14 @@ type Audience interface {
 	Expects(Reader) bool
 }
 
-// Herald serves the system database on the node that owns it, and sees to it that
+// Invalidator serves the system database on the node that owns it, and sees to it that
 // no copy outlives a change that takes something away.
 //
 // Readers are listed in the database before they read, because a new owner must
 // know whom the last one served, and etcd does not know a node that is cut off
 // from it. One leaves the list when it says so, when it is superseded, or when
 // its copy is too old to use.
-type Herald struct {
+type Invalidator struct {
 	Opener   Opener
 	Clock    clock.Clock
 	Audience Audience
@@ -49,7 +49,7 @@ type Herald struct {
 }
 
 // Read is Store.Read for a reader.
-func (h *Herald) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
+func (h *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
 	r, err := h.open(ctx)
 	if err == nil {
 		err = r.enrol(ctx, reader)
@@ -62,7 +62,7 @@ func (h *Herald) Read(ctx context.Context, reader Reader, since Version) (*State
 }
 
 // Apply is Store.Apply.
-func (h *Herald) Apply(ctx context.Context, change Change) error {
+func (h *Invalidator) Apply(ctx context.Context, change Change) error {
 	r, err := h.open(ctx)
 	if err == nil {
 		h.strikeOffOlder(ctx, r, change.Finalise)
@@ -86,7 +86,7 @@ func (h *Herald) Apply(ctx context.Context, change Change) error {
 }
 
 // tell returns when a reader has heard of a change or has left the list, or after limit.
-func (h *Herald) tell(ctx context.Context, r *roll, reader Reader, limit time.Duration) {
+func (h *Invalidator) tell(ctx context.Context, r *roll, reader Reader, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for ctx.Err() == nil && r.has(reader) && !h.Audience.Tell(ctx, reader) {
@@ -95,7 +95,7 @@ func (h *Herald) tell(ctx context.Context, r *roll, reader Reader, limit time.Du
 }
 
 // Dismiss takes a reader off the list. It must have closed its Cache.
-func (h *Herald) Dismiss(ctx context.Context, reader Reader) error {
+func (h *Invalidator) Dismiss(ctx context.Context, reader Reader) error {
 	r, err := h.open(ctx)
 	if err == nil {
 		r.strikeOff(ctx, func(other Reader, _ time.Duration) bool { return other == reader })
@@ -103,7 +103,7 @@ func (h *Herald) Dismiss(ctx context.Context, reader Reader) error {
 	return err
 }
 
-func (h *Herald) open(ctx context.Context) (*roll, error) {
+func (h *Invalidator) open(ctx context.Context) (*roll, error) {
 	manager, err := h.Opener.Open(ctx, base.SystemDatabase)
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (h *Herald) open(ctx context.Context) (*roll, error) {
 }
 
 // adopt returns the roll of a tenure, which is offered if it has none yet.
-func (h *Herald) adopt(manager *txn.Manager, offered *roll) *roll {
+func (h *Invalidator) adopt(manager *txn.Manager, offered *roll) *roll {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.roll != nil && h.roll.manager == manager {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A trunk is one connection that carries many streams, a piece at a time:
+// A multiplexed connection is one connection that carries many streams, a piece at a time:
 //
 //	| stream uint64 | kind | number uint32 | as many bytes, if it is data |
 //
@@ -30,13 +30,13 @@ const (
 	maxPieceBytes    = 32 << 10
 	// keptQueueBytes is the largest queue whose memory is used again.
 	keptQueueBytes = 1 << 20
-	// trunkLinger is how long a trunk outlasts its last stream.
-	trunkLinger = 30 * time.Second
+	// muxConnLinger is how long a multiplexed connection outlasts its last stream.
+	muxConnLinger = 30 * time.Second
 )
 
 var errHungUp = errors.New("the connection has closed")
 
-type trunk struct {
+type muxConn struct {
 	conn   *Conn
 	queued chan struct{} // the queue is not empty
 	// room is for the pieces of large frames in the queue, which have taken largeBytes of it.
@@ -51,20 +51,20 @@ type trunk struct {
 	ended   bool
 }
 
-func newTrunk(conn *Conn) *trunk {
-	return &trunk{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
+func newMuxConn(conn *Conn) *muxConn {
+	return &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
 }
 
-// route names a trunk that this node has dialled, and dialling is that trunk in the making.
+// route names a multiplexed connection that this node has dialled, and dialling is that multiplexed connection in the making.
 type (
 	route struct {
-		to, via ID // a relayed trunk gets no more streams once there is a direct way
+		to, via ID // a relayed multiplexed connection gets no more streams once there is a direct way
 		service string
 	}
 	dialling struct {
-		done  chan struct{} // closed once trunk or err is set
-		trunk *trunk
-		err   error
+		done    chan struct{} // closed once multiplexed connection or err is set
+		muxConn *muxConn
+		err     error
 	}
 )
 
@@ -75,7 +75,7 @@ func (n *Network) HandleStreams(service string, serve func(context.Context, *Str
 		n.Tether(c)
 		var serving sync.WaitGroup
 		defer serving.Wait()
-		newTrunk(c).run(func(s *Stream) {
+		newMuxConn(c).run(func(s *Stream) {
 			serving.Go(func() {
 				defer s.Close()
 				serve(s.life, s)
@@ -103,7 +103,7 @@ func (n *Network) Open(ctx context.Context, to ID, service string) (*Stream, err
 	if d.err != nil {
 		return nil, d.err
 	}
-	s, err := d.trunk.open(ctx)
+	s, err := d.muxConn.open(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", to, err)
 	}
@@ -113,7 +113,7 @@ func (n *Network) Open(ctx context.Context, to ID, service string) (*Stream, err
 func (n *Network) dialOnce(r route) *dialling {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	d := n.trunks[r]
+	d := n.muxConns[r]
 	if d != nil && !d.over() {
 		return d
 	}
@@ -122,13 +122,13 @@ func (n *Network) dialOnce(r route) *dialling {
 		close(d.done)
 		return d
 	}
-	n.trunks[r] = d
+	n.muxConns[r] = d
 	n.workers.Go(func() {
-		n.keepTrunk(r, d)
+		n.keepMuxConn(r, d)
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.trunks[r] == d {
-			delete(n.trunks, r)
+		if n.muxConns[r] == d {
+			delete(n.muxConns, r)
 		}
 	})
 	return d
@@ -137,27 +137,27 @@ func (n *Network) dialOnce(r route) *dialling {
 func (d *dialling) over() bool {
 	select {
 	case <-d.done:
-		return d.err != nil || d.trunk.conn.closed.Err() != nil
+		return d.err != nil || d.muxConn.conn.closed.Err() != nil
 	default:
 		return false
 	}
 }
 
-func (n *Network) keepTrunk(r route, d *dialling) {
+func (n *Network) keepMuxConn(r route, d *dialling) {
 	var c *Conn
 	if c, d.err = n.Dial(n.closed, r.to, r.service); d.err != nil {
 		close(d.done)
 		return
 	}
 	defer context.AfterFunc(n.closed, c.Close)()
-	d.trunk = newTrunk(c)
-	d.trunk.linger = time.AfterFunc(trunkLinger, d.trunk.closeIfUnused)
-	defer d.trunk.linger.Stop()
+	d.muxConn = newMuxConn(c)
+	d.muxConn.linger = time.AfterFunc(muxConnLinger, d.muxConn.closeIfUnused)
+	defer d.muxConn.linger.Stop()
 	close(d.done)
-	d.trunk.run(nil)
+	d.muxConn.run(nil)
 }
 
-func (t *trunk) closeIfUnused() {
+func (t *muxConn) closeIfUnused() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.streams) == 0 {
@@ -168,7 +168,7 @@ func (t *trunk) closeIfUnused() {
 
 // open waits for the other end to answer. That proves that it was still running
 // just now, and so spares a commit from being sent to a process that was not.
-func (t *trunk) open(ctx context.Context) (*Stream, error) {
+func (t *muxConn) open(ctx context.Context) (*Stream, error) {
 	t.mu.Lock()
 	if t.ended {
 		t.mu.Unlock()
@@ -179,7 +179,7 @@ func (t *trunk) open(ctx context.Context) (*Stream, error) {
 	t.queueLocked(s.id, openPiece, 0, nil)
 	t.mu.Unlock()
 
-	// A peer whose pulses arrive, but not this, has lost the connection without our knowing.
+	// A peer whose heartbeats arrive, but not this, has lost the connection without our knowing.
 	defer time.AfterFunc(greetLimit, t.conn.Close).Stop()
 	stop := context.AfterFunc(ctx, s.Close)
 	answered := s.awaitCredit()
@@ -191,8 +191,8 @@ func (t *trunk) open(ctx context.Context) (*Stream, error) {
 	return s, nil
 }
 
-func (t *trunk) addLocked(id uint64, credit int) *Stream {
-	s := &Stream{Peer: t.conn.Peer, trunk: t, id: id, credit: credit}
+func (t *muxConn) addLocked(id uint64, credit int) *Stream {
+	s := &Stream{Peer: t.conn.Peer, muxConn: t, id: id, credit: credit}
 	s.framer, s.changed.L = newFramer(bytesOf{s}), &t.mu
 	s.life, s.end = context.WithCancel(context.Background())
 	t.streams[id] = s
@@ -200,17 +200,17 @@ func (t *trunk) addLocked(id uint64, credit int) *Stream {
 }
 
 // removeLocked ends a stream. What has arrived can still be read.
-func (t *trunk) removeLocked(s *Stream) {
+func (t *muxConn) removeLocked(s *Stream) {
 	s.sendEndLocked()
 	s.ended = true
 	s.end()
 	s.changed.Broadcast()
 	if delete(t.streams, s.id); len(t.streams) == 0 && t.linger != nil && !t.ended {
-		t.linger.Reset(trunkLinger)
+		t.linger.Reset(muxConnLinger)
 	}
 }
 
-func (t *trunk) queueLocked(id uint64, kind byte, number int, data []byte) {
+func (t *muxConn) queueLocked(id uint64, kind byte, number int, data []byte) {
 	if len(t.queue) == 0 {
 		select {
 		case t.queued <- struct{}{}:
@@ -222,7 +222,7 @@ func (t *trunk) queueLocked(id uint64, kind byte, number int, data []byte) {
 }
 
 // run returns when the connection, and so every stream, has ended. It passes new streams to accept.
-func (t *trunk) run(accept func(*Stream)) {
+func (t *muxConn) run(accept func(*Stream)) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(t.writeLoop)
@@ -237,7 +237,7 @@ func (t *trunk) run(accept func(*Stream)) {
 	}
 }
 
-func (t *trunk) writeLoop() {
+func (t *muxConn) writeLoop() {
 	defer t.conn.Close()
 	for batch := []byte(nil); ; {
 		select {
@@ -261,7 +261,7 @@ func (t *trunk) writeLoop() {
 	}
 }
 
-func (t *trunk) readPiece(in *bufio.Reader, accept func(*Stream)) error {
+func (t *muxConn) readPiece(in *bufio.Reader, accept func(*Stream)) error {
 	piece, err := in.Peek(pieceHeaderBytes)
 	if err != nil {
 		return err

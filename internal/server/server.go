@@ -89,18 +89,18 @@ func (c Config) sharing() *sharedlog.Config {
 type Process struct {
 	MySQLAddr, HTTPAddr net.Addr
 
-	cfg         Config
-	store       *objstore.Client
-	cache       *cache.Cache
-	node        *hosting.Node
-	cluster     *cluster.Cluster    // nil if it serves alone
-	suspensions *suspension.Monitor // likewise
-	host        host                // the cluster, or else the node
-	system      *system.Cache
-	steward     *lifecycle.Steward
-	engine      *session.Engine
-	server      *wire.Server
-	logins      *account.Throttle // for MySQL clients and the status page alike
+	cfg              Config
+	store            *objstore.Client
+	cache            *cache.Cache
+	node             *hosting.Node
+	cluster          *cluster.Cluster    // nil if it serves alone
+	suspensions      *suspension.Monitor // likewise
+	host             host                // the cluster, or else the node
+	system           *system.Cache
+	lifecycleManager *lifecycle.Manager
+	engine           *session.Engine
+	server           *wire.Server
+	logins           *account.Throttle // for MySQL clients and the status page alike
 
 	storeID    string // the nonce of the system database's first manifest
 	cacheBytes int64  // what the larger of its caches can hold
@@ -235,8 +235,8 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 	}
 	p.named.Store(true)
 	p.node.ServeClaims(mux)
-	p.steward = lifecycle.Start(lifecycle.Config{Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere})
-	p.onClose(p.steward.Close)
+	p.lifecycleManager = lifecycle.Start(lifecycle.Config{Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere})
+	p.onClose(p.lifecycleManager.Close)
 	p.startMonitor(mux, env)
 	p.startStatus()
 	p.addAdminPages(mux)

@@ -16,7 +16,7 @@ import (
 func Listen(t testing.TB) *rpc.Network {
 	t.Helper()
 	listener := Listener(t)
-	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: Key(), Patience: time.Minute})
+	n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: Key(), FailureTimeout: time.Minute})
 	t.Cleanup(n.Close)
 	return n
 }
@@ -58,7 +58,7 @@ func NewWire(t testing.TB, target string) *Wire {
 	listener := Listener(t)
 	w := &Wire{Address: listener.Addr().String(), listener: listener}
 	w.whole, w.reset = context.WithCancel(context.Background())
-	t.Cleanup(w.Mend)
+	t.Cleanup(w.Repair)
 	go func() {
 		for {
 			near, err := listener.Accept()
@@ -71,7 +71,7 @@ func NewWire(t testing.TB, target string) *Wire {
 	return w
 }
 
-// Cut stops all traffic. It and Mend are for one goroutine.
+// Cut stops all traffic. It and Repair are for one goroutine.
 func (w *Wire) Cut() {
 	w.cut.Lock()
 	w.isCut = true
@@ -83,8 +83,8 @@ func (w *Wire) Reject() {
 	w.reset()
 }
 
-// Mend lets traffic through again.
-func (w *Wire) Mend() {
+// Repair lets traffic through again.
+func (w *Wire) Repair() {
 	if w.isCut {
 		w.isCut = false
 		w.cut.Unlock()
