@@ -37,7 +37,8 @@ func underLoad(t *testing.T, servers []string, script func(awaitSales func())) {
 	selling, unknown := make(chan struct{}), int64(0)
 	cfg.OnTick = func(tick fernleaf.Tick) {
 		t.Log(tick)
-		if unknown += tick.Unknown; tick.Commits > 0 {
+		unknown += tick.Unknown
+		if tick.Commits > 0 {
 			select {
 			case selling <- struct{}{}:
 			default:
@@ -129,7 +130,8 @@ func TestWokenNodeCommitsNothingAndAnswersNothingStale(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		if conns[i] = conn; probe.before != "" {
+		conns[i] = conn
+		if probe.before != "" {
 			execute(t, conn, probe.before)
 		}
 	}

@@ -23,10 +23,13 @@ func consoleSteps(document string) (steps []step) {
 		for line := range strings.Lines(block[1]) {
 			if command, ok := strings.CutPrefix(line, "$ "); ok {
 				steps = append(steps, step{command: command})
-			} else if last := &steps[len(steps)-1]; strings.HasPrefix(line, " ") {
-				last.command += line
 			} else {
-				last.output += line
+				last := &steps[len(steps)-1]
+				if strings.HasPrefix(line, " ") {
+					last.command += line
+				} else {
+					last.output += line
+				}
 			}
 		}
 	}

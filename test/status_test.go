@@ -33,7 +33,8 @@ func browse(t *testing.T, node, login string) (page string, polls int64) {
 		return nil
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Del("Accept-Encoding"); r.URL.Path == "/drive-status.js" {
+		r.Header.Del("Accept-Encoding")
+		if r.URL.Path == "/drive-status.js" {
 			http.ServeFile(w, r, "testdata/drive-status.js")
 		} else {
 			proxy.ServeHTTP(w, r)

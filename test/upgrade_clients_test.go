@@ -57,7 +57,10 @@ func startTellers(c *cluster) *tellers {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	ts.stop = stop
-	c.t.Cleanup(func() { stop(); ts.running.Wait() })
+	c.t.Cleanup(func() {
+		stop()
+		ts.running.Wait()
+	})
 	for _, one := range ts.all {
 		ts.running.Go(func() { ts.work(ctx, one) })
 	}

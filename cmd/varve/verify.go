@@ -53,7 +53,8 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 			if err != nil {
 				return err
 			}
-			if fmt.Fprint(cmd.OutOrStdout(), verdict); len(verdict.Findings) > 0 {
+			fmt.Fprint(cmd.OutOrStdout(), verdict)
+			if len(verdict.Findings) > 0 {
 				return errors.New("a promise was broken")
 			}
 			return nil

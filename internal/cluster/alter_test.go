@@ -66,7 +66,8 @@ func testAlterAcross(t *testing.T, way, alter string) {
 	default:
 		t.Fatalf("the answer was %s, and the table is %s", answer, c.run("show create table t"))
 	}
-	if t.Log(answer); !altered() {
+	t.Log(answer)
+	if !altered() {
 		c.expect("error 1054", "select w from t")
 		c.must(alter)
 	}

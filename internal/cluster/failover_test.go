@@ -60,7 +60,8 @@ func TestOnlyTheOwnerIsReadyForADatabase(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if reply.Body.Close(); reply.StatusCode == http.StatusOK {
+			reply.Body.Close()
+			if reply.StatusCode == http.StatusOK {
 				nodes += name
 			}
 		}

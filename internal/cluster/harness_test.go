@@ -103,7 +103,8 @@ func (r *rig) owner(asked, database string) (owner string) {
 	defer rows.Close()
 	for rows.Next() {
 		var name, found, other string
-		if rows.Scan(&name, &other, &found, &other, &other, &other); name == database {
+		rows.Scan(&name, &other, &found, &other, &other, &other)
+		if name == database {
 			owner = found
 		}
 	}

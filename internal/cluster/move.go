@@ -76,7 +76,8 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 	defer c.setHint(id, hint{node: successor}, hintLife)
 	manager := c.Opened(id)
 	c.Release(id)
-	if err = c.Released(ctx, id); manager != nil {
+	err = c.Released(ctx, id)
+	if manager != nil {
 		f.Parting = manager.DB().Parting()
 	}
 	return f, err

@@ -76,7 +76,10 @@ func newCrowd(t *testing.T) *crowd {
 	for _, d := range c.tenants {
 		load.Go(func() { c.write(ctx, d) })
 	}
-	c.stop = func() { cancel(); load.Wait() }
+	c.stop = func() {
+		cancel()
+		load.Wait()
+	}
 	t.Cleanup(c.stop)
 	c.nodes[1].Serve()
 	c.nodes[2].Serve()
@@ -159,7 +162,8 @@ func TestAnOverloadedNodeShedsDatabasesAndThenAllStay(t *testing.T) {
 	c.stop()
 	moved := 0
 	for _, d := range c.tenants {
-		if moved += int(d.tenures.Load()) - 1; d.tenures.Load() > 2 {
+		moved += int(d.tenures.Load()) - 1
+		if d.tenures.Load() > 2 {
 			t.Errorf("database %v has had %d owners", d.id, d.tenures.Load())
 		}
 	}

@@ -98,7 +98,8 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 			continue
 		}
 		t.load += weight * (float64(begun-t.begun)/elapsed.Seconds() - t.load)
-		if t.begun = begun; survey {
+		t.begun = begun
+		if survey {
 			t.bytes = cached[id]
 		}
 		if t.load >= busyLoad {
@@ -119,7 +120,8 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 func (c *Cluster) report(id base.DatabaseID, want placement.Assignment) {
 	var old placement.Assignment
 	c.Directory.Read(func(v *placement.View) {
-		if old = v.Databases[id]; want.Standby == "" {
+		old = v.Databases[id]
+		if want.Standby == "" {
 			return
 		}
 		// A hiccup of the store is no reason to warm another node.
@@ -168,7 +170,8 @@ func (c *Cluster) relieve(strained int) int {
 	if target == "" {
 		return 0
 	}
-	if strained++; strained >= surveysToMove {
+	strained++
+	if strained >= surveysToMove {
 		c.job(relieving{}, c.reports(reliefRest), func(ctx context.Context) {
 			_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, WarmLimit: warmLimit, Relieves: c.self})
 			c.log.Info("moved a database to even the load", "db", id, "to", target, "err", err)

@@ -27,7 +27,8 @@ func TestCreateRecognizesItsOwnWrite(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			b := &tampered{Bucket: simstore.NewMemory()}
 			b.create = func(n int64, pass func() error) error {
-				if err := pass(); n > 1 {
+				err := pass()
+				if n > 1 {
 					return err
 				}
 				return errors.New("connection reset")

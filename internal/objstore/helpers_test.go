@@ -93,7 +93,10 @@ type crowd struct {
 func startCrowd(ctx context.Context, workers int, call func(context.Context) error) *crowd {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	c := &crowd{stop: func() { cancel(); running.Wait() }}
+	c := &crowd{stop: func() {
+		cancel()
+		running.Wait()
+	}}
 	for range workers {
 		running.Go(func() {
 			for ctx.Err() == nil {

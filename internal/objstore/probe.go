@@ -102,7 +102,8 @@ func (c *Client) runRaces(ctx context.Context, races []race) (litter []string, e
 			}
 			continue
 		}
-		if answers++; answers == probeQuorum {
+		answers++
+		if answers == probeQuorum {
 			grace := time.AfterFunc(max(time.Since(start), soonestHedge), cancel)
 			defer grace.Stop()
 		}

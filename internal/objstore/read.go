@@ -65,7 +65,8 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 				return nil, base.Unreadable(name, part.Offset, err)
 			}
 			c.count(countBadBodies, 1)
-			if badBodies++; badBodies == badBodyTries {
+			badBodies++
+			if badBodies == badBodyTries {
 				return nil, &base.CorruptionError{Object: name, Offset: part.Offset, Err: err}
 			}
 			c.scheduler.pause(ctx, badBodies)

@@ -53,7 +53,10 @@ func (p *Process) activity(ctx context.Context, request activity.Request) (repor
 func (p *Process) forgetDropped() {
 	ctx, stop := context.WithCancel(context.Background())
 	var sweeper sync.WaitGroup
-	p.onClose(func() { stop(); sweeper.Wait() })
+	p.onClose(func() {
+		stop()
+		sweeper.Wait()
+	})
 	sweeper.Go(func() {
 		for clock.Sleep(ctx, time.Minute) == nil {
 			names := p.databaseNames()

@@ -24,7 +24,10 @@ func logIn(t *testing.T, p *server.Process, login, database string) client {
 	must(t, err)
 	conn, err := pool.Conn(t.Context())
 	must(t, err)
-	t.Cleanup(func() { conn.Close(); pool.Close() })
+	t.Cleanup(func() {
+		conn.Close()
+		pool.Close()
+	})
 	return client{t, conn}
 }
 

@@ -44,7 +44,10 @@ func (p *Process) statementTime() time.Time {
 func (p *Process) startClockWatch() {
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	p.onClose(func() { stop(); <-done })
+	p.onClose(func() {
+		stop()
+		<-done
+	})
 	go p.syncClockOnDemand(ctx)
 	go func() {
 		defer close(done)

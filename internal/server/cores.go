@@ -89,7 +89,8 @@ func (c *waitCounts) longShare() float64 {
 	histogram, before := sample[0].Value.Float64Histogram(), *c
 	*c = waitCounts{}
 	for i, n := range histogram.Counts {
-		if c.all += n; histogram.Buckets[i] >= longWait.Seconds() {
+		c.all += n
+		if histogram.Buckets[i] >= longWait.Seconds() {
 			c.long += n
 		}
 	}

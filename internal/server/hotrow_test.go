@@ -75,7 +75,8 @@ func (f *flood) request(ctx context.Context, c *sql.Conn) error {
 	time.Sleep(10 * time.Millisecond)
 	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok && refusal.Number == 1213 && strings.Contains(refusal.Message, "after a pause") {
 		f.shed.Add(1)
-		if err = c.QueryRowContext(ctx, fmt.Sprintf("select count(*) from attempts where id = %d", id)).Scan(&n); n > 0 {
+		err = c.QueryRowContext(ctx, fmt.Sprintf("select count(*) from attempts where id = %d", id)).Scan(&n)
+		if n > 0 {
 			return errors.New("a transaction that was turned away has not ended")
 		}
 		return err

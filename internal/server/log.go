@@ -40,7 +40,8 @@ func (n *naming) note(attr slog.Attr) bool {
 }
 
 func (n naming) Handle(ctx context.Context, r slog.Record) error {
-	if r.Attrs(n.note); n.db != nil {
+	r.Attrs(n.note)
+	if n.db != nil {
 		if name := n.names()[*n.db]; name != "" {
 			r = r.Clone()
 			r.AddAttrs(slog.String("database", name))

@@ -16,7 +16,10 @@ import (
 func (p *Process) followPaces() {
 	ctx, stop := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	p.onClose(func() { stop(); follower.Wait() })
+	p.onClose(func() {
+		stop()
+		follower.Wait()
+	})
 	follower.Go(func() {
 		for clock.Sleep(ctx, time.Second) == nil {
 			settings := p.system.Last().Settings

@@ -106,7 +106,8 @@ func TestANodeThatWasReplacedStandsByAgain(t *testing.T) {
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 			response, err := http.Get("http://" + first.HTTPAddr.String() + "/readyz")
 			must(t, err)
-			if response.Body.Close(); response.StatusCode == want {
+			response.Body.Close()
+			if response.StatusCode == want {
 				return
 			} else if time.Now().After(deadline) {
 				t.Fatalf("/readyz stays at %d", response.StatusCode)

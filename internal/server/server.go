@@ -211,7 +211,8 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		return err
 	}
 	p.onClose(func() { p.cache.Close() })
-	if p.cacheBytes = shares.pages; cfg.CacheDir != "" {
+	p.cacheBytes = shares.pages
+	if cfg.CacheDir != "" {
 		p.cacheBytes = cfg.CacheBytes
 	}
 	env := db.NewEnv(db.EnvConfig{

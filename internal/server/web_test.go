@@ -223,7 +223,8 @@ func TestANodeThatStandsByIsHealthyButNotReady(t *testing.T) {
 		t.Error("it should offer metrics, and nothing else")
 	}
 	first.Close()
-	if must(t, <-started); answers("/readyz") != http.StatusOK {
+	must(t, <-started)
+	if answers("/readyz") != http.StatusOK {
 		t.Error("it took over, but is not ready")
 	}
 }

@@ -63,7 +63,8 @@ type ticket uint64
 func (a *admission) note(trouble int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.trouble += trouble; a.rationing.Load() || a.trouble < troubleToStart {
+	a.trouble += trouble
+	if a.rationing.Load() || a.trouble < troubleToStart {
 		return
 	}
 	if trouble, commits := a.endRoundLocked(); trouble > 2*commits {
@@ -123,7 +124,8 @@ func (a *admission) enter(ctx context.Context) ticket {
 		return 0
 	}
 	a.queue = append(a.queue, turn)
-	if a.admitLocked(); len(a.queue) > 0 {
+	a.admitLocked()
+	if len(a.queue) > 0 {
 		a.waits, a.lastWait = a.waits+1, time.Now()
 	}
 	a.mu.Unlock()
@@ -151,7 +153,8 @@ func (a *admission) leave(t ticket) {
 	if age := a.era - t; age < ticket(len(a.out)) {
 		a.out[age]--
 	}
-	if a.returned++; a.rationing.Load() && a.returned >= max(a.tickets, minRound) {
+	a.returned++
+	if a.rationing.Load() && a.returned >= max(a.tickets, minRound) {
 		a.reviseLocked()
 	}
 	a.admitLocked()

@@ -47,7 +47,8 @@ func (t *Txn) Commit(ctx context.Context) (base.Commit, error) {
 	ctx, cancel := t.withStoreTimeout(ctx)
 	defer cancel()
 	err = t.m.db.WaitDurable(ctx, commit.Seq)
-	if t.countCommit(err); err != nil {
+	t.countCommit(err)
+	if err != nil {
 		return base.Commit{}, err
 	}
 	return commit, nil

@@ -27,7 +27,8 @@ func (t *Txn) loading() bool {
 
 // noteVacancy hears what a locking read has found, before it takes its lock.
 func (t *Txn) noteVacancy(value kv.Value) {
-	if t.vacancies++; value.Exists() {
+	t.vacancies++
+	if value.Exists() {
 		t.vacancies = 0
 	}
 }
@@ -60,7 +61,8 @@ func (t *Txn) EndStatement(ctx context.Context) error {
 
 // endLoad takes the locks that a load has put off, so that others wait for its rows.
 func (t *Txn) endLoad(ctx context.Context) error {
-	if t.vacancies = 0; t.optimistic || len(t.deferred) == 0 {
+	t.vacancies = 0
+	if t.optimistic || len(t.deferred) == 0 {
 		return nil
 	}
 	if err := t.lockDeferred(ctx); err != nil {
@@ -103,7 +105,8 @@ func (t *Txn) lockLoad(ctx context.Context, changes *footprint) error {
 
 // forgetLoad drops the locks that a load which failed had yet to take.
 func (t *Txn) forgetLoad() {
-	if t.vacancies = 0; !t.optimistic {
+	t.vacancies = 0
+	if !t.optimistic {
 		t.deferred = nil
 	}
 }

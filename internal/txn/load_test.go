@@ -97,7 +97,8 @@ func TestConflictIsFoundWhateverTheSizes(t *testing.T) {
 					if meet {
 						pairs = append(pairs, loadKey(reads/2*2), "read")
 					}
-					if w.set(pairs...); reader.valid() == meet {
+					w.set(pairs...)
+					if reader.valid() == meet {
 						w.Errorf("%d reads, %d writes, meeting=%v: valid=%v", reads, writes, meet, meet)
 					}
 				})

@@ -115,7 +115,8 @@ func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, erro
 		err := work(t)
 		if err == nil {
 			var commit base.Commit
-			if commit, err = t.Commit(ctx); t.ended {
+			commit, err = t.Commit(ctx)
+			if t.ended {
 				return commit, err
 			}
 		}

@@ -310,7 +310,8 @@ func TestExpectedWaitsGetNoError(t *testing.T) {
 	for _, o := range expectedWaits {
 		t.Run(o.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				if got := o.run(w, 1, 6*time.Second); w.Stats().Shed > 0 {
+				got := o.run(w, 1, 6*time.Second)
+				if w.Stats().Shed > 0 {
 					w.Error(got)
 				}
 			})

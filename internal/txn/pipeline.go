@@ -388,7 +388,8 @@ func (s *setbacks) tooMany(hash uint64) bool { return s[hash%uint64(len(s))].Loa
 
 func (s *setbacks) learn(hash uint64, setback bool) {
 	slot := &s[hash%uint64(len(s))]
-	if score := slot.Load(); setback {
+	score := slot.Load()
+	if setback {
 		slot.Store(min(score+setbackCost, 2*setbackLimit))
 	} else if score > 0 {
 		slot.Store(score - 1)

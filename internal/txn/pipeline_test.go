@@ -80,7 +80,10 @@ func (f *fuzzer) sell() error {
 	}
 	err := f.txn.Amend(f.ctx, []byte(key), value(data))
 	if err == nil {
-		f.attempt.did(func(s *solo) bool { s.data[key] = data; return true }, "amend %s %s", key, data)
+		f.attempt.did(func(s *solo) bool {
+			s.data[key] = data
+			return true
+		}, "amend %s %s", key, data)
 	}
 	return err
 }

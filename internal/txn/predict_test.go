@@ -22,7 +22,8 @@ func TestRandomPredictionsAreStrictlySerializable(t *testing.T) {
 			})
 		})
 	}
-	if t.Logf("%d predictions", predictions); predictions == 0 {
+	t.Logf("%d predictions", predictions)
+	if predictions == 0 {
 		t.Error("predictions were not tested")
 	}
 }

@@ -24,7 +24,8 @@ func TestRememberedKeysFollowTheSnapshot(t *testing.T) {
 				ordinary, _ := tx.Get(ctx, []byte("o"), Access{})
 				time.Sleep(pause)
 				remembered, err := tx.Peek(ctx, []byte("q"))
-				if tx.Abort(); err != nil || string(remembered) != string(ordinary) {
+				tx.Abort()
+				if err != nil || string(remembered) != string(ordinary) {
 					t.Errorf("read %q beside %q (%v)", remembered, ordinary, err)
 					return
 				}

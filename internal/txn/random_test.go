@@ -95,7 +95,10 @@ func checkSerial(t *testing.T, attempts []*attempt) table {
 		states = append(states, next)
 	}
 	for _, a := range attempts {
-		explains := func(state table) bool { _, same := a.redo(state); return same }
+		explains := func(state table) bool {
+			_, same := a.redo(state)
+			return same
+		}
 		if a.seq == 0 && !a.provisional && !slices.ContainsFunc(states[a.after:a.before+1], explains) {
 			t.Fatalf("saw no state that existed while it ran: %v", a)
 		}
@@ -158,10 +161,16 @@ func (f *fuzzer) act() error {
 		return f.clear()
 	case n < 85:
 		f.saved = f.txn.Savepoint()
-		f.attempt.did(func(s *solo) bool { s.saved = maps.Clone(s.data); return true }, "savepoint")
+		f.attempt.did(func(s *solo) bool {
+			s.saved = maps.Clone(s.data)
+			return true
+		}, "savepoint")
 	case n < 88:
 		f.txn.RollbackTo(f.saved)
-		f.attempt.did(func(s *solo) bool { s.data = maps.Clone(s.saved); return true }, "undo")
+		f.attempt.did(func(s *solo) bool {
+			s.data = maps.Clone(s.saved)
+			return true
+		}, "undo")
 	case n < 94:
 		f.txn.Refresh()
 	default:
@@ -190,7 +199,10 @@ func (f *fuzzer) open() {
 		f.cursors[i].Close()
 	}
 	f.cursors[i] = f.txn.Scan(f.ctx, span, dir, access)
-	f.attempt.did(func(s *solo) bool { s.cursors[i] = s.data.rows(span, dir); return true }, "open %d %q %d %v", i, span, dir, access)
+	f.attempt.did(func(s *solo) bool {
+		s.cursors[i] = s.data.rows(span, dir)
+		return true
+	}, "open %d %q %d %v", i, span, dir, access)
 }
 
 func (f *fuzzer) next() error {
@@ -198,7 +210,8 @@ func (f *fuzzer) next() error {
 	for n := 1 + f.IntN(3); n > 0 && f.cursors[i] != nil; n-- {
 		it := f.cursors[i]
 		if !it.Next() {
-			if f.cursors[i] = nil; it.Err() == nil {
+			f.cursors[i] = nil
+			if it.Err() == nil {
 				f.attempt.did(func(s *solo) bool { return len(s.cursors[i]) == 0 }, "next %d: end", i)
 			}
 			return it.Err()
@@ -219,10 +232,16 @@ func (f *fuzzer) write() (err error) {
 	key, data := f.key(), fmt.Sprint(f.Uint32())
 	if f.IntN(4) == 0 {
 		if err = f.txn.Delete(f.ctx, []byte(key)); err == nil {
-			f.attempt.did(func(s *solo) bool { delete(s.data, key); return true }, "delete %s", key)
+			f.attempt.did(func(s *solo) bool {
+				delete(s.data, key)
+				return true
+			}, "delete %s", key)
 		}
 	} else if err = f.txn.Put(f.ctx, []byte(key), value(data)); err == nil {
-		f.attempt.did(func(s *solo) bool { s.data[key] = data; return true }, "put %s %s", key, data)
+		f.attempt.did(func(s *solo) bool {
+			s.data[key] = data
+			return true
+		}, "put %s %s", key, data)
 	}
 	return err
 }
@@ -359,7 +378,8 @@ func TestRacingCommitsEachSeeAllBefore(t *testing.T) {
 			}
 		})
 	}
-	if wg.Wait(); m.Stats().Commits == 0 {
+	wg.Wait()
+	if m.Stats().Commits == 0 {
 		t.Error("nothing committed")
 	}
 }

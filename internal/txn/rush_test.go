@@ -128,7 +128,8 @@ func TestWhoDoesNotWaitForAdmission(t *testing.T) {
 		}
 		for _, opts := range []Options{{ReadOnly: true}, {OneShot: true}, {LockTimeout: ms}} {
 			began, tx := time.Now(), w.Begin(opts)
-			if w.get(tx, "a", Access{}); time.Since(began) != opts.LockTimeout {
+			w.get(tx, "a", Access{})
+			if time.Since(began) != opts.LockTimeout {
 				w.Errorf("with %+v, the first read took %v", opts, time.Since(began))
 			}
 			tx.Abort()

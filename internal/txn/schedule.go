@@ -145,7 +145,8 @@ func (t *Txn) lock(ctx context.Context, span kv.Span, access Access) error {
 		}
 		return nil
 	}
-	if t.requests++; t.requests == maxRevocableLocks {
+	t.requests++
+	if t.requests == maxRevocableLocks {
 		t.stubborn.Store(true)
 	}
 	if deferrable && t.loading() {
@@ -204,7 +205,8 @@ func (t *Txn) acquire(ctx context.Context, r lock.Request) error {
 		t.parent.childDeadlocked.Store(true)
 		return err
 	}
-	if t.deadlocked = true; len(t.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
+	t.deadlocked = true
+	if len(t.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
 		return ErrConflict // the order of the client's statements is not at fault
 	}
 	return err

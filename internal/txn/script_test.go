@@ -83,7 +83,8 @@ func runScript(w *world, script string, out *strings.Builder) {
 			a.pending = strings.Join(words, " ")
 			go func() { a.result <- a.step(words[1], words[2:]) }()
 			time.Sleep(time.Second)
-			if synctest.Wait(); !report(a) {
+			synctest.Wait()
+			if !report(a) {
 				fmt.Fprintf(out, "%s: waits\n", a.pending)
 				a.pending = "  ... " + a.pending
 			}

@@ -54,7 +54,8 @@ func TestWhoIsTurnedAway(t *testing.T) {
 						tx.Abort()
 					}
 				}
-				if o.run(w, 1, 2500*ms); shed != c.shed || w.Stats().Shed == 0 {
+				o.run(w, 1, 2500*ms)
+				if shed != c.shed || w.Stats().Shed == 0 {
 					w.Errorf("turned away: %v, of %d in all", shed, w.Stats().Shed)
 				}
 			})

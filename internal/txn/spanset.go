@@ -114,7 +114,8 @@ func (s *spanSet) findOlder(span kv.Span, meets func(a, b kv.Span) bool) (near k
 		near, ok = candidate, meets(candidate, span)
 		return false
 	}
-	if s.older.Descend(span, try); !ok {
+	s.older.Descend(span, try)
+	if !ok {
 		s.older.Ascend(span, try)
 	}
 	return near, ok
@@ -160,11 +161,13 @@ func (s *spanSet) olderHolding(keys [][]byte) (member kv.Span, ok bool) {
 			member, found = candidate, true
 			return false
 		}
-		if s.older.Descend(at, take); found && member.Contains(at.Start) {
+		s.older.Descend(at, take)
+		if found && member.Contains(at.Start) {
 			return member, true
 		}
 		found = false
-		if s.older.Ascend(at, take); !found {
+		s.older.Ascend(at, take)
+		if !found {
 			break
 		}
 		passed, _ := slices.BinarySearchFunc(keys[1:], member.Start, bytes.Compare)

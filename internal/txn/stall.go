@@ -64,7 +64,8 @@ func (w *watch) Value(key any) any { return w.current().Value(key) }
 func (w *watch) StallBegan() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.stalls++; w.stalls > 1 {
+	w.stalls++
+	if w.stalls > 1 {
 		return
 	}
 	w.t.stalls.Add(1)
@@ -84,7 +85,8 @@ func (w *watch) StallEnded() {
 	if w.timer != nil {
 		w.timer.Stop()
 	}
-	if w.stalls--; w.stalls > 0 {
+	w.stalls--
+	if w.stalls > 0 {
 		w.startTimerLocked() // the store is answering
 		return
 	}

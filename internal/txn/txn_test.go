@@ -37,7 +37,10 @@ func (w *world) keepRunning(clients int, work func(t *Txn, client, round int) er
 			}
 		})
 	}
-	return func() { cancel(); wg.Wait() }
+	return func() {
+		cancel()
+		wg.Wait()
+	}
 }
 
 func TestOutlastingTheHistoryChangesNoOutcome(t *testing.T) {
@@ -190,10 +193,14 @@ func TestColdReadLetsOthersHaveTheLock(t *testing.T) {
 		slow, quick := w.Begin(Options{}), w.Begin(Options{})
 		w.get(slow, "hot", forUpdate)
 		done := make(chan error)
-		go func() { _, err := slow.Get(w.Context(), []byte("cold"), forUpdate); done <- err }()
+		go func() {
+			_, err := slow.Get(w.Context(), []byte("cold"), forUpdate)
+			done <- err
+		}()
 
 		start := time.Now()
-		if w.put(quick, "hot", "2"); time.Since(start) > 0 {
+		w.put(quick, "hot", "2")
+		if time.Since(start) > 0 {
 			w.Errorf("waited %v behind a cold read", time.Since(start))
 		}
 		w.commit(quick)
@@ -216,7 +223,8 @@ func TestLocksAreReleasedBeforeTheCommitIsDurable(t *testing.T) {
 		if provisional != "2" || durable != "1" || time.Since(start) > 0 {
 			w.Errorf("read %s and %s after %v", provisional, durable, time.Since(start))
 		}
-		if w.must(reader.Rollback(w.Context())); time.Since(start) < 100*ms {
+		w.must(reader.Rollback(w.Context()))
+		if time.Since(start) < 100*ms {
 			w.Error("Rollback returned before what it had read was durable")
 		}
 	})
@@ -234,9 +242,15 @@ func TestOutageGivesHonestErrorsInTime(t *testing.T) {
 			work func(*Txn) error
 		}{
 			{"a write", base.ErrUnknownOutcome, func(t *Txn) error { return t.Put(w.Context(), []byte("k"), value("")) }},
-			{"a read of it", base.ErrNoLease, func(t *Txn) error { _, err := t.Get(w.Context(), []byte("k"), Access{}); return err }},
+			{"a read of it", base.ErrNoLease, func(t *Txn) error {
+				_, err := t.Get(w.Context(), []byte("k"), Access{})
+				return err
+			}},
 			{"an upload", base.ErrNotCommitted, func(t *Txn) error { return putImage(w.Context(), t, "image", noise(100)) }},
-			{"a cold read", ErrStoreTimeout, func(t *Txn) error { _, err := t.Get(w.Context(), []byte("cold"), Access{}); return err }},
+			{"a cold read", ErrStoreTimeout, func(t *Txn) error {
+				_, err := t.Get(w.Context(), []byte("cold"), Access{})
+				return err
+			}},
 			{"a cold scan", ErrStoreTimeout, func(t *Txn) error {
 				it := t.Scan(w.Context(), kv.Span{}, kv.Ascending, Access{})
 				it.Next()
@@ -248,7 +262,8 @@ func TestOutageGivesHonestErrorsInTime(t *testing.T) {
 			if err == nil {
 				_, err = txn.Commit(w.Context())
 			}
-			if txn.Abort(); !errors.Is(err, c.want) || time.Since(start) != opts.StoreTimeout {
+			txn.Abort()
+			if !errors.Is(err, c.want) || time.Since(start) != opts.StoreTimeout {
 				w.Errorf("%s gave %v after %v", c.name, err, time.Since(start))
 			}
 		}
@@ -316,7 +331,8 @@ func TestReadersWhoWaitedForAWriterDoNotQueueForEachOther(t *testing.T) {
 			readers.Go(func() { w.get(w.Begin(Options{}), "settings", Access{}) })
 		}
 		readers.Wait()
-		if w.put(w.Begin(Options{}), "settings", "newer"); time.Since(start) != ms {
+		w.put(w.Begin(Options{}), "settings", "newer")
+		if time.Since(start) != ms {
 			w.Errorf("took %v", time.Since(start))
 		}
 	})

@@ -40,7 +40,8 @@ func TestImageIsReadableAtOnceAndCommitsWithItsRow(t *testing.T) {
 		w.setLatency(100 * ms)
 		txn, image, start := w.Begin(Options{}), noise(3<<20), time.Now()
 		w.must(putImage(w.Context(), txn, "photo", image))
-		if w.wantImage(txn, "photo", image); time.Since(start) > 0 {
+		w.wantImage(txn, "photo", image)
+		if time.Since(start) > 0 {
 			w.Errorf("waited %v before the commit", time.Since(start))
 		}
 		w.commit(txn)
@@ -88,7 +89,8 @@ func TestCommitWaitsForNoUploadThatWasUndone(t *testing.T) {
 		before := txn.Savepoint()
 		w.must(putImage(w.Context(), txn, "photo", noise(1000)))
 		txn.RollbackTo(before)
-		if w.commit(txn); time.Since(start) > 150*ms {
+		w.commit(txn)
+		if time.Since(start) > 150*ms {
 			w.Errorf("took %v", time.Since(start))
 		}
 	})

@@ -91,7 +91,8 @@ func (t *Txn) countCommit(err error) {
 		t.stopwatch.causes[ForLocks] += t.locks.Waited()
 		var total time.Duration
 		for cause, wait := range t.stopwatch.causes {
-			if total += wait; wait > 0 {
+			total += wait
+			if wait > 0 {
 				counters.causes[cause].Add(int64(wait))
 			}
 		}

@@ -197,7 +197,8 @@ func (wl workload) newSale(id int, rng *rand.Rand) *sale {
 		}
 		return 0, t.Put(ctx, rowKey('l', id), licence)
 	})
-	if n := len(s.statements); wl.eitherWay && id%10 == 0 {
+	n := len(s.statements)
+	if wl.eitherWay && id%10 == 0 {
 		s.statements = slices.Concat(s.statements[n-2:], s.statements[:n-2])
 	}
 	if wl.rewrites > 0 && rng.Float64() < wl.rewrites {
@@ -314,7 +315,8 @@ func (wl workload) run(w *world, seed uint64, length time.Duration) outcome {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if retries += s.retries; start.After(begin) {
+			retries += s.retries
+			if start.After(begin) {
 				waits[s.stalls] = append(waits[s.stalls], time.Since(start))
 			}
 			if now := time.Now(); err == nil && now.After(begin) && now.Before(end) {

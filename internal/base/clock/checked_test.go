@@ -117,7 +117,8 @@ func TestAFreshClockIsNeverOutByMoreThanMaxError(t *testing.T) {
 			worst = max(worst, b.Wall().Sub(b.truth()).Abs())
 		}
 	}
-	if t.Logf("the worst error was %v", worst); worst > clock.MaxError {
+	t.Logf("the worst error was %v", worst)
+	if worst > clock.MaxError {
 		t.Fail()
 	}
 }

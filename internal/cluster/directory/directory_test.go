@@ -76,7 +76,10 @@ func TestACopyFollowsEtcdWhenOneMemberFallsSilent(t *testing.T) {
 	defer silent.Repair()
 	must(join(ctx, t, directory.Config{Endpoints: []string{address}}, "new"))
 	eventually(t, "all have seen the new node", func() bool {
-		return !slices.ContainsFunc(copies, func(d *directory.Directory) bool { _, seen := d.Member("new"); return !seen })
+		return !slices.ContainsFunc(copies, func(d *directory.Directory) bool {
+			_, seen := d.Member("new")
+			return !seen
+		})
 	})
 }
 

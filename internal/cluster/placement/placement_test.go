@@ -164,7 +164,8 @@ func TestMovesEvenTheLoadAndThenStop(t *testing.T) {
 				a.Load = steady[database(i)] * int64(85+random.IntN(31)) / 100
 				v.Assign(database(i), a)
 			}
-			if _, moves := settle(t, v); round >= 10 {
+			_, moves := settle(t, v)
+			if round >= 10 {
 				noiseMoves += moves
 			}
 		}

@@ -58,7 +58,8 @@ func NewView() *View {
 func (v *View) Assign(id base.DatabaseID, a Assignment) {
 	v.count(v.Databases[id], -1)
 	v.count(a, +1)
-	if v.Databases[id] = a; a.Owner == "" {
+	v.Databases[id] = a
+	if a.Owner == "" {
 		delete(v.Databases, id)
 	}
 }

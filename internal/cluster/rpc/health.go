@@ -227,7 +227,8 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 			return true
 		default:
 			w.set(Silent, errors.New("no heartbeat"))
-			if missed++; missed == failureTimeoutsToCut {
+			missed++
+			if missed == failureTimeoutsToCut {
 				w.cut()
 				return false
 			}

@@ -205,7 +205,8 @@ func (t *muxConn) removeLocked(s *Stream) {
 	s.ended = true
 	s.end()
 	s.changed.Broadcast()
-	if delete(t.streams, s.id); len(t.streams) == 0 && t.linger != nil && !t.ended {
+	delete(t.streams, s.id)
+	if len(t.streams) == 0 && t.linger != nil && !t.ended {
 		t.linger.Reset(muxConnLinger)
 	}
 }

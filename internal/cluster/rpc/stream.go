@@ -100,7 +100,8 @@ func (s *Stream) awaitRoomLocked(bytes int64) bool {
 	if !t.room.TryAcquire(bytes) {
 		t.mu.Unlock()
 		err := t.room.Acquire(s.life, bytes)
-		if t.mu.Lock(); err != nil {
+		t.mu.Lock()
+		if err != nil {
 			return false
 		} else if s.sentEnd {
 			t.room.Release(bytes)
@@ -147,7 +148,8 @@ func (s bytesOf) Read(p []byte) (int, error) {
 	if s.arrived.Len() == 0 && s.arrived.Cap() > keptBytes {
 		s.arrived = bytes.Buffer{}
 	}
-	if s.owed += n; s.owed >= windowBytes/4 && !s.sentEnd {
+	s.owed += n
+	if s.owed >= windowBytes/4 && !s.sentEnd {
 		s.muxConn.queueLocked(s.id, creditPiece, s.owed, nil)
 		s.owed = 0
 	}

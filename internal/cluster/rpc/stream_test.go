@@ -124,7 +124,8 @@ func TestLastWordsOutliveTheirProcess(t *testing.T) {
 		t.Error("it can still be sent to")
 	}
 	var last string
-	if err := s.ReceiveJSON(&last); last != "goodbye" {
+	err := s.ReceiveJSON(&last)
+	if last != "goodbye" {
 		t.Errorf("got %q, %v", last, err)
 	}
 }
@@ -183,7 +184,8 @@ func TestLargeFramesWaitOutsideTheQueue(t *testing.T) {
 			var got int
 			err := s.Send(append(s.Frame(), frame...))
 			queued.Add(1)
-			if err = errors.Join(err, s.ReceiveJSON(&got)); i%2 == 0 && got != frameBytes {
+			err = errors.Join(err, s.ReceiveJSON(&got))
+			if i%2 == 0 && got != frameBytes {
 				return fmt.Errorf("%d bytes arrived: %v", got, err)
 			}
 			return nil

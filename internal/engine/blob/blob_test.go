@@ -37,7 +37,10 @@ func newFixture(t *testing.T, faults simstore.Faults, dir string) fixture {
 	f.sim = simstore.New(f.backing, 1)
 	f.sim.SetFaults(faults)
 	f.Store = NewStore(objstore.NewClient(f.sim.Bucket("node"), objstore.Config{}), c, lineage)
-	t.Cleanup(func() { c.Close(); f.sim.Close() })
+	t.Cleanup(func() {
+		c.Close()
+		f.sim.Close()
+	})
 	return f
 }
 
@@ -103,9 +106,18 @@ func TestChunksTravelInBoundedWaves(t *testing.T) {
 func TestCorruptionNamesTheChunk(t *testing.T) {
 	other, _ := encodeChunk(bytes.Repeat([]byte{1}, 100))
 	for name, corruption := range map[string]func([]byte) []byte{
-		"header":        func(b []byte) []byte { b[4] ^= 1; return b },
-		"body":          func(b []byte) []byte { b[50] ^= 1; return b },
-		"checksum":      func(b []byte) []byte { b[len(b)-1] ^= 1; return b },
+		"header": func(b []byte) []byte {
+			b[4] ^= 1
+			return b
+		},
+		"body": func(b []byte) []byte {
+			b[50] ^= 1
+			return b
+		},
+		"checksum": func(b []byte) []byte {
+			b[len(b)-1] ^= 1
+			return b
+		},
 		"truncated":     func(b []byte) []byte { return b[:len(b)-1] },
 		"another chunk": func([]byte) []byte { return other },
 		"missing":       func([]byte) []byte { return nil },

@@ -216,7 +216,8 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 func (a *applier) load(ctx context.Context, level int, slots []*slot) ([]node, error) {
 	roots := make([]Root, len(slots))
 	for i, s := range slots {
-		switch roots[i] = s.root; {
+		roots[i] = s.root
+		switch {
 		case s.root.IsZero():
 			s.heat = pack.Warm
 		case a.pages.Cached(s.root.Page) != nil:

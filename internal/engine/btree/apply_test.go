@@ -42,7 +42,8 @@ func TestUnderfullPagesJoin(t *testing.T) {
 		if leaves := f.list(page.Leaf); len(leaves) > 50/(leafKeys/4)+1 || f.root.Level > 1 {
 			f.Fatalf("50 keys are in %d leaves, under a root at level %d", len(leaves), f.root.Level)
 		}
-		if f.apply(puts(0, 10_000, 1, "")); f.root != (Root{}) {
+		f.apply(puts(0, 10_000, 1, ""))
+		if f.root != (Root{}) {
 			f.Fatalf("an empty tree has root %+v", f.root)
 		}
 	})
@@ -118,7 +119,8 @@ func TestClearReadsOnlyItsEdges(t *testing.T) {
 			var err error
 			f.Reset()
 			e, err = Release(ctx, f.pages, e.Detached, 3)
-			if f.must(err); f.Gets.Load() > 3 {
+			f.must(err)
+			if f.Gets.Load() > 3 {
 				f.Fatalf("a step of 3 pages made %d reads", f.Gets.Load())
 			}
 			freed += len(e.Freed)

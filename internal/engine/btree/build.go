@@ -31,7 +31,8 @@ func entriesBytes(entries []kv.Write) (n int) {
 func (a *applier) underfull(level int, s *slot) bool {
 	room := a.shape.pageBytes(level) / 4
 	for _, e := range s.entries {
-		if room -= page.EntryBytes(e); room <= 0 {
+		room -= page.EntryBytes(e)
+		if room <= 0 {
 			break
 		}
 	}

@@ -67,7 +67,8 @@ func (c *cursor) next(ctx context.Context) (stretch, error) {
 		if err != nil {
 			return stretch{}, err
 		}
-		if f.next, f.left = f.next+int(c.dir), f.left-1; f.Level() == 1 {
+		f.next, f.left = f.next+int(c.dir), f.left-1
+		if f.Level() == 1 {
 			return s, nil
 		}
 		c.push(n, s)

@@ -51,7 +51,8 @@ func (t Tree) deltas(n node) (deltas []Root, err error) {
 		return nil, nil
 	}
 	for r := codec.NewReader(n.Trailer()); r.Len() > 0; {
-		if deltas = append(deltas, readDelta(r)); r.Err() != nil {
+		deltas = append(deltas, readDelta(r))
+		if r.Err() != nil {
 			return nil, t.pages.Corrupted(n.at, fmt.Errorf("delta %d: %w", len(deltas)-1, r.Err()))
 		}
 	}

@@ -55,7 +55,8 @@ func TestNodesEmptyAtDifferentTimes(t *testing.T) {
 		leaves, total := len(f.list(page.Leaf)), 0
 		for i := range 20 {
 			freed := len(f.apply(puts(i, 100_000, leafKeys, "b")).Freed)
-			if total += freed; freed > leaves/2 {
+			total += freed
+			if freed > leaves/2 {
 				f.Fatalf("one Apply replaced %d pages of %d", freed, leaves)
 			}
 		}
@@ -78,16 +79,19 @@ func TestAHurriedApplyLeavesMoreWaiting(t *testing.T) {
 	run(t, func(f *fixture) {
 		f.apply(puts(0, 20_000, 1, "a"))
 		leaves := f.list(page.Leaf)
-		if f.hurry(20_000); !slices.Equal(f.list(page.Leaf), leaves) {
+		f.hurry(20_000)
+		if !slices.Equal(f.list(page.Leaf), leaves) {
 			f.Fatal("leaves were written")
 		}
 		f.chill()
 		f.list(page.Interior)
 		f.shape.Hurried = true
-		if f.apply(puts(10, 20_000, 10*leafKeys, "c")); f.Gets.Load() != 0 {
+		f.apply(puts(10, 20_000, 10*leafKeys, "c"))
+		if f.Gets.Load() != 0 {
 			f.Fatalf("%d pages were read", f.Gets.Load())
 		}
-		if f.apply(puts(0, 20_000, 2, "d")); slices.Contains(f.list(page.Leaf), leaves[0]) {
+		f.apply(puts(0, 20_000, 2, "d"))
+		if slices.Contains(f.list(page.Leaf), leaves[0]) {
 			f.Fatal("there is no limit")
 		}
 	})
@@ -221,7 +225,8 @@ func FuzzInterior(f *testing.F) {
 				}
 			}
 			if checked == nil {
-				if f.want(60, "b"); f.count(f.Scan(ctx, kv.Span{}, kv.Ascending), math.MaxInt) != 150 {
+				f.want(60, "b")
+				if f.count(f.Scan(ctx, kv.Span{}, kv.Ascending), math.MaxInt) != 150 {
 					f.Fatal("Check passed a tree that has lost keys")
 				}
 			}

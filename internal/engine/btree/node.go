@@ -109,7 +109,8 @@ func (n node) route(key []byte) int {
 // overlapping returns the entries of an interior node whose subtrees may hold
 // keys of span: from, up to but not including to.
 func (n node) overlapping(span kv.Span) (from, to int) {
-	if to = n.Len(); len(span.End) > 0 {
+	to = n.Len()
+	if len(span.End) > 0 {
 		to, _ = n.Search(span.End)
 	}
 	from = n.route(span.Start)

@@ -40,7 +40,8 @@ func TestColdGetReadsOnePage(t *testing.T) {
 		f.list(page.Interior)
 		for i, fill := range map[int]string{1234: "a", 10_000: "b", 21_001: "", 99_999: ""} {
 			f.Reset()
-			if f.want(i, fill); f.Gets.Load() != 1 {
+			f.want(i, fill)
+			if f.Gets.Load() != 1 {
 				f.Errorf("key %d took %d reads", i, f.Gets.Load())
 			}
 		}
@@ -72,7 +73,8 @@ func TestScanReadsAheadInProportion(t *testing.T) {
 		leaves := int64(len(f.list(page.Leaf)))
 		for _, dir := range []kv.Direction{kv.Ascending, kv.Descending} {
 			f.chill()
-			if f.count(f.Scan(ctx, kv.Span{}, dir), 0); f.Gets.Load() != 0 {
+			f.count(f.Scan(ctx, kv.Span{}, dir), 0)
+			if f.Gets.Load() != 0 {
 				f.Fatal("a scan read before Next")
 			}
 			if trips := f.trips(func() { f.count(f.Scan(ctx, kv.Span{}, dir), 5) }); trips != f.root.Level+1 || f.Gets.Load() > 10 {
@@ -110,7 +112,10 @@ func TestScansShareABudget(t *testing.T) {
 
 type stalls struct{ open, total atomic.Int64 }
 
-func (s *stalls) StallBegan() { s.open.Add(1); s.total.Add(1) }
+func (s *stalls) StallBegan() {
+	s.open.Add(1)
+	s.total.Add(1)
+}
 func (s *stalls) StallEnded() { s.open.Add(-1) }
 
 func TestScanReportsOnlyItsOwnWaits(t *testing.T) {
@@ -150,7 +155,8 @@ func TestEstimate(t *testing.T) {
 			f.chill()
 			keys, bytes, err := f.Estimate(ctx, span(c[0], c[1]))
 			want := int64(max(0, min(c[1], 50_000)-c[0]))
-			if f.must(err); max(keys-want, want-keys) > leafKeys || bytes != keys*33 || f.Gets.Load() > 2*int64(f.root.Level) {
+			f.must(err)
+			if max(keys-want, want-keys) > leafKeys || bytes != keys*33 || f.Gets.Load() > 2*int64(f.root.Level) {
 				f.Errorf("%v: %d keys and %d bytes in %d reads", c, keys, bytes, f.Gets.Load())
 			}
 		}

@@ -85,7 +85,8 @@ func (r *readAhead) next() (view, error) {
 		return view{}, r.err
 	}
 	b := r.batches[0]
-	if b.wait(r.ctx); b.err != nil {
+	b.wait(r.ctx)
+	if b.err != nil {
 		return view{}, b.err
 	}
 	v := b.views[0]

@@ -50,14 +50,16 @@ func (v *view) take(dir kv.Direction) (w kv.Write) {
 		order = bytes.Compare(v.writes[write].Key, v.leaf.Key(entry)) * int(dir)
 	}
 	if order >= 0 {
-		if w = v.leaf.Entry(entry); dir == kv.Descending {
+		w = v.leaf.Entry(entry)
+		if dir == kv.Descending {
 			v.to--
 		} else {
 			v.from++
 		}
 	}
 	if order <= 0 {
-		if w = v.writes[write]; dir == kv.Descending {
+		w = v.writes[write]
+		if dir == kv.Descending {
 			v.writes = v.writes[:write]
 		} else {
 			v.writes = v.writes[1:]

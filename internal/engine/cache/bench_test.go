@@ -102,7 +102,8 @@ func (w traffic) run(c client, lookups int, pace func()) float64 {
 			page := contentOf(keyOf(*n), pageBytes)
 			c.Put(keyOf(*n), Point, page, page)
 		}
-		switch next++; {
+		next++
+		switch {
 		case w.floods && i/10_000%2 == 0:
 			c.get(keyOf(next-1), Scan, pageBytes)
 		case w.floods && i%50 == 0:

@@ -59,7 +59,10 @@ func inMemory(t testing.TB, pages int) client {
 func (c client) get(key Key, class Class, size int) (fetched bool) {
 	want := contentOf(key, size)
 	got, err := c.Get(context.Background(), key, class, Source{Decode: identity,
-		Fetch: func(context.Context) ([]byte, error) { fetched = true; return want, nil }})
+		Fetch: func(context.Context) ([]byte, error) {
+			fetched = true
+			return want, nil
+		}})
 	if err != nil || !bytes.Equal(got, want) {
 		c.t.Errorf("wrong answer for %v: %d bytes, error %v", key, len(got), err)
 	}
@@ -179,7 +182,10 @@ func TestQueryDoesNotWaitBehindPrefetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, store, start := inMemory(t, 100), slowStore{}, time.Now()
 		go c.Get(objstore.WithPriority(t.Context(), objstore.PriorityBackground), keyOf(0), Point, Source{
-			Fetch: func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }})
+			Fetch: func(ctx context.Context) ([]byte, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}})
 		synctest.Wait()
 		if _, err := c.Get(t.Context(), keyOf(0), Point, store.source()); err != nil || time.Since(start) != fetchTime {
 			t.Errorf("error %v after %v", err, time.Since(start))
@@ -193,7 +199,10 @@ func TestPanicInSourceStrandsNobody(t *testing.T) {
 		go func() {
 			defer func() { recover() }()
 			c.Get(t.Context(), keyOf(0), Point, Source{
-				Fetch: func(context.Context) ([]byte, error) { time.Sleep(fetchTime); panic("bug") }})
+				Fetch: func(context.Context) ([]byte, error) {
+					time.Sleep(fetchTime)
+					panic("bug")
+				}})
 		}()
 		synctest.Wait()
 		c.get(keyOf(0), Point, pageBytes)

@@ -48,11 +48,17 @@ var corruptions = map[string]func(v *faultyVolume){
 		})
 	},
 	"blocks zeroed": func(v *faultyVolume) {
-		v.rewrite(func(_ int, data []byte) []byte { clear(data[len(data)/4 : len(data)/2]); return data })
+		v.rewrite(func(_ int, data []byte) []byte {
+			clear(data[len(data)/4 : len(data)/2])
+			return data
+		})
 	},
 	"files swapped": func(v *faultyVolume) {
 		var previous []byte
-		v.rewrite(func(_ int, data []byte) []byte { data, previous = previous, data; return data })
+		v.rewrite(func(_ int, data []byte) []byte {
+			data, previous = previous, data
+			return data
+		})
 	},
 }
 
@@ -66,7 +72,8 @@ func TestCorruptionCostsOneFetch(t *testing.T) {
 				if restart {
 					c.Close()
 				}
-				if corruption(v); restart {
+				corruption(v)
+				if restart {
 					c, _ = onDisk(t, v.path)
 				}
 				if fetches := c.read(0, 300, Point); (fetches == 0) != (name == "lock deleted") && !(restart && name == "files swapped") {

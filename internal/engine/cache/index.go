@@ -67,7 +67,8 @@ func (x *index) table(hash uint64) (t *table, tag uint32) {
 func (t *table) seek(tag uint32) int {
 	i := scale(uint64(tag)<<32, len(t.tags))
 	for t.tags[i] != tag && t.tags[i] != 0 {
-		if i++; i == len(t.tags) {
+		i++
+		if i == len(t.tags) {
 			i = 0
 		}
 	}

@@ -182,7 +182,8 @@ func (s *memoryShard) ageLocked() {
 // sparesLocked reports whether e is within its database's share. A page that
 // was only scanned never is.
 func (s *memoryShard) sparesLocked(e *entry) bool {
-	if s.untilDivide--; s.untilDivide < 0 {
+	s.untilDivide--
+	if s.untilDivide < 0 {
 		s.shares.divide()
 		s.untilDivide = 64 + len(s.shares.heldBytes) // spreads the cost of the sort
 	}

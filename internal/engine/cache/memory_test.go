@@ -16,7 +16,8 @@ func TestMemoryLimitHoldsAtEveryMoment(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			for range 10_000 {
 				n := rng.IntN(1 + rng.IntN(1000))
-				if c.get(keyOf(n), Class(n%3), 1+n*37%20_000); rng.IntN(10) == 0 {
+				c.get(keyOf(n), Class(n%3), 1+n*37%20_000)
+				if rng.IntN(10) == 0 {
 					c.Evict(keyOf(n))
 				}
 				if used := c.Stats().MemoryBytes; used > limit {
@@ -90,7 +91,10 @@ func TestMemoryFollowsAShiftingHotSet(t *testing.T) {
 func TestLookupDoesNotAllocate(t *testing.T) {
 	c := inMemory(t, 10)
 	c.get(keyOf(0), Point, pageBytes)
-	if allocs := testing.AllocsPerRun(100, func() { c.Lookup(keyOf(0)); c.Lookup(keyOf(1)) }); allocs != 0 {
+	if allocs := testing.AllocsPerRun(100, func() {
+		c.Lookup(keyOf(0))
+		c.Lookup(keyOf(1))
+	}); allocs != 0 {
 		t.Errorf("%v allocations", allocs)
 	}
 }

@@ -30,7 +30,8 @@ func newShares(inUse func(base.DatabaseID) bool) shares {
 }
 
 func (s *shares) add(db base.DatabaseID, bytes int64) {
-	if s.heldBytes[db] += bytes; s.heldBytes[db] == 0 {
+	s.heldBytes[db] += bytes
+	if s.heldBytes[db] == 0 {
 		delete(s.heldBytes, db)
 	}
 }
@@ -41,7 +42,8 @@ func (s *shares) divide() {
 	var total int64
 	claims := make([]int64, 0, len(s.heldBytes))
 	for db, bytes := range s.heldBytes {
-		if total += bytes; s.inUse(db) {
+		total += bytes
+		if s.inUse(db) {
 			claims = append(claims, bytes)
 		}
 	}

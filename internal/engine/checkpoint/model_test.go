@@ -61,7 +61,8 @@ func (h *history) newBlob() base.BlobRef {
 // write makes the next checkpoint, by way of JSON as a manifest would.
 func (h *history) write(t fataler, in checkpoint.Input) ledger.Checkpoint {
 	t.Helper()
-	if in.Commit = h.newest().Commit; len(in.Changes.Writes)+len(in.Changes.Clears) > 0 {
+	in.Commit = h.newest().Commit
+	if len(in.Changes.Writes)+len(in.Changes.Clears) > 0 {
 		in.Commit = base.Commit{Seq: in.Commit.Seq + 10, Time: in.Commit.Time + 1000}
 	}
 	written, err := checkpoint.Write(ctx, h.pages, h.NewID, h.newest(), in)
@@ -106,7 +107,8 @@ func (h *history) reachable(t fataler) *btree.Census {
 func (h *history) storedBytes(t fataler) (total int64) {
 	for after := ""; ; {
 		objects, err := h.bucket.List(ctx, "", after, objstore.MaxBatch)
-		if check(t, err); len(objects) == 0 {
+		check(t, err)
+		if len(objects) == 0 {
 			return total
 		}
 		for _, o := range objects {

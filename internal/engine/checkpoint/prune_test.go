@@ -32,8 +32,14 @@ func TestPrunedRowsLeaveTheLedger(t *testing.T) {
 	for ; len(archives) > 0; archives = archives[3:] {
 		prune := ledger.Prune{Archives: archives[:3]}
 		l := ledger.Open(pages, state)
-		check(t, l.History(t.Context(), func(c ledger.Checkpoint) error { prune.Checkpoints = append(prune.Checkpoints, c); return nil }))
-		check(t, l.Dead(t.Context(), func(d ledger.Dead) error { prune.Dead = append(prune.Dead, d); return nil }))
+		check(t, l.History(t.Context(), func(c ledger.Checkpoint) error {
+			prune.Checkpoints = append(prune.Checkpoints, c)
+			return nil
+		}))
+		check(t, l.Dead(t.Context(), func(d ledger.Dead) error {
+			prune.Dead = append(prune.Dead, d)
+			return nil
+		}))
 		write(checkpoint.Input{Prune: prune})
 		// Counts leave out deletions that wait in a delta page. The other rows are those of a few packs.
 		if rows := state.Ledger.Tree.Keys; rows > int64(len(archives))+otherRows {

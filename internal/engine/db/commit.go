@@ -116,7 +116,8 @@ func (d *DB) noteGrowthLocked(active *layer, cost int64) {
 		active.firstAt = d.env.Clock.Now()
 		d.checkpointer.dirty.ring()
 	}
-	if active.charged += cost; active.charged >= d.opts.CheckpointBytes {
+	active.charged += cost
+	if active.charged >= d.opts.CheckpointBytes {
 		d.checkpointer.urgent.ring()
 	}
 }

@@ -63,7 +63,8 @@ func TestLoadOfMiddlingCommitsHoldsUpNoSmallOne(t *testing.T) {
 		time.Sleep(latency / 5)
 		start := time.Now()
 		_, err := d.Commit(w.Context(), set("k", "v"))
-		if w.must(err); time.Since(start) > latency*3/2 {
+		w.must(err)
+		if time.Since(start) > latency*3/2 {
 			w.Errorf("a small commit took %v", time.Since(start))
 		}
 	})
@@ -78,11 +79,13 @@ func TestClientThatLoadsAloneWaitsForOneTrip(t *testing.T) {
 		for i := range 5 {
 			start := time.Now()
 			_, err := d.Commit(w.Context(), set(fmt.Sprint(i), rows))
-			if w.must(err); time.Since(start) > latency*3/2 {
+			w.must(err)
+			if time.Since(start) > latency*3/2 {
 				w.Errorf("commit %d took %v", i, time.Since(start))
 			}
 		}
-		if d.Abort(); w.contents(w.open("b", db.Options{}))["4"] != rows {
+		d.Abort()
+		if w.contents(w.open("b", db.Options{}))["4"] != rows {
 			w.Error("the last was lost")
 		}
 	})
@@ -128,7 +131,8 @@ func TestLargeCommitIsUploadedOnceAndHoldsUpNobody(t *testing.T) {
 		for _, entry := range w.stored("log") {
 			logBytes += entry.Bytes
 		}
-		if d.Abort(); logBytes > 1<<20 || w.contents(w.open("b", db.Options{}))["large"] != large {
+		d.Abort()
+		if logBytes > 1<<20 || w.contents(w.open("b", db.Options{}))["large"] != large {
 			w.Errorf("the large value was lost, or carried in %d bytes of log", logBytes)
 		}
 	})
@@ -240,7 +244,8 @@ func TestSteadyReadersNeverWaitAndIdleCostsNothing(t *testing.T) {
 		for range 300 {
 			time.Sleep(100 * time.Millisecond)
 			start := time.Now()
-			if w.must(d.Confirm(w.Context(), 1)); time.Since(start) > 0 {
+			w.must(d.Confirm(w.Context(), 1))
+			if time.Since(start) > 0 {
 				w.Fatal("a read waited for the lease")
 			}
 		}

@@ -95,7 +95,10 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 
 	pages := pack.NewStore(d.env.StoreFor(first.DB), d.env.Cache, first.Lineage)
 	last := base.ObjectID{Epoch: first.Epoch}
-	newID := func() base.ObjectID { last.Number++; return last }
+	newID := func() base.ObjectID {
+		last.Number++
+		return last
+	}
 	sizes := d.hurriedSizes()
 	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {

@@ -139,7 +139,8 @@ func testCorruption(t *table, kind page.Kind, remove bool) {
 		t.must(t.overwrite(t.DB, 501, "last"))
 		t.must(t.Checkpoint(ctx))
 	}
-	if t.wantAll(t.DB); !t.Manifest().Checkpoint.Quarantine.IsZero() || len(t.Corruption()) > 0 {
+	t.wantAll(t.DB)
+	if !t.Manifest().Checkpoint.Quarantine.IsZero() || len(t.Corruption()) > 0 {
 		t.Errorf("with the object back, corruption is %v and the quarantine %+v", t.Corruption(), t.Manifest().Checkpoint.Quarantine)
 	}
 }

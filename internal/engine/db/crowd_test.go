@@ -87,9 +87,13 @@ func TestInheritedDatabasesWaitForMemory(t *testing.T) {
 		var opened atomic.Int64
 		var opens sync.WaitGroup
 		for _, id := range ids {
-			opens.Go(func() { dbtest.OpenIn(t, successor, id, opts); opened.Add(1) })
+			opens.Go(func() {
+				dbtest.OpenIn(t, successor, id, opts)
+				opened.Add(1)
+			})
 		}
-		if time.Sleep(1500 * time.Millisecond); opened.Load() == 0 || opened.Load() > 3 {
+		time.Sleep(1500 * time.Millisecond)
+		if opened.Load() == 0 || opened.Load() > 3 {
 			t.Errorf("%d of %d were replayed into room for two", opened.Load(), databases)
 		}
 		close(bucket.resume)

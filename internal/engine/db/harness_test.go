@@ -115,7 +115,8 @@ func (w *world) wantKeys(d *db.DB, want ...string) {
 	for key := range w.contents(d) {
 		got = append(got, key)
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		w.Errorf("keys are %s, want %s", strings.Join(got, " "), strings.Join(want, " "))
 	}
 }

@@ -75,7 +75,8 @@ func TestUploadIsNotDeadUntilItIsReleased(t *testing.T) {
 		if deadAfterCheckpoint() {
 			w.Error("an upload is dead, though a commit may yet refer to it")
 		}
-		if u.Release(); !deadAfterCheckpoint() {
+		u.Release()
+		if !deadAfterCheckpoint() {
 			w.Error("an abandoned upload is not dead")
 		}
 	})

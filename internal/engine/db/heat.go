@@ -50,7 +50,8 @@ func (d *DB) heatLoop() {
 	start := time.Now()
 	if m := d.chain.Current(); m.Heat != (manifest.HeatRef{}) {
 		err := warm(d.ctx, d.log.Store, btree.Open(d.pages, m.Checkpoint.Data), m, &d.warmedBytes)
-		if d.warn("could not warm the cache", err); err == nil {
+		d.warn("could not warm the cache", err)
+		if err == nil {
 			d.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", d.warmedBytes.Load())
 		}
 	}

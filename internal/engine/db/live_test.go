@@ -41,7 +41,10 @@ func TestSuccessorEntersTheSpillsThatItsPredecessorArchived(t *testing.T) {
 		timeline, err := second.Timeline(w.Context())
 		w.must(err)
 		entered := 0
-		w.must(timeline.Ledger.Blobs(w.Context(), func(ledger.Blob) error { entered++; return nil }))
+		w.must(timeline.Ledger.Blobs(w.Context(), func(ledger.Blob) error {
+			entered++
+			return nil
+		}))
 		if entered != 1 {
 			t.Errorf("the ledger has %d blobs, and the archived log needs 1", entered)
 		}

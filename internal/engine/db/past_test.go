@@ -131,7 +131,8 @@ func TestRestoreRefusesAGapOrAShortArchive(t *testing.T) {
 				time.Sleep(12 * time.Second)
 			}
 			victim := s.Manifest().Archives[1]
-			if name := s.Log().Lineage.Archive(victim.ID); harm == "short" {
+			name := s.Log().Lineage.Archive(victim.ID)
+			if harm == "short" {
 				data, _ := s.bucket.Get(ctx, name, objstore.Range{})
 				s.ok(s.bucket.Put(ctx, name, data[:len(data)-1]))
 			} else {
@@ -198,7 +199,8 @@ func TestViewOfMoreLogThanFitsInMemory(t *testing.T) {
 		}
 		scratch := packs()
 		view.Close()
-		if synctest.Wait(); scratch == 0 || packs() != 0 {
+		synctest.Wait()
+		if scratch == 0 || packs() != 0 {
 			t.Errorf("there were %d scratch packs, and %d are left", scratch, packs())
 		}
 	})
@@ -218,7 +220,8 @@ func TestSpilledLogCountsTowardsARestore(t *testing.T) {
 		timeline, err := s.Timeline(ctx)
 		s.ok(err)
 		route, err := timeline.Route(ctx, last.Time)
-		if s.ok(err); route.Log.Bytes() < loaded || route.Log.Archives[0].Bytes > 1000 {
+		s.ok(err)
+		if route.Log.Bytes() < loaded || route.Log.Archives[0].Bytes > 1000 {
 			s.t.Errorf("a load of %d bytes left a log of %d: %+v", loaded, route.Log.Bytes(), route.Log.Archives)
 		}
 	})

@@ -143,7 +143,8 @@ func (w *world) measureOpen(after string, round int) *db.DB {
 	w.must(err)
 	defer s.Close()
 	value, err := s.Get(w.Context(), scaleRow(n, rand.NewChaCha8([32]byte{})).Key)
-	if w.must(err); !value.Exists() || binary.BigEndian.Uint64(value[len(value)-8:]) != n {
+	w.must(err)
+	if !value.Exists() || binary.BigEndian.Uint64(value[len(value)-8:]) != n {
 		w.Errorf("row %d is wrong", n)
 	}
 	read := time.Since(start) - took

@@ -130,7 +130,8 @@ func TestQuietDatabasesShareALogAndIdleOnesSendNothing(t *testing.T) {
 			w.Errorf("475 commits took %d creates", creates)
 		}
 		start := time.Now()
-		if w.must(a.dbs[0].Confirm(w.Context(), 0)); time.Since(start) > 0 {
+		w.must(a.dbs[0].Confirm(w.Context(), 0))
+		if time.Since(start) > 0 {
 			w.Errorf("a silent member's read waited %v", time.Since(start))
 		}
 
@@ -303,7 +304,8 @@ func TestAMemberIsFollowedPeekedAtAndHandedOverWithoutSeals(t *testing.T) {
 		m, err := manifest.Newest(w.Context(), b.Store, d.ID())
 		w.must(err)
 		_, last, err := db.Peek(w.Context(), b, m)
-		if w.must(err); last.Seq != 25 || m.Archived.Seq == 25 {
+		w.must(err)
+		if last.Seq != 25 || m.Archived.Seq == 25 {
 			w.Errorf("a peek reached commit %d, of which %d are archived", last.Seq, m.Archived.Seq)
 		}
 

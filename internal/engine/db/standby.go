@@ -86,7 +86,8 @@ func (s *Standby) Promote(ctx context.Context, p Parting, guard Guard) (*DB, err
 // Close ends the standby. After Promote it does nothing.
 func (s *Standby) Close() {
 	s.stop()
-	if s.workers.Wait(); s.replica != nil {
+	s.workers.Wait()
+	if s.replica != nil {
 		s.replica.room.close()
 	}
 }

@@ -134,7 +134,8 @@ func TestCommitTimesRiseAcrossTakeovers(t *testing.T) {
 			if next.Seq != last.Seq+1 || next.Time <= last.Time {
 				w.Errorf("%v follows %v", next, last)
 			}
-			if last = next; checkpoint {
+			last = next
+			if checkpoint {
 				w.must(d.Checkpoint(w.Context()))
 			}
 		}

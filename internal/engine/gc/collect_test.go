@@ -124,7 +124,8 @@ func (f *fixture) exists(ref base.BlobRef) bool {
 func (f *fixture) check() check.Report {
 	f.t.Helper()
 	report, err := check.Run(f.ctx, dbtest.NewEnv(f.t, f), f.db.ID(), true)
-	if f.must(err); len(report.Problems) > 0 {
+	f.must(err)
+	if len(report.Problems) > 0 {
 		f.t.Fatal(report.Problems)
 	}
 	return report
@@ -136,7 +137,8 @@ func TestSweepSparesWhatOnlyTheLogKnows(t *testing.T) {
 		f.db.Abort()
 		f.open(f.db.ID())
 		unpublished := f.upload().Ref
-		if f.rounds(1); !f.exists(committed) || !f.exists(unpublished) || f.exists(orphan) {
+		f.rounds(1)
+		if !f.exists(committed) || !f.exists(unpublished) || f.exists(orphan) {
 			t.Errorf("committed: %v, unpublished: %v, orphan: %v", f.exists(committed), f.exists(unpublished), f.exists(orphan))
 		}
 	})
@@ -149,10 +151,12 @@ func TestReaderOfAnOlderManifestHasTheGrace(t *testing.T) {
 		for f.db.Manifest().Horizon == 0 {
 			time.Sleep(time.Second)
 		}
-		if time.Sleep(grace - 2*time.Second); !f.exists(ref) {
+		time.Sleep(grace - 2*time.Second)
+		if !f.exists(ref) {
 			t.Error("it was deleted within the grace")
 		}
-		if time.Sleep(5 * time.Minute); f.exists(ref) {
+		time.Sleep(5 * time.Minute)
+		if f.exists(ref) {
 			t.Error("it was not deleted")
 		}
 	})
@@ -166,7 +170,8 @@ func TestFailedDeleteIsNotForgotten(t *testing.T) {
 			t.Fatalf("the round gave %v", err)
 		}
 		f.refuseDeletes.Store(false)
-		if f.rounds(1); f.exists(ref) {
+		f.rounds(1)
+		if f.exists(ref) {
 			t.Error("it has leaked")
 		}
 	})
@@ -214,7 +219,8 @@ func TestSparsePacksAreRewritten(t *testing.T) {
 		time.Sleep(2 * retention)
 		sparse := packBytes()
 		f.rounds(3)
-		if f.check(); sparse < compact*3/2 || packBytes() > compact*5/4 {
+		f.check()
+		if sparse < compact*3/2 || packBytes() > compact*5/4 {
 			t.Errorf("%d bytes grew to %d, and were brought down to %d", compact, sparse, packBytes())
 		}
 	})
@@ -235,11 +241,13 @@ func TestOpenReadersHoldWhatHasExpired(t *testing.T) {
 			f.must(err)
 			f.set("k", nil)
 			time.Sleep(2 * retention)
-			if f.rounds(2); !f.exists(ref) {
+			f.rounds(2)
+			if !f.exists(ref) {
 				t.Errorf("the image was deleted under a %s", reader)
 			}
 			held.Close()
-			if f.rounds(1); f.exists(ref) {
+			f.rounds(1)
+			if f.exists(ref) {
 				t.Errorf("the image has outlived a %s", reader)
 			}
 		})

@@ -28,14 +28,18 @@ func sparsePacks(ctx context.Context, t history.Timeline, now base.Timestamp, re
 	var sparse, inherited []base.ObjectID
 	var waste, total, live, inheritedLive int64
 	err := t.Ledger.Packs(ctx, func(p ledger.Pack) error {
-		if live += p.LiveBytes; p.ID.Epoch <= t.Manifest.Inherited() {
-			if inheritedLive += p.LiveBytes; len(inherited) < maxSparse {
+		live += p.LiveBytes
+		if p.ID.Epoch <= t.Manifest.Inherited() {
+			inheritedLive += p.LiveBytes
+			if len(inherited) < maxSparse {
 				inherited = append(inherited, p.ID)
 			}
 			return nil
 		}
-		if total += p.Bytes; p.Born <= old && p.LiveBytes < p.Bytes/sparseShare {
-			if waste += p.Bytes - p.LiveBytes; len(sparse) < maxSparse {
+		total += p.Bytes
+		if p.Born <= old && p.LiveBytes < p.Bytes/sparseShare {
+			waste += p.Bytes - p.LiveBytes
+			if len(sparse) < maxSparse {
 				sparse = append(sparse, p.ID)
 			}
 		}

@@ -41,7 +41,8 @@ func TestImageThatIsSetToNullIsDeleted(t *testing.T) {
 			t.Fatal("the write did not wait")
 		}
 		time.Sleep(retention + 2*time.Minute)
-		if f.rounds(2); f.exists(ref) {
+		f.rounds(2)
+		if f.exists(ref) {
 			t.Error("it is kept")
 		}
 	})
@@ -53,7 +54,8 @@ func TestDeletionsReachTheLeavesOfAnIdleDatabaseInSteps(t *testing.T) {
 		f.setRows(rows, 1, kv.NewValue([]byte("a row")))
 		f.setRows(rows, step, nil)
 		keys := func() int64 { return f.db.Manifest().Checkpoint.Data.Keys }
-		if f.rounds(1); keys() != rows {
+		f.rounds(1)
+		if keys() != rows {
 			t.Fatalf("%d rows are left before a pass is due", keys())
 		}
 		time.Sleep(retention)
@@ -68,11 +70,13 @@ func TestDeletionsReachTheLeavesOfAnIdleDatabaseInSteps(t *testing.T) {
 		id := f.db.ID()
 		f.must(f.db.Close(f.ctx))
 		time.Sleep(time.Second)
-		if f.collector = gc.New(f.env, id); !f.wanted() {
+		f.collector = gc.New(f.env, id)
+		if !f.wanted() {
 			t.Fatal("the rest is not wanted")
 		}
 		f.open(id)
-		if f.rounds(1); keys() != rows-rows/step {
+		f.rounds(1)
+		if keys() != rows-rows/step {
 			t.Errorf("%d rows are left", keys())
 		}
 

@@ -72,7 +72,8 @@ func (c *Collector) believe(m *manifest.Manifest, retention time.Duration) (at m
 	}
 	now, wall := c.env.Clock.Now(), base.TimestampOf(c.env.Clock.Wall())
 	elapsed, maxGain := now.Sub(c.believedAt), retention/gainsPerRetention
-	if at.now = wall; !vouched {
+	at.now = wall
+	if !vouched {
 		step := elapsed + min(gainPerElapsed*elapsed, maxGain)
 		at.now = min(wall, base.TimestampOf(max(c.believed, m.Believed).Time().Add(step)))
 	}
@@ -143,7 +144,8 @@ func leavesGarbage(ctx context.Context, t history.Timeline, dropped []ledger.Che
 	var packs, bytes int64
 	err := t.Garbage(ctx, needs, func(d ledger.Dead) error {
 		inherited := d.ID.Epoch <= t.Manifest.Inherited() // so its row keeps a pin
-		if packs, bytes = packs+1, bytes+d.Bytes; d.IsBlob || inherited || packs > litterPacks || bytes > litterBytes {
+		packs, bytes = packs+1, bytes+d.Bytes
+		if d.IsBlob || inherited || packs > litterPacks || bytes > litterBytes {
 			return enough
 		}
 		return nil

@@ -173,7 +173,8 @@ func (g *giant) operate(dead int64) {
 		g.measure(name, func() {
 			report, err := collector.Round(f.ctx, f.db, policy)
 			f.must(err)
-			if dead -= report.Objects; dead > 0 || report.Orphans > 0 {
+			dead -= report.Objects
+			if dead > 0 || report.Orphans > 0 {
 				f.t.Errorf("%+v, and %d dead packs are left", report, dead)
 			}
 		})

@@ -60,7 +60,8 @@ func TestThinning(t *testing.T) {
 				t.Errorf("%+v: the gap from %+v to %+v is too long", load, from, to)
 			}
 		}
-		if t.Logf("%+v: %d checkpoints", load, len(marks)); int64(len(marks)) > load.mostKept {
+		t.Logf("%+v: %d checkpoints", load, len(marks))
+		if int64(len(marks)) > load.mostKept {
 			t.Errorf("%+v: %d checkpoints are kept", load, len(marks))
 		}
 	}

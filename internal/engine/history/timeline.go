@@ -89,7 +89,8 @@ func (t Timeline) Log(ctx context.Context, after base.Seq, visit func(base.Archi
 		case a.First.Seq > after+1:
 			return t.missing(after + 1)
 		default:
-			if after, err = a.Last.Seq, visit(a); err == ledger.ErrStop {
+			after, err = a.Last.Seq, visit(a)
+			if err == ledger.ErrStop {
 				stopped = true
 			}
 		}

@@ -72,7 +72,8 @@ func (o *overlay) Next() bool {
 			order = bytes.Compare(o.newer.Key(), o.older.Key()) * int(o.dir)
 		}
 		o.newer.spent, o.older.spent = order <= 0, order >= 0
-		if o.at = &o.newer; order > 0 {
+		o.at = &o.newer
+		if order > 0 {
 			o.at = &o.older
 		}
 		if o.at.Value().Exists() {

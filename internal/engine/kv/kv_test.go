@@ -17,7 +17,8 @@ import (
 var universe = func() (keys [][]byte) {
 	var grow func([]byte)
 	grow = func(key []byte) {
-		if keys = append(keys, key); len(key) < 3 {
+		keys = append(keys, key)
+		if len(key) < 3 {
 			for _, b := range []byte{0, 1, 0xff} {
 				grow(append(slices.Clip(key), b))
 			}
@@ -44,7 +45,8 @@ func TestPrefixAndSuccessor(t *testing.T) {
 		}
 	}
 	roomy := []byte{1, 0xff, 7}
-	if _, _ = PrefixEnd(roomy[:2]), Successor(roomy[:2]); !bytes.Equal(roomy, []byte{1, 0xff, 7}) {
+	_, _ = PrefixEnd(roomy[:2]), Successor(roomy[:2])
+	if !bytes.Equal(roomy, []byte{1, 0xff, 7}) {
 		t.Fatalf("the argument became %x", roomy)
 	}
 }
@@ -126,7 +128,8 @@ func TestOverlay(t *testing.T) {
 		for _, key := range universe[1:] {
 			var value Value
 			if rapid.Bool().Draw(t, "old") {
-				if older = append(older, Write{key, NewValue([]byte("old"))}); !inAny(clears, key) {
+				older = append(older, Write{key, NewValue([]byte("old"))})
+				if !inAny(clears, key) {
 					value = NewValue([]byte("old"))
 				}
 			}

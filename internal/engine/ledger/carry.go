@@ -64,7 +64,8 @@ func (l Ledger) PacksWithCarry(ctx context.Context, visit func(Pack) error) erro
 	}
 	carried := make(map[base.ObjectID]bool)
 	for _, p := range append(packs, Pack{root.Carry.Pack, l.of.Number, root.CarryPackBytes, int64(root.Carry.Length)}) {
-		if carried[p.ID] = true; p.Bytes > 0 {
+		carried[p.ID] = true
+		if p.Bytes > 0 {
 			if err := visit(p); err != nil {
 				return err
 			}

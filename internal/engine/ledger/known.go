@@ -43,10 +43,16 @@ func (l Ledger) Known(ctx context.Context) (Known, error) {
 	for _, c := range changes {
 		k.unordered.add(c.ID)
 	}
-	if err := l.DeadPacks(ctx, func(d Dead) error { k.unordered.add(d.ID); return nil }); err != nil {
+	if err := l.DeadPacks(ctx, func(d Dead) error {
+		k.unordered.add(d.ID)
+		return nil
+	}); err != nil {
 		return k, err
 	}
-	return k, l.Archives(ctx, func(a base.ArchiveRef) error { k.unordered.add(a.ID); return nil })
+	return k, l.Archives(ctx, func(a base.ArchiveRef) error {
+		k.unordered.add(a.ID)
+		return nil
+	})
 }
 
 // Strangers returns those of ids, which are in order, that the ledger has no record

@@ -62,7 +62,8 @@ func TestCheckFindsWrongAccounts(t *testing.T) {
 		census := btree.NewCensus()
 		census.LiveBytes[aPack], census.BlobRefs[aBlob] = 100, 1
 		falsify(census)
-		if _, err := l.Check(ctx, census); text != "" {
+		_, err := l.Check(ctx, census)
+		if text != "" {
 			wantCorruption(t, err, text)
 		} else if err != nil {
 			t.Error(err)

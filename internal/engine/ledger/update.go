@@ -193,7 +193,8 @@ func (l Ledger) packsAfter(ctx context.Context, changes []packChange, by Number)
 		case old[i] != nil:
 			*p = *old[i]
 		}
-		if p.LiveBytes -= c.freedBytes; p.LiveBytes < 0 {
+		p.LiveBytes -= c.freedBytes
+		if p.LiveBytes < 0 {
 			return nil, l.corrupted(fmt.Errorf("pack %v would have %d live bytes", c.ID, p.LiveBytes))
 		}
 	}

@@ -32,7 +32,8 @@ func TestClaimOvertakesABusyWriter(t *testing.T) {
 	})
 	slices.Sort(took)
 	slowest := took[len(took)-1]
-	if t.Logf("a claim took %v at the median, and %v at most", took[len(took)/2], slowest); slowest > 30*time.Second {
+	t.Logf("a claim took %v at the median, and %v at most", took[len(took)/2], slowest)
+	if slowest > 30*time.Second {
 		t.Fail()
 	}
 }

@@ -24,7 +24,8 @@ func (m model) after(b kv.Batch) model {
 		maps.DeleteFunc(m, func(key string, _ kv.Value) bool { return span.Contains([]byte(key)) })
 	}
 	for _, w := range b.Writes {
-		if m[string(w.Key)] = w.Value; !w.Value.Exists() {
+		m[string(w.Key)] = w.Value
+		if !w.Value.Exists() {
 			delete(m, string(w.Key))
 		}
 	}

@@ -89,7 +89,8 @@ func TestNewPagesAreCachedByHeat(t *testing.T) {
 	if s.Cached(ptrs[0]) != nil || s.Cached(ptrs[1]) == nil {
 		t.Fatal("memory should hold the hot page alone")
 	}
-	if s.EvictRetired(); s.Cached(ptrs[1]) != nil {
+	s.EvictRetired()
+	if s.Cached(ptrs[1]) != nil {
 		t.Fatal("a retired page stayed in memory")
 	}
 }
@@ -142,7 +143,10 @@ func testReaderJoinsNeighbours(t *testing.T) {
 
 func TestCorruptionNamesThePack(t *testing.T) {
 	for name, corruption := range map[string]func([]byte) []byte{
-		"flipped":   func(b []byte) []byte { b[len(b)-20] ^= 1; return b },
+		"flipped": func(b []byte) []byte {
+			b[len(b)-20] ^= 1
+			return b
+		},
 		"truncated": func(b []byte) []byte { return b[:len(b)-20] },
 		"missing":   func([]byte) []byte { return nil },
 	} {

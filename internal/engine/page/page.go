@@ -103,7 +103,8 @@ func (p Page) Search(key []byte) (i int, found bool) {
 // Range returns the entries whose keys are in span: from, up to but not including to.
 func (p Page) Range(span kv.Span) (from, to int) {
 	from, _ = p.Search(span.Start)
-	if to = p.Len(); len(span.End) > 0 {
+	to = p.Len()
+	if len(span.End) > 0 {
 		to, _ = p.Search(span.End)
 	}
 	return from, max(from, to)

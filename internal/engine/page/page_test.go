@@ -68,17 +68,44 @@ func plain(kind Kind, level int, trailer []byte) []byte {
 func TestDecodeRefuses(t *testing.T) {
 	const keysAt = headerBytes + 5*offsetBytes
 	for want, corruption := range map[string]func([]byte) []byte{
-		"truncated":    func(p []byte) []byte { return p[:3] },
-		"version 9":    func(p []byte) []byte { p[0] = 9; return p },
-		"kind 7":       func(p []byte) []byte { p[1] = 7; return p },
-		"at level 1":   func(p []byte) []byte { p[2] = 1; return p },
-		"claims 0":     func(p []byte) []byte { p[3] = 0; return p },
-		"claims 200":   func(p []byte) []byte { p[3] = 200; return p },
-		"end at 4278":  func(p []byte) []byte { p[headerBytes+7] = 0xff; return p },
-		"end at 53":    func(p []byte) []byte { return append(p, 0) },
-		"out of order": func(p []byte) []byte { p[keysAt] = 'z'; return p },
-		"entry 0":      func(p []byte) []byte { p[keysAt+14] = 3; return p },
-		"no value":     func(p []byte) []byte { p[keysAt-8], p[keysAt-4] = 0, 12; return p },
+		"truncated": func(p []byte) []byte { return p[:3] },
+		"version 9": func(p []byte) []byte {
+			p[0] = 9
+			return p
+		},
+		"kind 7": func(p []byte) []byte {
+			p[1] = 7
+			return p
+		},
+		"at level 1": func(p []byte) []byte {
+			p[2] = 1
+			return p
+		},
+		"claims 0": func(p []byte) []byte {
+			p[3] = 0
+			return p
+		},
+		"claims 200": func(p []byte) []byte {
+			p[3] = 200
+			return p
+		},
+		"end at 4278": func(p []byte) []byte {
+			p[headerBytes+7] = 0xff
+			return p
+		},
+		"end at 53": func(p []byte) []byte { return append(p, 0) },
+		"out of order": func(p []byte) []byte {
+			p[keysAt] = 'z'
+			return p
+		},
+		"entry 0": func(p []byte) []byte {
+			p[keysAt+14] = 3
+			return p
+		},
+		"no value": func(p []byte) []byte {
+			p[keysAt-8], p[keysAt-4] = 0, 12
+			return p
+		},
 	} {
 		if _, err := Decode(codec.Compress(nil, corruption(plain(Leaf, 0, nil)))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

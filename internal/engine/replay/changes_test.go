@@ -19,7 +19,8 @@ func TestMergedPiecesEqualCommitsAppliedInTurn(t *testing.T) {
 				maps.DeleteFunc(state, func(key, _ string) bool { return span.Contains([]byte(key)) })
 			}
 			for _, w := range b.Writes {
-				if delete(state, string(w.Key)); w.Value.Exists() {
+				delete(state, string(w.Key))
+				if w.Value.Exists() {
 					state[string(w.Key)] = string(w.Value)
 				}
 			}
@@ -49,7 +50,8 @@ func TestMergedPiecesEqualCommitsAppliedInTurn(t *testing.T) {
 			pieces.push(g.finish())
 		}
 		all := pieces.drain()
-		if apply(got, all.Batch); all.Check() != nil || all.First != 1 || all.Last.Seq != seq || !maps.Equal(got, want) {
+		apply(got, all.Batch)
+		if all.Check() != nil || all.First != 1 || all.Last.Seq != seq || !maps.Equal(got, want) {
 			t.Errorf("with %d keys, commits %d to %d give %d keys, not %d: %v", keys, all.First, all.Last.Seq, len(got), len(want), all.Check())
 		}
 	}

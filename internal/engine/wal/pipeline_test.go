@@ -66,7 +66,8 @@ func (s *script) step(verb, arg, size string) {
 	case "won", "failed", "sealed":
 		o := map[string]outcome{"won": outcomeWon, "failed": outcomeUnknown, "sealed": outcomeSealed}[verb]
 		won := s.pipe.won
-		if s.pipe.finish(s.now, s.flights[base.Slot(n)], o); s.pipe.won > won {
+		s.pipe.finish(s.now, s.flights[base.Slot(n)], o)
+		if s.pipe.won > won {
 			s.printf("durable to %d, lease from %v", s.pipe.durable, s.pipe.wonSent.Sub(scriptStart))
 		}
 	case "renew":

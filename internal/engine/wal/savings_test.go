@@ -83,7 +83,8 @@ func TestOneClientRunsAtTheSpeedOfTheStoreUntilTheSavingsAreSpent(t *testing.T) 
 	}
 
 	l.now = l.now.Add(10 * time.Minute)
-	if l.oneClient(time.Second); l.savings.balance() < 4000 || l.savings.balance() > 5100 {
+	l.oneClient(time.Second)
+	if l.savings.balance() < 4000 || l.savings.balance() > 5100 {
 		t.Errorf("ten idle minutes saved %.0f segments", l.savings.balance())
 	}
 }

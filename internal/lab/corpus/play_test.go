@@ -260,7 +260,8 @@ func (p *pair) resynchronize(text string) {
 func literals(row []sql.NullString) string {
 	all := make([]string, len(row))
 	for i, v := range row {
-		if all[i] = fmt.Sprintf("unhex('%x')", v.String); !v.Valid {
+		all[i] = fmt.Sprintf("unhex('%x')", v.String)
+		if !v.Valid {
 			all[i] = "null"
 		}
 	}

@@ -141,7 +141,8 @@ func (c *client) readRows(rows *sql.Rows, ordered bool) (string, error) {
 		err = rows.Scan(targets...)
 		fields := make([]string, len(values))
 		for i, v := range values {
-			if fields[i] = canonical(v, columns[i].DatabaseTypeName()); c.unrounded && v.Valid {
+			fields[i] = canonical(v, columns[i].DatabaseTypeName())
+			if c.unrounded && v.Valid {
 				fields[i] = strconv.Quote(v.String)
 			}
 		}

@@ -183,7 +183,8 @@ func (c describer) describeAll() map[string]string {
 		for i, values := range result.Rows {
 			named := map[string]string{"#": strconv.Itoa(i)}
 			for j, v := range values {
-				if named[strings.ToLower(result.Fields[j].Name)] = "'" + v.ToString() + "'"; v.IsNull() {
+				named[strings.ToLower(result.Fields[j].Name)] = "'" + v.ToString() + "'"
+				if v.IsNull() {
 					named[strings.ToLower(result.Fields[j].Name)] = "NULL"
 				}
 			}
@@ -283,7 +284,8 @@ func (d *difference) apply(id, theirs, ours string) string {
 	if !d.where.MatchString(id) || !d.from.MatchString(theirs) {
 		return theirs
 	}
-	if d.used = true; d.to == "anything" {
+	d.used = true
+	if d.to == "anything" {
 		return ours
 	} else if d.to == "more" && lengthOf(ours) >= lengthOf(theirs) {
 		return ours

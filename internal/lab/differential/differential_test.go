@@ -139,11 +139,13 @@ func (r *trial) check(statements ...statement) {
 		}
 		report := "DIFFERENT: " + text
 		for i, c := range clients {
-			if report += fmt.Sprintf("\n%8s: %s", c.name, answers[i].text); answers[i].err != nil {
+			report += fmt.Sprintf("\n%8s: %s", c.name, answers[i].text)
+			if answers[i].err != nil {
 				report += fmt.Sprintf(" (%v)", answers[i].err)
 			}
 		}
-		if r.t.Error(report); !s.isQuery || strings.HasPrefix(text, "select *") {
+		r.t.Error(report)
+		if !s.isQuery || strings.HasPrefix(text, "select *") {
 			r.t.FailNow()
 		}
 	}

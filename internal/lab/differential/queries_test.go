@@ -68,12 +68,14 @@ func (g *generator) join(t *table, c *column) statement {
 	u := pick(g.shape, g.tables)
 	d := g.column(u)
 	for tries := 0; !comparable(c, d); tries++ {
-		if d = g.column(u); tries == 5 {
+		d = g.column(u)
+		if tries == 5 {
 			u, d = t, c
 		}
 	}
 	on := fmt.Sprintf("a.%s %s b.%s", c.name, pick(g.shape, list("=|=|=|=|<|<=>")), d.name)
-	if e := g.column(t); u == t && g.oneIn(2) {
+	e := g.column(t)
+	if u == t && g.oneIn(2) {
 		on += fmt.Sprintf(" and a.%s = b.%[1]s", e.name)
 	}
 	outer, inner, not := "true", "true", pick(g.shape, list("|not "))

@@ -46,7 +46,8 @@ func TestSweep(t *testing.T) {
 	for _, pattern := range strings.FieldsFunc(swept, func(r rune) bool { return r == ';' || r == '\n' }) {
 		pattern = strings.TrimSpace(pattern)
 		for _, call := range callsOf(pattern) {
-			if n++; n%*stride != 0 || !wanted.MatchString(pattern) {
+			n++
+			if n%*stride != 0 || !wanted.MatchString(pattern) {
 				continue
 			}
 			query := statement{text: "select " + call.text + " from a", isQuery: true}
@@ -87,7 +88,8 @@ func callsOf(pattern string) (calls []sweptCall) {
 		add := func(argument string, value awkward) {
 			at := -1
 			text := parameter.ReplaceAllStringFunc(pattern, func(mark string) string {
-				if at++; at == varied {
+				at++
+				if at == varied {
 					return " " + argument
 				}
 				return usual[mark[1]]
@@ -95,7 +97,8 @@ func callsOf(pattern string) (calls []sweptCall) {
 			calls = append(calls, sweptCall{text, varied, value})
 		}
 		for i, v := range slices.Concat(anywhere, byKind[mark[1]]) {
-			if add(v.constant, awkward{constant: v.constant}); v.column != "" {
+			add(v.constant, awkward{constant: v.constant})
+			if v.column != "" {
 				add(fmt.Sprint("c", i), v)
 			}
 		}

@@ -194,7 +194,8 @@ func (a *auditor) checkCheckpoint(c ledger.Checkpoint, want state, log []logged)
 	for _, record := range log {
 		committed = append(committed, record.op)
 	}
-	if slices.Sort(committed); !slices.Equal(marks, committed) {
+	slices.Sort(committed)
+	if !slices.Equal(marks, committed) {
 		return errors.Join(it.Err(), fmt.Errorf("has the marks of ops %v, not %v", marks, committed))
 	}
 	return it.Err()

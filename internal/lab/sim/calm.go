@@ -48,7 +48,8 @@ func (w *world) persist(t *tenant, node func() *process, d dice, job func(*clien
 			w.open(node(), t, d)
 		}
 		for _, in := range w.instances(t) {
-			if in.awake(); !in.await(recoveryLimit) {
+			in.awake()
+			if !in.await(recoveryLimit) {
 				w.fail("no service: %s has not opened %s in %v", in.name, t.name, recoveryLimit)
 				return
 			}

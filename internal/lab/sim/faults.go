@@ -121,7 +121,8 @@ func (i *incident) absence() time.Duration {
 func (i *incident) takeOver() { i.open(i.bystander(), i.tenant, i.dice) }
 
 func (i *incident) maybeTakeOver() {
-	if time.Sleep(i.dice.between(0, time.Second)); i.dice.chance(0.8) {
+	time.Sleep(i.dice.between(0, time.Second))
+	if i.dice.chance(0.8) {
 		i.takeOver()
 	}
 }

@@ -211,7 +211,8 @@ func (p *process) request(ctx context.Context, kind string, send func(context.Co
 		p.mu.Unlock()
 	}
 	p.pass(kind, true)
-	if p.awake(); p.ctx.Err() != nil {
+	p.awake()
+	if p.ctx.Err() != nil {
 		return errCrashed
 	}
 	return err

@@ -211,7 +211,8 @@ func (i *incident) blockArchives() {
 	i.mu.Lock()
 	i.tenant.archivesStuckUntil = time.Now().Add(d)
 	i.mu.Unlock()
-	if time.Sleep(i.dice.between(0, d)); i.dice.chance(0.3) {
+	time.Sleep(i.dice.between(0, d))
+	if i.dice.chance(0.3) {
 		i.takeOver()
 	}
 	i.awaitArchives(context.Background(), i.tenant)

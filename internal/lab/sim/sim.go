@@ -111,7 +111,8 @@ func (w *world) fail(format string, args ...any) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	kind, _, _ := strings.Cut(format, ":")
-	if w.report.Tally["failed: "+kind]++; w.report.Tally["failed: "+kind] <= maxFailures {
+	w.report.Tally["failed: "+kind]++
+	if w.report.Tally["failed: "+kind] <= maxFailures {
 		w.report.Failures = append(w.report.Failures, fmt.Sprintf(format, args...))
 	}
 }

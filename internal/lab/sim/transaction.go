@@ -65,7 +65,8 @@ func (a *attempt) run(ctx context.Context, writes bool) error {
 			return err
 		}
 	}
-	if a.awake(); commits {
+	a.awake()
+	if commits {
 		return a.commit(ctx)
 	}
 	err := a.txn.Rollback(ctx)
@@ -88,7 +89,8 @@ func (a *attempt) step(ctx context.Context, writes bool) error {
 	if a.dice.chance(0.4) {
 		sleep(ctx, a.dice.between(0, 100*ms))
 	}
-	if a.awake(); a.dice.chance(0.5) {
+	a.awake()
+	if a.dice.chance(0.5) {
 		a.txn.Refresh()
 	}
 	switch n := a.dice.IntN(100); {

@@ -143,7 +143,8 @@ func (m *meter) countWrite(name string, old *objstore.Entry, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, wasDeleted := m.deleted[xxh3.HashString(name)]; old != nil || wasDeleted {
-		if m.rewrites++; m.rewrites <= maxWrittenTwice {
+		m.rewrites++
+		if m.rewrites <= maxWrittenTwice {
 			m.writtenTwice = append(m.writtenTwice, Rewrite{name, old == nil})
 		}
 	}

@@ -58,7 +58,8 @@ func (m *Monitor) collectTotals(s Series) []*txn.Manager {
 		if w := m.databases[id]; w != nil {
 			c.commits, used = w.timeline.Last(CostOver).Waits.Commits.Total(), time.Since(w.used) < labelledFor
 		}
-		if longestLag = max(longestLag, stats.CheckpointLag); used || stats.CheckpointLag > 0 || !stats.Warm {
+		longestLag = max(longestLag, stats.CheckpointLag)
+		if used || stats.CheckpointLag > 0 || !stats.Warm {
 			candidates = append(candidates, c)
 		}
 	}

@@ -88,7 +88,8 @@ func TestAnOpenPageRarelyReadsTheWindows(t *testing.T) {
 		if readings.Load() != 1 || len(got) != 1 || time.Since(got[0].Earliest) != time.Minute || !got[0].Latest.Equal(time.Now()) {
 			t.Errorf("after %d readings: %+v", readings.Load(), got)
 		}
-		if c.get(t.Context(), 2, read); readings.Load() != 2 {
+		c.get(t.Context(), 2, read)
+		if readings.Load() != 2 {
 			t.Error("a change to the databases was not followed")
 		}
 	})

@@ -54,7 +54,8 @@ func (c *windowCache) get(ctx context.Context, version system.Version, read func
 }
 
 func (c *windowCache) finish(windows []lifecycle.Window, ok bool) {
-	if c.reading = nil; ok {
+	c.reading = nil
+	if ok {
 		c.windows = windows
 	} else {
 		c.version = 0 // so that it is tried again

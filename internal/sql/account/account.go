@@ -110,7 +110,8 @@ func SameLogin(before, after system.Accounts, user, host string) (bool, error) {
 		}
 		reader := tables.Reader()
 		u := tables.GetUser(reader, user, host, false)
-		if reader.Close(); u == nil {
+		reader.Close()
+		if u == nil {
 			return false, nil
 		}
 		demands[i] = fmt.Sprintf("%q", []string{u.Host, u.Plugin, u.AuthString, u.SslType, u.SslCipher, u.X509Issuer, u.X509Subject})

@@ -41,7 +41,8 @@ func TestGuessesAreSlowedAndNobodyIsLockedOut(t *testing.T) {
 		others := []time.Duration{
 			attempt(t, throttle, "root", "10.0.0.2", nil), attempt(t, throttle, "app", "10.0.0.1", nil), attempt(t, throttle, "web", "10.0.0.1", nil),
 		}
-		if slices.Sort(others); others[1] != 0 {
+		slices.Sort(others)
+		if others[1] != 0 {
 			t.Errorf("other clients waited %v", others)
 		}
 		if took := attempt(t, throttle, "admin", "10.0.0.1", errWrong); took != maxDelay {

@@ -38,7 +38,8 @@ func (b *binder) with(s *scope, ast *sqlparser.With) *scope {
 		}
 		c := &cte{ast: def, scope: s.inner(tables{}), recursive: ast.Recursive}
 		c.scope.ctes = inside.ctes
-		if inside.ctes = append(inside.ctes, c); ast.Recursive {
+		inside.ctes = append(inside.ctes, c)
+		if ast.Recursive {
 			c.scope.ctes = inside.ctes
 		}
 	}

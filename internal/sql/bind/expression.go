@@ -36,7 +36,8 @@ func (b *binder) stopIfKilled() {
 func (b *binder) enter() {
 	b.stopIfKilled()
 	b.charge(bytesPerExpression)
-	if b.depth++; b.depth > maxDepth {
+	b.depth++
+	if b.depth > maxDepth {
 		fail(sqlerr.TooDeep.New("The statement is nested more than %d deep", maxDepth))
 	}
 }

@@ -141,7 +141,8 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 	b.aggregating = append(b.aggregating, s)
 	call := plan.AggregateCall{Aggregate: b.aggregateFunction(s, name, args, distinct), Distinct: distinct}
 	if concat != nil {
-		if call.Separator = concat.Separator.SeparatorString; concat.Separator.DefaultSeparator {
+		call.Separator = concat.Separator.SeparatorString
+		if concat.Separator.DefaultSeparator {
 			call.Separator = ","
 		}
 		if distinct || len(concat.OrderBy) > 0 {

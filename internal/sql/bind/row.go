@@ -232,7 +232,8 @@ func (b *binder) again(o operand) operand {
 	}
 	if o.value != nil {
 		expr.Walk(o.value, func(expr.Expr) bool {
-			if b.repeated++; b.repeated > maxRepeated {
+			b.repeated++
+			if b.repeated > maxRepeated {
 				fail(sqlerr.TooDeep.New("The statement is too complex: its comparisons of rows are nested too deeply"))
 			}
 			return true

@@ -74,8 +74,10 @@ func DeclaredType(declared sqlparser.ColumnType, collation sql.CollationID) (sql
 			return nil, sqlerr.Code{Number: 1427, State: "42000"}.New("For decimal(M,D), M must be >= D")
 		}
 	case "char", "character", "varchar", "char varying", "character varying", "tinytext", "text", "mediumtext", "longtext", "long", "long varchar", "enum", "set":
-		if collation = cmp.Or(collation, sql.Collation_Default); declared.Charset == "" && declared.Collate == "" {
-			if declared.Collate = collation.Name(); declared.BinaryCollate {
+		collation = cmp.Or(collation, sql.Collation_Default)
+		if declared.Charset == "" && declared.Collate == "" {
+			declared.Collate = collation.Name()
+			if declared.BinaryCollate {
 				declared.Collate, declared.BinaryCollate = collation.CharacterSet().BinaryCollation().Name(), false
 			}
 		}

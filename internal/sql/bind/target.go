@@ -150,7 +150,8 @@ func (b *binder) value(s *scope, t *target, ordinal int, ast sqlparser.Expr) exp
 
 // set binds one assignment of an UPDATE or an upsert.
 func (b *binder) set(s *scope, w *plan.Write, t *target, ordinal int, ast sqlparser.Expr) {
-	if value := b.value(s, t, ordinal, ast); !t.isGenerated(ordinal) {
+	value := b.value(s, t, ordinal, ast)
+	if !t.isGenerated(ordinal) {
 		t.Set = append(t.Set, plan.Set{Ordinal: ordinal, Value: value})
 	}
 	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {

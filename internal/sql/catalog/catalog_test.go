@@ -61,7 +61,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode(Entry{Table: &Table{Columns: []Column{{Type: typ}}}}).Data())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e Entry
-		if Stamp(kv.NewValue(data)); Decode(kv.NewValue(data), &e) == nil && e.Table != nil {
+		Stamp(kv.NewValue(data))
+		if Decode(kv.NewValue(data), &e) == nil && e.Table != nil {
 			for _, c := range e.Table.Columns {
 				c.Type.SQL()
 			}

@@ -32,13 +32,15 @@ var geometries = []sql.Type{
 func TypeOf(t sql.Type, tableCollation sql.CollationID) (Type, error) {
 	d := Type{Name: t.Type().String()}
 	if collated, ok := t.(sql.TypeWithCollation); ok {
-		if d.Collation = collated.Collation().Name(); collated.Collation() == sql.Collation_Unspecified {
+		d.Collation = collated.Collation().Name()
+		if collated.Collation() == sql.Collation_Unspecified {
 			d.Collation = tableCollation.Name()
 		}
 	}
 	switch t := t.(type) {
 	case sql.StringType:
-		if d.Size = t.MaxCharacterLength(); types.IsTextBlob(t) {
+		d.Size = t.MaxCharacterLength()
+		if types.IsTextBlob(t) {
 			d.Size = t.MaxByteLength()
 		}
 	case sql.DecimalType:

@@ -18,7 +18,8 @@ func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 	collation := given.collation(must(catalog.ParseCollation(must(r.ctx.GetSessionVariable(r.ctx, "collation_server")).(string))))
 	if ast.Alter {
 		n = r.qualify(n, sql.PrivilegeType_Alter)
-		if d := r.open(n); given.namesCollation() {
+		d := r.open(n)
+		if given.namesCollation() {
 			check(d.SetCollation(r.ctx, collation))
 		}
 		return

@@ -88,7 +88,8 @@ func (e *edit) setOptions(given options) {
 	if given.has("auto_increment") {
 		whole, _, _ := strings.Cut(given["auto_increment"], ".")
 		next, err := strconv.ParseUint(whole, 10, 64)
-		if e.NextAutoValue = max(next, 1); err != nil {
+		e.NextAutoValue = max(next, 1)
+		if err != nil {
 			fail(sqlerr.Syntax.New("AUTO_INCREMENT must be a whole number of up to 64 bits"))
 		}
 	}

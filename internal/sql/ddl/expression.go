@@ -65,7 +65,8 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 	size := 0
 	parse.Inspect(ast, func(node any) {
 		literal, _ := node.(sqlparser.SQLVal)
-		if size += 1 + len(literal.Val); size > maxExpressionBytes {
+		size += 1 + len(literal.Val)
+		if size > maxExpressionBytes {
 			fail(sqlerr.TooLarge.New("%s '%s' is too large", u.what, owner))
 		}
 		call, isCall := node.(sqlparser.FuncExpr)

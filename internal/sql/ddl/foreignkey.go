@@ -24,7 +24,8 @@ func (e *edit) defineForeignKeys(clauses []*parse.ForeignKeyClause) {
 	for i := range t.ForeignKeys {
 		key := &t.ForeignKeys[i]
 		e.keepColumns(errChildColumnNeeded, key, key.Columns)
-		if t.FollowColumns(e.from, key.Columns); e.isOwn(key.Parent) {
+		t.FollowColumns(e.from, key.Columns)
+		if e.isOwn(key.Parent) {
 			e.keepColumns(errParentColumnNeeded, key, key.ParentColumns)
 			t.FollowColumns(e.from, key.ParentColumns)
 		}
@@ -34,7 +35,8 @@ func (e *edit) defineForeignKeys(clauses []*parse.ForeignKeyClause) {
 	}
 	for i := range t.ForeignKeys {
 		key := &t.ForeignKeys[i]
-		if e.checkChild(key); i >= carried {
+		e.checkChild(key)
+		if i >= carried {
 			e.resolve(key)
 			continue
 		}
@@ -83,7 +85,8 @@ func (e *edit) addForeignKey(clause *parse.ForeignKeyClause) {
 		ix.Name = checkIndexName(cmp.Or(clause.Name, clause.Index, e.freeIndexName(key.Columns[0], nil)))
 		e.addIndex(ix)
 	}
-	if e.To.ForeignKeys = append(e.To.ForeignKeys, key); e.checksForeignKeys() {
+	e.To.ForeignKeys = append(e.To.ForeignKeys, key)
+	if e.checksForeignKeys() {
 		e.NewForeignKeys = append(e.NewForeignKeys, key.Name)
 	}
 }
@@ -192,7 +195,8 @@ func (e *edit) checkChildren() {
 		case !slices.ContainsFunc(key.ParentColumns, func(column string) bool { return e.from.ColumnNamed(column) < 0 }):
 			e.keepColumns(errParentColumnNeeded, &key, key.ParentColumns)
 			e.To.FollowColumns(e.from, key.ParentColumns)
-			if e.keepIndex(&key, key.ParentColumns); slices.ContainsFunc(key.ParentColumns, e.isRetyped) {
+			e.keepIndex(&key, key.ParentColumns)
+			if slices.ContainsFunc(key.ParentColumns, e.isRetyped) {
 				e.keepTypes(&key, child, e.To)
 			}
 		}

@@ -108,7 +108,8 @@ func hiddenName(index string, part int) string {
 }
 
 func checkIndexName(named string) string {
-	if checkName(errIndexName, parse.IndexObject, named); strings.EqualFold(named, catalog.PrimaryName) {
+	checkName(errIndexName, parse.IndexObject, named)
+	if strings.EqualFold(named, catalog.PrimaryName) {
 		fail(errIndexName.New("Incorrect index name '%s'", named))
 	}
 	return named
@@ -252,7 +253,8 @@ func (e *edit) checkIndexes() {
 		} else if c.Virtual {
 			fail(errNotForGenerated.New("'Defining a virtual generated column as primary key' is not supported for generated columns."))
 		}
-		if c.Nullable = false; c.Default == "NULL" {
+		c.Nullable = false
+		if c.Default == "NULL" {
 			c.Default = ""
 		}
 	}

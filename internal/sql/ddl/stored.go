@@ -149,7 +149,8 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 			names = append(names, strings.TrimPrefix(quoteName(column.Alias)+"."+quoteName(column.Name), "``."))
 		}
 		at := c.st.Stars[star]
-		if c.edits[at] = strings.Join(names, ", "); at.End > 0 && !strings.HasPrefix(c.st.Text[at.Start-1:], " ") {
+		c.edits[at] = strings.Join(names, ", ")
+		if at.End > 0 && !strings.HasPrefix(c.st.Text[at.Start-1:], " ") {
 			c.edits[at] = " " + c.edits[at]
 		}
 	}

@@ -94,7 +94,8 @@ func (e *edit) settleCollation(column string, declared *sqlparser.ColumnType) {
 	declared.EnumValues = slices.Clone(declared.EnumValues)
 	seen := map[uint64]bool{}
 	for i, member := range declared.EnumValues {
-		if checkText(member); collation != sql.Collation_binary {
+		checkText(member)
+		if collation != sql.Collation_binary {
 			declared.EnumValues[i] = strings.TrimRight(member, " ")
 		}
 		hash := must(collation.HashToUint(declared.EnumValues[i]))

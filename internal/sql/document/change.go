@@ -106,7 +106,8 @@ func Patch(target, patch any) any {
 		maps.Copy(merged, object)
 	}
 	for name, change := range changes {
-		if merged[name] = Patch(merged[name], change); change == nil {
+		merged[name] = Patch(merged[name], change)
+		if change == nil {
 			delete(merged, name)
 		}
 	}

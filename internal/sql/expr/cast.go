@@ -51,7 +51,8 @@ var (
 			return a.values[0]
 		}
 		v, err := fetch(a.Env, a.values[0])
-		if a.values[0] = v; err != nil {
+		a.values[0] = v
+		if err != nil {
 			return a.Fail(err)
 		}
 		switch kindOf(to) {

@@ -267,7 +267,8 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 				}
 				if i > 0 {
 					sign, err := order.Compare(a.Env, key, bestKey)
-					if a.Fail(err); sign*direction <= 0 {
+					a.Fail(err)
+					if sign*direction <= 0 {
 						continue
 					}
 				}

@@ -38,7 +38,8 @@ func (c *concatenation) Add(env *Env, args []any) error {
 	if c.cut || slices.ContainsFunc(args, isNil) {
 		return nil
 	}
-	if c.rows++; c.rows > 1 {
+	c.rows++
+	if c.rows > 1 {
 		c.append(c.of.Separator)
 	} else if setting, err := env.Ctx.GetSessionVariable(env.Ctx, "group_concat_max_len"); err != nil {
 		return err
@@ -75,7 +76,8 @@ func (c *concatenation) append(text string) {
 
 // Result shares the bytes so far, which a later Add only appends to.
 func (c *concatenation) Result(*Env) (any, error) {
-	if text := encodings.BytesToString(c.text); c.rows == 0 {
+	text := encodings.BytesToString(c.text)
+	if c.rows == 0 {
 		return nil, nil
 	} else if kindOf(c.of.T) == kindBytes {
 		return asBytes(text), nil
@@ -108,7 +110,8 @@ func (c *collection) Add(env *Env, args []any) error {
 	} else if depthOf(member.Val) >= maxDepth {
 		return errTooDeep
 	}
-	if c.bytes += ValueBytes(member); len(args) == 1 {
+	c.bytes += ValueBytes(member)
+	if len(args) == 1 {
 		c.array = append(c.array, member.Val)
 		return nil
 	} else if args[0] == nil {
@@ -125,7 +128,8 @@ func (c *collection) Add(env *Env, args []any) error {
 }
 
 func (c *collection) Result(*Env) (any, error) {
-	if c.shared = true; c.object != nil {
+	c.shared = true
+	if c.object != nil {
 		return types.JSONDocument{Val: c.object}, nil
 	} else if c.array != nil {
 		return types.JSONDocument{Val: slices.Clip(c.array)}, nil

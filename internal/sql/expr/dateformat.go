@@ -50,12 +50,15 @@ func formatMoment(layout string, date time.Time, clock time.Duration) any {
 	for i := 0; i < len(layout); i++ {
 		if layout[i] != '%' || i == len(layout)-1 {
 			text.WriteByte(layout[i])
-		} else if i++; !strings.ContainsRune(dateSpecifiers, rune(layout[i])) {
-			text.WriteString(clockField(layout[i], clock))
-		} else if field := dateField(layout[i], date); field != "" {
-			text.WriteString(field)
 		} else {
-			return nil
+			i++
+			if !strings.ContainsRune(dateSpecifiers, rune(layout[i])) {
+				text.WriteString(clockField(layout[i], clock))
+			} else if field := dateField(layout[i], date); field != "" {
+				text.WriteString(field)
+			} else {
+				return nil
+			}
 		}
 	}
 	return text.String()
@@ -169,7 +172,8 @@ func (s *dateScanner) scan(specifier byte) {
 	case 'm', 'c':
 		s.digits('m', 2)
 	case 'd', 'e', 'D':
-		if s.digits('d', 2); specifier == 'D' {
+		s.digits('d', 2)
+		if specifier == 'D' {
 			s.rest = s.rest[min(len("th"), len(s.rest)):]
 		}
 	case 'H', 'k':

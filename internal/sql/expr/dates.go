@@ -106,15 +106,21 @@ var dateFunctions = []*Function{
 const daysBefore1970 = 719528
 
 var dateParts = map[string]func(time.Time) int{
-	"year":       time.Time.Year,
-	"quarter":    func(t time.Time) int { return int(t.Month()+2) / 3 },
-	"month":      func(t time.Time) int { return int(t.Month()) },
-	"week":       func(t time.Time) int { _, week := weekOf(t, 0); return week },
-	"day":        time.Time.Day,
-	"dayofyear":  time.Time.YearDay,
-	"dayofweek":  func(t time.Time) int { return int(t.Weekday()) + 1 },
-	"weekday":    func(t time.Time) int { return int(t.Weekday()+6) % 7 },
-	"weekofyear": func(t time.Time) int { _, week := t.ISOWeek(); return week },
+	"year":    time.Time.Year,
+	"quarter": func(t time.Time) int { return int(t.Month()+2) / 3 },
+	"month":   func(t time.Time) int { return int(t.Month()) },
+	"week": func(t time.Time) int {
+		_, week := weekOf(t, 0)
+		return week
+	},
+	"day":       time.Time.Day,
+	"dayofyear": time.Time.YearDay,
+	"dayofweek": func(t time.Time) int { return int(t.Weekday()) + 1 },
+	"weekday":   func(t time.Time) int { return int(t.Weekday()+6) % 7 },
+	"weekofyear": func(t time.Time) int {
+		_, week := t.ISOWeek()
+		return week
+	},
 	"to_days":    func(t time.Time) int { return int(dayNumber(t)) },
 	"to_seconds": func(t time.Time) int { return int(t.Unix()) + daysBefore1970*86400 },
 }

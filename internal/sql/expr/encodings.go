@@ -45,7 +45,10 @@ func returnsBytes(width int) Result {
 }
 
 var encodingFunctions = []*Function{
-	{"ascii", "s", toInt64, 0, nil, func(a *Arguments) any { raw := a.raw(0); return int64(bigEndian(raw[:min(len(raw), 1)])) }},
+	{"ascii", "s", toInt64, 0, nil, func(a *Arguments) any {
+		raw := a.raw(0)
+		return int64(bigEndian(raw[:min(len(raw), 1)]))
+	}},
 	{"ord", "S", toInt64, 0, nil, func(a *Arguments) any {
 		return int64(bigEndian(encodeIn(a.call.collation.CharacterSet(), a.slice(a.Text(0), 0, 1))))
 	}},
@@ -178,7 +181,8 @@ func uncompressedLength(packed string) int64 {
 func uncompress(a *Arguments) any {
 	const bestRatio, errCorrupted = 1032, 1259
 	packed := a.raw(0)
-	if length := uncompressedLength(packed); packed == "" {
+	length := uncompressedLength(packed)
+	if packed == "" {
 		return packed
 	} else if length > 0 && length <= bestRatio*int64(len(packed)) && a.reserve(length) {
 		raw := make([]byte, length+1)
@@ -279,7 +283,8 @@ func parseAddress(text string) netip.Addr {
 		var address [4]byte
 		for i, part := range parts {
 			b, err := strconv.ParseUint(part, 10, 8)
-			if address[i] = byte(b); err != nil || len(part) > 3 {
+			address[i] = byte(b)
+			if err != nil || len(part) > 3 {
 				return netip.Addr{}
 			}
 		}

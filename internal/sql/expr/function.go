@@ -180,7 +180,8 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 	}
 	common := b.derive(d.strings()...)
 	d.collation, d.level = common.collation, common.level
-	if d.t = f.Result.settle(d); d.instead != nil || d.err != nil {
+	d.t = f.Result.settle(d)
+	if d.instead != nil || d.err != nil {
 		return d.instead, d.err
 	}
 	return d.WithChildren(d.args), nil

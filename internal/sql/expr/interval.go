@@ -75,7 +75,8 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 		digits = timespan.MaxDigits
 	} else if len(s.units) == 1 && s.last().name == "SECOND" {
 		added, _ := b.digitsOf(amount)
-		if digits = max(digits, added); added > 0 && kindOf(amount.Type()).isString() {
+		digits = max(digits, added)
+		if added > 0 && kindOf(amount.Type()).isString() {
 			digits = timespan.MaxDigits
 		}
 	}
@@ -215,7 +216,8 @@ func extractUnits(a *Arguments, wanted []unit) any {
 	var n int64
 	for _, u := range wanted {
 		name := strings.ToLower(u.name)
-		if n *= 100; name == "microsecond" {
+		n *= 100
+		if name == "microsecond" {
 			n *= 1e4
 		}
 		if !u.isOfDays() {

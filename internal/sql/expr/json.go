@@ -74,7 +74,8 @@ func (a *Arguments) document(i int) any {
 		return a.Fail(errNotADocument.New("Invalid data type for JSON data in argument %d to function %s; a JSON string or JSON type is required.", i+1, a.call.name()))
 	}
 	doc, ok, err := parseDocument(a.Env, text)
-	if a.Fail(err); !ok {
+	a.Fail(err)
+	if !ok {
 		return a.Fail(errInvalidArgument.New("Invalid JSON text in argument %d to function %s: '%.100s'", i+1, a.call.name(), text))
 	}
 	a.keep(types.JSONDocument{Val: doc})

@@ -49,7 +49,8 @@ func search(a *Arguments) any {
 			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to ESCAPE"))
 		}
 	}
-	if a.Fail(a.Env.afford(placeFactor * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1)))); a.err != nil {
+	a.Fail(a.Env.afford(placeFactor * ValueBytes(root.Value) * int64(max(len(a.values)-escape, 1))))
+	if a.err != nil {
 		return nil
 	}
 	var starts []*document.Place

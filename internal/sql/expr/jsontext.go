@@ -144,7 +144,8 @@ func (x value) opaque() string {
 
 // printedBytes bounds the text of a document that has so many others around it.
 func printedBytes(doc any, depth int, pretty bool) (bytes int64) {
-	if bytes = int64(len(", ")); pretty {
+	bytes = int64(len(", "))
+	if pretty {
 		bytes += 2 * int64(1+2*depth) // its indentation, and that of its end
 	}
 	switch doc := document.Scalar(doc).(type) {

@@ -84,7 +84,8 @@ func borrowed(names, operands string, result Result, traits Traits) *Function {
 		if holds, ok := v.(bool); ok {
 			v = truthOf(holds)
 		}
-		if a.Fail(err); v == nil {
+		a.Fail(err)
+		if v == nil {
 			return nil
 		}
 		return value{v, types.Null}.convert(a.Env, a.call.t)

@@ -127,7 +127,8 @@ func (h *hashedList) fill(env *Env, in *InList) error {
 		if err == nil {
 			h.scratch, err = in.Order.AppendKey(env, h.scratch[:0], item)
 		}
-		if bytes += len(h.scratch); err != nil || bytes > mostBytes {
+		bytes += len(h.scratch)
+		if err != nil || bytes > mostBytes {
 			return err
 		}
 		keys[string(h.scratch)], h.hasNull = struct{}{}, h.hasNull || item == nil

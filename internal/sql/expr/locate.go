@@ -33,7 +33,8 @@ func locate(a *Arguments, text, part string, position int) any {
 			return int64(0)
 		}
 		text = text[offsetOf(text, 1, a.isBinary()):]
-		if work += len(part); work > 1<<20 {
+		work += len(part)
+		if work > 1<<20 {
 			if !a.proceeds() {
 				return nil
 			}

@@ -80,7 +80,8 @@ func (x value) moment(env *Env) reading {
 		} else if whole == "0" && !x.decimal(nil).IsZero() { // to MySQL, the zero date and a fraction of a second
 			return reading{zeroPart: true}
 		}
-		if text = strings.Repeat("0", widths[i]-len(whole)) + text; i < 2 {
+		text = strings.Repeat("0", widths[i]-len(whole)) + text
+		if i < 2 {
 			text = text[:widths[i]]
 		}
 	}
@@ -116,7 +117,8 @@ func parseMoment(text string, z *zone.Zone) reading {
 	r.Time = r.Add(fractionOf(m[7]))
 	if m[8] != "" {
 		offset, _ := time.ParseDuration(strings.Replace(m[8], ":", "h", 1) + "m")
-		if r.Time = r.Add(-offset); z != nil {
+		r.Time = r.Add(-offset)
+		if z != nil {
 			r.Time = z.Show(r.Time)
 		}
 	}

@@ -212,7 +212,10 @@ func (s *searcher) replace(a *Arguments) any {
 	// Matches do not overlap, so each mention of a group copies the text at most once in all.
 	n, matches := a.count(4, 0), 1
 	if n == 0 && (len(text)+1)*len(template) > smallBytes {
-		s.compiled.ReplaceAllStringFunc(text, func(string) string { matches++; return "" })
+		s.compiled.ReplaceAllStringFunc(text, func(string) string {
+			matches++
+			return ""
+		})
 	}
 	if !a.reserve(int64(len(before) + len(text)*(1+groups) + matches*len(template))) {
 		return nil

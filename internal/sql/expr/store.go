@@ -127,7 +127,8 @@ func (x value) storedNumber(what string) (value, *Misfit) {
 		return n, nil
 	}
 	number, rest := cutNumber(text)
-	if n.v = number; number == "" {
+	n.v = number
+	if number == "" {
 		return n, incorrect(sqlerr.WrongString, what, x)
 	}
 	return n, unless(rest == "", truncated)

@@ -23,7 +23,8 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 	} else if kindOf(x.t).isNumber() {
 		text = x.numberWithin(text, int(to.MaxCharacterLength()))
 	}
-	if charset := collationOf(x.t).CharacterSet(); kindOf(to) == kindBytes {
+	charset := collationOf(x.t).CharacterSet()
+	if kindOf(to) == kindBytes {
 		if charset != sql.CharacterSet_utf8mb3 { // which may hold more than it should
 			text = encodeIn(charset, text)
 		}
@@ -39,7 +40,8 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 	if strings.TrimRight(text[end:], " ") != "" { // spaces that do not fit are dropped
 		misfit = cmp.Or(misfit, tooLong)
 	}
-	if text = text[:end]; to.Type() == sqltypes.Char {
+	text = text[:end]
+	if to.Type() == sqltypes.Char {
 		text = strings.TrimRight(text, " ")
 	}
 	if misfit != nil {

@@ -104,7 +104,8 @@ func byteLength(a *Arguments) int64 {
 		return large.MaxByteLength()
 	}
 	v, err := fetch(a.Env, a.values[0])
-	if a.values[0] = v; err != nil {
+	a.values[0] = v
+	if err != nil {
 		a.Fail(err)
 		return 0
 	}
@@ -117,7 +118,8 @@ func offsetOf(text string, n int, binary bool) int {
 		return min(n, len(text))
 	}
 	for offset := range text {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			return offset
 		}
 	}
@@ -291,8 +293,11 @@ func substringIndex(a *Arguments) any {
 		i := strings.Index(s[end:], delimiter)
 		if i < 0 {
 			return s
-		} else if end += i + len(delimiter); n == 1 {
-			return detach(s[:end-len(delimiter)], s)
+		} else {
+			end += i + len(delimiter)
+			if n == 1 {
+				return detach(s[:end-len(delimiter)], s)
+			}
 		}
 	}
 	for ; n < 0; n++ {

@@ -98,7 +98,8 @@ func cutInteger(text string) (number, rest string) {
 func cutNumber(text string) (number, rest string) {
 	end := countSign(text)
 	digits := countDigits(text[end:])
-	if end += digits; end < len(text) && text[end] == '.' {
+	end += digits
+	if end < len(text) && text[end] == '.' {
 		fraction := countDigits(text[end+1:])
 		digits, end = digits+fraction, end+1+fraction
 	}

@@ -194,7 +194,8 @@ func (r reader) result() sqltypes.Result {
 }
 
 func (f frame) order(o *Order) frame {
-	if f = append(f, orderTag).flag(o.State != nil); o.State != nil {
+	f = append(f, orderTag).flag(o.State != nil)
+	if o.State != nil {
 		f = f.state(o.State)
 	}
 	f = f.flag(o.Describe).progress(o.Progress).values(o.Args)

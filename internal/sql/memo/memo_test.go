@@ -13,7 +13,10 @@ func TestAFloodStaysWithinTheBoundAndSparesWhatIsUsed(t *testing.T) {
 		}
 	}
 	kept := 0
-	c.DeleteFunc(func(int) bool { kept++; return true })
+	c.DeleteFunc(func(int) bool {
+		kept++
+		return true
+	})
 	if kept > entries || kept < entries/2 {
 		t.Errorf("it kept %d entries, with room for %d", kept, entries)
 	}

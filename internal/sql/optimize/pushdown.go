@@ -124,7 +124,10 @@ func inlineComputed(c expr.Expr, computed []plan.Assignment) (expr.Expr, bool) {
 			if column.ID != a.ID || added > maxInlinedNodes {
 				return nil
 			}
-			expr.Walk(a.Value, func(expr.Expr) bool { added++; return true })
+			expr.Walk(a.Value, func(expr.Expr) bool {
+				added++
+				return true
+			})
 			return a.Value
 		})
 		reads = plan.Reads(c)

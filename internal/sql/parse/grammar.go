@@ -165,7 +165,8 @@ func (g *grammar) add(clause Clause) {
 // list parses items with commas between them.
 func (g *grammar) list(item func()) {
 	for range maxItems {
-		if item(); !g.take(",") {
+		item()
+		if !g.take(",") {
 			return
 		}
 	}

@@ -47,7 +47,8 @@ func (g *grammar) dataType() (t sqlparser.ColumnType) {
 	case t.Type == "enum" || t.Type == "set":
 		g.parenthesizedList(func() { t.EnumValues = append(t.EnumValues, g.member()) })
 	case g.take("("):
-		if t.Length = g.length(); slices.Contains([]string{"decimal", "float", "double", "real"}, t.Type) && g.take(",") {
+		t.Length = g.length()
+		if slices.Contains([]string{"decimal", "float", "double", "real"}, t.Type) && g.take(",") {
 			t.Scale = g.length()
 		}
 		g.expect(")")

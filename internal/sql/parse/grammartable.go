@@ -12,7 +12,8 @@ import (
 func (g *grammar) createTable() Definition {
 	c := &CreateTable{IfNotExists: g.take("if not exists"), Table: g.objectName()}
 	if like := g.takeOne("like", "( like"); like != "" {
-		if c.Like = new(g.objectName()); like != "like" {
+		c.Like = new(g.objectName())
+		if like != "like" {
 			g.expect(")")
 		}
 		return c
@@ -85,11 +86,14 @@ func (g *grammar) keyParts(ix *IndexClause) {
 		var p KeyPart
 		if g.peek().Is("(") {
 			p.Expr = g.parenthesized()
-		} else if p.Column = g.name(); g.take("(") {
-			if p.Prefix = g.integer(); p.Prefix == 0 {
-				sqlerr.Abort(sqlerr.Code{Number: 1391, State: "HY000"}.New("Key part '%s' length cannot be 0", p.Column))
+		} else {
+			p.Column = g.name()
+			if g.take("(") {
+				if p.Prefix = g.integer(); p.Prefix == 0 {
+					sqlerr.Abort(sqlerr.Code{Number: 1391, State: "HY000"}.New("Key part '%s' length cannot be 0", p.Column))
+				}
+				g.expect(")")
 			}
-			g.expect(")")
 		}
 		p.Descending = g.takeOne("asc", "desc") == "desc"
 		ix.Parts = append(ix.Parts, p)
@@ -238,7 +242,8 @@ func (g *grammar) alteration() {
 	case "modify", "change":
 		g.take("column")
 		c := &ColumnClause{Old: g.name()}
-		if c.Name = c.Old; verb == "change" {
+		c.Name = c.Old
+		if verb == "change" {
 			c.Name = g.name()
 		}
 		g.placedColumn(c)

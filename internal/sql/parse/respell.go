@@ -57,7 +57,8 @@ func (d *draft) respell() (err error) {
 		case t.Kind == AtName:
 			err = d.respellVariable(i)
 		case t.Is(":=") && d.at(i-1).Kind == AtName && !(t.clause == inSet && d.startsAssignment(i-1)):
-			if assignments++; assignments > maxAssignments || lookahead > len(d.tokens)+maxLookahead {
+			assignments++
+			if assignments > maxAssignments || lookahead > len(d.tokens)+maxLookahead {
 				return errTooDeep
 			}
 			lookahead += d.respellAssignment(i) - i

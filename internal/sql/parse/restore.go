@@ -184,7 +184,8 @@ func (r *restorer) nameItems(query *sqlparser.Select) {
 		return
 	}
 	i, err := strconv.Atoi(strings.Trim(string(query.Comments[0]), "/*"))
-	if query.Comments = nil; err != nil || !r.at(i).Is("select") {
+	query.Comments = nil
+	if err != nil || !r.at(i).Is("select") {
 		return
 	}
 	for i++; r.at(i).Is("all", "distinct", "distinctrow", "straight_join", "high_priority") || r.at(i).Is(selectOptions...); {

@@ -44,7 +44,8 @@ func (d *draft) header() (h Header) {
 	if first := g.next; g.take("definer =") {
 		if !g.take("current_user ( )") && !g.take("current_user") {
 			h.User, h.Host = g.peek().Value(), "%"
-			if g.next++; g.peek().Kind == AtName {
+			g.next++
+			if g.peek().Kind == AtName {
 				h.Host = strings.Trim(g.peek().Text[1:], "'\"`")
 				g.next++
 			}
@@ -56,7 +57,8 @@ func (d *draft) header() (h Header) {
 	if first := g.next; g.take("if not exists") {
 		h.IfNotExists = Extent{d.at(first).Start, d.at(g.next - 1).End()}
 	}
-	if h.Name.Start = g.peek().Start; g.at(g.next + 1).Is(".") {
+	h.Name.Start = g.peek().Start
+	if g.at(g.next + 1).Is(".") {
 		g.next += 2
 	}
 	h.Name.End = g.peek().End()
@@ -264,7 +266,8 @@ func (edits Edits) Apply(text string) string {
 // VIEW, TRIGGER or PROCEDURE, and the statement makes the same thing wherever it is run.
 func (s *Statement) Normalize() Edits {
 	h, edits := s.Header(), Edits{}
-	if edits[h.IfNotExists] = ""; h.User == "" {
+	edits[h.IfNotExists] = ""
+	if h.User == "" {
 		edits[h.Definer] = ""
 	}
 	if first := s.Tokens[0]; first.Is("alter") {

@@ -142,7 +142,8 @@ func (c *cursor) skipBlanks() {
 }
 
 func (c *cursor) skip(punctuation byte) bool {
-	if c.skipBlanks(); c.peek() != punctuation {
+	c.skipBlanks()
+	if c.peek() != punctuation {
 		return false
 	}
 	c.at++
@@ -178,7 +179,8 @@ func (c *cursor) number() (kind literalKind, text string) {
 	if c.peek() == '-' {
 		c.at++
 	}
-	if kind = wholeNumber; !c.skipDigits() {
+	kind = wholeNumber
+	if !c.skipDigits() {
 		return noLiteral, ""
 	}
 	if c.peek() == '.' {
@@ -186,7 +188,8 @@ func (c *cursor) number() (kind literalKind, text string) {
 		c.skipDigits()
 	}
 	if c.peek()|0x20 == 'e' {
-		if kind, c.at = fraction, c.at+1; c.peek() == '+' || c.peek() == '-' {
+		kind, c.at = fraction, c.at+1
+		if c.peek() == '+' || c.peek() == '-' {
 			c.at++
 		}
 		c.skipDigits()
@@ -206,12 +209,17 @@ func (c *cursor) quoted() (kind literalKind, text string) {
 		part, _, closed := strings.Cut(c.text[c.at:], "'")
 		if !closed {
 			return noLiteral, ""
-		} else if c.at += len(part); strings.IndexByte(part, '\\') >= 0 {
-			if kind = escapedString; (len(part)-len(strings.TrimRight(part, `\`)))%2 == 1 {
-				continue
+		} else {
+			c.at += len(part)
+			if strings.IndexByte(part, '\\') >= 0 {
+				kind = escapedString
+				if (len(part)-len(strings.TrimRight(part, `\`)))%2 == 1 {
+					continue
+				}
 			}
 		}
-		if c.at++; c.peek() != '\'' {
+		c.at++
+		if c.peek() != '\'' {
 			return kind, c.text[start : c.at-1]
 		}
 		kind = escapedString

@@ -98,7 +98,8 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	if s.Kind = max(s.Kind, kindOf(s.AST)); s.Text == "" {
+	s.Kind = max(s.Kind, kindOf(s.AST))
+	if s.Text == "" {
 		s.Text = strings.TrimRight(text[:end], separators)
 	}
 	return s, strings.TrimLeft(text[end:], separators), nil
@@ -115,7 +116,8 @@ func (s *Statement) complete(d *draft) error {
 		s.Kind = Write
 	}
 	for _, t := range d.tokens {
-		if s.tokens++; t.Is("?") && s.origin&prepared != 0 {
+		s.tokens++
+		if t.Is("?") && s.origin&prepared != 0 {
 			s.Params++
 		}
 	}

@@ -100,7 +100,8 @@ func (c *Cache) enter(of *storage.Database, at base.Timestamp) (*moment, error) 
 		return nil, sqlerr.OutOfResources.New("Too many past moments are being read at once: the limit is %d for a database and %d for a node",
 			maxPerDatabase, maxMoments)
 	}
-	if m.visitors++; m.expiry != nil {
+	m.visitors++
+	if m.expiry != nil {
 		m.expiry.Stop()
 	}
 	c.moments = append(c.moments, m)
@@ -116,7 +117,8 @@ func (c *Cache) makeRoomLocked(limit int, match func(*moment) bool) bool {
 func (c *Cache) leave(m *moment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if m.visitors--; m.visitors == 0 {
+	m.visitors--
+	if m.visitors == 0 {
 		m.expiry = time.AfterFunc(linger, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -132,7 +134,8 @@ func (c *Cache) dropLocked(m *moment) bool {
 		return false
 	}
 	c.moments = slices.Delete(c.moments, i, i+1)
-	if m.expiry.Stop(); m.view != nil {
+	m.expiry.Stop()
+	if m.view != nil {
 		m.database.Close()
 		m.view.Close()
 	}

@@ -137,7 +137,8 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) er
 			message = text
 		case sqlparser.SignalConditionItemName_MysqlErrno:
 			number, err := strconv.ParseUint(text, 10, 16)
-			if code.Number = int(number); number == 0 || err != nil {
+			code.Number = int(number)
+			if number == 0 || err != nil {
 				return errBadSignal.New("Variable 'MYSQL_ERRNO' can't be set to the value of '%s'", text)
 			}
 		}

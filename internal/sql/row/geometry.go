@@ -17,7 +17,8 @@ var errMalformedGeometry = errors.New("malformed geometry")
 func parseGeometry(ctx context.Context, b []byte) (any, error) {
 	in := codec.NewReader(b)
 	in.Take(types.SRIDSize)
-	if skipGeometry(in, 0); in.Finish() != nil {
+	skipGeometry(in, 0)
+	if in.Finish() != nil {
 		return nil, errMalformedGeometry
 	}
 	v, _, err := types.GeometryType{}.Convert(ctx, b)

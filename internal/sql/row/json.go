@@ -132,8 +132,11 @@ func needsCare(text []byte) bool {
 			return true
 		} else if c < '0' || c > '9' {
 			digits = 0
-		} else if digits++; digits > exactDigits {
-			return true
+		} else {
+			digits++
+			if digits > exactDigits {
+				return true
+			}
 		}
 	}
 	return false

@@ -109,13 +109,16 @@ func TestOnlyAHeldBlobIsReused(t *testing.T) {
 	var here, there memoryBlobs
 	ours := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("a"), inlineValueBytes+1)}, nil, &here)
 	theirs := mustEncode(t, f, sql.Row{bytes.Repeat([]byte("b"), inlineValueBytes+1)}, nil, &there)
-	if mustEncode(t, f, mustDecode(t, d, ours, &here), ours.Blobs(), &here); len(here.data) != 1 {
+	mustEncode(t, f, mustDecode(t, d, ours, &here), ours.Blobs(), &here)
+	if len(here.data) != 1 {
 		t.Error("a held blob was uploaded again")
 	}
-	if mustEncode(t, f, mustDecode(t, d, ours, &here), nil, &here); len(here.data) != 2 {
+	mustEncode(t, f, mustDecode(t, d, ours, &here), nil, &here)
+	if len(here.data) != 2 {
 		t.Error("a blob that nothing holds was reused")
 	}
-	if mustEncode(t, f, mustDecode(t, d, theirs, &there), ours.Blobs(), &here); len(here.data) != 3 || here.data[2][0] != 'b' {
+	mustEncode(t, f, mustDecode(t, d, theirs, &there), ours.Blobs(), &here)
+	if len(here.data) != 3 || here.data[2][0] != 'b' {
 		t.Error("another database's blob was taken for ours, which has the same ID and size")
 	}
 	if _, err := f.Encode(t.Context(), sql.Row{make([]byte, MaxValueBytes+1)}, nil, &here); !errors.Is(err, base.ErrTooLarge) {

@@ -16,7 +16,8 @@ import (
 
 // define runs a statement that defines something.
 func (s *Session) define(ctx *sql.Context, req *request, out *output) error {
-	if out.begin(nil, nil); req.describe {
+	out.begin(nil, nil)
+	if req.describe {
 		return nil
 	}
 	result, err := ddl.Run(ctx, definitionHost{s, req}, req.statement)
@@ -104,7 +105,8 @@ func (h definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options 
 	if err != nil {
 		return nil, err
 	}
-	if src.key.database = options.Database; options.Confined {
+	src.key.database = options.Database
+	if options.Confined {
 		src.key.confined, src.locals = true, in
 	}
 	src.more = func(all *bind.Options) { all.Star = options.Star }

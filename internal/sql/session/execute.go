@@ -229,18 +229,21 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	case *sqlparser.Call:
 		return s.call(ctx, req, ast, out)
 	case *sqlparser.Signal:
-		if out.begin(nil, nil); req.describe {
+		out.begin(nil, nil)
+		if req.describe {
 			return nil
 		}
 		_, err := procedure.Call(ctx, routineHost{s}, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil)
 		return err
 	case *sqlparser.Set:
-		if out.begin(nil, nil); req.describe {
+		out.begin(nil, nil)
+		if req.describe {
 			return nil
 		}
 		return s.runSet(ctx, req, ast.Exprs)
 	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
-		if out.begin(nil, nil); req.describe {
+		out.begin(nil, nil)
+		if req.describe {
 			return nil
 		}
 		s.run.touched = true

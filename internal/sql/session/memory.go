@@ -37,7 +37,8 @@ func (s *Session) keep(was *int64, bytes int64) {
 func (s *Session) keepVariable(x variable, bytes int64) {
 	const entryBytes = 256
 	was := s.kept.variables[x]
-	if s.keep(&was, entryBytes+int64(len(x.name))+bytes); s.kept.variables == nil {
+	s.keep(&was, entryBytes+int64(len(x.name))+bytes)
+	if s.kept.variables == nil {
 		s.kept.variables = map[variable]int64{}
 	}
 	s.kept.variables[x] = was

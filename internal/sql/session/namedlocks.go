@@ -89,7 +89,8 @@ func (s *Session) getLock(ctx *sql.Context, name lockName, seconds float64) (any
 
 // releaseLock gives up some of the times that the session has taken a lock.
 func (s *Session) releaseLock(name lockName, times int32) {
-	if s.heldLocks[name] -= times; s.heldLocks[name] == 0 {
+	s.heldLocks[name] -= times
+	if s.heldLocks[name] == 0 {
 		delete(s.heldLocks, name)
 		s.engine.namedLocks.free(name)
 		s.memory.Keep(-namedLockBytes)

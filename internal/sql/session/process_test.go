@@ -10,7 +10,8 @@ func TestKillHangsUpBeforeItInterrupts(t *testing.T) {
 	s.process.life, s.process.end = context.WithCancel(t.Context())
 	hungUpFirst := false
 	s.conn.Close = func() { hungUpFirst = s.process.life.Err() == nil }
-	if s.Kill(); !hungUpFirst || s.process.life.Err() == nil {
+	s.Kill()
+	if !hungUpFirst || s.process.life.Err() == nil {
 		t.Error("a killed statement could still answer, or was not stopped")
 	}
 }

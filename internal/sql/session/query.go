@@ -57,7 +57,8 @@ type source struct {
 func (s *Session) sourceOf(ctx *sql.Context, req *request, ast sqlparser.Statement) (src source, err error) {
 	st := req.statement
 	src = source{ast: ast, rows: st.Rows, locals: req.locals, key: s.planKey(), reusable: ast == st.AST && (st.Reusable() || req.locals != nil)}
-	if src.key.text, src.key.describe = st.Text, req.describe; st.Text == "" {
+	src.key.text, src.key.describe = st.Text, req.describe
+	if st.Text == "" {
 		src.key.node = ast
 	}
 	if show, ok := ast.(*parse.Show); ok {

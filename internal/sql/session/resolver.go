@@ -60,7 +60,8 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 func (c *resolver) systemTable(ctx *sql.Context, name bind.Name) (found bind.Relation, err error) {
 	switch {
 	case c.show != nil && name.Table == parse.ShownTable:
-		if c.unshared = true; c.presentOnly {
+		c.unshared = true
+		if c.presentOnly {
 			name.AsOf = nil
 		}
 		found.Table, err = describe.Show(ctx, c.show, name.AsOf)

@@ -85,7 +85,8 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 func (r *request) follow(err error) error {
 	const mostDatabases = 3 // the planner's first, the right one, and one more to be sure
 	if elsewhere, ok := errors.AsType[*base.Elsewhere](err); ok && elsewhere.DB != r.Follows {
-		if r.Follows, r.followed = elsewhere.DB, r.followed+1; r.followed > mostDatabases {
+		r.Follows, r.followed = elsewhere.DB, r.followed+1
+		if r.followed > mostDatabases {
 			return errTwoDatabases
 		}
 	}
@@ -166,7 +167,8 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 	involved := false           // the client has seen or sent some of it
 	reply, err := r.away.link.Run(ctx, &order, forward.Client{
 		Stream: func(batch *sqltypes.Result) error {
-			if involved = true; stream == nil {
+			involved = true
+			if stream == nil {
 				rows = append(rows, batch.Rows...)
 				return nil
 			}

@@ -87,7 +87,8 @@ func (s *Session) adopt(state *forward.State) error {
 	for _, name := range state.Savepoints {
 		s.tx.addBareSavepoint(name)
 	}
-	if s.nextReadOnly = nil; has(forward.NextReadOnly | forward.NextReadWrite) {
+	s.nextReadOnly = nil
+	if has(forward.NextReadOnly | forward.NextReadWrite) {
 		s.nextReadOnly = new(has(forward.NextReadOnly))
 	}
 	s.lastCommit, s.released = state.LastCommit, has(forward.Released)
@@ -223,7 +224,8 @@ func (s *Session) setNamed(name string, st *parse.Statement) {
 	}
 	s.noteChange(variable{name: name, prepared: true})
 	s.keepVariable(variable{name: name, prepared: true}, st.Bytes())
-	if s.named[name] = st; st == nil {
+	s.named[name] = st
+	if st == nil {
 		delete(s.named, name)
 	}
 }

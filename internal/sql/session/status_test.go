@@ -36,7 +36,8 @@ func BenchmarkNewSession(b *testing.B) {
 		for i := 0; i < 2 && err == nil; i++ {
 			_, err = s.Execute(st, []sqltypes.Value{sqltypes.NewInt64(1)}, nil)
 		}
-		if s.Close(); err != nil {
+		s.Close()
+		if err != nil {
 			b.Fatal(err)
 		}
 	}

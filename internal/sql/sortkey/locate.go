@@ -119,7 +119,8 @@ func locateAmongIntegers(d *apd.Decimal) (below, above []byte, err error) {
 		whole.Mul(whole, apd.NewBigInt(10))
 	}
 	if d.Negative {
-		if whole.Neg(whole); !fraction.IsZero() {
+		whole.Neg(whole)
+		if !fraction.IsZero() {
 			whole.Sub(whole, apd.NewBigInt(1))
 		}
 	}
@@ -133,7 +134,8 @@ func locateAmongIntegers(d *apd.Decimal) (below, above []byte, err error) {
 	default:
 		return []byte(AboveAll), []byte(AboveAll), nil
 	}
-	if above = kv.PrefixEnd(below); !fraction.IsZero() {
+	above = kv.PrefixEnd(below)
+	if !fraction.IsZero() {
 		below = above
 	}
 	return below, above, nil

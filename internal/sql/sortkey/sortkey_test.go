@@ -126,7 +126,8 @@ func FuzzCut(f *testing.F) {
 	f.Add(appendInt(appendDecimal(nil, apd.New(-15, -1)), -300))
 	f.Fuzz(func(t *testing.T, key []byte) {
 		part, rest := Cut(key)
-		if Integer(part); len(part) > 0 && !bytes.Equal(append(part[:len(part):len(part)], rest...), key) {
+		Integer(part)
+		if len(part) > 0 && !bytes.Equal(append(part[:len(part):len(part)], rest...), key) {
 			t.Fatalf("%x was cut into %x and %x", key, part, rest)
 		}
 	})

@@ -128,7 +128,8 @@ func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64
 		if err != nil {
 			return err
 		}
-		if highest = max(highest, counterValue(r[l.auto])); sorted {
+		highest = max(highest, counterValue(r[l.auto]))
+		if sorted {
 			return errStop
 		}
 		return nil

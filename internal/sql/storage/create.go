@@ -125,7 +125,8 @@ func (t *Table) Rename(ctx *sql.Context, name string) error {
 	for i := range now.ForeignKeys {
 		key := &now.ForeignKeys[i]
 		renumber(&key.Name, ForeignKeyInfix)
-		if key.Table = name; catalog.SameName(key.Parent, from) {
+		key.Table = name
+		if catalog.SameName(key.Parent, from) {
 			key.Parent = name
 		}
 	}

@@ -123,7 +123,8 @@ func (l *layout) indexOn(ordinals []int) (_ *index, order []int) {
 			} else if !slices.Contains(order, at) { // the primary key that follows an index's own parts may repeat one
 				missing--
 			}
-			if order = append(order, at); missing == 0 {
+			order = append(order, at)
+			if missing == 0 {
 				return ix, order
 			}
 		}
@@ -291,7 +292,8 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 	values := slices.Clone(child.Values)
 	for at, i := range ref.theirs {
 		var misfit error
-		if values[i] = nil; action == cascadeAction {
+		values[i] = nil
+		if action == cascadeAction {
 			values[i], misfit, err = ref.writer.Convert(i, r[ref.own[at]], w.schema[ref.own[at]].Type, 1)
 		}
 		if err != nil {

@@ -42,7 +42,8 @@ func TestColdForeignKeysAreCheckedTogether(t *testing.T) {
 			f.exec("select * from parent where id = 2", "select * from wide where parent = 2")
 			began := time.Now()
 			f.expect(query, fmt.Sprint("ok ", touched))
-			if t.Logf("%.20s: %v", query, time.Since(began)); time.Since(began) > 2*time.Second {
+			t.Logf("%.20s: %v", query, time.Since(began))
+			if time.Since(began) > 2*time.Second {
 				t.Error("too slow")
 			}
 		}

@@ -128,7 +128,8 @@ func (c *client) answer(query string) string {
 	for i, row := range result.Wire.Rows {
 		values := make([]string, len(row))
 		for j, v := range row {
-			if values[j] = v.ToString(); v.IsNull() {
+			values[j] = v.ToString()
+			if v.IsNull() {
 				values[j] = "NULL"
 			}
 		}

@@ -90,7 +90,8 @@ func (ix *index) cover(parts []part) {
 		if p.prefix > 0 || c.Virtual || types.IsTextBlob(c.Type) || slices.Contains(ix.covered, p.ordinal) {
 			continue
 		}
-		if ix.covered = append(ix.covered, p.ordinal); !p.Reversible() {
+		ix.covered = append(ix.covered, p.ordinal)
+		if !p.Reversible() {
 			ix.carried = append(ix.carried, p.ordinal)
 		}
 	}
@@ -137,7 +138,8 @@ func (ix *index) entry(ctx *sql.Context, r sql.Row, rowKey []byte) (indexEntry, 
 	}
 	e := indexEntry{ix, kv.Write{Key: key, Value: bareEntry}, ix.def.Unique && !hasNull}
 	if !e.exclusive {
-		if e.Key, locator = append(key, locator...), nil; len(ix.carried) == 0 {
+		e.Key, locator = append(key, locator...), nil
+		if len(ix.carried) == 0 {
 			return e, nil
 		}
 	}
@@ -197,7 +199,8 @@ func (ix *index) decodeEntry(ctx *sql.Context, d *row.Decoder, r sql.Row, key []
 func (ix *index) decodeKey(d *row.Decoder, r sql.Row, rest []byte) {
 	for i, p := range ix.parts {
 		var encoded []byte
-		if encoded, rest = sortkey.Cut(rest); p.Reversible() {
+		encoded, rest = sortkey.Cut(rest)
+		if p.Reversible() {
 			n, ok := sortkey.Integer(encoded)
 			d.SetInteger(r, ix.def.Parts[i].Column, n, !ok)
 		}

@@ -328,7 +328,8 @@ func (d *Database) persist(ctx context.Context, work func(*txn.Txn) error) {
 		if err == nil && tx.Wrote() {
 			_, err = tx.Commit(ctx)
 		}
-		if tx.Abort(); err == nil {
+		tx.Abort()
+		if err == nil {
 			return
 		}
 		select {

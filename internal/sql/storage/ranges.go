@@ -189,7 +189,8 @@ func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, e
 			f = append(f, nil)
 		}
 		var set partSet
-		if p := &ix.keyParts[len(f)]; given < len(r.Equal) {
+		p := &ix.keyParts[len(f)]
+		if given < len(r.Equal) {
 			set, err = p.points(env, z, r.Equal[given])
 		} else {
 			set, err = p.between(env, z, r)

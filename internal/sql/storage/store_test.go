@@ -33,19 +33,23 @@ func TestColdRowsAreFetchedTogether(t *testing.T) {
 			return time.Since(began), store.Stats().ByKind["pack"].Gets - requests
 		}
 		wait, requests := cold("select sum(length(padding)) from wide where k = 3", fmt.Sprint(800*rows/groups))
-		if t.Logf("1,000 scattered rows: %v, %d requests", wait, requests); wait > time.Second {
+		t.Logf("1,000 scattered rows: %v, %d requests", wait, requests)
+		if wait > time.Second {
 			t.Error("too slow")
 		}
 		wait, requests = cold("select length(padding) from wide where k = 3 limit 1", "800")
-		if t.Logf("LIMIT 1: %v, %d requests", wait, requests); requests > 6 {
+		t.Logf("LIMIT 1: %v, %d requests", wait, requests)
+		if requests > 6 {
 			t.Error("too many requests")
 		}
 		wait, requests = cold("select length(padding) from wide where k = 3 limit 5", "800\n800\n800\n800\n800")
-		if t.Logf("LIMIT 5: %v, %d requests", wait, requests); requests > 12 || wait > 750*time.Millisecond {
+		t.Logf("LIMIT 5: %v, %d requests", wait, requests)
+		if requests > 12 || wait > 750*time.Millisecond {
 			t.Error("too many requests, or too slow")
 		}
 		wait, requests = cold("select count(id), count(r) from wide where k = 3", "1000 | 1000")
-		if t.Logf("from the index alone: %v, %d requests", wait, requests); requests > 6 {
+		t.Logf("from the index alone: %v, %d requests", wait, requests)
+		if requests > 6 {
 			t.Error("too many requests")
 		}
 	})
@@ -81,7 +85,8 @@ func TestColdKeysOfAnInsertAreCheckedTogether(t *testing.T) {
 			loader.exec("select * from wide where id = 2")
 			began := time.Now()
 			loader.exec(strings.Replace(form, "#", values, 1))
-			if t.Logf("%d scattered rows: %v", added, time.Since(began)); time.Since(began) > 1500*time.Millisecond {
+			t.Logf("%d scattered rows: %v", added, time.Since(began))
+			if time.Since(began) > 1500*time.Millisecond {
 				t.Errorf("too slow: %s", form)
 			}
 		}

@@ -60,7 +60,8 @@ func parseTriggers(routines []catalog.Routine) (all []*Trigger, _ error) {
 		ddl, at := st.AST.(*sqlparser.DDL), len(all)
 		if order := ddl.TriggerSpec.Order; order != nil {
 			if i := slices.IndexFunc(all, func(t *Trigger) bool { return strings.EqualFold(t.Name, order.OtherTriggerName) }); i >= 0 {
-				if at = i; order.PrecedesOrFollows == sqlparser.FollowsStr {
+				at = i
+				if order.PrecedesOrFollows == sqlparser.FollowsStr {
 					at++
 				}
 			}

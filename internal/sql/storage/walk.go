@@ -95,7 +95,8 @@ func (w *indexWalk) readSkipping(s *indexSpan, visit func(found) error) error {
 		if err := within.run(spans, visit); err != nil {
 			return err
 		}
-		if group := kv.Prefix(shared); w.Descending {
+		group := kv.Prefix(shared)
+		if w.Descending {
 			rest.End = group.Start
 		} else {
 			rest.Start = group.End

@@ -238,7 +238,8 @@ func (w *tableWriter) Truncate() error {
 	}
 	now := w.table.Description()
 	counter, err := w.db.newCounter(w.ctx, w.tx, 0)
-	if now.Counter = counter; err != nil {
+	now.Counter = counter
+	if err != nil {
 		return err
 	}
 	return w.db.replaceTable(w.ctx, w.def, now)

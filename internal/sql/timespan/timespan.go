@@ -61,7 +61,8 @@ func Parse(ctx context.Context, v any) (time.Duration, error) {
 		days, _ := strconv.Atoi(m[2])
 		hours, _ := strconv.Atoi(m[3])
 		rest, err := types.Time.ConvertToTimeDuration("00" + m[4])
-		if rest += time.Duration(min(24*days+hours, math.MaxInt16)) * time.Hour; m[1] != "" {
+		rest += time.Duration(min(24*days+hours, math.MaxInt16)) * time.Hour
+		if m[1] != "" {
 			rest = -rest
 		}
 		return rest, err
@@ -108,7 +109,8 @@ func (t Type) SQL(ctx *sql.Context, dest []byte, v any) (sqltypes.Value, error) 
 		return sqltypes.NULL, err
 	}
 	dest = v.(types.Timespan).AppendBytes(dest)
-	if dest = dest[:len(dest)-MaxDigits+t.Digits]; t.Digits == 0 {
+	dest = dest[:len(dest)-MaxDigits+t.Digits]
+	if t.Digits == 0 {
 		dest = dest[:len(dest)-len(".")]
 	}
 	return sqltypes.MakeTrusted(sqltypes.Time, dest), nil

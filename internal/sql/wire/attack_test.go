@@ -267,7 +267,8 @@ func TestEmptyingATableRacesWriters(t *testing.T) {
 			}
 		}
 		got, ok := c.try(fmt.Sprintf("select (select count(*) from pairs where pair = %d), count(*) from pairs where id in (%[1]d, -%[1]d)", pair), missing)
-		if mayBeGone := begun.Load() > quietSince; got == "(2 2)" {
+		mayBeGone := begun.Load() > quietSince
+		if got == "(2 2)" {
 			survivors.Add(1)
 		} else if !mayBeGone || ok && got != "(0 0)" {
 			t.Errorf("of pair %d, the index and the table have %s", pair, got)

@@ -145,7 +145,8 @@ func (h handler) ConnectionClosed(conn *mysql.Conn) {
 
 func (h handler) ComResetConnection(conn *mysql.Conn) error {
 	c := clientOf(conn)
-	if old := c.session.Load(); c.packets.changeUser == nil {
+	old := c.session.Load()
+	if c.packets.changeUser == nil {
 		old.Close()
 		c.startSession()
 		c.session.Load().SetCurrentDatabase(old.GetCurrentDatabase())

@@ -108,7 +108,8 @@ func (c *client) run(query string, args ...any) string {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
 	defer cancel()
 	rows, err := c.QueryContext(ctx, query, args...)
-	if c.lastErr = err; err != nil {
+	c.lastErr = err
+	if err != nil {
 		return outcome(err)
 	}
 	defer rows.Close()

@@ -80,7 +80,10 @@ func TestWhatSessionsKeepIsCounted(t *testing.T) {
 
 	go c.run("select md5(b), sleep(60) from w")
 	eventually(t, "a large value is counted", func() bool { return taken() >= 7 })
-	eventually(t, "the last resort stops its reader", func() bool { r.engine.Shed(); return taken() == 0 })
+	eventually(t, "the last resort stops its reader", func() bool {
+		r.engine.Shed()
+		return taken() == 0
+	})
 }
 
 func TestRunawayStatementsStop(t *testing.T) {
@@ -94,7 +97,10 @@ func TestRunawayStatementsStop(t *testing.T) {
 		id, ended := strings.Trim(c.run("select connection_id()"), "()"), make(chan string, 1)
 		go func() { ended <- c.run(query) }()
 		time.Sleep(50 * time.Millisecond) // a slow machine can only make this pass
-		eventually(t, query+" stops", func() bool { root.run("kill query " + id); return len(ended) > 0 })
+		eventually(t, query+" stops", func() bool {
+			root.run("kill query " + id)
+			return len(ended) > 0
+		})
 		if got := <-ended; got != "error 1317" {
 			t.Errorf("%s: got %s", query, got)
 		}

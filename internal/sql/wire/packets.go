@@ -165,7 +165,8 @@ func (p *packets) endMessage() {
 }
 
 func (p *packets) admit(size int) *mysql.SQLError {
-	if p.bytes += size; p.bytes > session.MaxPacketBytes {
+	p.bytes += size
+	if p.bytes > session.MaxPacketBytes {
 		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", session.MaxPacketBytes)
 	}
 	if p.bytes <= freeBytes || size == 0 {

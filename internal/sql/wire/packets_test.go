@@ -19,7 +19,10 @@ import (
 func sendSlowly(t *testing.T, pause time.Duration) (*packets, error) {
 	const size = 1 << 20
 	near, far := net.Pipe()
-	t.Cleanup(func() { near.Close(); time.Sleep(pause) })
+	t.Cleanup(func() {
+		near.Close()
+		time.Sleep(pause)
+	})
 	go func() {
 		_, err := far.Write(append(binary.LittleEndian.AppendUint32(nil, size+2), mysql.ComQuery, ' '))
 		for i := 0; i < 16 && err == nil; i++ {

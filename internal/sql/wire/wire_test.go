@@ -200,7 +200,8 @@ func TestChangeUserGivesBackThePlaceThatItTook(t *testing.T) {
 	for range 3 {
 		c := r.dialRaw()
 		c.command("\x11u\x00\x00\x00")
-		if c.write(2, nil); c.read()[0] != vitess.OKPacket {
+		c.write(2, nil)
+		if c.read()[0] != vitess.OKPacket {
 			t.Fatal("the change of user was refused")
 		}
 		c.Close()

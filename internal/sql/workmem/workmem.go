@@ -169,7 +169,8 @@ func (a *Account) Rest() {
 	if left < charged && p.debtors[a].IsZero() {
 		p.lastRepaid = time.Now()
 	}
-	if p.debtors[a] = (time.Time{}); left == 0 {
+	p.debtors[a] = (time.Time{})
+	if left == 0 {
 		delete(p.debtors, a)
 	}
 	p.mu.Unlock()
@@ -204,7 +205,8 @@ func (a *Account) coverIf(acquire func(bytes int64) error) error {
 	if err := acquire(more); err != nil {
 		return err
 	}
-	if a.charged.Add(more); charged == 0 {
+	a.charged.Add(more)
+	if charged == 0 {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.debtors[a] = time.Time{}

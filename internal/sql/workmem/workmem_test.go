@@ -23,7 +23,8 @@ func TestLoneSessionStopsAtTheBudget(t *testing.T) {
 	held := 0
 	for ; a.Hold(t.Context(), mib) == nil; held++ {
 	}
-	if a.Rest(); held != 100 || pool.Used() != 0 {
+	a.Rest()
+	if held != 100 || pool.Used() != 0 {
 		t.Errorf("held %d MiB, and left %d bytes taken", held, pool.Used())
 	}
 	if err := errors.Join(a.Pass(t.Context(), 256*mib), a.Hold(t.Context(), 256*mib)); err != nil {
@@ -87,7 +88,8 @@ func TestGrowingSessionsDoNotDeadlock(t *testing.T) {
 				}
 			})
 		}
-		if sessions.Wait(); pool.Used() != 0 {
+		sessions.Wait()
+		if pool.Used() != 0 {
 			t.Errorf("%d bytes were never given back", pool.Used())
 		}
 	})

@@ -96,7 +96,8 @@ func (d *delimited) line(buffer []any) (fields []any, _ error) {
 	d.room, fields = maxLineBytes, buffer[:0]
 	for more := true; more && (len(fields) == 0 || !d.atEnd()); {
 		var field any
-		if field, more = d.field(); len(fields) < len(buffer) {
+		field, more = d.field()
+		if len(fields) < len(buffer) {
 			fields = append(fields, field)
 		}
 	}
@@ -119,7 +120,8 @@ func (d *delimited) field() (_ any, more bool) {
 	text := d.text[:0]
 	quoted, escapedN := d.skip(quote), false
 	for found := false; ; d.room-- {
-		if text = append(text, d.takePlain()...); d.room < 0 {
+		text = append(text, d.takePlain()...)
+		if d.room < 0 {
 			d.err = fmt.Errorf("a line of the file is %w: the limit is %d MiB", base.ErrTooLarge, maxLineBytes>>20)
 		}
 		if quoted && d.atEnd() {
@@ -152,7 +154,8 @@ func (d *delimited) field() (_ any, more bool) {
 			text, escapedN = append(text, c), c == 'N'
 		}
 	}
-	if d.text = text; escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {
+	d.text = text
+	if escapedN && len(text) == 1 || quote != "" && !quoted && string(text) == "NULL" {
 		return nil, more
 	}
 	return string(text), more

@@ -27,7 +27,8 @@ func (r *run) readFile() (err error) {
 		return err
 	}
 	defer func() {
-		if closing := file.Close(); err == nil {
+		closing := file.Close()
+		if err == nil {
 			err = closing
 		}
 	}()

@@ -50,7 +50,8 @@ func (r *run) restoreWarnings() {
 
 // badValue fails a strict write if an expression has warned of a bad value, and gone on with the nearest good one.
 func (r *run) badValue() error {
-	if err := expr.StrictError(r.env); !r.Ignore {
+	err := expr.StrictError(r.env)
+	if !r.Ignore {
 		return err
 	}
 	return nil

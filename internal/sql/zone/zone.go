@@ -98,7 +98,8 @@ func (z *Zone) Show(instant time.Time) time.Time {
 	if first.Equal(last) {
 		return clock
 	}
-	if z.showedRepeat = true; instant.Equal(first) {
+	z.showedRepeat = true
+	if instant.Equal(first) {
 		return clock.In(firstPass)
 	}
 	return clock.In(secondPass)
@@ -106,7 +107,8 @@ func (z *Zone) Show(instant time.Time) time.Time {
 
 // Instants returns when the clocks first and last read clock. If they skipped it, both are when they did so.
 func (z *Zone) Instants(clock time.Time) (first, last time.Time, shown bool) {
-	if clock = clock.UTC(); z == nil {
+	clock = clock.UTC()
+	if z == nil {
 		return clock, clock, true
 	}
 	const day = 24 * time.Hour

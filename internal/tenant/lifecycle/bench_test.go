@@ -37,7 +37,10 @@ func newCatalog(b *testing.B, dir string) *catalog {
 		b.Fatal(err)
 	}
 	c := &catalog{store: simstore.New(disk, 1), versions: make([]uint32, *rows), dice: rand.New(rand.NewPCG(1, 2))}
-	b.Cleanup(func() { c.store.Close(); disk.Close() })
+	b.Cleanup(func() {
+		c.store.Close()
+		disk.Close()
+	})
 	c.popular = rand.NewZipf(c.dice, 1.01, 1, uint64(*rows-1))
 	return c
 }

@@ -94,7 +94,8 @@ func TestANameIsRefusedIfClocksMakeItsHoldersOverlap(t *testing.T) {
 				r.setSkew(0)
 				handOver(r)
 				after := r.say("shop", "after")
-				if time.Sleep(time.Minute); after >= before {
+				time.Sleep(time.Minute)
+				if after >= before {
 					r.t.Fatal("they do not overlap")
 				}
 
@@ -148,7 +149,8 @@ func TestFormerNamesAreForgottenWithTheLongestRetention(t *testing.T) {
 		handovers["two renames"](r)
 		time.Sleep(retention * 3 / 2)
 		r.said("shop", then, "old")
-		if time.Sleep(retention); len(r.state().Formers) > 0 {
+		time.Sleep(retention)
+		if len(r.state().Formers) > 0 {
 			r.t.Errorf("left: %+v", r.state().Formers)
 		}
 	})

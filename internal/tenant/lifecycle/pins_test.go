@@ -26,7 +26,8 @@ func (r *rig) check(id base.DatabaseID) check.Report {
 	cold := dbtest.NewEnv(r.t, nil)
 	cold.Store = r.Env.Store
 	report, err := check.Run(r.ctx, cold, id, true)
-	if r.must(err); len(report.Problems) > 0 {
+	r.must(err)
+	if len(report.Problems) > 0 {
 		r.t.Fatal(report.Problems)
 	}
 	return report

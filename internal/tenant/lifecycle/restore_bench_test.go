@@ -158,7 +158,8 @@ func (c *catalog) check(ctx context.Context, s *db.Snapshot) error {
 			defer it.Close()
 			for it.Next() {
 				table, n := it.Key()[0], binary.BigEndian.Uint64(it.Key()[1:])
-				switch found[table].Add(1); {
+				found[table].Add(1)
+				switch {
 				case table == 'i':
 					indexSum.Add(n)
 				case table == 'r' && bytes.Equal(it.Value(), rowValue(n, c.versions[n])):

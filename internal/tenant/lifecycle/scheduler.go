@@ -115,7 +115,8 @@ func (s *Manager) visitAll(ctx context.Context, state *system.State) {
 		if w == nil {
 			w = &ward{id: id, collector: gc.New(s.Env, id)}
 		}
-		if wards[id] = w; !w.busy.CompareAndSwap(false, true) {
+		wards[id] = w
+		if !w.busy.CompareAndSwap(false, true) {
 			return
 		}
 		retention := state.Retention(id, s.Retention)
@@ -245,7 +246,8 @@ func (s *Manager) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tom
 		return r, err
 	}
 	erased, err := w.collector.Erase(ctx, p)
-	if r.Objects, r.Bytes = r.Objects+erased.Objects, r.Bytes+erased.Bytes; err != nil {
+	r.Objects, r.Bytes = r.Objects+erased.Objects, r.Bytes+erased.Bytes
+	if err != nil {
 		return r, err
 	}
 	held, swept, err := s.logs.pass(ctx, p)

@@ -103,7 +103,8 @@ func TestEachDatabaseHasItsOwnRetention(t *testing.T) {
 		r.must(second(r.Restore(r.ctx, "long", then, "copy")))
 		r.says("copy", "old")
 		windows, err := r.Windows(r.ctx, "")
-		if r.must(err); len(windows) != 2 || windows[0].Retention != 3*retention {
+		r.must(err)
+		if len(windows) != 2 || windows[0].Retention != 3*retention {
 			r.t.Errorf("windows: %+v", windows)
 		}
 
@@ -126,8 +127,11 @@ func TestInterruptedCopyIsNeverSeenAndLeavesNothing(t *testing.T) {
 			if _, named := r.state().Lookup("copy"); named {
 				r.says("copy", patience.String())
 				r.drop("copy")
-			} else if failed++; err == nil {
-				r.t.Fatal("the copy has no name")
+			} else {
+				failed++
+				if err == nil {
+					r.t.Fatal("the copy has no name")
+				}
 			}
 		}
 		time.Sleep(3 * retention)
@@ -162,7 +166,8 @@ func TestNamedDatabaseSurvivesAStrayTombstone(t *testing.T) {
 		d, _ := r.state().Lookup("shop")
 		r.must(r.System.Apply(r.ctx, system.Change{Bury: []system.Tombstone{{Database: d, Stage: system.Unfinished}}}))
 		time.Sleep(2 * retention)
-		if r.says("shop", "here"); r.state().Tombstones[0].Stage != system.Unfinished {
+		r.says("shop", "here")
+		if r.state().Tombstones[0].Stage != system.Unfinished {
 			r.t.Errorf("it is now %+v", r.state().Tombstones)
 		}
 	})
@@ -200,7 +205,8 @@ func TestRetentionAndPaceSetTogetherBothStand(t *testing.T) {
 			var both sync.WaitGroup
 			both.Go(func() { r.refused(r.SetRetention(r.ctx, "shop", want.Retention), nil) })
 			both.Go(func() { r.refused(r.SetPace(r.ctx, "shop", want.Pace), nil) })
-			if both.Wait(); r.state().Settings[id] != want {
+			both.Wait()
+			if r.state().Settings[id] != want {
 				r.t.Errorf("got %+v, want %+v", r.state().Settings[id], want)
 			}
 		}

@@ -102,7 +102,8 @@ func (s *Seat) Close() {
 
 func (s *Seat) vacateLocked() {
 	if t := s.tenant; t != nil {
-		if t.seats--; t.seats == 0 {
+		t.seats--
+		if t.seats == 0 {
 			delete(s.shares.tenants, t.name)
 		}
 		s.tenant = nil

@@ -72,7 +72,8 @@ func TestOnlyTheGreediestIsHeldBackAndOnlyWhileItMatters(t *testing.T) {
 		for _, seat := range greedy[1:] {
 			seat.Begin(ctx, true)
 		}
-		if round(samplesPerRound); limit.Load() != 0 {
+		round(samplesPerRound)
+		if limit.Load() != 0 {
 			t.Fatal("a tenant that is alone was limited")
 		}
 
@@ -80,7 +81,8 @@ func TestOnlyTheGreediestIsHeldBackAndOnlyWhileItMatters(t *testing.T) {
 			seat.Begin(ctx, true)
 			seat.StallBegan()
 		}
-		if round(0); limit.Load() != 0 {
+		round(0)
+		if limit.Load() != 0 {
 			t.Fatal("a tenant was limited with processors to spare")
 		}
 		round(samplesPerRound)

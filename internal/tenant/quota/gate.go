@@ -54,7 +54,8 @@ func (g *gate) enter(ctx context.Context) error {
 }
 
 func (g *gate) leave() {
-	if g.running.Add(-1); g.limit.Load() != 0 {
+	g.running.Add(-1)
+	if g.limit.Load() != 0 {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.admitLocked()

@@ -31,7 +31,8 @@ func (p *Places) Give(user string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken--
-	if p.byUser[user]--; p.byUser[user] == 0 {
+	p.byUser[user]--
+	if p.byUser[user] == 0 {
 		delete(p.byUser, user)
 	}
 }

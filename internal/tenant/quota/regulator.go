@@ -69,7 +69,8 @@ func (r *regulator) census() (contended bool) {
 	}
 	r.shares.mu.Unlock()
 	for t := range r.active {
-		if r.active[t]--; r.active[t] == 0 {
+		r.active[t]--
+		if r.active[t] == 0 {
 			delete(r.active, t)
 			t.gate.setLimit(0)
 		}

@@ -96,7 +96,8 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 			return nil, fmt.Errorf("%w: dating the new holder of the name %q: %v", base.ErrNotCommitted, d.Name, err)
 		}
 		last.Succeeded = mark.Next
-		if change.Record = append(change.Record, last); last.Until > last.Succeeded && state.restorable(last.ID) {
+		change.Record = append(change.Record, last)
+		if last.Until > last.Succeeded && state.restorable(last.ID) {
 			overlapping, change.Await = append(overlapping, last), true
 		}
 	}

@@ -79,7 +79,8 @@ func (h *Invalidator) Apply(ctx context.Context, change Change) error {
 	for reader, read := range r.all() {
 		group.Go(func() { h.tell(ctx, r, reader, min(patience, read.Add(copyLife).Sub(h.Clock.Now()))) })
 	}
-	if group.Wait(); ctx.Err() != nil {
+	group.Wait()
+	if ctx.Err() != nil {
 		return fmt.Errorf("%w: the change is made, but some nodes may not have heard: %v", base.ErrUnknownOutcome, ctx.Err())
 	}
 	return nil

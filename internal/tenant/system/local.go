@@ -90,7 +90,8 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 			return err
 		}
 		if change.Accounts != nil {
-			if h.Accounts++; h.Accounts != change.Accounts.Version {
+			h.Accounts++
+			if h.Accounts != change.Accounts.Version {
 				return ErrStale
 			}
 			if err := writeAccounts(ctx, t, change.Accounts.Data); err != nil {

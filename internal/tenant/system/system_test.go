@@ -32,7 +32,8 @@ type flaky struct {
 var errDown = errors.New("down")
 
 func (f *flaky) Read(ctx context.Context, since system.Version) (*system.State, error) {
-	if f.reads.Add(1); f.down.Load() {
+	f.reads.Add(1)
+	if f.down.Load() {
 		return nil, errDown
 	}
 	return f.Store.Read(ctx, since)

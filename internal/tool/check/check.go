@@ -219,7 +219,8 @@ func (c *checker) note(err error) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.corrupted[corruption.Object] = corruption; len(c.corrupted) >= maxProblems {
+	c.corrupted[corruption.Object] = corruption
+	if len(c.corrupted) >= maxProblems {
 		return errEnough
 	}
 	return nil

@@ -39,7 +39,8 @@ type object struct {
 func eachNeeded(ctx context.Context, t history.Timeline, visit func(object) error) error {
 	m, needs := t.Manifest, t.Needs()
 	named := func(o object) error {
-		if o.names = []string{m.Pack(o.id)}; o.isBlob {
+		o.names = []string{m.Pack(o.id)}
+		if o.isBlob {
 			o.names = blob.Names(m.Lineage, base.BlobRef{ID: o.id, Bytes: o.bytes})
 		}
 		return visit(o)
@@ -211,7 +212,8 @@ func (c *checker) measure(ctx context.Context) error {
 				r.Fences.add(1, entry.Bytes)
 				continue
 			}
-			if rest.add(1, entry.Bytes); !accounted && !c.timeline.Manifest.Purged {
+			rest.add(1, entry.Bytes)
+			if !accounted && !c.timeline.Manifest.Purged {
 				r.Live.add(1, entry.Bytes) // a slot, or the heat map
 			}
 		}

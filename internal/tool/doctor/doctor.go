@@ -83,7 +83,8 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 			check.Detail, check.Advice = err.Error(), step.advice
 		}
 		report.Checks = append(report.Checks, check)
-		if cfg.OnCheck(check); err != nil {
+		cfg.OnCheck(check)
+		if err != nil {
 			return report, err
 		}
 	}

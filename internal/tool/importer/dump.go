@@ -195,7 +195,8 @@ func (d *dumpReader) appendRow(rows []byte) (_ []byte, err error) {
 		case c == ')':
 			depth--
 		}
-		if rows = append(rows, c); depth == 0 {
+		rows = append(rows, c)
+		if depth == 0 {
 			return rows, nil
 		}
 	}

@@ -248,7 +248,8 @@ func (t *Table) grantLocked(c *claim) {
 		return
 	}
 	h := o.spareHold
-	if o.spareHold = nil; h == nil {
+	o.spareHold = nil
+	if h == nil {
 		h = new(hold)
 	}
 	*h = hold{owner: o, entry: e, mode: c.Mode, grip: c.Grip, since: time.Now(), grace: c.Grace}

@@ -75,7 +75,8 @@ func Batch(t *rapid.T, blobs []base.BlobRef) (b kv.Batch) {
 	for range oneOf(rng, 0, 1, 3, 10, 30) {
 		hot := oneOf(rng, 1, 29)
 		i := rng.IntN(keyCount) / hot * hot
-		if writes[i] = nil; rng.IntN(4) > 0 {
+		writes[i] = nil
+		if rng.IntN(4) > 0 {
 			writes[i] = value(rng, nil)
 		}
 	}
@@ -83,7 +84,8 @@ func Batch(t *rapid.T, blobs []base.BlobRef) (b kv.Batch) {
 		from, deletes := rng.IntN(keyCount)*rng.IntN(2), oneOf(rng, 0, 0, 0, 9, 10)
 		blobs = blobs[:len(blobs)*rng.IntN(2)]
 		for i := range min(keyCount-from, oneOf(rng, 20, 100, keyCount)) {
-			if writes[from+i] = nil; rng.IntN(10) >= deletes {
+			writes[from+i] = nil
+			if rng.IntN(10) >= deletes {
 				writes[from+i] = value(rng, blobs)
 			}
 		}
@@ -147,7 +149,8 @@ func (m Model) Apply(b kv.Batch) Model {
 		}
 	}
 	for _, w := range b.Writes {
-		if next[string(w.Key)] = w.Value; !w.Value.Exists() {
+		next[string(w.Key)] = w.Value
+		if !w.Value.Exists() {
 			delete(next, string(w.Key))
 		}
 	}

@@ -62,13 +62,15 @@ func expectRows(c *conn, query string, first, last int64, wanted func(id int64) 
 		}
 	}
 	_, err := c.each(query, []any{first, last}, append([]any{&id}, dest...), func() error {
-		if skip(); id != next || id > last {
+		skip()
+		if id != next || id > last {
 			return wrong("found row %d where %d was due", id, next)
 		}
 		next++
 		return check(id)
 	})
-	if skip(); err == nil && next <= last {
+	skip()
+	if err == nil && next <= last {
 		return wrong("row %d is missing", next)
 	}
 	return err

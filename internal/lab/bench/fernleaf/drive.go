@@ -145,7 +145,8 @@ func (d *driver) sendRead(ctx context.Context, due time.Time) error {
 		return err
 	}
 	d.tally.reads.Add(1)
-	if wait := d.record(&d.read, due); d.Workload == PointReads {
+	wait := d.record(&d.read, due)
+	if d.Workload == PointReads {
 		d.recent.Record(wait)
 	}
 	return nil

@@ -65,7 +65,8 @@ func TestWorkloads(t *testing.T) {
 			t.Fatalf("%s, for %q: %v", cfg.Workload, c.want, err)
 		}
 		var text strings.Builder
-		if report.Print(&text); !strings.Contains(text.String(), c.want) {
+		report.Print(&text)
+		if !strings.Contains(text.String(), c.want) {
 			t.Errorf("no %q in:\n%s", c.want, &text)
 		}
 		if _, err := db.Exec("USE fernleaf_0_0"); err == nil {

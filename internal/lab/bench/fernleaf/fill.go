@@ -29,7 +29,10 @@ func (r *run) inBatches(ctx context.Context, n, size int64, do func(ctx context.
 
 func (r *run) execute(ctx context.Context, p *pool, statements ...string) error {
 	for _, statement := range statements {
-		if err := r.retry(ctx, p, func(c *conn) error { _, err := c.exec(statement); return err }); err != nil {
+		if err := r.retry(ctx, p, func(c *conn) error {
+			_, err := c.exec(statement)
+			return err
+		}); err != nil {
 			return fmt.Errorf("%.40s: %w", statement, err)
 		}
 	}

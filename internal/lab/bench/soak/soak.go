@@ -68,7 +68,8 @@ func Run(ctx context.Context, cfg Config, out io.Writer) (err error) {
 		return err
 	}
 	err = r.drive(ctx, out)
-	if r.db.Abort(); err != nil {
+	r.db.Abort()
+	if err != nil {
 		return err
 	}
 

@@ -52,7 +52,8 @@ type warmUp struct {
 }
 
 func (w warmUp) must(err error) {
-	if w.Helper(); err != nil {
+	w.Helper()
+	if err != nil {
 		w.Fatal(err)
 	}
 }

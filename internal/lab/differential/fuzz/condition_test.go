@@ -141,7 +141,8 @@ func (g *generator) subqueryTest(s *scope, depth int) *node {
 	case 7:
 		return quantified(v.copy(), g.word("=|<>|<|<=|>|>="), g.word("any|all"), g.subquery(s, []kind{v.kind}, depth, unlimited))
 	case 8:
-		if w := g.anyValue(s); g.oneIn(3) {
+		w := g.anyValue(s)
+		if g.oneIn(3) {
 			return sqlf("(($, $) $ ($))", w.copy(), v.copy(), g.word("=|<>|<|>="), g.subquery(s, []kind{w.kind, v.kind}, depth, oneRow))
 		}
 	}

@@ -153,7 +153,8 @@ func (g *generator) formula(s *scope, k kind, formula string, depth int) *node {
 		case '#':
 			operand = g.oneOf("0|1|1|2|3")
 		default:
-			if operand = g.expression(s, kind(letter), depth); kind(letter) == k {
+			operand = g.expression(s, kind(letter), depth)
+			if kind(letter) == k {
 				n.or(operand)
 			}
 		}

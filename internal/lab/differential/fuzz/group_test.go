@@ -121,7 +121,8 @@ func (g *generator) onOneIndex(t *table) *query {
 		r.indexed = r.identity
 	}
 	where, b := nothing(), &body{scope: &r.scope, clauses: nothing()}
-	if v := pick(g.dice, r.indexed); g.oneIn(2) {
+	v := pick(g.dice, r.indexed)
+	if g.oneIn(2) {
 		where = sqlf(" where $", g.comparison(&scope{}, v)).optional()
 	}
 	from := sqlf("from $$", r.node, where)
@@ -188,8 +189,11 @@ func (g *generator) window(b *body, k kind) *node {
 			if g.oneIn(4) {
 				function = sqlf("lag($, 1, $)", operand, g.literal(k)).notInMariaDB("a default for LAG")
 			}
-		} else if frame = g.word(rowFrames); n == 6 {
-			function = sqlf(g.word("first_value($)|last_value($)|nth_value($, 2)"), operand)
+		} else {
+			frame = g.word(rowFrames)
+			if n == 6 {
+				function = sqlf(g.word("first_value($)|last_value($)|nth_value($, 2)"), operand)
+			}
 		}
 	}
 	return sqlf("$ over ($$$)", function, partition, order, frame)

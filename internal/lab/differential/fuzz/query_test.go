@@ -56,7 +56,8 @@ func (g *generator) with(s *scope, kinds []kind, depth int, use usage) *query {
 	keyword, room := "with", g.room
 	for range g.between(1, 2) {
 		cte := view{name: g.newName("w")}
-		switch g.room = min(room, 40); {
+		g.room = min(room, 40)
+		switch {
 		case g.oneIn(4):
 			keyword, cte.query = "with recursive", g.recursion(cte.name)
 		case len(s.outer) > 0 && g.oneIn(3):
@@ -250,7 +251,8 @@ func (g *generator) sort(q *query, hidden *scope, use usage, rollup bool) {
 	if use != oneRow {
 		q.order.optional()
 	}
-	if q.node = sqlf("$$", q.node, q.order); rollup {
+	q.node = sqlf("$$", q.node, q.order)
+	if rollup {
 		q.order.notInMariaDB("ROLLUP with ORDER BY or GROUPING")
 	}
 }

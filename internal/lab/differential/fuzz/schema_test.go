@@ -131,7 +131,8 @@ func (s *schema) newTable(d dice, name string) *table {
 	t := &table{name: name, columns: []*column{{name: "id", typ: "int", kind: integer, notNull: true, unique: true}}}
 	for _, name := range append(words("i1|i2"), some(d, d.between(1, 5), words("i3|e1|f1|s1|s2|s3|c1|c2|b1|d1|d2|t1|y1|m1|j1"))...) {
 		c := &column{name: name, kind: kind(name[0]), notNull: d.oneIn(4)}
-		if c.typ = pick(d, families[c.kind].types); c.kind == folded {
+		c.typ = pick(d, families[c.kind].types)
+		if c.kind == folded {
 			c.typ += " collate " + s.collation
 		} else if name == "s3" {
 			c.typ = pick(d, filter(families[text].types, func(typ string) bool { return strings.HasSuffix(typ, "')") }))

@@ -65,7 +65,8 @@ func shrinkNode(n *node, fails func() bool) {
 		if len(simpler.String()) >= len(n.String()) {
 			continue
 		}
-		if *n = *simpler; fails() {
+		*n = *simpler
+		if fails() {
 			i = -1
 		} else {
 			*n = was
@@ -88,7 +89,8 @@ func shrinkList[T any](list *[]T, fails func() bool) {
 	for size := len(*list); size > 0; size /= 2 {
 		for i := 0; i < len(*list) && tries < maxTries; tries++ {
 			was := *list
-			if *list = slices.Concat(was[:i], was[min(i+size, len(was)):]); !fails() {
+			*list = slices.Concat(was[:i], was[min(i+size, len(was)):])
+			if !fails() {
 				*list = was
 				i += size
 			}

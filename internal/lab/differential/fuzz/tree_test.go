@@ -100,7 +100,8 @@ func (n *node) render(b *strings.Builder, args *[]any) {
 	}
 	rest := n.text
 	for i, kid := range n.kids {
-		if before, after, _ := strings.Cut(rest, "$"); !n.isList {
+		before, after, _ := strings.Cut(rest, "$")
+		if !n.isList {
 			b.WriteString(before)
 			rest = after
 		} else if i > 0 {

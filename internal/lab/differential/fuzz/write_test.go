@@ -34,7 +34,8 @@ func newStatement(d dice, s *schema) statement {
 		return statement{node: q.node, order: q.order}
 	}
 	var q *query
-	if depth := g.between(1, 3); g.oneIn(3) {
+	depth := g.between(1, 3)
+	if g.oneIn(3) {
 		q = g.query(&scope{}, g.kinds(), depth, top)
 	} else {
 		q = g.selection(&scope{}, nil, depth, top)

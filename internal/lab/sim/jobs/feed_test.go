@@ -41,7 +41,8 @@ func (m *machine) feed(j *job.Job) error {
 		}
 		return feed.End(m.ctx, int64(len(chunks)))
 	})
-	if err := group.Wait(); failure == nil || failure == context.Canceled {
+	err = group.Wait()
+	if failure == nil || failure == context.Canceled {
 		return err
 	}
 	return failure

@@ -176,7 +176,8 @@ func (w *world) end() {
 	// A crashed copy is given a day, and each generation of copies holds up its source for a few rounds.
 	deadline := time.Now().Add(w.retention*5/2 + 24*time.Hour + time.Duration(len(w.tenants))*(time.Hour+w.retention/28))
 	for !w.failed() && len(read().Tombstones) > 0 {
-		if w.wait(w.retention / 4); time.Now().After(deadline) {
+		w.wait(w.retention / 4)
+		if time.Now().After(deadline) {
 			w.fail("leak: these are never forgotten: %+v", read().Tombstones)
 		}
 	}

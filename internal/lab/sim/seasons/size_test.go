@@ -77,7 +77,8 @@ func TestSizeStaysLevel(t *testing.T) {
 				} {
 					sizes := series(audits, size)
 					growth := sum(sizes[len(sizes)-third:]) / sum(sizes[warmUp:])
-					if t.Logf("%s: %.2f times, in %v", what, growth, sizes); growth > tolerance {
+					t.Logf("%s: %.2f times, in %v", what, growth, sizes)
+					if growth > tolerance {
 						w.fail("leak: the %s have grown %.2f times", what, growth)
 					}
 				}

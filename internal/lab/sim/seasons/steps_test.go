@@ -356,7 +356,8 @@ func (w *world) restore(t *tenant) {
 		return s.Restore(ctx, t.name, at, as)
 	}) {
 		t.settled = max(t.settled, at)
-		if w.count("restores", 1); t.dropped != 0 {
+		w.count("restores", 1)
+		if t.dropped != 0 {
 			w.count("restores of a dropped database", 1)
 		}
 	}
@@ -440,7 +441,8 @@ func (w *world) hold(t *tenant) {
 }
 
 func (w *world) letGo() {
-	if w.replaceIfFrozen(); len(w.held) == 0 {
+	w.replaceIfFrozen()
+	if len(w.held) == 0 {
 		return
 	}
 	h := w.held[0]

@@ -115,7 +115,8 @@ func (w *world) call(what string, work func(context.Context, *machine) error) bo
 		return false
 	case err := <-done:
 		// A zombie that was about to claim a database does so when it wakes, and a store may be slow.
-		if w.setbacks++; w.setbacks <= 3 && (errors.Is(err, base.ErrFenced) || errors.Is(err, context.DeadlineExceeded)) {
+		w.setbacks++
+		if w.setbacks <= 3 && (errors.Is(err, base.ErrFenced) || errors.Is(err, context.DeadlineExceeded)) {
 			w.tell("%s: %v", what, err)
 			w.count("setbacks", 1)
 			return false
@@ -224,7 +225,8 @@ func (w *watcher) Create(ctx context.Context, name string, data []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	err := w.Bucket.Create(ctx, name, data)
-	if w.created++; err == nil && w.created%100 < w.hides {
+	w.created++
+	if err == nil && w.created%100 < w.hides {
 		w.hidden[name] = time.Now().Add(10 * time.Second)
 	}
 	return err
@@ -239,7 +241,8 @@ func (w *watcher) List(ctx context.Context, prefix, after string, limit int) (sh
 			return shown, err
 		}
 		for _, entry := range page {
-			if after = entry.Name; time.Now().After(w.hidden[entry.Name]) {
+			after = entry.Name
+			if time.Now().After(w.hidden[entry.Name]) {
 				shown = append(shown, entry)
 			}
 		}
@@ -270,7 +273,8 @@ func (w *watcher) Delete(ctx context.Context, names []string) error {
 func (w *watcher) all(prefix string) (entries []objstore.Entry) {
 	for after := ""; ; after = entries[len(entries)-1].Name {
 		page, _ := w.Bucket.List(context.Background(), prefix, after, objstore.MaxBatch)
-		if entries = append(entries, page...); len(page) == 0 {
+		entries = append(entries, page...)
+		if len(page) == 0 {
 			return entries
 		}
 	}

@@ -34,7 +34,8 @@ func (j *judge) count() {
 		case op.Acknowledged():
 			j.Commits++
 		case op.Outcome == record.Unknown && len(op.Appends) > 0:
-			if j.InDoubt++; j.Audited && j.applied[at] {
+			j.InDoubt++
+			if j.Audited && j.applied[at] {
 				j.Landed++
 			}
 		case op.Outcome == record.OK && (op.Kind == record.Restore || op.Kind == record.Branch):

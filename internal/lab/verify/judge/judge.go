@@ -97,7 +97,8 @@ func (j *judge) breach(rule, format string, args ...any) {
 		at, j.Findings = len(j.Findings), append(j.Findings, Finding{Rule: rule})
 	}
 	f := &j.Findings[at]
-	if f.Count++; f.Count <= examplesKept {
+	f.Count++
+	if f.Count <= examplesKept {
 		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
 	}
 }

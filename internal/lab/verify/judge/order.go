@@ -49,7 +49,8 @@ func (j *judge) dependencies(byEnd []place, edge func(from, to place, why reason
 	}
 	moment := func(i int) place { return place(len(j.Ops) + i) }
 	for i, at := range byEnd {
-		if link(at, moment(i), ended); i > 0 {
+		link(at, moment(i), ended)
+		if i > 0 {
 			link(moment(i-1), moment(i), ended)
 		}
 	}
@@ -122,7 +123,8 @@ func (j *judge) checkOrder() {
 		}
 		for _, to := range g.next(n) {
 			latest[to] = max(latest[to], latest[n])
-			if waiting[to]--; waiting[to] == 0 {
+			waiting[to]--
+			if waiting[to] == 0 {
 				free = append(free, to)
 			}
 		}

@@ -99,7 +99,8 @@ func (j *judge) checkBalances(op *record.Op, has map[place]bool) {
 		rule = balancedBooks
 	}
 	for account, balance := range op.Seen.Balances {
-		if total += balance; balance != want[account] && !unsure[int64(account)] {
+		total += balance
+		if balance != want[account] && !unsure[int64(account)] {
 			j.breach(rule, "%s: account %d has %d, but its transfers come to %d", op, account, balance, want[account])
 		}
 	}

@@ -62,7 +62,8 @@ func (j *judge) checkService() {
 func (j *judge) checkRecovery(commits []*record.Op, f record.Fault) {
 	if f.Survivable {
 		resumed := slices.Min(j.resumed(commits, f.Start))
-		if j.Failovers = append(j.Failovers, min(resumed, f.End)-f.Start); resumed > f.End {
+		j.Failovers = append(j.Failovers, min(resumed, f.End)-f.Start)
+		if resumed > f.End {
 			j.breach(serviceReturns, "nothing was committed during %s (%s), from %.3f to %.3fs", f.Name, f.Detail, f.Start.Seconds(), f.End.Seconds())
 		}
 	}
@@ -71,7 +72,8 @@ func (j *judge) checkRecovery(commits []*record.Op, f record.Fault) {
 	if j.EveryNode {
 		resumed = slices.Max(byNode)
 	}
-	if j.Recoveries = append(j.Recoveries, min(resumed-f.End, j.Patience)); resumed-f.End > j.Patience {
+	j.Recoveries = append(j.Recoveries, min(resumed-f.End, j.Patience))
+	if resumed-f.End > j.Patience {
 		j.breach(serviceReturns, "node%d committed nothing for %v after %s (%s) ended at %.3fs", slices.Index(byNode, resumed)+1, j.Patience, f.Name, f.Detail, f.End.Seconds())
 	}
 }

@@ -197,7 +197,8 @@ func (c *Cluster) admin(ctx context.Context, limit time.Duration, args ...string
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		output, err = exec.CommandContext(ctx, c.cfg.Binary, append(args, "--json", "--server", n.Address)...).Output()
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			break
 		}
 	}

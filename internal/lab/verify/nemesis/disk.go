@@ -41,7 +41,8 @@ var (
 	})}
 
 	torn = diskFate{"torn", eachFile(func(random *rand.Rand, file *os.File, size int64) {
-		if file.Truncate(random.Int64N(size)); random.IntN(2) == 0 {
+		file.Truncate(random.Int64N(size))
+		if random.IntN(2) == 0 {
 			file.Truncate(size) // the length was saved, but not the bytes
 		}
 	})}

@@ -63,7 +63,10 @@ func (t *take) splitBurst() bool {
 		arrive := sync.OnceFunc(ready.Done)
 		done.Go(func() {
 			defer arrive()
-			ops[i] = a.Append(from+record.Key(i), func() { arrive(); <-start })
+			ops[i] = a.Append(from+record.Key(i), func() {
+				arrive()
+				<-start
+			})
 		})
 	}
 	ready.Wait()

@@ -74,7 +74,10 @@ func (b *blow) say(format string, args ...any) {
 // undo adds a step to healing, before those that it has.
 func (b *blow) undo(step func()) {
 	rest := b.heal
-	b.heal = func() { step(); rest() }
+	b.heal = func() {
+		step()
+		rest()
+	}
 }
 
 // hit returns the victim, and names it.
@@ -98,7 +101,10 @@ func (b *blow) cutPower() {
 	n := b.hit()
 	for _, link := range []*netcut.Link{&n.Clients, &n.peers, &n.etcd} {
 		link.Set(netcut.HoldAll)
-		b.undo(func() { link.Set(netcut.Refuse); link.Set(netcut.Whole) })
+		b.undo(func() {
+			link.Set(netcut.Refuse)
+			link.Set(netcut.Whole)
+		})
 	}
 	n.end((*localcluster.Process).Kill)
 	torn.befall(b)
@@ -108,7 +114,8 @@ func (b *blow) cutPower() {
 func (b *blow) stop() {
 	b.hit().end(func(p *localcluster.Process) {
 		late := time.AfterFunc(2*b.Load.Patience, p.Kill)
-		if p.Stop(); !late.Stop() {
+		p.Stop()
+		if !late.Stop() {
 			b.Load.Record.Alarm("service returns", "%s had not ended %v after SIGTERM", p.Name, 2*b.Load.Patience)
 		}
 	})

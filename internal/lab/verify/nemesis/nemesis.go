@@ -147,7 +147,8 @@ func (r *round) strike(f *fault, leads bool) *blow {
 	}
 	cued := c.watch != nil && r.await(c.limit, c.watch(r))
 	f.strike(b)
-	if b.Start = r.now(); cued {
+	b.Start = r.now()
+	if cued {
 		b.say("during %s", c.name)
 	}
 	return b

@@ -59,7 +59,8 @@ func (r *round) changeWeather() (clear func()) {
 		return func() {}
 	}
 	before, err := r.Store.Faults(r.ctx)
-	if r.err = cmp.Or(r.err, err); err != nil {
+	r.err = cmp.Or(r.err, err)
+	if err != nil {
 		return func() {}
 	}
 	if kind == 1 {

@@ -28,7 +28,8 @@ func (n *Nemesis) Drill(ctx context.Context, names []string) error {
 				n.Load.Record.Alarm("service returns", "before the drill %s, some node committed nothing for %v", d.name, n.Load.Patience)
 				return t.err
 			}
-			if staged = t.perform(d); t.err != nil {
+			staged = t.perform(d)
+			if t.err != nil {
 				return t.err
 			}
 			fmt.Fprintf(n.Out, "%7.1fs  %s: staged: %t\n", n.now().Seconds(), d.name, staged)
@@ -46,7 +47,8 @@ type take struct {
 }
 
 func (t *take) perform(d drill) (staged bool) {
-	if t.victim, t.role = t.Cluster.cast(t.ctx, t.Load).owner, "owner"; t.victim == nil {
+	t.victim, t.role = t.Cluster.cast(t.ctx, t.Load).owner, "owner"
+	if t.victim == nil {
 		return false
 	}
 	staged = d.play(t) && !t.miscast
@@ -54,7 +56,8 @@ func (t *take) perform(d drill) (staged bool) {
 		a.Leave()
 	}
 	t.End = t.now()
-	if t.heal(); t.hurting() {
+	t.heal()
+	if t.hurting() {
 		t.note(t.Fault)
 	}
 	return staged

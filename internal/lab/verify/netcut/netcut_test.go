@@ -41,7 +41,8 @@ func TestOneWayCutsHoldBytesUntilHealed(t *testing.T) {
 		if !arrives(ends[0], time.Minute) || arrives(ends[1], 50*time.Millisecond) {
 			t.Fatalf("%s: the wrong bytes passed", way)
 		}
-		if link.Set(netcut.Whole); !arrives(ends[1], time.Minute) {
+		link.Set(netcut.Whole)
+		if !arrives(ends[1], time.Minute) {
 			t.Fatalf("%s: held bytes were lost", way)
 		}
 	}

@@ -118,7 +118,8 @@ func (c *client) moveOn() {
 	if c.pinned {
 		return
 	}
-	if c.node = c.random.IntN(len(c.w.Nodes)); c.random.IntN(2) == 0 {
+	c.node = c.random.IntN(len(c.w.Nodes))
+	if c.random.IntN(2) == 0 {
 		_, c.node = c.w.Latest()
 	}
 }

@@ -36,7 +36,8 @@ func (c *client) doSomething() {
 	}
 	part := c.random.IntN(1000)
 	for _, m := range mix {
-		if part -= m.parts; part < 0 {
+		part -= m.parts
+		if part < 0 {
 			m.do(c)
 			return
 		}
