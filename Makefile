@@ -21,7 +21,7 @@ bench: build
 test: export GOFLAGS += -gcflags=all=-dwarf=false
 test:
 	$(GO_TEST) -vet=off -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)' \
-		./test $$(go list -tags $(TAGS) ./... | grep -v sql/conformance)
+		./test $$(go list -tags $(TAGS) ./... | grep -v lab/enginetest)
 
 # Other people's drivers and tools. Those that are missing are skipped.
 clients:
