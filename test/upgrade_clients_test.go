@@ -5,6 +5,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,6 +123,32 @@ func (ts *tellers) spread() {
 	for _, owner := range names {
 		_, err := ts.varve(owner, "move", tellerDatabase(owner), "--to", owner)
 		ts.must(err)
+	}
+}
+
+// expectSharedLog puts all three databases on one node, which is enough for it to share a log if it may.
+func (ts *tellers) expectSharedLog(want bool) {
+	ts.t.Helper()
+	for _, owner := range names {
+		_, err := ts.varve(owner, "move", tellerDatabase(owner), "--to", names[0])
+		ts.must(err)
+	}
+	shares := func() bool {
+		response, err := http.Get("http://" + ts.members[names[0]].HTTP + "/metrics")
+		ts.must(err)
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		ts.must(err)
+		return !strings.Contains(string(metrics), `varve_shared_logs_total{event="started"} 0`)
+	}
+	if want {
+		ts.await("a log is shared", shares)
+	} else {
+		time.Sleep(3 * time.Second) // a database would join after its first
+	}
+	ts.awaitProgress()
+	if shares() != want {
+		ts.t.Error("a log was shared before the upgrade was finalised")
 	}
 }
 

@@ -82,6 +82,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		c.expectStatisticsWithout(names[2])
 		roll(thisBuild, names[2])
 		c.expectNewFeaturesOff()
+		clients.expectSharedLog(false)
 		c.checkStoreWith(*previous)
 
 		roll(*previous, names...)
@@ -93,6 +94,7 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		if strings.Contains(string(out), "not accepted") {
 			t.Errorf("this build refuses what the previous release stored:\n%s", out)
 		}
+		clients.expectSharedLog(true)
 		settle()
 		c.expectPreviousReleaseRefused()
 		settle()
