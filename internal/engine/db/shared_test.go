@@ -337,3 +337,34 @@ func TestNothingIsSharedBeforeTheClusterVersionAllowsIt(t *testing.T) {
 		w.wantShared(false, system)
 	})
 }
+
+func TestALostSegmentIsNamedToEveryMemberUntilItIsPutBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.sharing(w.store.Bucket("a"), 6)
+		w.commit(a.dbs[0], set("first", ""))
+		w.commit(a.dbs[0], set("second", ""))
+		a.crash()
+		log := a.dbs[0].Manifest().Epochs[1].Stay.Log
+		name := layout.Slot(log, layout.SharedEpoch, 1)
+		segment, err := w.objects.Get(w.Context(), name, objstore.Range{})
+		w.must(err)
+		w.must(w.objects.Delete(w.Context(), []string{name}))
+
+		b, start := w.env("b"), time.Now()
+		var opening sync.WaitGroup
+		for _, d := range a.dbs {
+			opening.Go(func() {
+				_, err := db.Open(w.Context(), b, d.ID(), db.Options{})
+				if damage, ok := errors.AsType[*base.DamageError](err); !ok || damage.Object != name {
+					w.Errorf("opening %v gave %v", d.ID(), err)
+				}
+			})
+		}
+		opening.Wait()
+		if took := time.Since(start); took > time.Minute {
+			w.Errorf("the members took %v to learn of it", took)
+		}
+		w.must(w.objects.Create(w.Context(), name, segment))
+		w.wantKeys(dbtest.OpenIn(w, b, tenantID(0), db.Options{}), "first", "second")
+	})
+}

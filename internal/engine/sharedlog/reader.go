@@ -36,6 +36,7 @@ type reading struct {
 	turn   chan struct{} // held while the rest is used
 	contents
 	readAt clock.Instant
+	damage error // what the last reading met, if that kept it from ending the log
 }
 
 // NewReader returns a Reader. It does no I/O.
@@ -45,13 +46,21 @@ func NewReader(store *objstore.Client, c clock.Clock) *Reader {
 
 // End makes sure that a log is closed and sealed, and returns all that it holds of a stay.
 func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Tail, error) {
+	asked := r.clock.Now()
 	reading, err := r.takeTurn(ctx, readingKey{log: stay.Log, ending: true})
 	if err != nil {
 		return Tail{}, err
 	}
 	defer func() { <-reading.turn }()
 	if reading.manifest == nil {
+		// It takes half a minute to be sure of damage, so those who were waiting share the finding.
+		if reading.damage != nil && asked < reading.readAt {
+			return Tail{}, reading.damage
+		}
 		c, err := r.log(stay.Log).endAndRead(ctx)
+		if base.IsDamage(err) {
+			reading.damage, reading.readAt = err, r.clock.Now()
+		}
 		if err != nil {
 			return Tail{}, err
 		}
