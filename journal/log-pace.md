@@ -44,5 +44,5 @@ What it would couple:
 - **Neighbours.** Every segment carries every tenant's backlog, so one bulk load would slow them all.
 - **Erasure.** A tenant's rows would sit under a prefix that is not its own until they were archived.
 
-We kept one log a database: it is what lets a database be moved, fenced and dropped alone, and the proof of the
+(That step has since been taken: see [shared-log.md](shared-log.md).) We kept one log a database: it is what lets a database be moved, fenced and dropped alone, and the proof of the
 protocol is about one. If the bill matters more, the step to take is a shared log for *quiet* tenants only.

@@ -355,7 +355,7 @@ func TestALostSegmentIsNamedToEveryMemberUntilItIsPutBack(t *testing.T) {
 		for _, d := range a.dbs {
 			opening.Go(func() {
 				_, err := db.Open(w.Context(), b, d.ID(), db.Options{})
-				if damage, ok := errors.AsType[*base.DamageError](err); !ok || damage.Object != name {
+				if lost, ok := errors.AsType[*base.CorruptionError](err); !ok || lost.Object != name {
 					w.Errorf("opening %v gave %v", d.ID(), err)
 				}
 			})

@@ -35,8 +35,8 @@ type reading struct {
 	expiry *time.Timer
 	turn   chan struct{} // held while the rest is used
 	contents
-	readAt clock.Instant
-	damage error // what the last reading met, if that kept it from ending the log
+	readAt     clock.Instant
+	corruption error // what the last reading met, if that kept it from ending the log
 }
 
 // NewReader returns a Reader. It does no I/O.
@@ -53,13 +53,13 @@ func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Ta
 	}
 	defer func() { <-reading.turn }()
 	if reading.manifest == nil {
-		// It takes half a minute to be sure of damage, so those who were waiting share the finding.
-		if reading.damage != nil && asked < reading.readAt {
-			return Tail{}, reading.damage
+		// It takes half a minute to be sure of corruption, so those who were waiting share the finding.
+		if reading.corruption != nil && asked < reading.readAt {
+			return Tail{}, reading.corruption
 		}
 		c, err := r.log(stay.Log).endAndRead(ctx)
-		if base.IsDamage(err) {
-			reading.damage, reading.readAt = err, r.clock.Now()
+		if base.IsCorruption(err) {
+			reading.corruption, reading.readAt = err, r.clock.Now()
 		}
 		if err != nil {
 			return Tail{}, err
