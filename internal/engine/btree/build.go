@@ -148,7 +148,7 @@ func (a *applier) write(ctx context.Context, level int, slots []slot, isRoot boo
 		}
 	}
 	if invariants.Enabled {
-		invariants.Must("tree", checkSeparators(parent, drafts))
+		invariants.Must("btree", checkSeparators(parent, drafts))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cap(a.workers))
@@ -192,7 +192,7 @@ func (a *applier) writePages(kind page.Kind, level int, drafts []draft) ([]Root,
 			pages[i].Filter = pages[i].Page.Filter()
 		}
 		if invariants.Enabled {
-			invariants.Must("tree", d.checkBlock(pages[i].Block))
+			invariants.Must("btree", d.checkBlock(pages[i].Block))
 		}
 	}
 	a.workers.Leave()

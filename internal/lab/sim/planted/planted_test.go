@@ -135,15 +135,15 @@ func parse(t *testing.T, path string) (b bug) {
 		case verb == "sim" || verb == "shared":
 			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs"}[verb]
 			flags := []string{fmt.Sprint("-seeds=", seeds), "-until=^(" + rest + ")"}
-			b.catchers = append(b.catchers, failingTest("sim", test, `seed \d+ failed.*\n.*`, flags...))
+			b.catchers = append(b.catchers, failingTest("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
-			b.catchers = append(b.catchers, failingTest("sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
+			b.catchers = append(b.catchers, failingTest("lab/sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "jobs":
-			b.catchers = append(b.catchers, failingTest("sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-cpu=2"))
+			b.catchers = append(b.catchers, failingTest("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-cpu=2"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-cpu=2", "-shrink=false"}
-			b.catchers = append(b.catchers, failingTest("sql/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
+			b.catchers = append(b.catchers, failingTest("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
 			top, _, _ := strings.Cut(test, "/")
