@@ -43,14 +43,14 @@ func TestReadme(t *testing.T) {
 	t.Parallel()
 	need(t, "mysql", "bash")
 	steps := consoleSteps(readFile(t, "../README.md"))
-	if steps[0].command != "make build\n" || steps[1].command != "bin/varve dev\n" {
-		t.Fatalf("the README begins with %q", steps[:2])
+	if steps[0].command != "make dev\n" {
+		t.Fatalf("the README begins with %q", steps[0])
 	}
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "bin"), 0o755))
 	must(t, os.Symlink(clustertest.Binary(t), filepath.Join(dir, "bin", "varve")))
 
-	shown, running := devNode.FindAllStringSubmatch(steps[1].output, -1), devNode.FindAllStringSubmatch(startDev(t, dir), -1)
+	shown, running := devNode.FindAllStringSubmatch(steps[0].output, -1), devNode.FindAllStringSubmatch(startDev(t, dir), -1)
 	if len(shown) != len(running) {
 		t.Fatalf("the README shows %q, and varve dev says %q", shown, running)
 	}
@@ -60,7 +60,7 @@ func TestReadme(t *testing.T) {
 	}
 	shell := exec.CommandContext(t.Context(), "bash")
 	shell.Dir, shell.Env = dir, append(os.Environ(), "VARVE_SERVER="+net.JoinHostPort("127.0.0.1", running[0][2]))
-	typeIn(t, shell, steps[2:], strings.NewReplacer(ours...))
+	typeIn(t, shell, steps[1:], strings.NewReplacer(ours...))
 }
 
 // typeIn runs steps in one shell, with some words replaced. Each must succeed, and print what is shown, if anything is.
