@@ -6,7 +6,7 @@ Older pages use [the names that things had then](layout.md#old-names).
 
 | | |
 |---|---|
-| the goal | [the main job and its target](main-job.md), [the baseline](baseline.md), [scale](scale.md), [throughput](throughput.md), [bulk loads](bulk-loads.md), [direct plans](direct-plans.md) |
+| the goal | [the main job and its target](main-job.md), [the baseline](baseline.md), [scale](scale.md), [throughput](throughput.md), [the tail](tail.md), [bulk loads](bulk-loads.md), [direct plans](direct-plans.md) |
 | the store | [eventual consistency](eventual-consistency.md), [the store client](store-client.md), [a full link](full-link.md), [the simulated store](simulated-store.md) |
 | committing | [the log](log.md), [its pace](log-pace.md), [the pace as a budget](pace-as-a-budget.md), [the shared log](shared-log.md), [fencing and the lease](fencing.md), [concurrency control](concurrency-control.md), [admission](admission.md), [load shedding](load-shedding.md), [statement replay](statement-replay.md), [pipelined hot rows](pipelined-hot-rows.md), [predicted writes](predicted-writes.md) |
 | pages | [delta pages](delta-pages.md), [page and pack sizes](page-and-pack-sizes.md), [corrupt pages](corruption.md), [large values](large-values.md), [the caches](cache.md), [warming a cold cache](warm-up.md) |
