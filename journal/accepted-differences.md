@@ -5,7 +5,7 @@ value and no error, and [MariaDB's tests](other-peoples-tests.md) had 35 reads t
 document does not help the application that never read it. Each was to be fixed, refused, or shown to be no wrong answer.
 
 **How each was judged.** There was still no MySQL to run. But its source and the recorded results of its tests are published, and
-they settled what the manual leaves vague. MariaDB was asked too. Each row below has a test in `server/testdata/corners.txt`.
+they settled what the manual leaves vague. MariaDB was asked too. Each row below has a test in `wire/testdata/corners.txt`.
 
 | | MySQL | what was done |
 |---|---|---|

@@ -80,3 +80,48 @@ is no longer valid SQL fails differently, and is rejected, so the shrinker needs
 - That random conditions would leave rows. Three queries in five returned none, so most of those are now passed over.
 - That `max_statement_time` bounds MariaDB. Some statements crash it, and two made it write temporary tables of 51 and 70 GB, until the
   machine ran out of memory. It is now restarted when it does not answer, and those tables are bounded.
+
+## A second look
+
+Four of the excuses had been added after that run, and nobody had checked them. Somebody else went through them all, and widened the
+generator to `YEAR`, `BIT`, JSON, `ENUM`s in keys and in arithmetic, triggers, and foreign keys with two generations of children.
+
+| excuse | verdict |
+|---|---|
+| MariaDB takes the `MIN` of an `ENUM` for a number once it has stored it | **It hid a wrong answer.** MySQL's source makes the same temporary column. Fixed, and removed. |
+| MariaDB assigns all at once in an `UPDATE` that reads its own table | True, but MySQL refuses the statement, so there is no reference. Such a statement is no longer put to MariaDB. |
+| `IN` over windows; `DISTINCT` with `OFFSET`; an `ENUM` `IN` a subquery of numbers | Right in each case that was read. |
+
+The patterns were also too willing: the first of these excused an `UPDATE` that merely had a `MAX` in it. A pattern now excuses nothing if
+SQLite sides with MariaDB, unless SQLite shares the fault or lacks the type. That brings more cases to a person, as SQLite compares text
+with numbers otherwise than MySQL does.
+
+Triggers, foreign keys, `BIT` and JSON found nothing wrong in Varve. `YEAR` found six places in which 99 was wrongly read as 1999, or wrongly not.
+
+Then seeds 100,000 to 101,679 took 30 minutes on 8 cores of a busy machine, and made 1,006,557 statements. No plan differed from the unoptimised
+one, but for at most 319 statements in which only one of the two raised a value's error.
+
+| against MariaDB | |
+|---|---|
+| the same | 831,122 |
+| the same once its optimisations were off | 120 |
+| not asked; 102,345 of them compare or sort JSON, which it holds as text | 166,287 |
+| it refused, crashed or hung | 6,612 |
+| SQLite agreed with us | 2,356 |
+| an overflow in one plan | 3 |
+| a known fault: 16 of a stale generated column, of which half were read, and 22 others, all read | 38 |
+| shrunk, and judged by a person | 19 |
+
+So the test itself failed 19 times. **Two were ours**, and are fixed: a `YEAR` between a column and a constant, and a `YEAR` from a window
+function in a derived table, in which we follow MariaDB for want of knowing what MySQL does. The million was not run again after that, but 59,891 more
+statements were, and their one failure was that stale generated column of MariaDB's in another shape.
+In one, `HAVING MIN(e) = 2`, MySQL's answer depends on its plan. In one the generator had put a sort of JSON to MariaDB. The other 15 were MariaDB's faults:
+
+| | |
+|---|---|
+| `IN` over a window function | 4 |
+| `IN` over an empty `EXCEPT` or `INTERSECT`; a scalar subquery that is an ordered `UNION` | 2; 2 |
+| a row comparison, or `FIELD`, above an outer join; a correlated `ON` | 3; 1 |
+| `MIN` of an `ENUM` from an index; `HAVING` on a view's padded text; an outer aggregate of no rows | 1 each |
+
+One statement in ten now has JSON that only the other plans check, so a mistake that the binder makes in comparing documents would still be missed here.

@@ -79,6 +79,6 @@ a collection stayed at 188 MB or less during the first ten seconds, against a bu
 
 ## Its size
 
-The aim was that `internal/sql` be no larger than the 29,600 lines that it had with the library's planner. It has about 55,500, without tests.
+The aim was that `internal/sql` be no larger than the 29,600 lines that it had with the library's planner. It has about 57,000, without tests.
 A search for unreachable functions found two, which tests use, and a search for repeated code found little but lists of imports and one way to abort
 that was written three times. The rest is what the library used to do for us: scalar functions, `information_schema`, definitions and procedures.
