@@ -65,6 +65,7 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 	flags.DurationVar(&cfg.Duration, "duration", 3*time.Minute, "how long to go on starting faults")
 	flags.Float64Var(&cfg.Rate, "rate", 500, "commits a second; reads come on top")
 	flags.IntVar(&cfg.QuietTenants, "quiet-tenants", 8, "small databases to load and judge beside the main one, so that nodes have logs to share")
+	flags.IntVar(&cfg.Shops, "shops", 4, "groups of clients that run an application's SQL in another database, beside long jobs and an attacker")
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")

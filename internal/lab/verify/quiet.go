@@ -74,7 +74,7 @@ func (r *run) auditQuietTenants(ctx context.Context) {
 	r.quiet.each(func(_ int, tenant *workload.Workload) error {
 		tenant.Audit(ctx)
 		if r.StoreURL != "" {
-			r.checkStore(ctx, tenant)
+			r.checkStore(ctx, tenant.Config)
 		}
 		return nil
 	})

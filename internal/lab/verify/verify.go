@@ -20,6 +20,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/lab/simstore/service"
+	"github.com/varvedb/varve/internal/lab/verify/anysql"
 	"github.com/varvedb/varve/internal/lab/verify/judge"
 	"github.com/varvedb/varve/internal/lab/verify/nemesis"
 	"github.com/varvedb/varve/internal/lab/verify/record"
@@ -37,13 +38,15 @@ type Config struct {
 	Rate     float64
 	// QuietTenants is how many small databases get load beside the main one.
 	QuietTenants int
-	Crowded      bool
-	Pipelined    bool
-	Faults       []string
-	Drills       []string // if any, they take the place of the load and the faults
-	Lease        time.Duration
-	Patience     time.Duration
-	Out          io.Writer
+	// Shops is how many groups of clients run an application's SQL in another database. See package anysql.
+	Shops     int
+	Crowded   bool
+	Pipelined bool
+	Faults    []string
+	Drills    []string // if any, they take the place of the load and the faults
+	Lease     time.Duration
+	Patience  time.Duration
+	Out       io.Writer
 
 	// For a cluster of our own.
 	Nodes     int
@@ -62,10 +65,11 @@ const NoFaults = "none"
 
 type run struct {
 	Config
-	record   *record.Writer
-	cluster  *nemesis.Cluster // nil if it is not ours
-	database string
-	quiet    quietTenants
+	record      *record.Writer
+	cluster     *nemesis.Cluster // nil if it is not ours
+	database    string
+	quiet       quietTenants
+	application *anysql.Application // nil if there are no shops
 }
 
 // Run makes a record, and judges it. An error means that it could not.
@@ -137,6 +141,11 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 	if err != nil {
 		return fmt.Errorf("making the quiet tenants (any logs are under %s): %w", r.Dir, err)
 	}
+	stopApplication, err := r.startApplication(ctx, load.Config)
+	defer stopApplication()
+	if err != nil {
+		return fmt.Errorf("making the application's database (any logs are under %s): %w", r.Dir, err)
+	}
 	enemy := nemesis.Nemesis{Cluster: r.cluster, Store: service.Control{Endpoint: r.Simstore}, Load: load, Faults: r.Faults, Healthy: 1, Lease: r.Lease, Out: r.Out}
 	if header.EveryNode {
 		enemy.Healthy = len(nodes)
@@ -183,6 +192,9 @@ func (r *run) drive(ctx context.Context, load *workload.Workload, enemy nemesis.
 	defer close(finish)
 	clients.Go(func() { load.Run(ctx, finish) })
 	clients.Go(func() { r.quiet.run(ctx, finish) })
+	if r.application != nil {
+		clients.Go(func() { r.application.Run(ctx, finish) })
+	}
 	if r.Simstore == "" || len(r.Faults) == 1 && r.Faults[0] == NoFaults {
 		return clock.Sleep(ctx, r.Duration)
 	}
@@ -196,10 +208,11 @@ func (r *run) conclude(ctx context.Context, load *workload.Workload) {
 	if r.cluster != nil {
 		r.cluster.Rebuild()
 	}
-	var quiet sync.WaitGroup
-	quiet.Go(func() { r.auditQuietTenants(ctx) })
+	var others sync.WaitGroup
+	others.Go(func() { r.auditQuietTenants(ctx) })
+	others.Go(func() { r.auditApplication(ctx) })
 	load.Audit(ctx)
-	quiet.Wait()
+	others.Wait()
 	if r.Simstore != "" {
 		r.checkNames(ctx)
 	}
@@ -207,11 +220,11 @@ func (r *run) conclude(ctx context.Context, load *workload.Workload) {
 		fmt.Fprintln(r.Out, "varve check was not run, since the store's URL was not given")
 		return
 	}
-	fmt.Fprintf(r.Out, "\n%s\n", r.checkStore(ctx, load))
+	fmt.Fprintf(r.Out, "\n%s\n", r.checkStore(ctx, load.Config))
 }
 
 // checkStore runs varve check on a workload's database, and returns what it printed.
-func (r *run) checkStore(ctx context.Context, load *workload.Workload) []byte {
+func (r *run) checkStore(ctx context.Context, load workload.Config) []byte {
 	check := exec.CommandContext(ctx, r.Binary, "check", load.Database, "--store", r.StoreURL)
 	if r.cluster != nil {
 		check.Env = r.cluster.Command("check").Env

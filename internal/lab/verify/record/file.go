@@ -73,6 +73,9 @@ func create(path string, header Header) (*Writer, error) {
 // Now returns the time since the record began.
 func (w *Writer) Now() time.Duration { return time.Since(w.began) }
 
+// TimeOfDay returns what the clients' clock showed at a time of the record.
+func (w *Writer) TimeOfDay(at time.Duration) time.Time { return w.began.Add(at) }
+
 // Add records an entry. Close reports a failure.
 func (w *Writer) Add(entry Entry) {
 	line, err := json.Marshal(entry)

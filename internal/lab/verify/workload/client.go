@@ -19,10 +19,11 @@ const (
 	codeInDoubt  = 50002
 )
 
-func openPool(node Node, password string, text bool) (*sql.DB, error) {
+// OpenPool returns a source of sessions, which send text or else prepared statements. A limit of 0 is none.
+func OpenPool(node Node, user, password string, text bool, limit time.Duration) (*sql.DB, error) {
 	cfg := mysql.NewConfig()
-	cfg.Net, cfg.Addr, cfg.DialFunc, cfg.User, cfg.Passwd = "tcp", node.Address, node.Dial, "root", password
-	cfg.ReadTimeout, cfg.WriteTimeout, cfg.InterpolateParams, cfg.Logger = replyLimit, replyLimit, text, &mysql.NopLogger{}
+	cfg.Net, cfg.Addr, cfg.DialFunc, cfg.User, cfg.Passwd = "tcp", node.Address, node.Dial, user, password
+	cfg.ReadTimeout, cfg.WriteTimeout, cfg.InterpolateParams, cfg.Logger = limit, limit, text, &mysql.NopLogger{}
 	connector, err := mysql.NewConnector(cfg)
 	if err != nil {
 		return nil, err

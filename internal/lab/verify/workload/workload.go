@@ -65,11 +65,11 @@ type Workload struct {
 func New(cfg Config) (*Workload, error) {
 	w := &Workload{Config: cfg, accounts: load.NewZipf(bookSize, 0.7), served: make([]time.Duration, len(cfg.Nodes))}
 	for _, node := range cfg.Nodes {
-		text, err := openPool(node, cfg.Password, true)
+		text, err := OpenPool(node, "root", cfg.Password, true, replyLimit)
 		if err != nil {
 			return nil, err
 		}
-		prepared, err := openPool(node, cfg.Password, false)
+		prepared, err := OpenPool(node, "root", cfg.Password, false, replyLimit)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,202 @@
+package anysql
+
+import (
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/lab/verify/workload"
+)
+
+const (
+	connectLimit = 3 * time.Second
+	replyLimit   = 55 * time.Second // longer than the server waits for the store or a lock
+	codeConflict = 1213
+	codeInDoubt  = 50002
+)
+
+var (
+	// fairCodes are those of docs/errors.md that faults and contention may bring about. Code 0 is a
+	// connection that failed, and 1041 is a backlog of large values on a full link.
+	fairCodes = []uint16{0, 1041, 1205, codeConflict, 50001, codeInDoubt, 50003, 50004}
+	// dataCodes depend only on the rows, so they are replies like any other: a duplicate key,
+	// a foreign key in either direction, a trigger's SIGNAL, and a CHECK.
+	dataCodes = []uint16{1062, 1451, 1452, 1644, 3819}
+)
+
+// openPool sets no time limit, since an ALTER TABLE may be long. Other statements bring their own.
+func openPool(node workload.Node, user, password string, text bool) (*sql.DB, error) {
+	return workload.OpenPool(node, user, password, text, 0)
+}
+
+// statement is SQL and its arguments.
+type statement struct {
+	sql  string
+	args []any
+}
+
+func stmt(sql string, args ...any) statement { return statement{sql, args} }
+
+func (s statement) String() string { return fmt.Sprintf("%s with %.40v", s.sql, s.args) }
+
+// run returns a statement's reply as text: its rows, how many it changed, or an error about the data.
+func (s statement) run(ctx context.Context, conn *sql.Conn) (reply string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, replyLimit)
+	defer cancel()
+	if strings.HasPrefix(s.sql, "SELECT") || strings.HasPrefix(s.sql, "WITH") {
+		reply, err = s.query(ctx, conn)
+	} else {
+		reply, err = s.exec(ctx, conn)
+	}
+	if code := codeOf(err); slices.Contains(dataCodes, code) {
+		return fmt.Sprint("error ", code), nil
+	}
+	if err != nil {
+		return "", fmt.Errorf("%.200s: %w", s.sql, err)
+	}
+	return reply, nil
+}
+
+func (s statement) exec(ctx context.Context, conn *sql.Conn) (string, error) {
+	result, err := conn.ExecContext(ctx, s.sql, s.args...)
+	if err != nil {
+		return "", err
+	}
+	changed, err := result.RowsAffected()
+	return fmt.Sprint(changed, " changed"), err
+}
+
+func (s statement) query(ctx context.Context, conn *sql.Conn) (string, error) {
+	rows, err := conn.QueryContext(ctx, s.sql, s.args...)
+	if err != nil {
+		return "", err
+	}
+	defer rows.Close()
+	columns, err := rows.Columns()
+	if err != nil {
+		return "", err
+	}
+	values, places := make([]sql.NullString, len(columns)), make([]any, len(columns))
+	for i := range values {
+		places[i] = &values[i]
+	}
+	var lines []string
+	for rows.Next() {
+		if err := rows.Scan(places...); err != nil {
+			return "", err
+		}
+		lines = append(lines, formatRow(values))
+	}
+	return strings.Join(lines, "; "), rows.Err()
+}
+
+func formatRow(values []sql.NullString) string {
+	fields := make([]string, len(values))
+	for i, value := range values {
+		switch {
+		case !value.Valid:
+			fields[i] = "NULL"
+		case len(value.String) > 100:
+			fields[i] = fmt.Sprintf("%d:%.6x", len(value.String), sha256.Sum256([]byte(value.String)))
+		default:
+			fields[i] = value.String
+		}
+	}
+	return strings.Join(fields, " ")
+}
+
+// codeOf returns the code of an error that the server sent, or else 0.
+func codeOf(err error) uint16 {
+	if sent, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		return sent.Number
+	}
+	return 0
+}
+
+// client is one connection at a time, to any node.
+type client struct {
+	app      *Application
+	ctx      context.Context
+	random   *rand.Rand
+	conn     *sql.Conn
+	database string
+}
+
+// connect starts a session unless there is one, and selects a database unless that is empty.
+func (c *client) connect(database string) (err error) {
+	if c.conn == nil {
+		ctx, cancel := context.WithTimeout(c.ctx, connectLimit)
+		defer cancel()
+		c.database = ""
+		if c.conn, err = pick(c.random, c.app.pools)[c.random.IntN(2)].Conn(ctx); err != nil {
+			return err
+		}
+		if c.app.Pipelined {
+			err = c.say("SET varve_pipeline_hot_rows = ON")
+		}
+	}
+	if err == nil && database != "" && database != c.database {
+		c.database = database
+		err = c.say("USE " + database)
+	}
+	return err
+}
+
+func (c *client) hangUp() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// say runs a statement that must succeed, and whose reply is of no interest.
+func (c *client) say(sql string, args ...any) error {
+	reply, err := c.ask(stmt(sql, args...))
+	if strings.HasPrefix(reply, "error") {
+		c.app.Record.Alarm(knownErrors, "%.200s: %s", sql, reply)
+		return errors.New(reply)
+	}
+	return err
+}
+
+func (c *client) ask(s statement) (string, error) { return s.run(c.ctx, c.conn) }
+
+// failed judges an error, if there is one, and leaves the session and any transaction that it has open.
+func (c *client) failed(err error) {
+	if err == nil {
+		return
+	}
+	if !slices.Contains(fairCodes, codeOf(err)) {
+		c.app.Record.Alarm(knownErrors, "at %.3fs, in %s: %v", c.app.Record.Now().Seconds(), c.app.Database, err)
+	}
+	if codeOf(err) != codeConflict {
+		clock.Sleep(c.ctx, 100*time.Millisecond)
+	}
+	c.hangUp()
+}
+
+// readOnly runs statements in one snapshot of a database.
+func (c *client) readOnly(database string, statements ...statement) (replies []string, err error) {
+	if err = c.connect(database); err == nil {
+		err = c.say("START TRANSACTION READ ONLY")
+	}
+	replies = make([]string, len(statements))
+	for i := 0; i < len(statements) && err == nil; i++ {
+		replies[i], err = c.ask(statements[i])
+	}
+	if err == nil {
+		err = c.say("COMMIT")
+	}
+	return replies, err
+}
+
+func pick[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }
