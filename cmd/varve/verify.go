@@ -30,7 +30,8 @@ from a seed, and record all that clients send and get back. Then destroy every n
 database from new ones, and judge the record against docs/promises.md. It exits with status 1 if
 a promise was broken. The record, timeline.svg and the logs stay in --dir; the data too, if it failed.
 
-With --server it uses a running cluster instead, whose nodes you injure yourself. It logs in as root
+With --server it uses a running cluster instead, whose nodes you injure yourself; list what you did in
+faults.csv in --dir (start, end, name, detail) to have it on the timeline. It logs in as root
 with $` + rootPasswordVariable + `, and leaves its databases behind. Judging takes about 1 KB of
 memory for each transaction.
 
@@ -78,6 +79,7 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 	flags.BoolVar(&cfg.Solo, "solo", false, "start no etcd, so that one node serves and the others wait to take over")
 	flags.StringVar(&cfg.Latency, "latency", "50ms-200ms", "`delay` of each request to the store")
 	flags.StringArrayVar(&cfg.NodeFlags, "node-flag", nil, "one more `flag` for each node, as in --node-flag=--memory=4GiB")
+	flags.StringVar(&cfg.Previous, "previous", "", "the previous release's `program`: nodes roll from it and back between faults, and finalise two thirds of the way through")
 	flags.StringSliceVar(&cfg.Servers, "server", nil, "MySQL `addresses` of a running cluster")
 	flags.StringVar(&cfg.StoreURL, "store", "", "`URL` of its store, to end with varve check")
 	flags.StringVar(&cfg.Simstore, "simstore", "", "`URL` of its simulated store, to inject that store's faults")
@@ -104,6 +106,12 @@ func runVerify(cmd *cobra.Command, cfg verify.Config) (verdict judge.Verdict, er
 		if cfg.Solo || len(cfg.Servers) > 0 || cfg.Nodes < 3 {
 			return verdict, usageError("--drills needs a cluster of its own, with etcd and at least three nodes")
 		}
+	}
+	if cfg.Previous != "" {
+		if cfg.Solo || len(cfg.Servers) > 0 || len(cfg.Drills) > 0 {
+			return verdict, usageError("--previous needs a cluster of its own, with etcd and no drills")
+		}
+		cfg.Shops = 0 // they import, which needs a finalised cluster
 	}
 	if !cmd.Flags().Changed("seed") {
 		cfg.Seed = uint64(rand.Uint32())

@@ -19,6 +19,8 @@ const (
 	quietRate = 5
 	// One in so many quiet tenants keeps changing logs.
 	restlessShare = 4
+	// checksAtOnce limits the processes of varve check.
+	checksAtOnce = 32
 	// quietRecords matches the quiet tenants' records, which lie beside the main one.
 	quietRecords = "quiet-*.json.gz"
 )
@@ -71,10 +73,13 @@ func (q quietTenants) close() {
 
 // auditQuietTenants reads them back, and has the store checked.
 func (r *run) auditQuietTenants(ctx context.Context) {
+	checking := make(chan struct{}, checksAtOnce)
 	r.quiet.each(func(_ int, tenant *workload.Workload) error {
 		tenant.Audit(ctx)
 		if r.StoreURL != "" {
+			checking <- struct{}{}
 			r.checkStore(ctx, tenant.Config)
+			<-checking
 		}
 		return nil
 	})

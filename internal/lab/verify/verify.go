@@ -53,6 +53,7 @@ type Config struct {
 	Solo      bool
 	Latency   string
 	NodeFlags []string
+	Previous  string // an earlier release's program, from which the nodes are upgraded meanwhile
 
 	// For a running one, which is used if Servers is set. The other two are optional.
 	Servers  []string
@@ -104,10 +105,13 @@ func Run(ctx context.Context, cfg Config) (judge.Verdict, error) {
 	return verdict, err
 }
 
-// Review judges a record, with any quiet tenants' that lie beside it, and draws timeline.svg there.
+// Review judges a record, with any quiet tenants' and any faults.csv that lie beside it, and draws timeline.svg there.
 func Review(path string) (judge.Verdict, error) {
 	r, err := record.Load(path)
 	if err != nil {
+		return judge.Verdict{}, err
+	}
+	if err := r.LoadReported(filepath.Join(filepath.Dir(path), "faults.csv")); err != nil {
 		return judge.Verdict{}, err
 	}
 	verdict := judge.Judge(r)
@@ -166,7 +170,7 @@ func (r *run) nodes(ctx context.Context) (nodes []workload.Node, err error) {
 		return nodes, nil
 	}
 	r.cluster, err = nemesis.StartCluster(ctx, nemesis.ClusterConfig{
-		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Solo: r.Solo, Record: r.record,
+		Binary: r.Binary, Previous: r.Previous, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Solo: r.Solo, Record: r.record,
 		StoreFlags: []string{"--latency", r.Latency, "--seed", fmt.Sprint(r.Seed)},
 		// Little memory makes for frequent checkpoints, and a short retention for collection.
 		NodeFlags: append([]string{"--lease", r.Lease.String(), "--memory", "1GiB", "--retention", "1m"}, r.NodeFlags...),

@@ -23,6 +23,8 @@ type Figures struct {
 	Failovers, Recoveries    []time.Duration // from the start of a fault, and from its end, to a commit
 	NodeStalls               []time.Duration // the longest that each node went without acknowledging a commit
 	LongestStall             time.Duration
+	Stalls                   []Stall
+	P99ByFault               map[string][]time.Duration
 }
 
 func (j *judge) count() {
@@ -47,7 +49,7 @@ func (j *judge) count() {
 			j.ByCode[op.Code]++
 		}
 	}
-	for _, f := range j.Faults {
+	for _, f := range slices.Concat(j.Faults, j.Reported) {
 		j.ByFault[f.Name]++
 	}
 }
@@ -67,6 +69,15 @@ func (v Verdict) String() string {
 	line("faults", "%s", tally(v.ByFault))
 	line("next commit", "during a fault: %s; after one: %s", spread(v.Failovers), spread(v.Recoveries))
 	line("longest stall", "%.1fs; by node, %v", v.LongestStall.Seconds(), v.NodeStalls)
+	for _, name := range slices.Sorted(maps.Keys(v.P99ByFault)) {
+		line("p99 through", "%s: %s", name, spread(v.P99ByFault[name]))
+	}
+	for _, stall := range v.Stalls {
+		line("long stall", "%s", stall)
+	}
+	if v.Tenants > 0 {
+		line("quiet stall", "%.1fs at the longest", v.TenantStall.Seconds())
+	}
 	for _, f := range v.Findings {
 		fmt.Fprintf(&text, "\nBROKEN: %s (%d times)\n", f.Rule, f.Count)
 		for _, example := range f.Examples {

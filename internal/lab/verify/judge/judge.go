@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/varvedb/varve/internal/lab/verify/record"
 )
@@ -47,12 +48,14 @@ type Verdict struct {
 	Figures
 	// Tenants counts the quiet tenants whose findings are included, and TenantCommits their commits.
 	Tenants, TenantCommits int
+	TenantStall            time.Duration // the longest of any of them
 }
 
 // AddTenant includes the verdict on a quiet tenant's record.
 func (v *Verdict) AddTenant(name string, tenant Verdict) {
 	v.Tenants++
 	v.TenantCommits += tenant.Commits
+	v.TenantStall = max(v.TenantStall, tenant.LongestStall)
 	for _, f := range tenant.Findings {
 		for i, example := range f.Examples {
 			f.Examples[i] = name + ": " + example

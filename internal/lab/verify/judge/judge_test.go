@@ -208,6 +208,21 @@ var stories = []struct {
 		s.write(70, 71, OK, 1)
 	}, []string{"service returns"}},
 	{"a bug reported", func(s *story) { s.op(0, 1, Refused).Code = 1815 }, []string{"documented errors"}},
+	{"a corrupt page is reported while there is one", func(s *story) {
+		s.Faults = []Fault{{Start: seconds(1), End: seconds(9), Corrupt: true}}
+		s.op(2, 3, Refused).Code = 50007
+		s.write(10, 11, OK, 1)
+	}, nil},
+	{"and long after it has been put back", func(s *story) {
+		s.Faults = []Fault{{Start: seconds(1), End: seconds(9), Corrupt: true}}
+		s.write(10, 11, OK, 1)
+		s.op(30, 31, Refused).Code = 50007
+	}, []string{"documented errors"}},
+	{"a fault that was only reported excuses no stall", func(s *story) {
+		s.Reported = []Fault{{Start: seconds(1), End: seconds(69), Total: true}}
+		s.write(0, 1, OK, 1)
+		s.write(70, 71, OK, 1)
+	}, []string{"service returns"}},
 	{"no audit", func(s *story) { s.Audited = false }, []string{"service returns"}},
 }
 
@@ -218,6 +233,23 @@ func TestStories(t *testing.T) {
 		if got := s.broken(); !slices.Equal(got, c.broken) {
 			t.Errorf("%s: broke %q, not %q", c.name, got, c.broken)
 		}
+	}
+}
+
+func TestStallsBeyondAFailoverAreListed(t *testing.T) {
+	s := newStory()
+	s.Faults = []Fault{
+		{Name: "kill", Start: seconds(1), End: seconds(4)},
+		{Name: "outage", Start: seconds(6), End: seconds(30), Outage: true},
+		{Name: "pause", Start: seconds(33), End: seconds(36)},
+	}
+	for _, end := range []int{1, 5, 32, 50} {
+		s.write(end-1, end, OK, 1)
+	}
+	s.Audited = false
+	stalls := judge.Judge(s.Record).Stalls
+	if len(stalls) != 1 || stalls[0].Start != seconds(32) || !slices.Equal(stalls[0].Faults, []string{"pause"}) {
+		t.Fatal(stalls)
 	}
 }
 

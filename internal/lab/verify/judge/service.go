@@ -14,10 +14,19 @@ var fairCodes = []uint16{0, 1205, 1213, 50001, 50002, 50003, 50004}
 
 func (j *judge) checkErrors() {
 	for _, op := range j.each {
-		if !slices.Contains(fairCodes, op.Code) {
+		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) {
 			j.breach(knownErrors, "%s: %s", op, op.Error)
 		}
 	}
+}
+
+// metCorruption is true of an op that was told of a corrupt page while there was one. A
+// node tries such a page again every five seconds, so the error may outlast the fault.
+func (j *judge) metCorruption(op *record.Op) bool {
+	const codeCorrupt, lingers = 50007, 10 * time.Second
+	return op.Code == codeCorrupt && slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+		return f.Corrupt && op.End >= f.Start-lingers && op.Start <= f.End+lingers
+	})
 }
 
 // checkOutages wants no commit to begin and be acknowledged within an outage, and no
@@ -57,6 +66,7 @@ func (j *judge) checkService() {
 		}
 	}
 	j.checkStalls(commits)
+	j.measureWaits(commits)
 }
 
 func (j *judge) checkRecovery(commits []*record.Op, f record.Fault) {
@@ -79,8 +89,11 @@ func (j *judge) checkRecovery(commits []*record.Op, f record.Fault) {
 }
 
 func (j *judge) checkStalls(commits []*record.Op) {
-	var last time.Duration
-	lastOn := make([]time.Duration, len(j.Nodes))
+	var last, loadBegan time.Duration
+	if len(j.Ops) > 0 { // until then the databases were being made, which the figures leave out
+		loadBegan = j.Ops[0].Start
+	}
+	lastOn := slices.Repeat([]time.Duration{loadBegan}, len(j.Nodes))
 	j.NodeStalls = make([]time.Duration, len(j.Nodes))
 	for _, op := range commits {
 		excuses := func(f record.Fault) bool { return !f.Weather && f.Start < op.End && f.End > last }
@@ -90,6 +103,8 @@ func (j *judge) checkStalls(commits []*record.Op) {
 		if op.End-last > j.Patience && !slices.ContainsFunc(j.Faults, excuses) {
 			j.breach(serviceReturns, "nothing was committed from %.3f to %.3fs", last.Seconds(), op.End.Seconds())
 		}
+		last = max(last, loadBegan)
+		j.noteStall(last, op.End)
 		j.LongestStall, j.NodeStalls[op.Node] = max(j.LongestStall, op.End-last), max(j.NodeStalls[op.Node], op.End-lastOn[op.Node])
 		last, lastOn[op.Node] = op.End, op.End
 	}

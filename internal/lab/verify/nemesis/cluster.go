@@ -22,6 +22,7 @@ import (
 // ClusterConfig describes a cluster on this machine.
 type ClusterConfig struct {
 	Binary, Dir string
+	Previous    string // if set, the program with which the nodes start
 	Nodes       int
 	// Solo leaves out etcd: one node serves, and the others wait to take over.
 	Solo                  bool
@@ -34,15 +35,17 @@ type Cluster struct {
 	*localcluster.Rig
 	Nodes []*Node
 
-	cfg     ClusterConfig
-	etcd    *service // nil if solo
-	proxies []net.Listener
+	cfg       ClusterConfig
+	etcd      *service // nil if solo
+	proxies   []net.Listener
+	finalised bool // the upgrade from cfg.Previous is over
 }
 
 // Node is one node, through all its restarts.
 type Node struct {
 	service
 	Address     string
+	previous    bool        // it runs the previous release
 	Clients     netcut.Link // from the clients to it
 	peers, etcd netcut.Link // from the other nodes to it, and from it to etcd
 }
@@ -89,7 +92,13 @@ func (c *Cluster) addNode(etcdAddress string) (err error) {
 	if n.Address, err = localcluster.FreeAddress(); err != nil {
 		return err
 	}
-	flags := append([]string{"--listen", n.Address, "--clock-file", c.clockFile(n)}, c.cfg.NodeFlags...)
+	flags := append([]string{"--listen", n.Address}, c.cfg.NodeFlags...)
+	n.previous = c.cfg.Previous != ""
+	if n.previous {
+		c.UseBuild(n.name, c.cfg.Previous)
+	} else {
+		flags = append(flags, "--clock-file", c.clockFile(n)) // which release 0.1.0 lacks
+	}
 	if !c.cfg.Solo {
 		peerAddress, err1 := localcluster.FreeAddress()
 		advertised, err2 := c.proxy(&n.peers, peerAddress)
@@ -206,7 +215,10 @@ func (c *Cluster) admin(ctx context.Context, limit time.Duration, args ...string
 }
 
 // cast is who does what at the moment. A role that nobody has is nil.
-type cast struct{ owner, standby, systemOwner *Node }
+type cast struct {
+	owner, standby, systemOwner *Node
+	databaseID                  string
+}
 
 func (c *Cluster) cast(ctx context.Context, load *workload.Workload) (roles cast) {
 	if c.cfg.Solo {
@@ -220,13 +232,13 @@ func (c *Cluster) cast(ctx context.Context, load *workload.Workload) (roles cast
 		return nil
 	}
 	var status struct {
-		Databases []struct{ Name, Owner, Standby string }
+		Databases []struct{ ID, Name, Owner, Standby string }
 	}
 	output, _ := c.admin(ctx, 5*time.Second, "status")
 	json.Unmarshal(output, &status) // with no answer, victims are drawn blind
 	for _, d := range status.Databases {
 		if d.Name == load.Database {
-			roles.owner, roles.standby = named(d.Owner), named(d.Standby)
+			roles.owner, roles.standby, roles.databaseID = named(d.Owner), named(d.Standby), d.ID
 		} else if d.Name == "mysql" {
 			roles.systemOwner = named(d.Owner)
 		}

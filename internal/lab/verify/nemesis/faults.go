@@ -25,7 +25,7 @@ type fault struct {
 	name      string
 	needs     need
 	strike    func(*blow)
-	total     bool // nothing can be committed while it lasts
+	total     bool // nothing need be committed while it lasts
 	onRequest bool
 }
 
@@ -44,6 +44,8 @@ var faults = []fault{
 	{name: "move", needs: aCluster, strike: (*blow).move},
 	{name: "lose-etcd", needs: aCluster, strike: (*blow).loseEtcd},
 	{name: "destroy-all", needs: nodes, strike: (*blow).destroyAll, total: true},
+	{name: "corrupt-pack", needs: aCluster, strike: (*blow).corruptPacks, total: true},
+	{name: "full-link", strike: (*blow).narrowLink, total: true},
 	{name: "outage", strike: (*blow).shortOutage, total: true},
 	{name: "long-outage", strike: func(b *blow) { b.outageFor(10 * time.Minute) }, total: true, onRequest: true},
 }

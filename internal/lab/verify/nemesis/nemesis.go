@@ -52,7 +52,8 @@ func (n *Nemesis) Run(ctx context.Context, end time.Duration) error {
 				faults = append(faults, extra)
 			}
 		}
-		if recovered := r.play(faults); !recovered || r.err != nil {
+		recovered := r.rollUpgrade(end*2/3) && r.play(faults)
+		if !recovered || r.err != nil {
 			return r.err
 		}
 	}
@@ -137,7 +138,7 @@ func (r *round) note(f record.Fault) {
 
 // strike waits for a cue, and brings a fault about.
 func (r *round) strike(f *fault, leads bool) *blow {
-	b := &blow{round: r, Fault: record.Fault{Name: f.name}, random: rand.New(rand.NewPCG(r.random.Uint64(), 0)), heal: func() {}}
+	b := &blow{round: r, Fault: record.Fault{Name: f.name, Total: f.total}, random: rand.New(rand.NewPCG(r.random.Uint64(), 0)), heal: func() {}}
 	c := pick(b.random, laterCues)
 	if leads {
 		c = pick(b.random, firstCues)

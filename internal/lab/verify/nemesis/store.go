@@ -44,6 +44,17 @@ func (b *blow) outage(way simstore.Outage) {
 	b.undo(func() { b.patch(map[string]any{"outage": simstore.NoOutage}) })
 }
 
+// narrowLink leaves all the nodes together less bandwidth to the store than their load needs.
+func (b *blow) narrowLink() {
+	before, err := b.Store.Faults(b.ctx)
+	b.err = cmp.Or(b.err, err)
+	bandwidth := pick(b.random, []string{"500KB", "2MB"})
+	b.lasts = 10 * time.Second
+	b.say("%s a second", bandwidth)
+	b.patch(map[string]any{"total-bandwidth": bandwidth})
+	b.undo(func() { b.patch(map[string]any{"total-bandwidth": before.TotalBandwidth}) })
+}
+
 // weathers are the store's lesser faults, each at a strength for use on its own.
 var weathers = map[string]any{
 	"slow": 0.1, "throttled": 0.25, "failed": 0.2, "conflicts": 0.2, "lost-replies": 0.2, "late": 0.1,

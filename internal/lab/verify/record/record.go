@@ -15,11 +15,13 @@ import (
 // monotonic clock of the one process that holds all the clients.
 type Record struct {
 	Header
-	Ops     []Op
-	Faults  []Fault
-	Alarms  []Alarm
-	Lists   map[Key][]ID // as they were at the end
-	Audited bool         // Lists is complete
+	Ops    []Op
+	Faults []Fault
+	// Reported are faults that the run did not bring about itself. They label waits, and excuse nothing.
+	Reported []Fault
+	Alarms   []Alarm
+	Lists    map[Key][]ID // as they were at the end
+	Audited  bool         // Lists is complete
 }
 
 // Header describes a run.
@@ -154,6 +156,10 @@ type Fault struct {
 	Survivable bool `json:",omitzero"`
 	// Outage says that no node could hear from the store.
 	Outage bool `json:",omitzero"`
+	// Total says that nothing could be expected to commit while it lasted.
+	Total bool `json:",omitzero"`
+	// Corrupt says that pages in the store were corrupt.
+	Corrupt bool `json:",omitzero"`
 	// Weather says that the store was merely unreliable.
 	Weather bool `json:",omitzero"`
 	// WrongClock says that a node's clock was wrong.

@@ -47,7 +47,7 @@ func Draw(r *record.Record) []byte {
 	height := top + 3*(panelHeight+panelGap) + 30
 	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" font-family="sans-serif" font-size="11">`+"\n", c.width+left+right, height)
 	fmt.Fprintf(c, `<rect width="100%%" height="100%%" fill="white"/><text x="%d" y="18" font-size="14">varve verify, seed %d</text>`+"\n", left, r.Seed)
-	c.faults(r.Faults, height-30)
+	c.faults(slices.Concat(r.Faults, r.Reported), height-30)
 	rate := func(count float64) float64 { return count / c.each.Seconds() }
 	c.panel(0, "commits a second", false, series{"", "#1b7837", func(s *step) float64 { return rate(float64(len(s.waits))) }})
 	c.panel(1, "wait for a commit, ms", true, series{"p50", "#2166ac", percentile(0.5)}, series{"p99", "#b2182b", percentile(0.99)})
