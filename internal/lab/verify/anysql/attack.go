@@ -43,7 +43,7 @@ var excesses = []string{
 	"LOCK TABLES junk WRITE",
 }
 
-// attack logs in as another tenant, and makes one attempt at each kind of harm.
+// attack logs in as another tenant, and tries every intrusion and one excess.
 func (c *client) attack() {
 	user := c.app.Database + "foe"
 	if c.app.attacks.Load() == 0 {
@@ -68,9 +68,11 @@ func (c *client) attack() {
 		return
 	}
 	c.app.attacks.Add(1)
-	intrusion := strings.ReplaceAll(pick(c.random, intrusions), "VICTIM", c.app.Database)
-	if _, err := conn.ExecContext(ctx, intrusion); err == nil {
-		c.app.Record.Alarm(tenantsApart, "another tenant ran %s", intrusion)
+	for _, intrusion := range intrusions {
+		intrusion = strings.ReplaceAll(intrusion, "VICTIM", c.app.Database)
+		if _, err := conn.ExecContext(ctx, intrusion); err == nil {
+			c.app.Record.Alarm(tenantsApart, "another tenant ran %s", intrusion)
+		}
 	}
 	conn.ExecContext(ctx, pick(c.random, excesses))
 }
