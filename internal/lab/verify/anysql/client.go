@@ -46,7 +46,13 @@ type statement struct {
 
 func stmt(sql string, args ...any) statement { return statement{sql, args} }
 
-func (s statement) String() string { return fmt.Sprintf("%s with %.40v", s.sql, s.args) }
+func (s statement) String() string {
+	args := make([]string, len(s.args))
+	for i, arg := range s.args {
+		args[i] = fmt.Sprint(arg)
+	}
+	return fmt.Sprintf("%s with %.20q", s.sql, args)
+}
 
 // run returns a statement's reply as text: its rows, how many it changed, or an error about the data.
 func (s statement) run(ctx context.Context, conn *sql.Conn) (reply string, err error) {
