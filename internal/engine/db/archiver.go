@@ -22,18 +22,13 @@ const (
 
 // archiver merges a database's durable log into archives, and deletes the slots that this leaves behind.
 type archiver struct {
-	ctx    context.Context // ends when the database stops
-	log    wal.Log
-	writer *wal.Writer
-	chain  *manifest.Chain
-	newID  func() base.ObjectID
-	update func(edit func(*manifest.Manifest)) error // creates the next manifest
-	// progress is rung when the log has grown, and when it has been merged.
-	progress bell
+	*tenure
+	// progress is notified when the log has grown, and when it has been merged.
+	progress signal
 
 	turn      chan struct{}               // held for the whole of a merge
-	raised    bell                        // the floor has risen
-	urgent    bell                        // a merge is wanted now
+	raised    signal                      // the floor has risen
+	urgent    signal                      // a merge is wanted now
 	releasing atomic.Bool                 // Close is about to write the last manifest
 	last      atomic.Pointer[[]wal.Group] // what it archived for that
 
@@ -41,6 +36,21 @@ type archiver struct {
 	// spills are the archived groups whose bodies are blobs, until a checkpoint
 	// passes them and enters those blobs in the ledger.
 	spills []wal.Group
+}
+
+func newArchiver(t *tenure, progress signal) *archiver {
+	return &archiver{tenure: t, progress: progress, turn: make(chan struct{}, 1), raised: newSignal(), urgent: newSignal()}
+}
+
+// run merges until the database stops. The first merge, if there was a takeover, records that it has completed.
+func (a *archiver) run() {
+	for a.mergeUntilDone() && a.awaitWork() {
+	}
+}
+
+// mergeUntilDone returns false if the database stopped first.
+func (a *archiver) mergeUntilDone() bool {
+	return a.retry("merging the log", func() error { return a.merge(nil) })
 }
 
 func (a *archiver) noteSpills(groups []wal.Group) {
@@ -65,14 +75,14 @@ func (a *archiver) takeSpills(seq base.Seq) (refs []base.BlobRef) {
 
 // awaitWork returns when it is time to merge, which is a while after the log has grown, or else
 // false when the database has stopped. While the database is idle it has no timer running.
-func (a *archiver) awaitWork(delay time.Duration) bool {
+func (a *archiver) awaitWork() bool {
 	var due <-chan time.Time
 	for {
 		select {
 		case <-a.writer.Grown():
-			a.progress.ring()
+			a.progress.notify()
 			if due == nil {
-				due = time.After(delay)
+				due = time.After(a.opts.MergeEvery)
 			}
 			if a.writer.Unmerged().Bytes() >= mergeBytes {
 				return true
@@ -133,8 +143,8 @@ func (a *archiver) merge(edit func(*manifest.Manifest)) error {
 	}
 	a.writer.Merged(u, archived.Seq)
 	a.noteSpills(groups)
-	a.raised.ring()
-	a.progress.ring()
+	a.raised.notify()
+	a.progress.notify()
 	return nil
 }
 
@@ -156,9 +166,9 @@ func retireLogs(m *manifest.Manifest, u wal.Unmerged) {
 // trimLoop deletes slots that manifests have left behind: first those of earlier
 // epochs, and then our own. Slots that it misses do no harm, and are left to the
 // next owner.
-func (a *archiver) trimLoop(warn func(what string, err error)) {
+func (a *archiver) trimLoop() {
 	ctx := objstore.WithPriority(a.ctx, objstore.PriorityBackground)
-	report := func(err error) { warn("could not delete archived log", err) }
+	report := func(err error) { a.warn("could not delete archived log", err) }
 	epoch := a.chain.Current().Epoch
 	// Deletion stays one floor behind, so that readers who follow the manifests
 	// seldom find that a slot has gone.

@@ -34,7 +34,7 @@ func (d *DB) privateSnapshot(l *layers, seq base.Seq) *Snapshot {
 // HoldLatest returns a Baseline of the latest state, which lasts until it is closed or the
 // database stops. It does no I/O, but keeps the present memtables in memory.
 func (d *DB) HoldLatest(ctx context.Context) (b *Baseline, _ error) {
-	err := d.visitors.whileChoosing(ctx, func() error {
+	err := d.holds.whileChoosing(ctx, func() error {
 		d.mu.Lock()
 		v, seq := d.current.Load(), d.last.Seq
 		l := v.layers.Load()
@@ -42,7 +42,7 @@ func (d *DB) HoldLatest(ctx context.Context) (b *Baseline, _ error) {
 		if l == nil {
 			return d.Err()
 		}
-		b = &Baseline{d.privateSnapshot(l, seq), d, d.visitors.hold(manifest.Onward(v.checkpoint))}
+		b = &Baseline{d.privateSnapshot(l, seq), d, d.holds.add(manifest.Onward(v.checkpoint))}
 		return nil
 	})
 	return b, err

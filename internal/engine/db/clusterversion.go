@@ -21,4 +21,4 @@ func (e *Env) ClusterVersion(id base.DatabaseID) clusterversion.Cluster {
 func (d *DB) ClusterVersion() clusterversion.Cluster { return d.env.ClusterVersion(d.ID()) }
 
 // Active reports whether the formats of cluster version c may be written in d.
-func (d *DB) Active(c clusterversion.Cluster) bool { return d.ClusterVersion() >= c }
+func (d *DB) Active(c clusterversion.Cluster) bool { return d.mayWrite(c) }

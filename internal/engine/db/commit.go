@@ -114,11 +114,11 @@ func (d *DB) applyLocked(commit base.Commit, p *Prepared) {
 func (d *DB) noteGrowthLocked(active *layer, cost int64) {
 	if active.firstAt == 0 {
 		active.firstAt = d.env.Clock.Now()
-		d.checkpointer.dirty.ring()
+		d.checkpointer.dirty.notify()
 	}
 	active.charged += cost
 	if active.charged >= d.opts.CheckpointBytes {
-		d.checkpointer.urgent.ring()
+		d.checkpointer.urgent.notify()
 	}
 }
 

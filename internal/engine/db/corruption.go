@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -67,22 +68,28 @@ type Corruption struct {
 
 // corruptions is what a database knows of its corrupt pages.
 type corruptions struct {
-	namer atomic.Pointer[Namer]
-	found bell // there may be something new to check
+	logger *slog.Logger
+	namer  atomic.Pointer[Namer]
+	found  signal // there may be something new to check
 
 	mu     sync.Mutex
 	byName map[string]Corruption
 }
 
+func newCorruptions(logger *slog.Logger) *corruptions {
+	return &corruptions{logger: logger, found: newSignal(), byName: make(map[string]Corruption)}
+}
+
 // SetNamer says how errors, the log and Corruption are to describe keys.
 func (d *DB) SetNamer(n Namer) {
 	d.corruptions.namer.Store(&n)
-	d.corruptions.found.ring()
+	d.corruptions.found.notify()
 }
 
 // Corruption lists what is known to be unreadable, in order of name.
-func (d *DB) Corruption() []Corruption {
-	c := &d.corruptions
+func (d *DB) Corruption() []Corruption { return d.corruptions.list() }
+
+func (c *corruptions) list() []Corruption {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.SortedFunc(maps.Values(c.byName), func(a, b Corruption) int { return strings.Compare(a.Name, b.Name) })
@@ -113,16 +120,15 @@ func (s *Snapshot) explain(ctx context.Context, err error) error {
 		return err
 	}
 	for _, subject := range subjects {
-		s.version.db.noteCorruption(subject, *corruption)
+		s.version.db.corruptions.note(subject, *corruption)
 	}
 	explained := *corruption
 	explained.Advice = subjects[0].Advice()
 	return &explained
 }
 
-func (d *DB) noteCorruption(subject Subject, corruption base.CorruptionError) {
+func (c *corruptions) note(subject Subject, corruption base.CorruptionError) {
 	corruption.Advice = subject.Advice()
-	c := &d.corruptions
 	c.mu.Lock()
 	_, known := c.byName[subject.Name]
 	isNew := !known && len(c.byName) < maxCorruptions
@@ -131,8 +137,8 @@ func (d *DB) noteCorruption(subject Subject, corruption base.CorruptionError) {
 	}
 	c.mu.Unlock()
 	if isNew {
-		d.logger.Error("a page is corrupt", "in", subject.Name, "next", subject.Cure, "object", corruption.Object, "offset", corruption.Offset, "err", corruption.Err)
-		c.found.ring()
+		c.logger.Error("a page is corrupt", "in", subject.Name, "next", subject.Cure, "object", corruption.Object, "offset", corruption.Offset, "err", corruption.Err)
+		c.found.notify()
 	}
 }
 
@@ -169,7 +175,7 @@ func (d *DB) recheckCorruption(ctx context.Context) error {
 		exists := slices.ContainsFunc(s.subjects(ctx, span), func(now Subject) bool { return now.Name == c.Name })
 		listed[c.Name] = exists && s.firstError(ctx, span) != nil
 		if !listed[c.Name] {
-			d.forgetCorruption(c.Name)
+			d.corruptions.forget(c.Name)
 		}
 	}
 	l, err := s.layers(ctx)
@@ -183,7 +189,7 @@ func (d *DB) recheckCorruption(ctx context.Context) error {
 				continue
 			}
 			if corruption, ok := errors.AsType[*base.CorruptionError](s.firstError(ctx, span.Intersect(subject.Keys))); ok && corruption.Keys != nil {
-				d.noteCorruption(subject, *corruption)
+				d.corruptions.note(subject, *corruption)
 				listed[subject.Name] = true
 			}
 		}
@@ -191,12 +197,11 @@ func (d *DB) recheckCorruption(ctx context.Context) error {
 	return err
 }
 
-func (d *DB) forgetCorruption(name string) {
-	c := &d.corruptions
+func (c *corruptions) forget(name string) {
 	c.mu.Lock()
 	delete(c.byName, name)
 	c.mu.Unlock()
-	d.logger.Info("corruption is no longer seen", "in", name)
+	c.logger.Info("corruption is no longer seen", "in", name)
 }
 
 // firstError reads the start of a span.

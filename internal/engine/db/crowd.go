@@ -21,9 +21,9 @@ const (
 	replayGrowth = 4
 	// freeReplayBytes lets a database with a short log open at once.
 	freeReplayBytes = 1 << 20
-	// replayPatience bounds each database's wait. The memory may be with standbys,
+	// maxReplayWait bounds each database's wait. The memory may be with standbys,
 	// or with databases that are cut off, and neither will give it up.
-	replayPatience = 2 * time.Second
+	maxReplayWait = 2 * time.Second
 )
 
 // checkpointBytes is the budget for checkpoints under way. It always fits two, so
@@ -57,7 +57,7 @@ func (r *replica) admit(ctx context.Context, m *manifest.Manifest) (done func(),
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	for waited := time.Duration(0); env.used.Load() >= env.MemtableBytes && waited < replayPatience; waited += roomPoll {
+	for waited := time.Duration(0); env.used.Load() >= env.MemtableBytes && waited < maxReplayWait; waited += roomPoll {
 		env.relieve()
 		if err := clock.Sleep(ctx, roomPoll); err != nil {
 			return nil, err

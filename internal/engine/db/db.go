@@ -1,11 +1,17 @@
-// Package db is an ordered key-value database with atomic multi-key commits,
-// whose only durable home is an object store.
+// Package db is an ordered key-value store with atomic multi-key commits and snapshot
+// reads (MVCC), whose only durable home is an object store.
 //
-// Recent commits are in memtables, laid over the tree of the last checkpoint.
-// A commit is appended to the log and to the active memtable in one step, and
-// is acknowledged when the log has it in the store. In the background, durable
-// log is merged into archives, and memtables are frozen and checkpointed into
-// the tree; each such step ends by creating the next manifest.
+// Recent commits are in memtables, laid over the copy-on-write B-tree of the last
+// checkpoint. A commit is appended to the write-ahead log and to the active memtable in
+// one step, and is acknowledged when the log has it in the store. In the background an
+// archiver merges durable log into archives, and a checkpointer writes memtables into the
+// tree. Each such step ends by creating the next manifest. docs/commit-path.md follows a
+// commit through the code.
+//
+// Invariants:
+//   - checkpointed <= archived <= durable <= appended, as sequence numbers.
+//   - The large values that a commit refers to are in the store before it is appended.
+//   - Nothing is served until the leases of all earlier writers have run out.
 //
 // The package orders commits, but does not isolate them: that is package txn.
 package db
@@ -15,16 +21,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/checkpoint"
 	"github.com/varvedb/varve/internal/engine/manifest"
-	"github.com/varvedb/varve/internal/engine/pack"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
@@ -73,19 +76,9 @@ func (o *Options) complete(env *Env) error {
 
 // DB is an open database, of which this process is the one writer until it is
 // closed or replaced. It is safe for concurrent use.
-//
-// Invariant: checkpointed <= archived <= durable <= appended.
 type DB struct {
-	env    *Env
-	opts   Options
-	logger *slog.Logger
-	epoch  base.Epoch
-	chain  *manifest.Chain
-	log    wal.Log
-	pages  *pack.Store
-	writer *wal.Writer
+	*tenure
 
-	objects atomic.Uint64 // the last object number used in this epoch
 	applied atomic.Uint64 // the last Seq wholly in a memtable
 	current atomic.Pointer[version]
 	room    *room
@@ -96,27 +89,21 @@ type DB struct {
 	uploads   map[base.ObjectID]*Upload // not yet released
 	abandoned []base.BlobRef            // uploaded, but in no commit
 
-	archiver     *archiver
-	mover        mover
-	checkpointer checkpointer
-	visitors     visitors
-	corruptions  corruptions
-	stuck        stuckState
-	inUse        bell            // there has been a reader since the last heat map
-	handovers    chan chan error // requests for PrepareHandover
-	warm         atomic.Bool
-	warmedBytes  atomic.Int64
+	holds       *holdSet
+	corruptions *corruptions
 
-	ctx     context.Context // ends when the database stops
-	cancel  context.CancelCauseFunc
+	// Each of these has a goroutine.
+	archiver     *archiver
+	checkpointer *checkpointer
+	mover        *mover
+	warmer       *warmer
+
 	workers sync.WaitGroup
 	done    chan struct{}
 }
 
 // ID returns the database's ID.
 func (d *DB) ID() base.DatabaseID { return d.log.Lineage.DB }
-
-func (d *DB) newID() base.ObjectID { return base.ObjectID{Epoch: d.epoch, Number: d.objects.Add(1)} }
 
 // Confirm returns nil if the commits up to seq are durable, and this was still
 // the one writer when it was called. Call it after the last read that a reply
@@ -137,7 +124,7 @@ func (d *DB) SetPace(pace wal.Pace) {
 	d.writer.SetPace(pace)
 	own := pace != d.opts.Pace
 	if d.mover.ownPace.Swap(own) != own {
-		d.mover.news.ring()
+		d.mover.news.notify()
 	}
 }
 
@@ -163,8 +150,8 @@ func (d *DB) closeWith(ctx context.Context, release func(*manifest.Manifest)) er
 	defer d.Abort()
 	defer context.AfterFunc(ctx, func() { d.cancel(base.ErrClosed) })()
 	d.archiver.releasing.Store(true)
-	if err := d.writer.Drain(ctx); err != nil {
-		return fmt.Errorf("draining the log: %w", err)
+	if err := d.writer.Close(ctx); err != nil {
+		return fmt.Errorf("waiting for the last commits: %w", err)
 	}
 	<-d.mover.done // so that no stay is added after the release
 	return d.archiver.merge(release)
@@ -197,55 +184,6 @@ func (d *DB) supervise() {
 	close(d.done)
 }
 
-// update creates the next manifest, and stops serving if a successor got there first.
-func (d *DB) update(edit func(*manifest.Manifest)) error {
-	err := d.chain.Update(d.ctx, edit)
-	if errors.Is(err, base.ErrFenced) {
-		d.writer.Fence()
-	}
-	return err
-}
-
-// persist repeats a piece of background work until it succeeds, and returns
-// false if the database stopped first.
-func (d *DB) persist(what string, work func() error) bool {
-	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
-		err := work()
-		if err == nil || d.Err() != nil {
-			return err == nil
-		}
-		d.logger.Error(what+" failed, and will be tried again", "err", err, "after", pause)
-		if clock.Sleep(d.ctx, pause) != nil {
-			return false
-		}
-	}
-}
-
-// mergeUntilDone returns false if the database stopped first.
-func (d *DB) mergeUntilDone() bool {
-	return d.persist("merging the log", func() error { return d.archiver.merge(nil) })
-}
-
-// warn logs the failure, if any, of work that can be left undone. Work that was
-// cut short by the database's end has not failed.
-func (d *DB) warn(what string, err error) {
-	if err != nil && d.Err() == nil {
-		d.logger.Warn(what, "err", err)
-	}
-}
-
-// bell wakes one goroutine. Rings that it has not yet heard count as one.
-type bell chan struct{}
-
-func newBell() bell { return make(bell, 1) }
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
-
 // Stats is a database's progress at one moment.
 type Stats struct {
 	Epoch                                     base.Epoch
@@ -271,8 +209,8 @@ func (d *DB) Stats() Stats {
 	s := Stats{
 		Epoch: d.epoch, Manifest: m.Number, Checkpointed: m.Checkpoint.Commit.Seq, Archived: m.Archived.Seq,
 		Durable: d.writer.Durable(), MemtableBytes: d.room.used.Load(),
-		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warm.Load(),
-		WarmedBytes: d.warmedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
+		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warmer.warm.Load(),
+		WarmedBytes: d.warmer.loadedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -4,5 +4,5 @@ import "context"
 
 // WhileChoosing does work as a reader of the past that is choosing from a manifest, so that Tidy waits for it.
 func (d *DB) WhileChoosing(ctx context.Context, work func() error) error {
-	return d.visitors.whileChoosing(ctx, work)
+	return d.holds.whileChoosing(ctx, work)
 }

@@ -77,7 +77,7 @@ func (in *Ingestion) Finish(ctx context.Context) error {
 	}
 	slices.SortFunc(in.grafts, func(a, b btree.Graft) int { return bytes.Compare(a.Span().Start, b.Span().Start) })
 	request := &ingestRequest{Ingest: checkpoint.Ingest{Grafts: in.grafts, Packs: packs}, result: make(chan error, 1)}
-	stuck := d.stuck.context()
+	stuck := d.checkpointer.stuck.context()
 	select {
 	case d.checkpointer.ingests <- request:
 	case <-stuck.Done():

@@ -83,7 +83,7 @@ func (d *DB) archivedLog(ctx context.Context, after base.Commit, last base.Seq) 
 			return log, err
 		}
 	}
-	err := d.visitors.whileChoosing(ctx, func() error {
+	err := d.holds.whileChoosing(ctx, func() error {
 		m := d.chain.Current()
 		timeline := history.Timeline{Manifest: m, Ledger: ledger.Open(d.pages, m.Checkpoint)}
 		return timeline.Log(ctx, after.Seq, func(a base.ArchiveRef) error {

@@ -111,27 +111,13 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 		return nil, fmt.Errorf("claiming database %v: %w", id, err)
 	}
 	claim := chain.Current()
-	d := &DB{
-		env: env, opts: opts, logger: env.Logger.With("db", id, "epoch", claim.Epoch),
-		epoch: claim.Epoch, chain: chain, log: r.log, pages: r.pages, room: r.room,
-
-		uploads:      make(map[base.ObjectID]*Upload),
-		mover:        mover{news: newBell(), done: make(chan struct{})},
-		checkpointer: checkpointer{dirty: newBell(), urgent: newBell(), requests: make(chan chan struct{}), chores: make(chan *chore, 1), ingests: make(chan *ingestRequest)},
-		visitors:     visitors{choosing: make(chan struct{}, 1)},
-		corruptions:  corruptions{found: newBell(), byName: make(map[string]Corruption)},
-		inUse:        newBell(),
-		handovers:    make(chan chan error),
-		done:         make(chan struct{}),
-	}
 	t := takeover{env: env, chain: chain, claim: claim, replica: r, search: search}
 	tail, err := t.runUnlessOvertaken(ctx)
 	if err != nil {
-		d.room.close()
+		r.room.close()
 		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
-	d.start(r, claim, tail)
-	return d, nil
+	return start(r, chain, tail, opts), nil
 }
 
 // claimEpoch starts the next epoch. After a handover every round trip keeps clients
@@ -152,41 +138,29 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 	return chain, err
 }
 
-// start begins to serve.
-func (d *DB) start(r *replica, claim *manifest.Manifest, tail []wal.Group) {
-	d.last = r.last
+// start begins to serve what a takeover has recovered. The tail is the part of it that is in no archive.
+func start(r *replica, chain *manifest.Chain, tail []wal.Group, opts Options) *DB {
+	t, moverNews := startTenure(r, chain, tail, opts), newSignal()
+	d := &DB{
+		tenure: t, room: r.room, last: r.last, uploads: make(map[base.ObjectID]*Upload), done: make(chan struct{}),
+		holds: newHoldSet(), corruptions: newCorruptions(t.logger), archiver: newArchiver(t, moverNews),
+	}
+	d.checkpointer = newCheckpointer(t, d, d.archiver, d.room)
+	d.mover = newMover(t, moverNews, d.archiver.urgent)
+	d.warmer = newWarmer(t, d.archiver)
+
+	at := chain.Current().Checkpoint
 	d.applied.Store(uint64(d.last.Seq))
-	d.installLocked(claim.Checkpoint, &layers{active: r.table, tree: claim.Checkpoint.Keys(d.pages)})
+	d.installLocked(at, &layers{active: r.table, tree: at.Keys(d.pages)})
 	if r.last != r.checkpoint {
 		d.noteGrowthLocked(r.table, 0)
 	}
-
-	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.writer = d.log.NewWriter(wal.WriterConfig{
-		Epoch: *claim.Find(d.epoch, wal.Stay{}), Last: d.last, Tail: tail,
-		Pace: d.opts.Pace, Clock: d.env.Clock, NewID: d.newID, Logger: d.logger,
-	})
-	d.archiver = &archiver{
-		ctx: d.ctx, log: d.log, writer: d.writer, chain: d.chain, newID: d.newID, update: d.update, progress: d.mover.news,
-		turn: make(chan struct{}, 1), raised: newBell(), urgent: newBell(),
-	}
 	d.archiver.noteSpills(r.groups[:len(r.groups)-len(tail)])
-	d.mover.db = d
-	d.ChooseLog(d.opts.Log)
+
 	d.env.add(d)
-	d.workers.Go(func() {
-		// The first merge, if there was a takeover, records that it has completed.
-		for d.mergeUntilDone() && d.archiver.awaitWork(d.opts.MergeEvery) {
-		}
-	})
-	if pool := d.env.pool; pool != nil && d.ID() != base.SystemDatabase {
-		d.workers.Go(func() { d.mover.run(pool) })
-	} else {
-		close(d.mover.done)
+	for _, worker := range []func(){d.archiver.run, d.archiver.trimLoop, d.checkpointer.run, d.mover.run, d.warmer.run, d.corruptionLoop} {
+		d.workers.Go(worker)
 	}
-	d.workers.Go(d.checkpointLoop)
-	d.workers.Go(func() { d.archiver.trimLoop(d.warn) })
-	d.workers.Go(d.heatLoop)
-	d.workers.Go(d.corruptionLoop)
 	go d.supervise()
+	return d
 }

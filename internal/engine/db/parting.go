@@ -50,11 +50,11 @@ func (d *DB) PrepareHandover(ctx context.Context) error {
 			return err
 		}
 	}
-	if !d.warm.Load() {
+	if !d.warmer.warm.Load() {
 		return nil // its own predecessor's map is still the best
 	}
 	done := make(chan error, 1)
-	for requests := d.handovers; ; requests = nil {
+	for requests := d.warmer.handovers; ; requests = nil {
 		select {
 		case requests <- done:
 		case err := <-done:

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -14,46 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/manifest"
 )
-
-// visitors are those who are reading the past in this process.
-type visitors struct {
-	// choosing is held from reading a manifest until a hold is taken on part of
-	// its history, so the collector cannot look in between.
-	choosing chan struct{}
-
-	mu    sync.Mutex
-	holds []*manifest.Hold
-}
-
-func (v *visitors) whileChoosing(ctx context.Context, work func() error) error {
-	select {
-	case v.choosing <- struct{}{}:
-		defer func() { <-v.choosing }()
-		return work()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-func (v *visitors) hold(h manifest.Hold) (release func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.holds = append(v.holds, &h)
-	return func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.holds = slices.DeleteFunc(v.holds, func(held *manifest.Hold) bool { return held == &h })
-	}
-}
-
-func (v *visitors) held() (holds []manifest.Hold) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, h := range v.holds {
-		holds = append(holds, *h)
-	}
-	return holds
-}
 
 // Last returns the last commit that has been appended.
 func (d *DB) Last() base.Commit {
@@ -101,7 +59,7 @@ func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Dura
 	if err := d.settle(ctx, at); err != nil {
 		return r, nil, err
 	}
-	err = d.visitors.whileChoosing(ctx, func() error {
+	err = d.holds.whileChoosing(ctx, func() error {
 		m := d.chain.Current()
 		if at < m.Horizon {
 			return d.CheckWindow(at, retention)
@@ -111,7 +69,7 @@ func (d *DB) routeTo(ctx context.Context, at base.Timestamp, retention time.Dura
 			r, err = t.Route(ctx, at, avoid...)
 		}
 		if err == nil {
-			release = d.visitors.hold(manifest.Onward(r.From))
+			release = d.holds.add(manifest.Onward(r.From))
 		}
 		return err
 	})
@@ -147,17 +105,4 @@ func (d *DB) commitPast(ctx context.Context, at base.Timestamp) error {
 		}
 	}
 	return d.WaitDurable(ctx, d.Last().Seq)
-}
-
-// detach does work that only the database's end may interrupt, such as creating
-// a manifest, but waits for it no longer than ctx lasts.
-func (d *DB) detach(ctx context.Context, work func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- work() }()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

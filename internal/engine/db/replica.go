@@ -97,6 +97,9 @@ func (r *replica) extend(ctx context.Context, groups []wal.Group) error {
 		r.last = record.Commit
 		return nil
 	})
+	if r.last.Seq < r.checkpoint.Seq || r.last.Seq > r.held().Seq {
+		panic(fmt.Sprintf("db: a replica is at commit %d, outside the %d to %d that it holds", r.last.Seq, r.checkpoint.Seq, r.held().Seq))
+	}
 	return err
 }
 

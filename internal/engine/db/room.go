@@ -155,7 +155,7 @@ func (e *Env) relieve() {
 	defer e.mu.Unlock()
 	for d := range e.open {
 		if d.room.used.Load() >= used/int64(len(e.open)) {
-			d.checkpointer.urgent.ring()
+			d.checkpointer.urgent.notify()
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (d *DB) Latest() (*Snapshot, error) { return d.LatestUpTo(math.MaxUint64) }
 
 // LatestUpTo is Latest without the commits after limit, unless they are durable.
 func (d *DB) LatestUpTo(limit base.Seq) (*Snapshot, error) {
-	d.inUse.ring()
+	d.warmer.inUse.notify()
 	return d.currentSnapshot(limit)
 }
 

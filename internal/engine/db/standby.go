@@ -15,9 +15,9 @@ import (
 
 const (
 	followEvery = time.Second
-	// followPatience bounds one look at the store, and slotPatience the reading of its
+	// followTimeout bounds one look at the store, and slotTimeout the reading of its
 	// slots. Those may have been deleted since they were listed, and are then in an archive.
-	followPatience, slotPatience = 20 * time.Second, 3 * time.Second
+	followTimeout, slotTimeout = 20 * time.Second, 3 * time.Second
 )
 
 // Standby follows a database that another node writes, so that taking it over
@@ -116,7 +116,7 @@ func (s *Standby) followLoop(ctx context.Context) {
 
 // follow takes one look at the store. If it was asked for, the owner may have just made a manifest that it has not yet told of.
 func (s *Standby) follow(ctx context.Context, asked bool) error {
-	ctx, cancel := context.WithTimeout(ctx, followPatience)
+	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
 	r, hint := s.replica, s.advised()
 	if err := s.followManifests(ctx, hint, asked); err != nil {
@@ -132,7 +132,7 @@ func (s *Standby) follow(ctx context.Context, asked bool) error {
 	if e.Number == s.epoch {
 		e.Floor = max(e.Floor, s.slot)
 	}
-	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	reading, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	groups, slot, err := s.followSlots(reading, e, hint)
 	if reading.Err() != nil {
@@ -175,7 +175,7 @@ func (s *Standby) followSlots(ctx context.Context, e wal.Epoch, hint Position) (
 // followShared takes the database's part of what the node has lately read of a shared log.
 func (s *Standby) followShared(ctx context.Context, stay wal.Stay) error {
 	r := s.replica
-	reading, cancel := context.WithTimeout(ctx, slotPatience)
+	reading, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	tail, err := r.env.sharedLogs.Follow(reading, s.newest.DB, stay, followEvery)
 	if reading.Err() != nil {

@@ -8,7 +8,7 @@ import (
 
 // A checkpoint cannot go around every corrupt page: not one of the ledger, and not any before the
 // cluster version allows quarantine. The database is then stuck. Its memtables will not
-// drain until the object is put back, so nothing may wait for them. Its own commits are refused
+// empty until the object is put back, so nothing may wait for them. Its own commits are refused
 // instead of throttled, and the node stops counting its memory against other databases.
 
 // stuckShares is how many times CheckpointBytes a stuck database may fill before it refuses commits.
@@ -31,27 +31,23 @@ func (s *stuckState) context() context.Context {
 }
 
 // Stuck returns the corruption that keeps the database from checkpointing, or nil.
-func (d *DB) Stuck() error { return context.Cause(d.stuck.context()) }
+func (d *DB) Stuck() error { return context.Cause(d.checkpointer.stuck.context()) }
 
-// becomeStuck and becomeUnstuck are called only by the goroutine that checkpoints.
-func (d *DB) becomeStuck(corruption error) {
-	if s, err := d.currentSnapshot(0); err == nil {
-		corruption = s.explain(d.ctx, corruption)
-		s.Close()
-	}
-	d.stuck.context()
-	d.stuck.stick(fmt.Errorf("checkpoints have stopped, and commits will too, until the object is put back: %w", corruption))
-	d.room.setStuck(true)
+func (c *checkpointer) becomeStuck(corruption error) {
+	corruption = c.source.explain(corruption)
+	c.stuck.context()
+	c.stuck.stick(fmt.Errorf("checkpoints have stopped, and commits will too, until the object is put back: %w", corruption))
+	c.room.setStuck(true)
 }
 
-func (d *DB) becomeUnstuck() {
-	if d.Stuck() == nil {
+func (c *checkpointer) becomeUnstuck() {
+	if c.stuck.context().Err() == nil {
 		return
 	}
-	d.room.setStuck(false)
-	d.stuck.mu.Lock()
-	defer d.stuck.mu.Unlock()
-	d.stuck.ctx = nil
+	c.room.setStuck(false)
+	c.stuck.mu.Lock()
+	defer c.stuck.mu.Unlock()
+	c.stuck.ctx = nil
 }
 
 // setStuck takes the room's memory out of the node's count, or puts it back.

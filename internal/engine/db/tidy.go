@@ -66,13 +66,13 @@ func (d *DB) Log() wal.Log { return d.log }
 // been replaced meanwhile.
 func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs history.Needs, err error) {
 	c := &chore{Chores: chores, done: make(chan struct{})}
-	stuck := d.stuck.context()
+	stuck := d.checkpointer.stuck.context()
 	for queue, published := d.checkpointer.chores, false; !published; queue = nil {
 		select {
 		case <-stuck.Done():
 			return t, needs, context.Cause(stuck)
 		case queue <- c:
-			d.checkpointer.dirty.ring()
+			d.checkpointer.dirty.notify()
 		case <-c.done:
 			published = true
 		case <-d.ctx.Done():
@@ -81,11 +81,11 @@ func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs
 			return t, needs, context.Cause(ctx)
 		}
 	}
-	// A visitor chooses from a manifest, takes a hold, pins, and only then lets go.
-	// Looking in that order too, we either see it or it chooses from this history or a later one.
+	// A restore takes a hold before it writes its pin, and releases the hold only after. This reads holds
+	// before pins, so it sees one of the two, or else the restore chooses from this manifest or a later one.
 	m := c.published
-	err = d.visitors.whileChoosing(ctx, func() error {
-		c.readers = append(c.readers, d.visitors.held()...)
+	err = d.holds.whileChoosing(ctx, func() error {
+		c.readers = append(c.readers, d.holds.all()...)
 		return nil
 	})
 	if err != nil {
@@ -96,29 +96,6 @@ func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs
 	}
 	t, err = history.Load(ctx, d.pages, m)
 	return t, t.Needs(c.readers...), err
-}
-
-// takeChore is called before a checkpoint freezes the memtable. A snapshot that
-// it misses is either of a later checkpoint, or is closed, and then any blob that
-// its transaction copied to another key is already in that memtable.
-func (d *DB) takeChore() *chore {
-	select {
-	case c := <-d.checkpointer.chores:
-		// A job copies references to blobs too. If its hold is released after this, those copies miss the checkpoint.
-		c.readers = append(d.visitors.held(), d.chain.Current().JobHolds()...)
-		d.env.mu.Lock()
-		defer d.env.mu.Unlock()
-		for _, v := range append(slices.Clip(d.env.superseded), d.current.Load()) {
-			if v.db == d && v.refs.Load() > 0 {
-				hold := manifest.Onward(v.checkpoint)
-				hold.Last = v.last
-				c.readers = append(c.readers, hold)
-			}
-		}
-		return c
-	default:
-		return nil
-	}
 }
 
 // ErrPinned means that other databases still share this one's objects.

@@ -86,7 +86,7 @@ func (d *DB) abandon(ref base.BlobRef) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.abandoned = append(d.abandoned, ref)
-	d.checkpointer.dirty.ring()
+	d.checkpointer.dirty.notify()
 }
 
 // uploadsInLocked returns the uploads that a batch refers to. A commit must

@@ -17,8 +17,8 @@ const (
 	renewalSlots = 1000
 	// maxDeparted bounds how many former members a log's manifests list.
 	maxDeparted = 256
-	// trimPatience keeps failing deletes from holding up the floor. The collector finds what they leave.
-	trimPatience = 30 * time.Second
+	// trimTimeout keeps failing deletes from holding up the floor. The collector finds what they leave.
+	trimTimeout = 30 * time.Second
 )
 
 // keeper is the goroutine that writes the manifests of one of this node's logs, and deletes its archived slots.
@@ -121,7 +121,7 @@ func (k *keeper) record(ctx context.Context, state State, progress wal.Progress)
 // trim deletes the slots up to a floor that this writer has recorded. That came before
 // the log was closed, and seals go only above the floor, so none is here.
 func (k *keeper) trim(ctx context.Context, floor base.Slot) {
-	deleting, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityBackground), trimPatience)
+	deleting, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityBackground), trimTimeout)
 	defer cancel()
 	err := k.slots().Trim(deleting, layout.SharedEpoch, k.trimmed, floor)
 	if err != nil && ctx.Err() == nil {

@@ -42,7 +42,7 @@ func (w *Writer) carry(groups []Group) {
 	w.carried = append(w.carried, groups...)
 }
 
-// lastCutLocked returns the last record that is in a group. The caller holds cutting too.
+// lastCutLocked returns the last record that is in a group. Unless the caller holds cutting too, some may not be in theirs yet.
 func (w *Writer) lastCutLocked() base.Seq { return w.appended.Seq - base.Seq(len(w.queue)) }
 
 // groupsOf makes a group of each entry that is already compressed, and one of

@@ -59,3 +59,33 @@ func (s *Segment) checkEncoding(data []byte) error {
 	}
 	return nil
 }
+
+// checkLocked verifies that a writer's records are each in one place, and in order. Those that
+// are being cut may be in none, between carried and the queue.
+func (w *Writer) checkLocked() error {
+	durable := w.Durable()
+	if n := len(w.unmerged); n > 0 && w.unmerged[n-1].Last().Seq != durable {
+		return fmt.Errorf("record %d is durable, but the unmerged groups end at %d", durable, w.unmerged[n-1].Last().Seq)
+	}
+	last := base.Commit{Seq: durable}
+	for _, g := range w.carried {
+		if err := checkFollows(last, g); err != nil {
+			return err
+		}
+		last = g.Last()
+	}
+	if last.Seq > w.lastCutLocked() {
+		return fmt.Errorf("record %d is carried, but the queue starts after %d", last.Seq, w.lastCutLocked())
+	}
+	covered := durable
+	for _, m := range w.marks {
+		if m.through <= covered {
+			return fmt.Errorf("a mark ends at record %d, after one that ends at %d", m.through, covered)
+		}
+		covered = m.through
+	}
+	if covered != w.appended.Seq {
+		return fmt.Errorf("record %d has been appended, but the marks end at %d", w.appended.Seq, covered)
+	}
+	return nil
+}

@@ -1,7 +1,7 @@
 // Package wal is the write-ahead log: a gapless sequence of records, kept in
 // the object store.
 //
-// A writer sends segments to the numbered slots of its epoch without waiting
+// It uses group commit, with pipelining. A writer sends segments to the numbered slots of its epoch without waiting
 // for earlier ones. Each segment carries every record not yet known to be
 // durable, so whichever lands first acknowledges them all and a stuck request
 // holds up nobody. The price is that slots may stay empty, and an empty slot
@@ -19,6 +19,11 @@
 //
 // Durable records are merged into archives. The manifest then raises the
 // epoch's floor, and slots at or below the floor may be deleted.
+//
+// Invariants:
+//   - A record is acknowledged only when a won slot holds it, or builds on one that does.
+//   - Sequence numbers have no gaps, and commit times rise strictly.
+//   - A record is reported as refused only if no segment that holds it can have landed.
 //
 // A database's Writer sends its groups either to slots of its own, or to a Shared
 // log, and can move between the two while commits go on: see docs/shared-log.md.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/invariants"
 	"github.com/varvedb/varve/internal/base/spinlock"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/objstore"
@@ -297,6 +298,9 @@ func (w *Writer) finalOutcome(seq base.Seq) error {
 func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if last > w.lastCutLocked() {
+		panic(fmt.Sprintf("wal: record %d is durable, but none after %d has been sent", last, w.lastCutLocked()))
+	}
 	last = max(last, w.Durable())
 	w.durable.Store(uint64(last))
 	n := 0
@@ -310,6 +314,9 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 		w.release(w.marks[0].backlogBytes)
 		close(w.marks[0].durable)
 		w.marks = w.marks[1:]
+	}
+	if invariants.Enabled {
+		invariants.Must("wal", w.checkLocked())
 	}
 	signal(w.grown)
 }
@@ -350,16 +357,19 @@ func (w *Writer) Merged(u Unmerged, archived base.Seq) {
 		s.route.archived(archived)
 	}
 	w.stay.Load().route.archived(archived)
+	if n := len(u.Finished); n > 0 && w.left[n-1].through > archived {
+		panic(fmt.Sprintf("wal: dropping a stay that was sent record %d, with archives up to %d", w.left[n-1].through, archived))
+	}
 	w.left = slices.Delete(w.left, 0, len(u.Finished))
 }
 
 // Grown receives when there is more to merge than when it last did.
 func (w *Writer) Grown() <-chan struct{} { return w.grown }
 
-// Drain refuses further appends and lease checks, waits for what was appended
+// Close refuses further appends and lease checks, waits for what was appended
 // to be durable, and stops the writer. If it returns nil, the epoch can be
 // ended without seals: no segment holds a record beyond Durable.
-func (w *Writer) Drain(ctx context.Context) error {
+func (w *Writer) Close(ctx context.Context) error {
 	last := w.refuse(base.ErrClosed)
 	err := w.WaitDurable(ctx, last)
 	w.Abort(base.ErrClosed)

@@ -44,73 +44,88 @@ func warm(ctx context.Context, store *objstore.Client, t btree.Tree, m *manifest
 	return t.Warm(ctx, heat, loaded)
 }
 
-// heatLoop warms the cache, and only then starts to record what is in it, so
+// warmer loads the last owner's working set into the cache, and records this one's as a heat map for the next.
+type warmer struct {
+	*tenure
+	archiver *archiver
+
+	inUse       signal          // there has been a reader since the last heat map
+	handovers   chan chan error // requests for PrepareHandover
+	warm        atomic.Bool     // what the heat map named has been loaded
+	loadedBytes atomic.Int64    // of that, so far
+}
+
+func newWarmer(t *tenure, a *archiver) *warmer {
+	return &warmer{tenure: t, archiver: a, inUse: newSignal(), handovers: make(chan chan error)}
+}
+
+// run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
-func (d *DB) heatLoop() {
+func (w *warmer) run() {
 	start := time.Now()
-	if m := d.chain.Current(); m.Heat != (manifest.HeatRef{}) {
-		err := warm(d.ctx, d.log.Store, btree.Open(d.pages, m.Checkpoint.Data), m, &d.warmedBytes)
-		d.warn("could not warm the cache", err)
+	if m := w.chain.Current(); m.Heat != (manifest.HeatRef{}) {
+		err := warm(w.ctx, w.log.Store, btree.Open(w.pages, m.Checkpoint.Data), m, &w.loadedBytes)
+		w.warn("could not warm the cache", err)
 		if err == nil {
-			d.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", d.warmedBytes.Load())
+			w.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", w.loadedBytes.Load())
 		}
 	}
-	d.warm.Store(true)
+	w.warm.Store(true)
 
 	var due <-chan time.Time
 	var surveyTook time.Duration
-	for inUse, pause := d.inUse, d.opts.HeatEvery; ; {
+	for inUse, pause := w.inUse, w.opts.HeatEvery; ; {
 		select {
 		case <-inUse:
 			inUse, due = nil, time.After(pause)
 		case <-due:
 			start = time.Now()
-			d.warn("could not save the heat map", d.saveHeat())
+			w.warn("could not save the heat map", w.saveHeat())
 			surveyTook = time.Since(start)
-			inUse, pause = d.inUse, max(d.opts.HeatEvery, min(heatDuty*surveyTook, maxHeatAge*d.opts.HeatEvery))
-		case done := <-d.handovers:
+			inUse, pause = w.inUse, max(w.opts.HeatEvery, min(heatDuty*surveyTook, maxHeatAge*w.opts.HeatEvery))
+		case done := <-w.handovers:
 			var err error
 			if surveyTook < handoverSurvey {
-				err = d.saveHeat()
+				err = w.saveHeat()
 			}
-			done <- errors.Join(err, d.archiver.merge(nil))
-		case <-d.ctx.Done():
+			done <- errors.Join(err, w.archiver.merge(nil))
+		case <-w.ctx.Done():
 			return
 		}
 	}
 }
 
 // saveHeat stores a map of the keys whose pages are cached, if it has changed.
-func (d *DB) saveHeat() error {
-	ctx := objstore.WithPriority(d.ctx, objstore.PriorityBackground)
-	m := d.chain.Current()
+func (w *warmer) saveHeat() error {
+	ctx := objstore.WithPriority(w.ctx, objstore.PriorityBackground)
+	m := w.chain.Current()
 	if m.Checkpoint.Data.Level == 0 {
 		return nil // one read warms it
 	}
-	heat, err := btree.Open(d.pages, m.Checkpoint.Data).Survey(ctx, !d.Active(clusterversion.HeatMapRows))
+	heat, err := btree.Open(w.pages, m.Checkpoint.Data).Survey(ctx, !w.mayWrite(clusterversion.HeatMapRows))
 	if err != nil {
 		return err
 	}
 	data := heat.Encode()
-	ref := manifest.HeatRef{ID: d.newID(), Sum: codec.Sum(data)}
+	ref := manifest.HeatRef{ID: w.newID(), Sum: codec.Sum(data)}
 	if ref.Sum == m.Heat.Sum {
 		return nil
 	}
 	name := layout.Heat(m.DB, ref.ID)
-	if err := d.log.Store.Create(ctx, name, data, nil); err != nil {
+	if err := w.log.Store.Create(ctx, name, data, nil); err != nil {
 		return err
 	}
-	if err := d.update(func(m *manifest.Manifest) { m.Heat = ref }); err != nil {
+	if err := w.update(func(m *manifest.Manifest) { m.Heat = ref }); err != nil {
 		return err
 	}
 
 	// Names sort by age, and no manifest from now on can name an older map.
-	listed, err := d.log.Store.List(ctx, layout.HeatPrefix(m.DB), "", objstore.MaxBatch)
+	listed, err := w.log.Store.List(ctx, layout.HeatPrefix(m.DB), "", objstore.MaxBatch)
 	var older []string
 	for _, entry := range listed {
 		if entry.Name < name {
 			older = append(older, entry.Name)
 		}
 	}
-	return errors.Join(err, d.log.Store.Delete(ctx, older))
+	return errors.Join(err, w.log.Store.Delete(ctx, older))
 }

@@ -1,0 +1,129 @@
+package db
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	clusterversion "github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/pack"
+	"github.com/varvedb/varve/internal/engine/wal"
+)
+
+// tenure is this process's time as the one writer of a database: its epoch, and its handles on
+// the log, the pages and the manifests. The DB and each of its background workers share it.
+type tenure struct {
+	env    *Env
+	opts   Options
+	logger *slog.Logger
+	epoch  base.Epoch
+	chain  *manifest.Chain
+	log    wal.Log
+	pages  *pack.Store
+	writer *wal.Writer
+
+	objects atomic.Uint64 // the last object number used in this epoch
+
+	ctx    context.Context // ends when the database stops
+	cancel context.CancelCauseFunc
+}
+
+// startTenure starts the log's writer, once a takeover has recovered the replica and the tail.
+func startTenure(r *replica, chain *manifest.Chain, tail []wal.Group, opts Options) *tenure {
+	m := chain.Current()
+	t := &tenure{
+		env: r.env, opts: opts, logger: r.env.Logger.With("db", m.DB, "epoch", m.Epoch),
+		epoch: m.Epoch, chain: chain, log: r.log, pages: r.pages,
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.writer = t.log.NewWriter(wal.WriterConfig{
+		Epoch: *m.Find(t.epoch, wal.Stay{}), Last: r.last, Tail: tail,
+		Pace: opts.Pace, Clock: t.env.Clock, NewID: t.newID, Logger: t.logger,
+	})
+	return t
+}
+
+func (t *tenure) newID() base.ObjectID {
+	return base.ObjectID{Epoch: t.epoch, Number: t.objects.Add(1)}
+}
+
+// mayWrite reports whether the formats of cluster version c may be written in the database.
+func (t *tenure) mayWrite(c clusterversion.Cluster) bool {
+	return t.env.ClusterVersion(t.log.Lineage.DB) >= c
+}
+
+// update creates the next manifest, and stops serving if a successor got there first.
+func (t *tenure) update(edit func(*manifest.Manifest)) error {
+	err := t.chain.Update(t.ctx, func(m *manifest.Manifest) {
+		edit(m)
+		if durable := t.writer.Durable(); m.Archived.Seq > durable {
+			panic(fmt.Sprintf("db: archiving commit %d, though only %d is durable", m.Archived.Seq, durable))
+		}
+	})
+	if errors.Is(err, base.ErrFenced) {
+		t.writer.Fence()
+	}
+	return err
+}
+
+// retry repeats a piece of background work until it succeeds, and returns
+// false if the database stopped first.
+func (t *tenure) retry(what string, work func() error) bool {
+	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+		err := work()
+		if err == nil || t.writer.Err() != nil {
+			return err == nil
+		}
+		t.logger.Error(what+" failed, and will be tried again", "err", err, "after", pause)
+		if clock.Sleep(t.ctx, pause) != nil {
+			return false
+		}
+	}
+}
+
+// warn logs the failure, if any, of work that can be left undone. Work that was
+// cut short by the database's end has not failed.
+func (t *tenure) warn(what string, err error) {
+	if err != nil && t.writer.Err() == nil {
+		t.logger.Warn(what, "err", err)
+	}
+}
+
+// signal wakes one goroutine. Notifications that it has not yet received count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// clear discards a notification that has not been received.
+func (s signal) clear() {
+	select {
+	case <-s:
+	default:
+	}
+}
+
+// detach does work that only the database's end may interrupt, such as creating
+// a manifest, but waits for it no longer than ctx lasts.
+func (t *tenure) detach(ctx context.Context, work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
