@@ -37,7 +37,7 @@ With 400 databases on one node, and a store that takes 50-200 ms:
 
 Only `=` and `IN` reach an index, so `TABLE_SCHEMA LIKE 'shop%'` still opened every database. The scan is now also shown the filter above
 it, and tries on each name any condition that reads nothing else. Teaching the index about `LIKE` would have left `LOWER(...)`, `<>` and the rest.
-[The figures](rough-takeovers.md#measured) are with those of failover.
+[The figures](../docs/performance.md#failover-on-a-bad-day) are with those of failover.
 
 ## Whom to follow
 
