@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -174,12 +173,6 @@ func (ix *index) splitEntry(key []byte, value kv.Value) (locator, fields []byte,
 func (ix *index) rowKey(key []byte, value kv.Value) ([]byte, error) {
 	locator, _, err := ix.splitEntry(key, value)
 	return slices.Concat(ix.table.primary.prefix, locator), err
-}
-
-// pointsTo reports whether an entry exists and belongs to the row with this key.
-func (ix *index) pointsTo(key []byte, value kv.Value, rowKey []byte) bool {
-	locator, _, err := ix.splitEntry(key, value)
-	return err == nil && bytes.Equal(locator, rowKey[len(ix.table.primary.prefix):])
 }
 
 // decodeEntry reads a row's covered columns into r.

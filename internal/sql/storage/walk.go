@@ -258,12 +258,3 @@ func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, value
 	}
 	return true, nil
 }
-
-// lastKey returns the last key in a span, or nil.
-func lastKey(ctx *sql.Context, tx *txn.Txn, span kv.Span) (last []byte, err error) {
-	err = each(tx.Scan(ctx, span, kv.Descending, txn.Access{}), func(key []byte, _ kv.Value) error {
-		last = key
-		return errStop
-	})
-	return last, err
-}
