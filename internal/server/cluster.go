@@ -69,7 +69,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 	if p.cluster == nil {
 		return session.Cluster{}
 	}
-	limits := forward.Limits{Visits: p.cfg.MaxConnections, OrderBytes: shares.packets}
+	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets}
 	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits, Suspension: p.suspensions}
 }
 

@@ -21,7 +21,7 @@ import (
 //	"ct"                    all triggers
 //	"cv"                    rewritten when an Entry changes
 //	"d"  ID key             a row, an entry of an index, or under a Job's own ID its progress
-//	"s"  ID number          a mark of an AUTO_INCREMENT counter; ID 0 counts the IDs themselves
+//	"s"  ID number          a high-water mark of an AUTO_INCREMENT counter; ID 0 counts the IDs themselves
 var (
 	CollationKey      = []byte("cc")
 	RoutineVersionKey = []byte("cr")

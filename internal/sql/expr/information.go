@@ -15,13 +15,13 @@ var ofSession = Result{"text", func(d *draft) sql.Type {
 }}
 
 var informationFunctions = []*Function{
-	borrowed("database schema", "", ofSession, ReadsSession),
-	borrowed("user session_user system_user", "", ofSession, ReadsSession),
-	borrowed("current_user", "", ofSession, ReadsSession),
-	borrowed("connection_id", "", Returns(types.Uint64), ReadsSession),
-	borrowed("found_rows", "", toInt64, ReadsSession),
-	borrowed("row_count", "", toInt64, ReadsSession),
-	borrowed("last_insert_uuid", "", ReturnsText(36), ReadsSession),
+	fromLibrary("database schema", "", ofSession, ReadsSession),
+	fromLibrary("user session_user system_user", "", ofSession, ReadsSession),
+	fromLibrary("current_user", "", ofSession, ReadsSession),
+	fromLibrary("connection_id", "", Returns(types.Uint64), ReadsSession),
+	fromLibrary("found_rows", "", toInt64, ReadsSession),
+	fromLibrary("row_count", "", toInt64, ReadsSession),
+	fromLibrary("last_insert_uuid", "", ReturnsText(36), ReadsSession),
 	{Name: "last_insert_id", Operands: "[i", Traits: ReadsSession, Result: builtBy("BIGINT UNSIGNED", func(b *Builder, args []Expr) (Expr, error) {
 		return b.build([]*Function{getLastInsertID, setLastInsertID}[len(args)], args...)
 	})},
@@ -34,8 +34,8 @@ var informationFunctions = []*Function{
 }
 
 var (
-	getLastInsertID = borrowed("last_insert_id", "", Returns(types.Uint64), ReadsSession)
-	setLastInsertID = borrowed("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies)
+	getLastInsertID = fromLibrary("last_insert_id", "", Returns(types.Uint64), ReadsSession)
+	setLastInsertID = fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies)
 )
 
 // aboutType is a function whose result is known once its argument has been bound.

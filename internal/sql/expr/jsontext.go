@@ -35,9 +35,9 @@ var (
 	errNullKey = sqlerr.Code{Number: 3158, State: "22032"}.New("JSON documents may not contain NULL member names")
 )
 
-// parsedBytes bounds the memory that parsing takes. Each value follows one of a few marks.
+// parsedBytes bounds the memory that parsing takes. Each value follows one of a few punctuation characters.
 func parsedBytes(text string) int64 {
-	count := func(mark string) int64 { return int64(strings.Count(text, mark)) }
+	count := func(punctuation string) int64 { return int64(strings.Count(text, punctuation)) }
 	return 3*int64(len(text)) + 4*cellBytes*(count(",")+count("[")+count(":")) + 12*cellBytes*count("{")
 }
 

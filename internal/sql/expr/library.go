@@ -56,12 +56,12 @@ func (a *Arguments) library(name string, args ...value) (result any) {
 	return result
 }
 
-// borrowed is a function that go-mysql-server computes. Its arguments are coerced as their letters say.
-func borrowed(names, operands string, result Result, traits Traits) *Function {
+// fromLibrary is a function that go-mysql-server computes. Its arguments are coerced as their letters say.
+func fromLibrary(names, operands string, result Result, traits Traits) *Function {
 	const expansion = 16 // a guess, for functions that parse what they are given
 	name := strings.Fields(names)[0]
 	if result.settle == nil {
-		result = Result{"its own", func(d *draft) sql.Type { return borrowedType(d, name) }}
+		result = Result{"its own", func(d *draft) sql.Type { return libraryResultType(d, name) }}
 	}
 	return &Function{names, operands, result, traits | MayBeNull, times(expansion), func(a *Arguments) any {
 		args := make([]value, len(a.values))
@@ -92,7 +92,7 @@ func borrowed(names, operands string, result Result, traits Traits) *Function {
 	}}
 }
 
-func borrowedType(d *draft, name string) (t sql.Type) {
+func libraryResultType(d *draft, name string) (t sql.Type) {
 	args := make([]value, len(d.args))
 	for i, e := range d.args {
 		args[i].t = e.Type()
@@ -109,7 +109,7 @@ func borrowedType(d *draft, name string) (t sql.Type) {
 type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
 
 func spatial(name string) *Function {
-	f := borrowed(name, "[x*", Result{}, 0)
+	f := fromLibrary(name, "[x*", Result{}, 0)
 	eval := f.Eval
 	f.Eval = func(a *Arguments) any {
 		if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {
@@ -124,18 +124,18 @@ func spatial(name string) *Function {
 
 var libraryFunctions = sync.OnceValue(func() []*Function {
 	all := []*Function{
-		borrowed("get_format", "ss", ReturnsText(32), 0),
-		borrowed("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
-		borrowed("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
-		borrowed("uuid_short", "", Returns(types.Uint64), Varies),
-		borrowed("gtid_subtract", "ss", ReturnsText(unbounded), 0),
-		borrowed("is_binary", "x", toInt64, truthValued|TakesNull),
-		borrowed("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
-		borrowed("vec_distance_euclidean", "xx", toFloat64, 0),
-		borrowed("vec_distance_cosine", "xx", toFloat64, 0),
-		borrowed("distance", "xxs", toFloat64, 0),
-		borrowed("string_to_vector to_vector vec_fromtext", "s", Result{}, 0),
-		borrowed("vector_to_string from_vector vec_totext", "x", ReturnsText(unbounded), 0),
+		fromLibrary("get_format", "ss", ReturnsText(32), 0),
+		fromLibrary("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
+		fromLibrary("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
+		fromLibrary("uuid_short", "", Returns(types.Uint64), Varies),
+		fromLibrary("gtid_subtract", "ss", ReturnsText(unbounded), 0),
+		fromLibrary("is_binary", "x", toInt64, truthValued|TakesNull),
+		fromLibrary("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
+		fromLibrary("vec_distance_euclidean", "xx", toFloat64, 0),
+		fromLibrary("vec_distance_cosine", "xx", toFloat64, 0),
+		fromLibrary("distance", "xxs", toFloat64, 0),
+		fromLibrary("string_to_vector to_vector vec_fromtext", "s", Result{}, 0),
+		fromLibrary("vector_to_string from_vector vec_totext", "x", ReturnsText(unbounded), 0),
 	}
 	constructors := strings.Fields("point linestring polygon multipoint multilinestring multipolygon geometrycollection geomcollection")
 	for _, name := range slices.Sorted(maps.Keys(builtIns())) {

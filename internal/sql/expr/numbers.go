@@ -159,7 +159,7 @@ func countBits(a *Arguments) any {
 
 var inThousands = regexp.MustCompile(`^1(\D*)234\D*567(\D)5$`)
 
-// format asks go-mysql-server only for the marks of a locale, as it gives 0 for what has over 18 digits.
+// format asks go-mysql-server only for the separators of a locale, as it gives 0 for what has over 18 digits.
 func format(a *Arguments) any {
 	if a.values[0] == nil || a.values[1] == nil {
 		return nil
@@ -172,11 +172,11 @@ func format(a *Arguments) any {
 	if len(a.values) > 2 && a.values[2] != nil {
 		locale := wholeCharacters(a.Text(2), 64)
 		sample, _ := a.library("format", value{1234567.5, types.Float64}, value{int64(1), types.Int64}, value{locale, types.LongText}).(string)
-		marks := inThousands.FindStringSubmatch(sample)
-		if marks == nil {
+		separators := inThousands.FindStringSubmatch(sample)
+		if separators == nil {
 			return a.Fail(sqlerr.Unsupported.New("FORMAT does not support the locale %.20s", locale))
 		}
-		separator, point = strings.ReplaceAll(marks[1], "\u00a0", " "), marks[2]
+		separator, point = strings.ReplaceAll(separators[1], "\u00a0", " "), separators[2]
 	}
 	whole, fraction, _ := strings.Cut(text, ".")
 	for i := len(whole) - 3; i > strings.Count(text, "-"); i -= 3 {

@@ -24,9 +24,9 @@ const (
 	interruptEvery = 250 * time.Millisecond
 )
 
-// Visitor is the client on whose behalf a link is opened. The node that it is
+// Identity is the client on whose behalf a link is opened. The node that it is
 // connected to has checked its password; the other checks its privileges.
-type Visitor struct {
+type Identity struct {
 	Client     sql.Client
 	Connection uint32
 	Address    string
@@ -35,31 +35,31 @@ type Visitor struct {
 // interruption names a statement by its place on its link.
 type interruption struct {
 	Connection uint32
-	Order      uint64
+	Request    uint64 `json:"Order"` // the name that release 0.1.0 sends
 }
 
-// Link is a session's connection to its stand-in on another node.
+// Link is a session's connection to its remote session on another node.
 type Link struct {
 	peers      *rpc.Network
 	conn       *rpc.Stream
 	connection uint32
-	orders     uint64
+	requests   uint64
 }
 
 // Dial starts a session on another node.
-func Dial(ctx context.Context, peers *rpc.Network, to rpc.ID, visitor Visitor) (*Link, error) {
+func Dial(ctx context.Context, peers *rpc.Network, to rpc.ID, identity Identity) (*Link, error) {
 	conn, err := peers.Open(ctx, to, service)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
 	}
-	conn.SendJSON(visitor) // if that fails, so will the first order
-	return &Link{peers: peers, conn: conn, connection: visitor.Connection}, nil
+	conn.SendJSON(identity) // if that fails, so will the first request
+	return &Link{peers: peers, conn: conn, connection: identity.Connection}, nil
 }
 
 // Peer returns the other node.
 func (l *Link) Peer() rpc.ID { return l.conn.Peer }
 
-// Broken reports whether an order would probably not be answered. Knowing that
+// Broken reports whether a request would probably not be answered. Knowing that
 // before a commit is sent spares the client an unknown outcome.
 func (l *Link) Broken() bool { return l.conn.Closed() || l.peers.Health(l.Peer()).Down() }
 
@@ -72,15 +72,15 @@ type Client struct {
 	ReadFile func(name string) (io.ReadCloser, error)
 }
 
-// Run sends an order and waits for its reply. If ctx ends, the statement is
+// Run sends a request and waits for its reply. If ctx ends, the statement is
 // interrupted, and still answered. After an error the link must be closed. Only
 // rpc.ErrNotSent means that the statement has not been run.
-func (l *Link) Run(ctx context.Context, order *Order, client Client) (Reply, error) {
-	l.orders++
-	answered, which := make(chan struct{}), interruption{l.connection, l.orders}
+func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply, error) {
+	l.requests++
+	answered, which := make(chan struct{}), interruption{l.connection, l.requests}
 	defer close(answered)
 	defer context.AfterFunc(ctx, func() { l.interrupt(which, answered) })()
-	if err := l.conn.Send(frame(l.conn.Frame()).order(order)); err != nil {
+	if err := l.conn.Send(frame(l.conn.Frame()).request(request)); err != nil {
 		return Reply{}, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
 	for {

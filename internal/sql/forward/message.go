@@ -1,10 +1,15 @@
 // Package forward is the protocol by which a session has its statements run on
 // the node that owns their database.
 //
-// The node that the client is connected to keeps the session, and sends an Order
+// The node that the client is connected to keeps the session, and sends a Request
 // for each statement. The other answers with any number of batches of rows, and
 // then a Reply. Both carry the session's State, so that the first node can go on
 // with any other when this one is lost.
+//
+// Invariants:
+//   - A link carries one request at a time, and a request is sent on it at most once.
+//   - Only rpc.ErrNotSent says that a request did not run. After any other failure it may have committed.
+//   - A remote session ends with its link, which rolls back its transaction.
 package forward
 
 import (
@@ -63,8 +68,8 @@ type State struct {
 	Variables []byte
 }
 
-// Order asks for one statement to be run.
-type Order struct {
+// Request asks for one statement to be run.
+type Request struct {
 	State     *State // nil if the other node has it already
 	Statement *parse.Statement
 	Args      []sqltypes.Value
@@ -92,7 +97,7 @@ type Reply struct {
 
 // The first byte of a frame says what it is.
 const (
-	orderTag = iota + 1
+	requestTag = iota + 1
 	rowsTag
 	resultTag
 	errorTag
@@ -193,8 +198,8 @@ func (r reader) result() sqltypes.Result {
 	}
 }
 
-func (f frame) order(o *Order) frame {
-	f = append(f, orderTag).flag(o.State != nil)
+func (f frame) request(o *Request) frame {
+	f = append(f, requestTag).flag(o.State != nil)
 	if o.State != nil {
 		f = f.state(o.State)
 	}
@@ -202,10 +207,10 @@ func (f frame) order(o *Order) frame {
 	return o.Statement.Append(f.length(o.Statement.EncodedBytes()))
 }
 
-// order leaves the statement encoded.
-func (r reader) order() (o Order, statement []byte) {
-	if tag := r.Byte(); tag != orderTag {
-		r.Fail(fmt.Errorf("frame %d is not an order", tag))
+// request leaves the statement encoded.
+func (r reader) request() (o Request, statement []byte) {
+	if tag := r.Byte(); tag != requestTag {
+		r.Fail(fmt.Errorf("frame %d is not a request", tag))
 	}
 	if r.flag() {
 		o.State = new(r.state())

@@ -55,7 +55,7 @@ func FuzzFrames(f *testing.F) {
 		f.Add([]byte(frame(nil).reply(&reply)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		reader{codec.NewReader(data)}.order()
+		reader{codec.NewReader(data)}.request()
 		if reply, err := decodeReply(data); err == nil {
 			once := frame(nil).reply(&reply)
 			if again, err := decodeReply(once); err != nil || !bytes.Equal(frame(nil).reply(&again), once) {

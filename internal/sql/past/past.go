@@ -1,5 +1,7 @@
-// Package past keeps the moments that AS OF has asked for. Building one may mean
-// replaying an hour of log, and whoever asks once usually asks again.
+// Package past is a reference-counted LRU cache of the historical snapshots that AS OF has asked for.
+// Building one may mean replaying an hour of log, and whoever asks once usually asks again.
+//
+// Invariant: a snapshot is built once, and is not closed while it has a reader.
 package past
 
 import (
@@ -17,19 +19,19 @@ import (
 
 const (
 	// These bound the memory of views, and keep one tenant from taking it all.
-	maxMoments     = 12
+	maxSnapshots   = 12
 	maxPerDatabase = 4
-	// linger is how long an unused moment is kept. It holds back the collector meanwhile.
-	linger = time.Minute
+	// idleTimeout is how long an unused snapshot is kept. It holds back the collector meanwhile.
+	idleTimeout = time.Minute
 )
 
-// Cache is a node's moments. The zero Cache is empty.
+// Cache is a node's snapshots. The zero Cache is empty.
 type Cache struct {
-	mu      sync.Mutex
-	moments []*moment // least recently asked for first
+	mu        sync.Mutex
+	snapshots []*snapshot // least recently asked for first
 }
 
-type moment struct {
+type snapshot struct {
 	of   *storage.Database
 	at   base.Timestamp
 	turn chan struct{} // held to build the view, or to see whether it is built
@@ -38,42 +40,42 @@ type moment struct {
 	database *storage.Database
 
 	// Guarded by Cache.mu.
-	visitors int
-	expiry   *time.Timer // running while it has none
+	readers int
+	expiry  *time.Timer // running while it has no reader
 }
 
-// Visit is one statement's use of a moment.
-type Visit struct {
+// Reader is one statement's use of a snapshot.
+type Reader struct {
 	Database *storage.Database
 	Txn      *txn.Txn
 
-	cache  *Cache
-	moment *moment
+	cache    *Cache
+	snapshot *snapshot
 }
 
-// Visit begins to read a database as it was at a time.
-func (c *Cache) Visit(ctx context.Context, of *storage.Database, at base.Timestamp, retention time.Duration, opts txn.Options) (*Visit, error) {
+// Open begins to read a database as it was at a time.
+func (c *Cache) Open(ctx context.Context, of *storage.Database, at base.Timestamp, retention time.Duration, opts txn.Options) (*Reader, error) {
 	if err := of.Manager().DB().CheckWindow(at, retention); err != nil {
 		return nil, err
 	}
-	m, err := c.enter(of, at)
+	m, err := c.acquire(of, at)
 	if err != nil {
 		return nil, err
 	}
 	if err := m.build(ctx, retention); err != nil {
-		c.leave(m)
+		c.release(m)
 		return nil, err
 	}
-	return &Visit{m.database, m.database.Manager().Begin(opts), c, m}, nil
+	return &Reader{m.database, m.database.Manager().Begin(opts), c, m}, nil
 }
 
-// End ends a visit.
-func (v *Visit) End() {
-	v.Txn.Abort()
-	v.cache.leave(v.moment)
+// Close releases the snapshot.
+func (r *Reader) Close() {
+	r.Txn.Abort()
+	r.cache.release(r.snapshot)
 }
 
-func (m *moment) build(ctx context.Context, retention time.Duration) (err error) {
+func (m *snapshot) build(ctx context.Context, retention time.Duration) (err error) {
 	select {
 	case m.turn <- struct{}{}:
 		defer func() { <-m.turn }()
@@ -88,38 +90,38 @@ func (m *moment) build(ctx context.Context, retention time.Duration) (err error)
 	return err
 }
 
-func (c *Cache) enter(of *storage.Database, at base.Timestamp) (*moment, error) {
+func (c *Cache) acquire(of *storage.Database, at base.Timestamp) (*snapshot, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m := &moment{of: of, at: at, turn: make(chan struct{}, 1)}
-	if i := slices.IndexFunc(c.moments, func(m *moment) bool { return m.of == of && m.at == at }); i >= 0 {
-		m = c.moments[i]
-		c.moments = slices.Delete(c.moments, i, i+1)
-	} else if !c.makeRoomLocked(maxPerDatabase, func(m *moment) bool { return m.of == of }) ||
-		!c.makeRoomLocked(maxMoments, func(*moment) bool { return true }) {
+	m := &snapshot{of: of, at: at, turn: make(chan struct{}, 1)}
+	if i := slices.IndexFunc(c.snapshots, func(m *snapshot) bool { return m.of == of && m.at == at }); i >= 0 {
+		m = c.snapshots[i]
+		c.snapshots = slices.Delete(c.snapshots, i, i+1)
+	} else if !c.makeRoomLocked(maxPerDatabase, func(m *snapshot) bool { return m.of == of }) ||
+		!c.makeRoomLocked(maxSnapshots, func(*snapshot) bool { return true }) {
 		return nil, sqlerr.OutOfResources.New("Too many past moments are being read at once: the limit is %d for a database and %d for a node",
-			maxPerDatabase, maxMoments)
+			maxPerDatabase, maxSnapshots)
 	}
-	m.visitors++
+	m.readers++
 	if m.expiry != nil {
 		m.expiry.Stop()
 	}
-	c.moments = append(c.moments, m)
+	c.snapshots = append(c.snapshots, m)
 	return m, nil
 }
 
-// makeRoomLocked brings the moments that match under a limit, if one is unused.
-func (c *Cache) makeRoomLocked(limit int, match func(*moment) bool) bool {
-	matching := slices.DeleteFunc(slices.Clone(c.moments), func(m *moment) bool { return !match(m) })
+// makeRoomLocked brings the snapshots that match under a limit, if one is unused.
+func (c *Cache) makeRoomLocked(limit int, match func(*snapshot) bool) bool {
+	matching := slices.DeleteFunc(slices.Clone(c.snapshots), func(m *snapshot) bool { return !match(m) })
 	return len(matching) < limit || slices.ContainsFunc(matching, c.dropLocked)
 }
 
-func (c *Cache) leave(m *moment) {
+func (c *Cache) release(m *snapshot) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m.visitors--
-	if m.visitors == 0 {
-		m.expiry = time.AfterFunc(linger, func() {
+	m.readers--
+	if m.readers == 0 {
+		m.expiry = time.AfterFunc(idleTimeout, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.dropLocked(m)
@@ -127,13 +129,13 @@ func (c *Cache) leave(m *moment) {
 	}
 }
 
-// dropLocked closes a moment, unless it is in use or closed.
-func (c *Cache) dropLocked(m *moment) bool {
-	i := slices.Index(c.moments, m)
-	if i < 0 || m.visitors > 0 {
+// dropLocked closes a snapshot, unless it is in use or closed.
+func (c *Cache) dropLocked(m *snapshot) bool {
+	i := slices.Index(c.snapshots, m)
+	if i < 0 || m.readers > 0 {
 		return false
 	}
-	c.moments = slices.Delete(c.moments, i, i+1)
+	c.snapshots = slices.Delete(c.snapshots, i, i+1)
 	m.expiry.Stop()
 	if m.view != nil {
 		m.database.Close()
@@ -142,11 +144,11 @@ func (c *Cache) dropLocked(m *moment) bool {
 	return true
 }
 
-// Close drops every moment. End all visits first.
+// Close drops every snapshot. Close all readers first.
 func (c *Cache) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, m := range slices.Clone(c.moments) {
+	for _, m := range slices.Clone(c.snapshots) {
 		c.dropLocked(m)
 	}
 }

@@ -1,8 +1,8 @@
 // Package sequence hands out rising numbers, and never one that a committed
 // transaction has used, without making transactions wait for one another.
 //
-// A counter lives in memory. What survives a crash is its marks: keys that end
-// in a number, of which the highest is at least the highest number used. A
+// A counter lives in memory. What survives a crash is its high-water marks: keys that
+// end in a number, of which the highest is at least the highest number used. A
 // transaction that uses a number writes that mark itself, which conflicts with
 // nobody. When marks come quickly, a mark is set far ahead in the background,
 // and numbers below it need none. So a quiet counter goes on after a restart

@@ -25,14 +25,14 @@ func (s *Session) Past(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	defer s.BeginRoutineWork()() // the first visit to a moment replays the log, which can take minutes
-	visit, err := s.engine.moments.Visit(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention),
+	defer s.BeginRoutineWork()() // the first read as of a time replays the log, which can take minutes
+	reader, err := s.engine.snapshots.Open(ctx, d, at, state.Retention(d.Manager().DB().ID(), s.engine.retention),
 		txn.Options{Stalls: (*storeWaits)(s), Failures: s})
 	if err != nil {
 		return nil, err
 	}
-	s.tx.visits = append(s.tx.visits, visit)
-	return visit.Database, nil
+	s.tx.pastReads = append(s.tx.pastReads, reader)
+	return reader.Database, nil
 }
 
 // checkHolder refuses a time at which a database's name was another's. That one is

@@ -43,7 +43,7 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
 	case req.describe:
 		return &Result{}, nil
-	case s.tx.home != nil:
+	case s.tx.main != nil:
 		return nil, sqlerr.InTransaction.New("This command cannot be run inside a transaction")
 	}
 	args, err := s.commandArguments(ctx, req, command)

@@ -36,7 +36,7 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 		return s.use(ctx, ast.DBName.String())
 	case *sqlparser.Kill:
 		id, _ := strconv.ParseUint(sqlparser.String(ast.ConnID), 10, 32)
-		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.visiting {
+		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.forwarded {
 			return s.router.killElsewhere(ctx, node, st)
 		}
 		return s.kill(ctx, uint32(id), ast.Connection)
@@ -70,7 +70,7 @@ func (s *Session) begin(ctx *sql.Context, begin *parse.Begin) error {
 	return nil
 }
 
-// takeSnapshot makes the current database, if there is one, the home, as of now.
+// takeSnapshot begins the transaction on the current database, if there is one, now.
 func (s *Session) takeSnapshot(ctx *sql.Context) error {
 	d, err := s.engine.catalog.Open(ctx, s.GetCurrentDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
@@ -116,9 +116,9 @@ func (s *Session) use(ctx *sql.Context, name string) error {
 	if err := s.mayKnowOf(ctx, name, ""); err != nil {
 		return err
 	}
-	name, err := s.spell(ctx, name)
+	name, err := s.canonicalName(ctx, name)
 	if err == nil {
-		err = s.sit(name)
+		err = s.admit(name)
 	}
 	if err == nil {
 		s.SetCurrentDatabase(name)
@@ -126,9 +126,9 @@ func (s *Session) use(ctx *sql.Context, name string) error {
 	return err
 }
 
-// spell returns a database's name as its creator spelled it. It does not open
+// canonicalName returns a database's name as its creator spelled it. It does not open
 // the database, so a connection that does nothing costs its owner nothing.
-func (s *Session) spell(ctx *sql.Context, name string) (string, error) {
+func (s *Session) canonicalName(ctx *sql.Context, name string) (string, error) {
 	if storedDatabase(name) {
 		entry, err := s.engine.catalog.Find(ctx, name)
 		return entry.Name, err
@@ -173,8 +173,8 @@ func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 // transaction set the variable, a replay could leave it with another value.
 func (s *Session) reveal(name string) any {
 	x := variable{name: strings.ToLower(name)}
-	if _, set := s.tx.history.variables[x]; set && s.tx.open {
-		s.tx.history.forget(s.engine.replayBudget)
+	if _, set := s.tx.log.variables[x]; set && s.tx.open {
+		s.tx.log.forget(s.engine.replayBudget)
 	}
 	return s.get(x).v
 }

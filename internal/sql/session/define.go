@@ -54,7 +54,7 @@ func (h definitionHost) Account(other catalog.Account) (own catalog.Account, exi
 	return h.s.actor(), exists
 }
 
-// Open makes the database the home of the transaction. Any other that the statement looks at is a guest.
+// Open makes the database the transaction's main one.
 func (h definitionHost) Open(ctx *sql.Context, name string) (*storage.Database, error) {
 	d, err := h.Look(ctx, name)
 	if err != nil {

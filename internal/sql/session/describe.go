@@ -43,7 +43,7 @@ func (h descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, er
 func (h descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
 	s := h.s
 	d, err := s.open(ctx, name)
-	if err == nil && s.tx.open && s.tx.readOnly && s.tx.home == nil && d.Elsewhere() == nil && system.SameName(name, s.GetCurrentDatabase()) {
+	if err == nil && s.tx.open && s.tx.readOnly && s.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, s.GetCurrentDatabase()) {
 		_, err = s.txnOn(d, true)
 	}
 	return d, err

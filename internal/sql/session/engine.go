@@ -70,7 +70,7 @@ type Engine struct {
 	plans         planCache
 	commands      map[string]Command
 	cluster       Cluster
-	host          *forward.Host // nil outside a cluster
+	forwarded     *forward.Server // nil outside a cluster
 	shares        *quota.Shares
 	namedLocks    namedLocks
 	memory        *sql.MemoryManager
@@ -81,7 +81,7 @@ type Engine struct {
 	operatorBytes atomic.Int64
 	retention     time.Duration
 	queueHotRows  bool
-	moments       past.Cache
+	snapshots     past.Cache
 
 	pipelineHotRows bool
 
@@ -165,9 +165,9 @@ func (e *Engine) Stats() Stats {
 
 // Close stops the engine's background work. Close its own clients' sessions first.
 func (e *Engine) Close() {
-	if e.host != nil {
-		e.host.Close()
+	if e.forwarded != nil {
+		e.forwarded.Close()
 	}
-	e.moments.Close()
+	e.snapshots.Close()
 	e.catalog.Close()
 }

@@ -64,7 +64,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 		result, err = s.attempt(ctx, req, stream)
 	}
 	switch {
-	case !s.tx.open, !s.tx.explicit && s.tx.home == nil && len(s.tx.savepoints) == 0:
+	case !s.tx.open, !s.tx.explicit && s.tx.main == nil && len(s.tx.savepoints) == 0:
 		s.abort()
 	case err == nil && s.settings.autocommit && !wasAutocommit:
 		err = s.commit(ctx)
@@ -113,15 +113,15 @@ func mustWrite(ast sqlparser.Statement) bool {
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.run = execution{request: req, statement: req.statement}
-	out := output{session: s, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.history.lost}
-	if err := s.seat.Begin(ctx, s.tx.home == nil || s.tx.readOnly); err != nil {
+	out := output{session: s, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.log.lost}
+	if err := s.admission.Begin(ctx, s.tx.main == nil || s.tx.readOnly); err != nil {
 		return nil, err
 	}
 	err := s.step(ctx, &out)
-	s.seat.End()
-	defer s.tx.dismissGuests()
+	s.admission.End()
+	defer s.tx.endAuxiliary()
 	if err != nil {
-		s.memory.Release(int64(out.tab))
+		s.memory.Release(int64(out.reserved))
 	}
 	if sqlerr.EndsTransaction(err) {
 		return nil, err
@@ -129,11 +129,11 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if s.tx.open {
 		s.record(req, &out, err)
 	}
-	if err != nil && isFleeting(err) {
+	if err != nil && isTransient(err) {
 		return nil, err // it says nothing about the data
 	}
 	if err == nil && !s.tx.open {
-		s.run.touched = false // the commit confirms the home
+		s.run.touched = false // the commit confirms the main database
 	}
 	// The statement has had its effect, so it is too late for KILL QUERY.
 	if unconfirmed := s.confirm(s.process.life); unconfirmed != nil {
@@ -154,8 +154,8 @@ func (s *Session) withhold(err error) error {
 	return err
 }
 
-// isFleeting reports whether err tells of the moment, not of the data.
-func isFleeting(err error) bool {
+// isTransient reports whether err tells of the moment, not of the data.
+func isTransient(err error) bool {
 	switch sqlerr.Translate(err).Num {
 	case sqlerr.Interrupted.Number, sqlerr.LockTimeout.Number, sqlerr.Locked.Number, sqlerr.Internal.Number,
 		sqlerr.OutOfMemory.Number, sqlerr.OutOfResources.Number, sqlerr.Suspended.Number:
@@ -171,11 +171,11 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		return err
 	}
 	defer func() { s.endWork(st, err) }()
-	if s.tx.home != nil {
-		s.tx.home.Refresh()
+	if s.tx.main != nil {
+		s.tx.main.Refresh()
 	}
 	s.reads.failed.Store(nil)
-	start := s.tx.mark()
+	start := s.tx.currentPoint()
 	defer func() {
 		if r := recover(); r != nil {
 			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
@@ -189,7 +189,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		err = s.reads.overrule(err)
 		if err != nil && !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start)
-			err = s.vouchFor(ctx, err)
+			err = s.validateError(ctx, err)
 		}
 	}()
 	req := s.run.request
@@ -199,7 +199,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if s.tx.home == nil {
+	if s.tx.main == nil {
 		return nil
 	}
 	return s.endStatement(ctx)

@@ -40,7 +40,7 @@ func TestAnErrorAtHomeEndsTheTransactionThatIsAway(t *testing.T) {
 	store := &unreliable{Store: system.Local{Opener: host}}
 	start := func(cfg session.Config, peers *rpc.Network) (*session.Engine, *system.Cache) {
 		cfg.System, cfg.Cluster.Peers = system.NewCache(store, clock.System{}), peers
-		cfg.WorkBytes, cfg.Logger, cfg.Cluster.Limits.Visits = sqltest.WorkBytes, slog.Default(), 10
+		cfg.WorkBytes, cfg.Logger, cfg.Cluster.Limits.Sessions = sqltest.WorkBytes, slog.Default(), 10
 		engine := session.NewEngine(cfg)
 		t.Cleanup(cfg.System.Close)
 		t.Cleanup(engine.Close)

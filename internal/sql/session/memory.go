@@ -19,14 +19,14 @@ type kept struct {
 	variables map[variable]int64 // statements from PREPARE too
 }
 
-// Rest gives back the memory of the last statement. Call it when its result has been sent.
-func (s *Session) Rest() {
+// FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
+func (s *Session) FinishStatement() {
 	var writes int64
-	if s.tx.home != nil {
-		writes = s.tx.home.HeldBytes()
+	if s.tx.main != nil {
+		writes = s.tx.main.HeldBytes()
 	}
 	s.keep(&s.kept.writes, writes)
-	s.memory.Rest()
+	s.memory.FinishStatement()
 }
 
 func (s *Session) keep(was *int64, bytes int64) {

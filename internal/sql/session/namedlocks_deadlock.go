@@ -23,7 +23,7 @@ func errNamedLockDeadlock() error {
 func (s *Session) awaitNamedLock(ctx context.Context, wanted *namedLock, timeout <-chan time.Time) (released bool, _ error) {
 	for suspected := false; ; {
 		var poll <-chan time.Time
-		if s.tx.home != nil {
+		if s.tx.main != nil {
 			poll = time.After(rowCyclePoll)
 		}
 		select {
@@ -36,7 +36,7 @@ func (s *Session) awaitNamedLock(ctx context.Context, wanted *namedLock, timeout
 		case <-poll:
 		}
 		// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
-		found := s.engine.namedLocks.waitsForItself(s.conn.ID, s.tx.home.database.Manager())
+		found := s.engine.namedLocks.waitsForItself(s.conn.ID, s.tx.main.database.Manager())
 		if found && suspected {
 			return false, errNamedLockDeadlock()
 		}

@@ -27,16 +27,16 @@ type callMeter struct {
 	lockWaits txn.LockWaits
 	work      activity.Work
 
-	database *storage.Database // the first that it used
-	strayed  bool              // it has used another too
+	database    *storage.Database // the first that it used
+	usedSeveral bool              // it has used another too
 }
 
 func (s *Session) beginCall(req *request) {
 	s.meter = callMeter{request: req, trips: s.Trips()}
 	switch req.statement.AST.(type) {
 	case *parse.Begin, *parse.End: // either ends the open transaction
-		if s.tx.home != nil {
-			s.noteUse(s.tx.home.database)
+		if s.tx.main != nil {
+			s.noteUse(s.tx.main.database)
 		}
 	}
 }
@@ -51,13 +51,13 @@ func (s *Session) noteUse(d *storage.Database) {
 			s.process.noteLatest(d.Manager().DB().ID(), m.request.statement.Shape())
 		}
 	case !system.SameName(m.database.Name(), d.Name()): // AS OF gives another Database of the same name
-		m.strayed = true
+		m.usedSeveral = true
 		s.process.noteLatest(activity.NoDatabase, "")
 	}
 }
 
 func (m *callMeter) databaseID(st *parse.Statement) base.DatabaseID {
-	if m.database == nil || m.strayed || m.database.Elsewhere() != nil || st.Kind == parse.Account {
+	if m.database == nil || m.usedSeveral || m.database.Elsewhere() != nil || st.Kind == parse.Account {
 		return activity.NoDatabase
 	}
 	return m.database.Manager().DB().ID()

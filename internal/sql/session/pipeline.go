@@ -32,23 +32,23 @@ func (s *Session) pipelines(d *storage.Database) bool {
 
 // endStatement ends a statement that has succeeded. It may have been a SET that turned pipelining off.
 func (s *Session) endStatement(ctx context.Context) error {
-	home := s.tx.home
-	if home.Pipelined() && !s.pipelines(home.database) {
-		if err := home.StopPipelining(ctx); err != nil {
+	main := s.tx.main
+	if main.Pipelined() && !s.pipelines(main.database) {
+		if err := main.StopPipelining(ctx); err != nil {
 			return err
 		}
 	}
-	return home.EndStatement(ctx)
+	return main.EndStatement(ctx)
 }
 
-// vouchFor returns a statement's error once it is known not to rest on a leader's write that will
+// validateError returns a statement's error once it is known not to rest on a leader's write that will
 // never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
 // key or a failed CHECK for a fact.
-func (s *Session) vouchFor(ctx context.Context, err error) error {
-	if s.tx.home == nil || !s.tx.home.Follows() || isFleeting(err) {
+func (s *Session) validateError(ctx context.Context, err error) error {
+	if s.tx.main == nil || !s.tx.main.Follows() || isTransient(err) {
 		return err
 	}
-	if unsettled := s.tx.home.SettleReads(ctx); unsettled != nil {
+	if unsettled := s.tx.main.SettleReads(ctx); unsettled != nil {
 		return s.withhold(unsettled)
 	}
 	return err

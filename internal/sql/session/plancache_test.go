@@ -139,9 +139,9 @@ func TestCachedPlansAnswerLikeFreshOnes(t *testing.T) {
 		if i%100 == 99 {
 			query = pick(changes)
 		}
-		for _, mark := range []string{"#", "$", "@"} {
-			for strings.Contains(query, mark) {
-				query = strings.Replace(query, mark, pick(values[mark]), 1)
+		for _, rollbackPoint := range []string{"#", "$", "@"} {
+			for strings.Contains(query, rollbackPoint) {
+				query = strings.Replace(query, rollbackPoint, pick(values[rollbackPoint]), 1)
 			}
 		}
 		if got, want := reply(cached, query), reply(fresh, "/*! */ "+query); got != want {

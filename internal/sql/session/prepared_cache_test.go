@@ -133,13 +133,13 @@ func TestPreparedStatementsAnswerLikeFreshOnes(t *testing.T) {
 }
 
 func randomArguments(random *rand.Rand, text string, unusual bool) (args []sqltypes.Value) {
-	for _, mark := range text {
-		values := preparedValues[mark]
+	for _, rollbackPoint := range text {
+		values := preparedValues[rollbackPoint]
 		switch {
 		case values == nil:
 		case unusual && random.IntN(20) == 0:
 			args = append(args, []sqltypes.Value{sqltypes.NULL, sqltypes.NewUint64(1<<64 - 1), sqltypes.NewFloat64(1.5), sqltypes.NewVarChar("2")}[random.IntN(4)])
-		case mark == '#':
+		case rollbackPoint == '#':
 			args = append(args, sqltypes.MakeTrusted(sqltypes.Int64, []byte(values[random.IntN(len(values))])))
 		default:
 			args = append(args, sqltypes.NewVarChar(values[random.IntN(len(values))]))
@@ -150,7 +150,7 @@ func randomArguments(random *rand.Rand, text string, unusual bool) (args []sqlty
 
 // allOf runs a statement, and returns all that a client could learn of it.
 func allOf(s *session.Session, st *parse.Statement, args []sqltypes.Value) (all string) {
-	defer s.Rest()
+	defer s.FinishStatement()
 	if result, err := s.Execute(st, args, nil); err != nil {
 		all = fmt.Sprint("error ", sqlerr.Translate(err))
 	} else {

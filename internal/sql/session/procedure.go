@@ -76,7 +76,7 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 		out.addOK(result.OK)
 		return nil
 	}
-	if len(result.Earlier) > 0 && s.visiting && !s.origin.Supports(version.ResultSets) {
+	if len(result.Earlier) > 0 && s.forwarded && !s.origin.Supports(version.ResultSets) {
 		return sqlerr.Unsupported.New("This procedure returns several result sets, which the node that the client is connected to cannot pass on until it is upgraded")
 	}
 	return out.addResultSets(ctx, result)
@@ -193,7 +193,7 @@ func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure
 	defer func(caller *parse.Statement) { s.run.statement = caller }(s.run.statement)
 	s.run.statement = parse.FromAST(ast)
 	out := output{session: s, batch: &Result{}, unencoded: true}
-	defer out.tab.settle(ctx)
+	defer out.reserved.release(ctx)
 	err := h.nested(ctx, func(ctx *sql.Context) error {
 		return s.runInProcedure(ctx, &request{statement: s.run.statement, locals: in}, &out)
 	})
@@ -260,7 +260,7 @@ func (s *Session) runInProcedure(ctx *sql.Context, req *request, out *output) er
 			return err
 		}
 	}
-	start := s.tx.mark()
+	start := s.tx.currentPoint()
 	if err := s.runStatement(ctx, req, out); err != nil {
 		if !sqlerr.EndsTransaction(err) {
 			s.tx.rollbackTo(start) // a handler may carry on
@@ -284,19 +284,19 @@ func (s *Session) crossBoundary(ctx context.Context, keep, explicit bool) (err e
 	wrote := s.tx.wrote()
 	if keep {
 		err = s.tryCommit()
-	} else if s.tx.home != nil {
-		err = s.tx.home.Rollback(ctx)
+	} else if s.tx.main != nil {
+		err = s.tx.main.Rollback(ctx)
 	}
 	if isConflict(err) {
 		return err
 	}
 	// The CALL can still start over if nothing has been kept or lost for good.
-	history, readOnly := s.tx.history, s.tx.readOnly
-	s.run.irreversible = s.run.irreversible || wrote && keep || len(history.requests) > 0 || history.lost
+	log, readOnly := s.tx.log, s.tx.readOnly
+	s.run.irreversible = s.run.irreversible || wrote && keep || len(log.requests) > 0 || log.lost
 	s.run.procedures.crossedBoundary = true
 	s.abort()
 	s.tx = transaction{open: explicit || !s.settings.autocommit, explicit: explicit, readOnly: readOnly}
-	s.tx.history.variables, s.tx.history.restarts = history.variables, history.restarts
+	s.tx.log.variables, s.tx.log.restarts = log.variables, log.restarts
 	s.run.procedures.fatal = err
 	return err
 }

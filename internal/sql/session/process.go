@@ -29,7 +29,7 @@ type process struct {
 	statement *parse.Statement // nil when idle
 	database  string
 	since     time.Time
-	lastSpoke time.Time // when it last sent rows ahead of a reply
+	lastSent  time.Time // when it last sent rows ahead of a reply
 	timeouts  Timeouts
 
 	// These are of its latest statement that used a database.
@@ -51,9 +51,9 @@ func (p *process) setTimeouts(t Timeouts) {
 	p.timeouts = t
 }
 
-// Patrol interrupts a SELECT that is past @@max_execution_time, and returns the
+// CheckTimeouts interrupts a SELECT that is past @@max_execution_time, and returns the
 // timeouts that are the caller's to enforce. Any goroutine may call it.
-func (s *Session) Patrol() Timeouts {
+func (s *Session) CheckTimeouts() Timeouts {
 	p := &s.process
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -65,18 +65,18 @@ func (s *Session) Patrol() Timeouts {
 	return p.timeouts
 }
 
-func (p *process) spoke() {
+func (p *process) noteRowsSent() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastSpoke = time.Now()
+	p.lastSent = time.Now()
 }
 
 // silentSince returns since when a statement, not yet interrupted, has sent nothing.
 func (p *process) silentSince() (since time.Time, running bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if since = p.since; p.lastSpoke.After(since) {
-		since = p.lastSpoke
+	if since = p.since; p.lastSent.After(since) {
+		since = p.lastSent
 	}
 	return since, p.statement != nil && p.running.Err() == nil
 }

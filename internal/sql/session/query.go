@@ -33,7 +33,7 @@ type query struct {
 	locals []localName
 
 	dependence
-	homes        []*storage.Database // whose rows it reads or writes; more than one is an error
+	rowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
 	readsCatalog bool                // it names a table of information_schema or mysql
 }
 
@@ -232,8 +232,8 @@ func (s *Session) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env, 
 	q, env := &query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
 	names := &resolver{session: s, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows}
-	var planning tab // the account goes on covering the most that it has held until the statement ends
-	defer planning.settle(ctx)
+	var planning reservation // the account goes on covering the most that it has held until the statement ends
+	defer planning.release(ctx)
 	options.Hold = func(bytes int64) error { return planning.add(ctx, bytes) }
 	for i, v := range src.values {
 		options.Params = append(options.Params, &expr.Param{Index: i, T: src.types[i], Null: v == nil || src.key.describe, Sample: v})
@@ -272,16 +272,16 @@ func (s *Session) execute(q *query, env *expr.Env, yield func() error) error {
 		return err
 	}
 	err := q.program.Run(env, yield)
-	if len(q.homes) > 0 { // or SHOW STATUS would count the rows that it lists
+	if len(q.rowSources) > 0 { // or SHOW STATUS would count the rows that it lists
 		s.meter.work.RowsExamined += env.Examined
 	}
 	return err
 }
 
-// enter makes the database whose rows a plan uses the home of the transaction.
+// enter makes the database whose rows a plan uses the transaction's main one.
 func (s *Session) enter(q *query, env *expr.Env) error {
 	s.run.executing = true
-	for _, d := range q.homes {
+	for _, d := range q.rowSources {
 		if _, err := s.txnOn(d, true); err != nil {
 			return err
 		}

@@ -89,7 +89,7 @@ func (s *Session) allowCommand(state *system.State, change system.Change) error 
 func (s *Session) setReadOnly(ctx *sql.Context, set *parse.SetReadOnly) error {
 	if !s.holds(ctx, sql.PrivilegeType_Super) {
 		return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
-	} else if s.tx.home != nil || s.router.inTransactionAway() {
+	} else if s.tx.main != nil || s.router.inRemoteTransaction() {
 		return sqlerr.ActiveTransaction.New("Can't execute the given command because you have active locked tables or an active transaction")
 	}
 	var settings system.ClusterSettings

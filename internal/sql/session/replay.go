@@ -29,9 +29,9 @@ import (
 const (
 	// maxRestarts is a backstop. Each restart locks more, so a few are enough.
 	maxRestarts = 100
-	// freeHistoryBytes is what any transaction may keep. Beyond it, history
+	// freeReplayBytes is what any transaction may keep. Beyond it, the replay log
 	// counts against Config.ReplayBytes.
-	freeHistoryBytes = 128 << 10
+	freeReplayBytes = 128 << 10
 )
 
 // request is a statement with all that running it depends on, other than the
@@ -111,8 +111,8 @@ func (s *Session) random() *rand.ChaCha8 {
 	return s.run.random
 }
 
-// history is what it takes to run a transaction again.
-type history struct {
+// replayLog is what it takes to run a transaction again.
+type replayLog struct {
 	requests  []*request
 	variables map[variable]value // each that it has set, as it was before
 	lost      bool               // it cannot be run again
@@ -121,28 +121,28 @@ type history struct {
 	borrowed  int64 // from the engine's budget
 }
 
-func (h *history) forget(budget *semaphore.Weighted) {
+func (h *replayLog) forget(budget *semaphore.Weighted) {
 	if h.borrowed > 0 {
 		budget.Release(h.borrowed)
 	}
-	*h = history{lost: true}
+	*h = replayLog{lost: true}
 }
 
-// record adds a statement that has run, and is about to be answered, to the history.
+// record adds a statement that has run, and is about to be answered, to the replay log.
 func (s *Session) record(req *request, out *output, err error) {
-	h, budget := &s.tx.history, s.engine.replayBudget
-	fleeting := err != nil && isFleeting(err)
+	h, budget := &s.tx.log, s.engine.replayBudget
+	transient := err != nil && isTransient(err)
 	switch {
 	case h.lost:
 		return
-	case s.run.irreversible, s.run.procedures.crossedBoundary, err != nil && s.run.streamed, fleeting && s.run.assigned:
+	case s.run.irreversible, s.run.procedures.crossedBoundary, err != nil && s.run.streamed, transient && s.run.assigned:
 		h.forget(budget)
 		return
-	case fleeting, !s.run.touched && len(h.variables) == 0:
+	case transient, !s.run.touched && len(h.variables) == 0:
 		return // its reply did not depend on the database, and it changed nothing
 	}
 	h.bytes += req.bytes()
-	if more := h.bytes - freeHistoryBytes - h.borrowed; more > 0 {
+	if more := h.bytes - freeReplayBytes - h.borrowed; more > 0 {
 		if !budget.TryAcquire(more) {
 			h.forget(budget)
 			return
@@ -179,7 +179,7 @@ func (s *Session) digestOf(out *output, err error) digest {
 // before the running statement, but on newer data. Otherwise it returns an error
 // that ends the transaction.
 func (s *Session) restart(ctx context.Context, cause error) error {
-	h := &s.tx.history
+	h := &s.tx.log
 	// A deadlock between clients' own statements is reported at once, as they
 	// expect. A replay would queue behind the winner, whose client may well be
 	// waiting for this one to fail. After a restart, though, some locks are ours.
@@ -195,13 +195,13 @@ func (s *Session) restart(ctx context.Context, cause error) error {
 		h.restarts++
 		s.engine.restarts.Add(1)
 		s.meter.work.Retries++
-		if home := s.tx.home; home != nil {
-			home.Restart()
-			home.origin = home.Savepoint()
+		if main := s.tx.main; main != nil {
+			main.Restart()
+			main.origin = main.Savepoint()
 		}
 		cause = s.replay(ctx)
 	}
-	if h.lost && isConflict(cause) && s.tx.home != nil && s.tx.home.Pipelined() {
+	if h.lost && isConflict(cause) && s.tx.main != nil && s.tx.main.Pipelined() {
 		s.replayFailed = true // or a slow leader that cannot be replayed would be evicted on every try
 	}
 	return cause
@@ -209,17 +209,17 @@ func (s *Session) restart(ctx context.Context, cause error) error {
 
 // upgrade turns a transaction that has only read a snapshot into one that may write.
 func (s *Session) upgrade(ctx context.Context) error {
-	if s.tx.history.lost {
+	if s.tx.log.lost {
 		return sqlerr.Conflict.New("This transaction has read too much from its snapshot to write now; try restarting it with BEGIN")
 	}
-	if s.tx.home != nil {
-		s.tx.home.Abort()
+	if s.tx.main != nil {
+		s.tx.main.Abort()
 	}
-	s.tx.home, s.tx.readOnly, s.tx.upgradable = nil, false, false
+	s.tx.main, s.tx.readOnly, s.tx.upgradable = nil, false, false
 	return s.restart(ctx, s.replay(ctx))
 }
 
-// replay runs the history in a transaction that has done nothing yet.
+// replay runs the logged statements in a transaction that has done nothing yet.
 func (s *Session) replay(ctx context.Context) error {
 	var seen request
 	seen.pin(s)
@@ -227,7 +227,7 @@ func (s *Session) replay(ctx context.Context) error {
 	defer s.ClearWarnings()
 
 	s.tx.savepoints = nil
-	h := &s.tx.history
+	h := &s.tx.log
 	seenVariables := s.swapVariables(h.variables)
 	for _, req := range h.requests {
 		if err := s.replayOne(ctx, req); err != nil {
@@ -245,8 +245,8 @@ func (s *Session) replayOne(ctx context.Context, req *request) error {
 	s.run = execution{request: req, statement: req.statement, replaying: true}
 	out := output{session: s, hashing: true, discard: true, wireOnly: true}
 	err := s.step(ctx, &out)
-	s.memory.Release(int64(out.tab))
-	s.tx.dismissGuests()
+	s.memory.Release(int64(out.reserved))
+	s.tx.endAuxiliary()
 	switch {
 	case sqlerr.EndsTransaction(err):
 		return err

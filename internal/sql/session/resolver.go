@@ -50,8 +50,8 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 	if table == nil && err == nil {
 		return s.view(ctx, d, name.Table)
 	}
-	if !past && !slices.Contains(c.query.homes, d) {
-		c.query.homes = append(c.query.homes, d)
+	if !past && !slices.Contains(c.query.rowSources, d) {
+		c.query.rowSources = append(c.query.rowSources, d)
 	}
 	return bind.Relation{Table: table}, err
 }

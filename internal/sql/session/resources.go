@@ -36,8 +36,8 @@ func (s *Session) OperatorBytes() int64 { return s.engine.operatorBytes.Load() }
 // CreateSpillFile implements exec.Session.
 func (s *Session) CreateSpillFile() (*spill.File, error) {
 	database := s.GetCurrentDatabase()
-	if s.tx.home != nil {
-		database = s.tx.home.database.Name()
+	if s.tx.main != nil {
+		database = s.tx.main.database.Name()
 	}
 	return s.engine.spill.Create(system.Fold(database))
 }

@@ -32,10 +32,10 @@ type Result struct {
 
 // output gathers a statement's result.
 type output struct {
-	session *Session
-	stream  func(*Result) error // nil to gather everything
-	batch   *Result
-	tab     tab // the bytes in batch
+	session  *Session
+	stream   func(*Result) error // nil to gather everything
+	batch    *Result
+	reserved reservation // the bytes in batch
 
 	wireOnly, unencoded bool // only one form of the rows is wanted
 
@@ -121,7 +121,7 @@ func (o *output) encode(env *expr.Env, row sql.Row) error {
 	for i, column := range o.batch.Schema {
 		var err error
 		if row[i], err = sql.UnwrapAny(env.Ctx, row[i]); err == nil {
-			err = o.tab.add(env.Ctx, wireBytes+expr.ValueBytes(row[i]))
+			err = o.reserved.add(env.Ctx, wireBytes+expr.ValueBytes(row[i]))
 		}
 		if err == nil && row[i] != nil && !o.unencoded {
 			values[i], err = expr.Encode(env, row[i], column.Type)
@@ -181,7 +181,7 @@ func (o *output) addOK(ok types.OkResult) {
 func (o *output) makeRoom(ctx *sql.Context) error {
 	s := o.session
 	switch {
-	case o.tab < batchBytes:
+	case o.reserved < batchBytes:
 		return nil
 	case o.discard:
 	case o.stream == nil, !s.tx.open && s.tx.wrote():
@@ -192,28 +192,28 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 		}
 		s.run.streamed = true
 		s.meter.work.RowsReturned += int64(len(o.batch.Wire.Rows))
-		s.process.spoke()
+		s.process.noteRowsSent()
 		if err := o.stream(o.batch); err != nil {
 			return err
 		}
 	}
 	o.batch = &Result{Schema: o.batch.Schema, Wire: sqltypes.Result{Fields: o.batch.Wire.Fields}}
-	o.tab.settle(ctx)
+	o.reserved.release(ctx)
 	return nil
 }
 
-// tab is the bytes that one part of a statement holds.
-type tab int64
+// reservation is the bytes of working memory that one part of a statement holds.
+type reservation int64
 
-func (t *tab) add(ctx *sql.Context, bytes int64) error {
+func (t *reservation) add(ctx *sql.Context, bytes int64) error {
 	err := sessionOf(ctx).memory.Hold(ctx, bytes)
 	if err == nil {
-		*t += tab(bytes)
+		*t += reservation(bytes)
 	}
 	return err
 }
 
-func (t *tab) settle(ctx *sql.Context) {
+func (t *reservation) release(ctx *sql.Context) {
 	sessionOf(ctx).memory.Release(int64(*t))
 	*t = 0
 }

@@ -27,18 +27,18 @@ import (
 
 // router wraps a local session, which knows how to run a statement but not where, and sends each statement to the right node.
 type router struct {
-	local *Session
-	away  away
+	local  *Session
+	remote remoteSession
 }
 
-// inTransactionAway reports whether the session's open transaction has used a database on another node.
-func (r *router) inTransactionAway() bool { return r.away.flags.Has(forward.Bound) }
+// inRemoteTransaction reports whether the session's open transaction has used a database on another node.
+func (r *router) inRemoteTransaction() bool { return r.remote.flags.Has(forward.Bound) }
 
-// away is a session's stay on another node.
-type away struct {
-	link  *forward.Link // nil while it is at home
-	untie func() bool
-	flags forward.Flags // as of the last reply
+// remoteSession is a session's counterpart on another node.
+type remoteSession struct {
+	link         *forward.Link // nil while statements run on this node
+	stopWatching func() bool
+	flags        forward.Flags // as of the last reply
 	// stale means that the session has changed here since then.
 	stale bool
 }
@@ -47,35 +47,35 @@ type away struct {
 func (r *router) route(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
 	s := r.local
 	peers := s.engine.cluster.Peers
-	if peers == nil || s.visiting {
+	if peers == nil || s.forwarded {
 		return s.runHere(ctx, req, stream)
 	}
-	if r.away.link != nil && r.staysHome(req) {
-		bound := r.away.flags.Has(forward.Bound)
-		r.away.stale = !bound
+	if r.remote.link != nil && r.runsLocally(req) {
+		bound := r.remote.flags.Has(forward.Bound)
+		r.remote.stale = !bound
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
 			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
 		}
 		return result, err
 	}
 	first := peers.Self()
-	if _, isCommand := s.command(req); r.away.link != nil && (!isCommand || r.away.flags.Has(forward.Bound|forward.Locking)) {
-		first = r.away.link.Peer()
+	if _, isCommand := s.command(req); r.remote.link != nil && (!isCommand || r.remote.flags.Has(forward.Bound|forward.Locking)) {
+		first = r.remote.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
-		if err = r.goTo(ctx, at); err != nil {
+		if err = r.connect(ctx, at); err != nil {
 			return err
 		}
 		if at == peers.Self() {
 			result, err = s.runHere(ctx, req, stream)
 		} else {
-			result, err = r.runAway(ctx, req, stream)
+			result, err = r.runRemotely(ctx, req, stream)
 		}
 		return req.follow(err)
 	})
 	if sqlerr.EndsTransaction(err) && s.tx.open { // no node would have it
 		s.abort()
-		r.comeHome()
+		r.closeLink()
 	}
 	return result, err
 }
@@ -95,17 +95,17 @@ func (r *request) follow(err error) error {
 
 var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databases")
 
-// staysHome reports whether a request needs no other node. BEGIN is the one that
+// runsLocally reports whether a request needs no other node. BEGIN is the one that
 // matters: it saves a transaction one of its round trips.
-func (r *router) staysHome(req *request) bool {
-	bound := r.away.flags.Has(forward.Bound)
+func (r *router) runsLocally(req *request) bool {
+	bound := r.remote.flags.Has(forward.Bound)
 	switch ast := req.statement.AST.(type) {
 	case *sqlparser.Kill:
 		return true
 	case *parse.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
 		return true
 	case *parse.Begin:
-		return !bound && !ast.Snapshot && !r.away.flags.Has(forward.Locking) // it ends LOCK TABLES
+		return !bound && !ast.Snapshot && !r.remote.flags.Has(forward.Locking) // it ends LOCK TABLES
 	case *parse.End, *sqlparser.Use:
 		return !bound
 	}
@@ -115,23 +115,23 @@ func (r *router) staysHome(req *request) bool {
 	return !bound && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
-func (r *router) goTo(ctx context.Context, node rpc.ID) error {
+func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	s := r.local
 	peers := s.engine.cluster.Peers
-	if r.away.link != nil && r.away.link.Peer() == node {
+	if r.remote.link != nil && r.remote.link.Peer() == node {
 		return nil
 	}
-	if r.away.flags.Has(forward.Locking) {
+	if r.remote.flags.Has(forward.Locking) {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
-	r.comeHome()
+	r.closeLink()
 	if node == peers.Self() {
 		return nil
 	}
-	link, err := forward.Dial(ctx, peers, node, r.visitor())
+	link, err := forward.Dial(ctx, peers, node, r.identity())
 	if err == nil {
-		r.away = away{link: link, stale: true, untie: context.AfterFunc(s.process.life, link.Close)}
-		for _, x := range s.customised() {
+		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.life, link.Close)}
+		for _, x := range s.nonDefault() {
 			s.noteChange(x)
 		}
 		s.changes.told = 0
@@ -139,33 +139,33 @@ func (r *router) goTo(ctx context.Context, node rpc.ID) error {
 	return err
 }
 
-func (r *router) visitor() forward.Visitor {
+func (r *router) identity() forward.Identity {
 	s := r.local
-	return forward.Visitor{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
+	return forward.Identity{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
 }
 
-func (r *router) comeHome() {
-	if r.away.link != nil {
-		r.away.untie()
-		r.away.link.Close()
-		r.away = away{}
+func (r *router) closeLink() {
+	if r.remote.link != nil {
+		r.remote.stopWatching()
+		r.remote.link.Close()
+		r.remote = remoteSession{}
 	}
 }
 
-func (r *router) runAway(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s := r.local
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
-	if (mayCommit || !r.away.flags.Has(forward.Bound|forward.Locking)) && r.away.link.Broken() {
+	if (mayCommit || !r.remote.flags.Has(forward.Bound|forward.Locking)) && r.remote.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
-	order := forward.Order{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
-	if r.away.stale {
-		order.State = new(s.export(r.away.link.Peer()))
+	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
+	if r.remote.stale {
+		message.State = new(s.export(r.remote.link.Peer()))
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it
-	reply, err := r.away.link.Run(ctx, &order, forward.Client{
+	reply, err := r.remote.link.Run(ctx, &message, forward.Client{
 		Stream: func(batch *sqltypes.Result) error {
 			involved = true
 			if stream == nil {
@@ -185,7 +185,7 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 	if err != nil {
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
-	r.away.flags, r.away.stale, req.Progress = reply.State.Flags, false, reply.Progress
+	r.remote.flags, r.remote.stale, req.Progress = reply.State.Flags, false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
 	}
@@ -203,7 +203,7 @@ func (r *router) runAway(ctx context.Context, req *request, stream func(*Result)
 // mayCommit reports whether running a request could make anything durable.
 func (r *router) mayCommit(req *request) bool {
 	s := r.local
-	st, wrote := req.statement, r.away.flags.Has(forward.Wrote)
+	st, wrote := req.statement, r.remote.flags.Has(forward.Wrote)
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		st = s.named[strings.ToLower(execute.Name)]
 	}
@@ -230,8 +230,8 @@ func (r *router) mayCommit(req *request) bool {
 // says what it knows of the request, and loseLink adds what it knows of the session.
 func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	s := r.local
-	flags, node := r.away.flags, r.away.link.Peer().Address()
-	r.comeHome()
+	flags, node := r.remote.flags, r.remote.link.Peer().Address()
+	r.closeLink()
 	if flags.Has(forward.Locking) {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
@@ -249,13 +249,13 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 
 // killElsewhere sends a KILL to the node that its victim is connected to.
 func (r *router) killElsewhere(ctx context.Context, node rpc.ID, st *parse.Statement) error {
-	visitor := r.visitor()
-	visitor.Connection = r.local.engine.NewConnectionID() // this session may be visiting that node already
-	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, visitor)
+	identity := r.identity()
+	identity.Connection = r.local.engine.NewConnectionID() // this session may have a link to that node already
+	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
 	var reply forward.Reply
 	if err == nil {
 		defer link.Close()
-		reply, err = link.Run(ctx, &forward.Order{Statement: st}, forward.Client{})
+		reply, err = link.Run(ctx, &forward.Request{Statement: st}, forward.Client{})
 	}
 	if err != nil {
 		return sqlerr.NoSuchConnection.New("That thread is on node %s, which does not answer: %v", node.Address(), err)

@@ -66,14 +66,14 @@ func randomLoad(random *rand.Rand) (setUp []string, insert string) {
 			"create trigger w after insert on t for each row set @seen = new.id"),
 	}
 	columns := pick(random, "", "", "(id, a, b)", "(`b`,`id`)", "(a)", "(a, nope)")
-	order := map[string][]int{"(`b`,`id`)": {2, 0}, "(a)": {1}, "(a, nope)": {1, 2}}[columns]
-	if order == nil {
-		order = []int{0, 1, 2}
+	message := map[string][]int{"(`b`,`id`)": {2, 0}, "(a)": {1}, "(a, nope)": {1, 2}}[columns]
+	if message == nil {
+		message = []int{0, 1, 2}
 	}
 	var rows []string
 	for i, n := 0, 20+random.IntN(10); i < n; i++ {
 		var values []string
-		for _, column := range order {
+		for _, column := range message {
 			value := []string{fmt.Sprint(1000 + 100*i), a.usual, b.usual}[column]
 			switch dice := random.IntN(400); {
 			case dice == 0:

@@ -39,7 +39,7 @@ type Conn struct {
 	TLS *tls.ConnectionState
 }
 
-// Session is one client's state. Only Interrupt, Kill, Patrol and RunningSince
+// Session is one client's state. Only Interrupt, Kill, CheckTimeouts and RunningSince
 // may be called while another goroutine is using it.
 type Session struct {
 	*sql.BaseSession
@@ -62,7 +62,7 @@ type Session struct {
 	released     bool
 	named        map[string]*parse.Statement // from PREPARE
 	heldLocks    map[lockName]int32          // how often it has taken each named lock
-	seat         *quota.Seat
+	admission    *quota.Seat
 	client       txn.Client
 	lastOpened   *storage.Database // by the running statement
 
@@ -71,12 +71,12 @@ type Session struct {
 	unregistered bool // guarded by the engine's status.mu
 
 	// These matter only in a cluster.
-	visiting bool   // its client is connected to another node
-	origin   rpc.ID // that node
-	router   router
-	changes  changes
-	locking  locking
-	tracker  *suspension.Tracker
+	forwarded bool   // its client is connected to another node
+	origin    rpc.ID // that node
+	router    router
+	changes   changes
+	locking   locking
+	tracker   *suspension.Tracker
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -97,9 +97,9 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID),
 		engine:      e,
 		conn:        conn,
-		visiting:    origin != "",
+		forwarded:   origin != "",
 		origin:      origin,
-		seat:        e.shares.NewSeat(),
+		admission:   e.shares.NewSeat(),
 		named:       map[string]*parse.Statement{},
 		heldLocks:   map[lockName]int32{},
 	}
@@ -121,8 +121,8 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 // Close rolls back the open transaction and frees the session's locks.
 func (s *Session) Close() {
 	s.abort()
-	s.router.comeHome()
-	s.seat.Close()
+	s.router.closeLink()
+	s.admission.Close()
 	s.tracker.Close()
 	s.releaseAllLocks()
 	s.releaseTables()
@@ -192,7 +192,7 @@ func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 
 // Query runs one statement and returns all its rows.
 func (s *Session) Query(text string) (*Result, error) {
-	defer s.Rest()
+	defer s.FinishStatement()
 	st, args, _, err := s.Parse(text, false)
 	if err != nil {
 		return nil, err
@@ -240,7 +240,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
-	if err := s.sit(s.GetCurrentDatabase()); err != nil && s.tx.home == nil && !s.router.inTransactionAway() {
+	if err := s.admit(s.GetCurrentDatabase()); err != nil && s.tx.main == nil && !s.router.inRemoteTransaction() {
 		return nil, err
 	}
 	before := s.lastCommit
@@ -248,7 +248,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}
-	_, goesOn := err.(*base.Elsewhere) // a visitor's own node sees it through
+	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
 	failed := !goesOn && sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err)
 	if failed && rerun.Decide(rerun.Facts{Committed: s.lastCommit != before || req.Created}) == rerun.FailInDoubt {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
@@ -269,30 +269,30 @@ func (s *Session) noteError(err error) {
 	}
 }
 
-// sit counts the session against a database's limits.
-func (s *Session) sit(database string) error {
-	if err := s.seat.Move(system.Fold(database)); err != nil {
+// admit counts the session against a database's limits.
+func (s *Session) admit(database string) error {
+	if err := s.admission.Move(system.Fold(database)); err != nil {
 		return sqlerr.DatabaseBusy.New("Database '%s' has %v; close some, or try again later", database, err)
 	}
 	return nil
 }
 
-// Borrow waits until the current database's share of memory has room for a large statement.
-func (s *Session) Borrow(ctx context.Context, bytes int64) (repay func(), _ error) {
-	if repay := s.seat.TryBorrow(bytes); repay != nil {
-		return repay, nil
+// ReserveMemory waits until the current database's share of memory has room for a large statement.
+func (s *Session) ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error) {
+	if release := s.admission.TryBorrow(bytes); release != nil {
+		return release, nil
 	}
 	defer base.Stall(ctx)()
-	return s.seat.Borrow(ctx, bytes)
+	return s.admission.Borrow(ctx, bytes)
 }
 
 // AwaitMemory calls wait, which gets memory for the next statement. If that
 // stalls, the open transaction does not keep others waiting for its rows.
 func (s *Session) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if s.tx.home == nil {
+	if s.tx.main == nil {
 		return wait(ctx)
 	}
-	return s.tx.home.AwaitMemory(ctx, wait)
+	return s.tx.main.AwaitMemory(ctx, wait)
 }
 
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {

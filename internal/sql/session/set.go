@@ -130,18 +130,18 @@ func (s *Session) apply(ctx *sql.Context, x assignment) error {
 	if _, _, known := sql.SystemVariables.GetGlobal(x.name); !known {
 		return sql.ErrUnknownSystemVariable.New(x.name)
 	}
-	twin, err := twinOf(x)
+	counterpart, err := counterpartOf(x)
 	if err == nil {
 		err = set(ctx, x.name, x.value)
 	}
-	if err == nil && twin.name != "" {
-		err = set(ctx, twin.name, twin.value)
+	if err == nil && counterpart.name != "" {
+		err = set(ctx, counterpart.name, counterpart.value)
 	}
 	return err
 }
 
-// twinOf returns the collation that goes with a character set, or the other way round.
-func twinOf(x assignment) (assignment, error) {
+// counterpartOf returns the collation that goes with a character set, or the other way round.
+func counterpartOf(x assignment) (assignment, error) {
 	name, _ := x.value.(string)
 	switch x.name {
 	case "character_set_connection", "character_set_server":

@@ -8,7 +8,7 @@ const shedVariable = "varve_shed_hot_rows"
 // shedClient returns what tells load shedding about this connection, as its settings are now.
 func (s *Session) shedClient() *txn.Client {
 	if s.client.Connections == nil {
-		s.client.Connections = s.seat.Neighbours
+		s.client.Connections = s.admission.Neighbours
 	}
 	// A procedure's own transaction holds the row for no round trip, and its CALL may have committed others already.
 	s.client.Patient = s.engine.queueHotRows || !s.settings.shedHotRows || s.run.procedures.crossedBoundary

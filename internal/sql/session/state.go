@@ -33,10 +33,10 @@ func (s *Session) noteChange(x variable) {
 	}
 }
 
-// customised returns the system variables that are not as they come. Each node has its own
-// globals, so a stand-in starts from stockVariables, and is told of these as changes.
-func (s *Session) customised() (changed []variable) {
-	for name, stock := range stockVariables {
+// nonDefault returns the system variables that are not as they come. Each node has its own
+// globals, so a remote session starts from defaultVariables, and is told of these as changes.
+func (s *Session) nonDefault() (changed []variable) {
+	for name, stock := range defaultVariables {
 		if x := (variable{name: name, system: true}); !reflect.DeepEqual(s.get(x).v, stock) {
 			changed = append(changed, x)
 		}
@@ -44,8 +44,8 @@ func (s *Session) customised() (changed []variable) {
 	return changed
 }
 
-// outline returns the transaction as it would be had it not used a database.
-func (tx *transaction) outline() transaction {
+// unbound returns the transaction as it would be had it not used a database.
+func (tx *transaction) unbound() transaction {
 	bare := transaction{open: tx.open, explicit: tx.explicit, readOnly: tx.readOnly, upgradable: tx.upgradable, tableLocks: tx.tableLocks}
 	for _, p := range tx.savepoints {
 		bare.addBareSavepoint(p.name)
@@ -55,7 +55,7 @@ func (tx *transaction) outline() transaction {
 
 // addBareSavepoint adds one at the beginning. No replay would set it again, so there must be none.
 func (tx *transaction) addBareSavepoint(name string) {
-	tx.savepoints, tx.history.lost = append(tx.savepoints, savepoint{name: name}), true
+	tx.savepoints, tx.log.lost = append(tx.savepoints, savepoint{name: name}), true
 }
 
 // export returns what another node needs in order to carry on the session.
@@ -65,12 +65,12 @@ func (s *Session) export(to rpc.ID) forward.State {
 		Flags: forward.Flags(0).With(forward.Open, tx.open).With(forward.Explicit, tx.explicit).With(forward.ReadOnly, tx.open && tx.readOnly).
 			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
-			With(forward.Bound, tx.home != nil).With(forward.Wrote, tx.wrote()).
+			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
 			With(forward.Locking, s.locking.pin != nil).With(forward.Released, s.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.lastCommit, Variables: s.exportVariables(to),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
-	for i := 0; i < len(tx.savepoints) && tx.home == nil; i++ {
+	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
 		state.Savepoints = append(state.Savepoints, tx.savepoints[i].name)
 	}
 	return state

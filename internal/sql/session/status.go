@@ -127,7 +127,7 @@ func (e *Engine) register(s *Session) {
 	e.status.mu.Lock()
 	defer e.status.mu.Unlock()
 	e.sessions.Store(s.conn.ID, s)
-	if !s.visiting {
+	if !s.forwarded {
 		e.status.connections++
 		e.status.connected++
 		e.status.mostAtOnce = max(e.status.mostAtOnce, e.status.connected)
@@ -143,14 +143,14 @@ func (e *Engine) unregister(s *Session) {
 	}
 	s.unregistered = true
 	s.addToNode(&e.status.closed)
-	if !s.visiting {
+	if !s.forwarded {
 		e.status.connected--
 	}
 }
 
 func (s *Session) addToNode(sums *[counterCount]int64) {
 	for which := range counterCount {
-		if !s.visiting || which >= rowsRead {
+		if !s.forwarded || which >= rowsRead {
 			sums[which] += s.counters[which].Load()
 		}
 	}
@@ -164,7 +164,7 @@ func (e *Engine) Status() map[string]int64 {
 	for _, s := range e.sessions.Range {
 		s := s.(*Session)
 		s.addToNode(&sums)
-		if _, isRunning := s.RunningSince(); isRunning && !s.visiting {
+		if _, isRunning := s.RunningSince(); isRunning && !s.forwarded {
 			running++
 		}
 	}

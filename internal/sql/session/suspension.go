@@ -91,11 +91,11 @@ type storeWaits Session
 
 func (w *storeWaits) StallBegan() {
 	w.reads.trips.Add(1)
-	w.seat.StallBegan()
+	w.admission.StallBegan()
 	w.tracker.StallBegan()
 }
 
 func (w *storeWaits) StallEnded() {
-	w.seat.StallEnded()
+	w.admission.StallEnded()
 	w.tracker.StallEnded()
 }

@@ -141,7 +141,7 @@ func (s *Session) releaseTables() {
 
 // UseTable implements storage.Session.
 func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
-	if slices.ContainsFunc(s.tx.visits, func(v *past.Visit) bool { return v.Database == d }) {
+	if slices.ContainsFunc(s.tx.pastReads, func(v *past.Reader) bool { return v.Database == d }) {
 		return nil
 	}
 	if s.locking.tables != nil && s.locking.database != d {
@@ -153,19 +153,19 @@ func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	if _, err := s.txnOn(d, true); err != nil {
 		return err
 	}
-	home := s.tx.home
-	if home.uses.Has(c) {
+	main := s.tx.main
+	if main.uses.Has(c) {
 		return nil
 	}
-	if err := d.TableLocks.Use(s.waiting(ctx), &home.uses, c, s.locking.tables, s.settings.schemaLockTimeout); err != nil {
+	if err := d.TableLocks.Use(s.waiting(ctx), &main.uses, c, s.locking.tables, s.settings.schemaLockTimeout); err != nil {
 		return lockError(err, c.Table)
 	}
 	// A transaction that writes is validated, and one that has answered a statement must keep its snapshot, as in MySQL.
-	if !s.tx.readOnly || len(s.tx.history.requests) > 0 || s.tx.history.lost || s.run.streamed || s.run.irreversible {
+	if !s.tx.readOnly || len(s.tx.log.requests) > 0 || s.tx.log.lost || s.run.streamed || s.run.irreversible {
 		return nil
 	}
-	if releases := d.TableLocks.Releases(); releases != home.tableReleases {
-		home.tableReleases = releases
+	if releases := d.TableLocks.Releases(); releases != main.tableReleases {
+		main.tableReleases = releases
 		return errUnlocked
 	}
 	return nil

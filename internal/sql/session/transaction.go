@@ -26,19 +26,19 @@ type transaction struct {
 	upgradable bool // it is read-only only until it tries to write
 	tableLocks bool // LOCK TABLES opened it
 
-	// home is the one database that the transaction belongs to: the first whose
-	// rows it used. The planner, and information_schema, may also look into
-	// others. Those are guests, and last no longer than the statement.
-	home       *leg
-	guests     []*leg
-	visits     []*past.Visit // of the statement, to what it reads AS OF a time
+	// main is on the one database that the transaction belongs to: the first whose rows it used.
+	// The planner and information_schema may also read the schemas of other databases. They do
+	// that in auxiliary transactions, which end with the statement.
+	main       *dbTxn
+	auxiliary  []*dbTxn
+	pastReads  []*past.Reader // of what the statement reads AS OF a time
 	savepoints []savepoint
 
-	history history
+	log replayLog
 }
 
-// leg is a transaction on one database.
-type leg struct {
+// dbTxn is a transaction on one database.
+type dbTxn struct {
 	*txn.Txn
 	database *storage.Database
 	origin   txn.Savepoint
@@ -48,20 +48,20 @@ type leg struct {
 }
 
 // Abort ends the transaction, if that has not ended, and stops it from holding off LOCK TABLES.
-func (l *leg) Abort() {
+func (l *dbTxn) Abort() {
 	l.Txn.Abort()
 	l.database.TableLocks.Finish(&l.uses)
 }
 
-// mark is a point to roll back to. The zero mark is the beginning.
-type mark struct {
-	leg *leg
-	at  txn.Savepoint
+// rollbackPoint is a point to roll back to. Its zero value is the beginning of the transaction.
+type rollbackPoint struct {
+	in *dbTxn
+	at txn.Savepoint
 }
 
 type savepoint struct {
-	name string
-	mark mark
+	name  string
+	point rollbackPoint
 }
 
 // Txn implements storage.Session.
@@ -69,46 +69,46 @@ func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 	return s.txnOn(d, s.run.executing && !s.run.readsCatalog)
 }
 
-// txnOn returns the transaction on a database, which becomes the home if its rows are to be used.
+// txnOn returns the transaction on a database, which becomes the main one if its rows are to be used.
 func (s *Session) txnOn(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	tx := &s.tx
 	s.run.touched = true
 	s.noteUse(d)
-	for _, visit := range tx.visits {
-		if visit.Database == d {
-			return visit.Txn, nil
+	for _, reader := range tx.pastReads {
+		if reader.Database == d {
+			return reader.Txn, nil
 		}
 	}
 	if err := s.checkStatement(d); err != nil {
 		return nil, err
 	}
-	if tx.home != nil {
-		if tx.home.database == d {
-			return tx.home.Txn, nil
+	if tx.main != nil {
+		if tx.main.database == d {
+			return tx.main.Txn, nil
 		}
-		// Home may have stopped and been opened again under the same name.
-		if err := tx.home.database.Manager().DB().Err(); err != nil {
+		// The main database may have stopped and been opened again under the same name.
+		if err := tx.main.database.Manager().DB().Err(); err != nil {
 			return nil, err
 		}
 	}
 	if d.Elsewhere() != nil {
 		return nil, s.needs(d.Elsewhere())
 	}
-	i := slices.IndexFunc(tx.guests, func(l *leg) bool { return l.database == d })
+	i := slices.IndexFunc(tx.auxiliary, func(l *dbTxn) bool { return l.database == d })
 	if i < 0 {
-		i = len(tx.guests)
-		tx.guests = append(tx.guests, s.beginLeg(d))
+		i = len(tx.auxiliary)
+		tx.auxiliary = append(tx.auxiliary, s.beginOn(d))
 	}
-	guest := tx.guests[i]
+	aux := tx.auxiliary[i]
 	if forRows {
-		if err := tx.settle(guest); err != nil {
+		if err := tx.promote(aux); err != nil {
 			return nil, err
 		}
 	}
-	return guest.Txn, nil
+	return aux.Txn, nil
 }
 
-func (s *Session) beginLeg(d *storage.Database) *leg {
+func (s *Session) beginOn(d *storage.Database) *dbTxn {
 	s.lastOpened = d
 	t := d.Manager().Begin(txn.Options{
 		ReadOnly:     s.tx.readOnly,
@@ -127,48 +127,48 @@ func (s *Session) beginLeg(d *storage.Database) *leg {
 		Label:        lock.Label(s.conn.ID),
 		Afford:       s.onWrites,
 	})
-	return &leg{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
 
-// settle makes a guest the home.
-func (tx *transaction) settle(guest *leg) error {
-	if tx.home != nil {
+// promote makes an auxiliary transaction the main one.
+func (tx *transaction) promote(aux *dbTxn) error {
+	if tx.main != nil {
 		return sqlerr.TwoDatabases.New("A transaction cannot span databases, and this one would use both '%s' and '%s'",
-			tx.home.database.Name(), guest.database.Name())
+			tx.main.database.Name(), aux.database.Name())
 	}
-	tx.home = guest
-	tx.guests = slices.DeleteFunc(tx.guests, func(l *leg) bool { return l == guest })
+	tx.main = aux
+	tx.auxiliary = slices.DeleteFunc(tx.auxiliary, func(l *dbTxn) bool { return l == aux })
 	return nil
 }
 
-func (tx *transaction) dismissGuests() {
-	for _, guest := range tx.guests {
-		guest.Abort()
+func (tx *transaction) endAuxiliary() {
+	for _, aux := range tx.auxiliary {
+		aux.Abort()
 	}
-	for _, visit := range tx.visits {
-		visit.End()
+	for _, reader := range tx.pastReads {
+		reader.Close()
 	}
-	tx.guests, tx.visits = nil, nil
+	tx.auxiliary, tx.pastReads = nil, nil
 }
 
 func (tx *transaction) wrote() bool {
-	return tx.home != nil && tx.home.Wrote() || slices.ContainsFunc(tx.guests, (*leg).Wrote)
+	return tx.main != nil && tx.main.Wrote() || slices.ContainsFunc(tx.auxiliary, (*dbTxn).Wrote)
 }
 
-func (tx *transaction) mark() mark {
-	if tx.home == nil {
-		return mark{}
+func (tx *transaction) currentPoint() rollbackPoint {
+	if tx.main == nil {
+		return rollbackPoint{}
 	}
-	return mark{tx.home, tx.home.Savepoint()}
+	return rollbackPoint{tx.main, tx.main.Savepoint()}
 }
 
-func (tx *transaction) rollbackTo(m mark) {
+func (tx *transaction) rollbackTo(m rollbackPoint) {
 	switch {
-	case tx.home == nil:
-	case tx.home == m.leg:
-		tx.home.RollbackTo(m.at)
+	case tx.main == nil:
+	case tx.main == m.in:
+		tx.main.RollbackTo(m.at)
 	default:
-		tx.home.RollbackTo(tx.home.origin)
+		tx.main.RollbackTo(tx.main.origin)
 	}
 }
 
@@ -184,13 +184,13 @@ func (tx *transaction) setSavepoint(name string) {
 	if i, err := tx.findSavepoint(name); err == nil {
 		tx.savepoints = slices.Delete(tx.savepoints, i, i+1)
 	}
-	tx.savepoints = append(tx.savepoints, savepoint{name, tx.mark()})
+	tx.savepoints = append(tx.savepoints, savepoint{name, tx.currentPoint()})
 }
 
 func (tx *transaction) rollbackToSavepoint(name string) error {
 	i, err := tx.findSavepoint(name)
 	if err == nil {
-		tx.rollbackTo(tx.savepoints[i].mark)
+		tx.rollbackTo(tx.savepoints[i].point)
 		tx.savepoints = tx.savepoints[:i+1]
 	}
 	return err
@@ -210,54 +210,54 @@ func (tx *transaction) releaseSavepoint(name string) error {
 func (s *Session) confirm(ctx context.Context) error {
 	s.tracker.StallBegan()
 	defer s.tracker.StallEnded()
-	if err := s.confirmGuests(ctx); err != nil {
+	if err := s.confirmAuxiliary(ctx); err != nil {
 		return err
 	}
-	switch home := s.tx.home; {
-	case home == nil || !s.run.touched:
+	switch main := s.tx.main; {
+	case main == nil || !s.run.touched:
 		return nil
 	case s.tx.open && !s.settings.durableReads:
-		return home.ConfirmLease(ctx)
+		return main.ConfirmLease(ctx)
 	default:
-		return home.Confirm(ctx)
+		return main.Confirm(ctx)
 	}
 }
 
-// confirmGuests confirms the other databases that the statement has looked at, since nothing later will. An
+// confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
 // idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
-func (s *Session) confirmGuests(ctx context.Context) error {
+func (s *Session) confirmAuxiliary(ctx context.Context) error {
 	confirm := (*txn.Txn).Confirm
-	if len(s.tx.guests) == 0 {
+	if len(s.tx.auxiliary) == 0 {
 		return nil
 	} else if s.run.request.describe {
 		confirm = (*txn.Txn).ConfirmLease // some drivers prepare every statement, and must not wait for the log
 	}
-	if len(s.tx.guests) == 1 {
-		return confirm(s.tx.guests[0].Txn, ctx)
+	if len(s.tx.auxiliary) == 1 {
+		return confirm(s.tx.auxiliary[0].Txn, ctx)
 	}
-	var sideBySide errgroup.Group
-	for _, guest := range s.tx.guests {
-		sideBySide.Go(func() error { return confirm(guest.Txn, ctx) })
+	var group errgroup.Group
+	for _, aux := range s.tx.auxiliary {
+		group.Go(func() error { return confirm(aux.Txn, ctx) })
 	}
-	return sideBySide.Wait()
+	return group.Wait()
 }
 
 // tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
 // turn an outcome that is about to be known into an unknown one.
 func (s *Session) tryCommit() error {
-	if s.tx.home == nil {
+	if s.tx.main == nil {
 		return nil
 	}
-	if s.tx.home.Wrote() {
-		if err := s.engine.catalog.Confirm(s.process.life, s.tx.home.database); err != nil {
+	if s.tx.main.Wrote() {
+		if err := s.engine.catalog.Confirm(s.process.life, s.tx.main.database); err != nil {
 			return err
 		}
-		if err := s.checkWritable(s.tx.home.database); err != nil {
+		if err := s.checkWritable(s.tx.main.database); err != nil {
 			return err
 		}
 	}
 	s.tracker.StallBegan() // a procedure may commit in the middle of its statement
-	commit, err := s.tx.home.Commit(s.process.life)
+	commit, err := s.tx.main.Commit(s.process.life)
 	s.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		s.lastCommit, s.replayFailed = commit, false
@@ -282,29 +282,29 @@ func (s *Session) commit(ctx context.Context) error {
 // rollback ends the transaction, and returns nil once what it read is known to be true.
 func (s *Session) rollback(ctx context.Context) error {
 	defer s.abort()
-	if s.tx.home == nil {
+	if s.tx.main == nil {
 		return nil
 	}
-	err := s.tx.home.Rollback(ctx)
+	err := s.tx.main.Rollback(ctx)
 	for isConflict(err) { // it has read a write that did not commit
 		if err = s.restart(ctx, err); err != nil {
 			return err
 		}
-		err = s.tx.home.Rollback(ctx)
+		err = s.tx.main.Rollback(ctx)
 	}
 	return err
 }
 
 // abort ends the transaction at once. It is harmless if that has ended.
 func (s *Session) abort() {
-	if s.tx.home != nil {
-		s.tx.home.Abort()
+	if s.tx.main != nil {
+		s.tx.main.Abort()
 	}
-	if s.tx.home != nil || s.tx.explicit {
+	if s.tx.main != nil || s.tx.explicit {
 		s.nextReadOnly = nil
 	}
-	s.tx.dismissGuests()
-	s.tx.history.forget(s.engine.replayBudget)
+	s.tx.endAuxiliary()
+	s.tx.log.forget(s.engine.replayBudget)
 	s.tx = transaction{}
 	s.keep(&s.kept.writes, 0)
 }

@@ -78,15 +78,15 @@ var defineVariables = sync.OnceFunc(func() {
 	}
 	guardVariables()
 	defineReadOnlyVariables()
-	stockVariables = sql.NewBaseSession().GetAllSessionVariables()
-	maps.DeleteFunc(stockVariables, func(name string, _ any) bool {
+	defaultVariables = sql.NewBaseSession().GetAllSessionVariables()
+	maps.DeleteFunc(defaultVariables, func(name string, _ any) bool {
 		v, _, _ := sql.SystemVariables.GetGlobal(name)
 		return v.IsReadOnly() || v.IsGlobalOnly()
 	})
 })
 
-// stockVariables are those that a session can set, as they are on every node before any SET GLOBAL.
-var stockVariables map[string]any
+// defaultVariables are those that a session can set, as they are on every node before any SET GLOBAL.
+var defaultVariables map[string]any
 
 // DefaultSlowAfter is the stock value of @@long_query_time. It is several times what a commit should take.
 const DefaultSlowAfter = time.Second
@@ -200,7 +200,7 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	return s.BaseSession.GetSessionVariable(ctx, name)
 }
 
-// databaseCollation returns that of the current database, without making it the transaction's home.
+// databaseCollation returns that of the current database, without making it the transaction's main database.
 func (s *Session) databaseCollation(ctx *sql.Context) (sql.CollationID, error) {
 	name := s.GetCurrentDatabase()
 	if name == "" || !storedDatabase(name) {
@@ -259,7 +259,7 @@ type value struct {
 
 // assign sets a variable, and keeps its first value in case of a restart.
 func (s *Session) assign(x variable, to value) error {
-	h, old := &s.tx.history, s.get(x)
+	h, old := &s.tx.log, s.get(x)
 	if err := s.set(x, to); err != nil {
 		return err
 	}

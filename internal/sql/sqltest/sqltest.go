@@ -62,7 +62,7 @@ func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Ho
 	t.Helper()
 	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
 	near, far := rpctest.Listen(t), rpctest.Listen(t)
-	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Visits: 1000, OrderBytes: 64 << 20}})
+	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Sessions: 1000, RequestBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
 }
 

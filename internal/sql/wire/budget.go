@@ -23,21 +23,21 @@ func newBudget(bytes int64) *budget {
 	return &budget{bytes: bytes, room: semaphore.NewWeighted(bytes), overdraft: semaphore.NewWeighted(1)}
 }
 
-// loan is one connection's share of the budget.
-type loan struct {
+// reservation is one connection's share of the budget.
+type reservation struct {
 	budget    *budget
 	bytes     int64
 	overdrawn bool
-	// borrow takes the first piece from its tenant's share as well.
-	borrow      func(context.Context, int64) (repay func(), _ error)
-	repayTenant func()
+	// reserve takes the first piece from its tenant's share as well.
+	reserve       func(context.Context, int64) (release func(), _ error)
+	releaseTenant func()
 }
 
 // grow waits until n more bytes may be read.
-func (l *loan) grow(ctx context.Context, n int64) (err error) {
+func (l *reservation) grow(ctx context.Context, n int64) (err error) {
 	b := l.budget
-	if !l.held() && l.borrow != nil {
-		if l.repayTenant, err = l.borrow(ctx, n); err != nil {
+	if !l.held() && l.reserve != nil {
+		if l.releaseTenant, err = l.reserve(ctx, n); err != nil {
 			return err
 		}
 	}
@@ -57,17 +57,17 @@ func (l *loan) grow(ctx context.Context, n int64) (err error) {
 	return nil
 }
 
-func (l *loan) held() bool { return l.bytes > 0 || l.overdrawn }
+func (l *reservation) held() bool { return l.bytes > 0 || l.overdrawn }
 
-func (l *loan) repay() {
+func (l *reservation) release() {
 	if l.bytes > 0 {
 		l.budget.room.Release(l.bytes)
 	}
 	if l.overdrawn {
 		l.budget.overdraft.Release(1)
 	}
-	if l.repayTenant != nil {
-		l.repayTenant()
+	if l.releaseTenant != nil {
+		l.releaseTenant()
 	}
-	l.bytes, l.overdrawn, l.repayTenant = 0, false, nil
+	l.bytes, l.overdrawn, l.releaseTenant = 0, false, nil
 }

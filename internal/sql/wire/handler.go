@@ -101,7 +101,7 @@ func (c *client) startSession() {
 			TLS:       encryption,
 		}))
 	c.packets.count = c.session.Load().CountTraffic
-	c.packets.loan.borrow = c.session.Load().Borrow
+	c.packets.reservation.reserve = c.session.Load().ReserveMemory
 	c.packets.awaitMemory = c.session.Load().AwaitMemory
 	c.updateStatus()
 }
@@ -178,7 +178,7 @@ func (h handler) ComMultiQuery(_ context.Context, conn *mysql.Conn, text string,
 
 // query runs the first statement of text. The first to fail is the last to run.
 func (c *client) query(text string, several bool, send mysql.ResultSpoolFn) (rest string, _ error) {
-	defer c.session.Load().Rest()
+	defer c.session.Load().FinishStatement()
 	st, args, rest, err := c.session.Load().Parse(text, several)
 	if err != nil {
 		return "", sqlerr.Translate(err)
@@ -204,7 +204,7 @@ func (h handler) ComPrepare(_ context.Context, conn *mysql.Conn, _ string, data 
 
 func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
 	defer c.updateStatus()
-	defer c.session.Load().Rest()
+	defer c.session.Load().FinishStatement()
 	live := c.conn.PrepareData
 	if len(live) > session.MaxPrepared {
 		return nil, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
@@ -247,7 +247,7 @@ func (c *client) forgetClosed() {
 
 func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql.PrepareData, send func(*sqltypes.Result) error) error {
 	c := clientOf(conn)
-	defer c.session.Load().Rest()
+	defer c.session.Load().FinishStatement()
 	args := make([]sqltypes.Value, data.ParamsCount)
 	for i := range args {
 		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)])

@@ -54,14 +54,14 @@ type packets struct {
 	// statistics returns the reply to COM_STATISTICS.
 	statistics func() string
 
-	pending []byte // to be read before anything else
-	left    int    // of the current packet, header included
-	more    bool   // the current packet's message goes on in the next
-	inFile  bool   // the client is sending a file, not commands
-	ahead   bool   // parameters have been sent ahead of their statement
-	bytes   int    // of the current message and such parameters
-	loan    loan
-	due     time.Time // when the client must have sent what the loan is for
+	pending     []byte // to be read before anything else
+	left        int    // of the current packet, header included
+	more        bool   // the current packet's message goes on in the next
+	inFile      bool   // the client is sending a file, not commands
+	ahead       bool   // parameters have been sent ahead of their statement
+	bytes       int    // of the current message and such parameters
+	reservation reservation
+	due         time.Time // when the client must have sent what the reservation is for
 
 	prepareText string // of the last COM_STMT_PREPARE
 	changeUser  []byte // the COM_CHANGE_USER that the library has been told is a reset
@@ -75,7 +75,7 @@ type packets struct {
 // does not export, and which would read ahead of any budget, so that is taken over.
 func interpose(c *mysql.Conn, b *budget, closed context.Context) *packets {
 	buffer := unexported[*bufio.Reader](c, "bufferedReader")
-	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, loan: loan{budget: b}}
+	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, reservation: reservation{budget: b}}
 	p.longData = func() (n int) {
 		for _, prepared := range c.PrepareData {
 			for _, v := range prepared.BindVars {
@@ -158,8 +158,8 @@ func (p *packets) endMessage() {
 		p.bytes = p.longData()
 		p.ahead = p.bytes > 0
 	}
-	if !p.ahead && p.loan.held() {
-		p.loan.repay()
+	if !p.ahead && p.reservation.held() {
+		p.reservation.release()
 		p.SetReadDeadline(time.Time{})
 	}
 }
@@ -175,10 +175,10 @@ func (p *packets) admit(size int) *mysql.SQLError {
 	ctx, cancel := context.WithTimeout(p.closed, budgetLimit)
 	defer cancel()
 	left := time.Until(p.due)
-	if !p.loan.held() {
+	if !p.reservation.held() {
 		left = stallLimit
 	}
-	err := p.borrow(ctx, int64(size))
+	err := p.reserve(ctx, int64(size))
 	if errors.Is(err, txn.ErrHoldingUp) {
 		return sqlerr.Translate(err)
 	} else if err != nil {
@@ -189,8 +189,8 @@ func (p *packets) admit(size int) *mysql.SQLError {
 	return nil
 }
 
-func (p *packets) borrow(ctx context.Context, bytes int64) error {
-	grow := func(ctx context.Context) error { return p.loan.grow(ctx, bytes) }
+func (p *packets) reserve(ctx context.Context, bytes int64) error {
+	grow := func(ctx context.Context) error { return p.reservation.grow(ctx, bytes) }
 	if p.awaitMemory == nil || p.inFile { // a file is read in the middle of a statement
 		return grow(ctx)
 	}
@@ -200,7 +200,7 @@ func (p *packets) borrow(ctx context.Context, bytes int64) error {
 // refuse ends the connection with an error. It first skips the rest of the
 // message, as the client reads nothing until it has sent that.
 func (p *packets) refuse(refusal *mysql.SQLError, sequence byte) error {
-	p.loan.repay()
+	p.reservation.release()
 	p.SetReadDeadline(time.Now().Add(stallLimit))
 	for {
 		if _, err := p.in.Discard(p.left); err != nil {
@@ -292,6 +292,6 @@ func (p *packets) send(body []byte, sequence byte) error {
 
 // finish sends what is left, and gives back all memory.
 func (p *packets) finish() {
-	p.loan.repay()
+	p.reservation.release()
 	p.out.Flush()
 }

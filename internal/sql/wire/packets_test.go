@@ -30,7 +30,7 @@ func sendSlowly(t *testing.T, pause time.Duration) (*packets, error) {
 			_, err = far.Write(make([]byte, size/16))
 		}
 	}()
-	p := &packets{Conn: near, in: bufio.NewReader(near), out: bufio.NewWriter(near), closed: t.Context(), loan: loan{budget: newBudget(2 * size)}}
+	p := &packets{Conn: near, in: bufio.NewReader(near), out: bufio.NewWriter(near), closed: t.Context(), reservation: reservation{budget: newBudget(2 * size)}}
 	_, err := io.ReadFull(p, make([]byte, headerBytes+size+2))
 	return p, err
 }
@@ -50,8 +50,8 @@ func TestASlowClientMayFinishItsPacketAndThenIdle(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.AfterFunc(time.Hour, func() { p.Close() })
-		if _, err := p.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) || p.loan.held() {
-			t.Errorf("got %v, holding %d bytes", err, p.loan.bytes)
+		if _, err := p.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) || p.reservation.held() {
+			t.Errorf("got %v, holding %d bytes", err, p.reservation.bytes)
 		}
 	})
 }

@@ -89,7 +89,7 @@ func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	var running context.Context
 	running, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.listener.Accept)
-	s.background.Go(func() { s.patrol(running) })
+	s.background.Go(func() { s.watchdog(running) })
 	return s, nil
 }
 

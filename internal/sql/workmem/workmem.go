@@ -5,6 +5,9 @@
 // A session that finds no room waits. If none comes, the session that has the
 // most is made to give it up, so one tenant's runaway query fails, and not the
 // next small one that happens to ask.
+//
+// This is admission control by estimates, since Go cannot say which goroutine owns which memory.
+// A session uses its first 512 KiB without asking, so most statements touch nothing that is shared.
 package workmem
 
 import (
@@ -25,8 +28,8 @@ const (
 
 	// A session that has nothing yet can queue for long, as others finish. Those
 	// that have some may all be waiting for each other.
-	queuePatience  = 15 * time.Second
-	holderPatience = 2 * time.Second
+	queueTimeout  = 15 * time.Second
+	holderTimeout = 2 * time.Second
 	// evictEvery keeps a crowd of waiters from evicting one session each.
 	evictEvery = 100 * time.Millisecond
 	// evictGrace is how long an evicted statement has to stop.
@@ -41,22 +44,22 @@ type Pool struct {
 	bytes int64
 	room  *semaphore.Weighted
 
-	mu          sync.Mutex
-	debtors     map[*Account]time.Time // when each was evicted, if it was
-	lastEvicted time.Time
-	lastRepaid  time.Time // by a session that was not made to
+	mu           sync.Mutex
+	accounts     map[*Account]time.Time // when each was evicted, if it was
+	lastEvicted  time.Time
+	lastReleased time.Time // by a session that was not made to
 }
 
 // NewPool returns a budget of so many bytes.
 func NewPool(bytes int64) *Pool {
-	return &Pool{bytes: bytes, room: semaphore.NewWeighted(bytes), debtors: map[*Account]time.Time{}}
+	return &Pool{bytes: bytes, room: semaphore.NewWeighted(bytes), accounts: map[*Account]time.Time{}}
 }
 
 // Used returns how much of the budget is taken.
 func (p *Pool) Used() (bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for a := range p.debtors {
+	for a := range p.accounts {
 		bytes += a.charged.Load()
 	}
 	return bytes
@@ -69,25 +72,25 @@ func (p *Pool) Shed() bool { return p.evictLargest(p.bytes/16, nil) != nil }
 func (p *Pool) stuck() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.lastRepaid) >= holderPatience
+	return time.Since(p.lastReleased) >= holderTimeout
 }
 
 // evictLargest returns the largest account that has at least so many bytes, and
 // evicts it unless it is spared, in which case it is to give up by itself.
 func (p *Pool) evictLargest(least int64, spared *Account) (largest *Account) {
 	p.mu.Lock()
-	for a := range p.debtors {
+	for a := range p.accounts {
 		if bytes := a.charged.Load(); bytes >= least {
 			largest, least = a, bytes
 		}
 	}
-	evicted := p.debtors[largest]
+	evicted := p.accounts[largest]
 	due := largest != nil && largest != spared && time.Since(p.lastEvicted) >= evictEvery && time.Since(evicted) >= evictGrace
 	if due {
 		p.lastEvicted = time.Now()
 	}
 	if due || largest != nil && largest == spared {
-		p.debtors[largest] = time.Now()
+		p.accounts[largest] = time.Now()
 	}
 	p.mu.Unlock()
 	if due {
@@ -142,7 +145,7 @@ func (p *Pool) tryAcquire(bytes int64) error {
 	return nil
 }
 
-// Release undoes a Hold. The pool sees it only at Rest.
+// Release undoes a Hold. The pool sees it only at FinishStatement.
 func (a *Account) Release(bytes int64) { a.held = max(0, a.held-bytes) }
 
 // Pass waits until the statement may handle one value that it will soon drop.
@@ -157,8 +160,8 @@ func (a *Account) Pass(ctx context.Context, bytes int64) error {
 // Keep changes what outlasts the statement. It never waits: Hold what is to be kept first.
 func (a *Account) Keep(bytes int64) { a.kept += bytes }
 
-// Rest ends a statement, and gives back all that is not kept.
-func (a *Account) Rest() {
+// FinishStatement ends a statement, and gives back all that is not kept.
+func (a *Account) FinishStatement() {
 	a.held, a.passing = 0, 0
 	charged := a.charged.Load()
 	if charged == 0 {
@@ -166,12 +169,12 @@ func (a *Account) Rest() {
 	}
 	p, left := a.pool, min(charged, max(0, a.need()))
 	p.mu.Lock()
-	if left < charged && p.debtors[a].IsZero() {
-		p.lastRepaid = time.Now()
+	if left < charged && p.accounts[a].IsZero() {
+		p.lastReleased = time.Now()
 	}
-	p.debtors[a] = (time.Time{})
+	p.accounts[a] = (time.Time{})
 	if left == 0 {
-		delete(p.debtors, a)
+		delete(p.accounts, a)
 	}
 	p.mu.Unlock()
 	a.charged.Store(left)
@@ -181,7 +184,7 @@ func (a *Account) Rest() {
 // Close gives back everything.
 func (a *Account) Close() {
 	a.kept = 0
-	a.Rest()
+	a.FinishStatement()
 }
 
 // need counts a passing value once even if it is also held, and never as so much
@@ -209,27 +212,27 @@ func (a *Account) coverIf(acquire func(bytes int64) error) error {
 	if charged == 0 {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.debtors[a] = time.Time{}
+		p.accounts[a] = time.Time{}
 	}
 	return nil
 }
 
 func (a *Account) acquire(ctx context.Context, bytes int64) error {
-	p, patience := a.pool, holderPatience
+	p, timeout := a.pool, holderTimeout
 	if p.room.TryAcquire(bytes) {
 		return nil
 	} else if a.charged.Load() == 0 {
-		patience = queuePatience
+		timeout = queueTimeout
 	}
 	// One wait keeps its place in the queue, while a timer makes room.
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	go func() {
-		for ; ; patience = evictEvery {
+		for ; ; timeout = evictEvery {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(patience):
+			case <-time.After(timeout):
 			}
 			if p.stuck() && p.evictLargest(1, a) == a {
 				giveUp(ErrExhausted)

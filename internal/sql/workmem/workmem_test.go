@@ -23,7 +23,7 @@ func TestLoneSessionStopsAtTheBudget(t *testing.T) {
 	held := 0
 	for ; a.Hold(t.Context(), mib) == nil; held++ {
 	}
-	a.Rest()
+	a.FinishStatement()
 	if held != 100 || pool.Used() != 0 {
 		t.Errorf("held %d MiB, and left %d bytes taken", held, pool.Used())
 	}
@@ -42,7 +42,7 @@ func TestLargeReadersTakeTurns(t *testing.T) {
 		for range 40 {
 			readers.Go(func() {
 				a := pool.NewAccount(mustNotBeEvicted(t))
-				defer a.Rest()
+				defer a.FinishStatement()
 				if err := a.Pass(t.Context(), 60*mib); err != nil || pool.Used() > 61*mib {
 					t.Errorf("got %v with %d bytes taken", err, pool.Used())
 				}
@@ -59,7 +59,7 @@ func TestLargestSessionPaysAndNotTheNextToAsk(t *testing.T) {
 		hog := pool.NewAccount(func(again bool) { evictions <- again })
 		hog.Hold(t.Context(), 95*mib)
 		hog.Keep(95 * mib)
-		hog.Rest()
+		hog.FinishStatement()
 		go func() {
 			if first, second := <-evictions, <-evictions; first || !second {
 				t.Errorf("evictions said again = %v, then %v", first, second)
@@ -82,7 +82,7 @@ func TestGrowingSessionsDoNotDeadlock(t *testing.T) {
 			sessions.Go(func() {
 				ctx, evict := context.WithCancel(t.Context())
 				a := pool.NewAccount(func(bool) { evict() })
-				defer a.Rest()
+				defer a.FinishStatement()
 				for i := 0; i < 40 && a.Hold(ctx, mib) == nil; i++ {
 					time.Sleep(time.Millisecond)
 				}

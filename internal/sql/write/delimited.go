@@ -21,15 +21,15 @@ type delimited struct {
 	err    error // the first that was not the end of the file
 	room   int   // bytes that the current line may still have
 
-	marks [256]bool // the bytes that begin a terminator, a quote or an escape
-	text  []byte    // the last field's, for the next to use
+	special [256]bool // the bytes that begin a terminator, a quote or an escape
+	text    []byte    // the last field's, for the next to use
 }
 
 func newDelimited(format *plan.File, file io.Reader) *delimited {
 	d := &delimited{format: format, in: bufio.NewReaderSize(file, 64<<10)}
-	for _, mark := range []string{format.LinesTerminatedBy, format.FieldsTerminatedBy, format.EnclosedBy, format.EscapedBy} {
-		if mark != "" {
-			d.marks[mark[0]] = true
+	for _, delimiter := range []string{format.LinesTerminatedBy, format.FieldsTerminatedBy, format.EnclosedBy, format.EscapedBy} {
+		if delimiter != "" {
+			d.special[delimiter[0]] = true
 		}
 	}
 	return d
@@ -67,7 +67,7 @@ func (d *delimited) take() byte {
 // takePlain returns some of the next bytes, if they can only stand for themselves.
 func (d *delimited) takePlain() []byte {
 	next, n := d.peek(d.in.Buffered()), 0
-	for n < len(next) && !d.marks[next[n]] {
+	for n < len(next) && !d.special[next[n]] {
 		n++
 	}
 	d.in.Discard(n)

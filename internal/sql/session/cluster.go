@@ -37,10 +37,10 @@ const connectionBits = 21
 const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
-	e.host = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Visit) forward.Session {
+	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
-		for _, x := range s.customised() {
-			s.set(x, value{v: stockVariables[x.name]})
+		for _, x := range s.nonDefault() {
+			s.set(x, value{v: defaultVariables[x.name]})
 		}
 		s.changes = changes{}
 		return s
@@ -71,14 +71,14 @@ func (e *Engine) nodeOf(connection uint32) rpc.ID {
 	return ""
 }
 
-// Obey implements forward.Session.
-func (s *Session) Obey(order *forward.Order, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{statement: order.Statement, args: order.Args, describe: order.Describe, Progress: order.Progress}
-	defer s.Rest()
+// Handle implements forward.Session.
+func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
+	req := &request{statement: message.Statement, args: message.Args, describe: message.Describe, Progress: message.Progress}
+	defer s.FinishStatement()
 	var result *Result
 	var err error
-	if order.State != nil {
-		err = s.adopt(order.State)
+	if message.State != nil {
+		err = s.adopt(message.State)
 	}
 	if err == nil {
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })
@@ -111,7 +111,7 @@ func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error)
 		return d, err
 	}
 	follows := s.run.request.Follows
-	if s.tx.home == nil && (follows == base.SystemDatabase || follows == elsewhere.DB) {
+	if s.tx.main == nil && (follows == base.SystemDatabase || follows == elsewhere.DB) {
 		return nil, s.needs(elsewhere)
 	}
 	return s.look(ctx, name)
@@ -119,8 +119,8 @@ func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error)
 
 // needs returns the error for a statement that cannot go on without a database that is elsewhere.
 func (s *Session) needs(elsewhere *base.Elsewhere) error {
-	if home := s.tx.home; home != nil {
-		if err := home.database.Manager().DB().Err(); err != nil {
+	if main := s.tx.main; main != nil {
+		if err := main.database.Manager().DB().Err(); err != nil {
 			return err
 		}
 		return errTwoDatabases

@@ -24,8 +24,8 @@ type fragileSession struct {
 func (fragileSession) Kill()    {}
 func (s fragileSession) Close() { s.closed <- struct{}{} }
 
-func (fragileSession) Obey(order *Order, _ func(*sqltypes.Result) error) Reply {
-	if order.Statement.Text == parse.Use("bug").Text {
+func (fragileSession) Handle(request *Request, _ func(*sqltypes.Result) error) Reply {
+	if request.Statement.Text == parse.Use("bug").Text {
 		panic("a bug")
 	}
 	return Reply{}
@@ -34,14 +34,14 @@ func (fragileSession) Obey(order *Order, _ func(*sqltypes.Result) error) Reply {
 func TestAPanicCostsOnlyItsLink(t *testing.T) {
 	near, far := rpctest.Listen(t), rpctest.Listen(t)
 	closed := make(chan struct{}, 2)
-	defer Serve(far, Limits{Visits: 10, OrderBytes: 1 << 20}, func(*Visit) Session { return fragileSession{closed: closed} }).Close()
+	defer Serve(far, Limits{Sessions: 10, RequestBytes: 1 << 20}, func(*Inbound) Session { return fragileSession{closed: closed} }).Close()
 	use := func(database string) error {
-		link, err := Dial(t.Context(), near, far.Self(), Visitor{})
+		link, err := Dial(t.Context(), near, far.Self(), Identity{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer link.Close()
-		_, err = link.Run(t.Context(), &Order{Statement: parse.Use(database)}, Client{})
+		_, err = link.Run(t.Context(), &Request{Statement: parse.Use(database)}, Client{})
 		return err
 	}
 	if err := use("bug"); err == nil || errors.Is(err, rpc.ErrNotSent) {
@@ -53,17 +53,17 @@ func TestAPanicCostsOnlyItsLink(t *testing.T) {
 	}
 }
 
-// loader answers each order with how reading a file ended.
+// loader answers each request with how reading a file ended.
 type loader struct {
 	fragileSession
-	visit   *Visit
+	inbound *Inbound
 	reading chan<- struct{}
 }
 
 func (l loader) Close() {}
 
-func (l loader) Obey(*Order, func(*sqltypes.Result) error) (reply Reply) {
-	file, _ := l.visit.ReadFile("f")
+func (l loader) Handle(*Request, func(*sqltypes.Result) error) (reply Reply) {
+	file, _ := l.inbound.ReadFile("f")
 	l.reading <- struct{}{}
 	if _, err := io.Copy(io.Discard, file); err != nil {
 		reply.Err = sqlerr.Translate(err)
@@ -72,14 +72,14 @@ func (l loader) Obey(*Order, func(*sqltypes.Result) error) (reply Reply) {
 }
 
 type loading struct {
-	*Host
+	*Server
 	near, far *rpc.Network
 	reading   chan struct{}
 }
 
 func newLoading(t *testing.T) loading {
 	l := loading{near: rpctest.Listen(t), far: rpctest.Listen(t), reading: make(chan struct{}, 100)}
-	l.Host = Serve(l.far, Limits{Visits: 10, OrderBytes: 1 << 20}, func(v *Visit) Session { return loader{visit: v, reading: l.reading} })
+	l.Server = Serve(l.far, Limits{Sessions: 10, RequestBytes: 1 << 20}, func(v *Inbound) Session { return loader{inbound: v, reading: l.reading} })
 	t.Cleanup(l.Close)
 	return l
 }
@@ -87,12 +87,12 @@ func newLoading(t *testing.T) loading {
 // load sends a file on a link that stays open, and returns the answer.
 func (l loading) load(t *testing.T, user string, file io.Reader) error {
 	t.Helper()
-	link, err := Dial(t.Context(), l.near, l.far.Self(), Visitor{Client: sql.Client{User: user}})
+	link, err := Dial(t.Context(), l.near, l.far.Self(), Identity{Client: sql.Client{User: user}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(link.Close)
-	reply, err := link.Run(t.Context(), &Order{Statement: parse.Use("d"), State: &State{}}, Client{
+	reply, err := link.Run(t.Context(), &Request{Statement: parse.Use("d"), State: &State{}}, Client{
 		ReadFile: func(string) (io.ReadCloser, error) { return io.NopCloser(file), nil },
 	})
 	if err != nil {
@@ -110,7 +110,7 @@ func TestAFileThatIsCutShortIsNotWhole(t *testing.T) {
 	}
 }
 
-// stopper is a file that stops its host, and only then has more to send.
+// stopper is a file that stops its server, and only then has more to send.
 type stopper struct{ loading }
 
 func (s stopper) Read([]byte) (int, error) {
@@ -127,7 +127,7 @@ func TestStoppingLeavesNoLoadInDoubt(t *testing.T) {
 }
 
 // Each node keeps some places from a user, but two nodes have more between them than an owner has.
-func TestOneUserCannotTakeEveryVisit(t *testing.T) {
+func TestOneUserCannotTakeEverySession(t *testing.T) {
 	l := newLoading(t)
 	var err error
 	for range 11 {

@@ -7,16 +7,16 @@ import (
 )
 
 const (
-	// patrolEvery is how often the server looks at every client. Watching each
+	// watchdogInterval is how often the server looks at every client. Watching each
 	// statement, read and write would cost a goroutine or a timer.
-	patrolEvery = 250 * time.Millisecond
+	watchdogInterval = 250 * time.Millisecond
 	// crowdedLoginLimit replaces loginLimit while strangers outnumber MaxConnections.
 	crowdedLoginLimit = 2 * time.Second
 )
 
-// patrol ends the connections of clients that have gone, stalled or idled for too long.
-func (s *Server) patrol(ctx context.Context) {
-	ticker := time.NewTicker(patrolEvery)
+// watchdog ends the connections of clients that have gone, stalled or idled for too long.
+func (s *Server) watchdog(ctx context.Context) {
+	ticker := time.NewTicker(watchdogInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -26,31 +26,31 @@ func (s *Server) patrol(ctx context.Context) {
 		}
 		crowded := s.Connections()-s.places.Count() > s.cfg.MaxConnections
 		s.eachClient(func(c *client) {
-			if c.overstayed(crowded) {
+			if c.timedOut(crowded) {
 				c.kill()
 			}
 		})
 	}
 }
 
-func (c *client) overstayed(crowded bool) bool {
+func (c *client) timedOut(crowded bool) bool {
 	session := c.session.Load()
 	if session == nil {
 		return crowded && time.Since(c.socket.accepted) > crowdedLoginLimit
 	}
-	timeouts := session.Patrol()
+	timeouts := session.CheckTimeouts()
 	if c.socket.reads.blockedFor() > timeouts.Idle || c.socket.writes.blockedFor() > timeouts.Write {
 		return true
 	}
 	since, running := session.RunningSince()
-	return running && time.Since(since) > patrolEvery && c.socket.hungUp() // or it might keep its locks for long
+	return running && time.Since(since) > watchdogInterval && c.socket.hungUp() // or it might keep its locks for long
 }
 
-// calls lets the patrol see how long a socket's current read, or write, has taken.
+// calls lets the watchdog see how long a socket's current read, or write, has taken.
 type calls struct {
 	count atomic.Uint64 // odd during a call
 
-	// These are the patrol's.
+	// These are the watchdog's.
 	seen   uint64
 	seenAt time.Time
 }

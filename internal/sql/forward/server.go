@@ -1,0 +1,103 @@
+package forward
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/quota"
+)
+
+// closeLimit is how long running statements get to finish at shutdown.
+const closeLimit = 5 * time.Second
+
+// Server serves the links that other nodes open to this one.
+type Server struct {
+	start   func(*Inbound) Session
+	limits  Limits
+	budget  *semaphore.Weighted
+	inbound sync.Map // by Identity.Connection
+	places  *quota.Places
+
+	closing, overdue context.Context
+	close, giveUp    context.CancelFunc
+	mu               sync.Mutex // keeps serving from growing once close has been called
+	serving          sync.WaitGroup
+}
+
+// Limits bound what other nodes can ask of this one.
+type Limits struct {
+	Sessions int
+	// RequestBytes is the most that large requests take while they are read or run, unless they are just one.
+	RequestBytes int64
+}
+
+// Serve gives each link from another node a session.
+func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Server {
+	s := &Server{start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: semaphore.NewWeighted(limits.RequestBytes)}
+	s.closing, s.close = context.WithCancel(context.Background())
+	s.overdue, s.giveUp = context.WithCancel(context.Background())
+	peers.HandleStreams(service, s.serve)
+	interrupt.Serve(peers, s.interrupt)
+	return s
+}
+
+// Close answers the requests that are running and runs no more, so that it leaves
+// no commit in doubt. It returns when every session has ended.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.close()
+	s.mu.Unlock()
+	defer time.AfterFunc(closeLimit, s.giveUp).Stop()
+	s.serving.Wait()
+}
+
+func (s *Server) admit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing.Err() != nil {
+		return false
+	}
+	s.serving.Add(1)
+	return true
+}
+
+func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
+	in := &Inbound{server: s, conn: conn, kept: map[string]*parse.Statement{}}
+	if conn.ReceiveJSON(&in.Identity) != nil {
+		return
+	}
+	if !s.places.Take(in.Client.User) {
+		in.refuse(sqlerr.TooManyConnections.New("Too many connections to the node that serves this database"))
+		return
+	}
+	defer s.places.Give(in.Client.User)
+	if !s.admit() {
+		in.sayGoodbye()
+		return
+	}
+	defer s.serving.Done()
+	in.session = s.start(in)
+	defer in.session.Close()
+	defer context.AfterFunc(ctx, in.session.Kill)()
+	defer context.AfterFunc(s.overdue, in.Close)()
+	defer context.AfterFunc(s.closing, conn.StopReading)()
+	s.inbound.Store(in.Connection, in)
+	defer s.inbound.CompareAndDelete(in.Connection, in)
+	for in.serveOne(ctx) == nil {
+	}
+}
+
+func (s *Server) interrupt(_ context.Context, from rpc.ID, which interruption) (none struct{}, _ error) {
+	if found, ok := s.inbound.Load(which.Connection); ok {
+		if in := found.(*Inbound); in.conn.Peer == from && in.requests.Load() == which.Request {
+			in.session.Interrupt()
+		}
+	}
+	return none, nil
+}
