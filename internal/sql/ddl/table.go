@@ -113,7 +113,9 @@ func (r *runner) importStep(ast *parse.Import) types.OkResult {
 	var count int64
 	switch ast.Verb {
 	case "start":
-		count = must(t.StartImport(r.ctx, ast.Name))
+		chunks, filled, err := t.StartImport(r.ctx, ast.Name)
+		check(err)
+		return types.OkResult{RowsAffected: uint64(chunks), InsertID: uint64(filled)}
 	case "finish":
 		count = must(t.FinishImport(r.ctx, ast.Name, int64(ast.Chunks)))
 	default:

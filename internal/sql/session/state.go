@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/write"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -113,6 +114,8 @@ var newVariables = map[string]version.Cluster{
 	shedVariable:        version.Shedding,
 	importChunkVariable: version.LongJobs,
 	keepLocksVariable:   version.KeptLocks,
+
+	write.RefuseWarningsVariable: version.LongJobs,
 }
 
 func (x variable) knownTo(node rpc.ID) bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/write"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -62,6 +63,7 @@ var defineVariables = sync.OnceFunc(func() {
 	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, pipelineOff, pipelineOn, pipelineInherit), pipelineInherit)
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
+	define(write.RefuseWarningsVariable, true, types.NewSystemBoolType(write.RefuseWarningsVariable), int8(0))
 	define(importChunkVariable, true, types.NewSystemIntType(importChunkVariable, -1, storage.MaxImportChunk, false), int64(-1))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{

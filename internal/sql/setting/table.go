@@ -5,7 +5,7 @@ var table = []group{
 	{honoured, "the session acts on it", `
 		autocommit auto_increment_increment auto_increment_offset innodb_lock_wait_timeout lock_wait_timeout
 		long_query_time max_execution_time net_write_timeout sql_safe_updates sql_select_limit time_zone transaction_read_only
-		tx_read_only varve_durable_reads varve_import_chunk varve_keep_locks_during_uploads varve_pipeline_hot_rows varve_shed_hot_rows varve_skip_optimizer_passes
+		tx_read_only varve_durable_reads varve_import_chunk varve_keep_locks_during_uploads varve_pipeline_hot_rows varve_refuse_warnings varve_shed_hot_rows varve_skip_optimizer_passes
 		varve_store_timeout wait_timeout`},
 	{honoured, "the planner or the executor acts on it", `
 		character_set_connection character_set_results character_set_server collation_connection collation_server

@@ -80,7 +80,8 @@ func (t *Table) openImport(ctx *sql.Context, name string) (*tableImport, error) 
 
 func (im *tableImport) requireEmpty(ctx context.Context, access txn.Access) error {
 	return each(im.tx.Scan(ctx, im.from.primary.span(), kv.Ascending, access), func([]byte, kv.Value) error {
-		return sqlerr.Unsupported.New("Table '%s' has rows, and an import needs an empty table; use LOAD DATA LOCAL to add to one", im.from.def.Name)
+		return sqlerr.Unsupported.New("Table '%s' has rows (table ID %d), and an import needs an empty table; use LOAD DATA LOCAL to add to one",
+			im.from.def.Name, im.from.primary.def.ID)
 	})
 }
 
@@ -100,32 +101,33 @@ func (d *Database) receiverOf(l *layout) *receiver {
 }
 
 // StartImport makes the table ready for the chunks of an import, and returns how many it has of
-// that import already. name tells one import from another.
-func (t *Table) StartImport(ctx *sql.Context, name string) (chunks int64, _ error) {
+// that import already. name tells one import from another. filled is the ID that the table's rows will have
+// if the import finishes, by which a client that has lost the reply to FINISH can tell that they are its own.
+func (t *Table) StartImport(ctx *sql.Context, name string) (chunks int64, filled catalog.ID, _ error) {
 	im, err := t.openImport(ctx, name)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if err := im.requireEmpty(ctx, txn.Access{}); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if triggers, err := t.Triggers(ctx); err != nil || triggers != nil {
-		return 0, cmp.Or(err, errHasTriggers(t.Table.Name))
+		return 0, 0, cmp.Or(err, errHasTriggers(t.Table.Name))
 	}
 	// The lock keeps two statements from starting a receiver each.
 	if err := t.layout.lockGuard(ctx, im.tx); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	r := t.db.receiverOf(t.layout)
 	if r == nil || r.hasEnded() {
 		if r, err = im.startReceiver(ctx); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
 	if r.digest != im.record.Resumable.Digest || r.table != im.record.Resumable.Version {
-		return 0, sqlerr.Unsupported.New("Another import into table '%s' is under way, as job %d; wait for it, or cancel it", t.Table.Name, r.id)
+		return 0, 0, sqlerr.Unsupported.New("Another import into table '%s' is under way, as job %d; wait for it, or cancel it", t.Table.Name, r.id)
 	}
-	return r.feed.Received(), nil
+	return r.feed.Received(), r.to.primary.def.ID, nil
 }
 
 func (im *tableImport) startReceiver(statement *sql.Context) (_ *receiver, err error) {

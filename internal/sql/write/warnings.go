@@ -20,6 +20,7 @@ const maxWarnings = math.MaxUint16
 type warnings struct {
 	kept   []*sql.Warning // oldest first
 	warned int            // how many this statement has given
+	first  *sql.Warning   // of those, not counting notes
 }
 
 // takeWarnings removes the session's warnings, and returns them oldest first.
@@ -35,6 +36,11 @@ func (r *run) takeWarnings() []*sql.Warning {
 
 func (r *run) keepWarnings(all []*sql.Warning) {
 	r.warned += len(all)
+	for i := 0; i < len(all) && r.first == nil; i++ {
+		if all[i].Level != "Note" {
+			r.first = all[i]
+		}
+	}
 	r.kept = append(r.kept, all[:min(len(all), max(0, maxWarnings-len(r.kept)))]...)
 }
 
@@ -46,6 +52,22 @@ func (r *run) restoreWarnings() {
 	for _, w := range r.kept {
 		r.ctx.Session.Warn(w)
 	}
+}
+
+// RefuseWarningsVariable, when it is on, fails a write that has given a warning, whatever the sql_mode. A client that
+// looked for warnings afterwards could be cut off first, and would then never learn that a value had been changed.
+const RefuseWarningsVariable = "varve_refuse_warnings"
+
+// refuseWarnings follows the statement's last change.
+func (r *run) refuseWarnings() error {
+	r.keepWarnings(r.takeWarnings())
+	if r.first == nil {
+		return nil
+	}
+	if refuses, _ := r.ctx.GetSessionVariable(r.ctx, RefuseWarningsVariable); refuses != int8(1) {
+		return nil
+	}
+	return sqlerr.Code{Number: r.first.Code, State: "01000"}.New("%s (%s is on)", r.first.Message, RefuseWarningsVariable)
 }
 
 // badValue fails a strict write if an expression has warned of a bad value, and gone on with the nearest good one.

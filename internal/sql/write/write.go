@@ -177,6 +177,9 @@ func (p *Program) Run(env *expr.Env, memory Memory, yield func() error) error {
 	if err := r.finishQueue(r.prepareAll()); err != nil {
 		return err
 	}
+	if err := r.refuseWarnings(); err != nil {
+		return err
+	}
 	for i := range r.edits {
 		if err := r.edits[i].rows.Finish(); err != nil {
 			return err

@@ -40,7 +40,7 @@ type chunk struct {
 	ends  []int  // of each row in rows
 	lines []int  // on which each row begins
 
-	settings []statement // the SETs that precede it in its file
+	settings settings
 }
 
 // insert returns the statement for the chunk's first few rows.
@@ -51,6 +51,7 @@ func (c *chunk) place(row int) Place { return Place{c.file, c.lines[row-1]} }
 
 // consumer is given the input in order.
 type consumer interface {
+	beginFile(file)
 	statement(statement) error
 	chunk(*chunk) error
 }

@@ -210,6 +210,10 @@ const (
 	other kind = iota
 	ignored
 	setting
+	// A mixedSetting sets both a variable that is ignored and one that decides what is stored.
+	mixedSetting
+	// changesRows would have another effect if it ran twice.
+	changesRows
 	createsTable
 	dropsTable
 	// namesDatabase is CREATE DATABASE, ALTER DATABASE or USE. An import has a database of its own.
@@ -218,6 +222,11 @@ const (
 
 var executableComment = regexp.MustCompile(`/\*M?!\d*|\*/`)
 
+const (
+	ignoredVariable = `\b(autocommit|gtid_purged|gtid_slave_pos|sql_log_bin)\b`
+	obeyedVariable  = `\b(time_zone|sql_mode|names|character_set_\w+|collation_\w+)\b`
+)
+
 var kinds = []struct {
 	pattern *regexp.Regexp
 	kind
@@ -225,7 +234,9 @@ var kinds = []struct {
 	// Transactions, locks and replication are the business of whoever loads the dump.
 	{regexp.MustCompile(`(?is)^((un)?lock\s+tables?|commit|begin|start\s+transaction|drop\s+(database|schema)|change\s+(master|replication))\b`), ignored},
 	{regexp.MustCompile(`(?is)^alter\s+table\s+` + namePattern + `\s+(dis|en)able\s+keys$`), ignored},
-	{regexp.MustCompile(`(?is)^set\b.*\b(autocommit|gtid_purged|gtid_slave_pos|sql_log_bin)\b`), ignored},
+	{regexp.MustCompile(`(?is)^set\b.*(` + ignoredVariable + `.*` + obeyedVariable + `|` + obeyedVariable + `.*` + ignoredVariable + `)`), mixedSetting},
+	{regexp.MustCompile(`(?is)^set\b.*` + ignoredVariable), ignored},
+	{regexp.MustCompile(`(?is)^(update|call|with|load|insert|replace)\b`), changesRows},
 	{regexp.MustCompile(`(?is)^set\b`), setting},
 	{regexp.MustCompile(`(?is)^create\s+table\s+(?:if\s+not\s+exists\s+)?` + namePattern + `\s*\(`), createsTable},
 	{regexp.MustCompile(`(?is)^drop\s+table\s+if\s+exists\s+` + namePattern + `$`), dropsTable},
@@ -239,7 +250,7 @@ func (s statement) classify() (_ kind, name, options string) {
 		match := k.pattern.FindStringSubmatch(text)
 		switch {
 		case match == nil:
-		case k.kind == ignored || k.kind == setting:
+		case k.kind != createsTable && k.kind != dropsTable && k.kind != namesDatabase:
 			return k.kind, "", ""
 		default:
 			return k.kind, unquoteName(match[1]), strings.TrimSpace(strings.Join(match[2:], ""))

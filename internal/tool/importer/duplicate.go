@@ -49,6 +49,8 @@ type rowFinder struct {
 	found  [2]Place
 }
 
+func (*rowFinder) beginFile(file) {}
+
 func (*rowFinder) statement(statement) error { return nil }
 
 func (f *rowFinder) chunk(c *chunk) error {

@@ -54,10 +54,12 @@ type Import struct {
 	// into is the database that is written: a dump's staging database, or else Database.
 	into string
 
-	finishSent atomic.Bool // so a table that has rows may have ours
-	readBytes  atomic.Int64
-	rows       atomic.Int64
-	table      atomic.Pointer[string]
+	// tableID is the one that a CSV import's table will have if this import's FINISH commits, or zero. Only the reading goroutine uses it.
+	tableID int64
+
+	readBytes atomic.Int64
+	rows      atomic.Int64
+	table     atomic.Pointer[string]
 }
 
 // New checks that the input's files exist.
@@ -177,6 +179,7 @@ func (im *Import) step(verb, table string) string {
 // readAll gives the whole input to a consumer.
 func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
 	for _, f := range im.files {
+		to.beginFile(f)
 		err := f.read(progress, func(r *lineReader) error {
 			k := chunker{to: to, maxBytes: im.ChunkBytes}
 			if im.CSV != nil {

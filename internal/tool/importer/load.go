@@ -3,9 +3,8 @@ package importer
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,9 +23,8 @@ type pass struct {
 	group   *errgroup.Group
 	loading sync.WaitGroup // the part of group that a statement may have to wait for
 
-	file     string
-	settings []statement // of that file, so far
-	database string      // that the dump names
+	settings settings
+	database string // that the dump names
 	created  map[string]bool
 	seen     map[string]bool // the tables that have had rows
 	open     *tableLoad
@@ -113,21 +111,24 @@ func (p *pass) startOnSession(work func(*session) error) error {
 	return nil
 }
 
-func (p *pass) enterFile(file string) {
-	if p.file != file {
-		p.file, p.settings = file, nil
+func (p *pass) beginFile(f file) {
+	if f.fromMydumper {
+		p.settings = settings{list: p.settings.list + 1}
 	}
 }
 
 func (p *pass) statement(s statement) error {
-	p.enterFile(s.File)
 	kind, name, options := s.classify()
 	switch kind {
 	case ignored:
 		return nil
 	case setting:
-		p.settings = append(p.settings, s)
+		p.settings.sets = append(p.settings.sets, s)
 		return nil
+	case mixedSetting:
+		return badInput(s.Place, "an import ignores autocommit and the settings of replication, so set those in a statement of their own")
+	case changesRows:
+		return badInput(s.Place, "an import changes rows only by INSERT, since it would run this statement again if it were resumed; run it afterwards")
 	case namesDatabase:
 		return p.nameDatabase(s, name, options)
 	case dropsTable:
@@ -160,7 +161,7 @@ func (p *pass) nameDatabase(s statement, name, options string) error {
 // run passes over what an earlier pass has created.
 func (p *pass) run(s statement) error {
 	const tableExists, routineExists, triggerExists = 1050, 1304, 1359
-	if err := p.schema.adopt(p.ctx, p.file, p.settings); err != nil {
+	if err := p.schema.adopt(p.ctx, p.settings); err != nil {
 		return err
 	}
 	err := p.schema.exec(p.ctx, s.text)
@@ -171,8 +172,7 @@ func (p *pass) run(s statement) error {
 }
 
 func (p *pass) chunk(c *chunk) error {
-	p.enterFile(c.file)
-	c.settings = slices.Clip(p.settings)
+	c.settings = p.settings
 	if p.open == nil || p.open.table != c.table {
 		if err := p.beginTable(c); err != nil {
 			return err
@@ -224,16 +224,27 @@ type tableLoad struct {
 	unanswered []chan struct{}
 }
 
-// wasLoaded reports whether an earlier pass has given the table its rows, which it does all at once.
+// wasLoaded reports whether an earlier pass has given a dump's table its rows, which it does all at once.
+// Nobody else writes to a staging database.
 func (t *tableLoad) wasLoaded() (bool, error) {
-	if t.CSV != nil && !t.finishSent.Load() || t.CSV == nil && !t.resumed {
+	if !t.resumed {
 		return false, nil
 	}
-	err := t.schema.QueryRowContext(t.ctx, "SELECT 1 FROM "+quoteName(t.table)+" LIMIT 1").Scan(new(int))
-	if errors.Is(err, sql.ErrNoRows) {
-		return false, nil
+	return t.hasRows(t.schema)
+}
+
+func (t *tableLoad) hasRows(s *session) (bool, error) {
+	return s.finds(t.ctx, "SELECT 1 FROM "+quoteName(t.table)+" LIMIT 1")
+}
+
+// isOwnWork reports whether START was refused because an earlier pass's FINISH has committed.
+// Anyone may write to the table of a CSV import, so there it is not enough that the table has rows.
+func (t *tableLoad) isOwnWork(refusal error) bool {
+	if t.CSV != nil {
+		return strings.Contains(refusal.Error(), fmt.Sprintf("has rows (table ID %d)", t.tableID))
 	}
-	return err == nil, err
+	loaded, _ := t.wasLoaded()
+	return loaded
 }
 
 func (t *tableLoad) add(c *chunk) error {
@@ -262,14 +273,16 @@ func (t *tableLoad) startImport() error {
 	}
 	result, err := t.schema.ExecContext(t.ctx, t.step("START", t.table))
 	if err != nil {
-		if t.done, _ = t.wasLoaded(); t.done { // an earlier pass's FINISH was still running
+		t.done = t.isOwnWork(err)
+		if t.done {
 			return nil
 		}
 		return err
 	}
 	t.started = true
-	t.received, err = result.RowsAffected()
-	return err
+	t.tableID, _ = result.LastInsertId() // the driver always has both numbers
+	t.received, _ = result.RowsAffected()
+	return nil
 }
 
 func (t *tableLoad) send(c *chunk) error {
@@ -304,13 +317,13 @@ func (t *tableLoad) awaitAnswers(leaving int) error {
 }
 
 func (t *tableLoad) sendOn(s *session, c *chunk, number int64) error {
-	if err := s.adopt(t.ctx, c.file, c.settings); err != nil {
+	if err := s.adopt(t.ctx, c.settings); err != nil {
 		return err
 	}
 	if err := s.exec(t.ctx, fmt.Sprint("SET varve_import_chunk = ", number)); err != nil {
 		return err
 	}
-	refusal := s.insert(t.ctx, c, len(c.ends), t.AllowWarnings)
+	refusal := s.insert(t.ctx, c, len(c.ends))
 	switch {
 	case refusal == nil || isTransient(refusal):
 		return refusal
@@ -323,7 +336,7 @@ func (t *tableLoad) sendOn(s *session, c *chunk, number int64) error {
 	if err := s.exec(t.ctx, savepoint); err != nil {
 		return err
 	}
-	return s.locate(t.ctx, c, refusal, t.AllowWarnings)
+	return s.locate(t.ctx, c, refusal)
 }
 
 // begin starts an ordinary transaction.
@@ -345,7 +358,6 @@ func (t *tableLoad) end() error {
 	if err := t.awaitAnswers(0); err != nil {
 		return err
 	}
-	t.finishSent.Store(true)
 	t.start(func() error {
 		s, err := t.connect(t.ctx, t.pool)
 		if err != nil {
@@ -361,19 +373,38 @@ func (t *tableLoad) end() error {
 	return nil
 }
 
+// insertHeld loads a small table. The COMMIT of an earlier pass may still be under way, so the
+// transaction itself checks that the table is empty, and only one of the two can commit.
 func (t *tableLoad) insertHeld(s *session) error {
+	const triggers = "SELECT 1 FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = ? AND EVENT_OBJECT_TABLE = ?"
+	at := t.held[0].place(1)
+	hasTriggers, err := s.finds(t.ctx, triggers, t.into, t.table)
+	if err != nil {
+		return err
+	}
 	if err := t.begin(s); err != nil {
 		return err
 	}
+	hasRows, err := t.hasRows(s)
+	switch {
+	case err != nil:
+		return blame(at, err)
+	case hasRows && t.resumed:
+		return s.exec(t.ctx, "COMMIT") // which waits until those rows are durable
+	case hasRows:
+		return badInput(at, "table %s has rows already", t.table)
+	case hasTriggers: // they could fill a table, which a resumed import would then pass over
+		return badInput(at, "table %s has triggers, which an import would not fire; create them afterwards", t.table)
+	}
 	for _, c := range t.held {
-		if err := s.adopt(t.ctx, c.file, c.settings); err != nil {
+		if err := s.adopt(t.ctx, c.settings); err != nil {
 			return err
 		}
 		if err := s.exec(t.ctx, savepoint); err != nil {
 			return err
 		}
-		if refusal := s.insert(t.ctx, c, len(c.ends), t.AllowWarnings); refusal != nil {
-			return s.locate(t.ctx, c, refusal, t.AllowWarnings)
+		if refusal := s.insert(t.ctx, c, len(c.ends)); refusal != nil {
+			return s.locate(t.ctx, c, refusal)
 		}
 	}
 	return s.exec(t.ctx, "COMMIT")

@@ -10,6 +10,7 @@ import (
 	"net"
 	"regexp"
 	"sort"
+	"strings"
 
 	"github.com/go-sql-driver/mysql"
 )
@@ -53,11 +54,21 @@ func blame(at Place, err error) error {
 // rowNumber counts within a chunk, which means nothing to the user.
 var rowNumber = regexp.MustCompile(` at row \d+`)
 
-// session is a connection, with as many of one file's settings as it has been given.
+// refuseWarnings is the variable that has the server refuse a chunk in which it would change a value. The client
+// cannot be left to judge that: if its reply were lost, a resumed import would pass over the chunk.
+const refuseWarnings = "varve_refuse_warnings"
+
+// settings are the SETs that are in force. They last to the end of the input, as they would in one client,
+// except that each of mydumper's files starts a new list.
+type settings struct {
+	list int // which one this is
+	sets []statement
+}
+
+// session is a connection, which has run the first few SETs of one list.
 type session struct {
 	*sql.Conn
-	file     string
-	settings int
+	list, adopted int
 }
 
 func (im *Import) connect(ctx context.Context, pool *sql.DB) (*session, error) {
@@ -67,6 +78,9 @@ func (im *Import) connect(ctx context.Context, pool *sql.DB) (*session, error) {
 	}
 	s := &session{Conn: conn}
 	err = s.exec(ctx, "USE "+quoteName(im.into))
+	if err == nil && !im.AllowWarnings {
+		err = s.exec(ctx, "SET "+refuseWarnings+" = ON")
+	}
 	if err == nil && im.CSV == nil {
 		err = s.exec(ctx, "SET foreign_key_checks = 0") // a dump's tables come in any order
 	}
@@ -82,13 +96,22 @@ func (s *session) exec(ctx context.Context, query string) error {
 	return err
 }
 
-// adopt runs those of a file's settings that it has not yet.
-func (s *session) adopt(ctx context.Context, file string, settings []statement) error {
-	if s.file != file || s.settings > len(settings) {
-		s.file, s.settings = file, 0
+// finds reports whether a query of one number returns a row.
+func (s *session) finds(ctx context.Context, query string, args ...any) (bool, error) {
+	err := s.QueryRowContext(ctx, query, args...).Scan(new(int))
+	if errors.Is(err, sql.ErrNoRows) {
+		return false, nil
 	}
-	for ; s.settings < len(settings); s.settings++ {
-		set := settings[s.settings]
+	return err == nil, err
+}
+
+// adopt runs those of the settings that it has not yet.
+func (s *session) adopt(ctx context.Context, wanted settings) error {
+	if s.list != wanted.list || s.adopted > len(wanted.sets) {
+		s.list, s.adopted = wanted.list, 0
+	}
+	for ; s.adopted < len(wanted.sets); s.adopted++ {
+		set := wanted.sets[s.adopted]
 		if err := s.exec(ctx, set.text); err != nil {
 			return blame(set.Place, err)
 		}
@@ -96,28 +119,13 @@ func (s *session) adopt(ctx context.Context, file string, settings []statement) 
 	return nil
 }
 
-// insert sends the first few rows of a chunk. Unless warnings are allowed, it returns the first as an error.
-func (s *session) insert(ctx context.Context, c *chunk, rows int, allowWarnings bool) error {
-	if err := s.exec(ctx, c.insert(rows)); err != nil || allowWarnings {
-		return err
+// insert sends the first few rows of a chunk.
+func (s *session) insert(ctx context.Context, c *chunk, rows int) error {
+	err := s.exec(ctx, c.insert(rows))
+	if answer, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		answer.Message = strings.Replace(answer.Message, " ("+refuseWarnings+" is on)", "; --allow-warnings would store the nearest value that fits", 1)
 	}
-	warnings, err := s.QueryContext(ctx, "SHOW WARNINGS")
-	if err != nil {
-		return err
-	}
-	defer warnings.Close()
-	for warnings.Next() {
-		var level string
-		var warning mysql.MySQLError
-		if err := warnings.Scan(&level, &warning.Number, &warning.Message); err != nil {
-			return err
-		}
-		if level != "Note" {
-			warning.Message += "; --allow-warnings would store the nearest value that fits"
-			return &warning
-		}
-	}
-	return warnings.Err()
+	return err
 }
 
 // savepoint is where a transaction stood before the chunk that it is inserting.
@@ -125,7 +133,7 @@ const savepoint = "SAVEPOINT before_chunk"
 
 // locate finds the row for which a chunk was refused. Few errors name theirs, so it bisects: it
 // tries the chunk's first rows again and again, in a transaction that has the savepoint and is never committed.
-func (s *session) locate(ctx context.Context, c *chunk, refusal error, allowWarnings bool) error {
+func (s *session) locate(ctx context.Context, c *chunk, refusal error) error {
 	if _, bad := errors.AsType[*BadInput](blame(Place{}, refusal)); !bad {
 		return refusal
 	}
@@ -137,7 +145,7 @@ func (s *session) locate(ctx context.Context, c *chunk, refusal error, allowWarn
 		if trouble != nil {
 			return true
 		}
-		err := s.insert(ctx, c, i+1, allowWarnings)
+		err := s.insert(ctx, c, i+1)
 		if codeOf(err) == 0 || isTransient(err) {
 			trouble = err
 		} else {

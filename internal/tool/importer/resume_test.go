@@ -1,0 +1,163 @@
+package importer_test
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/tool/importer"
+)
+
+// cut breaks the connection that first carries a statement with some text.
+type cut struct {
+	text      string
+	delivered bool   // the server runs the statement, and only its reply is lost
+	meanwhile func() // may be nil
+	done      atomic.Bool
+}
+
+type cuttableConn struct {
+	net.Conn
+	cut *cut
+}
+
+func (c cuttableConn) Write(packet []byte) (int, error) {
+	if !bytes.Contains(packet, []byte(c.cut.text)) || c.cut.done.Swap(true) {
+		return c.Conn.Write(packet)
+	}
+	if c.cut.delivered {
+		c.Conn.Write(packet)
+		c.Conn.Read(make([]byte, 1))
+	}
+	c.Close()
+	if c.cut.meanwhile != nil {
+		c.cut.meanwhile()
+	}
+	return 0, io.EOF
+}
+
+// runThrough runs an import whose connections suffer a cut.
+func (f *fixture) runThrough(c *cut, im *importer.Import) error {
+	im.Connect = f.connectThrough(c)
+	return im.Run(f.Context())
+}
+
+func (f *fixture) connectThrough(c *cut) func() (*sql.DB, error) {
+	cfg := mysql.NewConfig()
+	cfg.User, cfg.Net, cfg.Addr, cfg.Logger = "root", "tcp", f.address, &mysql.NopLogger{}
+	cfg.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return cuttableConn{conn, c}, err
+	}
+	connector, err := mysql.NewConnector(cfg)
+	f.must(err)
+	return func() (*sql.DB, error) { return sql.OpenDB(connector), nil }
+}
+
+func TestAClippedValueIsRefusedThoughItsReplyIsLost(t *testing.T) {
+	f := newFixture(t)
+	const tooLong = "123456789012345678901"
+	path := f.write("shop.sql", dump(1200, map[int]string{0: "(0,0,'" + tooLong + "',NULL)"}))
+	err := f.runThrough(&cut{text: tooLong, delivered: true}, f.newImport(importer.Config{}, path))
+	if _, bad := errors.AsType[*importer.BadInput](err); !bad {
+		t.Errorf("the import ended with %v", err)
+	}
+	f.expectDatabases("")
+}
+
+func TestAResumedImportTellsItsOwnRowsFromAnothers(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create database shop; create table shop.t (id int primary key)")
+	cfg := importer.Config{CSV: &importer.CSV{Table: "t", Separator: ','}}
+	path := f.write("t.csv", "1\n2\n3\n")
+	intrude := func() { f.exec("insert into shop.t values (100)") }
+
+	f.must(f.runThrough(&cut{text: "FINISH", delivered: true, meanwhile: intrude}, f.newImport(cfg, path)))
+	f.expect("select group_concat(id) from shop.t", "1,2,3,100")
+
+	f.exec("truncate shop.t")
+	err := f.runThrough(&cut{text: "FINISH", meanwhile: intrude}, f.newImport(cfg, path))
+	if err == nil || !strings.Contains(err.Error(), "has rows") {
+		t.Errorf("no row was imported, and the import ended with %v", err)
+	}
+}
+
+// The first run's COMMIT is waiting for its upload when a second run finds the table still empty.
+func TestASmallTableIsLoadedOnceThoughAnEarlierCommitIsLate(t *testing.T) {
+	f := newFixture(t)
+	path := f.write("shop.sql", "CREATE TABLE t (b longblob); INSERT INTO t VALUES ('"+strings.Repeat("x", 70_000)+"'); CREATE VIEW v AS SELECT 1;")
+	var uploads atomic.Int32
+	first, second := make(chan struct{}), make(chan struct{})
+	f.onBlob.Store(new(func() {
+		switch uploads.Add(1) {
+		case 1:
+			close(first)
+			<-second
+		case 2:
+			close(second)
+		}
+	}))
+	ended := make(chan error)
+	var staging string
+	for _, awaited := range []chan struct{}{first, second} {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		im := f.newImport(importer.Config{}, path)
+		im.SmallTableBytes, im.Retrying, staging = 1<<20, func(error) { stop() }, im.Into()
+		im.Connect = f.connectThrough(&cut{text: "CREATE VIEW"}) // so that neither run renames the database
+		go func() { ended <- im.Run(ctx) }()
+		<-awaited
+	}
+	<-ended
+	<-ended
+	f.expect("select count(*) from "+staging+".t", "1")
+}
+
+func TestStatementsThatCannotBeRepeatedAreRefused(t *testing.T) {
+	f := newFixture(t)
+	path := f.write("shop.sql", "CREATE TABLE t (n int); INSERT INTO t VALUES (1);\nUPDATE t SET n = n + 1; CREATE VIEW v AS SELECT 1;")
+	err := f.runThrough(&cut{text: "CREATE VIEW"}, f.newImport(importer.Config{}, path))
+	if err == nil {
+		f.expect("select n from shop.t", "2")
+	} else if bad, ok := errors.AsType[*importer.BadInput](err); !ok || bad.Line != 2 {
+		t.Error(err)
+	}
+}
+
+func TestSettingsHoldInLaterFilesOnEveryConnection(t *testing.T) {
+	f := newFixture(t)
+	rows := strings.Repeat("('2020-01-01 01:00:00'),", 1000) + "(NULL);"
+	f.must(f.newImport(importer.Config{},
+		f.write("1.sql", "SET time_zone = '+01:00'; CREATE TABLE a (at timestamp null); INSERT INTO a VALUES (NULL);"),
+		f.write("2.sql", "CREATE TABLE t (at timestamp null); INSERT INTO t VALUES "+rows)).Run(t.Context()))
+	f.expect("select group_concat(distinct at) from shop.t", "2020-01-01 00:00:00")
+}
+
+func TestASettingIsNotDroppedWithOneThatIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	path := f.write("shop.sql", "SET autocommit = 0, time_zone = '+01:00'; CREATE TABLE t (at timestamp); INSERT INTO t VALUES ('2020-01-01 01:00:00');")
+	err := f.newImport(importer.Config{}, path).Run(t.Context())
+	if _, bad := errors.AsType[*importer.BadInput](err); !bad {
+		t.Errorf("the import ended with %v", err)
+	}
+}
+
+// A resumed import would take the rows that the trigger has put in b for those of the dump.
+func TestASmallTableMayNotHaveTriggersEither(t *testing.T) {
+	f := newFixture(t)
+	path := f.write("shop.sql", `CREATE TABLE a (n int); CREATE TABLE b (n int);
+		CREATE TRIGGER copy AFTER INSERT ON a FOR EACH ROW INSERT INTO b VALUES (NEW.n);
+		INSERT INTO a VALUES (1); INSERT INTO b VALUES (2);`)
+	if err := f.newImport(importer.Config{}, path).Run(t.Context()); err == nil {
+		t.Error("the import fired a trigger")
+	}
+	f.expectDatabases("")
+}
