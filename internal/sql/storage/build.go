@@ -267,6 +267,9 @@ func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit ti
 }
 
 func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error {
+	if err := b.whileTableLasts(ctx, tx, j.Admit); err != nil {
+		return err
+	}
 	if err := b.from.lockGuard(ctx, tx); err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 	if err == nil {
 		err = b.admit(d.ctx, r)
 	}
+	if err == nil {
+		r, err = b.db.inActiveFormat(d.ctx, r)
+	}
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -311,4 +313,47 @@ func TestASortedRewriteKeepsAndMakesLargeValues(t *testing.T) {
 		f.expect("select id from t where b = repeat(id, 70000) and g = concat(b, 'x')", "2\n3\n4")
 		f.expectNoJob()
 	})
+}
+
+// Other databases' jobs may keep the node busy for hours.
+func TestWritersDoNotWaitWhileARewriteWaitsItsTurn(t *testing.T) {
+	withSortedJobs(t, func(f *fixture, _ *simstore.Store) {
+		f.exec("delete from t where id > 1100")
+		var others []func()
+		for range 2 {
+			_, release, err := f.db().AdmitJob(f.t.Context())
+			if err != nil {
+				f.t.Fatal(err)
+			}
+			others = append(others, release)
+		}
+		altered := f.inBackground("alter table t drop primary key")
+		f.awaitPhase("waiting", 0)
+		time.Sleep(time.Second)
+		if answer := f.answer("update t set k = -1 where id = 1"); answer != "ok 1" {
+			f.t.Error(answer)
+		}
+		for _, release := range others {
+			release()
+		}
+		if answer := altered(); answer != "ok 0" {
+			f.t.Fatal(answer)
+		}
+		f.expectNoJob()
+	})
+}
+
+func TestARewriteKeepsToTheActiveFormat(t *testing.T) {
+	for _, rows := range []int{1, 1100} {
+		env := dbtest.NewEnv(t, simstore.NewMemory())
+		env.Version = new(version.Gate)
+		env.Version.Raise(version.TypedJSON - 1)
+		f := &fixture{client: &client{t: t}}
+		f.engine, _ = sqltest.NewEngineIn(t, env)
+		f.client = f.connect()
+		f.exec("create database d", "create table t (id int primary key, d date)")
+		f.load("t", rows, func(i int) string { return fmt.Sprint(i, ", '2020-01-01'") })
+		f.exec("alter table t add j json as (json_array(d)) stored", "insert into t (id, d) values (0, '2020-01-01')")
+		f.expect("select distinct json_type(j->'$[0]') from t", "STRING")
+	}
 }

@@ -34,7 +34,6 @@ var (
 // Its methods are safe for concurrent use, and all but Received need Run to be running.
 type Feed struct {
 	job      *Job
-	release  func()
 	received atomic.Int64
 	requests chan feedRequest
 	stopped  chan struct{}
@@ -72,12 +71,11 @@ type feedRequest struct {
 
 // OpenFeed waits until the node has room for the job. The caller must then call Run, and can afterwards Load.
 func (j *Job) OpenFeed(ctx context.Context) (*Feed, error) {
-	memoryBytes, release, err := j.db.AdmitJob(ctx)
+	err := j.Admit(ctx)
 	if err != nil {
 		return nil, err
 	}
-	j.Limits.complete(memoryBytes)
-	f := &Feed{job: j, release: release, requests: make(chan feedRequest), stopped: make(chan struct{}), early: map[int64]*Chunk{}}
+	f := &Feed{job: j, requests: make(chan feedRequest), stopped: make(chan struct{}), early: map[int64]*Chunk{}}
 	if _, err = j.readState(ctx); err == nil {
 		err = j.discardPartialRun(ctx)
 	}
@@ -85,7 +83,7 @@ func (j *Job) OpenFeed(ctx context.Context) (*Feed, error) {
 		f.tally, err = j.Tally(ctx)
 	}
 	if err != nil {
-		release()
+		j.leave()
 		return nil, err
 	}
 	f.ended = j.state.Stage != gathering
@@ -151,7 +149,7 @@ func (f *Feed) ask(ctx context.Context, r feedRequest) error {
 
 // Run sorts chunks into runs. It returns nil after End, and ErrFeedStopped if none has come for a long time.
 func (f *Feed) Run(ctx context.Context) error {
-	defer f.release()
+	defer f.job.leave()
 	defer close(f.stopped)
 	ctx, ended := objstore.WithPriority(ctx, objstore.PriorityBackground), false
 	err := f.job.gather(ctx, func(ctx context.Context, add func(piece) error) (err error) {

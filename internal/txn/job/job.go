@@ -133,6 +133,8 @@ type Job struct {
 	baseline *db.Baseline
 	state    state
 
+	releaseRoom func() // nil unless the job has been admitted
+
 	unreleased sync.Map // of *db.Upload
 
 	mu       sync.Mutex
@@ -182,13 +184,35 @@ func (j *Job) Load(ctx context.Context) error {
 	return j.db.WaitDurable(ctx, j.db.Last().Seq)
 }
 
-func (j *Job) loadSorted(ctx context.Context) error {
+// Admit waits until the node has room for a job that sorts, which may take as long as other jobs do.
+// Load calls it too. A caller that holds writers off during Load should call it before it does so.
+func (j *Job) Admit(ctx context.Context) error {
+	if !j.Sorted || j.releaseRoom != nil {
+		return nil
+	}
 	memoryBytes, release, err := j.db.AdmitJob(ctx)
 	if err != nil {
 		return err
 	}
-	defer release()
 	j.Limits.complete(memoryBytes)
+	j.releaseRoom = release
+	return nil
+}
+
+// leave gives back the room that Admit has taken, if any.
+func (j *Job) leave() {
+	if j.releaseRoom != nil {
+		j.releaseRoom()
+		j.releaseRoom = nil
+	}
+}
+
+func (j *Job) loadSorted(ctx context.Context) error {
+	err := j.Admit(ctx)
+	if err != nil {
+		return err
+	}
+	defer j.leave()
 	if j.Source == nil {
 		_, err = j.readState(ctx)
 	} else {
@@ -236,6 +260,7 @@ func (j *Job) openBaseline(ctx context.Context) error {
 
 // Close frees the job's memory. Its progress stays.
 func (j *Job) Close() {
+	j.leave()
 	j.releaseAll()
 	if j.baseline != nil {
 		j.baseline.Close()
