@@ -32,6 +32,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		r.excuse(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
 		return
 	}
+	check(c.db.UseForWrite(r.ctx, table.Name))
 	c.checkTrigger(spec, t.Schema())
 	at := len(all)
 	if order := spec.Order; order != nil {
@@ -180,5 +181,6 @@ func (r *runner) dropTrigger(n name, ifExists bool) {
 		return
 	}
 	check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Trigger, Database: n.Database, Table: all[i].Table}))
+	check(d.UseForWrite(r.ctx, all[i].Table))
 	check(d.SetTriggers(r.ctx, slices.Delete(slices.Clone(all), i, i+1)))
 }

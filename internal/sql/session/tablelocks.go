@@ -42,7 +42,7 @@ func (s *Session) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 		if s.locking.database != nil && s.locking.database != d && len(s.heldLocks) > 0 {
 			return sqlerr.Unsupported.New("Release this session's named locks before it locks the tables of another database")
 		}
-		s.locking.tables, err = d.TableLocks.Lock(s.waiting(ctx), claims, s.settings.schemaLockTimeout)
+		s.locking.tables, err = d.LockTables(s.waiting(ctx), claims, s.settings.schemaLockTimeout, s.settings.storeTimeout)
 		s.locking.database = d
 		return lockError(err, "")
 	}
