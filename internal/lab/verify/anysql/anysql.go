@@ -27,6 +27,7 @@ const (
 	sameAsSerial   = "same as a serial run"
 	wholeJobs      = "jobs are whole or absent"
 	tenantsApart   = "tenants are kept apart"
+	tableLocksHold = "table locks hold"
 	noLostCommit   = "no lost commit"
 	refusedMeansNo = "refused means never applied"
 	noStaleRead    = "no stale read"
@@ -54,7 +55,7 @@ type Application struct {
 	// restoring puts off reviews, so that the reference does not pass the moment of the restore.
 	restoring atomic.Bool
 
-	commits, inDoubt, replies, indexes, rewrites, imports, restores, attacks atomic.Int64
+	commits, inDoubt, replies, indexes, rewrites, imports, restores, snapshots, tickets, attacks atomic.Int64
 }
 
 // New returns clients that have not yet connected.
@@ -130,6 +131,10 @@ func (a *Application) Run(ctx context.Context, finish <-chan struct{}) {
 	repeat(15*time.Second, (*client).importTable)
 	repeat(max(10*time.Second, a.Duration/100), (*client).restoreDatabase)
 	repeat(time.Second, (*client).attack)
+	repeat(time.Second, func(c *client) { c.failed(c.holdSnapshot(finish)) })
+	for range 3 {
+		repeat(time.Second, func(c *client) { c.failed(c.takeTicket()) })
+	}
 }
 
 // Audit compares all that the database holds with the reference. Call it last.
@@ -150,8 +155,9 @@ func (a *Application) Audit(ctx context.Context) {
 
 // Summary says how much was checked.
 func (a *Application) Summary() string {
-	return fmt.Sprintf("any SQL: %d commits, %d of them in doubt, and %d replies compared; %d index builds, %d rewrites, %d imports, %d restores, %d attacks",
-		a.commits.Load(), a.inDoubt.Load(), a.replies.Load(), a.indexes.Load(), a.rewrites.Load(), a.imports.Load(), a.restores.Load(), a.attacks.Load())
+	return fmt.Sprintf("any SQL: %d commits, %d of them in doubt, and %d replies compared; %d index builds, %d rewrites, %d imports, %d restores, %d long snapshots, %d table locks, %d attacks",
+		a.commits.Load(), a.inDoubt.Load(), a.replies.Load(), a.indexes.Load(), a.rewrites.Load(), a.imports.Load(), a.restores.Load(),
+		a.snapshots.Load(), a.tickets.Load(), a.attacks.Load())
 }
 
 func (a *Application) newClient(ctx context.Context) *client {

@@ -195,12 +195,19 @@ func (c *client) readOnly(database string, statements ...statement) (replies []s
 	if err = c.connect(database); err == nil {
 		err = c.say("START TRANSACTION READ ONLY")
 	}
-	replies = make([]string, len(statements))
-	for i := 0; i < len(statements) && err == nil; i++ {
-		replies[i], err = c.ask(statements[i])
+	if err == nil {
+		replies, err = c.askEach(statements)
 	}
 	if err == nil {
 		err = c.say("COMMIT")
+	}
+	return replies, err
+}
+
+func (c *client) askEach(statements []statement) (replies []string, err error) {
+	replies = make([]string, len(statements))
+	for i := 0; i < len(statements) && err == nil; i++ {
+		replies[i], err = c.ask(statements[i])
 	}
 	return replies, err
 }

@@ -207,7 +207,9 @@ func (s *shop) review(c *client, last bool) {
 		s.mu.Unlock()
 		// The journal is read after the readers have been taken, so it has all that they saw.
 		replies, err := c.readOnly(s.Database, stmt("SELECT txn FROM journal WHERE shop = ? AND n > ? ORDER BY n", s.id, from))
-		journal = parseNumbers(replies[0])
+		if err == nil {
+			journal = parseNumbers(replies[0])
+		}
 		return err
 	}
 	if err := c.persist(look); err != nil {

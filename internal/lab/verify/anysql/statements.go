@@ -15,6 +15,7 @@ const photoColumns = `shop INT, id INT, artist INT, code INT, price INT NOT NULL
 var schema = []string{
 	"CREATE TABLE serial (shop INT PRIMARY KEY, n BIGINT NOT NULL)",
 	"CREATE TABLE journal (shop INT, n BIGINT, txn BIGINT NOT NULL, PRIMARY KEY (shop, n))",
+	"CREATE TABLE ticket (n BIGINT PRIMARY KEY)",
 	"CREATE TABLE counter (shop INT, id INT, sold BIGINT NOT NULL, stock BIGINT NOT NULL, PRIMARY KEY (shop, id))",
 	"CREATE TABLE artist (shop INT, id INT, credit DECIMAL(14,2) NOT NULL, PRIMARY KEY (shop, id), CHECK (credit > -500))",
 	"CREATE TABLE photo (" + photoColumns + ", FOREIGN KEY (shop, artist) REFERENCES artist (shop, id) ON DELETE CASCADE)",
