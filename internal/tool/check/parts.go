@@ -19,7 +19,7 @@ import (
 
 // These bound a check's memory, with the size of a part's pages, and of a pack, an archive or a blob.
 const (
-	parallelParts = 32
+	parallelParts = 64
 	parallelReads = 64
 )
 

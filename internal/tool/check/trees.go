@@ -17,7 +17,7 @@ import (
 
 // partBytes lets the pages of all the parts that are running stay in the cache, from the
 // check of their structure until the scan of their rows. So each page is fetched once.
-const partBytes = 12 << 20
+const partBytes = 8 << 20
 
 // checkTrees checks the newest checkpoint together with the state over it, and if asked the older ones.
 func (c *checker) checkTrees(ctx context.Context) error {
