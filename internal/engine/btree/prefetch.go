@@ -81,7 +81,7 @@ func (p prefetcher) withoutAnswered(visits []visit) (rest []visit) {
 				return known
 			})
 		}
-		v.remembers = v.remembers || v.root.Level == 0 && p.use == pack.Once
+		v.remembers = v.remembers || v.root.Level == 0 && p.use != pack.ForQuery
 		if len(v.keys) > 0 {
 			rest = append(rest, v)
 		}

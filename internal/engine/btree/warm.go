@@ -62,6 +62,8 @@ type warmBatch struct {
 	pages    []pack.Pointer
 	filtered []Root // leaves of which only the filter is wanted
 	rows     [][]byte
+	// rowsWithLeaves are in leaves that the map wants too, which should not be fetched a second time.
+	rowsWithLeaves [][]byte
 }
 
 func (w *warming) run(ctx context.Context, t Tree, m HeatMap) error {
@@ -164,17 +166,22 @@ func (w *warming) loadRows(ctx context.Context, m HeatMap) {
 	if w.tree.pages.Capacity(w.heat) == 0 {
 		return
 	}
+	leaves := m.cursor()
 	for key := range m.rows(w.heat) {
 		if ctx.Err() != nil {
 			return
 		}
-		w.batch.rows = append(w.batch.rows, key)
+		if leaves.over(kv.Point(key)).pages >= visited(cache.Warm) {
+			w.batch.rowsWithLeaves = append(w.batch.rowsWithLeaves, key)
+		} else {
+			w.batch.rows = append(w.batch.rows, key)
+		}
 		w.flushIfFull(ctx)
 	}
 }
 
 func (w *warming) flushIfFull(ctx context.Context) {
-	if len(w.batch.pages)+len(w.batch.filtered)+len(w.batch.rows) >= warmBatchPages {
+	if len(w.batch.pages)+len(w.batch.filtered)+len(w.batch.rows)+len(w.batch.rowsWithLeaves) >= warmBatchPages {
 		w.flush(ctx)
 	}
 }
@@ -187,11 +194,8 @@ func (w *warming) flush(ctx context.Context) {
 		r := w.tree.pages.NewReader(w.workers)
 		reads.Go(func() error { return w.readPages(ctx, r, batch.pages) })
 		reads.Go(func() error { return w.readFilters(ctx, r, batch.filtered) })
-		reads.Go(func() error {
-			storedBytes, err := prefetcher{w.tree, r, pack.Once, w.heat}.fetch(ctx, batch.rows)
-			w.loaded.Add(storedBytes)
-			return err
-		})
+		reads.Go(func() error { return w.readRows(ctx, r, batch.rows, pack.Once) })
+		reads.Go(func() error { return w.readRows(ctx, r, batch.rowsWithLeaves, pack.ThroughDisk) })
 		return reads.Wait()
 	})
 }
@@ -200,6 +204,14 @@ func (w *warming) readPages(ctx context.Context, r *pack.Reader, pages []pack.Po
 	_, err := r.ReadEach(ctx, pages, w.use)
 	for i := 0; i < len(pages) && err == nil; i++ {
 		w.loaded.Add(int64(pages[i].Length))
+	}
+	return err
+}
+
+func (w *warming) readRows(ctx context.Context, r *pack.Reader, keys [][]byte, use pack.Use) error {
+	storedBytes, err := prefetcher{w.tree, r, use, w.heat}.fetch(ctx, keys)
+	if use == pack.Once { // the others are counted with the pages
+		w.loaded.Add(storedBytes)
 	}
 	return err
 }

@@ -39,10 +39,12 @@ const (
 	Once
 	// ForDisk pages are only brought to the disk cache. They are not returned.
 	ForDisk
+	// ThroughDisk pages are returned, and cached on disk alone.
+	ThroughDisk
 )
 
 func (u Use) class() cache.Class {
-	if u == ForQuery || u == ForDisk {
+	if u == ForQuery || u == ForDisk || u == ThroughDisk {
 		return cache.Point
 	}
 	return cache.Scan
@@ -212,7 +214,7 @@ func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
 			return err
 		}
 		if use != Once {
-			r.store.put(w.Pointer, use.class(), block, w.into.Page, true)
+			r.store.put(w.Pointer, use.class(), block, w.into.Page, use != ThroughDisk)
 		}
 	}
 	return nil
