@@ -147,15 +147,18 @@ func (p *peak) collect(ctx context.Context) {
 func (p *peak) report(retentions float64) {
 	timeline, err := p.db.Timeline(p.ctx)
 	p.must(err)
-	var livePacks, livePages int64
+	var livePacks, livePages, sparse int64
 	p.must(timeline.Ledger.Packs(p.ctx, func(account ledger.Pack) error {
 		livePacks, livePages = livePacks+account.Bytes, livePages+account.LiveBytes
+		if account.LiveBytes < account.Bytes/3 {
+			sparse++
+		}
 		return nil
 	}))
 	now := p.store.Stats()
 	packs, blobs := now.ByKind["pack"], now.ByKind["blob"]
-	p.t.Logf("%.1f retentions: %d MB in %d objects, with %d images; %d MB of pages in %d MB of live packs; %d checkpoints; since, %d MB in %d new packs",
-		retentions, now.BytesStored/1e6, now.Objects, blobs.Objects, livePages/1e6, livePacks/1e6, len(timeline.Checkpoints),
+	p.t.Logf("%.1f retentions: %d MB in %d objects, with %d images; %d MB of pages in %d MB of live packs, %d of them sparse; %d checkpoints; since, %d MB in %d new packs",
+		retentions, now.BytesStored/1e6, now.Objects, blobs.Objects, livePages/1e6, livePacks/1e6, sparse, len(timeline.Checkpoints),
 		(packs.BytesIn-p.before.ByKind["pack"].BytesIn)/1e6, packs.Puts-p.before.ByKind["pack"].Puts)
 	p.before = now
 }
