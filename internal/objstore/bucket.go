@@ -1,5 +1,5 @@
 // Package objstore is how Varve talks to an object store. A Bucket makes single
-// requests; a Client adds deadlines, retries, hedging and priorities.
+// requests; a Client adds deadlines, retries, hedging, racing and priorities.
 //
 // The store is trusted for one thing: of several creates of one name, exactly
 // one wins. Listings and 404s may be stale, and bodies may be corrupt.

@@ -11,7 +11,7 @@ import (
 // they should retry. So a read that is abandoned leaves its count for the next read of that object.
 
 const (
-	missMemory    = 2 * notFoundPatience
+	missMemory    = 2 * notFoundTimeout
 	maxMissCounts = 1024
 )
 

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// notFoundPatience is how long a 404 may be a cached one. Only the pauses
+	// notFoundTimeout is how long a 404 may be a cached one. Only the pauses
 	// between 404s count, so an outage does not use it up.
-	notFoundPatience = 30 * time.Second
+	notFoundTimeout = 30 * time.Second
 	// badBodyTries is how many bad bodies it takes to blame the object rather
 	// than the way here.
 	badBodyTries = 12
@@ -25,7 +25,7 @@ const (
 // check may be nil. It may be called several times, never concurrently, and its
 // last call is on the bytes returned.
 func (c *Client) Read(ctx context.Context, name string, r Range, check func([]byte) error) ([]byte, error) {
-	return c.read(ctx, name, r, check, notFoundPatience)
+	return c.read(ctx, name, r, check, notFoundTimeout)
 }
 
 // Peek is Read for an object that may not exist: the first 404 is returned as
@@ -43,7 +43,7 @@ func (c *Client) getRequest(ctx context.Context, name string, part Range) *reque
 	return r
 }
 
-func (c *Client) read(ctx context.Context, name string, part Range, check func([]byte) error, patience time.Duration) ([]byte, error) {
+func (c *Client) read(ctx context.Context, name string, part Range, check func([]byte) error, notFoundLimit time.Duration) ([]byte, error) {
 	r := c.getRequest(ctx, name, part)
 	if part.Offset < 0 || part.Length < 0 {
 		return nil, r.describe(fmt.Errorf("%w: range %+v", ErrRejected, part))
@@ -70,9 +70,9 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 				return nil, &base.CorruptionError{Object: name, Offset: part.Offset, Err: err}
 			}
 			c.scheduler.pause(ctx, badBodies)
-		case !errors.Is(got.err, ErrNotFound) || patience == 0:
+		case !errors.Is(got.err, ErrNotFound) || notFoundLimit == 0:
 			return nil, r.describe(got.err)
-		case waited >= patience:
+		case waited >= notFoundLimit:
 			return nil, &base.CorruptionError{Object: name, Offset: part.Offset, Err: ErrNotFound}
 		default:
 			misses++

@@ -56,9 +56,9 @@ func (s Shape) pageBytes(level int) int {
 
 // These bound the memory of an Apply, while keeping hundreds of reads in flight.
 const (
-	maxOpenLeafBytes = 48 << 20
-	maxOpenTwigs     = 256 // nodes at level 1
-	maxOpenBranches  = 16  // nodes at each level above
+	maxOpenLeafBytes   = 48 << 20
+	maxOpenLeafParents = 256 // nodes at level 1
+	maxOpenUpperNodes  = 16  // nodes at each level above
 )
 
 // Apply returns the root of a tree that is t with the batch applied. The new
@@ -101,10 +101,10 @@ func newApplier(t Tree, w *pack.Writer, shape Shape) *applier {
 	a := &applier{
 		Tree: t, shape: shape, reader: t.pages.NewReader(workers), writer: w,
 		workers: workers, leafBytes: semaphore.NewWeighted(max(shape.OpenLeafBytes, maxOpenLeafBytes)),
-		open: []pack.Gate{nil, pack.NewGate(maxOpenTwigs)},
+		open: []pack.Gate{nil, pack.NewGate(maxOpenLeafParents)},
 	}
 	for len(a.open) <= t.root.Level {
-		a.open = append(a.open, pack.NewGate(maxOpenBranches))
+		a.open = append(a.open, pack.NewGate(maxOpenUpperNodes))
 	}
 	return a
 }

@@ -54,22 +54,22 @@ func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
 	// Nodes that were loaded together fill at the same rate. With one limit for
 	// all, a single checkpoint would rewrite the whole table. A child's checksum
 	// is a random number that holds still for as long as the node buffers.
-	luck := 0.5 + dice(children[0].root)
+	jitter := 0.5 + pseudoRandom(children[0].root)
 	switch {
 	case a.shape.Hurried:
 		return pages <= maxHurriedDeltas && waiting.plus(arriving).within(limit, hurriedPatience)
 	case pages > maxDeltas/2:
 		return false
-	case waiting.within(limit, luck):
-		return waiting.plus(arriving).within(limit, luck)
+	case waiting.within(limit, jitter):
+		return waiting.plus(arriving).within(limit, jitter)
 	}
 	// A hurried Apply has left this node overfull, and most likely all the others
 	// too. They take turns, by a number that is new each time.
-	return dice(s.root) > catchUpRate*max(arriving.writes/waiting.writes, arriving.bytes/waiting.bytes)
+	return pseudoRandom(s.root) > catchUpRate*max(arriving.writes/waiting.writes, arriving.bytes/waiting.bytes)
 }
 
-// dice returns a number from 0 up to 1 that depends only on a page.
-func dice(r Root) float64 { return float64(r.Page.Sum%1024) / 1024 }
+// pseudoRandom returns a number from 0 up to 1 that depends only on a page.
+func pseudoRandom(r Root) float64 { return float64(r.Page.Sum%1024) / 1024 }
 
 // allowance returns how much may wait for some children, or false if one cannot wait.
 func (a *applier) allowance(children []slot) (limit backlog, ok bool) {

@@ -3,7 +3,8 @@
 // changes do not reach.
 //
 // Writes that are too few to be worth rewriting the pages below an interior
-// node wait in that node's delta pages: see delta.go.
+// node wait in that node's delta pages, as in a B-epsilon tree: see delta.go. A
+// lookup may be answered by a cached row or filter in place of its last page: see lookup.go.
 //
 // Invariants:
 //   - Every leaf is at level 0, and no page is empty.

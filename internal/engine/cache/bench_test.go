@@ -14,7 +14,7 @@ func onRealDisk(b *testing.B, memoryBytes, diskBytes int64) client {
 	return newClient(b, &directory{path: dir}, Config{MemoryBytes: memoryBytes, Dir: dir, DiskBytes: diskBytes})
 }
 
-// pace waits for the keeper, so that no put is dropped.
+// pace waits for the flusher, so that no put is dropped.
 func (c client) pace() {
 	for {
 		c.disk.mu.Lock()

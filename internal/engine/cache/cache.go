@@ -2,8 +2,16 @@
 // memory, and as stored on a local disk. All of a node's databases share one
 // Cache.
 //
-// Keys name immutable bytes, so an entry is never stale, only missing or
-// corrupt. Either costs a read from the store, never an answer.
+// Memory evicts by S3-FIFO (memory.go). The disk is a log-structured cache: records are
+// appended to large files, and whole files are reclaimed by CLOCK, with a separate queue for
+// each class of entry (queues.go). Concurrent misses on one key share one load (load.go).
+//
+// Invariants:
+//   - A page's or a chunk's key names immutable bytes, so such an entry is never stale, only
+//     missing or corrupt. Either costs a read from the store, never an answer.
+//   - A row or a filter may be replaced, and so names the page that it is true of (derived.go).
+//   - Nothing read from disk is used before its checksum has been verified.
+//   - No caller waits for a write to disk, or longer than readWait for a read.
 package cache
 
 import (

@@ -21,7 +21,7 @@ const (
 )
 
 // disk holds stored bytes in a log of files. Callers only touch memory, or read
-// through the guard. The keeper does all other I/O, so a disk
+// through the guard. The flusher does all other I/O, so a disk
 // that fails or hangs stops nobody else: the buffers fill, and puts are dropped.
 type disk struct {
 	volume       volume
@@ -33,14 +33,14 @@ type disk struct {
 
 	wake    chan struct{} // a segment was sealed
 	closing chan struct{}
-	stopped chan struct{} // the keeper has returned
+	stopped chan struct{} // the flusher has returned
 
 	mu       sync.Mutex
 	index    index
 	segments map[segmentID]*segment // each is filling, sealed or in queues
 	filling  [queueCount]*segment
 	sealed   []*segment
-	queues   queues // Invariant: once the keeper has surveyed, at most limitBytes.
+	queues   queues // Invariant: once the flusher has surveyed, at most limitBytes.
 	ghosts   ghosts // nil until the disk is first full
 	lastID   segmentID
 	surveyed bool // queues are believed to match the volume's files
@@ -64,7 +64,7 @@ func openDisk(v volume, cfg Config, memory *memory, inUse func(base.DatabaseID) 
 	}
 	d.index.exists = func(id segmentID) bool { return d.segments[id] != nil }
 	opened := make(chan struct{})
-	go (&keeper{disk: d, memory: memory, logger: logger}).run(opened)
+	go (&flusher{disk: d, memory: memory, logger: logger}).run(opened)
 	select {
 	case <-opened:
 	case <-time.After(openWait):

@@ -53,8 +53,8 @@ func (q queueID) next() queueID {
 	return provenQueue
 }
 
-// queues orders the segments that are on disk. Only the keeper changes it, so
-// the keeper may read it, but for liveBytes, without the lock.
+// queues orders the segments that are on disk. Only the flusher changes it, so
+// the flusher may read it, but for liveBytes, without the lock.
 type queues struct {
 	segments    [queueCount][]*segment // oldest first
 	chargeBytes [queueCount]int64

@@ -1,4 +1,4 @@
-package collect_test
+package gc_test
 
 import (
 	"context"
@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/bench/load"
-	"github.com/varvedb/varve/internal/clock"
-	"github.com/varvedb/varve/internal/collect"
-	"github.com/varvedb/varve/internal/db"
-	"github.com/varvedb/varve/internal/db/dbtest"
-	"github.com/varvedb/varve/internal/kv"
-	"github.com/varvedb/varve/internal/ledger"
-	"github.com/varvedb/varve/internal/simstore"
-	"github.com/varvedb/varve/internal/tree"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/engine/gc"
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/ledger"
+	"github.com/varvedb/varve/internal/lab/bench/load"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 var (
@@ -71,7 +71,7 @@ func newPeak(t *testing.T) *peak {
 	p.random, p.zipf = rand.New(rand.NewPCG(1, 2)), load.NewZipf(uint64(*peakRows), 0.99)
 	p.env = dbtest.NewEnvWithCache(t, p.store.Bucket("node"), 1<<30)
 	opts := db.Options{CheckpointEvery: peakStep - time.Second, HeatEvery: 1000 * time.Hour}
-	opts.Sizes.Shape, opts.Sizes.PackBytes = tree.Shape{LeafBytes: 2 << 10, InteriorBytes: 1500}, 32<<10
+	opts.Sizes.Shape, opts.Sizes.PackBytes = btree.Shape{LeafBytes: 2 << 10, InteriorBytes: 1500}, 32<<10
 	p.db = dbtest.OpenIn(t, p.env, base.NewDatabaseID(), opts)
 
 	const batch = 20_000
@@ -135,8 +135,8 @@ func (p *peak) write(rows, images []int) {
 // collect begins a round at each ten minutes at which none is running, as a node does.
 func (p *peak) collect(ctx context.Context) {
 	const every = 10 * time.Minute
-	collector, began := collect.New(p.env, p.db.ID()), time.Now()
-	policy := collect.Policy{Retention: *peakRetention, Grace: every, Open: func(context.Context) (*db.DB, error) { return p.db, nil }}
+	collector, began := gc.New(p.env, p.db.ID()), time.Now()
+	policy := gc.Policy{Retention: *peakRetention, Grace: every, Open: func(context.Context) (*db.DB, error) { return p.db, nil }}
 	for clock.Sleep(ctx, every-time.Since(began)%every) == nil {
 		if _, err := collector.Round(ctx, p.db, policy); err != nil && ctx.Err() == nil {
 			p.t.Error(err)

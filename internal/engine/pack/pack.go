@@ -5,6 +5,13 @@
 //
 // A query reads one block by its Pointer. The lengths let a tool, or a
 // collector that wants to empty a pack, list the pages without any tree.
+//
+// Reads of neighbouring pages are coalesced into one ranged GET (reader.go). Besides pages,
+// the cache is given single rows (rows.go) and Bloom filters of leaves (filters.go).
+//
+// Invariants:
+//   - A page is returned only after it has matched the checksum in its Pointer.
+//   - A cached row or filter is used only in place of a page whose checksum it holds.
 package pack
 
 import (

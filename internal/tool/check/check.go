@@ -1,5 +1,9 @@
 // Package check verifies a database from the store alone. It only reads, so it
 // is safe beside a live writer.
+//
+// It makes two passes. The first walks the tree and the rows in it, and the second reads every
+// needed object whole. Each is divided into parts that run in parallel (parts.go), and whose results
+// are sums, which can be saved and merged in any order (progress.go).
 package check
 
 import (

@@ -19,10 +19,10 @@ const (
 	parallelWrites = 4
 )
 
-// The keeper is the goroutine that writes and deletes a disk's files. It has
+// The flusher is the goroutine that writes and deletes a disk's files. It has
 // one remedy for every failure, which is also how it starts: survey the volume,
 // believe what is there, and carry on.
-type keeper struct {
+type flusher struct {
 	*disk
 	memory *memory // which may be answering for a page
 	logger *slog.Logger
@@ -32,29 +32,29 @@ type keeper struct {
 	scratch    []byte                 // records of the file being reclaimed
 }
 
-func (k *keeper) run(opened chan<- struct{}) {
-	defer close(k.stopped)
-	defer k.guard.shut()
-	defer k.volume.release()
+func (w *flusher) run(opened chan<- struct{}) {
+	defer close(w.stopped)
+	defer w.guard.shut()
+	defer w.volume.release()
 	flush := time.NewTicker(flushInterval)
 	defer flush.Stop()
 
-	err := k.report(k.survey())
+	err := w.report(w.survey())
 	close(opened)
 	for {
-		wake, retry := k.wake, (<-chan time.Time)(nil)
+		wake, retry := w.wake, (<-chan time.Time)(nil)
 		if err != nil {
 			wake, retry = nil, time.After(retryInterval)
 		}
 		select {
 		case <-wake:
-			err = k.report(k.writeSealed())
+			err = w.report(w.writeSealed())
 		case <-retry:
-			err = k.report(k.writeSealed())
+			err = w.report(w.writeSealed())
 		case <-flush.C:
-			err = k.report(k.flush())
-		case <-k.closing:
-			k.report(k.flush())
+			err = w.report(w.flush())
+		case <-w.closing:
+			w.report(w.flush())
 			return
 		}
 	}
@@ -62,10 +62,10 @@ func (k *keeper) run(opened chan<- struct{}) {
 
 // flush writes all that is buffered, and then what was copied out of old files
 // to make room for it: those records are the ones that a crash should not take.
-func (k *keeper) flush() error {
-	k.sealAll()
+func (w *flusher) flush() error {
+	w.sealAll()
 	for range 3 {
-		if err := k.writeSealed(); err != nil || !k.sealAll() {
+		if err := w.writeSealed(); err != nil || !w.sealAll() {
 			return err
 		}
 	}
@@ -73,50 +73,50 @@ func (k *keeper) flush() error {
 }
 
 // report publishes the outcome of a round of work, and logs changes of health.
-func (k *keeper) report(err error) error {
-	k.mu.Lock()
-	wasFailing := k.stats.Failure != ""
-	k.memory.lentBytes.Store(k.index.bytes())
-	k.stats.Failure = ""
+func (w *flusher) report(err error) error {
+	w.mu.Lock()
+	wasFailing := w.stats.Failure != ""
+	w.memory.lentBytes.Store(w.index.bytes())
+	w.stats.Failure = ""
 	if err != nil {
-		k.stats.Failure, k.surveyed = err.Error(), false
+		w.stats.Failure, w.surveyed = err.Error(), false
 	}
-	k.mu.Unlock()
+	w.mu.Unlock()
 	if err != nil && !wasFailing {
-		k.logger.Warn("cannot write the disk cache; will keep trying", "err", err)
+		w.logger.Warn("cannot write the disk cache; will keep trying", "err", err)
 	} else if err == nil && wasFailing {
-		k.logger.Info("the disk cache works again")
+		w.logger.Info("the disk cache works again")
 	}
 	return err
 }
 
 // sealAll reports whether there is anything to write.
-func (k *keeper) sealAll() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (w *flusher) sealAll() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for queue := range queueCount {
-		k.sealLocked(queue)
+		w.sealLocked(queue)
 	}
-	return len(k.sealed) > 0
+	return len(w.sealed) > 0
 }
 
 // writeSealed writes the segments that are sealed by now. One that fails stays
 // buffered, and readable, for the next try.
-func (k *keeper) writeSealed() error {
-	k.mu.Lock()
-	sealed, surveyed := slices.Clone(k.sealed), k.surveyed
-	k.mu.Unlock()
-	if !surveyed || !k.volume.claimed() {
-		if err := k.survey(); err != nil {
+func (w *flusher) writeSealed() error {
+	w.mu.Lock()
+	sealed, surveyed := slices.Clone(w.sealed), w.surveyed
+	w.mu.Unlock()
+	if !surveyed || !w.volume.claimed() {
+		if err := w.survey(); err != nil {
 			return err
 		}
 	}
 	for batch := range slices.Chunk(sealed, parallelWrites) {
-		err := k.write(batch, k.limitBytes)
+		err := w.write(batch, w.limitBytes)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			// The disk is smaller than the limit. Live within the space we have.
 			unwritten := slices.DeleteFunc(batch, func(s *segment) bool { return s.records == nil })
-			err = k.write(unwritten, k.queues.bytes())
+			err = w.write(unwritten, w.queues.bytes())
 		}
 		if err != nil {
 			return err
@@ -126,67 +126,67 @@ func (k *keeper) writeSealed() error {
 }
 
 // write makes files of sealed segments, after making room under limitBytes.
-func (k *keeper) write(batch []*segment, limitBytes int64) error {
+func (w *flusher) write(batch []*segment, limitBytes int64) error {
 	var files [parallelWrites]file
 	for i, s := range batch {
-		k.images[i] = appendFile(k.images[i][:0], s.queue, s.records)
-		files[i] = file{number: k.nextNumber, bytes: int64(len(k.images[i]))}
-		k.nextNumber++
-		limitBytes -= k.charge(files[i].bytes, len(s.records))
+		w.images[i] = appendFile(w.images[i][:0], s.queue, s.records)
+		files[i] = file{number: w.nextNumber, bytes: int64(len(w.images[i]))}
+		w.nextNumber++
+		limitBytes -= w.charge(files[i].bytes, len(s.records))
 	}
-	if err := k.shrinkTo(limitBytes); err != nil {
+	if err := w.shrinkTo(limitBytes); err != nil {
 		return err
 	}
 	var errs [parallelWrites]error
 	var writes sync.WaitGroup
 	for i := range batch {
-		writes.Go(func() { errs[i] = k.volume.create(files[i].number, k.images[i]) })
+		writes.Go(func() { errs[i] = w.volume.create(files[i].number, w.images[i]) })
 	}
 	writes.Wait()
 
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for i, s := range batch {
 		if errs[i] == nil {
-			k.enterFileLocked(s, files[i], s.records)
-			k.stats.WrittenBytes += files[i].bytes
+			w.enterFileLocked(s, files[i], s.records)
+			w.stats.WrittenBytes += files[i].bytes
 		}
 	}
-	k.sealed = slices.DeleteFunc(k.sealed, func(s *segment) bool { return s.records == nil })
+	w.sealed = slices.DeleteFunc(w.sealed, func(s *segment) bool { return s.records == nil })
 	return cmp.Or(errs[:]...)
 }
 
 // survey claims the volume and brings the queues into line with its files.
-func (k *keeper) survey() error {
-	files, err := k.volume.claim()
+func (w *flusher) survey() error {
+	files, err := w.volume.claim()
 	if err != nil {
 		return err
 	}
-	for _, f := range k.forgetMissing(files) {
+	for _, f := range w.forgetMissing(files) {
 		select {
-		case <-k.closing:
+		case <-w.closing:
 			return errors.New("closed before all files were loaded")
 		default:
 		}
-		k.nextNumber = max(k.nextNumber, f.number+1)
-		err = cmp.Or(k.adopt(f), err)
+		w.nextNumber = max(w.nextNumber, f.number+1)
+		err = cmp.Or(w.adopt(f), err)
 	}
-	return cmp.Or(err, k.shrinkTo(k.limitBytes))
+	return cmp.Or(err, w.shrinkTo(w.limitBytes))
 }
 
 // forgetMissing drops the segments whose files are gone or changed, and returns
 // the files that belong to no segment.
-func (k *keeper) forgetMissing(files []file) (unknown []file) {
+func (w *flusher) forgetMissing(files []file) (unknown []file) {
 	unclaimed := make(map[file]bool, len(files))
 	for _, f := range files {
 		unclaimed[f] = true
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.surveyed = true
-	for _, s := range slices.Collect(k.queues.all) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.surveyed = true
+	for _, s := range slices.Collect(w.queues.all) {
 		if !unclaimed[s.file] {
-			k.dropFileLocked(s)
+			w.dropFileLocked(s)
 		}
 		delete(unclaimed, s.file)
 	}
@@ -194,17 +194,17 @@ func (k *keeper) forgetMissing(files []file) (unknown []file) {
 }
 
 // adopt enters a file in the index, or deletes it if it is torn or unreadable.
-func (k *keeper) adopt(f file) error {
-	queue, records, err := readContents(k.volume, f)
+func (w *flusher) adopt(f file) error {
+	queue, records, err := readContents(w.volume, f)
 	if err != nil {
-		return k.volume.remove(f.number)
+		return w.volume.remove(f.number)
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	s := k.newSegmentLocked(queue)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := w.newSegmentLocked(queue)
 	for _, r := range records {
-		k.pointLocked(r.key.hash(), placeOf(s.id, r))
+		w.pointLocked(r.key.hash(), placeOf(s.id, r))
 	}
-	k.enterFileLocked(s, f, records)
+	w.enterFileLocked(s, f, records)
 	return nil
 }
