@@ -5,7 +5,7 @@ The photos that sell are scattered over terabytes, about one to a leaf. A cache 
 held a few gigabytes of rows. And each insert with a random unique key fetched a leaf only to learn that the key was not there.
 
 ## How it was measured
-    go test -tags gms_pure_go ./internal/bench/generated -run Scattered -v -scattered.rows 50000 -scattered.fill 0.7
+    go test -tags gms_pure_go ./internal/lab/bench/generated -run Scattered -v -scattered.rows 50000 -scattered.fill 0.7
 
 The engine without SQL, on a real disk cache with an eighth as much memory. It uses one row of 512 bytes in each leaf of a
 [generated](terabytes.md) table, and `fill` is those rows' bytes over the disk's. After each row has been read once come two periods

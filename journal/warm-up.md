@@ -40,3 +40,16 @@ against 640 and then 200-310 ms without a map. Queries go first in our queue, bu
   and nobody read are not a working set, and the second survey came before the benchmark had read them all.
 - Saving a map as soon as a database opens would replace a good one with that of a cold cache. Surveys now
   start only when warming has ended.
+
+## Later: a scattered working set
+That working set was dense, so warming it was a few large reads. A scattered one takes a request for nearly every page, and was held to the 512
+that background work may have in flight. Warming now has a lane of 2,048, which is the first to shrink when the store throttles.
+Heat maps also name [rows and filters](scattered-rows.md), and tell what has been read from disk from what only lies there, so there are four stages.
+
+On virtual time, 50,000 leaves that are too far apart to share a request took 19.3 s before and **5.6 s** now, opening the database included
+(`-scattered.gap 1000 -scattered.writes 0 -scattered.fill 0.03`; one run each). Allowing 1.5 s for the opening, that is 12,000 pages a second, at which
+200 GB of such pages would take 29 minutes, where it was two hours. **That is a projection, and leaves out the CPU**: at
+[0.5 ms a request](store-client.md) it would need six cores.
+
+- The first version fetched a leaf twice when the map wanted both the leaf and a row of it.
+- A map holds at most about seven million rows, those in memory first. A working set of more rows than that is warmed only in part.

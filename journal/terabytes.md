@@ -1,0 +1,68 @@
+# Terabytes on a small disk
+
+## The problem
+Fernleaf's databases are 2 to 20 TB, and our disk has 70 GB free. Rows that compress well had reached 107 GB, which is honest about
+depth and trips but not about bytes. A cache cannot be judged that way.
+
+## A tree that is computed, not stored
+`varve simstore` computes a page when it is asked for it. The difficulty is that a pointer holds its target's length and checksum,
+so a root seems to need the whole tree.
+
+| | |
+|---|---|
+| Compute every page once, and keep the interior ones | At 0.5 ms a leaf, 2 TB is 18 hours of CPU. |
+| A flag that turns the checks off | A branch in the product that only tests take. |
+| Padding that cancels a CRC | The first idea, but the checksum is XXH3, which is not linear. |
+| **Padding that steers XXH3** | Chosen. It adds its input into eight accumulators, and 128 chosen bytes bring those to any value. |
+
+The padding is a zstd frame that decoders skip. All entries of an index have one size, and all pages of a level one padded length, so
+everything in a pointer follows from the page's number. Setting up 2 TB takes seconds, and 20 TB under a minute, nearly all of it for the ledger.
+
+| real | not real |
+|---|---|
+| The node, its caches, its client of the store, and every byte that it reads and checks | The base was never written. It is as a load in key order would leave it, with no delta pages. |
+| SQL through a stock driver, with every answer checked and the books audited | Pages are up to a third longer than they need be. |
+| The ledger, with an account for each pack; all that is written afterwards | The store spends 0.5 ms of CPU on each leaf, on the same machine. |
+| `varve check` passes a small one | The working set and the cache are hundreds of times smaller than Fernleaf's. |
+
+`TestWorkAtSizesAHundredTimesApart` holds seven statements to the same bounds on rows, trips, requests and bytes at 2 GB and 200 GB.
+
+## Measured
+On a 32-core machine, with each node held to 8 cores and two measured at once, a store of 50-200 ms, and `GOMEMLIMIT=8GiB` so that
+`--memory` could be small. "Before" is the same commit without [racing](raced-reads.md) and [cached rows and filters](scattered-rows.md).
+The two ran in turn, three times. The host took CPU from the machine during the third pair.
+
+**A share of the transactions miss.** `scripts/bench --workload sales --generated-photos 40000000 --photos 20000 --photo-gap 2000 --cold SHARE`: 20 GB
+of rows, a disk cache of 1 GiB, 5,000 commits/s for 12 s. The p99 is over all transactions, and dollars are a month of all requests.
+
+| share | target | p99 before | p99 now | $ before | $ now |
+|---|---|---|---|---|---|
+| a twentieth | 260 ms | 280, 278, 816 | 324, 227, 600 | 1,570 | 2,090 |
+| a quarter | 330 ms | 318, 313, 462 | 288, 312, 360 | 2,580 | 3,890 |
+
+In the runs in which the transactions that did not miss kept their usual p99 of 160-175 ms, racing took 280 to 227 and 315 to 288. In the others those
+transactions were slow too, at 245 to 790 ms, for a reason that we did not find. **So the first target was met in one run of three, and the second in two.**
+
+That is the simple sale. The mix's cold read is made while it holds its photo `FOR UPDATE`. A twentieth of those take all of the hottest row's time, and no cache or race helps.
+
+**Inserts with a random unique key.** `--workload vouchers --generated-vouchers 100000000`: 4 GB of rows and entries, a disk cache of 256 MiB, 5,000 a second from a cold start.
+
+| | target | before | now |
+|---|---|---|---|
+| p99 from 5 to 10 s, when nearly all miss | | 1,007, 649, 455 | 377, 405, 706 |
+| p99 from 55 to 65 s | 330 ms | 334, 332, 335 | 250, 247, 259 |
+| p50 then | | 212, 210, 212 | 103, 100, 109 |
+| GETs an insert then | 0.2 | 0.81 | 0.29 |
+
+Both held the rate. At that point the filters were still being made, and half of the GETs were raced copies, so about 0.15 of the inserts missed.
+
+**The mix on 2 TB, with one photo in use in each leaf.** A run with a million photos never got past reading them once, as the store could not compute them in the time
+allowed. One with 300,000, on the shared machine at a load of 75, flooded its hottest row: p99 was 433 ms in its best five seconds, and 6.3 s over all.
+Its photos were 70% of the disk cache, and with the other tables the working set was over 90%.
+
+**20 TB** ran once, on an overloaded machine, at 1,000 commits/s with 20,000 photos spread over all of it. The books balanced, and its latencies mean nothing.
+
+## What went wrong
+- The padded length comes from samples. One interior page in a few thousand was longer, and every read of it failed. The margin is now a third.
+- zstd's fastest level left most leaves of the benchmark's photos uncompressed, though others of the same kind shrank by 40%. It seems to skip
+  entropy coding where it finds few matches. That may be worth changing for real text, and was left alone.
