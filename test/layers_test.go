@@ -57,7 +57,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		isFixture := strings.HasSuffix(from, "test") // such as dbtest, which only tests use
 		for _, to := range paths[1:] {
-			if !isFixture && to != module+"internal/cluster/failover" && strings.HasPrefix(to, module) && family(to) != family(from) && layerOf(to) <= layerOf(from) && layerOf(to) >= 0 {
+			if !isFixture && strings.HasPrefix(to, module) && family(to) != family(from) && layerOf(to) <= layerOf(from) && layerOf(to) >= 0 {
 				t.Errorf("%s (%s) imports %s (%s)", from, layers[layerOf(from)].what, to, layers[layerOf(to)].what)
 			}
 			if !isFixture && (to == "testing" || strings.HasPrefix(to, module) && strings.HasSuffix(to, "test")) {

@@ -25,6 +25,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -63,6 +64,7 @@ type Cluster struct {
 	log         *slog.Logger
 	invalidator *system.Invalidator
 
+	arbiter *takeover.Arbiter
 	start   startGate
 	joined  chan struct{} // closed once Directory is set
 	running context.Context
@@ -116,6 +118,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.running, c.stop = context.WithCancel(context.Background())
 	cfg.Node.Open = c.take
 	c.Node = hosting.New(cfg.Node)
+	c.arbiter = &takeover.Arbiter{Node: c.Node, Env: env}
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
 	c.System.Drive(env.Version)
 	c.invalidator = &system.Invalidator{Opener: c, Clock: env.Clock, Audience: sharedSystem{c}}

@@ -12,8 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/db"
-	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
 const (
@@ -41,7 +41,7 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	if at := c.route(id); at != c.self {
 		return nil, elsewhere(id, at)
 	}
-	t := &takeover{Inquiry: c.Inquire(id), c: c, id: id, old: c.Directory.Assignment(id)}
+	t := &opening{Inquiry: c.arbiter.Inquire(id), c: c, id: id, old: c.Directory.Assignment(id)}
 	t.InCluster, t.AskPeers = true, t.askPeers
 	defer t.End()
 	last, err := t.begin(ctx)
@@ -54,9 +54,9 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	return db.OpenGuarded(ctx, c.env, id, c.cfg.Node.Options, t.guard)
 }
 
-// takeover is one call of take. Package failover makes its decisions.
-type takeover struct {
-	*hosting.Inquiry
+// opening is one call of take. Package failover makes its decisions.
+type opening struct {
+	*takeover.Inquiry
 	c  *Cluster
 	id base.DatabaseID
 
@@ -66,7 +66,7 @@ type takeover struct {
 }
 
 // begin settles what it can with the cluster alone, before the store is asked or a standby is given up.
-func (t *takeover) begin(ctx context.Context) (last db.Parting, _ error) {
+func (t *opening) begin(ctx context.Context) (last db.Parting, _ error) {
 	c := t.c
 	invitation, invited := c.hint(t.id)
 	t.invited = invited
@@ -93,7 +93,7 @@ func (t *takeover) begin(ctx context.Context) (last db.Parting, _ error) {
 }
 
 // judgeBeforePromoting spares a standby, which a promotion that is refused would end.
-func (t *takeover) judgeBeforePromoting(ctx context.Context) error {
+func (t *opening) judgeBeforePromoting(ctx context.Context) error {
 	if !t.c.hasStandby(t.id) {
 		return nil
 	}
@@ -106,7 +106,7 @@ func (t *takeover) judgeBeforePromoting(ctx context.Context) error {
 }
 
 // guard is the takeover's db.Guard.
-func (t *takeover) guard(ctx context.Context, claim db.Claim) error {
+func (t *opening) guard(ctx context.Context, claim db.Claim) error {
 	err := t.Guard(ctx, claim)
 	if err == nil {
 		return t.assign(ctx)
@@ -119,7 +119,7 @@ func (t *takeover) guard(ctx context.Context, claim db.Claim) error {
 }
 
 // assign enters this node in the directory, once. That settles a tie, if etcd is there.
-func (t *takeover) assign(ctx context.Context) error {
+func (t *opening) assign(ctx context.Context) error {
 	if t.assigned {
 		return nil
 	}
@@ -138,7 +138,7 @@ func (t *takeover) assign(ctx context.Context) error {
 	return nil
 }
 
-func (t *takeover) askPeers(ctx context.Context, step failover.Step, in *failover.Incumbent) {
+func (t *opening) askPeers(ctx context.Context, step failover.Step, in *failover.Incumbent) {
 	switch step {
 	case failover.CheckHealth:
 		in.Standing = t.c.standingOf(ctx, in.Peer)

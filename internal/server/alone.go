@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -16,7 +17,7 @@ import (
 const standbyEvery = 250 * time.Millisecond
 
 func (p *Process) standAlone(cfg hosting.Config) {
-	solo := new(hosting.Solo)
+	solo := &takeover.Solo{Arbiter: takeover.Arbiter{Env: cfg.Env}, Options: cfg.Options}
 	cfg.Open = func(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
 		opened, err := solo.Open(ctx, id)
 		if id == base.SystemDatabase && (err == nil || errors.Is(err, base.ErrFenced)) {

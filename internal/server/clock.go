@@ -92,7 +92,7 @@ func (p *Process) watchClock(ctx context.Context) {
 }
 
 // standDown returns when the time of day is no longer disputed. Meanwhile a member of a cluster
-// drains. A node without a cluster is replaced by one that stands by: see hosting.Node.ServeClaims.
+// drains. A node without a cluster is replaced by one that stands by: see takeover.ServeClaims.
 func (p *Process) standDown(ctx context.Context) {
 	if p.cluster != nil {
 		resume := p.cluster.StandDown()

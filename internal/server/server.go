@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -216,7 +217,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		p.cacheBytes = cfg.CacheBytes
 	}
 	env := db.NewEnv(db.EnvConfig{
-		Store: p.store, Cache: p.cache, Owner: hosting.NewOwnerURL(advertise(p.HTTPAddr)),
+		Store: p.store, Cache: p.cache, Owner: takeover.NewOwnerURL(advertise(p.HTTPAddr)),
 		MemtableBytes: shares.memtables, UploadBytes: shares.uploads, Logger: cfg.Logger, Version: new(version.Gate),
 		Sharing: cfg.sharing(),
 	})
@@ -235,7 +236,7 @@ func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memo
 		return err
 	}
 	p.named.Store(true)
-	p.node.ServeClaims(mux)
+	takeover.ServeClaims(mux, p.node, env)
 	p.lifecycleManager = lifecycle.Start(lifecycle.Config{Env: env, Host: p.host, System: p.system, Retention: cfg.Retention, Placed: p.placedHere})
 	p.onClose(p.lifecycleManager.Close)
 	p.startMonitor(mux, env)

@@ -194,7 +194,7 @@ func (w *world) serve(p *process, db int) {
 	}
 }
 
-// takeOver does what db.OpenGuarded does, with hosting.Inquiry as its guard.
+// takeOver does what db.OpenGuarded does, with takeover.Inquiry as its guard.
 func (w *world) takeOver(p *process, db int) bool {
 	n, id := p.node, base.DatabaseID{byte(db)}
 	a := &Attempt{Self: urlOf(n.name), InCluster: w.inCluster, FollowsSystem: !w.inCluster && db != system}

@@ -34,7 +34,7 @@ const (
 type Config struct {
 	Env     *db.Env
 	Options db.Options
-	// Open, if it is not nil, takes the place of db.Open. It can ask before it takes a database over: see Inquire.
+	// Open, if it is not nil, takes the place of db.Open. It can ask other nodes first: see SetClaiming.
 	Open func(context.Context, base.DatabaseID) (*db.DB, error)
 	// IdleAfter is how long a database stays open with no transaction, or up to
 	// twice that. If it is zero, it stays open, as the system database always does.
@@ -47,19 +47,18 @@ type Node struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	keepers  sync.WaitGroup
-	retakes  retakes
 
 	mu        sync.Mutex
 	databases map[base.DatabaseID]*database // opening, open or closing
 }
 
-// database is one tenure of a database on this node.
+// database is one tenure: the time from when this node starts to open a database until it has closed.
 type database struct {
 	released context.Context // ends with a call of release
 	release  context.CancelFunc
 	opened   chan struct{} // closed once manager or err is set
 	queued   atomic.Int64  // how many have waited for that
-	claiming atomic.Bool   // an Inquiry has let it claim the database
+	claiming atomic.Bool   // see SetClaiming
 	manager  *txn.Manager
 	err      error
 	ended    chan struct{} // closed once it has left Node.databases
@@ -242,6 +241,15 @@ func (n *Node) Release(id base.DatabaseID) {
 	}
 }
 
+// StartOpening is Open without the wait. It does nothing if the node is stopping.
+func (n *Node) StartOpening(id base.DatabaseID) { n.tenure(id) }
+
+// Closing reports whether a database is being closed cleanly.
+func (n *Node) Closing(id base.DatabaseID) bool {
+	d := n.lookup(id)
+	return d != nil && d.released.Err() != nil
+}
+
 // Released waits until a database that is closing has closed.
 func (n *Node) Released(ctx context.Context, id base.DatabaseID) error {
 	if d := n.lookup(id); d != nil {
@@ -295,7 +303,8 @@ func (n *Node) Serves(ctx context.Context, id base.DatabaseID) bool {
 	}
 }
 
-func (n *Node) setClaiming(id base.DatabaseID, claiming bool) {
+// SetClaiming is for a Config.Open, to say whether it has decided to claim the database.
+func (n *Node) SetClaiming(id base.DatabaseID, claiming bool) {
 	if d := n.lookup(id); d != nil {
 		d.claiming.Store(claiming)
 	}

@@ -1,16 +1,16 @@
-package hosting_test
+package takeover_test
 
 import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -25,7 +25,7 @@ var id = base.NewDatabaseID()
 func newNode(t *testing.T, bucket objstore.Bucket, owner string) (*hosting.Node, *db.Env) {
 	env := dbtest.NewEnv(t, bucket)
 	env.Owner = owner
-	solo := new(hosting.Solo)
+	solo := &takeover.Solo{Arbiter: takeover.Arbiter{Env: env}, Options: dbtest.Unpaced()}
 	n := hosting.New(hosting.Config{Env: env, Options: dbtest.Unpaced(), Open: solo.Open})
 	solo.Node = n
 	t.Cleanup(n.Close)
@@ -43,31 +43,6 @@ func write(t *testing.T, n *hosting.Node) error {
 		})
 	}
 	return err
-}
-
-func TestOpensOnceAndClosesCleanly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, env := newNode(t, simstore.NewMemory(), "a")
-		var group sync.WaitGroup
-		for range 10 {
-			group.Go(func() {
-				if err := write(t, n); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		group.Wait()
-		if m, _ := n.Open(t.Context(), id); m.DB().Stats().Epoch != 1 {
-			t.Errorf("opened %d times", m.DB().Stats().Epoch)
-		}
-		n.Close()
-		if claim, err := db.LastOwner(t.Context(), env, id); err != nil || !claim.Released {
-			t.Errorf("after Close: %+v, %v", claim, err)
-		}
-		if err := write(t, n); !errors.Is(err, base.ErrClosed) {
-			t.Errorf("write after Close: %v", err)
-		}
-	})
 }
 
 func TestNodesThatCannotHearEachOtherBackOff(t *testing.T) {
@@ -98,8 +73,8 @@ func newAnsweringNode(t *testing.T, bucket objstore.Bucket) (*hosting.Node, *htt
 	mux := http.NewServeMux()
 	web := httptest.NewServer(mux)
 	t.Cleanup(web.Close)
-	n, _ := newNode(t, bucket, hosting.NewOwnerURL(web.Listener.Addr().String()))
-	n.ServeClaims(mux)
+	n, env := newNode(t, bucket, takeover.NewOwnerURL(web.Listener.Addr().String()))
+	takeover.ServeClaims(mux, n, env)
 	return n, web
 }
 
@@ -148,27 +123,14 @@ func TestAsksTheLastClaimant(t *testing.T) {
 	}
 }
 
-func TestOpenAfterReleaseGivesTheNextTenure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, _ := newNode(t, simstore.NewMemory(), "a")
-		for range 10 {
-			released, err := n.Open(t.Context(), id)
-			n.Release(id)
-			if next, err2 := n.Open(t.Context(), id); err != nil || err2 != nil || next == released {
-				t.Fatalf("got the tenure that is closing, or %v, %v", err, err2)
-			}
-		}
-	})
-}
-
 // Such a node commits nothing, so it neither holds on to a database nor takes one over.
 func TestANodeThatCannotTellTheTimeMakesWay(t *testing.T) {
 	bucket, mux := simstore.NewMemory(), http.NewServeMux()
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	storeClock := clock.NewFaulty(clock.System{})
-	a, env := newNode(t, simstore.Dated{Bucket: bucket, Now: storeClock.Wall}, hosting.NewOwnerURL(server.Listener.Addr().String()))
-	a.ServeClaims(mux)
+	a, env := newNode(t, simstore.Dated{Bucket: bucket, Now: storeClock.Wall}, takeover.NewOwnerURL(server.Listener.Addr().String()))
+	takeover.ServeClaims(mux, a, env)
 	b, _ := newNode(t, bucket, "http://127.0.0.1:1/claims/b")
 	if err := write(t, a); err != nil {
 		t.Fatal(err)
@@ -181,7 +143,7 @@ func TestANodeThatCannotTellTheTimeMakesWay(t *testing.T) {
 	if err := write(t, b); err != nil {
 		t.Fatalf("the other node could not take over: %v", err)
 	}
-	if _, err := (&hosting.Solo{Node: a}).Open(t.Context(), id); !errors.Is(err, db.ErrClockSkew) {
+	if _, err := (&takeover.Solo{Arbiter: takeover.Arbiter{Node: a, Env: env}}).Open(t.Context(), id); !errors.Is(err, db.ErrClockSkew) {
 		t.Errorf("asked to take the database back, it gave %v", err)
 	}
 }

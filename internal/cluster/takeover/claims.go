@@ -1,4 +1,4 @@
-package hosting
+package takeover
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/failover"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
 // A node signs its claims with a URL, at which a node that is not its peer can ask about them:
@@ -46,11 +48,11 @@ func hostOf(ownerURL string) string {
 }
 
 // ServeClaims answers questions at the owner's URL.
-func (n *Node) ServeClaims(mux *http.ServeMux) {
-	isMine := func(r *http.Request) bool { return r.PathValue("owner") == path.Base(n.cfg.Env.Owner) }
+func ServeClaims(mux *http.ServeMux, n *hosting.Node, env *db.Env) {
+	isMine := func(r *http.Request) bool { return r.PathValue("owner") == path.Base(env.Owner) }
 	mux.HandleFunc("GET /claims/{owner}/{id}", func(w http.ResponseWriter, r *http.Request) {
 		var id base.DatabaseID
-		if isMine(r) && id.UnmarshalText([]byte(r.PathValue("id"))) == nil && n.keeps(r.Context(), id) {
+		if isMine(r) && id.UnmarshalText([]byte(r.PathValue("id"))) == nil && keeps(r.Context(), n, env, id) {
 			w.WriteHeader(http.StatusNoContent)
 		} else {
 			http.NotFound(w, r)
@@ -66,14 +68,14 @@ func (n *Node) ServeClaims(mux *http.ServeMux) {
 }
 
 // keeps reports whether another node had better leave a database here.
-func (n *Node) keeps(ctx context.Context, id base.DatabaseID) bool {
-	_, disputed := n.cfg.Env.CheckClock() // then this node commits nothing
+func keeps(ctx context.Context, n *hosting.Node, env *db.Env, id base.DatabaseID) bool {
+	_, disputed := env.CheckClock() // then this node commits nothing
 	if disputed == nil && n.Serves(ctx, id) {
 		return true
 	}
 	// A clean close is quicker than a takeover, which would cut it short.
-	if d := n.lookup(id); d != nil && d.released.Err() != nil {
-		await(ctx, d.ended)
+	if n.Closing(id) {
+		n.Released(ctx, id)
 	}
 	return false
 }

@@ -1,4 +1,4 @@
-package hosting
+package takeover
 
 import (
 	"context"
@@ -18,7 +18,8 @@ const listEvery = time.Second
 // has the system database serves every client, and the others stand by: they keep trying to open that.
 // When its owner stops answering, the tenants that were open there are taken along with it.
 type Solo struct {
-	Node *Node
+	Arbiter
+	Options db.Options
 
 	mu sync.Mutex
 	// incumbent is the node that had the system database when it was last asked, and tenants are its open databases.
@@ -27,9 +28,9 @@ type Solo struct {
 	listedAt  clock.Instant
 }
 
-// Open is a Config.Open.
+// Open is a hosting.Config.Open.
 func (s *Solo) Open(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
-	q := s.Node.Inquire(id)
+	q := s.Inquire(id)
 	defer q.End()
 	if id == base.SystemDatabase {
 		return s.openSystem(ctx, q)
@@ -40,7 +41,7 @@ func (s *Solo) Open(ctx context.Context, id base.DatabaseID) (*db.DB, error) {
 		q.SeeURL(last.URL)
 		q.Incumbent.Serves, q.Incumbent.At = failover.NoAnswer, last.At
 	}
-	return db.OpenGuarded(ctx, s.Node.cfg.Env, id, s.Node.cfg.Options, q.Guard)
+	return db.OpenGuarded(ctx, s.Env, id, s.Options, q.Guard)
 }
 
 func (s *Solo) openSystem(ctx context.Context, q *Inquiry) (*db.DB, error) {
@@ -52,7 +53,7 @@ func (s *Solo) openSystem(ctx context.Context, q *Inquiry) (*db.DB, error) {
 			return nil, err
 		}
 	}
-	return db.OpenGuarded(ctx, s.Node.cfg.Env, base.SystemDatabase, s.Node.cfg.Options, func(ctx context.Context, claim db.Claim) error {
+	return db.OpenGuarded(ctx, s.Env, base.SystemDatabase, s.Options, func(ctx context.Context, claim db.Claim) error {
 		err := q.Guard(ctx, claim)
 		if err == nil && q.Incumbent != nil && q.Incumbent.Serves == failover.NoAnswer {
 			s.inheritTenants(*q.Incumbent)
@@ -100,7 +101,7 @@ func (s *Solo) inheritTenants(silent failover.Incumbent) {
 		return
 	}
 	for _, id := range s.tenants {
-		s.Node.tenure(id) // which fails only if this node is stopping
+		s.Node.StartOpening(id)
 	}
 	s.incumbent, s.tenants = silent, nil
 }

@@ -1,4 +1,8 @@
-package hosting
+// Package takeover does the I/O that package failover asks for, so that a node asks before it takes a database.
+//
+// An Inquiry is the db.Guard of one takeover. A node in a cluster adds the questions for its peers.
+// A node in no cluster opens its databases through Solo, and asks the other nodes over HTTP.
+package takeover
 
 import (
 	"context"
@@ -10,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
 // Inquiry finds out what package failover asks for, during one attempt to open a database.
@@ -18,42 +23,51 @@ type Inquiry struct {
 	// AskPeers carries out the steps that only a cluster has, and enters their results in the Findings.
 	AskPeers func(context.Context, failover.Step, *failover.Incumbent)
 
-	node *Node
-	id   base.DatabaseID
+	arbiter  *Arbiter
+	id       base.DatabaseID
+	claiming bool // the last verdict was to take the database
 }
 
-// retakes is a node's failover.Retakes, for all its inquiries.
-type retakes struct {
-	sync.Mutex
-	failover.Retakes
+// Arbiter starts a node's inquiries, and remembers between them the takeovers that suggest a duel.
+type Arbiter struct {
+	Node *hosting.Node
+	Env  *db.Env
+
+	mu      sync.Mutex
+	retakes failover.Retakes
 }
 
-// Inquire starts an inquiry. It is for a Config.Open, which must make it the guard of its takeover.
-func (n *Node) Inquire(id base.DatabaseID) *Inquiry {
-	q := &Inquiry{node: n, id: id}
-	q.Self = n.cfg.Env.Owner
+// Inquire starts an inquiry. It is for a hosting.Config.Open, which must make it the guard of its takeover.
+func (a *Arbiter) Inquire(id base.DatabaseID) *Inquiry {
+	q := &Inquiry{arbiter: a, id: id}
+	q.Self = a.Env.Owner
 	q.Retakes = func(incumbent string) int {
-		n.retakes.Lock()
-		defer n.retakes.Unlock()
-		return n.retakes.Count(q.now(), id, incumbent)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.retakes.Count(q.now(), id, incumbent)
 	}
 	return q
 }
 
-func (q *Inquiry) now() clock.Instant { return q.node.cfg.Env.Clock.Now() }
+func (q *Inquiry) now() clock.Instant { return q.arbiter.Env.Clock.Now() }
+
+func (q *Inquiry) setClaiming(claiming bool) {
+	q.claiming = claiming
+	q.arbiter.Node.SetClaiming(q.id, claiming)
+}
 
 // Guard is a db.Guard. From when it first lets a claim through, the node answers that it serves the database.
 func (q *Inquiry) Guard(ctx context.Context, claim db.Claim) error {
 	q.SeeClaim(failover.Claim(claim))
 	err := q.Judge(ctx)
-	q.node.setClaiming(q.id, err == nil)
+	q.setClaiming(err == nil)
 	return err
 }
 
 // Judge returns nil if the database may be taken from the incumbent. If that keeps it,
 // the error is a *base.Elsewhere for a peer, and otherwise a base.ErrFenced.
 func (q *Inquiry) Judge(ctx context.Context) error {
-	_, disputed := q.node.cfg.Env.CheckClock()
+	_, disputed := q.arbiter.Env.CheckClock()
 	q.ClockDisputed = disputed != nil
 	for {
 		step, in := q.Next(q.now()), q.Incumbent
@@ -67,7 +81,7 @@ func (q *Inquiry) Judge(ctx context.Context) error {
 		case step == failover.Defer:
 			return fmt.Errorf("%w: %s serves it", base.ErrFenced, hostOf(in.URL))
 		}
-		q.node.setClaiming(q.id, false)
+		q.setClaiming(false)
 		if err := q.perform(ctx, step, in); err != nil {
 			return err
 		}
@@ -77,7 +91,7 @@ func (q *Inquiry) Judge(ctx context.Context) error {
 func (q *Inquiry) perform(ctx context.Context, step failover.Step, in *failover.Incumbent) error {
 	switch step {
 	case failover.FindNewestClaim:
-		claim, err := db.LastOwner(ctx, q.node.cfg.Env, q.id)
+		claim, err := db.LastOwner(ctx, q.arbiter.Env, q.id)
 		if err == nil {
 			q.SeeNewestClaim(failover.Claim(claim))
 		}
@@ -85,7 +99,7 @@ func (q *Inquiry) perform(ctx context.Context, step failover.Step, in *failover.
 	case failover.AskServes:
 		in.Serves = askServes(ctx, in.URL, q.id)
 	case failover.ConfirmSystem:
-		in.OwnSystem = failover.AnswerOf(q.node.Serves(ctx, base.SystemDatabase), nil)
+		in.OwnSystem = failover.AnswerOf(q.arbiter.Node.Serves(ctx, base.SystemDatabase), nil)
 	case failover.AskServesSystem:
 		in.ServesSystem = askServes(ctx, in.URL, base.SystemDatabase)
 	case failover.BackOff:
@@ -95,19 +109,19 @@ func (q *Inquiry) perform(ctx context.Context, step failover.Step, in *failover.
 		q.AskPeers(ctx, step, in)
 	}
 	if in.Answered() {
-		q.node.retakes.Lock()
-		defer q.node.retakes.Unlock()
-		q.node.retakes.Heard(in.Name())
+		q.arbiter.mu.Lock()
+		defer q.arbiter.mu.Unlock()
+		q.arbiter.retakes.Heard(in.Name())
 	}
 	return ctx.Err()
 }
 
-// End is for when the takeover has returned, with or without the database.
+// End counts the takeover as a sign of a duel if the incumbent never answered. Call it when the takeover has returned.
 func (q *Inquiry) End() {
-	if d := q.node.lookup(q.id); q.Incumbent == nil || q.Incumbent.Answered() || d == nil || !d.claiming.Load() {
+	if q.Incumbent == nil || q.Incumbent.Answered() || !q.claiming {
 		return
 	}
-	q.node.retakes.Lock()
-	defer q.node.retakes.Unlock()
-	q.node.retakes.Add(q.now(), q.id, q.Incumbent.Name())
+	q.arbiter.mu.Lock()
+	defer q.arbiter.mu.Unlock()
+	q.arbiter.retakes.Add(q.now(), q.id, q.Incumbent.Name())
 }
