@@ -5,9 +5,12 @@
 // database, so a wrong decision, or two nodes that decide differently, costs a
 // takeover and no more. The work is to make that rare, and failover quick.
 //
-// There is no coordinator. Each node holds a copy of the directory, and what it
-// has itself heard from its peers. From those it can say where any database is or
-// should be; if it is wrong, the node that it names knows better.
+// There is no coordinator. Each node has a copy of the directory and a failure detector, which listens to
+// its peers' heartbeats. From those it computes where any database is, or should be, by rendezvous hashing.
+// If it is wrong, the node that it names redirects the request.
+//
+// The decisions do no I/O: package placement chooses a node, and package failover says whether that node
+// may take the database. This package gathers the facts for them, and acts on what they decide.
 package cluster
 
 import (
@@ -50,7 +53,7 @@ type Config struct {
 // DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
 const DefaultFailureTimeout = 800 * time.Millisecond
 
-// Cluster is one node's part in a cluster. It is a tenant.Host.
+// Cluster is one node's part in a cluster. It opens databases for the SQL layer, or says which node has them.
 type Cluster struct {
 	*hosting.Node
 	Peers     *rpc.Network
@@ -78,7 +81,7 @@ type Cluster struct {
 	jobs     map[any]bool
 }
 
-// hint is news of a database that the directory does not have yet.
+// hint says where a database is while the directory does not yet show that.
 type hint struct {
 	node  rpc.ID
 	until time.Time
@@ -132,7 +135,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		c.Close()
 		return nil, err
 	}
-	c.workers.Go(c.tendLoop)
+	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)
 	c.workers.Go(c.reachLoop)
 	return c, nil
@@ -180,7 +183,7 @@ func (c *Cluster) checkVersions(ctx context.Context) error {
 }
 
 // checkSecret refuses to go on if every member that answers has another secret.
-// This node would take them all for dead, and they it.
+// This node would take them all for dead, and they would take it for dead.
 func (c *Cluster) checkSecret(ctx context.Context) (err error) {
 	for _, other := range c.sample(3, "") {
 		health, why := c.Peers.Check(ctx, other)
@@ -258,7 +261,7 @@ func (c *Cluster) route(id base.DatabaseID) (at rpc.ID) {
 	return at
 }
 
-// judge rates nodes by what this one has heard from them, and rules one out.
+// judge rates nodes by their health as this node sees it. The node except, if any, is rated unfit.
 func (c *Cluster) judge(except rpc.ID) placement.Judge {
 	return func(id rpc.ID) placement.Fitness {
 		switch health := c.Peers.Health(id); {
@@ -279,7 +282,7 @@ func (c *Cluster) hint(id base.DatabaseID) (hint, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h, ok := c.hints[id]
-	// A node that is cut off from the store has no other way to find out.
+	// A node that is cut off from the store keeps its hints, as it cannot learn from a manifest who the owner is.
 	if ok && (time.Now().After(h.until) && c.Peers.Health(c.self) != rpc.CutOff || c.Peers.Health(h.node).Down()) {
 		delete(c.hints, id)
 		return hint{}, false
@@ -321,7 +324,7 @@ func (c *Cluster) relay(to rpc.ID) rpc.ID {
 	}
 }
 
-// job starts work in the background, unless work under the same key is still running or resting.
+// job starts work in the background, unless work under the same key is still running or ended less than rest ago.
 func (c *Cluster) job(key any, rest time.Duration, work func(context.Context)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,7 +21,7 @@ import (
 const (
 	adopt   rpc.Method[adoption, struct{}]        = "adopt/1"
 	prepare rpc.Method[base.DatabaseID, struct{}] = "prepare/1"
-	release rpc.Method[base.DatabaseID, parting]  = "release/2"
+	release rpc.Method[base.DatabaseID, released] = "release/2"
 	// drain empties a node or, with false, has it take databases again.
 	drain rpc.Method[bool, struct{}] = "drain/1"
 
@@ -43,7 +43,8 @@ type adoption struct {
 	Relieves rpc.ID `json:",omitempty"`
 }
 
-type parting struct {
+// released is the reply to release. Held is false if the node did not have the database.
+type released struct {
 	Held bool
 	db.Parting
 }
@@ -68,7 +69,7 @@ func (c *Cluster) serveMoves() {
 	})
 }
 
-func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.DatabaseID) (f parting, err error) {
+func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.DatabaseID) (f released, err error) {
 	if f.Held = c.Holds(id); !f.Held {
 		return f, nil
 	}
@@ -105,7 +106,7 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 	if now := c.Directory.Assignment(a.DB); a.Relieves != "" && (now.Owner != a.Relieves || !now.Movable) {
 		return errors.New("it is no longer to be moved")
 	}
-	// This node may be wrong about the owner, and is then told better.
+	// This node may be wrong about the owner, in which case it is redirected.
 	err := c.Peers.Chase(ctx, c.Locate(a.DB), func(owner rpc.ID) error {
 		if c.Opened(a.DB) == nil {
 			c.setHint(a.DB, hint{node: c.self, from: owner}, hintLife)
@@ -132,7 +133,7 @@ func (c *Cluster) checkFit() error {
 }
 
 // askToLeave has a database's owner close it, and returns false if that is not the owner
-// after all. With no owner named, the caller has seen to it.
+// after all. With no owner named, a rescue has already evicted it.
 func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner rpc.ID) (none db.Parting, yielded bool) {
 	if owner == "" {
 		return none, true

@@ -12,7 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// A node that was cut off is given nothing until the store has answered it for this many Failure timeouts.
+// A node that was cut off is given nothing until the store has answered it for this many failure timeouts.
 const failureTimeoutsToRecover = 5
 
 type probing struct{}
@@ -76,7 +76,7 @@ func (c *Cluster) rescue(ctx context.Context, id base.DatabaseID, owner rpc.ID) 
 	c.Open(ctx, id)
 }
 
-// evict frees the owner's clients at once. It would not learn from the store that it was replaced.
+// evict runs on the owner, and fails its waiting clients at once. Being cut off, it could not learn from the store that it was replaced.
 func (c *Cluster) evict(ctx context.Context, successor rpc.ID, id base.DatabaseID) (bool, error) {
 	if c.storeAnswers(ctx) || c.env.Store.Silence() < c.cfg.FailureTimeout {
 		return false, nil

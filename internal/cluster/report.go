@@ -58,7 +58,7 @@ func (c *Cluster) beginTenure(id base.DatabaseID, usage placement.Usage) {
 	c.tenures[id] = &tenure{began: time.Now(), load: float64(usage.Load), bytes: usage.Bytes}
 }
 
-// reportLoop keeps the directory true of this node's databases. It writes only
+// reportLoop keeps the directory's entries for this node's databases up to date. It writes only
 // when something has changed by a good deal, so a steady cluster writes nothing.
 func (c *Cluster) reportLoop() {
 	strained := 0 // surveys in a row
@@ -151,7 +151,7 @@ func near(reported, measured, slack int64) bool {
 }
 
 // prevails reports whether this node has a database that the directory gives to
-// another. Asking the store makes it let go if it has been replaced.
+// another. It confirms its lease to find out, which closes the database if it has been replaced.
 func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival rpc.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, hintLife)
 	defer cancel()
@@ -162,7 +162,7 @@ func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival rpc.ID
 	return !member || !c.Peers.Health(rival).Down()
 }
 
-// relieve is given, and returns, how many surveys in a row have wanted a move.
+// relieve moves a database away if this node has long been overloaded. It is given, and returns, how many surveys in a row have wanted a move.
 func (c *Cluster) relieve(strained int) int {
 	var id base.DatabaseID
 	var target rpc.ID

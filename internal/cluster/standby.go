@@ -122,7 +122,7 @@ func (c *Cluster) warm(ctx context.Context, id base.DatabaseID, limit time.Durat
 	return done, ctx.Err()
 }
 
-// catchUp goes round again if the owner has had time to move on.
+// catchUp warms a standby, and repeats that if it took so long that the owner has moved on.
 func (c *Cluster) catchUp(ctx context.Context, id base.DatabaseID, following *db.Standby) error {
 	const mostRounds, closeEnough = 3, 4 * time.Second
 	for round := 1; ; round++ {

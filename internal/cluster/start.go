@@ -20,7 +20,7 @@ type startGate struct {
 func (g *startGate) run(ctx context.Context, d *directory.Directory, self rpc.ID, unit time.Duration) {
 	defer g.open.Store(true)
 	start := placement.Start{Unit: unit}
-	for over := false; !over && ctx.Err() == nil; clock.Sleep(ctx, tendAtMost) {
+	for over := false; !over && ctx.Err() == nil; clock.Sleep(ctx, reconcileAtMost) {
 		var wait bool
 		d.Read(func(v *placement.View) { wait, over = start.Observe(time.Now(), v, self) })
 		g.open.Store(!wait)
@@ -29,7 +29,7 @@ func (g *startGate) run(ctx context.Context, d *directory.Directory, self rpc.ID
 
 func (g *startGate) await(ctx context.Context) error {
 	for !g.open.Load() {
-		if err := clock.Sleep(ctx, tendAtMost); err != nil {
+		if err := clock.Sleep(ctx, reconcileAtMost); err != nil {
 			return err
 		}
 	}

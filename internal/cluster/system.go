@@ -81,7 +81,7 @@ func (s sharedSystem) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Ma
 	return mark, err
 }
 
-// repeatable has a call that does no harm twice sent again, if its node has gone.
+// repeatable makes Chase retry an idempotent call whose node has failed or has lost the database.
 func repeatable(err error) error {
 	if errors.Is(err, rpc.ErrNoAnswer) || errors.Is(err, base.ErrUnknownOutcome) || ownerHasLeft(err) {
 		return fmt.Errorf("%w: %v", rpc.ErrNotSent, err)

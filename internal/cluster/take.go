@@ -19,7 +19,7 @@ import (
 const (
 	// askHolds asks whether a node has a database open, or is opening it.
 	askHolds rpc.Method[base.DatabaseID, bool] = "holds/1"
-	// askWitness asks whether a node finds another down. It makes it look, too.
+	// askWitness asks whether a node finds another down. The witness starts to watch the other if it was not doing so.
 	askWitness rpc.Method[rpc.ID, bool] = "witness/1"
 
 	// swapLimit is how long a takeover waits for etcd before it goes on without.
@@ -92,7 +92,7 @@ func (t *opening) begin(ctx context.Context) (last db.Parting, _ error) {
 	return last, t.assign(ctx)
 }
 
-// judgeBeforePromoting spares a standby, which a promotion that is refused would end.
+// judgeBeforePromoting asks the claimant first if there is a standby, since a promotion ends that even if it is refused.
 func (t *opening) judgeBeforePromoting(ctx context.Context) error {
 	if !t.c.hasStandby(t.id) {
 		return nil

@@ -149,7 +149,7 @@ func (p *Process) listDatabases(ctx context.Context, _ []string) (rows [][]strin
 	return rows, err
 }
 
-// findNode takes no name for this node.
+// findNode returns the node with a name, or this node if the name is empty.
 func (p *Process) findNode(ctx context.Context, name string) (rpc.ID, error) {
 	if p.cluster == nil {
 		return "", sqlerr.Unsupported.New("This node is in no cluster; start it with --etcd")

@@ -45,7 +45,7 @@ const (
 	probeLimit = 10 * time.Second
 	// createLimit outlasts a 404 that the store has cached.
 	createLimit = time.Minute
-	// logCloseLimit bounds the tidying up of shared logs at the end. The collector does it otherwise.
+	// logCloseLimit bounds the tidying up of shared logs at the end. After that it is left to GC.
 	logCloseLimit = 3 * time.Second
 )
 
@@ -287,7 +287,7 @@ func (p *Process) persist(ctx context.Context, step func(context.Context) error)
 	}
 }
 
-// passing are the errors of a store that is out, of a system database that another node
+// passing lists the errors that may clear up by themselves: those of a store that is out, of a system database that another node
 // has or had, or of a clock that has yet to be set.
 var passing = []error{
 	context.DeadlineExceeded, base.ErrFenced, base.ErrClosed, base.ErrNoLease, base.ErrNotCommitted, base.ErrUnknownOutcome, db.ErrClockSkew,

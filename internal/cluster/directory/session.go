@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// leaseSeconds is how long a member outlasts its last word to etcd. Failover
-	// waits for that only when no peer can bear witness sooner.
+	// leaseSeconds is how long a member stays a member after it last reached etcd. Failover
+	// waits for that only when no witness can confirm the failure sooner.
 	leaseSeconds = 3
 	requestLimit = 2 * time.Second
 	leaveLimit   = 500 * time.Millisecond

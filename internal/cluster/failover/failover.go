@@ -29,7 +29,7 @@ const factLife = 5 * time.Second
 // Claim is what a manifest says of a database's writer.
 type Claim struct {
 	Epoch      base.Epoch
-	Owner      string // a URL, which ends in a peer.ID if the writer is in a cluster
+	Owner      string // a URL, which ends in an rpc.ID if the writer is in a cluster
 	Released   bool
 	Unfinished int // takeovers begun since one last completed
 }

@@ -1,6 +1,6 @@
-// Package placement decides which node should serve which database. Its
-// functions do no I/O and keep no state, so nodes with the same View agree
-// without talking.
+// Package placement decides which node should serve which database. It uses weighted rendezvous
+// hashing with bounded loads. It does no I/O, and its choices depend on the View alone, so nodes
+// with the same View agree without talking.
 package placement
 
 import (

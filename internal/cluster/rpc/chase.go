@@ -15,7 +15,7 @@ const ChaseLimit = 30 * time.Second
 
 // Chase tries a request at one node after another, starting at first. It follows
 // each *base.Elsewhere, and after ErrNotSent comes back to ask this node again.
-// Nodes disagree for a moment when a database moves, so it goes round patiently.
+// Nodes disagree for a moment when a database moves, so it keeps trying for up to ChaseLimit.
 func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) error {
 	const freeHops, pauseStep, longestPause = 2, 5 * time.Millisecond, 100 * time.Millisecond
 	var began time.Time

@@ -27,7 +27,7 @@ func newConn(socket net.Conn, secured *tls.Conn) *Conn {
 	return c
 }
 
-// Close hangs up at once. TLS's farewell is left out, as it could wait for the peer.
+// Close hangs up at once. TLS's close_notify is left out, as it could wait for the peer.
 func (c *Conn) Close() {
 	c.close()
 	c.socket.Close()

@@ -29,12 +29,12 @@ func (h Health) String() string {
 }
 
 // A node that is watched sends a heartbeat, of one byte, several times in each
-// Failure timeout. It waits for each to be answered, so a node that cannot hear falls
+// FailureTimeout. It waits for each to be answered, so a node that cannot hear falls
 // silent too. Nodes watch only those that they have business with.
 const (
 	heartbeatService            = "pulse"
 	heartbeatsPerFailureTimeout = 4
-	// Connections to a silent peer are cut after this many Failure timeouts. That can
+	// Connections to a silent peer are cut after this many failure timeouts. That can
 	// leave a commit in doubt, so it comes later than suspicion does.
 	failureTimeoutsToCut = 2
 	// watchLinger is how long a watch lasts after its last use.
@@ -48,13 +48,13 @@ type watch struct {
 	decided  chan struct{} // closed once health is not Unknown
 	detoured time.Time     // when run last tried a relay
 
-	via      ID // the node that relays its heartbeats, if any
-	health   Health
-	why      error // the last dial failed
-	used     time.Time
-	tethered map[*Conn]struct{}
-	hearing  context.Context // ends when the peer goes down, and is then replaced if it comes back
-	deafen   context.CancelFunc
+	via         ID // the node that relays its heartbeats, if any
+	health      Health
+	why         error // the last dial failed
+	used        time.Time
+	dependents  map[*Conn]struct{}
+	hearing     context.Context // ends when the peer goes down, and is then replaced if it comes back
+	stopHearing context.CancelFunc
 }
 
 // Changed receives when the health of some peer has changed.
@@ -87,7 +87,7 @@ func (n *Network) Health(id ID) Health {
 func (n *Network) Watch(id ID) { n.watch(id) }
 
 // Check is Watch and Health, but waits for a first verdict. That takes less than
-// Failure timeout. For a peer that is down, it also returns why it could not be dialled.
+// FailureTimeout. For a peer that is down, it also returns why it could not be dialled.
 func (n *Network) Check(ctx context.Context, id ID) (Health, error) {
 	w := n.watch(id)
 	select {
@@ -100,24 +100,24 @@ func (n *Network) Check(ctx context.Context, id ID) (Health, error) {
 	return w.health, w.why
 }
 
-// Tether has c closed if its peer or its relay ends, or stays silent. TCP alone
+// CloseOnFailure has c closed if its peer or its relay ends, or stays silent. TCP alone
 // would wait for a paused process for ever.
-func (n *Network) Tether(c *Conn) {
-	n.watch(c.Peer).tether(c)
+func (n *Network) CloseOnFailure(c *Conn) {
+	n.watch(c.Peer).addDependent(c)
 	if c.via != "" {
-		n.watch(c.via).tether(c)
+		n.watch(c.via).addDependent(c)
 	}
 }
 
-func (w *watch) tether(c *Conn) {
+func (w *watch) addDependent(c *Conn) {
 	n := w.n
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	w.tethered[c] = struct{}{}
+	w.dependents[c] = struct{}{}
 	context.AfterFunc(c.closed, func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		delete(w.tethered, c)
+		delete(w.dependents, c)
 	})
 }
 
@@ -126,8 +126,8 @@ func (n *Network) watch(id ID) *watch {
 	defer n.mu.Unlock()
 	w := n.watches[id]
 	if w == nil {
-		w = &watch{n: n, peer: id, decided: make(chan struct{}), tethered: map[*Conn]struct{}{}}
-		w.hearing, w.deafen = context.WithCancel(n.closed)
+		w = &watch{n: n, peer: id, decided: make(chan struct{}), dependents: map[*Conn]struct{}{}}
+		w.hearing, w.stopHearing = context.WithCancel(n.closed)
 		n.watches[id] = w
 		if n.closed.Err() == nil {
 			n.workers.Go(w.run)
@@ -192,7 +192,7 @@ func verdict(dialing error, hungUp bool) Health {
 	return Silent
 }
 
-// connect gives its verdict after half of Failure timeout, but goes on waiting.
+// connect gives its verdict after half of FailureTimeout, but goes on waiting.
 func (w *watch) connect() (*Conn, error) {
 	failureTimeout := w.n.cfg.FailureTimeout
 	ctx, cancel := context.WithTimeout(w.n.closed, failureTimeoutsToCut*failureTimeout)
@@ -265,12 +265,12 @@ func (w *watch) set(health Health, why error) {
 		close(w.decided)
 	}
 	if health.Down() {
-		w.deafen()
-		for c := range w.tethered {
+		w.stopHearing()
+		for c := range w.dependents {
 			c.heard.Store(false)
 		}
 	} else if old.Down() {
-		w.hearing, w.deafen = context.WithCancel(w.n.closed)
+		w.hearing, w.stopHearing = context.WithCancel(w.n.closed)
 	}
 	select {
 	case w.n.changed <- struct{}{}:
@@ -278,11 +278,11 @@ func (w *watch) set(health Health, why error) {
 	}
 }
 
-// cut spares a connection that is still in use. A peer that cannot be dialled may yet dial out.
+// cut closes the connections that depend on the peer, except those that still carry data. A peer that cannot be dialled may yet dial out.
 func (w *watch) cut() {
 	w.n.mu.Lock()
 	defer w.n.mu.Unlock()
-	for c := range w.tethered {
+	for c := range w.dependents {
 		if !c.heard.Swap(false) {
 			go c.Close()
 		}
@@ -295,7 +295,7 @@ func (w *watch) idle() bool {
 	return w.idleLocked()
 }
 
-func (w *watch) idleLocked() bool { return len(w.tethered) == 0 && time.Since(w.used) > watchLinger }
+func (w *watch) idleLocked() bool { return len(w.dependents) == 0 && time.Since(w.used) > watchLinger }
 
 // retire ends the watch if nobody needs it.
 func (w *watch) retire() bool {
@@ -304,7 +304,7 @@ func (w *watch) retire() bool {
 	if !w.idleLocked() && w.n.closed.Err() == nil {
 		return false
 	}
-	w.deafen()
+	w.stopHearing()
 	delete(w.n.watches, w.peer)
 	return true
 }

@@ -55,14 +55,14 @@ func newMuxConn(conn *Conn) *muxConn {
 	return &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
 }
 
-// route names a multiplexed connection that this node has dialled, and dialling is that multiplexed connection in the making.
+// A route names a multiplexed connection that this node has dialled. A dialling is one that is still being set up.
 type (
 	route struct {
 		to, via ID // a relayed multiplexed connection gets no more streams once there is a direct way
 		service string
 	}
 	dialling struct {
-		done    chan struct{} // closed once multiplexed connection or err is set
+		done    chan struct{} // closed once the connection or err is set
 		muxConn *muxConn
 		err     error
 	}
@@ -72,7 +72,7 @@ type (
 // Its context ends when either end closes it, or the peer has long been silent.
 func (n *Network) HandleStreams(service string, serve func(context.Context, *Stream)) {
 	n.Handle(service, func(_ context.Context, c *Conn) {
-		n.Tether(c)
+		n.CloseOnFailure(c)
 		var serving sync.WaitGroup
 		defer serving.Wait()
 		newMuxConn(c).run(func(s *Stream) {
@@ -246,7 +246,7 @@ func (t *muxConn) writeLoop() {
 		case <-t.conn.closed.Done():
 			return
 		}
-		// Whoever is ready to run may have something to add. So an idle node sends
+		// Yield first, since goroutines that are ready to run may have something to add. So an idle node sends
 		// at once, and the busier it is, the more each system call carries.
 		runtime.Gosched()
 		t.mu.Lock()

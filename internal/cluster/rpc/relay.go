@@ -21,7 +21,7 @@ func (n *Network) relay(ctx context.Context, c *Conn) {
 	if c.ReceiveJSON(&address) != nil {
 		return
 	}
-	n.Tether(c)
+	n.CloseOnFailure(c)
 	far, err := n.connect(ctx, address)
 	if err != nil {
 		return
@@ -64,7 +64,7 @@ func (n *Network) socketTo(ctx context.Context, to, via ID) (net.Conn, error) {
 }
 
 // detour returns a stream of heartbeats through some other node, or nil. The stream
-// is closed as soon as the peer can be reached without.
+// is closed as soon as the peer can be reached directly.
 func (w *watch) detour() *Conn {
 	n := w.n
 	if n.cfg.Relay == nil || time.Since(w.detoured) < n.cfg.FailureTimeout {

@@ -15,7 +15,7 @@ func startHang(t *testing.T, from, to *rpc.Network) (failed <-chan error, abando
 	arrived, ended, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	const service = "stay"
 	to.Handle(service, func(ctx context.Context, c *rpc.Conn) {
-		to.Tether(c)
+		to.CloseOnFailure(c)
 		close(arrived)
 		c.Receive()
 		close(ended)

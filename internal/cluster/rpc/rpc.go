@@ -155,7 +155,7 @@ func (n *Network) serve(c *Conn) {
 	serve.(func(context.Context, *Conn))(c.closed, c)
 }
 
-// Dial connects to a peer's service. The connection is tethered. If the peer is
+// Dial connects to a peer's service. The connection is closed if the peer fails. If the peer is
 // or falls silent, Dial fails without waiting for ctx.
 func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error) {
 	if err := n.cfg.Self.Versions().CheckPeer(to.Versions()); err != nil {
@@ -172,7 +172,7 @@ func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", to, err)
 	}
-	n.Tether(c)
+	n.CloseOnFailure(c)
 	return c, nil
 }
 

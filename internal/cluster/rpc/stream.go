@@ -32,7 +32,7 @@ type Stream struct {
 	life    context.Context
 	end     context.CancelFunc
 
-	// multiplexed connection.mu guards the rest.
+	// muxConn.mu guards the rest.
 	changed sync.Cond
 	arrived bytes.Buffer
 	owed    int // bytes that have been read, for which the other end has had no credit

@@ -52,7 +52,7 @@ type Monitor struct {
 	replaced int
 }
 
-// watched is one tenure of a database.
+// watched is a database, for as long as it stays open here.
 type watched struct {
 	manager *txn.Manager
 	// The counters when last sampled.

@@ -59,7 +59,7 @@ type Report struct {
 	Databases map[base.DatabaseID]DatabaseReport `json:"databases"`
 }
 
-// Waits are told over a short time, to be current. Cost is told over a long
+// Waits are reported over a short time, to be current. Cost is reported over a long
 // one, because checkpoints spend in bursts.
 const (
 	WaitsOver = 10 * time.Second

@@ -1,5 +1,5 @@
-// Package lifecycle looks after the past of a node's databases: it restores,
-// branches, undrops and renames them, and its GC scheduler has them collected.
+// Package lifecycle restores databases to a point in time, and branches, undrops and renames them.
+// It also schedules their garbage collection (GC).
 //
 // It joins two records. The system database says which databases exist, and each
 // database's manifests say which objects it needs. A database is in the system
@@ -47,7 +47,7 @@ type Host interface {
 	Opened(base.DatabaseID) *txn.Manager
 }
 
-// Config is what a Lifecycle manager needs.
+// Config is what a Manager needs.
 type Config struct {
 	Env       *db.Env
 	Host      Host
@@ -58,7 +58,7 @@ type Config struct {
 	Placed func(base.DatabaseID) bool
 }
 
-// Manager is safe for concurrent use.
+// Manager carries out those operations on one node. It is safe for concurrent use.
 type Manager struct {
 	Config
 	restores    sync.Map // from the folded name of a copy to its Progress
@@ -66,7 +66,7 @@ type Manager struct {
 	logs        logCollector
 }
 
-// Start returns a Lifecycle manager whose GC scheduler runs until Close.
+// Start returns a Manager whose GC scheduler runs until Close.
 func Start(cfg Config) *Manager {
 	cfg.Retention = cmp.Or(cfg.Retention, system.DefaultRetention)
 	s := &Manager{Config: cfg, logs: logCollector{env: cfg.Env, turn: make(chan struct{}, 1)}}

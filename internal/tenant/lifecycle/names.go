@@ -78,10 +78,10 @@ func (s *Manager) Rename(ctx context.Context, from, to string, replace bool) err
 	})
 }
 
-// tendSystem collects the system database, and forgets who had a name once no
+// collectSystem collects the system database, and forgets who had a name once no
 // database can be restored to that time.
-func (s *Manager) tendSystem(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
-	r, err := s.tend(ctx, w, p)
+func (s *Manager) collectSystem(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
+	r, err := s.collect(ctx, w, p)
 	state := s.System.Last()
 	longest := state.ClusterRetention(s.Retention)
 	for _, settings := range state.Settings {
@@ -94,7 +94,7 @@ func (s *Manager) tendSystem(ctx context.Context, w *ward, p gc.Policy) (gc.Repo
 	if err != nil || len(outlived(s.now())) == 0 {
 		return r, err
 	}
-	now, err := w.collector.Now(ctx, p) // the clock's word is not taken
+	now, err := w.collector.Now(ctx, p) // and not the local clock, which may be wrong
 	if forget := outlived(now); err == nil && len(forget) > 0 {
 		err = s.System.Apply(ctx, system.Change{Forget: forget})
 	}

@@ -52,7 +52,7 @@ func retaining(state *system.State, retention time.Duration) system.Change {
 	return system.Change{Cluster: &system.ClusterChange{Old: state.Cluster, New: settings}}
 }
 
-// touch rewrites a tombstone, which fails a GC scheduler that is about to expire it under the old retention.
+// touch rewrites a tombstone, so that a GC scheduler that is about to expire it under the old retention fails its compare-and-swap.
 func touch(change *system.Change, t system.Tombstone) {
 	change.Exhume = append(change.Exhume, t)
 	t.Dropped++

@@ -26,20 +26,20 @@ func roundEvery(retention time.Duration) time.Duration {
 	return min(max(retention/20, 5*time.Second), 10*time.Minute)
 }
 
-// gcScheduler visits every database in turn. Each node has one, and the one that
+// gcScheduler starts a round of GC for every database at intervals. Each node has one, and the one that
 // can open a database does the work.
 type gcScheduler struct {
 	stop    context.CancelFunc
 	woken   chan struct{}
 	workers sync.WaitGroup
-	wards   map[base.DatabaseID]*ward // belongs to patrol
-	logs    ward                      // stands for all shared logs
+	targets map[base.DatabaseID]*target // belongs to runScheduler
+	logs    target                      // stands for all shared logs
 
 	objects, bytes, failures atomic.Int64
 }
 
-// ward is what the GC scheduler remembers of a database. Its fields belong to whoever set busy.
-type ward struct {
+// target is what the GC scheduler remembers of a database. Its fields belong to whoever set busy.
+type target struct {
 	id        base.DatabaseID
 	busy      atomic.Bool
 	collector *gc.Collector
@@ -47,7 +47,7 @@ type ward struct {
 }
 
 // look reports whether it is time to look again at a database that nobody is using.
-func (w *ward) look(now clock.Instant, p gc.Policy) bool {
+func (w *target) look(now clock.Instant, p gc.Policy) bool {
 	if w.lookedAt != 0 && now.Sub(w.lookedAt) < p.Retention/gc.LooksPerRetention {
 		return false
 	}
@@ -58,7 +58,7 @@ func (w *ward) look(now clock.Instant, p gc.Policy) bool {
 func (s *Manager) startGCScheduler() {
 	ctx, stop := context.WithCancel(context.Background())
 	s.gcScheduler.stop, s.gcScheduler.woken = stop, make(chan struct{}, 1)
-	s.gcScheduler.workers.Go(func() { s.patrol(ctx) })
+	s.gcScheduler.workers.Go(func() { s.runScheduler(ctx) })
 }
 
 // Close stops the GC scheduler. A round that it cuts short loses nothing.
@@ -76,14 +76,14 @@ func (s *Manager) Deleted() (objects, bytes int64) {
 func (s *Manager) Failures() int64 { return s.gcScheduler.failures.Load() }
 
 // wake has the GC scheduler read the retentions again.
-func (j *gcScheduler) wake() {
+func (g *gcScheduler) wake() {
 	select {
-	case j.woken <- struct{}{}:
+	case g.woken <- struct{}{}:
 	default:
 	}
 }
 
-func (s *Manager) patrol(ctx context.Context) {
+func (s *Manager) runScheduler(ctx context.Context) {
 	for every := roundEvery(s.Retention); ; {
 		select {
 		case <-time.After(every):
@@ -99,23 +99,23 @@ func (s *Manager) patrol(ctx context.Context) {
 		for id := range state.Settings {
 			every = min(every, roundEvery(state.Retention(id, s.Retention)))
 		}
-		s.visitAll(ctx, state)
+		s.startRounds(ctx, state)
 	}
 }
 
-// visitAll starts a visit to each database that is due one. Visits mostly wait,
+// startRounds starts a round for each database that has none under way. Rounds mostly wait,
 // and the store client keeps their requests behind all others.
-func (s *Manager) visitAll(ctx context.Context, state *system.State) {
-	known, wards := s.gcScheduler.wards, make(map[base.DatabaseID]*ward)
-	visit := func(id base.DatabaseID, work func(context.Context, *ward, gc.Policy) (gc.Report, error)) {
+func (s *Manager) startRounds(ctx context.Context, state *system.State) {
+	known, targets := s.gcScheduler.targets, make(map[base.DatabaseID]*target)
+	startRound := func(id base.DatabaseID, work func(context.Context, *target, gc.Policy) (gc.Report, error)) {
 		w := known[id]
 		if s.Placed != nil && !s.Placed(id) && (w == nil || !w.busy.Load()) {
 			return
 		}
 		if w == nil {
-			w = &ward{id: id, collector: gc.New(s.Env, id)}
+			w = &target{id: id, collector: gc.New(s.Env, id)}
 		}
-		wards[id] = w
+		targets[id] = w
 		if !w.busy.CompareAndSwap(false, true) {
 			return
 		}
@@ -130,22 +130,22 @@ func (s *Manager) visitAll(ctx context.Context, state *system.State) {
 			s.report(ctx, slog.Any("db", id), r, err)
 		})
 	}
-	visit(base.SystemDatabase, s.tendSystem)
+	startRound(base.SystemDatabase, s.collectSystem)
 	if s.Placed == nil || s.Placed(base.SystemDatabase) {
-		s.visitLogs(ctx, state.ClusterRetention(s.Retention))
+		s.startLogPass(ctx, state.ClusterRetention(s.Retention))
 	}
 	for _, d := range state.Databases {
-		visit(d.ID, s.tend)
+		startRound(d.ID, s.collect)
 	}
 	for _, t := range state.Tombstones {
-		if wards[t.ID] != nil {
-			continue // a request that was sent twice has buried a copy again after it got its name
+		if targets[t.ID] != nil {
+			continue // a request that was sent twice has left a tombstone for a copy that has since got its name
 		}
-		visit(t.ID, func(ctx context.Context, w *ward, p gc.Policy) (gc.Report, error) {
-			return s.tendGrave(ctx, w, p, t)
+		startRound(t.ID, func(ctx context.Context, w *target, p gc.Policy) (gc.Report, error) {
+			return s.collectTombstone(ctx, w, p, t)
 		})
 	}
-	s.gcScheduler.wards = wards
+	s.gcScheduler.targets = targets
 }
 
 func (s *Manager) report(ctx context.Context, subject slog.Attr, r gc.Report, err error) {
@@ -154,21 +154,21 @@ func (s *Manager) report(ctx context.Context, subject slog.Attr, r gc.Report, er
 	if r.Objects > 0 {
 		s.Env.Logger.Info("collected", subject, "objects", r.Objects, "bytes", r.Bytes, "orphans", r.Orphans)
 	}
-	if err != nil && ctx.Err() == nil && !isAnothers(err) {
+	if err != nil && ctx.Err() == nil && !belongsElsewhere(err) {
 		s.gcScheduler.failures.Add(1)
 		s.Env.Logger.Warn("collection failed, and will be tried again", subject, "err", err)
 	}
 }
 
-// isAnothers reports whether err only means that the work has fallen to somebody else.
-func isAnothers(err error) bool {
+// belongsElsewhere reports whether err only means that the work has fallen to somebody else.
+func belongsElsewhere(err error) bool {
 	_, elsewhere := errors.AsType[*base.Elsewhere](err)
 	return elsewhere || errors.Is(err, base.ErrFenced) || errors.Is(err, base.ErrClosed) || errors.Is(err, system.ErrStale)
 }
 
-// tend collects a database that can still be restored. It opens one only if a
+// collect collects a database that can still be restored. It opens one only if a
 // look at the store suggests that there is work.
-func (s *Manager) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, _ error) {
+func (s *Manager) collect(ctx context.Context, w *target, p gc.Policy) (r gc.Report, _ error) {
 	if m := s.Host.Opened(w.id); m != nil {
 		return w.collector.Round(ctx, m.DB(), p)
 	}
@@ -185,7 +185,8 @@ func (s *Manager) tend(ctx context.Context, w *ward, p gc.Policy) (r gc.Report, 
 	return w.collector.Round(ctx, d, p)
 }
 
-func (s *Manager) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, err error) {
+// collectTombstone does the next step for a database that has no name: see the stages in the package comment.
+func (s *Manager) collectTombstone(ctx context.Context, w *target, p gc.Policy, t system.Tombstone) (r gc.Report, err error) {
 	switch t.Stage {
 	case system.Unfinished:
 		if _, err := s.Env.CheckClock(); err != nil || s.now().Time().Sub(t.Dropped.Time()) < unfinishedLimit {
@@ -205,7 +206,7 @@ func (s *Manager) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.
 	case err != nil, t.Stage == system.Erased && !over:
 		return r, err
 	case !over:
-		return s.tend(ctx, w, p)
+		return s.collect(ctx, w, p)
 	case t.Stage == system.Dropped:
 		w.lookedAt = 0
 		return r, s.advance(ctx, t, system.Expired, s.now())
@@ -216,8 +217,8 @@ func (s *Manager) tendGrave(ctx context.Context, w *ward, p gc.Policy, t system.
 	return r, s.System.Apply(ctx, system.Change{Exhume: []system.Tombstone{t}, Configure: map[base.DatabaseID]system.Settings{t.ID: {}}})
 }
 
-// retentionIsOver asks the clock first, which costs nothing, but does not take its word.
-func (s *Manager) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (bool, error) {
+// retentionIsOver checks the local clock first, which costs nothing, and then the time that the collector trusts.
+func (s *Manager) retentionIsOver(ctx context.Context, w *target, p gc.Policy, t system.Tombstone) (bool, error) {
 	end := base.TimestampOf(t.Dropped.Time().Add(p.Retention))
 	if s.now() <= end {
 		return false, nil
@@ -227,7 +228,7 @@ func (s *Manager) retentionIsOver(ctx context.Context, w *ward, p gc.Policy, t s
 }
 
 // remove deletes what it can of an expired database, which is everything once it has no pins.
-func (s *Manager) remove(ctx context.Context, w *ward, p gc.Policy, t system.Tombstone) (r gc.Report, _ error) {
+func (s *Manager) remove(ctx context.Context, w *target, p gc.Policy, t system.Tombstone) (r gc.Report, _ error) {
 	if !w.look(s.Env.Clock.Now(), p) {
 		return r, nil
 	}

@@ -51,8 +51,8 @@ func (c *logCollector) pass(ctx context.Context, p gc.Policy) (held map[base.Dat
 	return report.Held, gc.Report{Objects: report.Objects}, err
 }
 
-// visitLogs starts a pass, as often as the GC scheduler looks at a database that nobody uses.
-func (s *Manager) visitLogs(ctx context.Context, retention time.Duration) {
+// startLogPass starts a pass, as often as the GC scheduler looks at a database that nobody uses.
+func (s *Manager) startLogPass(ctx context.Context, retention time.Duration) {
 	w, p := &s.gcScheduler.logs, gc.Policy{Retention: retention, Grace: roundEvery(retention)}
 	if !w.busy.CompareAndSwap(false, true) {
 		return

@@ -9,7 +9,7 @@ import (
 )
 
 // Alone is the Store of a node in no cluster. It can tell no other node of a
-// change, so it waits out the copy of one that it may have replaced while that ran.
+// change, so it waits until the copy of any node that it has replaced is too old to use.
 type Alone struct {
 	*Invalidator
 	self Reader

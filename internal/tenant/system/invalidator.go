@@ -32,8 +32,8 @@ type Audience interface {
 	Expects(Reader) bool
 }
 
-// Invalidator serves the system database on the node that owns it, and sees to it that
-// no copy outlives a change that takes something away.
+// Invalidator serves the system database on the node that owns it, and invalidates the other
+// nodes' caches: a change that takes a name or a privilege away returns only when no copy is older.
 //
 // Readers are listed in the database before they read, because a new owner must
 // know whom the last one served, and etcd does not know a node that is cut off
@@ -44,8 +44,8 @@ type Invalidator struct {
 	Clock    clock.Clock
 	Audience Audience
 
-	mu   sync.Mutex
-	roll *roll // of this node's latest tenure
+	mu         sync.Mutex
+	readerList *readerList // for the latest time that this node opened the system database
 }
 
 // Read is Store.Read for a reader.
@@ -57,7 +57,7 @@ func (h *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*
 	if err != nil {
 		return nil, err
 	}
-	r.strikeOff(ctx, func(other Reader, age time.Duration) bool { return age > 2*MaxAge && !h.Audience.Expects(other) })
+	r.remove(ctx, func(other Reader, age time.Duration) bool { return age > 2*MaxAge && !h.Audience.Expects(other) })
 	return r.local.Read(ctx, since)
 }
 
@@ -65,7 +65,7 @@ func (h *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*
 func (h *Invalidator) Apply(ctx context.Context, change Change) error {
 	r, err := h.open(ctx)
 	if err == nil {
-		h.strikeOffOlder(ctx, r, change.Finalise)
+		h.removeOlder(ctx, r, change.Finalise)
 		err = r.local.Apply(ctx, change)
 	}
 	if err != nil {
@@ -87,7 +87,7 @@ func (h *Invalidator) Apply(ctx context.Context, change Change) error {
 }
 
 // tell returns when a reader has heard of a change or has left the list, or after limit.
-func (h *Invalidator) tell(ctx context.Context, r *roll, reader Reader, limit time.Duration) {
+func (h *Invalidator) tell(ctx context.Context, r *readerList, reader Reader, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for ctx.Err() == nil && r.has(reader) && !h.Audience.Tell(ctx, reader) {
@@ -99,12 +99,12 @@ func (h *Invalidator) tell(ctx context.Context, r *roll, reader Reader, limit ti
 func (h *Invalidator) Dismiss(ctx context.Context, reader Reader) error {
 	r, err := h.open(ctx)
 	if err == nil {
-		r.strikeOff(ctx, func(other Reader, _ time.Duration) bool { return other == reader })
+		r.remove(ctx, func(other Reader, _ time.Duration) bool { return other == reader })
 	}
 	return err
 }
 
-func (h *Invalidator) open(ctx context.Context) (*roll, error) {
+func (h *Invalidator) open(ctx context.Context) (*readerList, error) {
 	manager, err := h.Opener.Open(ctx, base.SystemDatabase)
 	if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (h *Invalidator) open(ctx context.Context) (*roll, error) {
 	if r := h.adopt(manager, nil); r != nil {
 		return r, nil
 	}
-	r := &roll{manager: manager, clock: h.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
+	r := &readerList{manager: manager, clock: h.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
 	r.local = Local{Opener: r}
 	listed, err := r.local.readers(ctx)
 	if err != nil {
@@ -124,21 +124,21 @@ func (h *Invalidator) open(ctx context.Context) (*roll, error) {
 	return h.adopt(manager, r), nil
 }
 
-// adopt returns the roll of a tenure, which is offered if it has none yet.
-func (h *Invalidator) adopt(manager *txn.Manager, offered *roll) *roll {
+// adopt returns the list for this opening of the system database. If there is none yet, offered becomes that.
+func (h *Invalidator) adopt(manager *txn.Manager, offered *readerList) *readerList {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.roll != nil && h.roll.manager == manager {
-		return h.roll
+	if h.readerList != nil && h.readerList.manager == manager {
+		return h.readerList
 	}
 	if offered != nil && manager.DB().Err() == nil {
-		h.roll = offered
+		h.readerList = offered
 	}
 	return offered
 }
 
-// roll is the list of readers, during one tenure of the system database.
-type roll struct {
+// readerList is the list of readers, for as long as the system database stays open here.
+type readerList struct {
 	manager *txn.Manager
 	local   Local
 	clock   clock.Clock
@@ -146,15 +146,17 @@ type roll struct {
 	listing *semaphore.Weighted
 
 	mu       sync.Mutex
-	lastRead map[Reader]clock.Instant // or when this tenure began
+	lastRead map[Reader]clock.Instant // or when the database was opened
 }
 
 const wholeListing = 1 << 20
 
-// Open implements Opener, and keeps to one tenure.
-func (r *roll) Open(context.Context, base.DatabaseID) (*txn.Manager, error) { return r.manager, nil }
+// Open implements Opener. It never reopens the database.
+func (r *readerList) Open(context.Context, base.DatabaseID) (*txn.Manager, error) {
+	return r.manager, nil
+}
 
-func (r *roll) enrol(ctx context.Context, reader Reader) error {
+func (r *readerList) enrol(ctx context.Context, reader Reader) error {
 	if err := r.listing.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -172,8 +174,8 @@ func (r *roll) enrol(ctx context.Context, reader Reader) error {
 	return nil
 }
 
-// strikeOff may fail to store what it does, which only costs the next owner a wait.
-func (r *roll) strikeOff(ctx context.Context, due func(reader Reader, age time.Duration) bool) {
+// remove takes readers off the list. If it fails to store that, the next owner only has to wait for them.
+func (r *readerList) remove(ctx context.Context, due func(reader Reader, age time.Duration) bool) {
 	if r.find(due) == nil || r.listing.Acquire(ctx, wholeListing) != nil {
 		return
 	}
@@ -183,7 +185,7 @@ func (r *roll) strikeOff(ctx context.Context, due func(reader Reader, age time.D
 	r.local.editReaders(ctx, "", struck)
 }
 
-func (r *roll) find(matches func(reader Reader, age time.Duration) bool) (found []Reader) {
+func (r *readerList) find(matches func(reader Reader, age time.Duration) bool) (found []Reader) {
 	now := r.clock.Now()
 	for reader, read := range r.all() {
 		if matches(reader, now.Sub(read)) {
@@ -193,7 +195,7 @@ func (r *roll) find(matches func(reader Reader, age time.Duration) bool) (found 
 	return found
 }
 
-func (r *roll) forget(readers []Reader) {
+func (r *readerList) forget(readers []Reader) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, reader := range readers {
@@ -201,14 +203,14 @@ func (r *roll) forget(readers []Reader) {
 	}
 }
 
-func (r *roll) has(reader Reader) bool {
+func (r *readerList) has(reader Reader) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, listed := r.lastRead[reader]
 	return listed
 }
 
-func (r *roll) all() map[Reader]clock.Instant {
+func (r *readerList) all() map[Reader]clock.Instant {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return maps.Clone(r.lastRead)

@@ -15,10 +15,10 @@ import (
 )
 
 // Reader names one run of a process that may have a copy of the State:
-// BERTH-START, the version.Range.Tag of its build, and in a cluster then '@' and its address.
+// ENDPOINT-START, the version.Range.Tag of its build, and in a cluster then '@' and its address.
 //
-// A berth is a listening port of one boot of one machine. Only one process can be
-// in it at a time, so a later one is proof that an earlier one has ended. Nothing
+// An endpoint is a listening port of one boot of one machine. Only one process can
+// have it at a time, so a later one is proof that an earlier one has ended. Nothing
 // that the network says is such proof: a firewall can refuse connections to a
 // process that is running, and its address can be given to another.
 type Reader string
@@ -28,17 +28,17 @@ func NewReader(address string) Reader {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	network, networkErr := os.Readlink("/proc/self/ns/net")
 	if err != nil || networkErr != nil {
-		network = rand.Text() // a berth that no other will have
+		network = rand.Text() // an endpoint that no other will have
 	}
 	host, _ := os.Hostname() // machines that were cloned while running share the rest
-	berth := sha256.Sum256(fmt.Appendln(nil, boot, network, host, address))
-	return Reader(fmt.Sprintf("%x-%012x%s", berth[:6], clock.System{}.Now()>>12, version.Supported.Tag()))
+	endpoint := sha256.Sum256(fmt.Appendln(nil, boot, network, host, address))
+	return Reader(fmt.Sprintf("%x-%012x%s", endpoint[:6], clock.System{}.Now()>>12, version.Supported.Tag()))
 }
 
-// supersedes reports whether r started in the berth of other, and later.
+// supersedes reports whether r started on the endpoint of other, and later.
 func (r Reader) supersedes(other Reader) bool {
-	berth, _, ok := strings.Cut(string(r), "-")
-	return ok && strings.HasPrefix(string(other), berth+"-") && r > other
+	endpoint, _, ok := strings.Cut(string(r), "-")
+	return ok && strings.HasPrefix(string(other), endpoint+"-") && r > other
 }
 
 // readers returns those on the list, which is no part of the State or of its Version.

@@ -101,10 +101,10 @@ func checkReader(ctx context.Context, t *txn.Txn, reader Reader) error {
 	return reader.Versions().CheckStore(h.Format)
 }
 
-// strikeOffOlder removes the readers that would hold up a finalisation, if their copies
+// removeOlder removes the readers that would hold up a finalisation, if their copies
 // are too old to use and they are members no longer.
-func (h *Invalidator) strikeOffOlder(ctx context.Context, r *roll, target version.Cluster) {
-	r.strikeOff(ctx, func(reader Reader, age time.Duration) bool {
+func (h *Invalidator) removeOlder(ctx context.Context, r *readerList, target version.Cluster) {
+	r.remove(ctx, func(reader Reader, age time.Duration) bool {
 		return reader.Versions().Latest < target && age > copyLife && !h.Audience.Expects(reader)
 	})
 }

@@ -93,9 +93,9 @@ func TestAnEarlierProcessDoesNotSupersedeALaterOne(t *testing.T) {
 	})
 }
 
-func TestReadersShareABerthOnlyOnOnePort(t *testing.T) {
+func TestReadersShareAnEndpointOnlyOnOnePort(t *testing.T) {
 	first, other := system.NewReader("[::]:1"), system.NewReader("[::]:2")
-	if berth, _, _ := strings.Cut(string(first), "-"); strings.HasPrefix(string(other), berth) {
+	if endpoint, _, _ := strings.Cut(string(first), "-"); strings.HasPrefix(string(other), endpoint) {
 		t.Errorf("%s and %s", first, other)
 	}
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A node looks over the directory when it changes, but between these two rates.
-	tendAtMost  = 25 * time.Millisecond
-	tendAtLeast = 500 * time.Millisecond
+	// A node looks over the directory when it changes, but no more and no less often than this.
+	reconcileAtMost  = 25 * time.Millisecond
+	reconcileAtLeast = 500 * time.Millisecond
 )
 
 // The keys of jobs.
@@ -25,21 +25,21 @@ type (
 	alerting    struct{ successor, owner rpc.ID }
 )
 
-// tendLoop acts on what others' entries and heartbeats say, so that a failover need
+// reconcileLoop acts on what others' entries and heartbeats say, so that a failover need
 // not wait for a client to ask, and all of a node's databases go at once.
-func (c *Cluster) tendLoop() {
-	for clock.Sleep(c.running, tendAtMost) == nil {
-		c.tend()
+func (c *Cluster) reconcileLoop() {
+	for clock.Sleep(c.running, reconcileAtMost) == nil {
+		c.reconcile()
 		select {
 		case <-c.Directory.Changed():
 		case <-c.Peers.Changed():
-		case <-time.After(tendAtLeast):
+		case <-time.After(reconcileAtLeast):
 		case <-c.running.Done():
 		}
 	}
 }
 
-func (c *Cluster) tend() {
+func (c *Cluster) reconcile() {
 	followed := map[base.DatabaseID]bool{}
 	c.Directory.Read(func(v *placement.View) {
 		troubled := map[rpc.ID]bool{}
@@ -55,19 +55,19 @@ func (c *Cluster) tend() {
 				troubled[a.Owner] = trouble
 			}
 			if a.Owner == c.self {
-				c.tendOwn(id, a)
+				c.reconcileOwn(id, a)
 			} else if trouble {
-				c.tendOrphan(v, id, a)
+				c.reconcileOrphan(v, id, a)
 			}
 		}
 	})
 	c.keepStandbys(followed)
 }
 
-// tendOwn withdraws the assignment of a database that has been closed.
-func (c *Cluster) tendOwn(id base.DatabaseID, a placement.Assignment) {
+// reconcileOwn withdraws the assignment of a database that has been closed.
+func (c *Cluster) reconcileOwn(id base.DatabaseID, a placement.Assignment) {
 	if _, leaving := c.hint(id); !leaving && !c.Holds(id) {
-		c.job(withdrawing(id), tendAtLeast, func(ctx context.Context) { c.Directory.Swap(ctx, id, a, placement.Assignment{}) })
+		c.job(withdrawing(id), reconcileAtLeast, func(ctx context.Context) { c.Directory.Swap(ctx, id, a, placement.Assignment{}) })
 	}
 }
 
@@ -88,18 +88,18 @@ func (c *Cluster) withdraw() {
 	}
 }
 
-func (c *Cluster) tendOrphan(v *placement.View, id base.DatabaseID, a placement.Assignment) {
+func (c *Cluster) reconcileOrphan(v *placement.View, id base.DatabaseID, a placement.Assignment) {
 	owner, member := v.Nodes[a.Owner]
 	switch successor, fitness := v.Place(id, c.judge(a.Owner)); {
 	case c.Holds(id):
 	case successor == c.self:
-		c.job(inheriting(id), tendAtMost, func(ctx context.Context) { c.inherit(ctx, id, a, owner, fitness) })
+		c.job(inheriting(id), reconcileAtMost, func(ctx context.Context) { c.inherit(ctx, id, a, owner, fitness) })
 	case successor != "" && member && c.Peers.Health(a.Owner).Down():
 		c.job(alerting{successor, a.Owner}, c.cfg.FailureTimeout, func(ctx context.Context) { askWitness.Call(ctx, c.Peers, successor, a.Owner) })
 	}
 }
 
-// inherit is given the zero Node for an owner that is not a member.
+// inherit does what failover.Orphan says for a database whose owner is in trouble. If that is not a member, owner is the zero Node.
 func (c *Cluster) inherit(ctx context.Context, id base.DatabaseID, a placement.Assignment, owner placement.Node, fitness placement.Fitness) {
 	health, _ := c.Peers.Check(ctx, a.Owner)
 	orphan := failover.Orphan{Health: health, CutOff: owner.CutOff, Member: owner.ID != "", SuccessorFit: fitness == placement.Fit}
