@@ -97,7 +97,8 @@ Latency alone cannot tell a narrow link from a store with slow spells, so every 
 when the feedback can matter at all: only when the log is comparable to the bulk transfers. The third probe of 32 varies by about 8 ms by chance,
 against 13 for the median, and the median has to allow 30.
 
-[The figures](../docs/performance.md#the-mix) are from real processes. The first flood on a link that has never been full still delays the log for some seconds.
+With real processes the p99 went from 351, 338 and 294 ms to 290, 265 and 205, in runs that were not made in turn. So **the target is still missed**, and the model is too kind by
+about 70 ms. One known difference is that it settles for ten seconds, and the benchmark for four. The first flood on a link that has never been full still delays the log for some seconds.
 A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with the first one.
 
 ## Still waiting with a row
