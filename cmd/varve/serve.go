@@ -21,7 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/server"
-	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -89,7 +89,7 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags.StringVar(&options.tlsKey, "tls-key", "", "PEM `file` of its private key")
 	flags.BoolVar(&options.RequireTLS, "require-tls", false, "turn away clients that do not use TLS")
 	options.cluster.addFlags(flags)
-	flags.DurationVar(&options.longQueryTime, "long-query-time", session.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
+	flags.DurationVar(&options.longQueryTime, "long-query-time", variable.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&options.logFormat, "log-format", "text", "`format` of the log, on standard error: text or json")
 	flags.StringVar(&options.clockFile, "clock-file", "", "for fault tests: `file` that says how wrong the node's clock is")
@@ -107,7 +107,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	if options.MemoryBytes < server.MinMemoryBytes {
 		return usageError("--memory must be at least %s", humanize.IBytes(server.MinMemoryBytes))
 	}
-	if options.longQueryTime < 0 || session.SetSlowAfter(options.longQueryTime) != nil {
+	if options.longQueryTime < 0 || variable.SetSlowAfter(options.longQueryTime) != nil {
 		return usageError("--long-query-time must be between 0 and a year")
 	}
 	cfg := options.Config

@@ -24,11 +24,11 @@ func CallerOf(ctx context.Context) Caller {
 }
 
 func (s *Session) caller() Caller {
-	account := s.process.client.User + "@" + s.process.client.Address
-	if user := s.account(); user != nil {
+	account := s.process.Client.User + "@" + s.process.Client.Address
+	if user := s.access.Account(); user != nil {
 		account = user.User + "@" + user.Host
 	}
-	return Caller{account, s.conn.Address}
+	return Caller{account, s.process.Address}
 }
 
 // audit logs a statement that has changed who may do what, or has destroyed something. One that

@@ -23,18 +23,11 @@ func refuseIgnoredClauses(st *parse.Statement) error {
 	return nil
 }
 
-// isReadAsUTF8 reports whether text in a character set means the same when it is taken for UTF-8.
-func isReadAsUTF8(characterSet any) bool {
-	name, _ := characterSet.(string)
-	name = strings.ToLower(name)
-	return name == "" || name == "binary" || strings.HasPrefix(name, "utf8")
-}
-
 // refuseOtherEncodings is @@character_set_client. Statements are always read as UTF-8, so one in
 // another encoding is run only if it is all ASCII. Refusing the variable instead would break
 // dumps, which set it to latin1 around each trigger and view that such a client made.
 func (s *Session) refuseOtherEncodings(req *request) error {
-	if !s.settings.asciiOnly {
+	if !s.vars.ASCIIOnly {
 		return nil
 	}
 	misread := strings.ContainsFunc(req.statement.Text, func(r rune) bool { return r >= utf8.RuneSelf })
@@ -51,7 +44,7 @@ func (s *Session) refuseOtherEncodings(req *request) error {
 // schema also keeps to @@lock_wait_timeout, which migration tools lower.
 func (s *Session) lockTimeout() time.Duration {
 	if st := s.run.statement; st != nil && st.Kind == parse.Define {
-		return s.settings.schemaLockTimeout
+		return s.vars.SchemaLockTimeout
 	}
-	return s.settings.lockTimeout
+	return s.vars.LockTimeout
 }

@@ -39,10 +39,7 @@ const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
 		s := e.newSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
-		for _, x := range s.nonDefault() {
-			s.set(x, value{v: defaultVariables[x.name]})
-		}
-		s.changes = changes{}
+		s.vars.ResetToDefaults()
 		return s
 	})
 	fetchOutline.Serve(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, entry system.Database) (*storage.Outline, error) {
@@ -57,7 +54,7 @@ func (e *Engine) NewConnectionID() uint32 {
 		if roster := e.cluster.Roster; roster != nil {
 			id = roster.Number()<<connectionBits | id%(1<<connectionBits)
 		}
-		if _, taken := e.sessions.Load(id); !taken && id != 0 {
+		if e.processes.Find(id) == nil && id != 0 {
 			return id
 		}
 	}
@@ -100,7 +97,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 // open returns a database for the planner. If that is elsewhere the statement goes
 // there, unless it has come here for another, or its transaction belongs here.
 func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error) {
-	if err := s.confine(name); err != nil {
+	if err := s.access.CheckConfinement(name); err != nil {
 		return nil, err
 	}
 	s.tracker.StallBegan() // it may wait for a takeover
@@ -131,7 +128,7 @@ func (s *Session) needs(elsewhere *base.Elsewhere) error {
 
 // look returns a database or, if it is elsewhere, a stand-in that has only its schema.
 func (s *Session) look(ctx *sql.Context, name string) (d *storage.Database, err error) {
-	if err := s.confine(name); err != nil {
+	if err := s.access.CheckConfinement(name); err != nil {
 		return nil, err
 	}
 	if d := s.run.standIns[system.Fold(name)]; d != nil {

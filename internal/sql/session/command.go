@@ -37,9 +37,9 @@ func (s *Session) command(req *request) (Command, bool) {
 }
 
 func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*Result, error) {
-	s.run = execution{request: req, statement: req.statement}
+	s.beginExecution(execution{request: req, statement: req.statement})
 	switch {
-	case !command.ForTenants && !s.holds(ctx, sql.PrivilegeType_Super):
+	case !command.ForTenants && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super):
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
 	case req.describe:
 		return &Result{}, nil
@@ -48,12 +48,12 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 	}
 	args, err := s.commandArguments(ctx, req, command)
 	if err == nil && command.ForTenants {
-		err = s.require(ctx, args[0], sql.PrivilegeType_Alter)
+		err = s.access.AuthorizeDatabase(ctx, args[0], sql.PrivilegeType_Alter)
 	}
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, s.allowCommand), callerKey{}, s.caller()), args)
+	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, s.readOnly.AllowCommand), callerKey{}, s.caller()), args)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // MaxPrepared is how many prepared statements of each protocol a session may have.
@@ -36,17 +37,17 @@ func (s *Session) control(ctx *sql.Context, st *parse.Statement) error {
 		return s.use(ctx, ast.DBName.String())
 	case *sqlparser.Kill:
 		id, _ := strconv.ParseUint(sqlparser.String(ast.ConnID), 10, 32)
-		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.forwarded {
+		if node := s.engine.nodeOf(uint32(id)); node != "" && !s.process.Forwarded {
 			return s.router.killElsewhere(ctx, node, st)
 		}
 		return s.kill(ctx, uint32(id), ast.Connection)
 	case *sqlparser.Prepare:
 		return s.prepare(ctx, ast)
 	case *sqlparser.Deallocate:
-		if _, ok := s.named[strings.ToLower(ast.Name)]; !ok {
+		if s.vars.Prepared(strings.ToLower(ast.Name)) == nil {
 			return sql.ErrUnknownPreparedStatement.New(ast.Name)
 		}
-		s.setNamed(strings.ToLower(ast.Name), nil)
+		s.vars.SetPrepared(strings.ToLower(ast.Name), nil)
 	}
 	return nil
 }
@@ -113,7 +114,7 @@ func (s *Session) setNextTransaction(set *sqlparser.Set) error {
 }
 
 func (s *Session) use(ctx *sql.Context, name string) error {
-	if err := s.mayKnowOf(ctx, name, ""); err != nil {
+	if err := s.access.CheckVisible(ctx, name, ""); err != nil {
 		return err
 	}
 	name, err := s.canonicalName(ctx, name)
@@ -138,12 +139,12 @@ func (s *Session) canonicalName(ctx *sql.Context, name string) (string, error) {
 
 func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 	name, text := strings.ToLower(prepare.Name), prepare.Expr
-	s.setNamed(name, nil)
-	if len(s.named) >= MaxPrepared {
+	s.vars.SetPrepared(name, nil)
+	if s.vars.PreparedCount() >= MaxPrepared {
 		return sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", MaxPrepared)
 	}
-	if variable, ok := strings.CutPrefix(text, "@"); ok {
-		value, _, err := types.LongText.Convert(ctx, s.reveal(variable))
+	if holder, ok := strings.CutPrefix(text, "@"); ok {
+		value, _, err := types.LongText.Convert(ctx, s.reveal(holder))
 		if err != nil {
 			return err
 		}
@@ -165,24 +166,24 @@ func (s *Session) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
 		return sql.ErrUnsupportedPreparedStatement.New()
 	}
-	s.setNamed(name, st)
+	s.vars.SetPrepared(name, st)
 	return nil
 }
 
 // reveal returns a user variable to a statement that is never replayed. If the
 // transaction set the variable, a replay could leave it with another value.
 func (s *Session) reveal(name string) any {
-	x := variable{name: strings.ToLower(name)}
+	x := variable.User(name)
 	if _, set := s.tx.log.variables[x]; set && s.tx.open {
 		s.tx.log.forget(s.engine.replayBudget)
 	}
-	return s.get(x).v
+	return s.vars.Get(x).Raw()
 }
 
 // resolveExecute turns an EXECUTE into the statement that it names.
 func (s *Session) resolveExecute(req *request, execute *sqlparser.Execute) error {
-	st, ok := s.named[strings.ToLower(execute.Name)]
-	if !ok {
+	st := s.vars.Prepared(strings.ToLower(execute.Name))
+	if st == nil {
 		return sql.ErrUnknownPreparedStatement.New(execute.Name)
 	}
 	req.statement, req.using = st, nil

@@ -28,11 +28,8 @@ func (s *Session) define(ctx *sql.Context, req *request, out *output) error {
 	return err
 }
 
-// importChunkVariable, unless it is -1, sends the rows of an INSERT to the table's import, as the chunk of that number.
-const importChunkVariable = "varve_import_chunk"
-
 // ImportChunk implements storage.Session.
-func (s *Session) ImportChunk() int64 { return s.settings.importChunk }
+func (s *Session) ImportChunk() int64 { return s.vars.ImportChunk }
 
 // definitionHost implements ddl.Host.
 type definitionHost struct {
@@ -41,17 +38,17 @@ type definitionHost struct {
 }
 
 func (h definitionHost) Authorize(ctx *sql.Context, also catalog.Account, needed ...plan.Privilege) error {
-	err := h.s.authorize(ctx, needed)
-	if err != nil || also == (catalog.Account{}) || also == h.s.actor() {
+	err := h.s.access.Authorize(ctx, needed)
+	if err != nil || also == (catalog.Account{}) || also == h.s.access.Actor() {
 		return err
 	}
-	defer h.s.actAs(also)()
-	return h.s.authorize(ctx, needed)
+	defer h.s.access.ActAs(also)()
+	return h.s.access.Authorize(ctx, needed)
 }
 
 func (h definitionHost) Account(other catalog.Account) (own catalog.Account, exists bool) {
-	_, exists = h.s.privilegesOf(other)
-	return h.s.actor(), exists
+	_, exists = h.s.access.PrivilegesOf(other)
+	return h.s.access.Actor(), exists
 }
 
 // Open makes the database the transaction's main one.
@@ -70,7 +67,7 @@ func (h definitionHost) Look(ctx *sql.Context, name string) (*storage.Database, 
 	if !storedDatabase(name) {
 		return nil, sql.ErrDatabaseAccessDeniedForUser.New("'"+h.s.Client().User+"'", name)
 	}
-	if err := h.s.mayKnowOf(ctx, name, ""); err != nil {
+	if err := h.s.access.CheckVisible(ctx, name, ""); err != nil {
 		return nil, err
 	}
 	return h.s.open(ctx, name)
@@ -78,7 +75,7 @@ func (h definitionHost) Look(ctx *sql.Context, name string) (*storage.Database, 
 
 func (h definitionHost) CreateDatabase(ctx *sql.Context, name string) (err error) {
 	req := h.s.run.request
-	if h.s.run.confinedTo != "" {
+	if h.s.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	} else if !req.Created {
 		err = h.s.engine.catalog.Create(ctx, name)
@@ -89,7 +86,7 @@ func (h definitionHost) CreateDatabase(ctx *sql.Context, name string) (err error
 
 func (h definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	s := h.s
-	if s.run.confinedTo != "" {
+	if s.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	}
 	err := s.engine.catalog.Drop(ctx, name)

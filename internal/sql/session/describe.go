@@ -28,11 +28,11 @@ func (h descriptionHost) Grants() *mysql_db.MySQLDb { return h.s.engine.Grants()
 func (h descriptionHost) DatabaseNames() []string   { return h.s.engine.catalog.Names() }
 
 func (h descriptionHost) Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet) {
-	return h.s.actor(), h.s.privileges(ctx)
+	return h.s.access.Actor(), h.s.access.Privileges(ctx)
 }
 
 func (h descriptionHost) Confinement() (database string, inTrigger bool) {
-	return h.s.run.confinedTo, h.s.run.procedures.inTrigger
+	return h.s.access.ConfinedTo(), h.s.access.InTrigger()
 }
 
 func (h descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
@@ -86,7 +86,7 @@ func (h descriptionHost) LookInto(ctx *sql.Context, names []string) ([]*storage.
 func (s *Session) reachInTime(ctx context.Context, entry system.Database, fetch bool) (*storage.Database, error) {
 	d, err := s.engine.reach(ctx, entry)
 	if err == nil && fetch {
-		ctx, cancel := context.WithTimeout(ctx, s.settings.storeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, s.vars.StoreTimeout)
 		defer cancel()
 		d.FetchCatalog(ctx) // only to save time: if it fails, so does the read that follows, with its own error
 	}
@@ -105,7 +105,7 @@ func (s *Session) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, 
 		if database == "" {
 			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
 		}
-		err := s.authorize(ctx, []plan.Privilege{
+		err := s.access.Authorize(ctx, []plan.Privilege{
 			{Type: sql.PrivilegeType_Select, Database: database, Table: name}, {Type: sql.PrivilegeType_Insert, Database: database, Table: name}})
 		if err != nil {
 			return err

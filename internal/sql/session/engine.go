@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +17,14 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/memo"
+	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/tenant/quota"
@@ -72,7 +74,7 @@ type Engine struct {
 	cluster       Cluster
 	forwarded     *forward.Server // nil outside a cluster
 	shares        *quota.Shares
-	namedLocks    namedLocks
+	namedLocks    namedlock.Table
 	memory        *sql.MemoryManager
 	replayBudget  *semaphore.Weighted
 	workMemory    *workmem.Pool
@@ -88,11 +90,10 @@ type Engine struct {
 	recorder      *activity.Recorder
 	activity      ActivitySource
 	activityReads *semaphore.Weighted
-	status        nodeStatus
 
-	sessions sync.Map // ID to *Session. Statements never touch it.
-	lastID   atomic.Uint32
-	swept    atomic.Uint64 // the catalog's version when sessions were last checked against accounts
+	processes *process.List
+	lastID    atomic.Uint32
+	swept     atomic.Uint64 // the catalog's version when sessions were last checked against accounts
 
 	commits, restarts, conflicts, planned atomic.Uint64
 }
@@ -108,8 +109,8 @@ type Stats struct {
 
 // NewEngine returns an engine. The caller closes cfg.System and cfg.Host after it.
 func NewEngine(cfg Config) *Engine {
-	defineVariables()
-	shownSystem.Store(cfg.System)
+	variable.Define()
+	variable.ShowReadOnlyFrom(cfg.System)
 	e := &Engine{
 		retention:       cfg.Retention,
 		now:             cfg.Now,
@@ -117,7 +118,6 @@ func NewEngine(cfg Config) *Engine {
 		system:          cfg.System,
 		cluster:         cfg.Cluster,
 		shares:          cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
-		namedLocks:      namedLocks{held: map[lockName]*namedLock{}},
 		memory:          sql.NewMemoryManager(sql.ProcessMemory),
 		pipelineHotRows: cfg.PipelineHotRows,
 		queueHotRows:    cfg.QueueHotRows,
@@ -131,7 +131,7 @@ func NewEngine(cfg Config) *Engine {
 	}
 	e.recorder = activity.NewRecorder(max(int(cfg.StatisticsBytes/activity.ShapeBytes), activity.MaxShapesPerDatabase), cfg.Logger)
 	e.activity, e.activityReads = cfg.Activity, semaphore.NewWeighted(maxActivityReads)
-	e.status.started = time.Now()
+	e.processes = process.NewList()
 	e.commands = map[string]Command{"cancel_job": {Args: 2, ForTenants: true, Run: e.cancelJob}}
 	maps.Copy(e.commands, cfg.Commands)
 	e.spill = cfg.Spill

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -34,8 +35,6 @@ type execution struct {
 	irreversible bool // it has had an effect that no rollback can reach
 	streamed     bool // the client has some of its rows
 
-	definer    *definer // nil while the session has its own privileges
-	confinedTo string   // the database of the trigger or procedure that is running
 	procedures procedureState
 	standIns   map[string]*storage.Database // by folded name
 	activity   map[activity.Topic]activity.Report
@@ -46,13 +45,19 @@ func (e *execution) facts(failure rerun.Failure) rerun.Facts {
 	return rerun.Facts{Failure: failure, Streamed: e.streamed, Irreversible: e.irreversible, Assigned: e.assigned}
 }
 
+// beginExecution starts one run of a request, outside any trigger or procedure, even if the last run panicked inside one.
+func (s *Session) beginExecution(run execution) {
+	s.run = run
+	s.access.Restore(privilege.Scope{})
+}
+
 // transact runs a statement in the open transaction, or in one of its own.
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	if err := s.enlist(ctx, req); err != nil {
 		return nil, err
 	}
 	req.pin(s)
-	open, wasAutocommit := s.tx.open, s.settings.autocommit
+	open, wasAutocommit := s.tx.open, s.vars.Autocommit
 	result, err := s.attempt(ctx, req, stream)
 	for isConflict(err) && rerun.Decide(s.run.facts(rerun.Conflict)) == rerun.Replay {
 		s.tx.open = open // a procedure may have changed it
@@ -66,7 +71,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 	switch {
 	case !s.tx.open, !s.tx.explicit && s.tx.main == nil && len(s.tx.savepoints) == 0:
 		s.abort()
-	case err == nil && s.settings.autocommit && !wasAutocommit:
+	case err == nil && s.vars.Autocommit && !wasAutocommit:
 		err = s.commit(ctx)
 	}
 	if err != nil {
@@ -93,7 +98,7 @@ func (s *Session) enlist(ctx context.Context, req *request) error {
 	}
 	switch {
 	case !s.tx.open:
-		s.tx.open = !s.settings.autocommit && !standsAlone
+		s.tx.open = !s.vars.Autocommit && !standsAlone
 		s.tx.readOnly = s.defaultReadOnly() || !s.tx.open && kind == parse.Read
 	case s.tx.upgradable && kind == parse.Write:
 		return s.upgrade(ctx)
@@ -112,7 +117,7 @@ func mustWrite(ast sqlparser.Statement) bool {
 
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	s.run = execution{request: req, statement: req.statement}
+	s.beginExecution(execution{request: req, statement: req.statement})
 	out := output{session: s, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.log.lost}
 	if err := s.admission.Begin(ctx, s.tx.main == nil || s.tx.readOnly); err != nil {
 		return nil, err
@@ -136,7 +141,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		s.run.touched = false // the commit confirms the main database
 	}
 	// The statement has had its effect, so it is too late for KILL QUERY.
-	if unconfirmed := s.confirm(s.process.life); unconfirmed != nil {
+	if unconfirmed := s.confirm(s.process.Context()); unconfirmed != nil {
 		return nil, s.withhold(unconfirmed)
 	}
 	if err == nil && !s.tx.open {
@@ -208,7 +213,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 // runStatement plans a statement and runs it to its end.
 func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
 	s.run.executing = false
-	if req.statement.Spatial && !s.holds(ctx, sql.PrivilegeType_Super) {
+	if req.statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
 	switch ast := req.statement.AST.(type) {

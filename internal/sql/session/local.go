@@ -21,7 +21,8 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 	sent := req.statement // an EXECUTE is replaced by what it names
 	for tries := 1; ; tries++ {
 		before, next, inTransaction := s.tx.unbound(), s.nextReadOnly, s.tx.main != nil
-		s.run, s.lastOpened = execution{}, nil
+		s.beginExecution(execution{})
+		s.lastOpened = nil
 		result, err := s.dispatch(ctx, req, stream)
 		s.watchLocks()
 		if !sqlerr.EndsTransaction(err) {

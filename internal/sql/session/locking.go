@@ -46,11 +46,11 @@ func (s *Session) watchLocks() {
 	if l.database == nil {
 		return
 	}
-	held := len(s.heldLocks) > 0 && s.engine.cluster.Peers != nil || l.tables != nil
+	held := s.namedLocks.HoldsAny() && s.engine.cluster.Peers != nil || l.tables != nil
 	switch {
 	case held && l.pin == nil:
 		manager := l.database.Manager()
-		watching, unwatch := context.WithCancel(s.process.life)
+		watching, unwatch := context.WithCancel(s.process.Context())
 		l.pin, l.unwatch = manager.Begin(txn.Options{ReadOnly: true}), unwatch
 		go func() {
 			select {

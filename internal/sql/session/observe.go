@@ -48,11 +48,11 @@ func (s *Session) noteUse(d *storage.Database) {
 	case m.database == nil:
 		m.database = d
 		if m.request != nil && d.Elsewhere() == nil {
-			s.process.noteLatest(d.Manager().DB().ID(), m.request.statement.Shape())
+			s.process.NoteDatabase(d.Manager().DB().ID(), m.request.statement.Shape())
 		}
 	case !system.SameName(m.database.Name(), d.Name()): // AS OF gives another Database of the same name
 		m.usedSeveral = true
-		s.process.noteLatest(activity.NoDatabase, "")
+		s.process.NoteDatabase(activity.NoDatabase, "")
 	}
 }
 
@@ -72,10 +72,10 @@ func (s *Session) endCall(req *request, result *Result, err error) {
 	if _, begins := req.statement.AST.(*parse.Begin); begins && m.database == nil && err == nil {
 		return // it did nothing, and every client of the node would be counting in one entry
 	}
-	call := activity.Call{DB: m.databaseID(req.statement), Shape: req.statement.Shape(), Ended: time.Now(), Session: s.identity(), Work: m.work}
-	call.Time, call.StoreTrips = call.Ended.Sub(s.process.since), s.Trips()-m.trips
+	call := activity.Call{DB: m.databaseID(req.statement), Shape: req.statement.Shape(), Ended: time.Now(), Session: s.process.Identity(), Work: m.work}
+	call.Time, call.StoreTrips = call.Ended.Sub(s.process.StatementBegan()), s.Trips()-m.trips
 	call.LockWaits, call.LockTime = m.lockWaits.Count, m.lockWaits.Time
-	call.Slow = call.Time > s.settings.slowAfter
+	call.Slow = call.Time > s.vars.SlowAfter
 	if err != nil {
 		call.Error = sqlerr.Translate(err).Num
 	} else if result != nil {
@@ -87,62 +87,15 @@ func (s *Session) endCall(req *request, result *Result, err error) {
 	}
 	if call.Error == sqlerr.DatabaseDenied.Number || call.Error == sqlerr.UnknownDatabase.Number {
 		call.DB = activity.NoDatabase // it names another database
-		s.process.noteLatest(activity.NoDatabase, "")
+		s.process.NoteDatabase(activity.NoDatabase, "")
 	}
-	s.counters.countWork(&call)
+	s.process.Counters.CountWork(&call)
 	s.engine.recorder.Record(&call)
 	s.audit(req.statement, err)
 }
 
-func (s *Session) identity() activity.Session {
-	return activity.Session{Connection: s.conn.ID, User: s.process.client.User}
-}
-
 // Recorder returns the statistics of the statements that this node has run.
 func (e *Engine) Recorder() *activity.Recorder { return e.recorder }
-
-// Party describes a session that has a transaction on a database here, or nobody if it has gone.
-func (e *Engine) Party(connection uint32, in base.DatabaseID) activity.Party {
-	found, ok := e.sessions.Load(connection)
-	if !ok {
-		return activity.Party{}
-	}
-	s := found.(*Session)
-	p := &s.process
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	party := activity.Party{Session: s.identity(), Idle: p.statement == nil, Age: time.Since(p.since)}
-	if p.latestIn == in {
-		party.Shape = p.latestShape
-	}
-	return party
-}
-
-// Running lists the long statements that are running here, in the databases that a request covers.
-func (e *Engine) Running(request activity.Request) (all []activity.RunningStatement) {
-	for _, s := range e.sessions.Range {
-		if running, ok := s.(*Session).longStatement(); ok && request.Covers(running.DB) {
-			all = append(all, running)
-		}
-	}
-	return all
-}
-
-// longStatement returns false for a session that is only waiting for another node, which reports the statement itself.
-func (s *Session) longStatement() (_ activity.RunningStatement, ok bool) {
-	p := &s.process
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	party := activity.Party{Session: s.identity(), Shape: p.latestShape, Age: time.Since(p.since)}
-	return activity.RunningStatement{DB: p.latestIn, Party: party},
-		p.statement != nil && p.latestBegan.Equal(p.since) && p.latestShape != "" && party.Age >= activity.RunningFor
-}
-
-func (p *process) noteLatest(in base.DatabaseID, shape string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.latestIn, p.latestShape, p.latestBegan = in, shape, p.since
-}
 
 // An ActivitySource reports on the whole cluster.
 type ActivitySource func(context.Context, activity.Request) activity.Report

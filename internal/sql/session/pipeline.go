@@ -4,28 +4,21 @@ import (
 	"context"
 
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
-
-// pipelineVariable lets a session's transactions hand hot rows on before they commit, and take
-// them from others that do. Such a transaction may see a write that never commits, and its
-// FOR UPDATE is no longer a mutex for work outside the database. See docs/hot-rows.md.
-const pipelineVariable = "varve_pipeline_hot_rows"
-
-// Its values. The first two are in the order that makes 0 and 1 mean them.
-const pipelineOff, pipelineOn, pipelineInherit = "OFF", "ON", "INHERIT"
 
 // pipelines reports whether a transaction that is open on d may lead and follow. The session's
 // choice comes first, then the database's, and then that of the node which serves it.
 func (s *Session) pipelines(d *storage.Database) bool {
 	switch {
-	case s.settings.keepLocks: // a leader may be evicted while it uploads
+	case s.vars.KeepLocks: // a leader may be evicted while it uploads
 		return false
-	case s.settings.durableReads:
+	case s.vars.DurableReads:
 		return false
 	case s.run.procedures.crossedBoundary: // a procedure's own transaction has no client to replay it for, nor to wait for
 		return false
-	case s.settings.pipeline != pipelineInherit:
-		return s.settings.pipeline == pipelineOn
+	case s.vars.Pipeline != variable.PipelineInherit:
+		return s.vars.Pipeline == variable.PipelineOn
 	}
 	return s.engine.system.Last().Settings[d.Manager().DB().ID()].PipelineHotRows.Or(s.engine.pipelineHotRows)
 }

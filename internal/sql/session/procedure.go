@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -23,11 +24,9 @@ const maxProcedureDepth = 64
 // procedureState is what an execution knows of the procedures that it has called.
 type procedureState struct {
 	depth           int
-	insideWrite     bool            // a trigger made the call, so nothing may commit
-	inTrigger       bool            // the statement is in the body of one
-	triggerDefiner  catalog.Account // of the innermost trigger; zero if release 0.1.0 made that
-	crossedBoundary bool            // one began or ended a transaction
-	fatal           error           // ended the transaction, so no handler may swallow it
+	insideWrite     bool  // a trigger made the call, so nothing may commit
+	crossedBoundary bool  // one began or ended a transaction
+	fatal           error // ended the transaction, so no handler may swallow it
 }
 
 var (
@@ -54,12 +53,12 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 		}
 	}
 	collation := d.GetCollation(ctx)
-	calledByTrigger := s.run.procedures.inTrigger
-	leave := s.enterRoutine(d, false)
+	calledByTrigger := s.access.InTrigger()
+	leave := s.enterRoutine(d, nil)
 	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
-		s.actAs(definer) // until it leaves
+		s.access.ActAs(definer) // until it leaves
 	} else if calledByTrigger {
-		s.actAsTriggerDefiner(d.Name())
+		s.access.ActAsTriggerDefiner(d.Name())
 	}
 	result, err := procedure.Call(ctx, routineHost{s}, spec, collation, args)
 	leave()
@@ -76,7 +75,7 @@ func (s *Session) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out 
 		out.addOK(result.OK)
 		return nil
 	}
-	if len(result.Earlier) > 0 && s.forwarded && !s.origin.Supports(version.ResultSets) {
+	if len(result.Earlier) > 0 && s.process.Forwarded && !s.origin.Supports(version.ResultSets) {
 		return sqlerr.Unsupported.New("This procedure returns several result sets, which the node that the client is connected to cannot pass on until it is upgraded")
 	}
 	return out.addResultSets(ctx, result)
@@ -90,7 +89,7 @@ func (s *Session) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *stora
 	case database == "":
 		return nil, nil, definer, sql.ErrNoDatabaseSelected.New()
 	}
-	if err := s.mayCall(ctx, database, name); err != nil {
+	if err := s.access.AuthorizeCall(ctx, database, name); err != nil {
 		return nil, nil, definer, err
 	}
 	d, err := s.open(ctx, database)
@@ -137,23 +136,27 @@ func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
 func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
 	info := s.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
-	defer s.enterRoutine(d, true)()
-	s.run.procedures.triggerDefiner = t.Routine.Definer
+	defer s.enterRoutine(d, t)()
 	return procedure.Fire(ctx, routineHost{s}, t.Body, d.GetCollation(ctx), schema, old, now)
 }
 
-// enterRoutine makes a routine's database the current one, and confines the session to it.
-func (s *Session) enterRoutine(d *storage.Database, isTrigger bool) (leave func()) {
-	run, state := &s.run, &s.run.procedures
-	database, confinedTo, definer, before := s.GetCurrentDatabase(), run.confinedTo, run.definer, *state
+// enterRoutine makes a routine's database the current one, and confines the session to it. The trigger is nil for a procedure.
+func (s *Session) enterRoutine(d *storage.Database, trigger *storage.Trigger) (leave func()) {
+	calls := &s.run.procedures
+	database, before := s.GetCurrentDatabase(), *calls
 	s.SetCurrentDatabase(d.Name())
-	run.confinedTo, state.inTrigger, state.insideWrite = d.Name(), isTrigger, state.insideWrite || isTrigger
-	state.depth++
+	var outer privilege.Scope
+	if trigger != nil {
+		outer, calls.insideWrite = s.access.EnterTrigger(d.Name(), trigger.Routine.Definer), true
+	} else {
+		outer = s.access.EnterProcedure(d.Name())
+	}
+	calls.depth++
 	return func() {
 		s.SetCurrentDatabase(database)
-		run.confinedTo, run.definer, run.executing = confinedTo, definer, true
-		state.inTrigger, state.insideWrite, state.depth = before.inTrigger, before.insideWrite, before.depth
-		state.triggerDefiner = before.triggerDefiner
+		s.access.Restore(outer)
+		s.run.executing = true
+		calls.insideWrite, calls.depth = before.insideWrite, before.depth
 	}
 }
 
@@ -186,7 +189,7 @@ func (h routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedure
 	switch ast.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Call:
 	default:
-		if s.run.procedures.inTrigger {
+		if s.access.InTrigger() {
 			return procedure.Result{}, sqlerr.Unsupported.New("This statement is not supported inside a trigger")
 		}
 	}
@@ -295,7 +298,7 @@ func (s *Session) crossBoundary(ctx context.Context, keep, explicit bool) (err e
 	s.run.irreversible = s.run.irreversible || wrote && keep || len(log.requests) > 0 || log.lost
 	s.run.procedures.crossedBoundary = true
 	s.abort()
-	s.tx = transaction{open: explicit || !s.settings.autocommit, explicit: explicit, readOnly: readOnly}
+	s.tx = transaction{open: explicit || !s.vars.Autocommit, explicit: explicit, readOnly: readOnly}
 	s.tx.log.variables, s.tx.log.restarts = log.variables, log.restarts
 	s.run.procedures.fatal = err
 	return err

@@ -69,7 +69,7 @@ func (s *Session) sourceOf(ctx *sql.Context, req *request, ast sqlparser.Stateme
 }
 
 func (s *Session) planKey() planKey {
-	return planKey{database: s.GetCurrentDatabase(), settings: s.settings.planning, confined: s.run.confinedTo != ""}
+	return planKey{database: s.GetCurrentDatabase(), settings: s.vars.Planning, confined: s.access.ConfinedTo() != ""}
 }
 
 // arguments returns the values of a request's placeholders.
@@ -82,7 +82,7 @@ func (s *Session) arguments(ctx *sql.Context, req *request) (values []any, types
 	for i := 0; i < n && err == nil; i++ {
 		switch {
 		case req.describe:
-			values[i], types[i] = "0", s.settings.textType // a string can stand for anything
+			values[i], types[i] = "0", s.vars.TextType // a string can stand for anything
 		case req.using != nil:
 			types[i], values[i], err = s.GetUserVariable(ctx, req.using[i])
 			types[i] = typeOrNull(types[i])
@@ -107,7 +107,7 @@ func (s *Session) plan(ctx *sql.Context, src source) (*query, *expr.Env, error) 
 			if !ok {
 				continue
 			}
-			if s.authorize(ctx, q.Privileges) != nil {
+			if s.access.Authorize(ctx, q.Privileges) != nil {
 				break // the plan may be out of date, and its error would tell that somebody had run the statement
 			}
 			holds, err := s.schemaHolds(ctx, &q.dependence)
@@ -201,7 +201,7 @@ func (s *Session) makePlan(ctx *sql.Context, src source) (*query, *expr.Env, err
 	if err != nil || src.key.describe {
 		return q, env, err
 	}
-	if err := optimize.Statement(env, q.Statement, s.settings.skippedPasses...); err != nil {
+	if err := optimize.Statement(env, q.Statement, s.vars.SkippedPasses...); err != nil {
 		return nil, nil, err
 	}
 	if q.program, err = exec.Compile(q.Statement, nil); err != nil {
@@ -219,7 +219,7 @@ func (s *Session) makePlan(ctx *sql.Context, src source) (*query, *expr.Env, err
 func (s *Session) bind(ctx *sql.Context, src source) (*query, *expr.Env, error) {
 	q, env, err := s.resolve(ctx, src)
 	if err == nil {
-		err = s.authorize(ctx, q.Privileges)
+		err = s.access.Authorize(ctx, q.Privileges)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -310,15 +310,15 @@ func (s *Session) runQuery(ctx *sql.Context, req *request, out *output) error {
 	if req.describe {
 		return nil
 	}
-	if s.settings.safeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
+	if s.vars.SafeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}
 	if _, loads := src.ast.(*sqlparser.Load); loads {
 		s.run.irreversible = true // the client sends its file only once
 	}
 	rows, most := int64(0), int64(math.MaxInt64)
-	if s.settings.selectLimit < math.MaxInt32 && s.run.procedures.depth == 0 && takesSelectLimit(src.ast) {
-		most = s.settings.selectLimit
+	if s.vars.SelectLimit < math.MaxInt32 && s.run.procedures.depth == 0 && takesSelectLimit(src.ast) {
+		most = s.vars.SelectLimit
 	}
 	err = s.execute(q, env, func() error {
 		if rows == most {
@@ -432,3 +432,10 @@ func (s *Session) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, to
 	}
 	return v, q.Results[0].Value.T, err
 }
+
+var errNoFiles = sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")
+
+// go-mysql-server allocates whatever the counts in a geometry's bytes say, so 13
+// bytes can end the process, and there are too many ways to make it convert bytes
+// for each to be guarded. Only an account that is trusted anyway may make geometries.
+var errSpatial = sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for spatial types and functions")

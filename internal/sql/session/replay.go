@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -114,8 +115,8 @@ func (s *Session) random() *rand.ChaCha8 {
 // replayLog is what it takes to run a transaction again.
 type replayLog struct {
 	requests  []*request
-	variables map[variable]value // each that it has set, as it was before
-	lost      bool               // it cannot be run again
+	variables map[variable.Name]variable.Value // each that it has set, as it was before
+	lost      bool                             // it cannot be run again
 	restarts  int
 	bytes     int64
 	borrowed  int64 // from the engine's budget
@@ -228,11 +229,11 @@ func (s *Session) replay(ctx context.Context) error {
 
 	s.tx.savepoints = nil
 	h := &s.tx.log
-	seenVariables := s.swapVariables(h.variables)
+	seenVariables := s.vars.Swap(h.variables)
 	for _, req := range h.requests {
 		if err := s.replayOne(ctx, req); err != nil {
-			s.swapVariables(h.variables)
-			s.swapVariables(seenVariables)
+			s.vars.Swap(h.variables)
+			s.vars.Swap(seenVariables)
 			return err
 		}
 	}
@@ -242,7 +243,7 @@ func (s *Session) replay(ctx context.Context) error {
 func (s *Session) replayOne(ctx context.Context, req *request) error {
 	req.restore(s)
 	s.ClearWarnings()
-	s.run = execution{request: req, statement: req.statement, replaying: true}
+	s.beginExecution(execution{request: req, statement: req.statement, replaying: true})
 	out := output{session: s, hashing: true, discard: true, wireOnly: true}
 	err := s.step(ctx, &out)
 	s.memory.Release(int64(out.reserved))

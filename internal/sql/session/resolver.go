@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -26,7 +27,7 @@ type resolver struct {
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
 	s := c.session
-	if err := s.mayKnowOf(ctx, name.Database, name.Table); err != nil && !name.Trusted {
+	if err := s.access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
 	if !storedDatabase(name.Database) {
@@ -124,5 +125,5 @@ func (s *Session) definition(text, sqlMode string) (*sqlparser.DDL, error) {
 
 // storedDatabase reports whether a name is that of a tenant's database, and not of one that the node makes up.
 func storedDatabase(name string) bool {
-	return !system.SameName(name, system.Name) && !isInformationSchema(name)
+	return !system.SameName(name, system.Name) && !privilege.IsInformationSchema(name)
 }

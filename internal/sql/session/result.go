@@ -192,7 +192,7 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 		}
 		s.run.streamed = true
 		s.meter.work.RowsReturned += int64(len(o.batch.Wire.Rows))
-		s.process.noteRowsSent()
+		s.process.NoteRowsSent()
 		if err := o.stream(o.batch); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ type remoteSession struct {
 func (r *router) route(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
 	s := r.local
 	peers := s.engine.cluster.Peers
-	if peers == nil || s.forwarded {
+	if peers == nil || s.process.Forwarded {
 		return s.runHere(ctx, req, stream)
 	}
 	if r.remote.link != nil && r.runsLocally(req) {
@@ -130,18 +130,15 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	}
 	link, err := forward.Dial(ctx, peers, node, r.identity())
 	if err == nil {
-		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.life, link.Close)}
-		for _, x := range s.nonDefault() {
-			s.noteChange(x)
-		}
-		s.changes.told = 0
+		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
+		s.vars.ExportAllNext()
 	}
 	return err
 }
 
 func (r *router) identity() forward.Identity {
 	s := r.local
-	return forward.Identity{Client: s.process.client, Connection: s.conn.ID, Address: s.conn.Address}
+	return forward.Identity{Client: s.process.Client, Connection: s.process.ID, Address: s.process.Address}
 }
 
 func (r *router) closeLink() {
@@ -205,7 +202,7 @@ func (r *router) mayCommit(req *request) bool {
 	s := r.local
 	st, wrote := req.statement, r.remote.flags.Has(forward.Wrote)
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
-		st = s.named[strings.ToLower(execute.Name)]
+		st = s.vars.Prepared(strings.ToLower(execute.Name))
 	}
 	if st == nil || req.describe {
 		return false
@@ -222,7 +219,7 @@ func (r *router) mayCommit(req *request) bool {
 	case sqlparser.SelectStatement:
 		return false
 	}
-	alone := !s.tx.open && s.settings.autocommit
+	alone := !s.tx.open && s.vars.Autocommit
 	return st.Kind == parse.Define || st.Kind == parse.Account || st.Kind == parse.Write && alone
 }
 
@@ -235,7 +232,7 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	if flags.Has(forward.Locking) {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
-	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.life.Err() != nil
+	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.Context().Err() != nil
 	outcome := base.ErrNotCommitted
 	switch rerun.Decide(lost) {
 	case rerun.StartOver:

@@ -7,8 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // This file has what scalar expressions ask of their session.
@@ -20,14 +19,14 @@ var _ interface {
 } = (*Session)(nil)
 
 // Afford implements expr.Budget.
-func (s *Session) Afford(ctx context.Context, bytes int64) error { return s.afford(ctx, bytes) }
+func (s *Session) Afford(ctx context.Context, bytes int64) error { return s.memory.Afford(ctx, bytes) }
 
 // Random implements expr.Randomizer.
 func (s *Session) Random() *rand.ChaCha8 { return s.random() }
 
 // PermitSpatial implements expr.SpatialGuard.
 func (s *Session) PermitSpatial(ctx *sql.Context) error {
-	if !s.holds(ctx, sql.PrivilegeType_Super) {
+	if !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
 	return nil
@@ -41,7 +40,7 @@ var ownFunctions = map[string]*expr.Function{}
 
 func init() {
 	all := []*expr.Function{
-		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) any { return Version }},
+		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) any { return variable.Version }},
 		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
 	}
 	for _, f := range lockFunctions {
@@ -57,28 +56,4 @@ func lastCommitTime(a *expr.Arguments) any {
 		return s.lastCommit.Time.String()
 	}
 	return nil
-}
-
-func (f lockFunction) call(a *expr.Arguments) any {
-	ctx := a.Env.Ctx
-	s := sessionOf(ctx)
-	if s.run.replaying {
-		return a.Fail(sql.ErrUnsupportedFeature.New("replaying " + f.name))
-	} else if err := s.findNamedLocks(ctx); err != nil {
-		return a.Fail(err)
-	}
-	s.run.irreversible = true
-	name, seconds := lockName{database: system.Fold(ctx.GetCurrentDatabase())}, 0.0
-	if a.Len() > 0 {
-		name.name = a.Text(0)
-	}
-	if a.Len() > 1 {
-		seconds = a.Float(1)
-	}
-	if len(name.name) > maxLockNameBytes {
-		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.name))
-	}
-	v, err := f.eval(ctx, s, name, seconds)
-	a.Fail(err)
-	return v
 }

@@ -14,10 +14,15 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -46,37 +51,34 @@ type Session struct {
 	engine   *Engine
 	conn     Conn
 	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
-	process  process
+	process  *process.Process
+	access   *privilege.Checker
+	vars     *variable.Set
+	readOnly *readonly.Guard
 	memory   *workmem.Account
 	kept     kept
 	reads    readObserver
 	// onWrites is affordWrites, bound once and not for each transaction.
 	onWrites func(context.Context, int64) error
 
-	settings     settings
 	tx           transaction
 	run          execution
 	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
 	lastCommit   base.Commit
 	replayFailed bool // since then
 	released     bool
-	named        map[string]*parse.Statement // from PREPARE
-	heldLocks    map[lockName]int32          // how often it has taken each named lock
+	namedLocks   *namedlock.Holder
 	admission    *quota.Seat
 	client       txn.Client
 	lastOpened   *storage.Database // by the running statement
 
-	meter        callMeter
-	counters     counters
-	unregistered bool // guarded by the engine's status.mu
+	meter callMeter
 
 	// These matter only in a cluster.
-	forwarded bool   // its client is connected to another node
-	origin    rpc.ID // that node
-	router    router
-	changes   changes
-	locking   locking
-	tracker   *suspension.Tracker
+	origin  rpc.ID // the node that its client is connected to, if that is another
+	router  router
+	locking locking
+	tracker *suspension.Tracker
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -97,24 +99,24 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 		BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID),
 		engine:      e,
 		conn:        conn,
-		forwarded:   origin != "",
 		origin:      origin,
 		admission:   e.shares.NewSeat(),
-		named:       map[string]*parse.Statement{},
-		heldLocks:   map[lockName]int32{},
 	}
 	s.router.local = s
-	s.process.start(client)
-	s.memory, s.onWrites = e.workMemory.NewAccount(s.evict), s.affordWrites
-	s.template = sql.NewContext(s.process.life,
+	s.process = process.New(process.Connection{ID: conn.ID, Address: conn.Address, Client: client, Forwarded: origin != ""}, conn.Close)
+	s.access = privilege.NewChecker(e.grants, client)
+	s.memory, s.onWrites = e.workMemory.NewAccount(func(again bool) { s.process.Evict(e.log, again) }), s.affordWrites
+	s.template = sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),
 		sql.WithProcessList(processList{viewer: s}),
 		sql.WithServices(sql.Services{LoadInfile: conn.ReadFile}))
-	s.adoptCollation(conn.Collation)
-	s.loadSettings()
+	s.vars = variable.NewSet(variable.Config{Base: s.BaseSession, Context: s.template, Memory: s.memory, Exported: e.cluster.Peers != nil, OnChange: s.settingsChanged})
+	s.vars.Start(conn.Collation)
+	s.readOnly = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
 	s.startTracking()
-	e.register(s)
+	s.namedLocks = e.namedLocks.NewHolder(conn.ID, s.memory, s.tracker)
+	e.processes.Add(s.process)
 	return s
 }
 
@@ -124,16 +126,16 @@ func (s *Session) Close() {
 	s.router.closeLink()
 	s.admission.Close()
 	s.tracker.Close()
-	s.releaseAllLocks()
+	s.namedLocks.ReleaseAll()
 	s.releaseTables()
 	s.watchLocks()
 	s.memory.Close()
-	s.engine.unregister(s)
-	s.process.end()
+	s.engine.processes.Remove(s.process)
+	s.process.Close()
 }
 
 // Autocommit reports the value of @@autocommit.
-func (s *Session) Autocommit() bool { return s.settings.autocommit }
+func (s *Session) Autocommit() bool { return s.vars.Autocommit }
 
 // InTransaction reports whether a transaction is open, and if it is read-only.
 func (s *Session) InTransaction() (open, readOnly bool) {
@@ -145,7 +147,7 @@ func (s *Session) InTransaction() (open, readOnly bool) {
 func (s *Session) Released() bool { return s.released }
 
 // ParserOptions returns the part of @@sql_mode that affects parsing.
-func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.settings.parser }
+func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.vars.Parser }
 
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
@@ -168,7 +170,7 @@ func (s *Session) parse(text string, several bool) (st *parse.Statement, args []
 	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
 		return st, args, "", nil
 	}
-	if err := s.affordParsing(s.process.life, text); err != nil {
+	if err := s.affordParsing(s.process.Context(), text); err != nil {
 		return nil, nil, "", err
 	}
 	if several {
@@ -182,7 +184,7 @@ func (s *Session) parse(text string, several bool) (st *parse.Statement, args []
 // Prepare parses a statement that may have placeholders.
 func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 	err = s.parsing(text, func() (err error) {
-		if err = s.affordParsing(s.process.life, text); err == nil {
+		if err = s.affordParsing(s.process.Context(), text); err == nil {
 			st, err = s.engine.statements.Prepare(text, s.ParserOptions())
 		}
 		return err
@@ -229,11 +231,11 @@ func (s *Session) Use(name string) error {
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
-	ctx := s.process.enter(req, s.GetCurrentDatabase())
-	defer func() { s.process.leave(s.GetCurrentDatabase()) }()
+	ctx := s.process.BeginStatement(req.statement, s.GetCurrentDatabase())
+	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 
 	if !req.describe {
-		s.counters.countStatement(req.statement.AST)
+		s.process.Counters.CountStatement(req.statement.AST)
 	}
 	if req.statement.KeepsWarnings() {
 		s.ClearWarningCount()
@@ -314,14 +316,14 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		return s.runCommand(s.newContext(ctx, req), req, command)
 	}
 	if req.statement.Kind == parse.Control {
-		s.run = execution{request: req, statement: req.statement}
+		s.beginExecution(execution{request: req, statement: req.statement})
 		if err := s.control(s.newContext(ctx, req), req.statement); err != nil {
 			return nil, err
 		}
 		s.GetLastQueryInfo().RowCount.Store(0)
 		return &Result{}, nil
 	}
-	ctx, err := s.guardSystem(ctx, req.statement)
+	ctx, err := s.readOnly.GuardSystem(ctx, req.statement)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (s *Session) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 		x.value, x.t, err = s.evaluate(ctx, req, &ast.Expr, false)
 		return []assignment{x}, err
 	}
-	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !s.holds(ctx, sql.PrivilegeType_Super) {
+	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable, and a trigger or procedure never has it")
 	}
 	if x.value, err = s.settingValue(ctx, req, x, &ast.Expr); err != nil {

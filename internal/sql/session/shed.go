@@ -1,9 +1,8 @@
 package session
 
-import "github.com/varvedb/varve/internal/txn"
-
-// shedVariable is off in a session that would rather wait in a hot row's queue than be turned away.
-const shedVariable = "varve_shed_hot_rows"
+import (
+	"github.com/varvedb/varve/internal/txn"
+)
 
 // shedClient returns what tells load shedding about this connection, as its settings are now.
 func (s *Session) shedClient() *txn.Client {
@@ -11,6 +10,6 @@ func (s *Session) shedClient() *txn.Client {
 		s.client.Connections = s.admission.Neighbours
 	}
 	// A procedure's own transaction holds the row for no round trip, and its CALL may have committed others already.
-	s.client.Patient = s.engine.queueHotRows || !s.settings.shedHotRows || s.run.procedures.crossedBoundary
+	s.client.Patient = s.engine.queueHotRows || !s.vars.ShedHotRows || s.run.procedures.crossedBoundary
 	return &s.client
 }

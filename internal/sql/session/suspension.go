@@ -14,8 +14,8 @@ import (
 const harmlessTextBytes = 1 << 10
 
 func (s *Session) startTracking() {
-	account := s.process.client.User + "@" + s.process.client.Address
-	s.tracker = s.engine.cluster.Suspension.NewTracker(account, func(hold *suspension.Hold) { s.interrupt(suspended(hold)) })
+	account := s.process.Client.User + "@" + s.process.Client.Address
+	s.tracker = s.engine.cluster.Suspension.NewTracker(account, func(hold *suspension.Hold) { s.process.Interrupt(suspended(hold)) })
 }
 
 func suspended(hold *suspension.Hold) error {

@@ -39,10 +39,10 @@ func (s *Session) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 		return err
 	}
 	if slices.ContainsFunc(lock.Tables, locksForWrite) {
-		if s.locking.database != nil && s.locking.database != d && len(s.heldLocks) > 0 {
+		if s.locking.database != nil && s.locking.database != d && s.namedLocks.HoldsAny() {
 			return sqlerr.Unsupported.New("Release this session's named locks before it locks the tables of another database")
 		}
-		s.locking.tables, err = d.LockTables(s.waiting(ctx), claims, s.settings.schemaLockTimeout, s.settings.storeTimeout)
+		s.locking.tables, err = d.LockTables(s.waiting(ctx), claims, s.vars.SchemaLockTimeout, s.vars.StoreTimeout)
 		s.locking.database = d
 		return lockError(err, "")
 	}
@@ -88,7 +88,7 @@ func (s *Session) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *sto
 		if writes {
 			needed = append(needed, plan.Privilege{Type: sql.PrivilegeType_LockTables, Database: database, Table: table})
 		}
-		if err := s.authorize(ctx, needed); err != nil {
+		if err := s.access.Authorize(ctx, needed); err != nil {
 			return nil, nil, err
 		}
 		if d, err = s.open(ctx, database); err != nil {
@@ -157,7 +157,7 @@ func (s *Session) UseTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	if main.uses.Has(c) {
 		return nil
 	}
-	if err := d.TableLocks.Use(s.waiting(ctx), &main.uses, c, s.locking.tables, s.settings.schemaLockTimeout); err != nil {
+	if err := d.TableLocks.Use(s.waiting(ctx), &main.uses, c, s.locking.tables, s.vars.SchemaLockTimeout); err != nil {
 		return lockError(err, c.Table)
 	}
 	// A transaction that writes is validated, and one that has answered a statement must keep its snapshot, as in MySQL.

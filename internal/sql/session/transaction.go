@@ -116,15 +116,15 @@ func (s *Session) beginOn(d *storage.Database) *dbTxn {
 		Wary:         s.replayFailed,
 		Pipelined:    s.tx.open && s.pipelines(d),
 		Extrapolate:  row.Extrapolate,
-		KeepsLocks:   s.settings.keepLocks,
+		KeepsLocks:   s.vars.KeepLocks,
 		Client:       s.shedClient(),
 		LockTimeout:  s.lockTimeout(),
-		StoreTimeout: s.settings.storeTimeout,
+		StoreTimeout: s.vars.StoreTimeout,
 		Stalls:       (*storeWaits)(s),
 		Failures:     s,
 		Queues:       s.tracker,
 		LockWaits:    &s.meter.lockWaits,
-		Label:        lock.Label(s.conn.ID),
+		Label:        lock.Label(s.process.ID),
 		Afford:       s.onWrites,
 	})
 	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
@@ -216,7 +216,7 @@ func (s *Session) confirm(ctx context.Context) error {
 	switch main := s.tx.main; {
 	case main == nil || !s.run.touched:
 		return nil
-	case s.tx.open && !s.settings.durableReads:
+	case s.tx.open && !s.vars.DurableReads:
 		return main.ConfirmLease(ctx)
 	default:
 		return main.Confirm(ctx)
@@ -249,15 +249,15 @@ func (s *Session) tryCommit() error {
 		return nil
 	}
 	if s.tx.main.Wrote() {
-		if err := s.engine.catalog.Confirm(s.process.life, s.tx.main.database); err != nil {
+		if err := s.engine.catalog.Confirm(s.process.Context(), s.tx.main.database); err != nil {
 			return err
 		}
-		if err := s.checkWritable(s.tx.main.database); err != nil {
+		if err := s.readOnly.CheckWritable(s.tx.main.database); err != nil {
 			return err
 		}
 	}
 	s.tracker.StallBegan() // a procedure may commit in the middle of its statement
-	commit, err := s.tx.main.Commit(s.process.life)
+	commit, err := s.tx.main.Commit(s.process.Context())
 	s.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		s.lastCommit, s.replayFailed = commit, false
@@ -314,7 +314,7 @@ func (s *Session) defaultReadOnly() bool {
 	if s.nextReadOnly != nil {
 		return *s.nextReadOnly
 	}
-	return s.settings.readOnly
+	return s.vars.ReadOnly
 }
 
 func isConflict(err error) bool {

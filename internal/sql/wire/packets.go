@@ -13,8 +13,8 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
-	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -166,8 +166,8 @@ func (p *packets) endMessage() {
 
 func (p *packets) admit(size int) *mysql.SQLError {
 	p.bytes += size
-	if p.bytes > session.MaxPacketBytes {
-		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", session.MaxPacketBytes)
+	if p.bytes > variable.MaxPacketBytes {
+		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", variable.MaxPacketBytes)
 	}
 	if p.bytes <= freeBytes || size == 0 {
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/setting"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
@@ -84,7 +85,7 @@ func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	setting.Report("max_connections", int64(cfg.MaxConnections))
 	setting.Report("slow_query_log", true)
 	setting.Report("require_secure_transport", cfg.RequireTLS)
-	s.listener.ServerVersion, s.listener.TLSConfig = session.Version, cfg.TLS
+	s.listener.ServerVersion, s.listener.TLSConfig = variable.Version, cfg.TLS
 
 	var running context.Context
 	running, s.stop = context.WithCancel(context.Background())

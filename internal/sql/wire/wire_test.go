@@ -14,7 +14,7 @@ import (
 	vitess "github.com/dolthub/vitess/go/mysql"
 	"github.com/go-sql-driver/mysql"
 
-	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -272,7 +272,7 @@ func TestPacketTooLarge(t *testing.T) {
 	c.command("\x03delete from t")
 	piece := append([]byte{3}, make([]byte, 1<<24-2)...)
 	var sequence byte
-	for ; int(sequence) <= session.MaxPacketBytes/len(piece); sequence++ {
+	for ; int(sequence) <= variable.MaxPacketBytes/len(piece); sequence++ {
 		c.Write(header(sequence, len(piece)))
 		c.Write(piece)
 	}

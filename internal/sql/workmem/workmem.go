@@ -125,6 +125,15 @@ func (a *Account) Hold(ctx context.Context, bytes int64) error {
 	return err
 }
 
+// Afford waits for room for something that needs no counting once it exists.
+func (a *Account) Afford(ctx context.Context, bytes int64) error {
+	err := a.Hold(ctx, bytes)
+	if err == nil {
+		a.Release(bytes)
+	}
+	return err
+}
+
 // TryHold is Hold for a statement that can spill instead. It never waits, takes at most half
 // the budget, and leaves a quarter free for the statements that cannot.
 func (a *Account) TryHold(bytes int64) bool {

@@ -1,4 +1,4 @@
-package session
+package namedlock
 
 import (
 	"context"
@@ -12,18 +12,18 @@ import (
 // rowCyclePoll is how often a transaction that waits for a named lock looks for a cycle through row locks.
 const rowCyclePoll = 100 * time.Millisecond
 
-func errNamedLockDeadlock() error {
+func errDeadlock() error {
 	return sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
 }
 
-// awaitNamedLock returns false if it times out.
+// await returns false if it times out.
 //
 // A cycle that passes through row locks too may be completed by a wait for a row, of which this table is not told.
 // But every such cycle has a transaction that waits for a named lock. So that one polls, and row locks pay nothing.
-func (s *Session) awaitNamedLock(ctx context.Context, wanted *namedLock, timeout <-chan time.Time) (released bool, _ error) {
+func (h *Holder) await(ctx context.Context, wanted *entry, timeout <-chan time.Time, rows *txn.Manager) (released bool, _ error) {
 	for suspected := false; ; {
 		var poll <-chan time.Time
-		if s.tx.main != nil {
+		if rows != nil {
 			poll = time.After(rowCyclePoll)
 		}
 		select {
@@ -36,16 +36,16 @@ func (s *Session) awaitNamedLock(ctx context.Context, wanted *namedLock, timeout
 		case <-poll:
 		}
 		// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
-		found := s.engine.namedLocks.waitsForItself(s.conn.ID, s.tx.main.database.Manager())
+		found := h.table.waitsForItself(h.connection, rows)
 		if found && suspected {
-			return false, errNamedLockDeadlock()
+			return false, errDeadlock()
 		}
 		suspected = found
 	}
 }
 
 // waitsForItself follows a connection's waits for named locks, and for the rows of one database.
-func (t *namedLocks) waitsForItself(connection uint32, rows *txn.Manager) bool {
+func (t *Table) waitsForItself(connection uint32, rows *txn.Manager) bool {
 	origin := lock.Label(connection)
 	visited := map[lock.Label]bool{}
 	for queue := []lock.Label{origin}; len(queue) > 0; queue = queue[1:] {
@@ -62,7 +62,7 @@ func (t *namedLocks) waitsForItself(connection uint32, rows *txn.Manager) bool {
 }
 
 // blockers returns the holder of the named lock that a connection waits for, if there is one.
-func (t *namedLocks) blockers(waiter lock.Label) []lock.Label {
+func (t *Table) blockers(waiter lock.Label) []lock.Label {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if wanted := t.awaited[uint32(waiter)]; wanted != nil && !wanted.isReleased() {
@@ -72,7 +72,7 @@ func (t *namedLocks) blockers(waiter lock.Label) []lock.Label {
 }
 
 // beginWait records that a connection waits for a named lock, unless that would complete a cycle of such waits.
-func (t *namedLocks) beginWait(waiter uint32, wanted *namedLock) (ok bool) {
+func (t *Table) beginWait(waiter uint32, wanted *entry) (ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// A connection waits for one lock at most, and no cycle is ever recorded, so this ends.
@@ -82,19 +82,19 @@ func (t *namedLocks) beginWait(waiter uint32, wanted *namedLock) (ok bool) {
 		}
 	}
 	if t.awaited == nil {
-		t.awaited = make(map[uint32]*namedLock)
+		t.awaited = make(map[uint32]*entry)
 	}
 	t.awaited[waiter] = wanted
 	return true
 }
 
-func (t *namedLocks) endWait(waiter uint32) {
+func (t *Table) endWait(waiter uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.awaited, waiter)
 }
 
-func (l *namedLock) isReleased() bool {
+func (l *entry) isReleased() bool {
 	select {
 	case <-l.released:
 		return true

@@ -1,0 +1,149 @@
+// Package namedlock implements MySQL's user-level locks, GET_LOCK and its relatives: exclusive, re-entrant
+// locks on names, with deadlock detection in a waits-for graph. go-mysql-server has such a table, but it
+// keeps every name that was ever locked, of any length.
+//
+// Invariants:
+//   - A name is in the table only while it is held, and is charged to its holder's memory account.
+//   - No cycle of waits for named locks is ever recorded: the wait that would complete one fails.
+package namedlock
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/workmem"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+const (
+	// MaxNameBytes bounds the length of a name.
+	MaxNameBytes = 256 // 64 characters, as in MySQL
+	entryBytes   = 512
+)
+
+// Table holds a node's locks. The zero Table is empty.
+type Table struct {
+	mu      sync.Mutex
+	held    map[Name]*entry
+	awaited map[uint32]*entry // by the connection that waits
+}
+
+// Name is private to a database, or one tenant could hold up another by using the same framework.
+type Name struct{ Database, Lock string }
+
+type entry struct {
+	owner    uint32
+	released chan struct{}
+}
+
+// take returns the lock that is in the way, if there is one.
+func (t *Table) take(name Name, owner uint32) *entry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	other := t.held[name]
+	if other == nil {
+		if t.held == nil {
+			t.held = map[Name]*entry{}
+		}
+		t.held[name] = &entry{owner, make(chan struct{})}
+	}
+	return other
+}
+
+func (t *Table) find(name Name) *entry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.held[name]
+}
+
+func (t *Table) free(name Name) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	close(t.held[name].released)
+	delete(t.held, name)
+}
+
+// Owner returns the connection that holds a lock, if one does.
+func (t *Table) Owner(name Name) (connection uint32, held bool) {
+	if lock := t.find(name); lock != nil {
+		return lock.owner, true
+	}
+	return 0, false
+}
+
+// Holder is the locks of one session. It is for that session's goroutine.
+type Holder struct {
+	table      *Table
+	connection uint32
+	memory     *workmem.Account
+	stalls     base.StallObserver
+	held       map[Name]int32 // how often it has taken each
+}
+
+// NewHolder returns a holder that has no locks. stalls is told when it waits for one.
+func (t *Table) NewHolder(connection uint32, memory *workmem.Account, stalls base.StallObserver) *Holder {
+	return &Holder{table: t, connection: connection, memory: memory, stalls: stalls, held: map[Name]int32{}}
+}
+
+// HoldsAny reports whether the session holds a lock.
+func (h *Holder) HoldsAny() bool { return len(h.held) > 0 }
+
+// Acquire returns false if it times out. It waits for ever if seconds is negative.
+// rows has the row locks of the session's transaction, and is nil if there is none.
+func (h *Holder) Acquire(ctx context.Context, name Name, seconds float64, rows *txn.Manager) (acquired bool, _ error) {
+	if err := h.memory.Afford(ctx, entryBytes); err != nil {
+		return false, err
+	}
+	if seconds < 0 || seconds > math.MaxInt32 {
+		seconds = math.MaxInt32
+	}
+	timeout := time.After(time.Duration(seconds * float64(time.Second)))
+	defer h.table.endWait(h.connection)
+	h.stalls.StallBegan()
+	defer h.stalls.StallEnded()
+	for h.held[name] == 0 {
+		other := h.table.take(name, h.connection)
+		if other == nil {
+			h.memory.Keep(entryBytes)
+			break
+		}
+		if seconds > 0 && !h.table.beginWait(h.connection, other) {
+			return false, errDeadlock()
+		}
+		if released, err := h.await(ctx, other, timeout, rows); !released {
+			return false, err
+		}
+	}
+	h.held[name]++
+	return true, nil
+}
+
+// Release undoes one Acquire. It returns false if the session does not hold the lock.
+func (h *Holder) Release(name Name) bool {
+	if h.held[name] == 0 {
+		return false
+	}
+	h.release(name, 1)
+	return true
+}
+
+// ReleaseAll undoes every Acquire, and returns how many there were.
+func (h *Holder) ReleaseAll() (released int32) {
+	for name, times := range h.held {
+		h.release(name, times)
+		released += times
+	}
+	return released
+}
+
+func (h *Holder) release(name Name, times int32) {
+	h.held[name] -= times
+	if h.held[name] == 0 {
+		delete(h.held, name)
+		h.table.free(name)
+		h.memory.Keep(-entryBytes)
+	}
+}

@@ -1,0 +1,238 @@
+// Package privilege checks what a session may do, by MySQL's grant tables, and confines triggers and
+// procedures to their own database.
+//
+// A trigger or a procedure is written by a tenant, and may be run by anybody, root included. Within
+// its database a procedure has the privileges of its caller, or of its definer if it says SQL SECURITY
+// DEFINER. A trigger has all, since those of its definer were checked when it was created. That check
+// could not see into a procedure that the trigger calls, or the table under a view that it writes,
+// so those need the definer's privileges when the trigger runs.
+//
+// Invariants:
+//   - While a trigger or a procedure runs, the session can open no other database, and has no global privilege.
+//   - A name is checked before it is looked up, so a refusal does not reveal whether the name exists.
+package privilege
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// Checker checks the privileges of one session. It is for that session's goroutine.
+type Checker struct {
+	grants *mysql_db.MySQLDb
+	client sql.Client
+	scope  Scope
+}
+
+// Scope is what the running trigger or procedure changes about the checks. The zero Scope is that of a client's own statement.
+type Scope struct {
+	definer        *definer        // nil while the session has its own privileges
+	confinedTo     string          // the database of the trigger or procedure
+	inTrigger      bool            // the statement is in the body of a trigger
+	triggerDefiner catalog.Account // of the innermost trigger; zero if release 0.1.0 created that
+}
+
+// NewChecker returns a checker for a client that has logged in.
+func NewChecker(grants *mysql_db.MySQLDb, client sql.Client) *Checker {
+	return &Checker{grants: grants, client: client}
+}
+
+// EnterProcedure confines the session to a procedure's database. It returns the scope to Restore afterwards.
+func (c *Checker) EnterProcedure(database string) (outer Scope) {
+	outer = c.scope
+	c.scope.confinedTo, c.scope.inTrigger = database, false
+	return outer
+}
+
+// EnterTrigger confines the session to a trigger's database. It returns the scope to Restore afterwards.
+func (c *Checker) EnterTrigger(database string, definer catalog.Account) (outer Scope) {
+	outer = c.scope
+	c.scope.confinedTo, c.scope.inTrigger, c.scope.triggerDefiner = database, true, definer
+	return outer
+}
+
+// Restore returns to an earlier scope.
+func (c *Checker) Restore(outer Scope) { c.scope = outer }
+
+// ConfinedTo returns the database of the trigger or procedure that is running, or "".
+func (c *Checker) ConfinedTo() string { return c.scope.confinedTo }
+
+// InTrigger reports whether the running statement is in the body of a trigger.
+func (c *Checker) InTrigger() bool { return c.scope.inTrigger }
+
+// HasGlobal reports whether the session has a global privilege, or SUPER. A trigger or a procedure never has.
+func (c *Checker) HasGlobal(ctx *sql.Context, privilege sql.PrivilegeType) bool {
+	if c.scope.confinedTo != "" {
+		return false
+	}
+	all := c.grants.UserActivePrivilegeSet(ctx)
+	return all.Has(privilege) || all.Has(sql.PrivilegeType_Super)
+}
+
+// Account returns the account whose privileges the session has, or nil. Any goroutine may call it.
+func (c *Checker) Account() *mysql_db.User { return FindAccount(c.grants, c.client) }
+
+// FindAccount returns the account that a client matches, or nil.
+func FindAccount(grants *mysql_db.MySQLDb, client sql.Client) *mysql_db.User {
+	reader := grants.Reader()
+	defer reader.Close()
+	return grants.GetUser(reader, client.User, client.Address, false)
+}
+
+// CheckConfinement refuses a database that the running routine may not reach.
+func (c *Checker) CheckConfinement(database string) error {
+	if own := c.scope.confinedTo; own != "" && !system.SameName(own, database) && !IsInformationSchema(database) {
+		return sqlerr.DatabaseDenied.New("A trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", own, database)
+	}
+	return nil
+}
+
+// IsInformationSchema reports whether a name is that of the one database that every account may read.
+func IsInformationSchema(database string) bool {
+	return system.SameName(database, sql.InformationSchemaDatabaseName)
+}
+
+// CheckVisible refuses a table, or a database if that is empty, on which the account has no
+// privilege at all. It is asked before the name is looked up, so its answer reveals nothing.
+func (c *Checker) CheckVisible(ctx *sql.Context, database, table string) error {
+	if err := c.CheckConfinement(database); err != nil || c.scope.inTrigger || IsInformationSchema(database) {
+		return err
+	}
+	all := c.Privileges(ctx)
+	switch own := all.Database(database); {
+	case all.Count() > 0 || own.Count() > 0:
+		return nil
+	case !own.HasPrivileges():
+		return sql.ErrDatabaseAccessDeniedForUser.New("'"+c.client.User+"'", database)
+	case table != "" && !own.Table(table).HasPrivileges():
+		return sqlerr.TableDenied.New("Access denied for user '%s' to table '%s'", c.client.User, table)
+	}
+	return nil
+}
+
+// Authorize checks the privileges that a plan needs.
+func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
+	for _, p := range needed {
+		switch {
+		case p.Database == "":
+			if !c.HasGlobal(ctx, p.Type) {
+				return sqlerr.NeedsPrivilege.New("Access denied; you need the %s privilege for this operation", p.Type)
+			}
+		case c.scope.inTrigger && p.UnderView:
+			if err := c.authorizeTriggerDefiner(ctx, p); err != nil {
+				return err
+			}
+		case c.scope.inTrigger && c.CheckConfinement(p.Database) == nil, c.has(ctx, p):
+		case p.Type == sql.PrivilegeType_Select && IsInformationSchema(p.Database): // it shows each account only what that may see
+		default:
+			if err := c.CheckVisible(ctx, p.Database, p.Table); err != nil {
+				return err
+			}
+			if p.Table == "" {
+				return sqlerr.DatabaseDenied.New("Access denied for user '%s' to database '%s'; that needs the %s privilege on all of it", c.Actor().User, p.Database, p.Type)
+			}
+			return sqlerr.TableDenied.New("%s command denied to user '%s' for table '%s'", p.Type, c.Actor().User, p.Table)
+		}
+	}
+	return nil
+}
+
+func (c *Checker) authorizeTriggerDefiner(ctx *sql.Context, p plan.Privilege) error {
+	defer c.ActAs(c.scope.triggerDefiner)()
+	if !c.has(ctx, p) {
+		return sqlerr.TableDenied.New("%s command denied to the trigger's definer, '%s', for table '%s'", p.Type, c.Actor().User, p.Table)
+	}
+	return nil
+}
+
+// ActAsTriggerDefiner is for a procedure that a trigger has just called. If the definer is a stranger
+// to the database, as in a restored copy, it keeps the privileges of whoever set the trigger off.
+func (c *Checker) ActAsTriggerDefiner(database string) {
+	account := c.scope.triggerDefiner
+	if privileges, _ := c.PrivilegesOf(account); privileges.Count() > 0 || privileges.Database(database).HasPrivileges() {
+		c.scope.definer = &definer{account, privileges}
+	}
+}
+
+func (c *Checker) has(ctx *sql.Context, p plan.Privilege) bool {
+	all := c.Privileges(ctx)
+	if all.Has(p.Type) || all.Has(sql.PrivilegeType_Super) {
+		return true
+	}
+	own := all.Database(p.Database)
+	if p.Type == sql.PrivilegeType_Execute || p.Type == sql.PrivilegeType_AlterRoutine {
+		return own.Has(p.Type) || own.Routine(p.Table, true).Has(p.Type)
+	}
+	return own.Has(p.Type) || own.Table(p.Table).Has(p.Type)
+}
+
+// AuthorizeCall checks the privilege to call a procedure.
+func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string) error {
+	if err := c.CheckVisible(ctx, database, ""); err != nil || c.scope.inTrigger {
+		return err
+	}
+	if !c.has(ctx, plan.Privilege{Type: sql.PrivilegeType_Execute, Database: database, Table: name}) {
+		return sqlerr.TableDenied.New("EXECUTE command denied to user '%s' for routine '%s.%s'", c.client.User, database, name)
+	}
+	return nil
+}
+
+// definer is an account whose privileges count in place of the session's own.
+type definer struct {
+	catalog.Account
+	privileges mysql_db.PrivilegeSet
+}
+
+// ActAs checks privileges against another account's, until restore is called. One that has been dropped has none.
+func (c *Checker) ActAs(account catalog.Account) (restore func()) {
+	before := c.scope.definer
+	privileges, _ := c.PrivilegesOf(account)
+	c.scope.definer = &definer{account, privileges}
+	return func() { c.scope.definer = before }
+}
+
+// Privileges returns those of the Actor.
+func (c *Checker) Privileges(ctx *sql.Context) mysql_db.PrivilegeSet {
+	if c.scope.definer != nil {
+		return c.scope.definer.privileges
+	}
+	return c.grants.UserActivePrivilegeSet(ctx)
+}
+
+// Actor returns the account whose privileges count.
+func (c *Checker) Actor() catalog.Account {
+	if c.scope.definer != nil {
+		return c.scope.definer.Account
+	}
+	if user := c.Account(); user != nil {
+		return catalog.Account{User: user.User, Host: user.Host}
+	}
+	return catalog.Account{User: c.client.User}
+}
+
+// PrivilegesOf returns an account's privileges, including those of its roles.
+func (c *Checker) PrivilegesOf(account catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
+	accounts := c.grants.Reader()
+	defer accounts.Close()
+	user, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: account.User, Host: account.Host})
+	if !exists {
+		return mysql_db.NewPrivilegeSet(), false
+	}
+	all := user.PrivilegeSet.Copy()
+	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}) {
+		if role, ok := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); ok {
+			all.UnionWith(role.PrivilegeSet)
+		}
+	}
+	return all, true
+}
+
+// AuthorizeDatabase checks a privilege on a whole database.
+func (c *Checker) AuthorizeDatabase(ctx *sql.Context, database string, privilege sql.PrivilegeType) error {
+	return c.Authorize(ctx, []plan.Privilege{{Type: privilege, Database: database}})
+}

@@ -1,0 +1,146 @@
+package variable
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/go-mysql-server/sql/variables"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/setting"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/write"
+)
+
+// MaxPacketBytes is @@max_allowed_packet. It leaves room for a value of 256 MiB
+// to be escaped in the text of a statement.
+const MaxPacketBytes = 320 << 20
+
+// Version is the MySQL version that Varve claims to be.
+const Version = "8.0.33-Varve"
+
+// DefaultSlowAfter is the default of @@long_query_time. It is several times what a commit should take.
+const DefaultSlowAfter = time.Second
+
+// importChunkVariable, unless it is -1, sends the rows of an INSERT to the table's import, as the chunk of that number.
+const importChunkVariable = "varve_import_chunk"
+
+// pipelineVariable lets a session's transactions hand hot rows on before they commit, and take
+// them from others that do. Such a transaction may see a write that never commits, and its
+// FOR UPDATE is no longer a mutex for work outside the database. See docs/hot-rows.md.
+const pipelineVariable = "varve_pipeline_hot_rows"
+
+// shedVariable is off in a session that would rather wait in a hot row's queue than be turned away.
+const shedVariable = "varve_shed_hot_rows"
+
+// The values of pipelineVariable. The first two are in the order that makes 0 and 1 mean them.
+const PipelineOff, PipelineOn, PipelineInherit = "OFF", "ON", "INHERIT"
+
+const (
+	lockTimeoutVariable  = "innodb_lock_wait_timeout"
+	storeTimeoutVariable = "varve_store_timeout"
+	durableReadsVariable = "varve_durable_reads"
+	keepLocksVariable    = "varve_keep_locks_during_uploads"
+	skipPassesVariable   = "varve_skip_optimizer_passes"
+	timeZoneVariable     = "time_zone"
+	slowAfterVariable    = "long_query_time"
+)
+
+// planningVariables are those that the binder, the optimiser or a result's description looks at.
+var planningVariables = []string{
+	sql.SqlModeSessionVar, "collation_connection", "character_set_results", "group_concat_max_len", timeZoneVariable, skipPassesVariable,
+}
+
+// Define adjusts go-mysql-server's variables, which belong to the process. Call it before any session starts.
+var Define = sync.OnceFunc(func() {
+	variables.InitStatusVariables()
+	sql.StatusVariables = lazyStatus{sql.StatusVariables}
+	define := func(name string, dynamic bool, t sql.Type, value any) {
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: dynamic, Type: t, Default: value,
+		}})
+	}
+	seconds := func(name string, value int64) {
+		define(name, true, types.NewSystemIntType(name, 1, 1<<30, false), value)
+	}
+	seconds(lockTimeoutVariable, 50)
+	seconds(storeTimeoutVariable, 30)
+	define(slowAfterVariable, true, types.NewSystemDoubleType(slowAfterVariable, 0, 1<<25), DefaultSlowAfter.Seconds())
+	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
+	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
+	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
+	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, PipelineOff, PipelineOn, PipelineInherit), PipelineInherit)
+	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
+	define(write.RefuseWarningsVariable, true, types.NewSystemBoolType(write.RefuseWarningsVariable), int8(0))
+	define(importChunkVariable, true, types.NewSystemIntType(importChunkVariable, -1, storage.MaxImportChunk, false), int64(-1))
+	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
+	if err := sql.SystemVariables.AssignValues(map[string]any{
+		"collation_connection":  catalog.DefaultCollation.Name(),
+		"collation_server":      catalog.DefaultCollation.Name(),
+		"local_infile":          1,
+		"system_time_zone":      "UTC",
+		"transaction_isolation": "SERIALIZABLE",
+		"tx_isolation":          "SERIALIZABLE",
+		"version":               Version,
+		"version_comment":       "Varve",
+	}); err != nil {
+		panic(err)
+	}
+	guardVariables()
+	defineReadOnlyVariables()
+	defaultVariables = sql.NewBaseSession().GetAllSessionVariables()
+	maps.DeleteFunc(defaultVariables, func(name string, _ any) bool {
+		v, _, _ := sql.SystemVariables.GetGlobal(name)
+		return v.IsReadOnly() || v.IsGlobalOnly()
+	})
+})
+
+// defaultVariables are those that a session can set, with the values that they have on every node before any SET GLOBAL.
+var defaultVariables map[string]any
+
+// SetSlowAfter changes the global @@long_query_time, which belongs to the process.
+func SetSlowAfter(limit time.Duration) error {
+	Define()
+	return sql.SystemVariables.AssignValues(map[string]any{slowAfterVariable: limit.Seconds()})
+}
+
+// lazyStatus gives a new session none of the library's status variables. There are hundreds, which were most of its memory.
+type lazyStatus struct{ sql.StatusVariableRegistry }
+
+func (lazyStatus) NewSessionMap() map[string]sql.StatusVarValue { return nil }
+
+// go-mysql-server accepts every sql_mode that MySQL has, and acts on few. Those that would
+// change an answer are honoured here, or refused. Package setting classifies the other variables.
+
+var refusedModes = []string{
+	sql.NoBackslashEscapes, sql.HighNotPrecedence, sql.NoUnsignedSubtraction, sql.PadCharToFullLength, sql.TimeTruncateFractional,
+}
+
+// guardVariables covers SET GLOBAL too.
+func guardVariables() {
+	setting.Install()
+	setting.Report("activate_all_roles_on_login", int8(1))
+	setting.Report("automatic_sp_privileges", int8(0))
+	setting.Report(sql.SqlModeSessionVar, sql.DefaultSqlMode+","+sql.NoZeroInDate) // Varve cannot hold such dates
+	found, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
+	mode := found.(*sql.MysqlSystemVariable)
+	mode.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error {
+		return checkModes(mode, to.Val)
+	}
+}
+
+func checkModes(v *sql.MysqlSystemVariable, value any) error {
+	modes, err := v.Type.(sql.SetType).BitsToString(value.(uint64))
+	for mode := range strings.SplitSeq(modes, ",") {
+		if slices.Contains(refusedModes, mode) {
+			return sqlerr.Unsupported.New("sql_mode %s is not supported", mode)
+		}
+	}
+	return err
+}

@@ -1,0 +1,186 @@
+package variable
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"reflect"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/write"
+)
+
+// changes tells which variables another node has yet to hear of.
+type changes struct {
+	at    map[Name]uint64 // the count when each last changed
+	count uint64
+	told  uint64 // the count when the other node was last told
+}
+
+func (s *Set) noteChange(x Name) {
+	if c := &s.changes; s.exported {
+		if c.at == nil {
+			c.at = map[Name]uint64{}
+		}
+		c.count++
+		c.at[x] = c.count
+	}
+}
+
+// nonDefault returns the system variables that differ from their defaults. Each node has its own
+// globals, so a remote session starts from defaultVariables, and is told of these as changes.
+func (s *Set) nonDefault() (changed []Name) {
+	for name, stock := range defaultVariables {
+		if x := (Name{name: name, system: true}); !reflect.DeepEqual(s.Get(x).v, stock) {
+			changed = append(changed, x)
+		}
+	}
+	return changed
+}
+
+// portable is a variable, or a statement from PREPARE, on its way to another node. Its fields' names are part of the protocol.
+type portable struct {
+	Name             string
+	System, Prepared bool
+	Type             string
+	Value            any
+	AsText           bool // Value is as a client would get it
+}
+
+// newVariables are the system variables that release 0.1.0 lacks, each with the cluster version that added it.
+// A node that is told of one which it does not know fails the statement, so it is not told, and does without.
+var newVariables = map[string]version.Cluster{
+	skipPassesVariable:  version.OwnPlanner,
+	pipelineVariable:    version.PipelinedHotRows,
+	shedVariable:        version.Shedding,
+	importChunkVariable: version.LongJobs,
+	keepLocksVariable:   version.KeptLocks,
+
+	write.RefuseWarningsVariable: version.LongJobs,
+}
+
+func (x Name) knownTo(node rpc.ID) bool {
+	since, isNew := newVariables[x.name]
+	return !x.system || !isNew || node.Supports(since)
+}
+
+// ExportAllNext makes the next Export complete, for a new remote session.
+func (s *Set) ExportAllNext() {
+	for _, x := range s.nonDefault() {
+		s.noteChange(x)
+	}
+	s.changes.told = 0
+}
+
+// ResetToDefaults prepares a new remote session for its first Import, by undoing this node's SET GLOBALs.
+func (s *Set) ResetToDefaults() {
+	for _, x := range s.nonDefault() {
+		s.Put(x, Value{v: defaultVariables[x.name]})
+	}
+	s.changes = changes{}
+}
+
+// Export encodes the variables that have changed since the last Export or Import. It returns nil if none has.
+func (s *Set) Export(to rpc.ID) []byte {
+	c := &s.changes
+	if c.told == c.count {
+		return nil
+	}
+	var all []portable
+	for x, at := range c.at {
+		if at > c.told && x.knownTo(to) {
+			all = append(all, s.portable(x))
+		}
+	}
+	c.told = c.count
+	var buffer bytes.Buffer
+	if err := gob.NewEncoder(&buffer).Encode(all); err != nil {
+		panic(fmt.Sprintf("variable: %v", err))
+	}
+	return buffer.Bytes()
+}
+
+func (s *Set) portable(x Name) portable {
+	p := portable{Name: x.name, System: x.system, Prepared: x.prepared}
+	if x.prepared {
+		if st := s.prepared[x.name]; st != nil {
+			p.Value = st.Append(nil)
+		}
+		return p
+	}
+	current := s.Get(x)
+	switch current.v.(type) {
+	case nil, bool, string, []byte, float32, float64, int, int8, int16, int32, int64, uint, uint8, uint16, uint32, uint64:
+		p.Value = current.v
+	default:
+		if current.t == nil {
+			current.t = types.ApproximateTypeFromValue(current.v)
+		}
+		if text, err := current.t.SQL(s.ctx, nil, current.v); err == nil {
+			p.Value, p.AsText = text.ToString(), true
+		} else {
+			p.Value, current.t = fmt.Sprint(current.v), types.LongText
+		}
+	}
+	if current.t != nil {
+		p.Type = current.t.String()
+	}
+	return p
+}
+
+// Import applies what another node has exported.
+func (s *Set) Import(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	var all []portable
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&all); err != nil {
+		return err
+	}
+	for _, p := range all {
+		if err := s.importOne(p); err != nil {
+			return fmt.Errorf("variable %s from another node: %v", p.Name, err)
+		}
+	}
+	s.changes.told = s.changes.count
+	return nil
+}
+
+func (s *Set) importOne(p portable) (err error) {
+	x := Name{name: p.Name, system: p.System, prepared: p.Prepared}
+	if x.prepared {
+		var st *parse.Statement
+		if encoded, ok := p.Value.([]byte); ok {
+			st, err = parse.Decode(encoded)
+		}
+		s.SetPrepared(x.name, st)
+		return err
+	}
+	to := Value{v: p.Value}
+	if !x.system {
+		to.t = typeNamed(p)
+	}
+	if p.AsText && !x.system {
+		if to.v, _, err = to.t.Convert(s.ctx, p.Value); err != nil {
+			return err
+		}
+	}
+	return s.Put(x, to)
+}
+
+// typeNamed guesses where no column could have the type, as with NULL's or a system variable's.
+func typeNamed(p portable) sql.Type {
+	ast, _ := sqlparser.Parse("create table t (c " + p.Type + ")")
+	if create, ok := ast.(*sqlparser.DDL); ok && create.TableSpec != nil && len(create.TableSpec.Columns) == 1 {
+		if t, err := types.ColumnTypeToType(&create.TableSpec.Columns[0].Type); err == nil {
+			return t
+		}
+	}
+	return types.ApproximateTypeFromValue(p.Value)
+}

@@ -1,0 +1,92 @@
+package variable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/sequence"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// Settings are the system variables that every statement consults, decoded once whenever one changes.
+type Settings struct {
+	Planning      string // the values of all those that a plan depends on
+	SkippedPasses []string
+	Pipeline      string
+
+	Autocommit, ReadOnly, DurableReads bool
+	ImportChunk                        int64
+	SafeUpdates, ShedHotRows           bool
+	KeepLocks                          bool
+	LockTimeout, StoreTimeout          time.Duration
+	SlowAfter                          time.Duration
+	SchemaLockTimeout                  time.Duration
+	ASCIIOnly                          bool // the client has said that it sends some encoding other than UTF-8
+	SelectLimit                        int64
+	sqlMode                            any
+	Parser                             sqlparser.ParserOptions
+	TextType                           sql.Type       // of a string constant
+	Location                           *time.Location // nil for UTC
+	AutoIncrement                      sequence.Series
+	Timeouts                           process.Timeouts
+}
+
+func (s *Set) load() {
+	get := func(name string) any {
+		value, _ := s.base.GetSessionVariable(s.ctx, name)
+		return value
+	}
+	on := func(name string) bool { return get(name) == int8(1) }
+	duration := func(name string, unit time.Duration) time.Duration {
+		return time.Duration(min(max(get(name).(int64), 0), 1<<32)) * unit
+	}
+	seconds := func(name string) time.Duration { return duration(name, time.Second) }
+	s.Settings = Settings{
+		Autocommit:   on(sql.AutoCommitSessionVar),
+		ReadOnly:     on("transaction_read_only") || on("tx_read_only"),
+		DurableReads: on(durableReadsVariable),
+		Pipeline:     get(pipelineVariable).(string),
+		SafeUpdates:  on("sql_safe_updates"),
+		ShedHotRows:  on(shedVariable),
+		KeepLocks:    on(keepLocksVariable),
+		LockTimeout:  seconds(lockTimeoutVariable),
+		StoreTimeout: seconds(storeTimeoutVariable),
+		SelectLimit:  get("sql_select_limit").(int64),
+		sqlMode:      get(sql.SqlModeSessionVar),
+	}
+	s.AutoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
+	s.ImportChunk = get(importChunkVariable).(int64)
+	s.SchemaLockTimeout = min(s.LockTimeout, seconds("lock_wait_timeout"))
+	s.SlowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
+	s.ASCIIOnly = !isReadAsUTF8(get("character_set_client"))
+	s.Location, _ = zone.Parse(get(timeZoneVariable).(string))
+	s.TextType = types.CreateLongText(s.base.GetCollation())
+	s.SkippedPasses = strings.FieldsFunc(get(skipPassesVariable).(string), func(r rune) bool { return r == ',' || r == ' ' })
+	if slices.Contains(s.SkippedPasses, "all") {
+		s.SkippedPasses = nil
+		for _, pass := range optimize.Passes {
+			s.SkippedPasses = append(s.SkippedPasses, pass.Name)
+		}
+	}
+	for _, name := range planningVariables {
+		s.Planning += fmt.Sprint(get(name), "\x00")
+	}
+	s.Parser = sql.LoadSqlMode(s.ctx).ParserOptions()
+	s.Timeouts = process.Timeouts{Idle: seconds("wait_timeout"), Write: seconds("net_write_timeout"), Query: duration("max_execution_time", time.Millisecond)}
+	s.onChange()
+}
+
+// isReadAsUTF8 reports whether text in a character set means the same when it is taken for UTF-8.
+func isReadAsUTF8(characterSet any) bool {
+	name, _ := characterSet.(string)
+	name = strings.ToLower(name)
+	return name == "" || name == "binary" || strings.HasPrefix(name, "utf8")
+}

@@ -1,0 +1,196 @@
+// Package variable holds a session's system variables, user variables and statements from PREPARE, and
+// copies them to the node that the session's statements are forwarded to. Only changes are sent: each
+// variable has the number of its last change, and the session remembers the last number that it exported.
+//
+// Invariants:
+//   - Every change goes through Put or SetPrepared, so it is exported, and Settings is never out of date.
+//   - A user variable or a prepared statement is charged to the session's memory account.
+//   - A node is never sent a system variable that its release does not know.
+package variable
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/workmem"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+const maxSettingBytes = 4 << 10
+
+// Config is what a Set needs of its session.
+type Config struct {
+	Base     *sql.BaseSession // where go-mysql-server looks for the values
+	Context  *sql.Context     // one that belongs to no statement
+	Memory   *workmem.Account
+	Exported bool   // the node is in a cluster, so changes must be tracked
+	OnChange func() // is called after Settings has been decoded again
+}
+
+// Set is the variables of one session. It is for that session's goroutine.
+type Set struct {
+	Settings
+
+	base     *sql.BaseSession
+	ctx      *sql.Context
+	onChange func()
+	prepared map[string]*parse.Statement
+
+	memory  *workmem.Account
+	charged map[Name]int64
+
+	exported bool
+	changes  changes
+}
+
+// NewSet returns a set on which Start must be called, once its session can be reached through cfg.Context.
+func NewSet(cfg Config) *Set {
+	return &Set{base: cfg.Base, ctx: cfg.Context, memory: cfg.Memory, exported: cfg.Exported, onChange: cfg.OnChange, prepared: map[string]*parse.Statement{}}
+}
+
+// Start takes the collation that the client logged in with, if any, and decodes the Settings.
+func (s *Set) Start(collation sql.CollationID) {
+	s.adoptCollation(collation)
+	s.load()
+}
+
+// Name names a user variable, a system variable or a prepared statement.
+type Name struct {
+	name     string
+	system   bool
+	prepared bool // it is the name of a statement
+}
+
+// User returns the name of a user variable, which is given without its @.
+func User(name string) Name { return Name{name: strings.ToLower(name)} }
+
+// System returns the name of a system variable.
+func System(name string) Name { return Name{name: strings.ToLower(name), system: true} }
+
+// NewValue returns a value. Only a user variable has a type.
+func NewValue(v any, t sql.Type) Value { return Value{v, t} }
+
+// Raw returns the value without its type.
+func (v Value) Raw() any { return v.v }
+
+// Value is what a variable holds.
+type Value struct {
+	v any
+	t sql.Type // of a user variable
+}
+
+// Get returns a variable's value.
+func (s *Set) Get(x Name) (current Value) {
+	if x.system {
+		current.v, _ = s.GetSystem(s.ctx, x.name)
+	} else {
+		current.t, current.v, _ = s.base.GetUserVariable(s.ctx, x.name)
+	}
+	return current
+}
+
+// Put changes a variable.
+func (s *Set) Put(x Name, to Value) (err error) {
+	defer func() {
+		if err == nil {
+			s.noteChange(x)
+		}
+	}()
+	if !x.system {
+		s.charge(x, expr.ValueBytes(to.v))
+		return s.base.SetUserVariable(s.ctx, x.name, to.v, to.t)
+	}
+	defer s.load()
+	return s.base.SetSessionVariable(s.ctx, x.name, to.v)
+}
+
+// Swap gives variables values that they have had before, and returns the values that it replaced.
+func (s *Set) Swap(values map[Name]Value) map[Name]Value {
+	if len(values) == 0 {
+		return nil
+	}
+	current := make(map[Name]Value, len(values))
+	for x, to := range values {
+		current[x] = s.Get(x)
+		s.Put(x, to)
+	}
+	return current
+}
+
+// SetPrepared names a statement, or with nil frees the name.
+func (s *Set) SetPrepared(name string, st *parse.Statement) {
+	if s.prepared[name] == st {
+		return
+	}
+	s.noteChange(Name{name: name, prepared: true})
+	s.charge(Name{name: name, prepared: true}, st.Bytes())
+	s.prepared[name] = st
+	if st == nil {
+		delete(s.prepared, name)
+	}
+}
+
+// Prepared returns the statement that PREPARE gave a lower-case name, or nil.
+func (s *Set) Prepared(name string) *parse.Statement { return s.prepared[name] }
+
+// PreparedCount returns how many statements have names.
+func (s *Set) PreparedCount() int { return len(s.prepared) }
+
+// GetSystem returns a system variable. The planner asks for sql_mode many times a statement,
+// and the base session spells it out from its bits each time, so that one comes from Settings.
+func (s *Set) GetSystem(ctx *sql.Context, name string) (any, error) {
+	if strings.EqualFold(name, sql.SqlModeSessionVar) {
+		return s.sqlMode, nil
+	}
+	if isReadOnlyVariable(name) {
+		_, value, _ := sql.SystemVariables.GetGlobal(name)
+		return value, nil
+	}
+	return s.base.GetSessionVariable(ctx, name)
+}
+
+// AllSystem returns the system variables, for SHOW VARIABLES.
+func (s *Set) AllSystem() map[string]any { return withReadOnly(s.base.GetAllSessionVariables()) }
+
+// CheckSystem refuses values for a system variable that go-mysql-server would accept, and Varve cannot.
+func CheckSystem(name string, v any) error {
+	text, isText := v.(string)
+	switch {
+	case isText && len(text) > maxSettingBytes:
+		return sql.ErrInvalidSystemVariableValue.New(name, text)
+	case isText && strings.EqualFold(name, timeZoneVariable):
+		_, err := zone.Parse(text)
+		return err
+	}
+	return nil
+}
+
+// charge tells the memory account that a variable's value now takes so many bytes.
+func (s *Set) charge(x Name, bytes int64) {
+	const entryBytes = 256
+	bytes += entryBytes + int64(len(x.name))
+	s.memory.Keep(bytes - s.charged[x])
+	if s.charged == nil {
+		s.charged = map[Name]int64{}
+	}
+	s.charged[x] = bytes
+}
+
+// adoptCollation gives string constants the collation that the client logged in with. Text is
+// always taken for UTF-8, so one of another character set stands for the matching one in utf8mb4.
+func (s *Set) adoptCollation(named sql.CollationID) {
+	_, rules, ok := strings.Cut(named.Name(), "_")
+	if named == sql.Collation_Unspecified || !ok {
+		return
+	}
+	collation, err := sql.ParseCollation("", "utf8mb4_"+rules, false)
+	if err != nil || collation.Sorter() == nil || named == sql.Collation_latin1_swedish_ci { // which clients name when they have no locale
+		collation = sql.Collation_utf8mb4_general_ci
+	}
+	if err := s.base.SetSessionVariable(s.ctx, "collation_connection", collation.Name()); err != nil {
+		panic(err)
+	}
+}
