@@ -115,15 +115,20 @@ func (j *Job) beginScan(ctx context.Context, done int64) error {
 
 func (j *Job) mapToPiece(ctx context.Context, batch Batch, receipt kv.Write) (piece, error) {
 	b := blockBuilder{places: make([]place, 0, len(batch.Rows)*len(j.Targets))}
-	err := j.Map(ctx, batch, func(_ int, e Entry) {
-		yield(len(b.places))
-		b.add(e)
+	var sorted block
+	var err error
+	j.processors.use(func() {
+		err = j.Map(ctx, batch, func(_ int, e Entry) {
+			yield(len(b.places))
+			b.add(e)
+		})
+		sorted = b.sorted()
 	})
 	if err != nil {
 		return piece{}, err
 	}
 	j.advance(len(batch.Rows))
-	return piece{b.sorted(), len(b.places), batch.Uploads, receipt}, batch.Uploads.wait(ctx)
+	return piece{sorted, len(b.places), batch.Uploads, receipt}, batch.Uploads.wait(ctx)
 }
 
 // eachBatch visits the baseline's rows in a span.

@@ -75,7 +75,7 @@ type Spec struct {
 
 // Limits bound a job's steps. Zero fields take the defaults, for which see journal/long-jobs.md.
 type Limits struct {
-	Workers     int   // goroutines that compute; by default most cores are left to queries
+	Workers     int   // cores that compute, apart from one that reads and one that merges
 	BatchRows   int   // for one call of Map, or one transaction
 	RunBytes    int64 // of entries that are sorted in memory
 	BlockBytes  int   // of a run, that are stored as one blob
@@ -95,8 +95,10 @@ const (
 	parallelCommits = 8
 )
 
-func (l *Limits) complete(memoryBytes int64) {
-	l.Workers = cmp.Or(l.Workers, min(1+runtime.GOMAXPROCS(0)/4, 8))
+// setLimits fills in the defaults.
+func (j *Job) setLimits(memoryBytes int64) {
+	l := &j.Limits
+	l.Workers = cmp.Or(l.Workers, min(max(runtime.GOMAXPROCS(0)/4, 1), 8))
 	l.BatchRows = cmp.Or(l.BatchRows, 4096)
 	l.RunBytes = cmp.Or(l.RunBytes, memoryBytes/4)
 	l.BlockRows = cmp.Or(l.BlockRows, 128)
@@ -104,6 +106,7 @@ func (l *Limits) complete(memoryBytes int64) {
 	l.BlockBytes = cmp.Or(l.BlockBytes, int(min(1<<20, memoryBytes/256)))
 	l.IngestBytes = cmp.Or(l.IngestBytes, 4<<30)
 	l.SliceBytes = cmp.Or(l.SliceBytes, memoryBytes/8)
+	j.processors = make(processors, l.Workers)
 }
 
 // Duplicate is the error for two entries that have one key.
@@ -134,6 +137,7 @@ type Job struct {
 	state    state
 
 	releaseRoom func() // nil unless the job has been admitted
+	processors  processors
 
 	unreleased sync.Map // of *db.Upload
 
@@ -172,7 +176,7 @@ func (j *Job) Load(ctx context.Context) error {
 		return j.loadSorted(objstore.WithPriority(ctx, objstore.PriorityBackground))
 	}
 	const memoryBytes = 64 << 20
-	j.Limits.complete(memoryBytes)
+	j.setLimits(memoryBytes)
 	var err error
 	if j.baseline, err = j.db.HoldLatest(ctx); err != nil {
 		return err
@@ -194,7 +198,7 @@ func (j *Job) Admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.Limits.complete(memoryBytes)
+	j.setLimits(memoryBytes)
 	j.releaseRoom = release
 	return nil
 }
@@ -279,12 +283,4 @@ func (j *Job) mappers(wanted int) int {
 		return 1
 	}
 	return wanted
-}
-
-// yield lets queries have the processor after every so many steps of a long loop. The
-// scheduler would otherwise leave one that is queued behind the loop waiting for up to 10 ms.
-func yield(step int) {
-	if step%512 == 0 {
-		runtime.Gosched()
-	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// graftBytes is how much one worker turns into leaves at a time. They lie unbroken in a pack.
-	graftBytes = 2 << 20
+	graftBytes = 512 << 10
 	// maxIngestedBlobs bounds the accounts that one checkpoint changes on a job's behalf.
 	maxIngestedBlobs = 1 << 16
 )
@@ -100,9 +100,10 @@ func (j *Job) ingestSome(ctx context.Context, after []byte) (last []byte, done b
 	return cutter.last, done, in.Finish(ctx)
 }
 
-func (j *Job) writeGraft(in *db.Ingestion, entries []kv.Write) error {
+func (j *Job) writeGraft(in *db.Ingestion, entries []kv.Write) (err error) {
+	j.processors.use(func() { err = in.Write(entries) })
 	j.advance(len(entries))
-	return in.Write(entries)
+	return err
 }
 
 // graftCutter divides sorted entries into grafts, each within one target.

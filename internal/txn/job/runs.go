@@ -10,7 +10,6 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/engine/kv"
-	"github.com/varvedb/varve/internal/engine/pack"
 )
 
 // A run is a sequence of blocks, each compressed and stored as a blob. A block's row holds
@@ -53,10 +52,9 @@ type storedBlock struct {
 	uploads *Uploads
 }
 
-func (j *Job) storeBlock(ctx context.Context, b *openBlock, compressing pack.Gate) (storedBlock, error) {
-	compressing.Enter()
-	data := codec.Compress(nil, b.entries)
-	compressing.Leave()
+func (j *Job) storeBlock(ctx context.Context, b *openBlock) (storedBlock, error) {
+	var data []byte
+	j.processors.use(func() { data = codec.Compress(nil, b.entries) })
 	uploads := &Uploads{job: j}
 	ref, err := uploads.Upload(ctx, data)
 	if err != nil {
@@ -80,10 +78,9 @@ func (j *Job) writeRun(ctx context.Context, entries source) error {
 		waiting = nil
 		return j.commit(ctx, rows)
 	}
-	compressing := pack.NewGate(j.Limits.Workers)
 	produce := func(ctx context.Context, start func(task[storedBlock]) error) error {
 		return j.cutIntoBlocks(ctx, entries, func(b *openBlock) error {
-			return start(func(ctx context.Context) (storedBlock, error) { return j.storeBlock(ctx, b, compressing) })
+			return start(func(ctx context.Context) (storedBlock, error) { return j.storeBlock(ctx, b) })
 		})
 	}
 	err := inOrder(ctx, blocksInFlight, produce, func(ctx context.Context, b storedBlock) error {
@@ -208,7 +205,8 @@ func (j *Job) readBlock(ctx context.Context, ref blockRef) (block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return codec.Decompress(data, maxBlockBytes)
+	j.processors.use(func() { data, err = codec.Decompress(data, maxBlockBytes) })
+	return data, err
 }
 
 // reduceRuns merges the oldest runs into new ones, until all can be merged at once.
