@@ -71,15 +71,36 @@ also changes when a foreign key comes to refer to the table, as happens all thro
 A sorted job takes about fourteen trips to the store before it has done anything. So below 100,000 rows and 32 MB the baseline is a snapshot in memory, and its
 rows are added by the code that catches up: three trips, as before. A cluster that is not yet finalised does that at any size, so the old backfill could be deleted.
 
-## Measurements
-`scripts/bench-jobs alone 1000000 4000000`, at 50-200 ms a request, with rows of 100 bytes. One run, on a shared machine
-with a load of 60 on its 32 cores. Afterwards the rows were summed and `varve check` passed.
+## Yielding
+The first version gave each stage a quarter of the cores. But the stages overlap: 10 to 13 threads were runnable on 8 cores, and commits queued
+behind them. Now all stages take turns from one share. A worker also times how long the scheduler takes to give its processor back, and if that is long it rests
+four times as long. This needs no knowledge of the main job, and on an idle node it costs nothing that we could measure. Grafts were cut into smaller pieces at the same time, so the
+gain is not shared out between the three.
 
-| | rows a second |
-|---|---|
-| import with two secondary indexes, one unique and random: 1 million rows; 4 million | 151,000; 267,000 |
-| CREATE INDEX on a random integer | 657,000 |
-| a change of type, with three secondary indexes | 254,000 |
+## Measurements
+The steps of `scripts/bench-jobs`, by hand, on three pairs of 8-core virtual machines: a node on one, and on the other the client and a store at 50-200 ms a request.
+Each cell has a figure for each pair. The first pair was slower even without a job. Imported rows are 118 bytes of CSV, with two secondary indexes, one unique and random.
+
+| idle node, thousands of rows a second | target | before yielding | now |
+|---|---|---|---|
+| import of 5 million rows | 200 | 319, 355, 330 | not run |
+| import of 20 million | 200 | 366, 400, 378 | 372, 392, 374 |
+| CREATE INDEX on a random integer, 20 million | 400 | 1,147, 1,248, 1,136 | 1,135, 1,251, 1,050 |
+| INT to DECIMAL, 5 million | | 324, 303, 292 | not run |
+
+Beside 5,000 sales a second, for 20 s, a job was run again and again on their table of 3 million photos. The books balanced each time.
+
+| | the old backfill | before yielding | now |
+|---|---|---|---|
+| p99 alone, ms | | 184, 171, 182 | 214, 163, 165 |
+| p99 beside an index of the titles | 642, 347, 254 | 537, 209, 305; again 695, 220, 231 | 375, 178, 181 |
+| that index, thousands of rows a second | 68 to 71 | 250 to 338 | 227 to 332 |
+| p99 beside a rewrite | | 526, 256, 311 | 421, 184, 188 |
+| the longest sale beside a rewrite | | 1,484, 423, 716 | 1,003, 408, 682 |
+| that rewrite, thousands of rows a second | | | 170, 209, 202 |
+
+So the targets of 1.25 times the p99, and of no wait over a second, are met on two pairs and **missed on the first**, at 1.75 times and 1,003 ms. We suspect its
+host, but did not show that. The target of 400,000 rows a second is met on an idle node, and not by this smaller index of text beside the main job.
 
 ## How it was tested
 2,000 seeds of [the simulation](../docs/testing.md#the-simulation-of-a-long-job) pass, and it or a directed test catches each of 13 planted bugs. It found
