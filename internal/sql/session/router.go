@@ -121,7 +121,8 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	if r.remote.link != nil && r.remote.link.Peer() == node {
 		return nil
 	}
-	if r.remote.flags.Has(forward.Locking) {
+	// Later statements go where the last one did, so UNLOCK TABLES would not come back to a lock on this node.
+	if r.remote.flags.Has(forward.Locking) || s.locking.tables != nil && node != peers.Self() {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
 	r.closeLink()
