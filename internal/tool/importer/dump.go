@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"strings"
 )
@@ -12,10 +13,28 @@ type dumpReader struct {
 	*lineReader
 	chunker
 	delimiter string
+	whole     *completeness
 }
 
-func readDump(r *lineReader, f file, k chunker) error {
-	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";"}
+// completeness is the evidence, over all of a dump's files, that the program which wrote it has finished.
+// One that fails between two statements leaves no other sign.
+type completeness struct {
+	hasContent bool  // beyond settings
+	unmatched  Place // of mysqldump's first comment, until its last has come
+}
+
+func (c *completeness) check(first Place) error {
+	switch {
+	case c.unmatched != Place{}:
+		return badInput(c.unmatched, `the dump that begins here has no line "-- Dump completed", so it was cut short; if you meant to cut it, remove this line`)
+	case !c.hasContent:
+		return badInput(first, "the dump is empty")
+	}
+	return nil
+}
+
+func readDump(r *lineReader, f file, k chunker, whole *completeness) error {
+	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", whole: whole}
 	if f.fromMydumper {
 		d.delimiter = ";\n"
 	}
@@ -49,11 +68,21 @@ func (d *dumpReader) skipBlanks() {
 		case isBlank(c):
 			d.next()
 		case strings.IndexByte("#-/", c) >= 0 && d.commentEnd() != "":
-			d.appendThrough(nil, d.commentEnd())
+			d.skipComment()
 		default:
 			return
 		}
 	}
+}
+
+func (d *dumpReader) skipComment() {
+	switch {
+	case d.startsWith("-- MySQL dump "), d.startsWith("-- MariaDB dump "):
+		d.whole.unmatched = cmp.Or(d.whole.unmatched, d.Place)
+	case d.startsWith("-- Dump completed"):
+		d.whole.unmatched, d.whole.hasContent = Place{}, true // the database may really have been empty
+	}
+	d.appendThrough(nil, d.commentEnd())
 }
 
 func (d *dumpReader) startsWithWord(word string) bool {
@@ -82,7 +111,11 @@ func (d *dumpReader) readStatement() error {
 	if err := d.flush(); err != nil {
 		return err
 	}
-	return d.to.statement(statement{at, string(text)})
+	s := statement{at, string(text)}
+	if kind, _, _ := s.classify(); kind != setting && kind != ignored {
+		d.whole.hasContent = true
+	}
+	return d.to.statement(s)
 }
 
 // appendUntil copies text until done says so, which it asks only outside quotes and comments.

@@ -178,6 +178,7 @@ func (im *Import) step(verb, table string) string {
 
 // readAll gives the whole input to a consumer.
 func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
+	var whole completeness
 	for _, f := range im.files {
 		to.beginFile(f)
 		err := f.read(progress, func(r *lineReader) error {
@@ -185,11 +186,14 @@ func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
 			if im.CSV != nil {
 				return readCSV(r, im.CSV, k)
 			}
-			return readDump(r, f, k)
+			return readDump(r, f, k, &whole)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if im.CSV != nil {
+		return nil
+	}
+	return whole.check(Place{im.Paths[0], 1})
 }

@@ -304,3 +304,31 @@ func TestTheSameFilesResumeAnImport(t *testing.T) {
 	f.must(f.newImport(importer.Config{}, path).Run(t.Context()))
 	f.expectDump(3000)
 }
+
+// A mysqldump that fails leaves a file that is empty, or that ends between two statements.
+func TestAnUnfinishedDumpReplacesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create database shop; create table shop.precious (id int)")
+	const begun = "-- MariaDB dump 10.19\nCREATE TABLE t (id int);\n"
+	for _, text := range []string{"", "SET NAMES utf8mb4;", begun, "-- MySQL dump 10.13\nCREATE TABLE t (id int);\n"} {
+		err := f.newImport(importer.Config{Replace: true}, f.write("shop.sql", text)).Run(t.Context())
+		if _, bad := errors.AsType[*importer.BadInput](err); !bad {
+			t.Errorf("%q: %v", text, err)
+		}
+		f.expect("select count(*) from shop.precious", "0")
+	}
+	f.must(f.newImport(importer.Config{Replace: true}, f.write("1.sql", begun), f.write("2.sql", "-- Dump completed on 2027-01-04")).Run(t.Context()))
+}
+
+func TestEveryByteIsImportedAsItIs(t *testing.T) {
+	f := newFixture(t)
+	var all []byte
+	for b := range 256 {
+		all = append(all, byte(b))
+	}
+	escaped := strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\x00", `\0`, "\n", `\n`).Replace(string(all))
+	f.must(f.newImport(importer.Config{}, f.write("shop.sql", "CREATE TABLE t (b blob); CREATE TABLE u (b blob); INSERT INTO t VALUES (_binary '"+escaped+"'), ('"+escaped+"');")).Run(t.Context()))
+	quoted := `"` + strings.ReplaceAll(string(all), `"`, `""`) + `"`
+	f.must(f.newImport(importer.Config{CSV: &importer.CSV{Table: "u", Separator: ','}}, f.write("u.csv", quoted)).Run(t.Context()))
+	f.expect("select group_concat(distinct hex(b)) from (select b from shop.t union all select b from shop.u) x", fmt.Sprintf("%X", all))
+}
