@@ -28,6 +28,9 @@ func (in *instance) newClient(d dice) *client {
 
 func (c *client) run(serving context.Context) {
 	think := oneOf(c.dice, 50*ms, 400*ms, 2*time.Second)
+	if c.world.plan.counting {
+		think = 50 * ms // so that the counter has a queue
+	}
 	for sleep(serving, c.dice.between(ms, think)) {
 		c.world.mu.Lock()
 		lull := time.Until(c.world.lullUntil)
@@ -39,6 +42,8 @@ func (c *client) run(serving context.Context) {
 		patience := oneOf(c.dice, 150*ms, 2*time.Second, 30*time.Second, 30*time.Second)
 		if c.onlyReads {
 			patience = 500 * ms
+		} else if c.world.plan.counting && c.dice.chance(0.95) {
+			patience = 30 * time.Second // a client that gives up breaks the counter's trend
 		}
 		ctx, cancel := context.WithTimeout(c.ctx, patience)
 		c.expect(c.operate(ctx))

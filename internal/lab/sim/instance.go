@@ -114,6 +114,7 @@ func (in *instance) serve(d dice) {
 	}
 	stop()
 	clients.Wait()
+	in.world.count("transactions: predicted writes", int(in.txns.Stats().Predictions))
 	in.txns.Close()
 }
 

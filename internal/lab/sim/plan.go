@@ -23,6 +23,8 @@ type plan struct {
 	transactional bool
 	// pipelined has most of those transactions hand hot keys on before they commit.
 	pipelined bool
+	// counting has those transactions advance a counter, whose writes can be predicted.
+	counting bool
 	// blobs and large are the shares of values that have a blob, and that are large
 	// enough for the log to spill.
 	blobs, large float64

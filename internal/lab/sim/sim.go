@@ -70,13 +70,27 @@ type tenant struct {
 	archivesStuckUntil time.Time
 }
 
+// Variant is a family of plans.
+type Variant int
+
+const (
+	// Ordinary plans give each database a log of its own.
+	Ordinary Variant = iota
+	// SharedLogs plans give the nodes several databases each, which share logs (sharing.go).
+	SharedLogs
+	// PredictedWrites plans have many clients queue for one counter (counter.go).
+	PredictedWrites
+)
+
 // Run simulates one seed. Call it inside a synctest bubble. It keeps disk caches in dir.
-// With sharing, the nodes have several databases each, which share logs (sharing.go).
-func Run(seed uint64, sharing bool, dir string) Report {
+func Run(seed uint64, variant Variant, dir string) Report {
 	w := &world{seed: seed, dir: dir, began: time.Now(), report: Report{Tally: map[string]int{}}}
 	w.plan = drawPlan(w.dice("plan"))
-	if sharing {
+	switch variant {
+	case SharedLogs:
 		w.plan = w.plan.shared(w.dice("shared plan"))
+	case PredictedWrites:
+		w.plan = w.plan.withCounter(w.dice("counter plan"))
 	}
 	w.tell("%+v", w.plan)
 	w.nodes = make([]*process, w.plan.nodes)
@@ -87,7 +101,7 @@ func Run(seed uint64, sharing bool, dir string) Report {
 	w.createTenants()
 	w.storm()
 	w.calm()
-	if sharing && len(w.report.Failures) == 0 {
+	if w.plan.sharing && len(w.report.Failures) == 0 {
 		w.checkLogsAreCollected()
 	}
 	for _, t := range w.tenants {

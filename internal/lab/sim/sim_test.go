@@ -24,13 +24,17 @@ var (
 	until = flag.String("until", "", "ignore other failures, and stop at the first that matches this `regexp`")
 )
 
-func TestSimulation(t *testing.T) { simulate(t, false, cmp.Or(*seeds, 400), mustHappen) }
+func TestSimulation(t *testing.T) { simulate(t, Ordinary, cmp.Or(*seeds, 400), mustHappen) }
 
 func TestSharedLogs(t *testing.T) {
-	simulate(t, true, cmp.Or(*seeds, 50), slices.Concat(mustHappen, mustHappenWithSharing))
+	simulate(t, SharedLogs, cmp.Or(*seeds, 50), slices.Concat(mustHappen, mustHappenWithSharing))
 }
 
-func simulate(t *testing.T, sharing bool, n uint64, mustHappen []string) {
+func TestPredictedWrites(t *testing.T) {
+	simulate(t, PredictedWrites, cmp.Or(*seeds, 8), []string{"transactions: predicted writes", "transactions: broke the counter's trend"})
+}
+
+func simulate(t *testing.T, variant Variant, n uint64, mustHappen []string) {
 	// A panic in the engine ends the whole binary. This puts the seed in its traceback.
 	t.Setenv("GODEBUG", "tracebacklabels=1")
 	if testing.Short() {
@@ -45,7 +49,7 @@ func simulate(t *testing.T, sharing bool, n uint64, mustHappen []string) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < n && (*until == "" || !t.Failed()); i = next.Add(1) - 1 {
-				report := runSeed(t, *first+i, sharing)
+				report := runSeed(t, *first+i, variant)
 				mu.Lock()
 				for what, count := range report.Tally {
 					tally[what] += count
@@ -81,13 +85,13 @@ var mustHappenWithSharing = []string{
 	"shared logs: collected when ended", "trapped at: log manifest", "restores", "peeks",
 }
 
-func runSeed(t *testing.T, seed uint64, sharing bool) (report Report) {
+func runSeed(t *testing.T, seed uint64, variant Variant) (report Report) {
 	replay := fmt.Sprintf("make sim-replay SIM=%s SEED=%d", t.Name(), seed)
 	dir := t.TempDir()
 	pprof.Do(t.Context(), pprof.Labels("replay", replay), func(context.Context) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				report = Run(seed, sharing, dir)
+				report = Run(seed, variant, dir)
 				wanted := regexp.MustCompile(*until)
 				failures := slices.DeleteFunc(report.Failures, func(f string) bool { return !wanted.MatchString(f) })
 				if *story {

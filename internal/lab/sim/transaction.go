@@ -21,13 +21,17 @@ type attempt struct {
 
 // transact runs a random transaction, and restarts it after a conflict.
 func (c *client) transact(ctx context.Context, writes bool) (err error) {
-	t := c.txns.Begin(txn.Options{
+	opts := txn.Options{
 		ReadOnly:     !writes && c.dice.chance(0.5),
 		OneShot:      c.dice.chance(0.5),
 		LockTimeout:  oneOf(c.dice, 0, 300*ms),
 		StoreTimeout: oneOf(c.dice, 0, 5*time.Second),
 		Pipelined:    c.world.plan.pipelined && c.dice.chance(0.9),
-	})
+	}
+	if c.world.plan.counting {
+		opts.Extrapolate = extrapolate
+	}
+	t := c.txns.Begin(opts)
 	defer t.Abort()
 	for range maxAttempts {
 		a := &attempt{client: c, txn: t, op: c.begin()}
@@ -41,9 +45,13 @@ func (c *client) transact(ctx context.Context, writes bool) (err error) {
 }
 
 func (a *attempt) run(ctx context.Context, writes bool) error {
-	commits := writes && a.dice.chance(0.9)
+	commits := writes && a.dice.chance(a.world.plan.commitShare())
 	if a.txn.Pipelined() {
-		if err := a.sell(ctx, writes); err != nil {
+		useHotKey := a.sell
+		if a.world.plan.counting {
+			useHotKey = a.advanceCounter
+		}
+		if err := useHotKey(ctx, writes); err != nil {
 			a.end(a.op, unconfirmed)
 			return err
 		}

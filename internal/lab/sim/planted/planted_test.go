@@ -4,6 +4,7 @@
 //	# What the bug is.
 //	sim REGEXP           the simulation must report a failure that matches
 //	shared REGEXP        so must the simulation with shared logs
+//	predicted REGEXP     so must the simulation with predicted writes
 //	seasons REGEXP       so must the simulation of history
 //	jobs                 so must the simulation of a long job
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
@@ -132,8 +133,8 @@ func parse(t *testing.T, path string) (b bug) {
 	for line := range strings.Lines(string(text)) {
 		switch verb, rest, _ := strings.Cut(strings.TrimSpace(line), " "); {
 		case verb == "" || verb == "#":
-		case verb == "sim" || verb == "shared":
-			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs"}[verb]
+		case verb == "sim" || verb == "shared" || verb == "predicted":
+			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "predicted": "TestPredictedWrites"}[verb]
 			flags := []string{fmt.Sprint("-seeds=", seeds), "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
