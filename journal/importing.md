@@ -34,6 +34,5 @@ A dump sets a `sql_mode` under which a value that does not fit is clipped with a
 See [long jobs](long-jobs.md#measurements). `test` TestImport loads what the real mariadb-dump and mydumper write, and compares dumps of the result.
 
 ## Left open
-- The client looks at a chunk's warnings after the server has taken it. If it is killed just then, a resumed import passes over that chunk, and its warning is lost.
 - One goroutine reads and decompresses. A table must be empty, and is fed by one client.
 - The file of mysqldump 8, whose `_binary` strings go through the full parser, and newer mydumpers were not tried.
