@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - A statement locks and counts only in its own Process. Whoever wants a total adds the processes up.
-//   - No counter of the node ever falls, even while a session is closing.
+//   - No total of a counter ever falls, even while a session is closing.
 package process
 
 import (

@@ -2,10 +2,14 @@ package session
 
 import (
 	"context"
+	"log/slog"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -23,27 +27,36 @@ func CallerOf(ctx context.Context) Caller {
 	return caller
 }
 
-func (s *Session) caller() Caller {
-	account := s.process.Client.User + "@" + s.process.Client.Address
-	if user := s.access.Account(); user != nil {
-		account = user.User + "@" + user.Host
-	}
-	return Caller{account, s.process.Address}
+// auditor logs who changed privileges or destroyed something.
+type auditor struct {
+	state   *sql.BaseSession
+	process *process.Process
+	access  *privilege.Checker
+
+	logger *slog.Logger
 }
 
-// audit logs a statement that has changed who may do what, or has destroyed something. One that
+// record logs a statement that has changed who may do what, or has destroyed something. One that
 // failed has changed nothing, and any client can send those as fast as it likes, so it is left out.
-func (s *Session) audit(st *parse.Statement, err error) {
+func (a *auditor) record(st *parse.Statement, err error) {
 	if !isAudited(st) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
 		return
 	}
-	caller := s.caller()
-	log := s.engine.log.With("account", caller.Account, "client", caller.Client, "statement", st.Redacted(), "current_database", s.GetCurrentDatabase())
+	caller := a.caller()
+	log := a.logger.With("account", caller.Account, "client", caller.Client, "statement", st.Redacted(), "current_database", a.state.GetCurrentDatabase())
 	if err != nil {
 		log.Warn("an administrative statement may or may not have taken effect")
 		return
 	}
 	log.Info("an administrative statement is done")
+}
+
+func (a *auditor) caller() Caller {
+	account := a.process.Client.User + "@" + a.process.Client.Address
+	if user := a.access.Account(); user != nil {
+		account = user.User + "@" + user.Host
+	}
+	return Caller{account, a.process.Address}
 }
 
 func isAudited(st *parse.Statement) bool {

@@ -2,9 +2,7 @@ package session
 
 import (
 	"context"
-	"errors"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
@@ -92,66 +90,4 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	}
 	reply.State, reply.Progress = s.export(s.origin), req.Progress
 	return reply
-}
-
-// open returns a database for the planner. If that is elsewhere the statement goes
-// there, unless it has come here for another, or its transaction belongs here.
-func (s *Session) open(ctx *sql.Context, name string) (*storage.Database, error) {
-	if err := s.access.CheckConfinement(name); err != nil {
-		return nil, err
-	}
-	s.tracker.StallBegan() // it may wait for a takeover
-	d, err := s.engine.catalog.Open(ctx, name)
-	s.tracker.Resume()
-	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
-	if !moved {
-		return d, err
-	}
-	follows := s.run.request.Follows
-	if s.tx.main == nil && (follows == base.SystemDatabase || follows == elsewhere.DB) {
-		return nil, s.needs(elsewhere)
-	}
-	return s.look(ctx, name)
-}
-
-// needs returns the error for a statement that cannot go on without a database that is elsewhere.
-func (s *Session) needs(elsewhere *base.Elsewhere) error {
-	if main := s.tx.main; main != nil {
-		if err := main.database.Manager().DB().Err(); err != nil {
-			return err
-		}
-		return errTwoDatabases
-	}
-	s.run.procedures.fatal = elsewhere // go-mysql-server may swallow or reword it
-	return elsewhere
-}
-
-// look returns a database or, if it is elsewhere, a stand-in that has only its schema.
-func (s *Session) look(ctx *sql.Context, name string) (d *storage.Database, err error) {
-	if err := s.access.CheckConfinement(name); err != nil {
-		return nil, err
-	}
-	if d := s.run.standIns[system.Fold(name)]; d != nil {
-		return d, nil
-	}
-	entry, err := s.engine.catalog.Find(ctx, name)
-	if err == nil {
-		d, err = s.engine.reach(ctx, entry)
-	}
-	if err == nil {
-		err = s.keepStandIn(ctx, d)
-	}
-	return d, err
-}
-
-// keepStandIn has the rest of the statement see the same schema, if d is a stand-in.
-func (s *Session) keepStandIn(ctx context.Context, d *storage.Database) error {
-	if d.Elsewhere() == nil {
-		return nil
-	}
-	if s.run.standIns == nil {
-		s.run.standIns = map[string]*storage.Database{}
-	}
-	s.run.standIns[system.Fold(d.Name())] = d
-	return s.memory.Hold(ctx, d.StandInBytes())
 }

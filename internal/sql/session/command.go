@@ -27,33 +27,32 @@ type Command struct {
 }
 
 // command returns the command that a request calls, if it calls one.
-func (s *Session) command(req *request) (Command, bool) {
+func (a *administrator) command(req *request) (Command, bool) {
 	call, ok := req.statement.AST.(*sqlparser.Call)
 	if !ok || !strings.EqualFold(call.ProcName.Qualifier.String(), commandSchema) {
 		return Command{}, false
 	}
-	command, ok := s.engine.commands[call.ProcName.Name.Lowered()]
+	command, ok := a.commands[call.ProcName.Name.Lowered()]
 	return command, ok
 }
 
-func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*Result, error) {
-	s.beginExecution(execution{request: req, statement: req.statement})
+func (a *administrator) runCommand(ctx *sql.Context, req *request, command Command) (*Result, error) {
 	switch {
-	case !command.ForTenants && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super):
+	case !command.ForTenants && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
 	case req.describe:
 		return &Result{}, nil
-	case s.tx.main != nil:
+	case a.tx.main != nil:
 		return nil, sqlerr.InTransaction.New("This command cannot be run inside a transaction")
 	}
-	args, err := s.commandArguments(ctx, req, command)
+	args, err := a.commandArguments(ctx, req, command)
 	if err == nil && command.ForTenants {
-		err = s.access.AuthorizeDatabase(ctx, args[0], sql.PrivilegeType_Alter)
+		err = a.access.AuthorizeDatabase(ctx, args[0], sql.PrivilegeType_Alter)
 	}
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, s.readOnly.AllowCommand), callerKey{}, s.caller()), args)
+	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, a.modes.AllowCommand), callerKey{}, a.auditor.caller()), args)
 	if err != nil {
 		return nil, err
 	}
@@ -69,13 +68,13 @@ func (s *Session) runCommand(ctx *sql.Context, req *request, command Command) (*
 		}
 		all = append(all, row)
 	}
-	out := output{session: s}
+	out := output{}
 	err = out.addAll(ctx, schema, all)
 	return out.batch, err
 }
 
-func (s *Session) commandArguments(ctx *sql.Context, req *request, command Command) (args []string, _ error) {
-	bound, _, err := s.arguments(ctx, req)
+func (a *administrator) commandArguments(ctx *sql.Context, req *request, command Command) (args []string, _ error) {
+	bound, _, err := a.planner.arguments(ctx, req)
 	if err != nil {
 		return nil, err
 	}

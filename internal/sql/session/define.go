@@ -9,96 +9,111 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
+// definitionHost runs DDL, and implements ddl.Host.
+type definitionHost struct {
+	req *request // set only in the copy that one statement uses
+
+	state     *sql.BaseSession
+	process   *process.Process
+	access    *privilege.Checker
+	run       *execution
+	tx        *txnManager
+	databases *locator
+	planner   *planner
+	queries   *queryRunner
+
+	catalog *tenant.Catalog
+}
+
 // define runs a statement that defines something.
-func (s *Session) define(ctx *sql.Context, req *request, out *output) error {
+func (h *definitionHost) define(ctx *sql.Context, req *request, out *output) error {
 	out.begin(nil, nil)
 	if req.describe {
 		return nil
 	}
-	result, err := ddl.Run(ctx, definitionHost{s, req}, req.statement)
+	result, err := ddl.Run(ctx, h.of(req), req.statement)
 	if err == nil {
-		s.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
+		h.state.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
 		out.addOK(result)
 	}
 	return err
 }
 
-// ImportChunk implements storage.Session.
-func (s *Session) ImportChunk() int64 { return s.vars.ImportChunk }
-
-// definitionHost implements ddl.Host.
-type definitionHost struct {
-	s   *Session
-	req *request
+// of returns a host for one request. A procedure's DDL has its own, so none is shared.
+func (h definitionHost) of(req *request) *definitionHost {
+	h.req = req
+	return &h
 }
 
-func (h definitionHost) Authorize(ctx *sql.Context, also catalog.Account, needed ...plan.Privilege) error {
-	err := h.s.access.Authorize(ctx, needed)
-	if err != nil || also == (catalog.Account{}) || also == h.s.access.Actor() {
+func (h *definitionHost) Authorize(ctx *sql.Context, also catalog.Account, needed ...plan.Privilege) error {
+	err := h.access.Authorize(ctx, needed)
+	if err != nil || also == (catalog.Account{}) || also == h.access.Actor() {
 		return err
 	}
-	defer h.s.access.ActAs(also)()
-	return h.s.access.Authorize(ctx, needed)
+	defer h.access.ActAs(also)()
+	return h.access.Authorize(ctx, needed)
 }
 
-func (h definitionHost) Account(other catalog.Account) (own catalog.Account, exists bool) {
-	_, exists = h.s.access.PrivilegesOf(other)
-	return h.s.access.Actor(), exists
+func (h *definitionHost) Account(other catalog.Account) (own catalog.Account, exists bool) {
+	_, exists = h.access.PrivilegesOf(other)
+	return h.access.Actor(), exists
 }
 
 // Open makes the database the transaction's main one.
-func (h definitionHost) Open(ctx *sql.Context, name string) (*storage.Database, error) {
+func (h *definitionHost) Open(ctx *sql.Context, name string) (*storage.Database, error) {
 	d, err := h.Look(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	h.s.run.executing = true
-	_, err = h.s.txnOn(d, true)
-	h.s.run.executing = false
+	h.run.executing = true
+	_, err = h.tx.on(d, true)
+	h.run.executing = false
 	return d, err
 }
 
-func (h definitionHost) Look(ctx *sql.Context, name string) (*storage.Database, error) {
+func (h *definitionHost) Look(ctx *sql.Context, name string) (*storage.Database, error) {
 	if !storedDatabase(name) {
-		return nil, sql.ErrDatabaseAccessDeniedForUser.New("'"+h.s.Client().User+"'", name)
+		return nil, sql.ErrDatabaseAccessDeniedForUser.New("'"+h.process.Client.User+"'", name)
 	}
-	if err := h.s.access.CheckVisible(ctx, name, ""); err != nil {
+	if err := h.access.CheckVisible(ctx, name, ""); err != nil {
 		return nil, err
 	}
-	return h.s.open(ctx, name)
+	return h.databases.open(ctx, name)
 }
 
-func (h definitionHost) CreateDatabase(ctx *sql.Context, name string) (err error) {
-	req := h.s.run.request
-	if h.s.access.ConfinedTo() != "" {
+func (h *definitionHost) CreateDatabase(ctx *sql.Context, name string) (err error) {
+	req := h.run.request
+	if h.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	} else if !req.Created {
-		err = h.s.engine.catalog.Create(ctx, name)
+		err = h.catalog.Create(ctx, name)
 	}
 	req.Created = err == nil // so the statement can go on where the new database is placed
 	return err
 }
 
-func (h definitionHost) DropDatabase(ctx *sql.Context, name string) error {
-	s := h.s
-	if s.access.ConfinedTo() != "" {
+func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
+	if h.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	}
-	err := s.engine.catalog.Drop(ctx, name)
-	s.run.irreversible = s.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
-	if err == nil && system.SameName(s.GetCurrentDatabase(), name) {
-		s.SetCurrentDatabase("")
+	err := h.catalog.Drop(ctx, name)
+	h.run.irreversible = h.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
+	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {
+		h.state.SetCurrentDatabase("")
 	}
 	return err
 }
 
-func (h definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error) {
-	src, err := h.s.sourceOf(ctx, h.req, ast)
+func (h *definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error) {
+	src, err := h.planner.sourceOf(ctx, h.req, ast)
 	if err != nil {
 		return nil, err
 	}
@@ -107,22 +122,25 @@ func (h definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options 
 		src.key.confined, src.locals = true, in
 	}
 	src.more = func(all *bind.Options) { all.Star = options.Star }
-	q, _, err := h.s.resolve(ctx, src)
+	q, _, err := h.planner.resolve(ctx, src)
 	if err != nil {
 		return nil, err
 	}
 	return q.Statement, nil
 }
 
-func (h definitionHost) Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error) {
-	src, err := h.s.sourceOf(ctx, h.req, ast)
+func (h *definitionHost) Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error) {
+	src, err := h.planner.sourceOf(ctx, h.req, ast)
 	if err != nil {
 		return types.OkResult{}, err
 	}
-	q, env, err := h.s.plan(ctx, src)
+	q, env, err := h.planner.plan(ctx, src)
 	if err != nil {
 		return types.OkResult{}, err
 	}
-	err = h.s.execute(q, env, func() error { return nil })
+	err = h.queries.execute(q, env, func() error { return nil })
 	return env.OK, err
 }
+
+// ImportChunk implements storage.Session.
+func (s *Session) ImportChunk() int64 { return s.vars.ImportChunk }

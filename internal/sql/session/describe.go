@@ -1,65 +1,87 @@
 package session
 
 import (
-	"cmp"
-	"context"
+	"crypto/tls"
+	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// DescriptionHost implements describe.Session.
-func (s *Session) DescriptionHost() describe.Host { return descriptionHost{s} }
+// descriptionHost implements describe.Host, for SHOW and information_schema.
+type descriptionHost struct {
+	state     *sql.BaseSession
+	process   *process.Process
+	access    *privilege.Checker
+	memory    *memoryAccount
+	run       *execution
+	waits     *storeWaits
+	tx        *txnManager
+	databases *locator
+	tls       *tls.ConnectionState
 
-// descriptionHost implements describe.Host.
-type descriptionHost struct{ s *Session }
-
-func (h descriptionHost) Grants() *mysql_db.MySQLDb { return h.s.engine.Grants() }
-func (h descriptionHost) DatabaseNames() []string   { return h.s.engine.catalog.Names() }
-
-func (h descriptionHost) Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet) {
-	return h.s.access.Actor(), h.s.access.Privileges(ctx)
+	catalog    *tenant.Catalog
+	system     *system.Cache
+	grants     *mysql_db.MySQLDb
+	statements *parse.Cache
+	activity   *activityReader
+	nodeStatus func() map[string]int64
 }
 
-func (h descriptionHost) Confinement() (database string, inTrigger bool) {
-	return h.s.access.ConfinedTo(), h.s.access.InTrigger()
+func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.grants }
+
+func (h *descriptionHost) DatabaseNames() []string { return h.catalog.Names() }
+
+// Databases implements describe.Host.
+func (h *descriptionHost) Databases() map[string]system.Database {
+	return h.system.Last().Databases
 }
 
-func (h descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
-	return h.s.engine.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
+func (h *descriptionHost) Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet) {
+	return h.access.Actor(), h.access.Privileges(ctx)
+}
+
+func (h *descriptionHost) Confinement() (database string, inTrigger bool) {
+	return h.access.ConfinedTo(), h.access.InTrigger()
+}
+
+func (h *descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
+	return h.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
 }
 
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.
-func (h descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
-	s := h.s
-	d, err := s.open(ctx, name)
-	if err == nil && s.tx.open && s.tx.readOnly && s.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, s.GetCurrentDatabase()) {
-		_, err = s.txnOn(d, true)
+func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
+	d, err := h.databases.open(ctx, name)
+	if err == nil && h.tx.open && h.tx.readOnly && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
+		_, err = h.tx.on(d, true)
 	}
 	return d, err
 }
 
 // LookInto does the slow part side by side: taking a database over and fetching its catalog's
 // pages, or asking its owner. The session's own transactions, which are for one goroutine, read it afterwards.
-func (h descriptionHost) LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error) {
-	s, found := h.s, make([]*storage.Database, len(names))
+func (h *descriptionHost) LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error) {
+	found := make([]*storage.Database, len(names))
 	entries := map[int]system.Database{}
 	for i, name := range names {
-		found[i] = s.run.standIns[system.Fold(name)]
+		found[i] = h.run.standIns[system.Fold(name)]
 		if found[i] != nil {
 			continue
 		}
-		entry, err := s.engine.catalog.Find(ctx, name)
+		entry, err := h.catalog.Find(ctx, name)
 		if err == nil {
 			entries[i] = entry
 		} else if !sql.ErrDatabaseNotFound.Is(err) {
@@ -69,60 +91,56 @@ func (h descriptionHost) LookInto(ctx *sql.Context, names []string) ([]*storage.
 	group, shared := errgroup.WithContext(ctx)
 	for i, entry := range entries {
 		group.Go(func() (err error) {
-			found[i], err = s.reachInTime(shared, entry, len(entries) > 1)
+			found[i], err = h.databases.reachAndPrefetch(shared, entry, len(entries) > 1)
 			return err
 		})
 	}
 	err := group.Wait()
 	for i := range entries {
 		if err == nil {
-			err = s.keepStandIn(ctx, found[i])
+			err = h.databases.keepStandIn(ctx, found[i])
 		}
 	}
 	return found, err
 }
 
-// reachInTime reads nothing of the session but its settings, so several goroutines may call it.
-func (s *Session) reachInTime(ctx context.Context, entry system.Database, fetch bool) (*storage.Database, error) {
-	d, err := s.engine.reach(ctx, entry)
-	if err == nil && fetch {
-		ctx, cancel := context.WithTimeout(ctx, s.vars.StoreTimeout)
-		defer cancel()
-		d.FetchCatalog(ctx) // only to save time: if it fails, so does the read that follows, with its own error
+// Activity implements describe.Host. A statement that reads a table twice, as a join does, asks the cluster once.
+func (h *descriptionHost) Activity(ctx *sql.Context, request activity.Request) (activity.Report, error) {
+	if report, ok := h.run.activity[request.Topics]; ok {
+		return report, nil
 	}
-	return d, err
+	report, err := h.activity.read(ctx, request, h.waits)
+	if err != nil {
+		return report, err
+	}
+	if len(report.Missing) > 0 {
+		ctx.Warn(sqlerr.Failed.Number, "These nodes did not answer, so their figures are left out: %s", strings.Join(report.Missing, ", "))
+	}
+	if h.run.activity == nil {
+		h.run.activity = map[activity.Topic]activity.Report{}
+	}
+	h.run.activity[request.Topics] = report
+	return report, h.memory.Hold(ctx, report.Bytes())
 }
 
-var maintenanceColumns = sql.Schema{
-	{Name: "Table", Type: types.Text}, {Name: "Op", Type: types.Text}, {Name: "Msg_type", Type: types.Text}, {Name: "Msg_text", Type: types.Text},
+// Status implements describe.Host. As in MySQL, a session's own includes the variables that only the node has.
+func (h *descriptionHost) Status(global bool) map[string]string {
+	all := map[string]string{}
+	for name, n := range h.nodeStatus() {
+		all[name] = fmt.Sprint(n)
+	}
+	if global {
+		return all
+	}
+	for name, n := range h.process.Counters.Status() {
+		all[name] = fmt.Sprint(n)
+	}
+	if state := h.tls; state != nil {
+		all["Ssl_cipher"] = tls.CipherSuiteName(state.CipherSuite)
+		all["Ssl_version"] = strings.Replace(tls.VersionName(state.Version), "TLS ", "TLSv", 1)
+	}
+	return all
 }
 
-// maintain has nothing to do but find the tables: estimates come from the tree, and checkpoints keep that compact.
-func (s *Session) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, out *output) error {
-	var rows []sql.Row
-	for i := 0; i < len(ast.Tables) && !req.describe; i++ {
-		database, name := cmp.Or(ast.Tables[i].Database, s.GetCurrentDatabase()), ast.Tables[i].Name
-		if database == "" {
-			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
-		}
-		err := s.access.Authorize(ctx, []plan.Privilege{
-			{Type: sql.PrivilegeType_Select, Database: database, Table: name}, {Type: sql.PrivilegeType_Insert, Database: database, Table: name}})
-		if err != nil {
-			return err
-		}
-		d, err := s.open(ctx, database)
-		if err != nil {
-			return err
-		}
-		table, err := d.Table(ctx, name)
-		if err != nil {
-			return err
-		}
-		if full := database + "." + name; table != nil {
-			rows = append(rows, sql.Row{full, ast.Operation, "status", "OK"})
-		} else {
-			rows = append(rows, sql.Row{full, ast.Operation, "Error", "Table '" + full + "' doesn't exist"}, sql.Row{full, ast.Operation, "status", "Operation failed"})
-		}
-	}
-	return out.addAll(ctx, maintenanceColumns, rows)
-}
+// DescriptionHost implements describe.Session.
+func (s *Session) DescriptionHost() describe.Host { return s.descriptions }

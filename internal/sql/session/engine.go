@@ -2,10 +2,22 @@
 // execute a statement; everything around that is decided here: when a transaction
 // begins and commits, what a failed statement leaves behind, what must be confirmed
 // before a reply, and when statements are replayed.
+//
+// Transactions are optimistic, and one that fails validation is retried on the server by statement replay
+// (replay.go). A statement passes through Session.Execute, serve, router.route, runHere, dispatch, transact,
+// attempt, step and runStatement, in that order.
+//
+// Invariants:
+//   - A transaction uses the rows of one database, its main one.
+//   - A statement that fails leaves no write behind, unless it is a CALL whose procedure has committed.
+//   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
+//   - A replay stands only if every reply that the client has seen comes out the same.
+//   - Package rerun decides whether a statement that failed while it ran may run again.
 package session
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"maps"
 	"sync/atomic"
@@ -20,6 +32,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -87,16 +100,18 @@ type Engine struct {
 
 	pipelineHotRows bool
 
-	recorder      *activity.Recorder
-	activity      ActivitySource
-	activityReads *semaphore.Weighted
+	recorder *activity.Recorder
+	activity *activityReader
 
 	processes *process.List
 	lastID    atomic.Uint32
 	swept     atomic.Uint64 // the catalog's version when sessions were last checked against accounts
 
-	commits, restarts, conflicts, planned atomic.Uint64
+	counts counts
 }
+
+// counts are behind Stats.
+type counts struct{ commits, restarts, conflicts, planned atomic.Uint64 }
 
 // Stats counts what an engine has done since it started.
 type Stats struct {
@@ -130,7 +145,7 @@ func NewEngine(cfg Config) *Engine {
 		e.now = sql.Now
 	}
 	e.recorder = activity.NewRecorder(max(int(cfg.StatisticsBytes/activity.ShapeBytes), activity.MaxShapesPerDatabase), cfg.Logger)
-	e.activity, e.activityReads = cfg.Activity, semaphore.NewWeighted(maxActivityReads)
+	e.activity = &activityReader{source: cfg.Activity, recorder: e.recorder, reading: semaphore.NewWeighted(maxActivityReads)}
 	e.processes = process.NewList()
 	e.commands = map[string]Command{"cancel_job": {Args: 2, ForTenants: true, Run: e.cancelJob}}
 	maps.Copy(e.commands, cfg.Commands)
@@ -160,7 +175,7 @@ func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{Commits: e.commits.Load(), Restarts: e.restarts.Load(), Conflicts: e.conflicts.Load(), Plans: e.planned.Load(), WorkBytes: e.workMemory.Used()}
+	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.counts.planned.Load(), WorkBytes: e.workMemory.Used()}
 }
 
 // Close stops the engine's background work. Close its own clients' sessions first.
@@ -170,4 +185,20 @@ func (e *Engine) Close() {
 	}
 	e.snapshots.Close()
 	e.catalog.Close()
+}
+
+// Sync makes names and accounts less than system.MaxAge old, or fails.
+//
+// It disconnects the clients of accounts that have been dropped. They would keep
+// their locks, and inherit the privileges of the next account with that name.
+func (e *Engine) Sync(ctx context.Context) error {
+	err := e.catalog.Sync(ctx)
+	if version := uint64(e.catalog.Version()); e.swept.Load() != version && e.swept.Swap(version) != version {
+		for p := range e.processes.All {
+			if p.Connected() && privilege.FindAccount(e.grants, p.Client) == nil {
+				p.Kill()
+			}
+		}
+	}
+	return err
 }

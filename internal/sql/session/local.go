@@ -15,21 +15,21 @@ import (
 // runHere runs a request on this node. It returns a bare *base.Elsewhere only if
 // it has left the session as it was, for another node to run the request instead.
 func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
-	s.beginCall(req)
-	defer func() { s.endCall(req, result, err) }()
+	s.meter.begin(req, s.tx.main)
+	defer func() { s.meter.end(req, result, err) }()
 
 	sent := req.statement // an EXECUTE is replaced by what it names
 	for tries := 1; ; tries++ {
-		before, next, inTransaction := s.tx.unbound(), s.nextReadOnly, s.tx.main != nil
+		before, next, inTransaction := s.tx.unbound(), s.tx.nextReadOnly, s.tx.main != nil
 		s.beginExecution(execution{})
-		s.lastOpened = nil
+		s.tx.lastOpened = nil
 		result, err := s.dispatch(ctx, req, stream)
-		s.watchLocks()
+		s.locks.watch()
 		if !sqlerr.EndsTransaction(err) {
 			return result, err
 		}
-		s.abort()
-		facts := s.run.facts(s.failureOf(err))
+		s.tx.abort()
+		facts := s.run.facts(s.tx.failureOf(err))
 		facts.Tries, facts.InTransaction, facts.CommitsFirst = tries, inTransaction, commitsFirst(req.statement)
 		req.statement, req.using = sent, nil
 		elsewhere, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
@@ -37,7 +37,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		case rerun.CarryOn:
 			return nil, elsewhere
 		case rerun.StartOver:
-			s.tx, s.nextReadOnly = before, next
+			s.tx.transaction, s.tx.nextReadOnly = before, next
 			if moved {
 				return nil, elsewhere
 			}
@@ -47,25 +47,11 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 				return nil, sqlerr.Translate(err)
 			}
 			if sqlerr.Conflict.Is(err) {
-				s.engine.conflicts.Add(1)
+				s.engine.counts.conflicts.Add(1)
 			}
 			return nil, err
 		}
 	}
-}
-
-// failureOf classifies an error that has ended the transaction, and that no replay has cured.
-func (s *Session) failureOf(err error) rerun.Failure {
-	_, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
-	switch {
-	case sqlerr.UnknownOutcome.Is(err):
-		return rerun.Other
-	case moved:
-		return rerun.Moved
-	case s.databaseHasLeft():
-		return rerun.Closed
-	}
-	return rerun.Other
 }
 
 // commitsFirst reports whether a statement ends the open transaction before it looks for a database.
@@ -75,14 +61,4 @@ func commitsFirst(st *parse.Statement) bool {
 		return true
 	}
 	return st.Kind == parse.Define
-}
-
-// databaseHasLeft reports whether the statement failed because its database was
-// closed under it or, in a cluster, taken by another node.
-func (s *Session) databaseHasLeft() bool {
-	if s.lastOpened == nil {
-		return false
-	}
-	err := s.lastOpened.Manager().DB().Err()
-	return errors.Is(err, base.ErrClosed) || err != nil && s.engine.cluster.Peers != nil
 }

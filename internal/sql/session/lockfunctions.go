@@ -17,7 +17,7 @@ var lockFunctions = []lockFunction{
 		if s.tx.main != nil {
 			rows = s.tx.main.database.Manager()
 		}
-		switch acquired, err := s.namedLocks.Acquire(ctx, name, seconds, rows); {
+		switch acquired, err := s.locks.named.Acquire(ctx, name, seconds, rows); {
 		case err != nil:
 			return nil, err
 		case acquired:
@@ -26,7 +26,7 @@ var lockFunctions = []lockFunction{
 		return int8(0), nil
 	}},
 	{"release_lock", 1, types.Int8, func(_ *sql.Context, s *Session, name namedlock.Name, _ float64) (any, error) {
-		if s.namedLocks.Release(name) {
+		if s.locks.named.Release(name) {
 			return int8(1), nil
 		} else if _, held := s.engine.namedLocks.Owner(name); held {
 			return int8(0), nil
@@ -46,7 +46,7 @@ var lockFunctions = []lockFunction{
 		return nil, nil
 	}},
 	{"release_all_locks", 0, types.Int32, func(_ *sql.Context, s *Session, _ namedlock.Name, _ float64) (any, error) {
-		return s.namedLocks.ReleaseAll(), nil
+		return s.locks.named.ReleaseAll(), nil
 	}},
 }
 
@@ -63,7 +63,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	s := sessionOf(ctx)
 	if s.run.replaying {
 		return a.Fail(sql.ErrUnsupportedFeature.New("replaying " + f.name))
-	} else if err := s.findNamedLocks(ctx); err != nil {
+	} else if err := s.locks.findNamedLocks(ctx); err != nil {
 		return a.Fail(err)
 	}
 	s.run.irreversible = true

@@ -3,17 +3,43 @@ package session
 import (
 	"context"
 
-	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
-// Go cannot say which goroutine owns which memory. So a session estimates what it
-// holds wherever that can grow, and asks the node's budget first. What escapes
-// the estimates is left to Shed.
+// memoryAccount is a session's account with the node's memory budget. The session estimates what it holds
+// wherever that can grow, and asks first. What escapes the estimates is left to Engine.Shed.
+type memoryAccount struct {
+	*workmem.Account
 
-// kept is what a session's account has been told outlasts the statement.
-type kept struct {
-	writes   int64
-	prepared int64 // through the protocol
+	// The Account has been told that these outlast the statement.
+	writeBytes    int64 // of the open transaction
+	preparedBytes int64 // of statements that were prepared through the protocol
+}
+
+func (m *memoryAccount) keepWrites(bytes int64) {
+	m.Keep(bytes - m.writeBytes)
+	m.writeBytes = bytes
+}
+
+// affordWrites waits until the transaction may hold so many bytes of writes in all.
+func (m *memoryAccount) affordWrites(ctx context.Context, bytes int64) error {
+	m.keepWrites(bytes)
+	return m.Hold(ctx, 0)
+}
+
+func (m *memoryAccount) keepPrepared(ctx context.Context, bytes int64) error {
+	if err := m.Afford(ctx, max(0, bytes-m.preparedBytes)); err != nil {
+		return err
+	}
+	m.Keep(bytes - m.preparedBytes)
+	m.preparedBytes = bytes
+	return nil
+}
+
+// KeepPrepared waits until the session may keep so many bytes of prepared statements in all.
+func (s *Session) KeepPrepared(bytes int64) error {
+	return s.memory.keepPrepared(s.process.Context(), bytes)
 }
 
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
@@ -22,33 +48,27 @@ func (s *Session) FinishStatement() {
 	if s.tx.main != nil {
 		writes = s.tx.main.HeldBytes()
 	}
-	s.keep(&s.kept.writes, writes)
+	s.memory.keepWrites(writes)
 	s.memory.FinishStatement()
-}
-
-func (s *Session) keep(was *int64, bytes int64) {
-	s.memory.Keep(bytes - *was)
-	*was = bytes
-}
-
-// KeepPrepared waits until the session may keep so many bytes of prepared statements in all.
-func (s *Session) KeepPrepared(bytes int64) error {
-	if err := s.memory.Afford(s.process.Context(), max(0, bytes-s.kept.prepared)); err != nil {
-		return err
-	}
-	s.keep(&s.kept.prepared, bytes)
-	return nil
-}
-
-// affordParsing waits for room for a statement's tree and plan, which can be a hundred times its text.
-func (s *Session) affordParsing(ctx context.Context, text string) error {
-	return s.memory.Afford(ctx, parse.TreeBytes(text, s.ParserOptions()))
-}
-
-func (s *Session) affordWrites(ctx context.Context, bytes int64) error {
-	s.keep(&s.kept.writes, bytes)
-	return s.memory.Hold(ctx, 0)
 }
 
 // Pass implements row.Meter.
 func (s *Session) Pass(ctx context.Context, bytes int64) error { return s.memory.Pass(ctx, bytes) }
+
+// ReserveMemory waits until the current database's share of memory has room for a large statement.
+func (s *Session) ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error) {
+	if release := s.admission.TryBorrow(bytes); release != nil {
+		return release, nil
+	}
+	defer base.Stall(ctx)()
+	return s.admission.Borrow(ctx, bytes)
+}
+
+// AwaitMemory calls wait, which gets memory for the next statement. If that
+// stalls, the open transaction does not keep others waiting for its rows.
+func (s *Session) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
+	if s.tx.main == nil {
+		return wait(ctx)
+	}
+	return s.tx.main.AwaitMemory(ctx, wait)
+}

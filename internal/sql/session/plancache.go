@@ -5,11 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/varvedb/varve/internal/sql/memo"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // planCache has the plans of every statement that may run again, for all of a node's sessions.
@@ -65,22 +62,4 @@ func (c *planCache) watch(d *storage.Database) {
 		c.watched.Delete(d) // first, so that a plan which is added meanwhile starts another sweep
 		c.plans.DeleteFunc(func(variants []*query) bool { return variants[0].database == d })
 	}()
-}
-
-// schemaHolds reports whether the session's transaction sees the schema that a plan was bound to.
-func (s *Session) schemaHolds(ctx *sql.Context, on *dependence) (bool, error) {
-	if on.database == nil {
-		return true, nil
-	}
-	if on.database.Manager().DB().Err() != nil {
-		return false, nil
-	}
-	if version := s.engine.catalog.Version(); system.Version(on.named.Load()) != version {
-		if d, err := s.engine.catalog.Open(ctx, on.database.Name()); d != on.database || err != nil {
-			return false, nil // binding it again will meet any error
-		}
-		on.named.Store(uint64(version))
-	}
-	schema, err := on.database.SchemaVersion(ctx)
-	return schema == on.schema, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/process"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/activity"
 )
 
@@ -28,21 +27,6 @@ func (s *Session) RunningSince() (since time.Time, running bool) { return s.proc
 
 // CountTraffic counts bytes on the client's connection.
 func (s *Session) CountTraffic(received, sent int) { s.process.Counters.CountTraffic(received, sent) }
-
-// kill runs KILL QUERY or KILL CONNECTION on a session of this node.
-func (s *Session) kill(ctx *sql.Context, id uint32, connection bool) error {
-	switch victim := s.engine.processes.Find(id); {
-	case victim == nil:
-		return sqlerr.NoSuchConnection.New("Unknown thread id: %d", id)
-	case !s.process.SameAccount(victim) && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super):
-		return sqlerr.NotOwner.New("You are not owner of thread %d", id)
-	case connection:
-		victim.Kill()
-	default:
-		victim.Interrupt(nil)
-	}
-	return nil
-}
 
 // processList is SHOW PROCESSLIST as one session sees it.
 type processList struct {

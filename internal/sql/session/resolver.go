@@ -4,20 +4,17 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // resolver finds the tables of one statement for the binder, and notes what its plan comes to depend on.
 type resolver struct {
-	session     *Session
+	planner     *planner
 	query       *query
 	show        *parse.Show // if the statement is its query
 	presentOnly bool        // the time after AS OF may be a placeholder, which has no value yet
@@ -26,15 +23,15 @@ type resolver struct {
 
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
-	s := c.session
-	if err := s.access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
+	pl := c.planner
+	if err := pl.access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
 	if !storedDatabase(name.Database) {
 		c.query.readsCatalog = true
 		return c.systemTable(ctx, name)
 	}
-	d, err := s.open(ctx, name.Database)
+	d, err := pl.databases.open(ctx, name.Database)
 	if err != nil {
 		return bind.Relation{}, err
 	}
@@ -49,7 +46,7 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 	}
 	table, err := d.Table(ctx, name.Table)
 	if table == nil && err == nil {
-		return s.view(ctx, d, name.Table)
+		return pl.parser.view(ctx, d, name.Table)
 	}
 	if !past && !slices.Contains(c.query.rowSources, d) {
 		c.query.rowSources = append(c.query.rowSources, d)
@@ -97,33 +94,4 @@ func (c *resolver) finish(ctx *sql.Context) error {
 	schema, err := q.database.SchemaVersion(ctx)
 	q.Unshared = q.Unshared || schema != q.schema
 	return err
-}
-
-func (s *Session) view(ctx *sql.Context, d *storage.Database, name string) (bind.Relation, error) {
-	stored, err := d.View(ctx, name)
-	if err != nil {
-		return bind.Relation{}, err
-	} else if stored == nil {
-		return bind.Relation{}, sql.ErrTableNotFound.New(name)
-	}
-	definition, err := s.definition(stored.Create, stored.SQLMode)
-	if err != nil {
-		return bind.Relation{}, err
-	}
-	spec := definition.ViewSpec
-	return bind.Relation{View: bind.ViewOf(spec)}, nil
-}
-
-// definition parses the stored statement that made a view or a procedure.
-func (s *Session) definition(text, sqlMode string) (*sqlparser.DDL, error) {
-	st, err := s.engine.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
-	if err != nil {
-		return nil, err
-	}
-	return st.AST.(*sqlparser.DDL), nil
-}
-
-// storedDatabase reports whether a name is that of a tenant's database, and not of one that the node makes up.
-func storedDatabase(name string) bool {
-	return !system.SameName(name, system.Name) && !privilege.IsInformationSchema(name)
 }

@@ -28,7 +28,7 @@ func (e *Engine) SetOperatorBytes(bytes int64) {
 func (e *Engine) Spill() *spill.Dir { return e.spill }
 
 // Memory implements exec.Session.
-func (s *Session) Memory() *workmem.Account { return s.memory }
+func (s *Session) Memory() *workmem.Account { return s.memory.Account }
 
 // OperatorBytes implements exec.Session.
 func (s *Session) OperatorBytes() int64 { return s.engine.operatorBytes.Load() }
@@ -43,20 +43,19 @@ func (s *Session) CreateSpillFile() (*spill.File, error) {
 }
 
 // Trips implements exec.Session.
-func (s *Session) Trips() int64 { return s.reads.trips.Load() }
+func (s *Session) Trips() int64 { return s.waits.trips.Load() }
 
-// readObserver hears how the reads of a session's transactions fare.
+// readObserver is told when a read by one of the session's transactions fails.
 //
 // Invariant: once a read has failed, its statement fails with that error and commits nothing more.
 // A library function may turn the error into NULL, and IGNORE or a handler may pass over it, so
 // it is latched here, where reads happen, and step looks for it.
 type readObserver struct {
-	trips  atomic.Int64
 	failed atomic.Pointer[error] // the first of the running statement
 }
 
 // ReadFailed implements txn.FailureObserver.
-func (s *Session) ReadFailed(err error) { s.reads.failed.CompareAndSwap(nil, &err) }
+func (o *readObserver) ReadFailed(err error) { o.failed.CompareAndSwap(nil, &err) }
 
 func (o *readObserver) failure() error {
 	if err := o.failed.Load(); err != nil {
@@ -74,3 +73,6 @@ func (o *readObserver) overrule(err error) error {
 	}
 	return failure
 }
+
+// ReadFailed is called by package row when a large value cannot be fetched.
+func (s *Session) ReadFailed(err error) { s.reads.ReadFailed(err) }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -10,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/process"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -32,7 +35,7 @@ type Result struct {
 
 // output gathers a statement's result.
 type output struct {
-	session  *Session
+	sender   *rowSender          // needed only with stream
 	stream   func(*Result) error // nil to gather everything
 	batch    *Result
 	reserved reservation // the bytes in batch
@@ -176,24 +179,16 @@ func (o *output) addOK(ok types.OkResult) {
 	}
 }
 
-// makeRoom sends the batch if it is full. The rows of an autocommit statement that
-// has written are all held, because they are not true until it commits.
+// makeRoom sends the batch if it is full, and may be sent.
 func (o *output) makeRoom(ctx *sql.Context) error {
-	s := o.session
 	switch {
 	case o.reserved < batchBytes:
 		return nil
 	case o.discard:
-	case o.stream == nil, !s.tx.open && s.tx.wrote():
+	case o.stream == nil, !o.sender.maySend():
 		return nil
 	default:
-		if err := s.confirm(ctx); err != nil {
-			return err
-		}
-		s.run.streamed = true
-		s.meter.work.RowsReturned += int64(len(o.batch.Wire.Rows))
-		s.process.NoteRowsSent()
-		if err := o.stream(o.batch); err != nil {
+		if err := o.sender.send(ctx, o.batch, o.stream); err != nil {
 			return err
 		}
 	}
@@ -237,4 +232,25 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 		fields[i] = describe.PlainField(ctx, column)
 	}
 	return fields
+}
+
+// rowSender sends batches of rows ahead of a reply, once they are as safe to tell as the reply would be.
+type rowSender struct {
+	process *process.Process
+	run     *execution
+	meter   *statementMeter
+	tx      *txnManager
+}
+
+// maySend is false for an autocommit statement that has written, whose rows are not true until it commits.
+func (r *rowSender) maySend() bool { return r.tx.open || !r.tx.wrote() }
+
+func (r *rowSender) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := r.tx.confirm(ctx); err != nil {
+		return err
+	}
+	r.run.streamed = true
+	r.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
+	r.process.NoteRowsSent()
+	return stream(batch)
 }

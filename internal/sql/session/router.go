@@ -59,7 +59,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return result, err
 	}
 	first := peers.Self()
-	if _, isCommand := s.command(req); r.remote.link != nil && (!isCommand || r.remote.flags.Has(forward.Bound|forward.Locking)) {
+	if _, isCommand := s.admin.command(req); r.remote.link != nil && (!isCommand || r.remote.flags.Has(forward.Bound|forward.Locking)) {
 		first = r.remote.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
@@ -74,7 +74,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return req.follow(err)
 	})
 	if sqlerr.EndsTransaction(err) && s.tx.open { // no node would have it
-		s.abort()
+		s.tx.abort()
 		r.closeLink()
 	}
 	return result, err
@@ -122,7 +122,7 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 		return nil
 	}
 	// Later statements go where the last one did, so UNLOCK TABLES would not come back to a lock on this node.
-	if r.remote.flags.Has(forward.Locking) || s.locking.tables != nil && node != peers.Self() {
+	if r.remote.flags.Has(forward.Locking) || s.locks.tables != nil && node != peers.Self() {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
 	r.closeLink()
@@ -241,7 +241,7 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	case rerun.FailInDoubt:
 		outcome = base.ErrUnknownOutcome
 	}
-	s.abort()
+	s.tx.abort()
 	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node, cause)
 }
 

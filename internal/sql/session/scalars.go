@@ -22,7 +22,7 @@ var _ interface {
 func (s *Session) Afford(ctx context.Context, bytes int64) error { return s.memory.Afford(ctx, bytes) }
 
 // Random implements expr.Randomizer.
-func (s *Session) Random() *rand.ChaCha8 { return s.random() }
+func (s *Session) Random() *rand.ChaCha8 { return s.run.randomSource() }
 
 // PermitSpatial implements expr.SpatialGuard.
 func (s *Session) PermitSpatial(ctx *sql.Context) error {
@@ -52,8 +52,8 @@ func init() {
 }
 
 func lastCommitTime(a *expr.Arguments) any {
-	if s := sessionOf(a.Env.Ctx); s.lastCommit.Seq != 0 {
-		return s.lastCommit.Time.String()
+	if s := sessionOf(a.Env.Ctx); s.tx.lastCommit.Seq != 0 {
+		return s.tx.lastCommit.Time.String()
 	}
 	return nil
 }

@@ -13,8 +13,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
-	"github.com/varvedb/varve/internal/cluster/suspension"
-	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -23,10 +21,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/variable"
-	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 // Conn is what a session needs of its client's connection. The zero Conn suits
@@ -44,41 +40,53 @@ type Conn struct {
 	TLS *tls.ConnectionState
 }
 
-// Session is one client's state. Only Interrupt, Kill, CheckTimeouts and RunningSince
-// may be called while another goroutine is using it.
+// Session is one client's state. It takes each statement from its text to its reply, and answers the
+// interfaces through which other packages reach it. The work is done by its parts. Each part uses only
+// those listed before it, except that a replay and a procedure call back to run a statement.
+//
+// Only Interrupt, Kill, CheckTimeouts and RunningSince may be called while another goroutine is using it.
 type Session struct {
 	*sql.BaseSession
 	engine   *Engine
 	conn     Conn
+	origin   rpc.ID       // the node that its client is connected to, if that is another
 	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
-	process  *process.Process
-	access   *privilege.Checker
-	vars     *variable.Set
-	readOnly *readonly.Guard
-	memory   *workmem.Account
-	kept     kept
-	reads    readObserver
-	// onWrites is affordWrites, bound once and not for each transaction.
-	onWrites func(context.Context, int64) error
 
-	tx           transaction
-	run          execution
-	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
-	lastCommit   base.Commit
-	replayFailed bool // since then
-	released     bool
-	namedLocks   *namedlock.Holder
-	admission    *quota.Seat
-	client       txn.Client
-	lastOpened   *storage.Database // by the running statement
+	// Who the client is, and what it uses.
+	process   *process.Process
+	access    *privilege.Checker
+	modes     *readonly.Guard
+	memory    *memoryAccount
+	vars      *variable.Set
+	admission *quota.Seat
+	tracker   *workTracker
+	waits     *storeWaits
+	reads     *readObserver
+	run       *execution
 
-	meter callMeter
+	// Its transaction.
+	auditor    *auditor
+	meter      *statementMeter
+	hotRows    *hotRowPolicy
+	tx         *txnManager
+	replayer   *replayer
+	sender     *rowSender
+	parser     *parser
+	databases  *locator
+	locks      *lockSet
+	boundaries *boundaries
 
-	// These matter only in a cluster.
-	origin  rpc.ID // the node that its client is connected to, if that is another
-	router  router
-	locking locking
-	tracker *suspension.Tracker
+	// Its statements, by kind.
+	prepared     *preparedStatements
+	planner      *planner
+	queries      *queryRunner
+	setter       *setter
+	routines     *routineHost
+	definitions  *definitionHost
+	descriptions *descriptionHost
+	admin        *administrator
+
+	router router
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -90,45 +98,15 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 	return e.newSession(client, conn, "")
 }
 
-// newSession takes the node that the client is connected to, if that is another.
-func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Session {
-	if conn.ID == 0 {
-		conn.ID = e.NewConnectionID()
-	}
-	s := &Session{
-		BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID),
-		engine:      e,
-		conn:        conn,
-		origin:      origin,
-		admission:   e.shares.NewSeat(),
-	}
-	s.router.local = s
-	s.process = process.New(process.Connection{ID: conn.ID, Address: conn.Address, Client: client, Forwarded: origin != ""}, conn.Close)
-	s.access = privilege.NewChecker(e.grants, client)
-	s.memory, s.onWrites = e.workMemory.NewAccount(func(again bool) { s.process.Evict(e.log, again) }), s.affordWrites
-	s.template = sql.NewContext(s.process.Context(),
-		sql.WithSession(s),
-		sql.WithMemoryManager(e.memory),
-		sql.WithProcessList(processList{viewer: s}),
-		sql.WithServices(sql.Services{LoadInfile: conn.ReadFile}))
-	s.vars = variable.NewSet(variable.Config{Base: s.BaseSession, Context: s.template, Memory: s.memory, Exported: e.cluster.Peers != nil, OnChange: s.settingsChanged})
-	s.vars.Start(conn.Collation)
-	s.readOnly = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
-	s.startTracking()
-	s.namedLocks = e.namedLocks.NewHolder(conn.ID, s.memory, s.tracker)
-	e.processes.Add(s.process)
-	return s
-}
-
 // Close rolls back the open transaction and frees the session's locks.
 func (s *Session) Close() {
-	s.abort()
+	s.tx.abort()
 	s.router.closeLink()
 	s.admission.Close()
 	s.tracker.Close()
-	s.namedLocks.ReleaseAll()
-	s.releaseTables()
-	s.watchLocks()
+	s.locks.named.ReleaseAll()
+	s.locks.releaseTables()
+	s.locks.watch()
 	s.memory.Close()
 	s.engine.processes.Remove(s.process)
 	s.process.Close()
@@ -144,7 +122,7 @@ func (s *Session) InTransaction() (open, readOnly bool) {
 
 // Released reports whether the client has asked, with COMMIT RELEASE, to be
 // disconnected after the reply.
-func (s *Session) Released() bool { return s.released }
+func (s *Session) Released() bool { return s.boundaries.released }
 
 // ParserOptions returns the part of @@sql_mode that affects parsing.
 func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.vars.Parser }
@@ -152,8 +130,8 @@ func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.vars.Parser
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
-	err = s.parsing(text, func() (err error) {
-		st, args, rest, err = s.parse(text, several)
+	err = s.tracker.parsing(text, func() (err error) {
+		st, args, rest, err = s.parser.parse(text, several)
 		return err
 	})
 	if err != nil {
@@ -163,28 +141,10 @@ func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []
 	return st, args, rest, err
 }
 
-func (s *Session) parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
-	if st, rest := parse.Abridge(text, s.ParserOptions()); st != nil && (several || rest == "") {
-		return st, nil, rest, nil
-	}
-	if st, args = s.engine.statements.Match(text, s.ParserOptions()); st != nil {
-		return st, args, "", nil
-	}
-	if err := s.affordParsing(s.process.Context(), text); err != nil {
-		return nil, nil, "", err
-	}
-	if several {
-		st, rest, err = parse.Parse(text, s.ParserOptions())
-	} else {
-		st, err = parse.ParseOne(text, s.ParserOptions())
-	}
-	return st, nil, rest, err
-}
-
 // Prepare parses a statement that may have placeholders.
 func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
-	err = s.parsing(text, func() (err error) {
-		if err = s.affordParsing(s.process.Context(), text); err == nil {
+	err = s.tracker.parsing(text, func() (err error) {
+		if err = s.parser.affordParsing(s.process.Context(), text); err == nil {
 			st, err = s.engine.statements.Prepare(text, s.ParserOptions())
 		}
 		return err
@@ -245,14 +205,14 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	if err := s.admit(s.GetCurrentDatabase()); err != nil && s.tx.main == nil && !s.router.inRemoteTransaction() {
 		return nil, err
 	}
-	before := s.lastCommit
-	result, err := s.router.route(ctx, req, s.asWait(stream))
+	before := s.tx.lastCommit
+	result, err := s.router.route(ctx, req, s.tracker.asWait(stream))
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}
 	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
 	failed := !goesOn && sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err)
-	if failed && rerun.Decide(rerun.Facts{Committed: s.lastCommit != before || req.Created}) == rerun.FailInDoubt {
+	if failed && rerun.Decide(rerun.Facts{Committed: s.tx.lastCommit != before || req.Created}) == rerun.FailInDoubt {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
 		err = sqlerr.UnknownOutcome.New("An earlier part of this work was committed; check before running it again (the rest: %s)", sqlerr.Translate(err).Message)
@@ -279,31 +239,13 @@ func (s *Session) admit(database string) error {
 	return nil
 }
 
-// ReserveMemory waits until the current database's share of memory has room for a large statement.
-func (s *Session) ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error) {
-	if release := s.admission.TryBorrow(bytes); release != nil {
-		return release, nil
-	}
-	defer base.Stall(ctx)()
-	return s.admission.Borrow(ctx, bytes)
-}
-
-// AwaitMemory calls wait, which gets memory for the next statement. If that
-// stalls, the open transaction does not keep others waiting for its rows.
-func (s *Session) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if s.tx.main == nil {
-		return wait(ctx)
-	}
-	return s.tx.main.AwaitMemory(ctx, wait)
-}
-
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	if execute, ok := req.statement.AST.(*sqlparser.Execute); ok && !req.describe {
-		if err := s.resolveExecute(req, execute); err != nil {
+		if err := s.prepared.resolveExecute(req, execute); err != nil {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.refuseOtherEncodings(req)); err != nil {
+	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
@@ -312,8 +254,9 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
-	if command, ok := s.command(req); ok {
-		return s.runCommand(s.newContext(ctx, req), req, command)
+	if command, ok := s.admin.command(req); ok {
+		s.beginExecution(execution{request: req, statement: req.statement})
+		return s.admin.runCommand(s.newContext(ctx, req), req, command)
 	}
 	if req.statement.Kind == parse.Control {
 		s.beginExecution(execution{request: req, statement: req.statement})
@@ -323,7 +266,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		s.GetLastQueryInfo().RowCount.Store(0)
 		return &Result{}, nil
 	}
-	ctx, err := s.readOnly.GuardSystem(ctx, req.statement)
+	ctx, err := s.modes.GuardSystem(ctx, req.statement)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -21,38 +22,46 @@ type assignment struct {
 	t     sql.Type
 }
 
+// setter runs SET.
+type setter struct {
+	state   *sql.BaseSession
+	access  *privilege.Checker
+	run     *execution
+	queries *queryRunner
+}
+
 // runSet works out every value before it assigns any, as MySQL does.
-func (s *Session) runSet(ctx *sql.Context, req *request, assignments sqlparser.SetVarExprs) error {
+func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.SetVarExprs) error {
 	var all []assignment
 	for _, ast := range assignments {
-		settings, err := s.assignmentsOf(ctx, req, ast)
+		settings, err := st.assignmentsOf(ctx, req, ast)
 		if err != nil {
 			return err
 		}
 		all = append(all, settings...)
 	}
 	for _, x := range all {
-		if err := s.apply(ctx, x); err != nil {
+		if err := st.apply(ctx, x); err != nil {
 			return err
 		}
 	}
-	s.GetLastQueryInfo().RowCount.Store(0)
+	st.state.GetLastQueryInfo().RowCount.Store(0)
 	return nil
 }
 
-func (s *Session) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.SetVarExpr) (_ []assignment, err error) {
+func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.SetVarExpr) (_ []assignment, err error) {
 	x := assignment{name: strings.ToLower(ast.Name.Name.String()), scope: ast.Scope}
 	if !ast.Name.Qualifier.IsEmpty() {
 		x.name = strings.ToLower(ast.Name.Qualifier.Name.String()) + "." + x.name
 	}
 	if x.scope == sqlparser.SetScope_User {
-		x.value, x.t, err = s.evaluate(ctx, req, &ast.Expr, false)
+		x.value, x.t, err = st.queries.evaluate(ctx, req, &ast.Expr, false)
 		return []assignment{x}, err
 	}
-	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
+	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !st.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable, and a trigger or procedure never has it")
 	}
-	if x.value, err = s.settingValue(ctx, req, x, &ast.Expr); err != nil {
+	if x.value, err = st.settingValue(ctx, req, x, &ast.Expr); err != nil {
 		return nil, err
 	}
 	with := func(name string, value any) assignment { return assignment{name: name, scope: x.scope, value: value} }
@@ -60,7 +69,7 @@ func (s *Session) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 	case "names":
 		return []assignment{with("character_set_client", x.value), with("character_set_connection", x.value), with("character_set_results", x.value)}, nil
 	case "charset":
-		ofDatabase, err := s.GetSessionVariable(ctx, "character_set_database")
+		ofDatabase, err := ctx.GetSessionVariable(ctx, "character_set_database")
 		return []assignment{with("character_set_client", x.value), with("character_set_results", x.value), with("character_set_connection", ofDatabase)}, err
 	case sqlparser.TransactionStr:
 		if level, ok := strings.CutPrefix(words, "isolation level "); ok {
@@ -72,7 +81,7 @@ func (s *Session) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 }
 
 // settingValue returns what a system variable is to be given. A bare word is a string there.
-func (s *Session) settingValue(ctx *sql.Context, req *request, x assignment, ast *sqlparser.Expr) (any, error) {
+func (st *setter) settingValue(ctx *sql.Context, req *request, x assignment, ast *sqlparser.Expr) (any, error) {
 	switch e := (*ast).(type) {
 	case *sqlparser.Default:
 		return defaultOf(x)
@@ -86,7 +95,7 @@ func (s *Session) settingValue(ctx *sql.Context, req *request, x assignment, ast
 			return string(e.Val), nil
 		}
 	}
-	v, t, err := s.evaluate(ctx, req, ast, false)
+	v, t, err := st.queries.evaluate(ctx, req, ast, false)
 	if v == nil || err != nil || types.IsFloat(t) {
 		return v, err
 	}
@@ -102,27 +111,13 @@ func (s *Session) settingValue(ctx *sql.Context, req *request, x assignment, ast
 	return v, nil
 }
 
-// defaultOf returns a session's default, which is the global value, or the global default.
-func defaultOf(x assignment) (any, error) {
-	if x.name == "names" || x.name == "charset" {
-		x.name = "character_set_server"
-	}
-	v, global, ok := sql.SystemVariables.GetGlobal(x.name)
-	if !ok {
-		return nil, sql.ErrUnknownSystemVariable.New(x.name)
-	} else if x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session {
-		return global, nil
-	}
-	return v.GetDefault(), nil
-}
-
-func (s *Session) apply(ctx *sql.Context, x assignment) error {
-	set := s.SetSessionVariable
+func (st *setter) apply(ctx *sql.Context, x assignment) error {
+	set := ctx.SetSessionVariable
 	switch x.scope {
 	case sqlparser.SetScope_User:
 		return procedure.Assign(ctx, nil, "@"+x.name, x.value, x.t)
 	case sqlparser.SetScope_Global:
-		s.run.irreversible = true
+		st.run.irreversible = true
 		set = sql.SystemVariables.SetGlobal
 	case sqlparser.SetScope_Persist, sqlparser.SetScope_PersistOnly:
 		return sqlerr.Unsupported.New("SET PERSIST is not supported; SET GLOBAL lasts until the node stops")
@@ -138,6 +133,20 @@ func (s *Session) apply(ctx *sql.Context, x assignment) error {
 		err = set(ctx, counterpart.name, counterpart.value)
 	}
 	return err
+}
+
+// defaultOf returns a session's default, which is the global value, or the global default.
+func defaultOf(x assignment) (any, error) {
+	if x.name == "names" || x.name == "charset" {
+		x.name = "character_set_server"
+	}
+	v, global, ok := sql.SystemVariables.GetGlobal(x.name)
+	if !ok {
+		return nil, sql.ErrUnknownSystemVariable.New(x.name)
+	} else if x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session {
+		return global, nil
+	}
+	return v.GetDefault(), nil
 }
 
 // counterpartOf returns the collation that goes with a character set, or the other way round.

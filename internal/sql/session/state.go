@@ -5,30 +5,16 @@ import (
 	"github.com/varvedb/varve/internal/sql/forward"
 )
 
-// unbound returns the transaction as it would be had it not used a database.
-func (tx *transaction) unbound() transaction {
-	bare := transaction{open: tx.open, explicit: tx.explicit, readOnly: tx.readOnly, upgradable: tx.upgradable, tableLocks: tx.tableLocks}
-	for _, p := range tx.savepoints {
-		bare.addBareSavepoint(p.name)
-	}
-	return bare
-}
-
-// addBareSavepoint adds one at the beginning. No replay would set it again, so there must be none.
-func (tx *transaction) addBareSavepoint(name string) {
-	tx.savepoints, tx.log.lost = append(tx.savepoints, savepoint{name: name}), true
-}
-
 // export returns what another node needs in order to carry on the session.
 func (s *Session) export(to rpc.ID) forward.State {
-	tx, info, next := &s.tx, s.GetLastQueryInfo(), s.nextReadOnly
+	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.nextReadOnly
 	state := forward.State{
 		Flags: forward.Flags(0).With(forward.Open, tx.open).With(forward.Explicit, tx.explicit).With(forward.ReadOnly, tx.open && tx.readOnly).
 			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
-			With(forward.Locking, s.locking.pin != nil).With(forward.Released, s.released),
-		Database: s.GetCurrentDatabase(), LastCommit: s.lastCommit, Variables: s.vars.Export(to),
+			With(forward.Locking, s.locks.pin != nil).With(forward.Released, s.boundaries.released),
+		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(to),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
@@ -39,20 +25,20 @@ func (s *Session) export(to rpc.ID) forward.State {
 
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
 func (s *Session) adopt(state *forward.State) error {
-	s.abort()
+	s.tx.abort()
 	has := state.Flags.Has
-	s.tx = transaction{
+	s.tx.transaction = transaction{
 		open: has(forward.Open), explicit: has(forward.Explicit), readOnly: has(forward.ReadOnly),
 		upgradable: has(forward.Upgradable), tableLocks: has(forward.TableLocks),
 	}
 	for _, name := range state.Savepoints {
 		s.tx.addBareSavepoint(name)
 	}
-	s.nextReadOnly = nil
+	s.tx.nextReadOnly = nil
 	if has(forward.NextReadOnly | forward.NextReadWrite) {
-		s.nextReadOnly = new(has(forward.NextReadOnly))
+		s.tx.nextReadOnly = new(has(forward.NextReadOnly))
 	}
-	s.lastCommit, s.released = state.LastCommit, has(forward.Released)
-	(&request{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s)
+	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
+	(&request{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(state.Variables)
 }

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"crypto/tls"
-	"fmt"
 	"strings"
 
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -11,28 +9,9 @@ import (
 // Status returns the node's status variables, by their names in MySQL.
 func (e *Engine) Status() map[string]int64 {
 	all := e.processes.Status()
-	all["Varve_commits"] = int64(e.commits.Load())
-	all["Varve_restarts"] = int64(e.restarts.Load())
-	all["Varve_conflicts"] = int64(e.conflicts.Load())
-	return all
-}
-
-// Status implements describe.Host. As in MySQL, a session's own includes the variables that only the node has.
-func (h descriptionHost) Status(global bool) map[string]string {
-	all := map[string]string{}
-	for name, n := range h.s.engine.Status() {
-		all[name] = fmt.Sprint(n)
-	}
-	if global {
-		return all
-	}
-	for name, n := range h.s.process.Counters.Status() {
-		all[name] = fmt.Sprint(n)
-	}
-	if state := h.s.conn.TLS; state != nil {
-		all["Ssl_cipher"] = tls.CipherSuiteName(state.CipherSuite)
-		all["Ssl_version"] = strings.Replace(tls.VersionName(state.Version), "TLS ", "TLSv", 1)
-	}
+	all["Varve_commits"] = int64(e.counts.commits.Load())
+	all["Varve_restarts"] = int64(e.counts.restarts.Load())
+	all["Varve_conflicts"] = int64(e.counts.conflicts.Load())
 	return all
 }
 

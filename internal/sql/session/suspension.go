@@ -1,60 +1,75 @@
 package session
 
 import (
+	"context"
+	"sync/atomic"
+
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
-
-// A session tells its suspension.Tracker when it parses or runs a statement, and when that
-// statement is only waiting. An account that is held off can do neither, but it can still log
-// in, end its transaction and call commands, so a root that is suspended can release itself.
 
 // harmlessTextBytes is the length up to which a statement is parsed without being tracked.
 const harmlessTextBytes = 1 << 10
 
-func (s *Session) startTracking() {
-	account := s.process.Client.User + "@" + s.process.Client.Address
-	s.tracker = s.engine.cluster.Suspension.NewTracker(account, func(hold *suspension.Hold) { s.process.Interrupt(suspended(hold)) })
+// workTracker tells package suspension when the session parses or runs a statement, and when that
+// statement is only waiting. A suspended account can do neither, but it can still log in, end its
+// transaction and call commands, so a root that is suspended can release itself.
+type workTracker struct {
+	*suspension.Tracker // nil if the node has no suspension.Monitor
 }
 
-func suspended(hold *suspension.Hold) error {
-	return sqlerr.Suspended.New("Not run: %v. An administrator can release it sooner with varve suspensions --release", hold)
-}
-
-// parsing calls parse, which parses text, unless the account is held off.
-func (s *Session) parsing(text string, parse func() error) (err error) {
+// parsing calls parse, which parses text, unless the account is suspended.
+func (t *workTracker) parsing(text string, parse func() error) (err error) {
 	if len(text) <= harmlessTextBytes {
 		return parse()
 	}
-	if hold := s.tracker.Begin(suspension.Parsing, text); hold != nil {
+	if hold := t.Begin(suspension.Parsing, text); hold != nil {
 		return suspended(hold)
 	}
-	defer func() { s.tracker.End(err == nil) }()
+	defer func() { t.End(err == nil) }()
 	return parse()
 }
 
 // beginWork must be followed by endWork, unless it fails.
-func (s *Session) beginWork(st *parse.Statement) error {
+func (t *workTracker) beginWork(st *parse.Statement) error {
 	if changesSystemDatabase(st) {
-		s.tracker.StallBegan()
+		t.StallBegan()
 	}
-	if hold := s.tracker.Begin(suspension.Running, st.Text); hold != nil {
-		s.endWait(st)
+	if hold := t.Begin(suspension.Running, st.Text); hold != nil {
+		t.endWait(st)
 		return suspended(hold)
 	}
 	return nil
 }
 
-func (s *Session) endWork(st *parse.Statement, err error) {
-	s.tracker.End(err == nil)
-	s.endWait(st)
+func (t *workTracker) endWork(st *parse.Statement, err error) {
+	t.End(err == nil)
+	t.endWait(st)
 }
 
-func (s *Session) endWait(st *parse.Statement) {
+func (t *workTracker) endWait(st *parse.Statement) {
 	if changesSystemDatabase(st) {
-		s.tracker.StallEnded()
+		t.StallEnded()
 	}
+}
+
+// asWait returns a stream whose time, which is the client's, does not count as the statement's work.
+func (t *workTracker) asWait(stream func(*Result) error) func(*Result) error {
+	if stream == nil || t.Tracker == nil {
+		return stream
+	}
+	return func(batch *Result) error {
+		t.StallBegan()
+		defer t.StallEnded()
+		return stream(batch)
+	}
+}
+
+func suspended(hold *suspension.Hold) error {
+	return sqlerr.Suspended.New("Not run: %v. An administrator can release it sooner with varve suspensions --release", hold)
 }
 
 // changesSystemDatabase tells the statements that do little but wait for other nodes, longest when one has died.
@@ -74,23 +89,20 @@ func (s *Session) BeginRoutineWork() (end func()) {
 	return s.tracker.StallEnded
 }
 
-// asWait returns a stream whose time, which is the client's, does not count as the statement's work.
-func (s *Session) asWait(stream func(*Result) error) func(*Result) error {
-	if stream == nil || s.tracker == nil {
-		return stream
-	}
-	return func(batch *Result) error {
-		s.tracker.StallBegan()
-		defer s.tracker.StallEnded()
-		return stream(batch)
-	}
+// storeWaits is told when the session waits for the store or for another node. That time is not the statement's own work.
+type storeWaits struct {
+	trips     atomic.Int64
+	admission *quota.Seat
+	tracker   *workTracker
 }
 
-// storeWaits is a session as a base.StallObserver.
-type storeWaits Session
+// observe returns a context whose waits are reported to w.
+func (w *storeWaits) observe(ctx context.Context) context.Context {
+	return base.WithStallObserver(ctx, w)
+}
 
 func (w *storeWaits) StallBegan() {
-	w.reads.trips.Add(1)
+	w.trips.Add(1)
 	w.admission.StallBegan()
 	w.tracker.StallBegan()
 }

@@ -3,7 +3,6 @@ package session
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -33,7 +32,7 @@ func (s *Session) GetAllSessionVariables() map[string]any { return s.vars.AllSys
 // GetSessionVariable implements sql.Session.
 func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
 	if (name == "collation_database" || name == "character_set_database") && ctx != s.template && s.run.request != nil {
-		collation, err := s.databaseCollation(ctx)
+		collation, err := s.databases.currentCollation(ctx)
 		if name == "collation_database" {
 			return collation.Name(), err
 		}
@@ -48,23 +47,6 @@ func (s *Session) SetSessionVariable(_ *sql.Context, name string, v any) error {
 		return err
 	}
 	return s.assign(variable.System(name), variable.NewValue(v, nil))
-}
-
-// databaseCollation returns that of the current database, without making it the transaction's main database.
-func (s *Session) databaseCollation(ctx *sql.Context) (sql.CollationID, error) {
-	name := s.GetCurrentDatabase()
-	if name == "" || !storedDatabase(name) {
-		return catalog.DefaultCollation, nil
-	}
-	defer func(was bool) { s.run.executing = was }(s.run.executing)
-	s.run.executing = false
-	d, err := s.open(ctx, name)
-	if sql.ErrDatabaseNotFound.Is(err) {
-		return catalog.DefaultCollation, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return d.GetCollation(ctx), nil
 }
 
 // GetUserVariable implements sql.Session. Copies of a large one can fill memory
@@ -86,16 +68,16 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 
 // assign sets a variable, and keeps its first value in case of a restart.
 func (s *Session) assign(x variable.Name, to variable.Value) error {
-	h, old := &s.tx.log, s.vars.Get(x)
+	log, old := &s.tx.log, s.vars.Get(x)
 	if err := s.vars.Put(x, to); err != nil {
 		return err
 	}
 	s.run.assigned = true
-	if _, kept := h.variables[x]; !kept {
-		if h.variables == nil {
-			h.variables = map[variable.Name]variable.Value{}
+	if _, kept := log.variables[x]; !kept {
+		if log.variables == nil {
+			log.variables = map[variable.Name]variable.Value{}
 		}
-		h.variables[x] = old
+		log.variables[x] = old
 	}
 	return nil
 }

@@ -1,0 +1,105 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/readonly"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// administrator runs the statements that act on the cluster: accounts, KILL, read-only modes and commands.
+type administrator struct {
+	state    *sql.BaseSession
+	process  *process.Process
+	access   *privilege.Checker
+	modes    *readonly.Guard
+	run      *execution
+	auditor  *auditor
+	tx       *txnManager
+	replayer *replayer
+	planner  *planner
+
+	system    *system.Cache
+	grants    *mysql_db.MySQLDb
+	commands  map[string]Command
+	processes *process.List
+}
+
+// administer runs a statement on accounts, or FLUSH, which has nothing to do. It refuses any other.
+func (a *administrator) administer(ctx *sql.Context, req *request, out *output) error {
+	st := req.statement
+	flush, flushes := st.AST.(*sqlparser.Flush)
+	if !flushes && st.Kind != parse.Account {
+		return sqlerr.Unsupported.New("This statement is not supported: %.80s", st.Text) // the library cannot print every tree
+	} else if a.access.ConfinedTo() != "" {
+		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
+	}
+	out.begin(nil, nil)
+	switch {
+	case flushes && !slices.Contains([]string{"privileges", "table", "tables", "binary logs", "engine logs"}, strings.ToLower(flush.Option.Name)):
+		return sqlerr.Unsupported.New("FLUSH %.40s is not supported", flush.Option.Name)
+	case flushes:
+		return a.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Reload}})
+	case req.describe:
+		return nil
+	}
+	a.run.irreversible = true
+	own, reader := a.access.Actor(), a.grants.Reader()
+	roles := reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: own.User, ToHost: own.Host})
+	reader.Close()
+	return account.Execute(ctx, a.system, st.AST,
+		account.Actor{User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase()})
+}
+
+// kill runs KILL QUERY or KILL CONNECTION on a session of this node.
+func (a *administrator) kill(ctx *sql.Context, id uint32, connection bool) error {
+	switch victim := a.processes.Find(id); {
+	case victim == nil:
+		return sqlerr.NoSuchConnection.New("Unknown thread id: %d", id)
+	case !a.process.SameAccount(victim) && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
+		return sqlerr.NotOwner.New("You are not owner of thread %d", id)
+	case connection:
+		victim.Kill()
+	default:
+		victim.Interrupt(nil)
+	}
+	return nil
+}
+
+// alterReadOnly runs ALTER DATABASE ... READ ONLY, which like other DDL first commits the open transaction.
+func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOnly) error {
+	name := cmp.Or(alter.Database, a.state.GetCurrentDatabase())
+	if name == "" {
+		return sql.ErrNoDatabaseSelected.New()
+	}
+	if err := a.access.AuthorizeDatabase(ctx, name, sql.PrivilegeType_Alter); err != nil {
+		return err
+	}
+	if err := a.replayer.commit(ctx); err != nil {
+		return err
+	}
+	return a.modes.SetDatabase(ctx, name, alter.On)
+}
+
+// refuseIgnoredClauses stops an administrative statement that would succeed without doing what it says.
+func refuseIgnoredClauses(st *parse.Statement) error {
+	if st.Kind == parse.Account {
+		return account.Check(st.AST)
+	}
+	if flush, ok := st.AST.(*sqlparser.Flush); ok && flush.Option.ReadLock {
+		return sqlerr.Unsupported.New("FLUSH TABLES WITH READ LOCK is not supported; for a consistent dump, use --single-transaction")
+	}
+	return nil
+}

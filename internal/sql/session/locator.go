@@ -1,0 +1,179 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// locator finds a database by name: on this node, as a stand-in that has only the schema of one on
+// another node, or as it was at an earlier time.
+type locator struct {
+	state   *sql.BaseSession
+	access  *privilege.Checker
+	vars    *variable.Set
+	memory  *memoryAccount
+	run     *execution
+	reads   *readObserver
+	waits   *storeWaits
+	tracker *workTracker
+	tx      *txnManager
+
+	catalog   *tenant.Catalog
+	system    *system.Cache
+	snapshots *past.Cache
+	retention time.Duration
+	reach     func(context.Context, system.Database) (*storage.Database, error)
+}
+
+// open returns a database for the planner. If another node owns it, the statement is sent there. But a
+// statement that was sent here for another database, or whose transaction is here, gets a stand-in.
+func (l *locator) open(ctx *sql.Context, name string) (*storage.Database, error) {
+	if err := l.access.CheckConfinement(name); err != nil {
+		return nil, err
+	}
+	l.tracker.StallBegan() // it may wait for a takeover
+	d, err := l.catalog.Open(ctx, name)
+	l.tracker.Resume()
+	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
+	if !moved {
+		return d, err
+	}
+	follows := l.run.request.Follows
+	if l.tx.main == nil && (follows == base.SystemDatabase || follows == elsewhere.DB) {
+		return nil, l.tx.needs(elsewhere)
+	}
+	return l.look(ctx, name)
+}
+
+// look returns a database or, if it is elsewhere, a stand-in that has only its schema.
+func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err error) {
+	if err := l.access.CheckConfinement(name); err != nil {
+		return nil, err
+	}
+	if d := l.run.standIns[system.Fold(name)]; d != nil {
+		return d, nil
+	}
+	entry, err := l.catalog.Find(ctx, name)
+	if err == nil {
+		d, err = l.reach(ctx, entry)
+	}
+	if err == nil {
+		err = l.keepStandIn(ctx, d)
+	}
+	return d, err
+}
+
+// keepStandIn has the rest of the statement see the same schema, if d is a stand-in.
+func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
+	if d.Elsewhere() == nil {
+		return nil
+	}
+	if l.run.standIns == nil {
+		l.run.standIns = map[string]*storage.Database{}
+	}
+	l.run.standIns[system.Fold(d.Name())] = d
+	return l.memory.Hold(ctx, d.StandInBytes())
+}
+
+// reachAndPrefetch returns a database or its stand-in, and may load its catalog's pages into the cache.
+// It reads nothing of the session but its settings, so several goroutines may call it.
+func (l *locator) reachAndPrefetch(ctx context.Context, entry system.Database, fetch bool) (*storage.Database, error) {
+	d, err := l.reach(ctx, entry)
+	if err == nil && fetch {
+		ctx, cancel := context.WithTimeout(ctx, l.vars.StoreTimeout)
+		defer cancel()
+		d.FetchCatalog(ctx) // only to save time: if it fails, so does the read that follows, with its own error
+	}
+	return d, err
+}
+
+// canonicalName returns a database's name as its creator spelled it. It does not open
+// the database, so a connection that does nothing costs its owner nothing.
+func (l *locator) canonicalName(ctx *sql.Context, name string) (string, error) {
+	if storedDatabase(name) {
+		entry, err := l.catalog.Find(ctx, name)
+		return entry.Name, err
+	}
+	return strings.ToLower(name), nil
+}
+
+// currentCollation returns the collation of the current database, without making it the transaction's main database.
+func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
+	name := l.state.GetCurrentDatabase()
+	if name == "" || !storedDatabase(name) {
+		return catalog.DefaultCollation, nil
+	}
+	defer func(was bool) { l.run.executing = was }(l.run.executing)
+	l.run.executing = false
+	d, err := l.open(ctx, name)
+	if sql.ErrDatabaseNotFound.Is(err) {
+		return catalog.DefaultCollation, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return d.GetCollation(ctx), nil
+}
+
+// asOf returns a database as it was at a time. The past never changes, so reading it is no
+// part of the transaction, which may go on to write what it has found there.
+func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp) (*storage.Database, error) {
+	if d.Elsewhere() != nil {
+		return nil, l.tx.needs(d.Elsewhere())
+	}
+	state, err := l.system.Get(ctx)
+	if err == nil && checkHolder(state, d, at) != nil { // a time that was in doubt may no longer be
+		if state, err = l.system.Refresh(ctx); err == nil {
+			err = checkHolder(state, d, at)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.tracker.StallBegan() // the first read as of a time replays the log, which can take minutes
+	defer l.tracker.StallEnded()
+	reader, err := l.snapshots.Open(ctx, d, at, state.Retention(d.Manager().DB().ID(), l.retention),
+		txn.Options{Stalls: l.waits, Failures: l.reads})
+	if err != nil {
+		return nil, err
+	}
+	l.tx.pastReads = append(l.tx.pastReads, reader)
+	return reader.Database, nil
+}
+
+// checkHolder refuses a time at which a database's name was another's. That one is
+// not read in its place, because grants belong to names, and it may be another tenant's.
+func checkHolder(state *system.State, d *storage.Database, at base.Timestamp) error {
+	holder, err := state.Holder(d.Name(), at)
+	if err != nil {
+		return sqlerr.WrongArguments.New("AS OF cannot be used, but varve restore can: %v", err)
+	}
+	if holder.ID != d.Manager().DB().ID() {
+		return sqlerr.WrongArguments.New("At %v, '%s' was another database, %v, which only varve restore can read", at, d.Name(), holder.ID)
+	}
+	return nil
+}
+
+// storedDatabase reports whether a name is that of a tenant's database, and not of one that the node makes up.
+func storedDatabase(name string) bool {
+	return !system.SameName(name, system.Name) && !privilege.IsInformationSchema(name)
+}
+
+// Past implements storage.Session.
+func (s *Session) Past(ctx *sql.Context, d *storage.Database, at base.Timestamp) (*storage.Database, error) {
+	return s.databases.asOf(ctx, d, at)
+}

@@ -1,0 +1,277 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/exec"
+	"github.com/varvedb/varve/internal/sql/explain"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
+)
+
+var errEnoughRows = errors.New("the client wants no more rows")
+
+// queryRunner runs the statements that have a plan, and the few others that return rows.
+type queryRunner struct {
+	state     *sql.BaseSession
+	access    *privilege.Checker
+	vars      *variable.Set
+	run       *execution
+	meter     *statementMeter
+	tx        *txnManager
+	databases *locator
+	planner   *planner
+}
+
+// runQuery plans a SELECT or a write, and runs it to its end.
+func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) error {
+	src, err := r.planner.sourceOf(ctx, req, req.statement.AST)
+	if err != nil {
+		return err
+	}
+	q, env, err := r.planner.plan(ctx, src)
+	if err != nil {
+		return err
+	}
+	selects, _ := src.ast.(sqlparser.SelectStatement)
+	if selects != nil && selects.GetInto() != nil {
+		return r.selectInto(q, env, selects.GetInto(), req, out)
+	}
+	out.begin(q.columns, q.fields)
+	if req.describe {
+		return nil
+	}
+	if r.vars.SafeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
+		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
+	}
+	if _, loads := src.ast.(*sqlparser.Load); loads {
+		r.run.irreversible = true // the client sends its file only once
+	}
+	rows, most := int64(0), int64(math.MaxInt64)
+	if r.vars.SelectLimit < math.MaxInt32 && r.run.procedures.depth == 0 && takesSelectLimit(src.ast) {
+		most = r.vars.SelectLimit
+	}
+	err = r.execute(q, env, func() error {
+		if rows == most {
+			return errEnoughRows
+		}
+		rows++
+		return out.addResults(env, q.Results)
+	})
+	switch {
+	case err != nil && err != errEnoughRows:
+		return err
+	case q.CountsFoundRows != nil:
+		r.noteRows(-1, int64(env.FoundRows))
+	case selects != nil:
+		r.noteRows(-1, rows)
+	case len(q.Results) == 0:
+		out.addOK(env.OK)
+	}
+	return nil
+}
+
+// execute runs a plan, and calls yield for each row of its result.
+func (r *queryRunner) execute(q *query, env *expr.Env, yield func() error) error {
+	if err := r.enter(q, env); err != nil {
+		return err
+	}
+	err := q.program.Run(env, yield)
+	if len(q.rowSources) > 0 { // or SHOW STATUS would count the rows that it lists
+		r.meter.work.RowsExamined += env.Examined
+	}
+	return err
+}
+
+// enter makes the database whose rows a plan uses the transaction's main one.
+func (r *queryRunner) enter(q *query, env *expr.Env) error {
+	r.run.executing = true
+	for _, d := range q.rowSources {
+		if _, err := r.tx.on(d, true); err != nil {
+			return err
+		}
+	}
+	r.run.readsCatalog = r.run.readsCatalog || q.readsCatalog
+	return nil
+}
+
+// noteRows sets ROW_COUNT() and FOUND_ROWS().
+func (r *queryRunner) noteRows(changed, found int64) {
+	info := r.state.GetLastQueryInfo()
+	info.RowCount.Store(changed)
+	info.FoundRows.Store(found)
+}
+
+// selectInto stores the one row of a query in variables.
+func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, req *request, out *output) error {
+	out.begin(nil, nil)
+	switch {
+	case into.Outfile != "" || into.Dumpfile != "":
+		return errNoFiles
+	case len(into.Variables) != len(q.Results):
+		return sql.ErrColumnNumberDoesNotMatch.New()
+	case req.describe:
+		return nil
+	}
+	var row sql.Row
+	err := r.execute(q, env, func() error {
+		if row != nil {
+			return sql.ErrMoreThanOneRow.New()
+		}
+		row = resultRow(env, q.Results)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if row == nil {
+		r.noteRows(0, 0)
+		return procedure.NoData(env.Ctx, req.locals)
+	}
+	for i, name := range into.Variables {
+		if err := procedure.Assign(env.Ctx, req.locals, name.String(), row[i], q.columns[i].Type); err != nil {
+			return err
+		}
+	}
+	r.noteRows(1, 1)
+	out.addOK(okResult(1))
+	return nil
+}
+
+// evaluate returns the value of an expression outside any query, as in SET or IF. In a routine,
+// its address in the syntax tree is the key of its plan. If it is to be stored, then in strict
+// mode a bad value is an error.
+func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (v any, t sql.Type, err error) {
+	src := source{key: r.planner.planKey(), locals: req.locals, reusable: req.locals != nil}
+	// With an INTO, a quotient keeps its hidden places.
+	src.ast = &sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: *e, InputExpression: "value"}}}
+	src.key.node = e
+	if req.statement != nil {
+		if src.values, src.types, err = r.planner.arguments(ctx, req); err != nil {
+			return nil, nil, err
+		}
+	}
+	r.run.executing = false
+	q, env, err := r.planner.plan(ctx, src)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = r.execute(q, env, func() error {
+		v = env.Columns[q.Results[0].Value.ID]
+		return nil
+	})
+	if err == nil && toStore {
+		err = expr.StrictError(env)
+	}
+	return v, q.Results[0].Value.T, err
+}
+
+// explain describes a plan that is made for the purpose. With ANALYZE it runs it first.
+func (r *queryRunner) explain(ctx *sql.Context, req *request, ast *sqlparser.Explain, out *output) error {
+	asTree := ast.Analyze || ast.Plan || strings.EqualFold(ast.ExplainFormat, sqlparser.TreeStr)
+	if _, selects := ast.Statement.(sqlparser.SelectStatement); ast.Analyze && !selects {
+		return sqlerr.Unsupported.New("EXPLAIN ANALYZE runs its statement, so it takes only a SELECT")
+	} else if !asTree && ast.ExplainFormat != "" && !strings.EqualFold(ast.ExplainFormat, "traditional") {
+		return sqlerr.Unsupported.New("EXPLAIN has the formats TRADITIONAL and TREE")
+	}
+	src, err := r.planner.sourceOf(ctx, req, ast.Statement)
+	if err != nil {
+		return err
+	}
+	q, env, err := r.planner.makePlan(ctx, src)
+	switch {
+	case err != nil:
+		return err
+	case req.describe && asTree:
+		return out.addAll(ctx, explain.TreeSchema, nil)
+	case req.describe:
+		return out.addAll(ctx, explain.TableSchema, nil)
+	case !asTree:
+		return out.addAll(ctx, explain.TableSchema, explain.Table(q.Statement))
+	}
+	for i, p := range q.Params {
+		p.Sample = env.Params[i] // the tree shows them, and this plan is not shared
+	}
+	var measured map[plan.Node]*plan.Measurement
+	if ast.Analyze {
+		measured = map[plan.Node]*plan.Measurement{}
+		if q.program, err = exec.Compile(q.Statement, &exec.Options{Measured: measured}); err == nil {
+			err = r.execute(q, env, func() error { return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return out.addAll(ctx, explain.TreeSchema, []sql.Row{{explain.Tree(q.Statement, measured)}})
+}
+
+// maintain has nothing to do but find the tables: estimates come from the tree, and checkpoints keep that compact.
+func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, out *output) error {
+	var rows []sql.Row
+	for i := 0; i < len(ast.Tables) && !req.describe; i++ {
+		database, name := cmp.Or(ast.Tables[i].Database, r.state.GetCurrentDatabase()), ast.Tables[i].Name
+		if database == "" {
+			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
+		}
+		err := r.access.Authorize(ctx, []plan.Privilege{
+			{Type: sql.PrivilegeType_Select, Database: database, Table: name}, {Type: sql.PrivilegeType_Insert, Database: database, Table: name}})
+		if err != nil {
+			return err
+		}
+		d, err := r.databases.open(ctx, database)
+		if err != nil {
+			return err
+		}
+		table, err := d.Table(ctx, name)
+		if err != nil {
+			return err
+		}
+		if full := database + "." + name; table != nil {
+			rows = append(rows, sql.Row{full, ast.Operation, "status", "OK"})
+		} else {
+			rows = append(rows, sql.Row{full, ast.Operation, "Error", "Table '" + full + "' doesn't exist"}, sql.Row{full, ast.Operation, "status", "Operation failed"})
+		}
+	}
+	return out.addAll(ctx, maintenanceColumns, rows)
+}
+
+// takesSelectLimit reports whether @@sql_select_limit applies to a client's statement.
+func takesSelectLimit(ast sqlparser.Statement) bool {
+	switch query := ast.(type) {
+	case *sqlparser.Select:
+		return query.Limit == nil
+	case *sqlparser.SetOp:
+		return query.Limit == nil
+	}
+	return false
+}
+
+// isUnsafeUpdate is for @@sql_safe_updates: an UPDATE or a DELETE needs a LIMIT, or a WHERE that an index serves.
+func isUnsafeUpdate(ast sqlparser.Statement, st *plan.Statement) bool {
+	switch ast := ast.(type) {
+	case *sqlparser.Update:
+		return ast.Limit == nil && (ast.Where == nil || !optimize.UsesKey(st))
+	case *sqlparser.Delete:
+		return ast.Limit == nil && (ast.Where == nil || !optimize.UsesKey(st))
+	}
+	return false
+}
+
+var maintenanceColumns = sql.Schema{
+	{Name: "Table", Type: types.Text}, {Name: "Op", Type: types.Text}, {Name: "Msg_type", Type: types.Text}, {Name: "Msg_text", Type: types.Text},
+}
+
+var errNoFiles = sqlerr.NoFileAccess.New("Varve gives SQL no access to the server's files; use LOAD DATA LOCAL, or the client, instead")

@@ -1,0 +1,326 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/process"
+	"github.com/varvedb/varve/internal/sql/readonly"
+	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/lock"
+)
+
+// txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
+// confirms reads before a reply, and makes one attempt to commit. Retrying is left to the replayer.
+type txnManager struct {
+	transaction
+
+	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
+	lastCommit   base.Commit
+	replayFailed bool              // since lastCommit
+	lastOpened   *storage.Database // by the running statement
+	// onWrites is memory.affordWrites, bound once and not for each transaction.
+	onWrites func(context.Context, int64) error
+
+	process *process.Process
+	vars    *variable.Set
+	modes   *readonly.Guard
+	memory  *memoryAccount
+	run     *execution
+	reads   *readObserver
+	waits   *storeWaits
+	tracker *workTracker
+	meter   *statementMeter
+	hotRows *hotRowPolicy
+
+	catalog      *tenant.Catalog
+	counts       *counts
+	replayBudget *semaphore.Weighted
+	clustered    bool
+}
+
+// on returns the transaction on a database, which becomes the main one if its rows are to be used.
+func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
+	tx.run.touched = true
+	tx.meter.noteUse(d)
+	for _, reader := range tx.pastReads {
+		if reader.Database == d {
+			return reader.Txn, nil
+		}
+	}
+	if err := tx.checkStatement(d); err != nil {
+		return nil, err
+	}
+	if tx.main != nil {
+		if tx.main.database == d {
+			return tx.main.Txn, nil
+		}
+		// The main database may have stopped and been opened again under the same name.
+		if err := tx.main.database.Manager().DB().Err(); err != nil {
+			return nil, err
+		}
+	}
+	if d.Elsewhere() != nil {
+		return nil, tx.needs(d.Elsewhere())
+	}
+	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
+	if i < 0 {
+		i = len(tx.auxiliary)
+		tx.auxiliary = append(tx.auxiliary, tx.beginOn(d))
+	}
+	aux := tx.auxiliary[i]
+	if forRows {
+		if err := tx.promote(aux); err != nil {
+			return nil, err
+		}
+	}
+	return aux.Txn, nil
+}
+
+func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
+	tx.lastOpened = d
+	t := d.Manager().Begin(txn.Options{
+		ReadOnly:     tx.readOnly,
+		OneShot:      !tx.open,
+		Wary:         tx.replayFailed,
+		Pipelined:    tx.open && tx.hotRows.pipelines(d),
+		Extrapolate:  row.Extrapolate,
+		KeepsLocks:   tx.vars.KeepLocks,
+		Client:       tx.hotRows.shedClient(),
+		LockTimeout:  tx.lockTimeout(),
+		StoreTimeout: tx.vars.StoreTimeout,
+		Stalls:       tx.waits,
+		Failures:     tx.reads,
+		Queues:       tx.tracker.Tracker,
+		LockWaits:    &tx.meter.lockWaits,
+		Label:        lock.Label(tx.process.ID),
+		Afford:       tx.onWrites,
+	})
+	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
+}
+
+// checkStatement refuses a running statement that is about to use d, if it can only be to write.
+// The commit would be refused anyway, but MySQL refuses the statement.
+func (tx *txnManager) checkStatement(d *storage.Database) error {
+	run := tx.run
+	if !run.executing || run.readsCatalog || d.Elsewhere() != nil || run.statement == nil {
+		return nil
+	}
+	if kind := run.statement.Kind; kind != parse.Write && kind != parse.Define || !mustWrite(run.statement.AST) {
+		return nil
+	}
+	return tx.modes.CheckWritable(d)
+}
+
+// needs returns the error for a statement that cannot go on without a database that is elsewhere.
+func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
+	if main := tx.main; main != nil {
+		if err := main.database.Manager().DB().Err(); err != nil {
+			return err
+		}
+		return errTwoDatabases
+	}
+	tx.run.procedures.fatal = elsewhere // go-mysql-server may swallow or reword it
+	return elsewhere
+}
+
+// lockTimeout returns how long the running statement may wait for a lock. A change of
+// schema also keeps to @@lock_wait_timeout, which migration tools lower.
+func (tx *txnManager) lockTimeout() time.Duration {
+	if st := tx.run.statement; st != nil && st.Kind == parse.Define {
+		return tx.vars.SchemaLockTimeout
+	}
+	return tx.vars.LockTimeout
+}
+
+// endStatement ends a statement that has succeeded. It may have been a SET that turned pipelining off.
+func (tx *txnManager) endStatement(ctx context.Context) error {
+	main := tx.main
+	if main.Pipelined() && !tx.hotRows.pipelines(main.database) {
+		if err := main.StopPipelining(ctx); err != nil {
+			return err
+		}
+	}
+	return main.EndStatement(ctx)
+}
+
+// validateError returns a statement's error once it is known not to rest on a leader's write that will
+// never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
+// key or a failed CHECK for a fact.
+func (tx *txnManager) validateError(ctx context.Context, err error) error {
+	if tx.main == nil || !tx.main.Follows() || isTransient(err) {
+		return err
+	}
+	if unsettled := tx.main.SettleReads(ctx); unsettled != nil {
+		return tx.unanswerable(unsettled)
+	}
+	return err
+}
+
+// unanswerable returns the error for a statement that has run but cannot be answered.
+// Its effects are in the transaction, so that must end.
+func (tx *txnManager) unanswerable(err error) error {
+	if tx.open && !sqlerr.EndsTransaction(err) {
+		return sqlerr.NotCommitted.New("Not committed; safe to retry (%v)", err)
+	}
+	return err
+}
+
+// confirm returns nil if what the running statement has read may be told to the
+// client. Inside a read-write transaction that needs only the lease: its reads
+// are provisional until it ends.
+func (tx *txnManager) confirm(ctx context.Context) error {
+	tx.tracker.StallBegan()
+	defer tx.tracker.StallEnded()
+	if err := tx.confirmAuxiliary(ctx); err != nil {
+		return err
+	}
+	switch main := tx.main; {
+	case main == nil || !tx.run.touched:
+		return nil
+	case tx.open && !tx.vars.DurableReads:
+		return main.ConfirmLease(ctx)
+	default:
+		return main.Confirm(ctx)
+	}
+}
+
+// confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
+// idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
+func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
+	confirm := (*txn.Txn).Confirm
+	if len(tx.auxiliary) == 0 {
+		return nil
+	} else if tx.run.request.describe {
+		confirm = (*txn.Txn).ConfirmLease // some drivers prepare every statement, and must not wait for the log
+	}
+	if len(tx.auxiliary) == 1 {
+		return confirm(tx.auxiliary[0].Txn, ctx)
+	}
+	var group errgroup.Group
+	for _, aux := range tx.auxiliary {
+		group.Go(func() error { return confirm(aux.Txn, ctx) })
+	}
+	return group.Wait()
+}
+
+// tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
+// turn an outcome that is about to be known into an unknown one.
+func (tx *txnManager) tryCommit() error {
+	if tx.main == nil {
+		return nil
+	}
+	if tx.main.Wrote() {
+		if err := tx.catalog.Confirm(tx.process.Context(), tx.main.database); err != nil {
+			return err
+		}
+		if err := tx.modes.CheckWritable(tx.main.database); err != nil {
+			return err
+		}
+	}
+	tx.tracker.StallBegan() // a procedure may commit in the middle of its statement
+	commit, err := tx.main.Commit(tx.process.Context())
+	tx.tracker.StallEnded()
+	if err == nil && commit.Seq != 0 {
+		tx.lastCommit, tx.replayFailed = commit, false
+		tx.counts.commits.Add(1)
+	}
+	return err
+}
+
+// abort ends the transaction at once. It is harmless if that has ended.
+func (tx *txnManager) abort() {
+	if tx.main != nil {
+		tx.main.Abort()
+	}
+	if tx.main != nil || tx.explicit {
+		tx.nextReadOnly = nil
+	}
+	tx.endAuxiliary()
+	tx.log.forget(tx.replayBudget)
+	tx.transaction = transaction{}
+	tx.memory.keepWrites(0)
+}
+
+// defaultReadOnly reports whether a transaction that does not say is read-only.
+func (tx *txnManager) defaultReadOnly() bool {
+	if tx.nextReadOnly != nil {
+		return *tx.nextReadOnly
+	}
+	return tx.vars.ReadOnly
+}
+
+// setNext runs SET TRANSACTION. Any isolation level gets serializable.
+func (tx *txnManager) setNext(set *sqlparser.Set) error {
+	if tx.open {
+		return sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
+	}
+	for _, characteristic := range set.Exprs {
+		if value, ok := characteristic.Expr.(*sqlparser.SQLVal); ok {
+			if mode := string(value.Val); mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite {
+				tx.nextReadOnly = new(mode == sqlparser.TxReadOnly)
+			}
+		}
+	}
+	return nil
+}
+
+func (tx *txnManager) savepointStatement(ast sqlparser.Statement) error {
+	switch ast := ast.(type) {
+	case *sqlparser.RollbackSavepoint:
+		return tx.rollbackToSavepoint(ast.Identifier)
+	case *sqlparser.ReleaseSavepoint:
+		return tx.releaseSavepoint(ast.Identifier)
+	}
+	const maxNameBytes = 256 // no budget pays for them
+	name := ast.(*sqlparser.Savepoint).Identifier
+	if len(name) > maxNameBytes {
+		return sqlerr.Code{Number: 1059, State: "42000"}.New("Identifier name '%.100s' is too long", name)
+	}
+	tx.setSavepoint(name)
+	return nil
+}
+
+// failureOf classifies an error that has ended the transaction, and that no replay has cured.
+func (tx *txnManager) failureOf(err error) rerun.Failure {
+	_, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
+	switch {
+	case sqlerr.UnknownOutcome.Is(err):
+		return rerun.Other
+	case moved:
+		return rerun.Moved
+	case tx.databaseIsGone():
+		return rerun.Closed
+	}
+	return rerun.Other
+}
+
+// databaseIsGone reports whether the statement failed because its database was
+// closed under it or, in a cluster, taken by another node.
+func (tx *txnManager) databaseIsGone() bool {
+	if tx.lastOpened == nil {
+		return false
+	}
+	err := tx.lastOpened.Manager().DB().Err()
+	return errors.Is(err, base.ErrClosed) || err != nil && tx.clustered
+}
+
+// Txn implements storage.Session.
+func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
+	return s.tx.on(d, s.run.executing && !s.run.readsCatalog)
+}
