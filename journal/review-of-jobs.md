@@ -17,6 +17,7 @@ first shown by a test that failed, and that test is kept.
 | `--replace` put an empty file in place of a database. | A failed mysqldump may stop between two statements. | A dump must have content, and mysqldump's last comment if it has the first. |
 | A table took no writes for as long as other tenants' jobs ran. | A rewrite closed the table, and then waited for the node to have room. | It waits first. |
 | A rewrite stored typed JSON before the upgrade was finalised. | Jobs encode rows by a path of their own, which lacked that step. | It has it. |
+| A job or an import failed at its last step, beside a corrupt page of another index. | A graft does not go around such a page, and cannot share a checkpoint with the clear that does. | The job clears its empty ranges, makes a checkpoint, and tries once more. |
 | A row changed under LOCK TABLES WRITE. | A session that was killed during its COMMIT had stopped using the table, though its commit was not yet durable. | LOCK TABLES waits for the log. |
 | UNLOCK TABLES left a table locked. | The session had followed a statement to another node, and UNLOCK TABLES went there too. | A holder may not leave. |
 | CREATE TRIGGER went past a table lock. | It never opens its table. | It asks for the lock itself. |
@@ -38,6 +39,7 @@ We guessed that the faults would be in catching up, at the switch, or in the cou
 ## Left open
 
 - One tenant can hold both of a node's places for jobs, for as long as it keeps two imports open. Others' large index builds then wait, though their writers do not.
+- A corrupt page in the way of a job's second or later batch of pages still fails the job.
 - A paused job's hold on history ends only when SQL next uses its database.
 - A resumed import runs ALTER TABLE again. If that fails, as a second ADD PRIMARY KEY does, the import is discarded.
 - A cycle of waits through a table lock and a row lock ends only by a timeout.

@@ -90,8 +90,11 @@ func (d *Database) makeReadable(ctx context.Context, tx *txn.Txn, span kv.Span) 
 	view := d.m.Begin(txn.Options{ReadOnly: true, StoreTimeout: tx.StoreTimeout()})
 	err := each(view.Scan(ctx, span, kv.Ascending, txn.Access{}), func([]byte, kv.Value) error { return errStop })
 	view.Abort()
-	if base.IsCorruption(err) {
-		_, err = tx.RunChild(ctx, func(child *txn.Txn) error { return child.Clear(ctx, span) })
+	if !base.IsCorruption(err) {
+		return err
 	}
-	return err
+	if _, err := tx.RunChild(ctx, func(child *txn.Txn) error { return child.Clear(ctx, span) }); err != nil {
+		return err
+	}
+	return d.m.DB().Checkpoint(ctx) // one checkpoint cannot both clear a span and ingest pages into it
 }

@@ -249,3 +249,31 @@ func TestEveryLeafHasOneSubject(t *testing.T) {
 		}
 	})
 }
+
+// New indexes come after the newest one, so a job's pages go in beside that one's last.
+func TestJobsWritePagesBesideACorruptOne(t *testing.T) {
+	defer storage.SortEveryJob()()
+	build := []string{"create index n on other (n)"}
+	load := []string{
+		"create table n (id int primary key)", "alter table n start import 'a'", "set varve_import_chunk = 0", "insert into n values (1), (2)",
+		"set varve_import_chunk = -1", "alter table n finish import 'a' after 1 chunks",
+	}
+	for kind, statements := range map[page.Kind][]string{page.Delta: build, page.Leaf: load} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newCorruptFixture(t)
+			var last btreetest.Page
+			f.eachPage(func(p btreetest.Page, subjects []db.Subject) {
+				if p.Kind == kind && len(subjects) == 1 && subjects[0].Name == theIndex && string(p.Keys.Start) > string(last.Keys.Start) {
+					last = p
+				}
+			})
+			if _, err := btreetest.Corrupt(t.Context(), f.objects, f.db().Log().Lineage, last.Pointer, false); err != nil {
+				t.Fatal(err)
+			}
+			f.crash()
+			f.exec(statements...)
+			f.exec("alter table t drop index k")
+			f.expectCured()
+		})
+	}
+}

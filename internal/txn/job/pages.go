@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
@@ -33,7 +34,12 @@ func (j *Job) writePages(ctx context.Context) error {
 	}
 	j.beginPhase("writing pages", written, j.state.Entries)
 	for done := false; !done; {
-		if after, done, err = j.ingestSome(ctx, after); err != nil {
+		isFirst := after == nil
+		after, done, err = j.ingestSome(ctx, after)
+		if isFirst && base.IsCorruption(err) {
+			after, done, err = j.ingestAroundCorruption(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -98,6 +104,18 @@ func (j *Job) ingestSome(ctx context.Context, after []byte) (last []byte, done b
 		return nil, false, err
 	}
 	return cutter.last, done, in.Finish(ctx)
+}
+
+// ingestAroundCorruption tries the first batch again. A graft fails if a page on the way to its range is
+// corrupt, such as a delta page of a neighbouring index. A clear takes the same way, and puts that page in quarantine.
+func (j *Job) ingestAroundCorruption(ctx context.Context) (last []byte, done bool, _ error) {
+	if err := j.commit(ctx, kv.Batch{Clears: j.Targets}); err != nil {
+		return nil, false, err
+	}
+	if err := j.db.Checkpoint(ctx); err != nil {
+		return nil, false, err
+	}
+	return j.ingestSome(ctx, nil)
 }
 
 func (j *Job) writeGraft(in *db.Ingestion, entries []kv.Write) (err error) {
