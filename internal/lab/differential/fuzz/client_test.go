@@ -21,6 +21,7 @@ type client struct {
 	conn      *sql.Conn
 	isMariaDB bool
 	prepares  bool
+	reword    func(string) string // if not nil, it changes what MariaDB is sent
 }
 
 func connect(ctx context.Context, address string, isMariaDB bool) (*client, error) {
@@ -50,6 +51,9 @@ var indexHint = regexp.MustCompile(` (force|use|ignore) index \(\w+\)`)
 func (c *client) dialect(text string) string {
 	if !c.isMariaDB {
 		return text
+	}
+	if c.reword != nil {
+		text = c.reword(text)
 	}
 	for _, pair := range collations {
 		text = strings.ReplaceAll(text, pair[0], pair[1])
