@@ -125,3 +125,12 @@ In one, `HAVING MIN(e) = 2`, MySQL's answer depends on its plan. In one the gene
 | `MIN` of an `ENUM` from an index; `HAVING` on a view's padded text; an outer aggregate of no rows | 1 each |
 
 One statement in ten now has JSON that only the other plans check, so a mistake that the binder makes in comparing documents would still be missed here.
+
+## Two excuses that prove themselves
+
+The wider generator brought two more excuses, which somebody else then checked. Both faults are real, and two rows reproduce each: MariaDB does not read
+99 as 1999 in `y IN (99, 18446744073709551615)`, and leaves a stored column stale when a trigger of a joined `UPDATE` changes what it reads.
+But the patterns asked only what a case looked like. Any answer of ours to such a list was excused, and any to such an `UPDATE` unless SQLite sided with MariaDB.
+
+Each fault can be avoided without changing the right answer: drop the numbers that no year can equal, or make the column virtual. So MariaDB is now asked again in
+those words, and the case is excused only if it then gives exactly our answer. The four older excuses are still patterns.

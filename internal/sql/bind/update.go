@@ -91,12 +91,12 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	outer := b.with(top, ast.With)
 	node, visible := b.from(outer, ast.TableExprs, tables{})
 	w := &plan.Write{Kind: plan.Delete, Ignore: parse.Ignores(ast)}
-	doomed := visible.sources
+	targets := visible.sources
 	if len(ast.Targets) > 0 {
-		doomed = deleteTargets(visible, ast.Targets)
+		targets = deleteTargets(visible, ast.Targets)
 	}
 	var parents []*target // go last, so that their children in the same statement are no obstacle
-	for _, found := range doomed {
+	for _, found := range targets {
 		if t := b.target(found, plan.Delete, sql.PrivilegeType_Delete); t.Table.Referenced() {
 			parents = append(parents, t)
 		} else {
@@ -110,16 +110,16 @@ func (b *binder) delete(top *scope, ast *sqlparser.Delete) {
 	b.out.Root = outer.defineCTEs(w)
 }
 
-func deleteTargets(visible tables, names sqlparser.TableNames) (doomed []*source) {
+func deleteTargets(visible tables, names sqlparser.TableNames) (targets []*source) {
 	for _, name := range names {
 		i := slices.IndexFunc(visible.sources, func(s *source) bool { return s.names(name) })
 		switch {
 		case i < 0:
 			fail(errUnknownTarget.New("Unknown table '%s' in MULTI DELETE", name.Name))
-		case slices.Contains(doomed, visible.sources[i]):
+		case slices.Contains(targets, visible.sources[i]):
 			fail(errDuplicateAlias.New("Not unique table/alias: '%s'", name.Name))
 		}
-		doomed = append(doomed, visible.sources[i])
+		targets = append(targets, visible.sources[i])
 	}
-	return doomed
+	return targets
 }

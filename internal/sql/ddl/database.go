@@ -28,7 +28,7 @@ func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 		r.qualify(n, sql.PrivilegeType_Create)
 	}
 	if err := r.host.CreateDatabase(r.ctx, ast.Name); err != nil {
-		r.excuse(ast.IfNotExists && sql.ErrDatabaseExists.Is(err), err)
+		r.failUnless(ast.IfNotExists && sql.ErrDatabaseExists.Is(err), err)
 	} else if collation != catalog.DefaultCollation {
 		check(r.open(n).SetCollation(r.ctx, collation))
 	}
@@ -40,7 +40,7 @@ func (r *runner) dropDatabase(n name, ifExists bool) types.OkResult {
 	}
 	err := r.host.DropDatabase(r.ctx, n.Database)
 	if sql.ErrDatabaseNotFound.Is(err) {
-		r.excuse(ifExists, errNoDatabaseToDrop.New("Can't drop database '%s'; database doesn't exist", n.Database))
+		r.failUnless(ifExists, errNoDatabaseToDrop.New("Can't drop database '%s'; database doesn't exist", n.Database))
 		return types.NewOkResult(0)
 	}
 	check(err)

@@ -132,9 +132,9 @@ func (r *runner) isTaken(d *storage.Database, named string) bool {
 	return e.Table != nil || e.View != nil
 }
 
-// excuse makes a note of an error if the statement said IF EXISTS or IF NOT EXISTS, and otherwise fails with it.
-func (r *runner) excuse(excused bool, err error) {
-	if !excused {
+// failUnless turns an error into a note if the statement said IF EXISTS or IF NOT EXISTS, and otherwise fails with it.
+func (r *runner) failUnless(tolerated bool, err error) {
+	if !tolerated {
 		fail(err)
 	}
 	coded := sqlerr.Translate(err)

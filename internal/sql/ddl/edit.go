@@ -175,11 +175,11 @@ func (e *edit) dropPart(clause *parse.DropClause) {
 	}
 	switch i := e.find(object, clause.Name); {
 	case object == parse.ConstraintObject:
-		e.excuse(clause.IfExists, errNoConstraint.New("Constraint '%s' does not exist.", clause.Name))
+		e.failUnless(clause.IfExists, errNoConstraint.New("Constraint '%s' does not exist.", clause.Name))
 	case i < 0 && object == parse.CheckObject:
-		e.excuse(clause.IfExists, errNoCheck.New("Check constraint '%s' is not found in the table.", clause.Name))
+		e.failUnless(clause.IfExists, errNoCheck.New("Check constraint '%s' is not found in the table.", clause.Name))
 	case i < 0:
-		e.excuse(clause.IfExists, errCannotDrop.New("Can't DROP '%s'; check that column/key exists", clause.Name))
+		e.failUnless(clause.IfExists, errCannotDrop.New("Can't DROP '%s'; check that column/key exists", clause.Name))
 	case object == parse.ColumnObject:
 		t.Columns = slices.Delete(t.Columns, i, i+1)
 	case object == parse.IndexObject:

@@ -247,7 +247,7 @@ func (e *edit) literalDefault(c *catalog.Column, ast sqlparser.Expr, invalid err
 		return "(" + sqlparser.String(sqlparser.NewStrVal([]byte(text))) + ")" // MariaDB and release 0.1.0 need no parentheses
 	} else if _, isBytes := v.([]byte); types.IsTextBlob(t) && !isBytes || types.IsJSON(t) || types.IsGeometry(t) { // release 0.1.0 took bytes, and dumps them
 		const message = "BLOB, TEXT, GEOMETRY or JSON column '%s' can't have a default value, unless it is in parentheses"
-		e.excuse(v == "" && !sql.LoadSqlMode(e.ctx).Strict(), errLargeDefault.New(message, c.Name))
+		e.failUnless(v == "" && !sql.LoadSqlMode(e.ctx).Strict(), errLargeDefault.New(message, c.Name))
 		return ""
 	}
 	v, misfit, err := storage.Convert(env, c, v, literal.Type())

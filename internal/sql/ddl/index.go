@@ -128,7 +128,7 @@ func (e *edit) freeIndexName(stem string, reserved []*parse.IndexClause) string 
 func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 	for _, clause := range clauses {
 		if clause.IfNotExists && e.find(parse.IndexObject, clause.Name) >= 0 {
-			e.excuse(true, errDuplicateIndex.New("Duplicate key name '%s'", clause.Name))
+			e.failUnless(true, errDuplicateIndex.New("Duplicate key name '%s'", clause.Name))
 			continue
 		}
 		ix := catalog.Index{Name: catalog.PrimaryName, Unique: clause.Unique, Using: clause.Using, Invisible: clause.Invisible}

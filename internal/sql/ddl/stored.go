@@ -121,7 +121,7 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 	case r.st.Tokens[0].Is("alter") && e.View == nil:
 		fail(errNoTable.New("Table '%s.%s' doesn't exist", n.Database, n.Name))
 	case !ast.OrReplace && (e.Table != nil || e.View != nil):
-		r.excuse(c.ifNotExists, errTableExists.New("Table '%s' already exists", n.Name))
+		r.failUnless(c.ifNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return
 	}
 	stored, final := c.routine(n.Name)
@@ -191,7 +191,7 @@ func (r *runner) createProcedure(spec *sqlparser.ProcedureSpec) {
 	c, named := r.newStoredCode(database), spec.ProcName.Name.String()
 	checkName(errRoutineName, parse.ProcedureObject, named)
 	if must(c.db.Procedure(r.ctx, named)) != nil {
-		r.excuse(c.ifNotExists, errProcedureExists.New("PROCEDURE %s already exists", named))
+		r.failUnless(c.ifNotExists, errProcedureExists.New("PROCEDURE %s already exists", named))
 		return
 	}
 	check(procedure.WalkProcedure(r.ctx, spec, procedureChecker{}))
@@ -225,6 +225,6 @@ func (r *runner) dropProcedure(n name, ifExists bool) {
 	if d := r.open(n); must(d.Procedure(r.ctx, n.Name)) != nil {
 		check(d.SetProcedure(r.ctx, n.Name, nil))
 	} else {
-		r.excuse(ifExists, errNoProcedure.New("PROCEDURE %s.%s does not exist", n.Database, n.Name))
+		r.failUnless(ifExists, errNoProcedure.New("PROCEDURE %s.%s does not exist", n.Database, n.Name))
 	}
 }

@@ -35,7 +35,7 @@ func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 	}
 	checkName(errTableName, parse.TableObject, n.Name)
 	if r.isTaken(d, n.Name) {
-		r.excuse(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
+		r.failUnless(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return result
 	}
 	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
@@ -210,7 +210,7 @@ func (r *runner) dropTables(ast *parse.Drop) {
 		missing = []string{strings.Join(missing, ",")}
 	}
 	for _, table := range missing {
-		r.excuse(ast.IfExists, errUnknownTable.New("Unknown table '%s'", table))
+		r.failUnless(ast.IfExists, errUnknownTable.New("Unknown table '%s'", table))
 	}
 }
 

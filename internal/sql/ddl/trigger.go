@@ -29,7 +29,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 	checkName(errRoutineName, parse.TriggerObject, named)
 	t, all := r.table(c.db, table.Name), must(c.db.Triggers(r.ctx))
 	if triggerNamed(all, named) >= 0 {
-		r.excuse(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
+		r.failUnless(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
 		return
 	}
 	check(c.db.UseForWrite(r.ctx, table.Name))
@@ -177,7 +177,7 @@ func (r *runner) dropTrigger(n name, ifExists bool) {
 	all := must(d.Triggers(r.ctx))
 	i := triggerNamed(all, n.Name)
 	if i < 0 {
-		r.excuse(ifExists, errNoTrigger.New("Trigger does not exist"))
+		r.failUnless(ifExists, errNoTrigger.New("Trigger does not exist"))
 		return
 	}
 	check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Trigger, Database: n.Database, Table: all[i].Table}))

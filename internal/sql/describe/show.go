@@ -23,8 +23,8 @@ var (
 	errNoEvent    = sqlerr.Code{Number: 1539, State: "HY000"}
 )
 
-// shower makes the table of one SHOW.
-type shower struct {
+// showBuilder makes the table of one SHOW.
+type showBuilder struct {
 	*reader
 	*parse.Show
 	asOf  any
@@ -37,7 +37,7 @@ type shower struct {
 
 // Show returns the table that a SHOW's query reads. It has all its rows, so it serves one execution.
 func Show(ctx *sql.Context, show *parse.Show, asOf any) (plan.Table, error) {
-	s := &shower{reader: newReader(ctx, ""), Show: show, asOf: asOf}
+	s := &showBuilder{reader: newReader(ctx, ""), Show: show, asOf: asOf}
 	s.inShow = true
 	err := s.fill()
 	if invalid, ok := err.(invalidView); ok {
@@ -56,9 +56,9 @@ func Show(ctx *sql.Context, show *parse.Show, asOf any) (plan.Table, error) {
 	return newTable(informationSchema, parse.ShownTable, l, ""), nil
 }
 
-func (s *shower) set(list string, rows ...row) { s.columns, s.rows = columns(list), rows }
+func (s *showBuilder) set(list string, rows ...row) { s.columns, s.rows = columns(list), rows }
 
-func (s *shower) fill() (err error) {
+func (s *showBuilder) fill() (err error) {
 	switch s.Subject {
 	case "columns", "index", "create table", "create view":
 		return s.aboutObject()
@@ -128,7 +128,7 @@ var alwaysEmpty = map[string]string{
 }
 
 // project shows some columns of a listing, under other names: for some objects, for a database, or else for all.
-func (s *shower) project(d *database, l *listing, objects []*object, list string) (err error) {
+func (s *showBuilder) project(d *database, l *listing, objects []*object, list string) (err error) {
 	names := strings.Fields(list)
 	wanted := map[string]bool{}
 	for _, name := range names {
@@ -156,13 +156,13 @@ func (s *shower) project(d *database, l *listing, objects []*object, list string
 }
 
 // namePattern puts the pattern in the name of the first column, as MySQL does.
-func (s *shower) namePattern() {
+func (s *showBuilder) namePattern() {
 	if s.Pattern != "" && s.columns != nil {
 		s.columns[0].Name += " (" + s.Pattern + ")"
 	}
 }
 
-func (s *shower) routineStatus() error {
+func (s *showBuilder) routineStatus() error {
 	const list = `Db=ROUTINE_SCHEMA Name=ROUTINE_NAME Type=ROUTINE_TYPE Definer Modified=LAST_ALTERED Created Security_type
 		Comment=ROUTINE_COMMENT character_set_client collation_connection Database+Collation=DATABASE_COLLATION`
 	s.liked = 1
@@ -199,7 +199,7 @@ func (r *reader) deniedTable(command, name string) error {
 }
 
 // open returns the database that the statement names, or the current one.
-func (s *shower) open() (d *database, err error) {
+func (s *showBuilder) open() (d *database, err error) {
 	d = &database{reader: s.reader, name: cmp.Or(s.Database, s.ctx.GetCurrentDatabase())}
 	if isSystem(strings.ToLower(d.name)) {
 		d.name = strings.ToLower(d.name)
@@ -222,7 +222,7 @@ func (s *shower) open() (d *database, err error) {
 	return d, err
 }
 
-func (s *shower) aboutDatabase() error {
+func (s *showBuilder) aboutDatabase() error {
 	d, err := s.open()
 	if err != nil {
 		return err
@@ -246,7 +246,7 @@ func (s *shower) aboutDatabase() error {
 	return nil
 }
 
-func (s *shower) tables(d *database) error {
+func (s *showBuilder) tables(d *database) error {
 	all, err := d.objects(nil)
 	if err != nil {
 		return err
@@ -276,7 +276,7 @@ func literalPrefix(pattern string) string {
 	return strings.ToLower(string(prefix))
 }
 
-func (s *shower) createRoutine(d *database) error {
+func (s *showBuilder) createRoutine(d *database) error {
 	const settings = " character_set_client collation_connection Database+Collation"
 	isTrigger := s.Subject == "create trigger"
 	all, err := d.routines(isTrigger)
@@ -300,7 +300,7 @@ func (s *shower) createRoutine(d *database) error {
 }
 
 // object returns the table or view that the statement names. It checks privileges first, so that its error reveals nothing.
-func (s *shower) object() (*object, error) {
+func (s *showBuilder) object() (*object, error) {
 	d, err := s.open()
 	if err != nil {
 		return nil, err
@@ -317,7 +317,7 @@ func (s *shower) object() (*object, error) {
 	return found[0], nil
 }
 
-func (s *shower) aboutObject() error {
+func (s *showBuilder) aboutObject() error {
 	o, err := s.object()
 	switch {
 	case err != nil:

@@ -18,7 +18,7 @@ type estimator struct {
 	facts []fact
 	// contested says that other facts could have led to another plan.
 	contested bool
-	dice      *rand.Rand // for made-up statistics
+	random    *rand.Rand // for made-up statistics
 }
 
 // origin is the column of a table that a column of the statement is read from.
@@ -74,10 +74,10 @@ func (o *optimizer) factsOf(table plan.Table) *tableFacts {
 
 // invent returns a number of rows from 1 to 10 million. The same statement gets the same ones each time.
 func (o *optimizer) invent(*expr.Env) float64 {
-	if o.dice == nil {
-		o.dice = rand.New(rand.NewPCG(uint64(len(o.origins)), uint64(o.st.NewColumn())))
+	if o.random == nil {
+		o.random = rand.New(rand.NewPCG(uint64(len(o.origins)), uint64(o.st.NewColumn())))
 	}
-	return math.Pow(10, 7*o.dice.Float64())
+	return math.Pow(10, 7*o.random.Float64())
 }
 
 // ask returns at least 1. With a way to measure again, the answer is a fact whose change outdates the plan.
@@ -231,7 +231,7 @@ const (
 	maxFactsWatched = 24
 )
 
-// outdated returns the statement's Outdated. It is nil for a plan that had no rival, as that of a point read has not.
+// outdated returns the statement's Outdated. It is nil for a plan that had no alternative, as that of a point read has not.
 func (e *estimator) outdated() func(*expr.Env) bool {
 	if !e.contested || len(e.facts) == 0 {
 		return nil

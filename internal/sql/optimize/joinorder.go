@@ -35,7 +35,7 @@ func (o *optimizer) searchJoins(root *plan.Join, conditions []expr.Expr, g goal)
 	start := b.placeSingleRows()
 	best := b.order(start, goal{}, 0)
 	rows := best.rows
-	if g.wantsOrder() && !best.single || g.limit > 0 && !o.hurried() {
+	if g.wantsOrder() && !best.single || g.limit > 0 && !o.outOfEffort() {
 		// Only now is it known what share of the rows the limit takes.
 		best = b.order(start, g, g.limit/rows)
 	}
@@ -77,7 +77,7 @@ func (b *block) order(start *prefix, g goal, share float64) *prefix {
 		position := map[units]int{}
 		for _, p := range beam {
 			for _, u := range b.units {
-				if !b.canFollow(u, p) || b.hurried() && len(longer) > 0 {
+				if !b.canFollow(u, p) || b.outOfEffort() && len(longer) > 0 {
 					continue
 				}
 				b.effort++

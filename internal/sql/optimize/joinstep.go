@@ -110,7 +110,7 @@ func (b *block) prepareWhole(s *step) bool {
 		return s.whole.build != nil
 	}
 	s.whole = &choice{}
-	if s.lateral || b.hurried() || !b.may(hashJoins) || plan.Volatile(s.right) || slices.ContainsFunc(s.conditions, expr.Volatile) {
+	if s.lateral || b.outOfEffort() || !b.may(hashJoins) || plan.Volatile(s.right) || slices.ContainsFunc(s.conditions, expr.Volatile) {
 		return false
 	}
 	local, ties := partition(s.conditions, func(c expr.Expr) bool { return b.unitsOf(plan.Reads(c)).within(s.bit) })

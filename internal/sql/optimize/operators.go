@@ -73,7 +73,7 @@ func (o *optimizer) searchDistinct(n *plan.Distinct, conditions []expr.Expr, g g
 	input := o.unordered(n.Input, conditions, 0)
 	groups := plausible(o.groups(n.Keys, input.rows, conditions))
 	ofInput, ok := g.scaled(input.rows/groups), true
-	if g.wantsOrder() || g.limit > 0 && !o.hurried() {
+	if g.wantsOrder() || g.limit > 0 && !o.outOfEffort() {
 		input, ok = o.search(n.Input, conditions, ofInput)
 	}
 	if !ok {

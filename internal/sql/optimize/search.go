@@ -74,11 +74,11 @@ type memo struct {
 // maxEffort bounds the questions asked and the join steps tried, at about a microsecond or two each.
 const maxEffort = 150_000
 
-// hurried reports whether the search must stop trying alternatives.
-func (o *optimizer) hurried() bool { return o.effort > maxEffort || o.env.Ctx.Err() != nil }
+// outOfEffort reports whether the search must stop trying alternatives.
+func (o *optimizer) outOfEffort() bool { return o.effort > maxEffort || o.env.Ctx.Err() != nil }
 
 // mayExplore reports whether a node may be searched one more time for the sake of a pass.
-func (o *optimizer) mayExplore(pass string) bool { return !o.hurried() && o.may(pass) }
+func (o *optimizer) mayExplore(pass string) bool { return !o.outOfEffort() && o.may(pass) }
 
 func (o *optimizer) searchStatement() {
 	o.memo = memo{
@@ -203,10 +203,10 @@ func (o *optimizer) over(n plan.Node, input choice, rows, handled, cost float64)
 	}}
 }
 
-// cheaper returns the better of a choice and a rival, which may have failed.
-func cheaper(c choice, rival choice, ok bool) choice {
-	if ok && rival.cost < c.cost {
-		return rival
+// cheaper returns the better of a choice and an alternative, which may have failed.
+func cheaper(c choice, alternative choice, ok bool) choice {
+	if ok && alternative.cost < c.cost {
+		return alternative
 	}
 	return c
 }

@@ -3,7 +3,10 @@
 //
 // A text is split into tokens once (lex.go). From those come the template under which it is
 // cached (template.go), and the draft that the library's parser is shown (draft.go), where
-// all of that parser's faults are repaired.
+// all of that parser's faults are repaired. A template has placeholders for its constants
+// (auto-parameterisation), so statements that differ only in those are parsed and planned once.
+//
+// Invariant: a Statement that comes from a Cache is shared between sessions, and is never modified.
 package parse
 
 import (

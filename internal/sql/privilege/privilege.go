@@ -150,8 +150,8 @@ func (c *Checker) authorizeTriggerDefiner(ctx *sql.Context, p plan.Privilege) er
 	return nil
 }
 
-// ActAsTriggerDefiner is for a procedure that a trigger has just called. If the definer is a stranger
-// to the database, as in a restored copy, it keeps the privileges of whoever set the trigger off.
+// ActAsTriggerDefiner is for a procedure that a trigger has just called. If the definer has no privilege
+// on the database, as in a restored copy, the procedure keeps the privileges of whoever fired the trigger.
 func (c *Checker) ActAsTriggerDefiner(database string) {
 	account := c.scope.triggerDefiner
 	if privileges, _ := c.PrivilegesOf(account); privileges.Count() > 0 || privileges.Database(database).HasPrivileges() {

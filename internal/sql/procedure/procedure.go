@@ -1,9 +1,9 @@
-// Package procedure interprets the bodies of stored procedures and triggers: their variables,
+// Package procedure is a tree-walking interpreter for stored procedures and triggers: their variables,
 // control flow, cursors and handlers. Every other statement, and every expression, it hands
 // back to its Host, to which the variables are parameters.
 //
-// It never writes to a syntax tree, and hands over the tree's own nodes, so the host can keep
-// a plan for each.
+// Invariant: it never writes to a syntax tree, and hands over the tree's own nodes, so the host
+// can keep a plan for each.
 package procedure
 
 import (

@@ -125,14 +125,14 @@ func (f *Format) AppendField(ctx context.Context, dst []byte, column int, v any)
 	return codec.AppendBytes(c.appendTag(dst, wireBytes), b), err
 }
 
-// bulky is a value that may have to go to a blob.
-type bulky struct {
+// blobCandidate is a value that may have to go to a blob.
+type blobCandidate struct {
 	column *Column
 	data   []byte
 }
 
 // rank orders values by their claim to stay in the row: VARCHARs first, then by size.
-func (b bulky) rank() int {
+func (b blobCandidate) rank() int {
 	if types.IsTextBlob(b.column.Type) || b.column.kind == kindJSON {
 		return MaxValueBytes + len(b.data)
 	}
@@ -148,11 +148,11 @@ func (b bulky) rank() int {
 func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up Uploader) (kv.Value, error) {
 	const smallBytes = 128 // 1,024 columns of this size fit in a row
 	var (
-		buf     [256]byte
-		data    = buf[:0]
-		blobs   []base.BlobRef
-		bulkies []bulky
-		err     error
+		buf        [256]byte
+		data       = buf[:0]
+		blobs      []base.BlobRef
+		candidates []blobCandidate
+		err        error
 	)
 	appendBlob := func(c *Column, ref base.BlobRef) {
 		data = binary.AppendUvarint(c.appendTag(data, wireBlob), uint64(len(blobs)))
@@ -169,7 +169,7 @@ func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up 
 		default:
 			var b []byte
 			if b, err = toBytes(ctx, v); len(b) > smallBytes {
-				bulkies = append(bulkies, bulky{c, b})
+				candidates = append(candidates, blobCandidate{c, b})
 			} else {
 				data = codec.AppendBytes(c.appendTag(data, wireBytes), b)
 			}
@@ -178,8 +178,8 @@ func (f *Format) Encode(ctx context.Context, r sql.Row, held []base.BlobRef, up 
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(bulkies, func(a, b bulky) int { return cmp.Compare(a.rank(), b.rank()) })
-	for _, b := range bulkies {
+	slices.SortStableFunc(candidates, func(a, b blobCandidate) int { return cmp.Compare(a.rank(), b.rank()) })
+	for _, b := range candidates {
 		if len(b.data) <= inlineValueBytes && len(data)+len(b.data) <= inlineRowBytes {
 			data = codec.AppendBytes(b.column.appendTag(data, wireBytes), b.data)
 			continue

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	tidyAfterMarks = 64
-	busyInterval   = 2 * time.Second // a counter that needs tidying sooner than this is busy
-	minStride      = 1 << 10
-	maxStride      = 1 << 20
-	maxTidiedMarks = 1 << 16
+	compactAfterMarks = 64
+	busyInterval      = 2 * time.Second // a counter that needs compaction sooner than this is busy
+	minStride         = 1 << 10
+	maxStride         = 1 << 20
+	maxTidiedMarks    = 1 << 16
 )
 
 var mark = kv.NewValue(nil)
@@ -36,13 +36,13 @@ type Counter struct {
 	prefix []byte
 	spawn  func(func(context.Context))
 
-	mu       sync.Mutex
-	last     uint64 // the highest number handed out or seen
-	covered  uint64 // a committed mark is at least this high
-	stride   uint64 // how far ahead that mark was set
-	marks    int    // written since the last tidying
-	tidying  bool
-	tidiedAt time.Time
+	mu         sync.Mutex
+	last       uint64 // the highest number handed out or seen
+	covered    uint64 // a committed mark is at least this high
+	stride     uint64 // how far ahead that mark was set
+	marks      int    // written since the last compaction
+	compacting bool
+	tidiedAt   time.Time
 }
 
 // Create records that a counter exists. It ceases to when its prefix is cleared.
@@ -133,8 +133,8 @@ func (c *Counter) Use(ctx context.Context, tx *txn.Txn, n, limit uint64) error {
 		c.marks++
 	}
 	runningOut := c.stride > 0 && c.last > c.covered-c.stride/2
-	if !c.tidying && (runningOut || c.marks >= tidyAfterMarks) {
-		c.startTidyingLocked(limit)
+	if !c.compacting && (runningOut || c.marks >= compactAfterMarks) {
+		c.startCompactingLocked(limit)
 	}
 	c.mu.Unlock()
 	if covered {
@@ -143,28 +143,28 @@ func (c *Counter) Use(ctx context.Context, tx *txn.Txn, n, limit uint64) error {
 	return tx.Put(ctx, c.key(n), mark)
 }
 
-func (c *Counter) startTidyingLocked(limit uint64) {
+func (c *Counter) startCompactingLocked(limit uint64) {
 	var stride uint64
 	if time.Since(c.tidiedAt) < busyInterval {
 		const wastedShare = 1024
 		stride = min(max(4*c.stride, minStride), maxStride, (limit-min(c.last, limit))/wastedShare)
 	}
 	ahead := max(c.last+stride, c.covered)
-	c.tidying, c.marks, c.stride = true, 0, 0
+	c.compacting, c.marks, c.stride = true, 0, 0
 	c.spawn(func(ctx context.Context) {
-		set, err := c.tidy(ctx, ahead)
+		set, err := c.compact(ctx, ahead)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.tidying, c.tidiedAt = false, time.Now()
+		c.compacting, c.tidiedAt = false, time.Now()
 		if set && err == nil { // otherwise transactions go on writing their own marks
 			c.covered, c.stride = ahead, stride
 		}
 	})
 }
 
-// tidy sets a mark and deletes those below it, unless the counter has been
+// compact sets a mark and deletes those below it, unless the counter has been
 // dropped or its creation has not committed.
-func (c *Counter) tidy(ctx context.Context, ahead uint64) (set bool, err error) {
+func (c *Counter) compact(ctx context.Context, ahead uint64) (set bool, err error) {
 	stale, err := c.marksBelow(ctx, ahead)
 	if err != nil {
 		return false, err

@@ -75,7 +75,7 @@ func TestQuietCounterLeavesNoGap(t *testing.T) {
 			f.use(c, math.MaxInt32)
 			time.Sleep(time.Second)
 		}
-		if last, keys := f.load().Last(), f.keys(); last != 300 || keys > 2*tidyAfterMarks {
+		if last, keys := f.load().Last(), f.keys(); last != 300 || keys > 2*compactAfterMarks {
 			t.Errorf("last is %d, in %d keys", last, keys)
 		}
 	})

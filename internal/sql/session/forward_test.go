@@ -34,7 +34,7 @@ func (u *unreliable) Read(ctx context.Context, since system.Version) (*system.St
 	return u.Store.Read(ctx, since)
 }
 
-// KILL is the one statement that runs at home while the transaction is away.
+// KILL is the one statement that runs on the client's node while the transaction is on another.
 func TestAnErrorAtHomeEndsTheTransactionThatIsAway(t *testing.T) {
 	_, host := sqltest.NewEngineOn(t, simstore.NewMemory())
 	store := &unreliable{Store: system.Local{Opener: host}}

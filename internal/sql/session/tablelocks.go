@@ -136,7 +136,7 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	}
 	if l.tables != nil && l.database != d {
 		if err := l.database.Manager().DB().Err(); err != nil {
-			return err // the lock went with that tenure
+			return err // the lock was lost when its database closed
 		}
 		return errNotLocked.New("Table '%s' was not locked with LOCK TABLES", c.Table)
 	}

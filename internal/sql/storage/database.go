@@ -1,10 +1,15 @@
 // Package storage keeps SQL tables in a transactional key-value database, behind
 // the interfaces of package plan.
 //
-// Nothing here holds a transaction: each call asks the Session for it. The
-// schema is read through that transaction like any other data, so there are no
-// metadata locks. A change of schema fails the validation of whoever used the
-// old one, and of nobody else.
+// A table is a clustered index: its rows are stored under their primary keys, in an order-preserving
+// encoding, and each secondary index is another range of keys. The schema is versioned data in the same
+// tree, so a change of schema needs no metadata locks.
+//
+// Invariants:
+//   - Nothing here holds a client's transaction: each call asks the Session for it.
+//   - A write changes a row and its entries in the table's finished indexes in one transaction.
+//   - The schema is read through the transaction like any other data. So a change of schema fails the
+//     validation of whoever used the old one, and of nobody else.
 package storage
 
 import (

@@ -1,4 +1,10 @@
-// Package tenant finds a database by its name, and creates and drops databases.
+// Package tenant finds a database by its name, and creates and drops databases. It works from this node's
+// cached copy of the system database, which has the names and the accounts.
+//
+// Invariants:
+//   - After Sync, that copy is less than system.MaxAge old.
+//   - A database is not opened for a session that has no privilege on it.
+//   - A database's objects exist before its name does.
 package tenant
 
 import (

@@ -55,7 +55,7 @@ func (m authMethod) verify(conn *mysql.Conn, user string, salt, answer []byte, f
 }
 
 // sha2Check takes the place of the library's, which hashes a password of any length.
-// For the 64 KiB that a stranger may send, that takes 4 GiB.
+// For the 64 KiB that a client may send before it has logged in, that takes 4 GiB.
 type sha2Check struct{ grants *mysql_db.MySQLDb }
 
 // UserEntryWithCacheHash has no cache, and so always asks for the password.

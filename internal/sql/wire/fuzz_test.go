@@ -56,7 +56,7 @@ func FuzzWire(f *testing.F) {
 		}
 		defer conn.Close()
 		conn.(*net.TCPConn).SetLinger(0) // or a long run would use up the ports
-		conn.SetDeadline(time.Now().Add(patience))
+		conn.SetDeadline(time.Now().Add(waitLimit))
 		if logIn {
 			sent = packet(1, tenantLogin) + sent
 		}
@@ -111,7 +111,7 @@ func FuzzSQL(f *testing.F) {
 		select {
 		case seen := <-ended:
 			checkUnharmed(t, root, seen)
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			t.Fatal("a statement could not be stopped")
 		}
 	})

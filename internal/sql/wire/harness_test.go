@@ -24,8 +24,8 @@ import (
 	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
-// patience bounds a wait for something that must happen. Only a failure waits it out.
-const patience = 30 * time.Second
+// waitLimit bounds a wait for something that must happen. Only a failure waits it out.
+const waitLimit = 30 * time.Second
 
 // rig is a server on a simulated store, with a database d.
 type rig struct {
@@ -105,7 +105,7 @@ func (r *rig) dial(dsn string) *client {
 
 // run returns "ok", "error N", or rows such as "(1 a) (2 NULL)".
 func (c *client) run(query string, args ...any) string {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*waitLimit)
 	defer cancel()
 	rows, err := c.QueryContext(ctx, query, args...)
 	c.lastErr = err
@@ -168,7 +168,7 @@ func (c *client) expect(want, query string, args ...any) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -188,7 +188,7 @@ func (r *rig) dialRaw() *rawClient {
 		r.t.Fatal(err)
 	}
 	r.t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(2 * patience))
+	conn.SetDeadline(time.Now().Add(2 * waitLimit))
 	c := &rawClient{r.t, conn, bufio.NewReader(conn)}
 	c.read()
 	const protocol41, secure, withDatabase, deprecateEOF = 1 << 9, 1 << 15, 1 << 3, 1 << 24

@@ -170,7 +170,7 @@ func TestNobodyCanTakeEveryConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer stranger.Close()
-		stranger.SetDeadline(time.Now().Add(patience))
+		stranger.SetDeadline(time.Now().Add(waitLimit))
 		go func() {
 			_, err := io.Copy(io.Discard, stranger)
 			departures <- err

@@ -81,7 +81,7 @@ func TestNestingEndsAtMostItsStatement(t *testing.T) {
 			if sqlerr.Internal.Is(err) {
 				t.Errorf("%.120s: %v", query, err)
 			}
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			t.Fatalf("this could not be stopped: %.120s", query)
 		}
 		kill.Stop()
@@ -118,7 +118,7 @@ func TestNestingIsPlannedOrRefused(t *testing.T) {
 				if sqlerr.Internal.Is(err) {
 					t.Errorf("%.120s: %v", explain+query, err)
 				}
-			case <-time.After(patience):
+			case <-time.After(waitLimit):
 				t.Fatalf("this was never planned: %.120s", explain+query)
 			}
 			s.Close()

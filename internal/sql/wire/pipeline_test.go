@@ -26,7 +26,7 @@ func TestPredictedWritesLoseNoUpdate(t *testing.T) {
 	}
 	var sellers sync.WaitGroup
 	var turns, copies atomic.Int64
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(waitLimit)
 	for range 8 {
 		c := r.dial("root@/d").must("set varve_pipeline_hot_rows = on")
 		sellers.Go(func() {

@@ -1,4 +1,10 @@
-// Package wire speaks the MySQL protocol to clients, and gives each a session.
+// Package wire speaks the MySQL client/server protocol, with a goroutine and a session for each connection.
+// The framing and the handshake are Vitess's. Around them this package adds admission control, and one
+// watchdog that enforces every client's timeouts, so that a statement needs no timer of its own.
+//
+// Invariants:
+//   - A client that has not logged in gets a bounded time and number of bytes, and does not count against MaxConnections.
+//   - A large packet is charged to the node's budget, and to its tenant's share, before it is read.
 package wire
 
 import (
@@ -45,7 +51,7 @@ type Server struct {
 	listener *mysql.Listener
 	auth     authServer
 	budget   *budget
-	// places are for clients that have logged in. Strangers take none, or anybody
+	// places are for clients that have logged in. Others take none, or anybody
 	// who can reach the port could lock everybody out.
 	places *quota.Places
 

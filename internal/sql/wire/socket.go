@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A stranger gets this long, and this many bytes, to log in.
+// A client gets this long, and this many bytes, to log in.
 const (
 	loginLimit = 45 * time.Second
 	loginBytes = 64 << 10

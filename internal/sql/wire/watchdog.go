@@ -10,7 +10,7 @@ const (
 	// watchdogInterval is how often the server looks at every client. Watching each
 	// statement, read and write would cost a goroutine or a timer.
 	watchdogInterval = 250 * time.Millisecond
-	// crowdedLoginLimit replaces loginLimit while strangers outnumber MaxConnections.
+	// crowdedLoginLimit replaces loginLimit while clients that have not logged in outnumber MaxConnections.
 	crowdedLoginLimit = 2 * time.Second
 )
 

@@ -66,7 +66,7 @@ func TestBindingCanBeKilled(t *testing.T) {
 		kill := time.AfterFunc(100*time.Millisecond, s.Kill)
 		select {
 		case <-ended:
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			t.Fatalf("this could not be stopped: %s", pattern)
 		}
 		kill.Stop()
