@@ -13,7 +13,7 @@ Older pages use [the names that things had then](layout.md#old-names).
 | history | [the ledger](ledger.md), [retention](retention.md), [the collector at peak](steady-state.md), [a check that resumes](checking.md), [replaying a gap](replay.md), [pins](pins.md), [long readers](long-readers.md), [names](names.md), [wrong clocks](clocks.md) |
 | the cluster | [placement](placement.md), [routing](routing.md), [trunks](trunks.md), [failover](failover.md), [on a bad day](rough-takeovers.md), [who may take a database](failover-decisions.md), [revocation](revocation.md), [suspension](suspension.md), [noisy neighbours](noisy-neighbours.md), [watching a node](watching-a-node.md), [statistics of statements](statement-statistics.md), [upgrades and read-only modes](upgrades.md) |
 | SQL | [the SQL layer](sql-layer.md), [a planner of our own](planner.md), [the optimiser](optimiser.md), [scalar expressions](expressions.md), [the differences that had been accepted](accepted-differences.md), [running plans](executor.md), [rows and keys](row-format.md), [trailing spaces](trailing-spaces.md), [time zones](time-zones.md), [JSON and quotients](documents-and-quotients.md), [definitions](ddl.md), [changing the schema](online-ddl.md), [long jobs](long-jobs.md), [importing](importing.md), [procedures](procedures.md), [LOCK TABLES](table-locks.md), [writes and triggers](writes.md), [LOAD DATA](load-data.md), [real clients](real-clients.md), [describing a schema](describing-a-schema.md) |
-| the code | [its layout and words](layout.md) |
+| the code | [its layout and words](layout.md), [reading the documents without it](reading-the-documents.md) |
 | testing | [model checking](model-checking.md), [the simulation](simulation.md), [differential testing](differential-testing.md), [fuzzing the planner](fuzzing-the-planner.md), [sweeping the functions](sweep.md), [other people's tests](other-peoples-tests.md), [checking the promises from outside](outside-check.md), [attacks](attacks.md), [a hostile review of jobs and locks](review-of-jobs.md), [logins, accounts and settings](accounts.md) |
 
 `patches/` keeps code that was measured and not chosen.
