@@ -28,9 +28,9 @@ everything in a pointer follows from the page's number. Setting up 2 TB takes se
 `TestWorkAtSizesAHundredTimesApart` holds seven statements to the same bounds on rows, trips, requests and bytes at 2 GB and 200 GB.
 
 ## Measured
-On a 32-core machine, with each node held to 8 cores and two measured at once, a store of 50-200 ms, and `GOMEMLIMIT=8GiB` so that
+On a 32-core machine, with each node held to 8 cores, a store of 50-200 ms, and `GOMEMLIMIT=8GiB` so that
 `--memory` could be small. "Before" is the same commit without [racing](raced-reads.md) and [cached rows and filters](scattered-rows.md).
-The two ran in turn, three times. The host took CPU from the machine during the third pair.
+The two ran in turn, three times. In the first two cases two nodes were measured at once, and the host took CPU from the machine during the third pair.
 
 **A share of the transactions miss.** `scripts/bench --workload sales --generated-photos 40000000 --photos 20000 --photo-gap 2000 --cold SHARE`: 20 GB
 of rows, a disk cache of 1 GiB, 5,000 commits/s for 12 s. The p99 is over all transactions, and dollars are a month of all requests.
@@ -56,9 +56,23 @@ That is the simple sale. The mix's cold read is made while it holds its photo `F
 
 Both held the rate. At that point the filters were still being made, and half of the GETs were raced copies, so about 0.15 of the inserts missed.
 
-**The mix on 2 TB, with one photo in use in each leaf.** A run with a million photos never got past reading them once, as the store could not compute them in the time
-allowed. One with 300,000, on the shared machine at a load of 75, flooded its hottest row: p99 was 433 ms in its best five seconds, and 6.3 s over all.
-Its photos were 70% of the disk cache, and with the other tables the working set was over 90%.
+**The mix on 2 TB, with one photo in use in each leaf.** `--generated-photos 4000000000 --photos 300000 --photo-gap 32 --connections 1400`, with
+`--memory 1GiB --cache-size 285MB`, for 20 s after each photo had been read once. These ran one at a time, and the host took nothing.
+
+| | target | before | now |
+|---|---|---|---|
+| commits/s | 5,000 | 3,269, 3,435, 3,667 | 5,014, 5,012, 5,000 |
+| p99, ms | 200 | 4,960, 5,227, 4,452 | 174, 177, 202 |
+| GETs a commit, raced copies and checkpoints included | 0.01 | | 0.0015, 0.0007, 0.0013 |
+
+"Before" is the first five seconds after the warm-up, as those runs were cut short, and so not audited. The photos are 54% of the disk cache, and by estimate
+the other tables bring that to 70%. The photos lie in the first 5 GB of the table, so that there is one in every leaf. Memory is
+far larger beside the disk than it would be at full size; [the disk's own hit rates](scattered-rows.md) were measured apart.
+
+A run with a million photos never got past reading them once, as the store could not compute them in the time allowed. One with a disk cache of 219 MB, of which
+the photos alone were 70%, ran on the shared machine at a load of 75. It sent 0.37 GETs a commit and flooded its hottest row, with a p99 of 6.3 s.
+
+**The usual warm mix** is as it was: p99 161, 160 and 166 ms before, and 169, 158 and 162 now, for 844, 872 and 817 µs of CPU a commit before, and 839, 836 and 823 now.
 
 **20 TB** ran once, on an overloaded machine, at 1,000 commits/s with 20,000 photos spread over all of it. The books balanced, and its latencies mean nothing.
 
