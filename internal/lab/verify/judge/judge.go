@@ -60,7 +60,14 @@ func (v *Verdict) AddTenant(name string, tenant Verdict) {
 		for i, example := range f.Examples {
 			f.Examples[i] = name + ": " + example
 		}
-		v.Findings = append(v.Findings, f)
+		at := slices.IndexFunc(v.Findings, func(other Finding) bool { return other.Rule == f.Rule })
+		if at < 0 {
+			v.Findings = append(v.Findings, f)
+			continue
+		}
+		merged := &v.Findings[at]
+		merged.Count += f.Count
+		merged.Examples = append(merged.Examples, f.Examples[:min(len(f.Examples), examplesKept-len(merged.Examples))]...)
 	}
 }
 

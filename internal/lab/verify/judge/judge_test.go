@@ -223,6 +223,14 @@ var stories = []struct {
 		s.write(0, 1, OK, 1)
 		s.write(70, 71, OK, 1)
 	}, []string{"service returns"}},
+	{"the past is refused at a node's limit", func(s *story) {
+		op := s.op(0, 1, Refused)
+		op.Code, op.PastReaders = 1041, 12
+	}, nil},
+	{"and below it", func(s *story) {
+		op := s.op(0, 1, Refused)
+		op.Code, op.PastReaders = 1041, 11
+	}, []string{"documented errors"}},
 	{"no audit", func(s *story) { s.Audited = false }, []string{"service returns"}},
 }
 

@@ -14,10 +14,17 @@ var fairCodes = []uint16{0, 1205, 1213, 50001, 50002, 50003, 50004}
 
 func (j *judge) checkErrors() {
 	for _, op := range j.each {
-		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) {
+		if !slices.Contains(fairCodes, op.Code) && !j.metCorruption(op) && !metLimitOnMoments(op) {
 			j.breach(knownErrors, "%s: %s", op, op.Error)
 		}
 	}
+}
+
+// metLimitOnMoments is true of a read AS OF that was refused while the clients had as many others
+// under way as docs/history.md allows a node. That takes many tenants, and a stall to bunch their reads.
+func metLimitOnMoments(op *record.Op) bool {
+	const codeOverloaded, momentsOfANode = 1041, 12
+	return op.Code == codeOverloaded && op.PastReaders >= momentsOfANode
 }
 
 // metCorruption is true of an op that was told of a corrupt page while there was one. A

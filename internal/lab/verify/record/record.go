@@ -85,6 +85,9 @@ type Op struct {
 	// Firm says that its reads were never provisional, whatever the outcome.
 	Firm bool `json:",omitzero"`
 
+	// PastReaders is set on a read AS OF. It counts the others, in any database, that overlapped it.
+	PastReaders int64 `json:",omitzero"`
+
 	Reads    []Read    `json:",omitzero"`
 	Appends  []Key     `json:",omitzero"` // noted before they were sent
 	Swap     *Swap     `json:",omitzero"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/lab/verify/record"
@@ -116,9 +117,20 @@ func (c *client) restore(r *replica, whole bool) error {
 func (c *client) readAsOf() {
 	r := replica{name: c.w.Database}
 	c.attempt(record.Restore, func() error {
-		return c.inThePast(&r, func() error { return c.readPast(r) })
+		return c.inThePast(&r, func() error {
+			past := c.w.pastReads
+			endedBefore := past.ended.Load()
+			past.begun.Add(1)
+			err := c.readPast(r)
+			c.op.PastReaders = past.begun.Load() - endedBefore - 1
+			past.ended.Add(1)
+			return err
+		})
 	})
 }
+
+// pastReads counts the reads AS OF in all the databases of a run, since a node limits their sum.
+type pastReads struct{ begun, ended atomic.Int64 }
 
 func (c *client) readPast(r replica) error {
 	c.asOf = fmt.Sprintf(" AS OF '%v'", r.until)

@@ -37,6 +37,8 @@ type Config struct {
 	Seed      uint64
 	Patience  time.Duration
 	Record    *record.Writer
+
+	pastReads *pastReads // made by New, and shared by the workloads that start from a copy of its Config
 }
 
 // Workload is a set of clients, and the little that they tell each other.
@@ -63,6 +65,9 @@ type Workload struct {
 
 // New returns clients that have not yet connected.
 func New(cfg Config) (*Workload, error) {
+	if cfg.pastReads == nil {
+		cfg.pastReads = new(pastReads)
+	}
 	w := &Workload{Config: cfg, accounts: load.NewZipf(bookSize, 0.7), served: make([]time.Duration, len(cfg.Nodes))}
 	for _, node := range cfg.Nodes {
 		text, err := OpenPool(node, "root", cfg.Password, true, replyLimit)
