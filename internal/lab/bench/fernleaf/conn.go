@@ -28,6 +28,8 @@ type conn struct {
 	server   *srv
 	opened   time.Time
 	prepared map[string]*sql.Stmt // nil if statements go as text
+	// wrongIfCommitted is set by a read that is right only if its transaction fails.
+	wrongIfCommitted error
 }
 
 func (c *conn) statement(query string) (stmt *sql.Stmt, err error) {

@@ -81,10 +81,7 @@ func (r *run) placeOrder(c *conn, t *tenant, tx transaction) error {
 // takeEdition adds one to the photo's counter, and returns the new count.
 func (r *run) takeEdition(c *conn, t *tenant, tx transaction) (p photo, edition int64, err error) {
 	if tx.updatesFirst {
-		if err := c.changeOne(countSale, r.photoKey(tx.photoID)); err != nil {
-			return p, 0, err
-		}
-		return r.readCounter(c, t, selectCounter, tx.photoID)
+		return r.updateThenRead(c, t, tx.photoID)
 	}
 	p, sold, err := r.readCounter(c, t, lockPhoto, tx.photoID)
 	if err != nil {
@@ -94,6 +91,26 @@ func (r *run) takeEdition(c *conn, t *tenant, tx transaction) (p photo, edition 
 		time.Sleep(r.FloodHold)
 	}
 	return p, sold + 1, c.changeOne(setCounter, sold+1, r.photoKey(tx.photoID))
+}
+
+// updateThenRead counts a sale and reads the count back. The read must show this sale, and every one acknowledged
+// before the UPDATE. An UPDATE of a busy row may not hold its lock, so other sales can be acknowledged between
+// the two statements. The read may miss those, but then the transaction must not commit.
+func (r *run) updateThenRead(c *conn, t *tenant, id int64) (p photo, sold int64, err error) {
+	count := &t.counts[id]
+	beforeUpdate := count.least()
+	if err := c.changeOne(countSale, r.photoKey(id)); err != nil {
+		return p, 0, err
+	}
+	beforeRead := count.least()
+	if err := c.get(selectCounter, r.photoKey(id), &p.owner, &p.price, &p.title, &sold); err != nil {
+		return p, 0, err
+	}
+	if err := count.check("sales of photo", id, beforeUpdate+1, sold); err != nil {
+		return p, 0, err
+	}
+	c.wrongIfCommitted = count.check("sales, in a transaction that committed, of photo", id, beforeRead+1, sold)
+	return p, sold, r.checkPhoto(id, p)
 }
 
 // editCustomer is an ORM's read-then-write: it loads the whole object with no

@@ -60,6 +60,7 @@ func (r *run) sell(ctx context.Context, s sale) error {
 // number. After a commit whose outcome is unknown the caller tries again: that key
 // is then either free or a duplicate, and no late arrival of the first try can make it both.
 func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error {
+	c.wrongIfCommitted = nil
 	if _, err := c.exec("BEGIN"); err != nil {
 		return err
 	}
@@ -77,6 +78,9 @@ func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error 
 	if mayHaveCommitted(err) {
 		*inDoubt = true
 		r.tally.unknown.Add(1)
+	}
+	if err == nil {
+		return c.wrongIfCommitted
 	}
 	return err
 }
