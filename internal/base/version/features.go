@@ -33,9 +33,9 @@ const (
 	Mirrors
 	// LongJobs lets a checkpoint ingest pages that were never in the log, and a manifest hold a checkpoint for a job.
 	LongJobs
-
 	// SharedLog lets a node's quiet databases write to one log, and their manifests say so.
-	SharedLog // StandbyPositions adds the peer service by which an owner tells its standby how far it has got. It stores nothing.
+	SharedLog
+	// StandbyPositions adds the peer service by which an owner tells its standby how far it has got. It stores nothing.
 	StandbyPositions
 	// HeatMapRows lets a heat map name single rows and filters.
 	HeatMapRows
@@ -57,9 +57,9 @@ var features = [end]Feature{
 	TypedJSON:        {Release: "0.2.0", Summary: "JSON documents that keep the SQL types of their scalars"},
 	BufferedBlobs:    {Release: "0.2.0", Summary: "cheaper updates of rows that have large values"},
 	Activity:         {Release: "0.2.0", Summary: "statistics of statements across the cluster (already in force)"},
-	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
 	Mirrors:          {Release: "0.2.0", Summary: "second copies of the pages that checkpoints cannot do without"},
 	LongJobs:         {Release: "0.2.0", Summary: "index builds, rewrites and imports that write pages directly, and can be resumed"},
+	SharedLog:        {Release: "0.2.0", Summary: "one log for a node's quiet databases"},
 	StandbyPositions: {Release: "0.2.0", Summary: "standbys that keep up when listings lag (already in force)"},
 	HeatMapRows:      {Release: "0.2.0", Summary: "warming a cache with rows instead of whole pages"},
 	KeptLocks:        {Release: "0.2.0", Summary: "sessions that keep their locks during uploads (already in force)"},
