@@ -94,6 +94,48 @@ What the two clients found was [suspension of the innocent](suspension.md#an-inn
 server's own work, counted as the statement's. Such time is blamed unless somebody has thought to exempt it, so there are probably more.
 A pipelined `SELECT ... FOR UPDATE` was a suspect at one death, and we have not found out why.
 
+## Any SQL, against a serial run
+The second client knew the right answer because it kept a model, which limited it to the SQL that the model knew, and to rows that no two
+workers shared. Its successor, package `anysql`, is part of `varve verify`, and needs no model: it runs the committed transactions again, alone and in order.
+
+**The order comes from a row, not from the clock.** There were three ways to learn it:
+
+| way | why not |
+|---|---|
+| Sort by `LAST_COMMIT_TIME()`. | A commit in doubt has no time, and the judge would trust the nodes' clocks again. |
+| Search for an order that fits the replies. | Each try is a replay of real SQL, and a kill leaves dozens in doubt. |
+| **Each writer ends by taking a serial number, and enters itself in a journal.** | Chosen. It costs two statements and one more hot row. |
+
+My worry was that the extra row would make every overlapping pair conflict, and so hide a server that misses a real conflict. It does not:
+with validation compiled out, a wrong reply showed after 40 commits of one shop. The lists' check of the same bug found one cycle in 75 s. What the
+row does rule out is autocommit writes, which cannot take a number. The lists cover those.
+
+**The rows are divided among shops**, each with a serial number and a reference database of its own. A reference without an optimiser joins by nested
+loops, so its tables must be tiny, while a job is resumable only in a table of over 100,000 rows. So the shops share tables with ballast that
+the reference never sees, and which is checked by its sums. A shop is judged every ten seconds, while its clients pause. So the replay
+cannot fall behind, and no statement is kept for long. The price is a modest rate, of about 100 commits a second in all.
+
+**The reference is Varve.** MariaDB would be more independent, but would have to be installed beside every client, and the places where it differs on purpose
+would have to be kept out of the load. The differential tests already compare with it. A mistake that the binder or the writer of rows makes in both
+places is invisible here.
+
+| planted bug | rule | first shown |
+|---|---|---|
+| `skip-validation` | same as a serial run | after 40 commits of a shop |
+| `pipeline-trusts-the-leader` | same as a serial run | after 239, in a transaction that rolled back |
+| `job-adds-before-removing` | indexes agree | the first index had two entries too many |
+| `import-drops-a-row` | jobs are whole or absent | the first import |
+| `table-locks-admit-all` | table locks hold | the second ticket |
+| `anyone-may-select` | tenants are kept apart | not at first: the patch removed one of two guards, and the other still refused |
+
+Each was run once. The restores of the application's database, and its long snapshots, have no planted bug of their own.
+
+**A rule that was wrong.** In the first rehearsal on separate machines, clusters with 200 and 40 tenants broke the rule of documented errors.
+A stall had bunched their reads `AS OF`, and a node refuses the thirteenth with 1041, as [history.md](../docs/history.md#what-it-costs) says. With eight tenants that could not happen,
+so the judge had never been told. Allowing 1041 everywhere would have hidden a leak of moments, and spacing the reads out would have
+changed the load to suit the server. Instead the clients count the reads that overlap each, and a refusal with fewer than twelve still breaks the rule.
+The limit is the node's, so three tenants can use it up for everyone. That is not mended.
+
 ## The load is dear
 
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on
