@@ -29,6 +29,36 @@ Three habits caused most of the guessing.
 Some statements had simply stopped being true. `testing.md` had four packages under their old names, and `queries.md` had one. `testing.md` also said that `.ci/run` runs everything but one target, when it leaves out three, and that the fuzzer leaves out
 triggers, foreign keys, JSON, YEAR and BIT, all of which it now generates.
 
+## The pages for developers and operators
+These pages were the changelog, and in `docs/` the first cluster, sessions, errors, hot rows, history, the cluster, operations, upgrading, stores, importing, slow queries, security, the differences from MySQL, and the prose of
+the functions. They were read with the questions of an application developer and of an operator in mind. The guesses were checked against the code and against a running `varve dev`.
+
+Here too the main claims came through, and the conditions and exceptions did not.
+
+| the page said | the reader | the truth | why |
+|---|---|---|---|
+| `LOCK TABLES` holds off others "for at most their `lock_wait_timeout`" | wondered whether the lock is released then | The waiting session gets error 1205. | The sentence gave the wait, and not how it ends. |
+| "When four more are waiting, the first of them with pipelining on, the oldest may be evicted" | took "the oldest" for a waiter | It is the leader at the head of the chain. | Three groups of transactions, and no nouns. |
+| "One waiter is enough after a second... Until then the lock is kept if..." | had to guess what the exceptions were exceptions to | They are exceptions to the rule of four waiters, five sentences earlier. | A rule with two cases was written as one paragraph. |
+| "two or more that weigh 4" | could not tell whether each death weighs 4 | It is their total. | The word "total" was missing, just below a table in which one death does weigh 4. |
+| "so the cluster limits the corruption" | thought that a fatal statement corrupts data | No data is harmed. | The sentence had said "damage", in its everyday sense, and was caught when that term was renamed everywhere. |
+| "Those are a fourteenth and a half of the retention" | could not parse it | They are two intervals, 1/14 and 1/2. | A pronoun, and fractions in words. |
+| "images" are never copied | wondered whether they are page images | They are values of over 64 KiB. | One thing had three names: image, blob and large value. |
+| a failover waits out "the 2 s lease", or a "3 s lease in etcd" | had to work out that these are unrelated | One lets an owner read, and the other is a node's registration. | One word for two things, in one table. So too *log*, for the write-ahead log and a node's messages, and *standby*. |
+| *(finalised)*, in the changelog | could take it for "finished" | It means "off until `varve upgrade`". | The label suggested the opposite of its meaning. |
+| "Tables that keep answers" | could not guess | They have stored generated columns, or indexes on expressions. | A private phrase, as a heading. |
+
+Trying the pages on the running program found statements that were untrue, or advice that could not be followed.
+
+- The first cluster uses `varve etcd`, which release archives no longer have.
+- The advice for an account that keeps killing nodes was to lock it, but `ACCOUNT LOCK` is refused. In `ALTER USER` it is a syntax error, and so is `REQUIRE SSL`, where the page promised that every clause is obeyed or gets 1235.
+- The differences from MySQL said to retry after any SQLSTATE that begins with `40`. That includes 50002, after which a retry may commit twice.
+- `AS OF` was said to need a cast around an expression, and a foreign key to an index's implicit primary key columns was said to be refused. Both work.
+- "Every `CALL varve...`" was said to need `SUPER`, but a tenant may cancel its own jobs.
+- A database was said to have 47 time series, and has 53. The widest gap between checkpoints was given as 12 hours, which holds only for the default retention period.
+
+The changelog had the changed defaults scattered among some fifty other entries, several of them under "Added", including one that can cost $1,300 a month. They are now in one table near the top, each with the way back.
+
 ## What was done
 Mending only the sentences that were misread would have left the same habits everywhere else, so the pages were rewritten throughout. They say what a thing is before they use its name, and the architecture's glossary now has the words that the other pages rely on.
 Where the code has one word for two things, as with *base* and *spill*, the glossary gives both senses, since a new word in the documents alone would not lead a reader to the code.
