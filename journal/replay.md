@@ -20,7 +20,7 @@ We had blamed compression, and it was 42% of the CPU. But only 5.5 cores were at
 - **Open the copy first, and checkpoint behind it.** Not built. The gap would be 5 GB of memtable, or a second kind of
   layer that every read, takeover and collector had to know.
 - **48 uploads at a time, not 16.** Tried on top of the next: 26.7 and 18.5 s, against 33.5 and 17.5 s. Lost in the noise.
-- **Let four times as much wait in delta pages.** Chosen: `Shape.Hurried`. The tree already has a place for writes that
+- **Let four times as much wait in delta pages.** Chosen: `Shape.Lazy`. The tree already has a place for writes that
   have not reached their leaves, so no format changes and no reader knows. Four is what a node can take: 48 rows for
   each of 140 children is 90 delta pages, and marks can tell 256 apart. It also skips topping up a node's last delta
   page, which was a read for each node.

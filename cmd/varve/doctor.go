@@ -31,7 +31,7 @@ under probe/, for less than a cent, and is safe on a store that is in use.`,
 	}
 	store := requiredFlag(cmd, "store", storeUsage)
 	cmd.Flags().Var((*paceFlag)(&cfg.Pace), "pace", "predict for this many log `requests` a second at most")
-	cmd.Flags().DurationVar(&cfg.Patience, "timeout", 20*time.Second, "how long each test may take")
+	cmd.Flags().DurationVar(&cfg.Timeout, "timeout", 20*time.Second, "how long each test may take")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Bucket, err = openStore(cmd.Context(), *store); err != nil {

@@ -152,15 +152,15 @@ var ErrWrongStore = errors.New("it serves another store: check --store, or give 
 // checkStore refuses to go on beside a running node that has another store. Whatever
 // one of them committed, the other would not find when it took the database over.
 func (c *Cluster) checkStore(ctx context.Context) error {
-	var strangers []rpc.ID
+	var mismatched []rpc.ID
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
 			if n.Store != "" && n.Store != c.cfg.Self.Store {
-				strangers = append(strangers, id)
+				mismatched = append(mismatched, id)
 			}
 		}
 	})
-	for _, id := range strangers {
+	for _, id := range mismatched {
 		if health, _ := c.Peers.Check(ctx, id); health != rpc.Gone && health != rpc.Refusing {
 			return fmt.Errorf("cannot join node %s: %w", id.Address(), ErrWrongStore)
 		}

@@ -46,7 +46,7 @@ type adoption struct {
 // released is the reply to release. Held is false if the node did not have the database.
 type released struct {
 	Held bool
-	db.Parting
+	db.HandoverState
 }
 
 func (c *Cluster) serveMoves() {
@@ -79,7 +79,7 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 	c.Release(id)
 	err = c.Released(ctx, id)
 	if manager != nil {
-		f.Parting = manager.DB().Parting()
+		f.HandoverState = manager.DB().HandoverState()
 	}
 	return f, err
 }
@@ -134,13 +134,13 @@ func (c *Cluster) checkFit() error {
 
 // askToLeave has a database's owner close it, and returns false if that is not the owner
 // after all. With no owner named, a rescue has already evicted it.
-func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner rpc.ID) (none db.Parting, yielded bool) {
+func (c *Cluster) askToLeave(ctx context.Context, id base.DatabaseID, owner rpc.ID) (none db.HandoverState, yielded bool) {
 	if owner == "" {
 		return none, true
 	}
 	if owner != c.self {
 		if f, err := release.Call(ctx, c.Peers, owner, id); f.Held || errors.Is(err, rpc.ErrNoAnswer) {
-			return f.Parting, true
+			return f.HandoverState, true
 		}
 	}
 	c.dropHint(id)

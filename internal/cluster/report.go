@@ -16,7 +16,7 @@ import (
 // These times are counted in reports, of which there is normally one a second.
 const (
 	// The cache is measured, and a move considered, once in this many.
-	reportsPerSurvey = 10
+	reportsPerRebalance = 10
 	// loadMemory is the time constant of a database's measured load.
 	loadMemory = 10
 	// standbyLinger is how long a database keeps its standby after it was last busy.
@@ -30,8 +30,8 @@ const (
 const (
 	// busyLoad is the transactions a second at which a database gets a standby.
 	busyLoad = 100
-	// surveysToMove is how many in a row must want a move. A burst, or the backlog after a stall, does not last so long.
-	surveysToMove = 4
+	// checksToMove is how many in a row must want a move. A burst, or the backlog after a stall, does not last so long.
+	checksToMove = 4
 )
 
 func (c *Cluster) reports(n time.Duration) time.Duration { return n * c.cfg.ReportEvery }
@@ -61,10 +61,10 @@ func (c *Cluster) beginTenure(id base.DatabaseID, usage placement.Usage) {
 // reportLoop keeps the directory's entries for this node's databases up to date. It writes only
 // when something has changed by a good deal, so a steady cluster writes nothing.
 func (c *Cluster) reportLoop() {
-	strained := 0 // surveys in a row
+	strained := 0 // load checks in a row
 	for round, last := 1, time.Now(); clock.Sleep(c.running, c.cfg.ReportEvery) == nil; round++ {
-		open, survey := c.All(), round%reportsPerSurvey == 0
-		wanted := c.measure(open, time.Since(last), survey)
+		open, rebalance := c.All(), round%reportsPerRebalance == 0
+		wanted := c.measure(open, time.Since(last), rebalance)
 		last = time.Now()
 		if !c.Directory.Current() {
 			continue
@@ -72,7 +72,7 @@ func (c *Cluster) reportLoop() {
 		for id, want := range wanted {
 			c.report(id, want)
 		}
-		if survey {
+		if rebalance {
 			strained = c.relieve(strained)
 		}
 	}
@@ -80,9 +80,9 @@ func (c *Cluster) reportLoop() {
 
 // measure returns the assignment that each open database should have. One that
 // should have a standby names this node as that.
-func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Duration, survey bool) map[base.DatabaseID]placement.Assignment {
+func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Duration, rebalance bool) map[base.DatabaseID]placement.Assignment {
 	cached := map[base.DatabaseID]int64{}
-	if survey {
+	if rebalance {
 		for id, usage := range c.env.Cache.Stats().Databases {
 			cached[id] = max(usage.DiskBytes, usage.MemoryBytes)
 		}
@@ -99,7 +99,7 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 		}
 		t.load += weight * (float64(begun-t.begun)/elapsed.Seconds() - t.load)
 		t.begun = begun
-		if survey {
+		if rebalance {
 			t.bytes = cached[id]
 		}
 		if t.load >= busyLoad {
@@ -162,7 +162,7 @@ func (c *Cluster) prevails(ctx context.Context, id base.DatabaseID, rival rpc.ID
 	return !member || !c.Peers.Health(rival).Down()
 }
 
-// relieve moves a database away if this node has long been overloaded. It is given, and returns, how many surveys in a row have wanted a move.
+// relieve moves a database away if this node has long been overloaded. It is given, and returns, how many load checks in a row have wanted a move.
 func (c *Cluster) relieve(strained int) int {
 	var id base.DatabaseID
 	var target rpc.ID
@@ -171,7 +171,7 @@ func (c *Cluster) relieve(strained int) int {
 		return 0
 	}
 	strained++
-	if strained >= surveysToMove {
+	if strained >= checksToMove {
 		c.job(relieving{}, c.reports(reliefRest), func(ctx context.Context) {
 			_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, WarmLimit: warmLimit, Relieves: c.self})
 			c.log.Info("moved a database to even the load", "db", id, "to", target, "err", err)

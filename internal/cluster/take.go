@@ -66,7 +66,7 @@ type opening struct {
 }
 
 // begin settles what it can with the cluster alone, before the store is asked or a standby is given up.
-func (t *opening) begin(ctx context.Context) (last db.Parting, _ error) {
+func (t *opening) begin(ctx context.Context) (last db.HandoverState, _ error) {
 	c := t.c
 	invitation, invited := c.hint(t.id)
 	t.invited = invited

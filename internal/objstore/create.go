@@ -38,14 +38,14 @@ func (c *Client) Create(ctx context.Context, name string, data []byte, check fun
 func (c *Client) TryCreate(ctx context.Context, name string, data []byte, check func([]byte) error) error {
 	r := c.createRequest(ctx, name, data)
 	answer := c.once(ctx, r).err
-	ctx, cancel := context.WithTimeout(ctx, tryPatience)
+	ctx, cancel := context.WithTimeout(ctx, readBackLimit)
 	defer cancel()
 	return c.settle(ctx, r, answer, data, check)
 }
 
-// tryPatience bounds TryCreate's look at the object that it lost to. That may
+// readBackLimit bounds TryCreate's look at the object that it lost to. That may
 // since have been deleted, and then another try will tell more than waiting.
-const tryPatience = 15 * time.Second
+const readBackLimit = 15 * time.Second
 
 func (c *Client) createRequest(ctx context.Context, name string, data []byte) *request {
 	return &request{

@@ -65,8 +65,8 @@ func (s *scheduler) enterRace(who *tenant, r *request) (tickets []*ticket) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, f, l := time.Now(), &who.flows[r.priority], &s.lanes[r.priority]
-	crowded := 2*(f.inFlight+maxCopies) > int(f.window.size) || 2*l.inFlight > l.shape.requests
-	if crowded || f.window.throttled() || now.Before(s.outageUntil) {
+	saturated := 2*(f.inFlight+maxCopies) > int(f.window.size) || 2*l.inFlight > l.shape.requests
+	if saturated || f.window.throttled() || now.Before(s.outageUntil) {
 		return nil
 	}
 	extra := s.races.extraCopies(now, &who.raceBudget)

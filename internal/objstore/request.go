@@ -204,8 +204,8 @@ func (c *Client) call(ctx context.Context, r *request) reply {
 	got := r.call(c.awaitingDate(ctx))
 	latency := time.Since(start)
 	// On a link that is full enough, every probe times out. The store is then still answering others.
-	crowdedOut := errors.Is(ctx.Err(), context.DeadlineExceeded) && c.Silence() < latency/2
-	if got.answered() || crowdedOut && !p.quiet {
+	starved := errors.Is(ctx.Err(), context.DeadlineExceeded) && c.Silence() < latency/2
+	if got.answered() || starved && !p.quiet {
 		c.link.endProbe(p, latency)
 	}
 	return got

@@ -37,7 +37,7 @@ type governor struct {
 
 // observe returns how many cores to use, given how many have just been busy and
 // what share of goroutines waited long for one. Processor time alone would do,
-// except that it leaves out what a crowded host has kept from us.
+// except that it leaves out what an overloaded host has kept from us.
 func (g *governor) observe(busy, delayed float64) int {
 	g.checks, g.peak = g.checks+1, max(g.peak, busy)
 	switch {

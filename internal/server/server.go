@@ -45,7 +45,7 @@ const (
 	probeLimit = 10 * time.Second
 	// createLimit outlasts a 404 that the store has cached.
 	createLimit = time.Minute
-	// logCloseLimit bounds the tidying up of shared logs at the end. After that it is left to GC.
+	// logCloseLimit bounds the clean-up of shared logs at the end. After that it is left to GC.
 	logCloseLimit = 3 * time.Second
 )
 

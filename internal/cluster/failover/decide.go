@@ -67,7 +67,7 @@ func (a *Attempt) Next(now clock.Instant) Step {
 	if in.Peer != "" {
 		step = a.judgePeer(in)
 	} else {
-		step = a.judgeStranger(in)
+		step = a.judgeNonPeer(in)
 	}
 	// A claim on top of a stale manifest merely loses. But to wait for, or defer to, a
 	// node that no longer has the database would hold clients up for as long as listings lag.
@@ -114,8 +114,8 @@ func judgeLivePeer(in *Incumbent) Step {
 	return Defer
 }
 
-// judgeStranger is for an incumbent that can only be asked over HTTP, with no witness.
-func (a *Attempt) judgeStranger(in *Incumbent) Step {
+// judgeNonPeer is for an incumbent that can only be asked over HTTP, with no witness.
+func (a *Attempt) judgeNonPeer(in *Incumbent) Step {
 	switch {
 	case a.ClockDisputed:
 		return Abstain

@@ -12,10 +12,10 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
-// A node is given nothing when its load is crowded times the mean, and gives some
+// A node is given nothing when its load is highLoad times the mean, and gives some
 // away when it is overloaded times that. The gap keeps noise from moving databases.
 const (
-	crowded    = 1.25
+	highLoad   = 1.25
 	overloaded = 1.45
 	loadSlack  = 200 // transactions a second, which are never worth acting on
 	// A cache counts as full above fullShare, and a move must leave its target below roomyShare.
@@ -57,20 +57,20 @@ func (v *View) Place(id base.DatabaseID, judge Judge) (rpc.ID, Fitness) {
 	}
 	type rank struct {
 		fitness Fitness
-		crowded int
+		penalty int
 		ticket  float64
 		node    rpc.ID
 	}
 	best, seed := rank{fitness: Unfit}, xxh3.Hash(id[:])
 	for _, n := range v.Nodes {
 		r := rank{fitness: judge.of(n), ticket: ticket(seed, n), node: n.ID}
-		if v.exceeds(crowded, n.ID, 0) {
-			r.crowded += 2
+		if v.exceeds(highLoad, n.ID, 0) {
+			r.penalty += 2
 		}
 		if v.cacheShare(n, 0) > fullShare {
-			r.crowded++
+			r.penalty++
 		}
-		order := cmp.Or(int(r.fitness-best.fitness), r.crowded-best.crowded, cmp.Compare(r.ticket, best.ticket), cmp.Compare(r.node, best.node))
+		order := cmp.Or(int(r.fitness-best.fitness), r.penalty-best.penalty, cmp.Compare(r.ticket, best.ticket), cmp.Compare(r.node, best.node))
 		if r.fitness != Unfit && order < 0 {
 			best = r
 		}
@@ -115,7 +115,7 @@ func (v *View) Relieve(node rpc.ID, judge Judge) (id base.DatabaseID, target rpc
 	if v.cacheShare(v.Nodes[node], 0) > fullShare {
 		to, ok := partner(nodes, node, func(n Node) float64 { return v.cacheShare(n, 0) })
 		id, found := v.largest(node, func(u Usage) int64 { return u.Bytes }, func(u Usage) bool {
-			return u.Bytes > v.used[node].Bytes/20 && v.cacheShare(to, u.Bytes) <= roomyShare && !v.exceeds(crowded, to.ID, u.Load)
+			return u.Bytes > v.used[node].Bytes/20 && v.cacheShare(to, u.Bytes) <= roomyShare && !v.exceeds(highLoad, to.ID, u.Load)
 		})
 		if ok && found {
 			return id, to.ID

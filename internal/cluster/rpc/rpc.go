@@ -22,7 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 )
 
-// greetLimit bounds the opening of a connection, which a stranger could hold up.
+// greetLimit bounds the opening of a connection, which an unauthenticated caller could hold up.
 const greetLimit = 10 * time.Second
 
 // ID names one run of one process: RANDOM@HOST:PORT, where RANDOM ends with the version.Range.Tag of its build.

@@ -26,9 +26,9 @@ type Shape struct {
 	// WritesPerPage is about how many writes for each child may wait in a node's
 	// delta pages: see journal/delta-pages.md.
 	WritesPerPage int
-	// Hurried lets several times as many wait, so that the new tree is ready sooner.
+	// Lazy lets several times as many wait, so that the new tree is ready sooner.
 	// If it is changed again, later Applys send them down a part at a time.
-	Hurried bool
+	Lazy bool
 	// BuffersBlobs lets a write wait though it refers to blobs, if they are not new to its key: see blobs.go.
 	// Release 0.1.0 reads such a tree, but its check calls it corrupt.
 	BuffersBlobs bool
@@ -63,10 +63,10 @@ const (
 
 // Apply returns the root of a tree that is t with the batch applied. The new
 // pages go to w, and the new tree can be read once they are durable. All
-// writes in the drains, which come from PlanDrain, are sent to their leaves.
-func (t Tree) Apply(ctx context.Context, w *pack.Writer, shape Shape, b kv.Batch, drains ...kv.Span) (Root, Effects, error) {
+// writes in the flushes, which come from PlanFlush, are sent to their leaves.
+func (t Tree) Apply(ctx context.Context, w *pack.Writer, shape Shape, b kv.Batch, flushes ...kv.Span) (Root, Effects, error) {
 	a := newApplier(t, w, shape)
-	root, err := a.applyBatch(ctx, b, drains)
+	root, err := a.applyBatch(ctx, b, flushes)
 	if err != nil {
 		return Root{}, Effects{}, err
 	}
@@ -124,7 +124,7 @@ type slot struct {
 	holdsPlace bool // whether it must go on beginning where it does, even if it has no keys there
 }
 
-func (a *applier) applyBatch(ctx context.Context, b kv.Batch, drains []kv.Span) (Root, error) {
+func (a *applier) applyBatch(ctx context.Context, b kv.Batch, flushes []kv.Span) (Root, error) {
 	if err := b.Check(); err != nil {
 		return Root{}, err
 	}
@@ -134,7 +134,7 @@ func (a *applier) applyBatch(ctx context.Context, b kv.Batch, drains []kv.Span) 
 		return Root{}, err
 	}
 	c := newChange(b)
-	c.drains = drains
+	c.flushes = flushes
 	return a.applyChange(ctx, c)
 }
 
@@ -180,7 +180,7 @@ func (a *applier) update(ctx context.Context, level int, slots []slot) error {
 			s.root, s.clears, s.dirty, s.holdsPlace = Root{}, nil, true, a.nearCorruption
 		}
 		if level == 0 || s.root.IsZero() {
-			s.drains = nil // nothing waits there
+			s.flushes = nil // nothing waits there
 		}
 		if !s.empty() || s.holdsPlace {
 			touched = append(touched, s)

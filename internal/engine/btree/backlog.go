@@ -14,12 +14,12 @@ const (
 	// No child gets more than this many times its share of waiting writes. Rows
 	// appended to a table would otherwise pile up behind one entry, on the
 	// allowance of its neighbours, for every scan of the newest rows to sort.
-	maxCrowding = 8
+	maxSkew = 8
 
-	// A hurried Apply lets this many times as much wait: see journal/replay.md.
-	hurriedPatience = 4
+	// A lazy Apply lets this many times as much wait: see journal/replay.md.
+	lazyBacklogFactor = 4
 	// It leaves a node room for the delta pages of later ones.
-	maxHurriedDeltas = maxDeltas * 3 / 8
+	maxLazyDeltas = maxDeltas * 3 / 8
 	// Those send down about this many of the writes that it left, for each that they bring.
 	catchUpRate = 2
 )
@@ -38,7 +38,7 @@ func (b backlog) within(limit backlog, times float64) bool {
 // that is touched, so it waits until that buys enough writes. Appends and bulk
 // changes touch few children for their number, and never wait.
 func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
-	if s.root.IsZero() || len(s.clears) > 0 || len(s.drains) > 0 || len(s.grafts) > 0 {
+	if s.root.IsZero() || len(s.clears) > 0 || len(s.flushes) > 0 || len(s.grafts) > 0 {
 		return false
 	}
 	limit, ok := a.allowance(children)
@@ -56,14 +56,14 @@ func (a *applier) shouldBuffer(s *slot, children []slot, deltas []Root) bool {
 	// is a random number that holds still for as long as the node buffers.
 	jitter := 0.5 + pseudoRandom(children[0].root)
 	switch {
-	case a.shape.Hurried:
-		return pages <= maxHurriedDeltas && waiting.plus(arriving).within(limit, hurriedPatience)
+	case a.shape.Lazy:
+		return pages <= maxLazyDeltas && waiting.plus(arriving).within(limit, lazyBacklogFactor)
 	case pages > maxDeltas/2:
 		return false
 	case waiting.within(limit, jitter):
 		return waiting.plus(arriving).within(limit, jitter)
 	}
-	// A hurried Apply has left this node overfull, and most likely all the others
+	// A lazy Apply has left this node overfull, and most likely all the others
 	// too. They take turns, by a number that is new each time.
 	return pseudoRandom(s.root) > catchUpRate*max(arriving.writes/waiting.writes, arriving.bytes/waiting.bytes)
 }
@@ -75,7 +75,7 @@ func pseudoRandom(r Root) float64 { return float64(r.Page.Sum%1024) / 1024 }
 func (a *applier) allowance(children []slot) (limit backlog, ok bool) {
 	perPage := cmp.Or(a.shape.WritesPerPage, defaultWritesPerPage)
 	for i := range children {
-		if waiting := children[i].waiting(); waiting > maxCrowding*perPage || a.urgent(&children[i]) {
+		if waiting := children[i].waiting(); waiting > maxSkew*perPage || a.urgent(&children[i]) {
 			return limit, false
 		} else if waiting > 0 {
 			limit = limit.plus(backlog{float64(perPage), float64(a.shape.pageBytes(0)) * maxBufferedShare})
@@ -85,10 +85,10 @@ func (a *applier) allowance(children []slot) (limit backlog, ok bool) {
 }
 
 // shouldTopUp reports whether new writes join those of the last delta page, which
-// keeps a trickle of them from making many tiny ones. It costs a read, so a hurried
+// keeps a trickle of them from making many tiny ones. It costs a read, so a lazy
 // Apply leaves it until the node has many.
 func (a *applier) shouldTopUp(deltas []Root) bool {
-	if len(deltas) == 0 || a.shape.Hurried && len(deltas) < maxHurriedDeltas/3 {
+	if len(deltas) == 0 || a.shape.Lazy && len(deltas) < maxLazyDeltas/3 {
 		return false
 	}
 	return deltas[len(deltas)-1].Bytes < int64(a.shape.pageBytes(0)/2)

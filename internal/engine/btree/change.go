@@ -11,11 +11,11 @@ import (
 
 // change is the part of a batch that falls in one subtree.
 type change struct {
-	bounds kv.Span   // all the keys that belong to the subtree
-	clears []kv.Span // in order, apart from each other, and each overlapping bounds
-	writes []kv.Write
-	drains []kv.Span // in order, and each overlapping bounds; no write in them may wait
-	grafts []Graft   // in order, and each beginning in bounds
+	bounds  kv.Span   // all the keys that belong to the subtree
+	clears  []kv.Span // in order, apart from each other, and each overlapping bounds
+	writes  []kv.Write
+	flushes []kv.Span // in order, and each overlapping bounds; no write in them may wait
+	grafts  []Graft   // in order, and each beginning in bounds
 }
 
 func newChange(b kv.Batch) change {
@@ -34,7 +34,7 @@ func newChange(b kv.Batch) change {
 	return c
 }
 
-func (c change) empty() bool { return len(c.clears)+len(c.writes)+len(c.drains)+len(c.grafts) == 0 }
+func (c change) empty() bool { return len(c.clears)+len(c.writes)+len(c.flushes)+len(c.grafts) == 0 }
 
 // clearsAll reports whether nothing that the subtree held survives.
 func (c change) clearsAll() bool { return len(c.clears) == 1 && c.clears[0].Covers(c.bounds) }
@@ -48,7 +48,7 @@ func (c change) cleared(key []byte) bool {
 func (c change) within(bounds kv.Span) change {
 	writes := c.writes[sort.Search(len(c.writes), func(i int) bool { return bytes.Compare(c.writes[i].Key, bounds.Start) >= 0 }):]
 	writes = writes[:sort.Search(len(writes), func(i int) bool { return !bounds.EndsAfter(writes[i].Key) })]
-	return change{bounds, overlapping(c.clears, bounds), writes, overlapping(c.drains, bounds), graftsWithin(c.grafts, bounds)}
+	return change{bounds, overlapping(c.clears, bounds), writes, overlapping(c.flushes, bounds), graftsWithin(c.grafts, bounds)}
 }
 
 // overlapping returns those of spans, which are in order and apart, that reach into bounds.

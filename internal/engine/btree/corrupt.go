@@ -13,7 +13,7 @@ import (
 
 // A corrupt page fails only the reads that need it, with an error that says which keys
 // they were after. Work that can do without the page goes around it: reading ahead,
-// estimates, warming, draining and evacuation. Release leaks what is below the page, and
+// estimates, warming, flushing and evacuation. Release leaks what is below the page, and
 // ApplyAround takes its subtree out of the tree.
 
 // Unreadable is a subtree that ApplyAround has taken out, because its top page or one of that
@@ -29,10 +29,10 @@ type Unreadable struct {
 
 // ApplyAround is Apply for a caller that will look after the subtrees that cannot be rewritten.
 // The new tree is as if those had been empty. hasMetCorruption says that the caller knows of some already.
-func (t Tree) ApplyAround(ctx context.Context, w *pack.Writer, shape Shape, hasMetCorruption bool, b kv.Batch, drains ...kv.Span) (Root, Effects, []Unreadable, error) {
+func (t Tree) ApplyAround(ctx context.Context, w *pack.Writer, shape Shape, hasMetCorruption bool, b kv.Batch, flushes ...kv.Span) (Root, Effects, []Unreadable, error) {
 	a := newApplier(t, w, shape)
 	a.goesAround, a.nearCorruption = true, hasMetCorruption || len(t.pages.CorruptPacks()) > 0
-	root, err := a.applyBatch(ctx, b, drains)
+	root, err := a.applyBatch(ctx, b, flushes)
 	if err != nil {
 		return Root{}, Effects{}, nil, err
 	}
@@ -55,7 +55,7 @@ func (a *applier) takeOut(s *slot, corruption error) error {
 			u.Deleted = append(u.Deleted, bytes.Clone(w.Key))
 		}
 	}
-	s.root, s.clears, s.drains, s.dirty, s.holdsPlace = Root{}, nil, nil, true, true
+	s.root, s.clears, s.flushes, s.dirty, s.holdsPlace = Root{}, nil, nil, true, true
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.unreadable = append(a.unreadable, u)

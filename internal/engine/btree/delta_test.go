@@ -68,14 +68,14 @@ func TestNodesEmptyAtDifferentTimes(t *testing.T) {
 
 // hurry gives each leaf of a loaded table 30 writes, which is more than may usually wait.
 func (f *fixture) hurry(keys int) {
-	f.shape.Hurried = true
+	f.shape.Lazy = true
 	for i := range 10 {
 		f.apply(puts(i, keys, leafKeys/3, "b"))
 	}
-	f.shape.Hurried = false
+	f.shape.Lazy = false
 }
 
-func TestAHurriedApplyLeavesMoreWaiting(t *testing.T) {
+func TestALazyApplyLeavesMoreWaiting(t *testing.T) {
 	run(t, func(f *fixture) {
 		f.apply(puts(0, 20_000, 1, "a"))
 		leaves := f.list(page.Leaf)
@@ -85,7 +85,7 @@ func TestAHurriedApplyLeavesMoreWaiting(t *testing.T) {
 		}
 		f.chill()
 		f.list(page.Interior)
-		f.shape.Hurried = true
+		f.shape.Lazy = true
 		f.apply(puts(10, 20_000, 10*leafKeys, "c"))
 		if f.Gets.Load() != 0 {
 			f.Fatalf("%d pages were read", f.Gets.Load())

@@ -13,8 +13,8 @@ import (
 	"github.com/varvedb/varve/internal/engine/page"
 )
 
-// surveyPacks is how many packs PlanEvacuation reads at once.
-const surveyPacks = 8
+// parallelPackReads is how many packs PlanEvacuation reads at once.
+const parallelPackReads = 8
 
 // Evacuation is a set of packs to empty.
 type Evacuation struct {
@@ -29,7 +29,7 @@ func PlanEvacuation(ctx context.Context, pages *pack.Store, packs []base.ObjectI
 	e := Evacuation{packs: packs}
 	worker := pack.NewGate(1) // which also guards e
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(surveyPacks)
+	group.SetLimit(parallelPackReads)
 	for _, id := range packs {
 		group.Go(func() error {
 			err := pages.Walk(ctx, id, worker, func(_ pack.Pointer, p page.Page) {
@@ -78,33 +78,33 @@ func (m mover) leaving(root Root) bool { return slices.Contains(m.packs, root.Pa
 
 // move gives a new root to each slot that needs one. The slots are of one level and kind.
 func (m mover) move(ctx context.Context, slots []slot) error {
-	var visit []*slot
+	var affected []*slot
 	for i := range slots {
 		if s := &slots[i]; m.leaving(s.root) || s.root.Level > 0 && len(s.writes) > 0 {
-			visit = append(visit, s)
+			affected = append(affected, s)
 		}
 	}
-	if len(visit) == 0 {
+	if len(affected) == 0 {
 		return nil
 	}
-	level := visit[0].root.Level
-	nodes, err := m.load(ctx, level, visit)
+	level := affected[0].root.Level
+	nodes, err := m.load(ctx, level, affected)
 	if err != nil {
 		return err
 	}
-	for i := len(visit) - 1; i >= 0; i-- {
+	for i := len(affected) - 1; i >= 0; i-- {
 		if nodes[i].corruption != nil {
-			visit, nodes = slices.Delete(visit, i, i+1), slices.Delete(nodes, i, i+1)
+			affected, nodes = slices.Delete(affected, i, i+1), slices.Delete(nodes, i, i+1)
 		}
 	}
-	if level > 0 || len(visit) == 0 {
-		return m.eachInterior(ctx, level, visit, nodes, m.moveInterior)
+	if level > 0 || len(affected) == 0 {
+		return m.eachInterior(ctx, level, affected, nodes, m.moveInterior)
 	}
-	drafts := make([]draft, len(visit))
-	for i, s := range visit {
+	drafts := make([]draft, len(affected))
+	for i, s := range affected {
 		drafts[i] = draft{entries: nodes[i].Entries(), heat: s.heat, use: s.use, moved: true}
 	}
-	return m.replace(visit, drafts)
+	return m.replace(affected, drafts)
 }
 
 func (m mover) moveInterior(ctx context.Context, _ int, s *slot, n node) error {

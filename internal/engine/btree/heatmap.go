@@ -43,20 +43,20 @@ const (
 )
 
 // A run's heat is that of its leaves, plus one if their parents are cached too.
-// So zero is "not worth a visit", and 1+cache.Cold is "the upper levels only".
-const unvisited = 0
+// So zero is "not worth loading", and 1+cache.Cold is "the upper levels only".
+const noHeat = 0
 
-func visited(h cache.Heat) byte { return 1 + byte(h) }
+func stepHeat(h cache.Heat) byte { return 1 + byte(h) }
 
 // storedHeats maps the heat of a step to its stored form, and back: Reused came after Hot had its number.
-var storedHeats = [...]byte{unvisited, 1, 2, 4, 3}
+var storedHeats = [...]byte{noHeat, 1, 2, 4, 3}
 
 // set gives a heat to every key from start on. Calls must come in key order.
 func (m *HeatMap) set(start []byte, heat byte) {
 	if len(m.steps) > maxHeatMapBytes {
-		heat = unvisited
-	} else if m.plain && heat == visited(cache.Reused) {
-		heat = visited(cache.Warm)
+		heat = noHeat
+	} else if m.plain && heat == stepHeat(cache.Reused) {
+		heat = stepHeat(cache.Warm)
 	}
 	if heat != m.heat {
 		m.heat = heat
@@ -168,7 +168,7 @@ func (c *heatCursor) over(span kv.Span) spanHeat {
 func (m HeatMap) rows(heat cache.Heat) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for c := m.cursor(); c.more; c.advance() {
-			if c.nextKind == rowStep && c.nextHeat == visited(heat) && !yield(bytes.Clone(c.nextKey)) {
+			if c.nextKind == rowStep && c.nextHeat == stepHeat(heat) && !yield(bytes.Clone(c.nextKey)) {
 				return
 			}
 		}

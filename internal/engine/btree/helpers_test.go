@@ -60,11 +60,11 @@ func puts(from, to, step int, fill string) (b kv.Batch) {
 	return b
 }
 
-func (f *fixture) apply(b kv.Batch, drains ...kv.Span) Effects {
+func (f *fixture) apply(b kv.Batch, flushes ...kv.Span) Effects {
 	f.Helper()
 	w := f.pages.NewWriter(ctx, f.NewID, pack.DefaultBytes)
 	defer w.Close()
-	root, effects, err := f.Apply(ctx, w, f.shape, b, drains...)
+	root, effects, err := f.Apply(ctx, w, f.shape, b, flushes...)
 	f.must(err)
 	w.Flush()
 	f.must(w.Wait())

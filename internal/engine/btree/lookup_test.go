@@ -132,7 +132,7 @@ func TestWarmingBringsRowsAndFilters(t *testing.T) {
 		f.chill()
 		use()
 		f.dropLeaves()
-		m, err := f.Survey(ctx, false)
+		m, err := f.BuildHeatMap(ctx, false)
 		f.must(err)
 		m, err = DecodeHeatMap(m.Encode())
 		f.must(err)
@@ -145,7 +145,7 @@ func TestWarmingBringsRowsAndFilters(t *testing.T) {
 		use()
 		f.wantGets(3)
 
-		plain, err := f.Survey(ctx, true)
+		plain, err := f.BuildHeatMap(ctx, true)
 		f.must(err)
 		if _, err := (codec.Format{Magic: "VHOT", Version: 1}).Open(plain.Encode()); err != nil {
 			f.Errorf("release 0.1.0 could not open a plain map: %v", err)

@@ -39,8 +39,8 @@ type prefetcher struct {
 	heat   cache.Heat // of the rows and filters that it caches
 }
 
-// visit is a page, and the keys whose lookups have come to it.
-type visit struct {
+// lookupStep is a page, and the keys whose lookups have come to it.
+type lookupStep struct {
 	root Root
 	keys [][]byte
 	// remembers says that it is a leaf or a delta page, and that what its keys want is to be cached.
@@ -49,10 +49,10 @@ type visit struct {
 
 // fetch returns the stored size of the pages whose rows it has cached. It may reorder keys.
 func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64, _ error) {
-	for visits := []visit{{root: p.root, keys: keys}}; len(visits) > 0; {
-		visits = p.withoutAnswered(visits)
-		roots, use := make([]Root, len(visits)), p.use
-		for i, v := range visits {
+	for steps := []lookupStep{{root: p.root, keys: keys}}; len(steps) > 0; {
+		steps = p.withoutAnswered(steps)
+		roots, use := make([]Root, len(steps)), p.use
+		for i, v := range steps {
 			roots[i] = v.root
 			if v.root.Level > 0 {
 				use = pack.ForQuery
@@ -64,7 +64,7 @@ func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64
 		if err != nil {
 			return storedBytes, err
 		}
-		if visits, err = p.nextVisits(visits, nodes); err != nil {
+		if steps, err = p.nextSteps(steps, nodes); err != nil {
 			return storedBytes, err
 		}
 	}
@@ -72,8 +72,8 @@ func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64
 }
 
 // withoutAnswered leaves out the keys for which the cache can do without the page.
-func (p prefetcher) withoutAnswered(visits []visit) (rest []visit) {
-	for _, v := range visits {
+func (p prefetcher) withoutAnswered(steps []lookupStep) (rest []lookupStep) {
+	for _, v := range steps {
 		if v.root.Level == 0 && p.pages.Heat(v.root.Page) != cache.Hot {
 			v.remembers = !p.pages.Contains(v.root.Page)
 			v.keys = slices.DeleteFunc(v.keys, func(key []byte) bool {
@@ -89,10 +89,10 @@ func (p prefetcher) withoutAnswered(visits []visit) (rest []visit) {
 	return rest
 }
 
-// nextVisits takes each lookup past the page that has been read for it.
-func (p prefetcher) nextVisits(visits []visit, nodes []node) (next []visit, _ error) {
+// nextSteps takes each lookup past the page that has been read for it.
+func (p prefetcher) nextSteps(steps []lookupStep, nodes []node) (next []lookupStep, _ error) {
 	var below rootSet
-	for i, v := range visits {
+	for i, v := range steps {
 		switch n := nodes[i]; {
 		case n.corruption != nil:
 		case v.remembers && p.use == pack.ForQuery && len(v.keys) > max(n.Len()/denseShare, 1):
@@ -107,7 +107,7 @@ func (p prefetcher) nextVisits(visits []visit, nodes []node) (next []visit, _ er
 				}
 				at := below.add(root)
 				if at == len(next) {
-					next = append(next, visit{root: root})
+					next = append(next, lookupStep{root: root})
 				}
 				next[at].keys = append(next[at].keys, key)
 			}

@@ -106,14 +106,14 @@ func (w *warming) visit(ctx context.Context, n node, span kv.Span, below []subtr
 	for i := range n.Len() {
 		bounds := n.bounds(span, i)
 		heat := w.cursors[n.Level()-1].over(bounds)
-		if heat.hottest() < visited(w.heat) {
+		if heat.hottest() < stepHeat(w.heat) {
 			continue
 		}
 		child, m, err := w.tree.child(n, i)
 		if err != nil {
 			return nil, err
 		}
-		whole := heat.pages >= visited(w.heat)
+		whole := heat.pages >= stepHeat(w.heat)
 		for at := 0; whole && at < len(m); at += markBytes {
 			marked[m[at]] = true
 		}
@@ -124,7 +124,7 @@ func (w *warming) visit(ctx context.Context, n node, span kv.Span, below []subtr
 		if whole {
 			w.loadPage(ctx, child)
 		}
-		if heat.filters >= visited(w.heat) {
+		if heat.filters >= stepHeat(w.heat) {
 			w.loadFilter(ctx, child)
 		}
 	}
@@ -171,7 +171,7 @@ func (w *warming) loadRows(ctx context.Context, m HeatMap) {
 		if ctx.Err() != nil {
 			return
 		}
-		if leaves.over(kv.Point(key)).pages >= visited(cache.Warm) {
+		if leaves.over(kv.Point(key)).pages >= stepHeat(cache.Warm) {
 			w.batch.rowsWithLeaves = append(w.batch.rowsWithLeaves, key)
 		} else {
 			w.batch.rows = append(w.batch.rows, key)

@@ -35,17 +35,17 @@ type disk struct {
 	closing chan struct{}
 	stopped chan struct{} // the flusher has returned
 
-	mu       sync.Mutex
-	index    index
-	segments map[segmentID]*segment // each is filling, sealed or in queues
-	filling  [queueCount]*segment
-	sealed   []*segment
-	queues   queues // Invariant: once the flusher has surveyed, at most limitBytes.
-	ghosts   ghosts // nil until the disk is first full
-	lastID   segmentID
-	surveyed bool // queues are believed to match the volume's files
-	closed   bool
-	stats    DiskStats
+	mu         sync.Mutex
+	index      index
+	segments   map[segmentID]*segment // each is filling, sealed or in queues
+	filling    [queueCount]*segment
+	sealed     []*segment
+	queues     queues // Invariant: once the flusher has reconciled, at most limitBytes.
+	ghosts     ghosts // nil until the disk is first full
+	lastID     segmentID
+	reconciled bool // queues are believed to match the volume's files
+	closed     bool
+	stats      DiskStats
 }
 
 func openDisk(v volume, cfg Config, memory *memory, inUse func(base.DatabaseID) bool, logger *slog.Logger) *disk {
@@ -161,7 +161,7 @@ func (d *disk) noteFailedRead(hash uint64, p place, err error) {
 			d.pointLocked(hash, 0)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
-			d.surveyed = false
+			d.reconciled = false
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 )
 
 // The flusher is the goroutine that writes and deletes a disk's files. It has
-// one remedy for every failure, which is also how it starts: survey the volume,
+// one remedy for every failure, which is also how it starts: reconcile the volume,
 // believe what is there, and carry on.
 type flusher struct {
 	*disk
@@ -39,7 +39,7 @@ func (w *flusher) run(opened chan<- struct{}) {
 	flush := time.NewTicker(flushInterval)
 	defer flush.Stop()
 
-	err := w.report(w.survey())
+	err := w.report(w.reconcile())
 	close(opened)
 	for {
 		wake, retry := w.wake, (<-chan time.Time)(nil)
@@ -79,7 +79,7 @@ func (w *flusher) report(err error) error {
 	w.memory.lentBytes.Store(w.index.bytes())
 	w.stats.Failure = ""
 	if err != nil {
-		w.stats.Failure, w.surveyed = err.Error(), false
+		w.stats.Failure, w.reconciled = err.Error(), false
 	}
 	w.mu.Unlock()
 	if err != nil && !wasFailing {
@@ -104,10 +104,10 @@ func (w *flusher) sealAll() bool {
 // buffered, and readable, for the next try.
 func (w *flusher) writeSealed() error {
 	w.mu.Lock()
-	sealed, surveyed := slices.Clone(w.sealed), w.surveyed
+	sealed, reconciled := slices.Clone(w.sealed), w.reconciled
 	w.mu.Unlock()
-	if !surveyed || !w.volume.claimed() {
-		if err := w.survey(); err != nil {
+	if !reconciled || !w.volume.claimed() {
+		if err := w.reconcile(); err != nil {
 			return err
 		}
 	}
@@ -156,8 +156,8 @@ func (w *flusher) write(batch []*segment, limitBytes int64) error {
 	return cmp.Or(errs[:]...)
 }
 
-// survey claims the volume and brings the queues into line with its files.
-func (w *flusher) survey() error {
+// reconcile claims the volume and brings the queues into line with its files.
+func (w *flusher) reconcile() error {
 	files, err := w.volume.claim()
 	if err != nil {
 		return err
@@ -183,7 +183,7 @@ func (w *flusher) forgetMissing(files []file) (unknown []file) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.surveyed = true
+	w.reconciled = true
 	for _, s := range slices.Collect(w.queues.all) {
 		if !unclaimed[s.file] {
 			w.dropFileLocked(s)

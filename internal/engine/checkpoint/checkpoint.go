@@ -35,10 +35,10 @@ type Input struct {
 	// count. A pack that is corrupt stays live.
 	Evacuate []base.ObjectID
 	Prune    ledger.Prune
-	// Drain is spans whose waiting writes are to reach their leaves, and Drained the
+	// Flush is spans whose waiting writes are to reach their leaves, and FlushPass the
 	// record of that, if there is one.
-	Drain   []kv.Span
-	Drained *ledger.Drain
+	Flush     []kv.Span
+	FlushPass *ledger.FlushPass
 	// Ingest is pages that enter the tree without having been in the log.
 	Ingest Ingest
 	// MayQuarantine lets the checkpoint go around a corrupt page of the data, where it would
@@ -95,7 +95,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 
 	w := newWriter()
 	defer w.Close()
-	data, effects, err := data.Apply(ctx, w, quarantine.Change{Batch: in.Changes, Drains: in.Drain, Shape: in.Sizes.Shape, MayQuarantine: in.MayQuarantine})
+	data, effects, err := data.Apply(ctx, w, quarantine.Change{Batch: in.Changes, Flushes: in.Flush, Shape: in.Sizes.Shape, MayQuarantine: in.MayQuarantine})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing data: %w", err)
 	}
@@ -112,7 +112,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
 		Commit: in.Commit, Data: main, Quarantine: quarantined, Packs: packs, Effects: effects, Moved: movedLedger,
 		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives, Ingests: len(in.Ingest.Grafts) > 0,
-		Prune: in.Prune, Drained: in.Drained, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
+		Prune: in.Prune, FlushPass: in.FlushPass, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
 	})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)

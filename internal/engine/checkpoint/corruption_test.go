@@ -68,9 +68,9 @@ func (h *corrupted) step(t *rapid.T) {
 	if packs := h.packs(t); len(packs) > 0 && rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(packs), 1, 5).Draw(t, "packs")
 	}
-	if rapid.IntRange(0, 3).Draw(t, "drain") == 3 {
+	if rapid.IntRange(0, 3).Draw(t, "flush") == 3 {
 		var err error
-		in.Drain, _, err = btree.Open(h.pages, h.newest().Data).PlanDrain(ctx, btree.Drain{MaxPages: 1000})
+		in.Flush, _, err = btree.Open(h.pages, h.newest().Data).PlanFlush(ctx, btree.FlushScope{MaxPages: 1000})
 		check(t, err)
 	}
 	unaware := len(h.putBacks) > 0 && !h.repaired && len(h.pages.CorruptPacks()) == 0 && h.newest().Quarantine.IsZero()

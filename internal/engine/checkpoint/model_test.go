@@ -145,13 +145,13 @@ func (h *history) step(t *rapid.T, sizes checkpoint.Sizes) {
 	// Old blobs too, even dead ones, so that references are shared and move.
 	blobs := append([]base.BlobRef{h.newBlob()}, h.blobs[max(0, len(h.blobs)-4):]...)
 	in := checkpoint.Input{Changes: h.drawChanges(t, blobs), Blobs: blobs[:2], Sizes: sizes}
-	in.Sizes.Hurried = rapid.Bool().Draw(t, "hurried")
+	in.Sizes.Lazy = rapid.Bool().Draw(t, "lazy")
 	if rapid.IntRange(0, 3).Draw(t, "evacuate") == 3 {
 		in.Evacuate = rapid.SliceOfN(rapid.SampledFrom(append(h.packs(t), h.NewID())), 1, 5).Draw(t, "packs")
 	}
-	if rapid.IntRange(0, 5).Draw(t, "drain") == 5 {
+	if rapid.IntRange(0, 5).Draw(t, "flush") == 5 {
 		var err error
-		in.Drain, _, err = btree.Open(h.pages, h.newest().Data).PlanDrain(ctx, btree.Drain{From: btreetest.Span(t).Start, MaxPages: 20})
+		in.Flush, _, err = btree.Open(h.pages, h.newest().Data).PlanFlush(ctx, btree.FlushScope{From: btreetest.Span(t).Start, MaxPages: 20})
 		check(t, err)
 	}
 	if rapid.IntRange(0, 2).Draw(t, "uncached") == 0 {
@@ -220,7 +220,7 @@ func TestAgainstModel(t *testing.T) {
 			h.step(t, sizes)
 		}
 		var listed []ledger.Checkpoint
-		check(t, ledger.Open(h.pages, h.newest()).History(ctx, func(s ledger.Checkpoint) error {
+		check(t, ledger.Open(h.pages, h.newest()).Checkpoints(ctx, func(s ledger.Checkpoint) error {
 			listed = append(listed, s)
 			return nil
 		}))

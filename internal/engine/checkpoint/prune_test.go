@@ -32,7 +32,7 @@ func TestPrunedRowsLeaveTheLedger(t *testing.T) {
 	for ; len(archives) > 0; archives = archives[3:] {
 		prune := ledger.Prune{Archives: archives[:3]}
 		l := ledger.Open(pages, state)
-		check(t, l.History(t.Context(), func(c ledger.Checkpoint) error {
+		check(t, l.Checkpoints(t.Context(), func(c ledger.Checkpoint) error {
 			prune.Checkpoints = append(prune.Checkpoints, c)
 			return nil
 		}))

@@ -22,11 +22,11 @@ type checkpointer struct {
 	room     *room
 	stuck    stuckState
 
-	dirty    signal // there is something to checkpoint in due course
-	urgent   signal // memory is short
-	requests chan chan struct{}
-	chores   chan *chore
-	ingests  chan *ingestRequest
+	dirty       signal // there is something to checkpoint in due course
+	urgent      signal // memory is short
+	requests    chan chan struct{}
+	maintenance chan *maintenanceRequest
+	ingests     chan *ingestRequest
 }
 
 // checkpointSource is what a checkpointer needs of the database's state in memory.
@@ -44,7 +44,7 @@ type checkpointSource interface {
 func newCheckpointer(t *tenure, source checkpointSource, a *archiver, r *room) *checkpointer {
 	return &checkpointer{
 		tenure: t, source: source, archiver: a, room: r, dirty: newSignal(), urgent: newSignal(),
-		requests: make(chan chan struct{}), chores: make(chan *chore, 1), ingests: make(chan *ingestRequest),
+		requests: make(chan chan struct{}), maintenance: make(chan *maintenanceRequest, 1), ingests: make(chan *ingestRequest),
 	}
 }
 
@@ -99,8 +99,8 @@ func (c *checkpointer) run() {
 // checkpoint moves the active memtable into the tree, while commits go on into a
 // new one. It returns false if the database stopped first. ingest may be nil.
 func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
-	chore := c.takeChore()
-	frozen, in := c.source.freeze(chore != nil || ingest != nil)
+	request := c.takeMaintenance()
+	frozen, in := c.source.freeze(request != nil || ingest != nil)
 	if frozen == nil {
 		return true
 	}
@@ -122,11 +122,11 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 	in.Changes, in.Blobs = changes, slices.Concat(in.Blobs, blobs)
 	m := c.chain.Current()
 
-	var chores Chores
-	if chore != nil {
-		chores = chore.Chores
+	var maintenance Maintenance
+	if request != nil {
+		maintenance = request.Maintenance
 	}
-	in.Prune, in.Evacuate, in.Drain, in.Drained = chores.Prune, chores.Evacuate, chores.Drain, chores.Drained
+	in.Prune, in.Evacuate, in.Flush, in.FlushPass = maintenance.Prune, maintenance.Evacuate, maintenance.Flush, maintenance.FlushPass
 	c.addRepairs(&in)
 
 	var state ledger.Checkpoint
@@ -144,7 +144,7 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 		}
 		return c.update(func(m *manifest.Manifest) {
 			m.Checkpoint, m.Archives = state, m.Archives[len(log.Archives):]
-			chores.edit(m)
+			maintenance.edit(m)
 		})
 	})
 	if ok {
@@ -155,9 +155,9 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 		}
 		ingest.answer(nil)
 	}
-	if ok && chore != nil {
-		chore.published = c.chain.Current()
-		close(chore.done)
+	if ok && request != nil {
+		request.published = c.chain.Current()
+		close(request.done)
 	}
 	return ok
 }
@@ -173,10 +173,10 @@ func (c *checkpointer) writeCheckpoint(prev ledger.Checkpoint, in *checkpoint.In
 		c.becomeUnstuck()
 		return state, nil
 	}
-	if base.IsCorruption(err) && len(in.Evacuate)+len(in.Drain)+len(in.Ingest.Grafts) == 0 {
+	if base.IsCorruption(err) && len(in.Evacuate)+len(in.Flush)+len(in.Ingest.Grafts) == 0 {
 		c.becomeStuck(err)
 	}
-	in.Evacuate, in.Drain, in.Drained = nil, nil, nil
+	in.Evacuate, in.Flush, in.FlushPass = nil, nil, nil
 	return state, err
 }
 
@@ -206,14 +206,14 @@ func (c *checkpointer) addRepairs(in *checkpoint.Input) {
 	}
 }
 
-// takeChore is called before a checkpoint freezes the memtable. A snapshot that
+// takeMaintenance is called before a checkpoint freezes the memtable. A snapshot that
 // it misses is either of a later checkpoint, or is closed, and then any blob that
 // its transaction copied to another key is already in that memtable.
-func (c *checkpointer) takeChore() *chore {
+func (c *checkpointer) takeMaintenance() *maintenanceRequest {
 	select {
-	case chore := <-c.chores:
-		chore.readers = c.source.readers()
-		return chore
+	case request := <-c.maintenance:
+		request.readers = c.source.readers()
+		return request
 	default:
 		return nil
 	}

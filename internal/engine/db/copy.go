@@ -20,7 +20,7 @@ import (
 
 // A copy is a new database that shares this one's objects. It is pinned here
 // first, and exists only once its first manifest does, which is the last step.
-// After an error the pin may remain: see Chores.Unpin.
+// After an error the pin may remain: see Maintenance.Unpin.
 
 // A restore may take as much memory again as the node's memtables, in two runs:
 // most of its time goes on rewriting pages, which it does once for each run. Small
@@ -99,7 +99,7 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 		last.Number++
 		return last
 	}
-	sizes := d.hurriedSizes()
+	sizes := d.replaySizes()
 	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
 	err = replay.Fold(ctx, d.log, route.Log, runBytes, func(c replay.Changes, _ bool) (err error) {
 		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes, MayQuarantine: d.Active(clusterversion.Quarantine)}
@@ -112,11 +112,11 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, route hist
 	return state, err
 }
 
-// hurriedSizes are for replaying the log, which somebody is waiting for.
-func (d *DB) hurriedSizes() checkpoint.Sizes {
+// replaySizes are for replaying the log, which somebody is waiting for.
+func (d *DB) replaySizes() checkpoint.Sizes {
 	sizes := d.opts.Sizes
 	sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
-	sizes.Hurried, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
+	sizes.Lazy, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
 	return sizes
 }
 

@@ -65,8 +65,8 @@ func (h *heldManifests) Create(ctx context.Context, name string, data []byte) er
 }
 
 // A restore chooses a checkpoint just before a manifest drops it, and has finished by the time
-// that Tidy looks for readers. Its pin, in a later manifest, is all that keeps that checkpoint.
-func TestTidyHeedsAPinThatCameAfterItsManifest(t *testing.T) {
+// that Maintain looks for readers. Its pin, in a later manifest, is all that keeps that checkpoint.
+func TestMaintainHeedsAPinThatCameAfterItsManifest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store := t.Context(), &heldManifests{Bucket: simstore.NewMemory()}
 		s := &source{t: t, DB: dbtest.OpenIn(t, dbtest.NewEnv(t, store), base.NewDatabaseID(), db.Options{})}
@@ -79,12 +79,12 @@ func TestTidyHeedsAPinThatCameAfterItsManifest(t *testing.T) {
 		dropped, gate := checkpoints[1], make(chan struct{})
 		store.gate.Store(&gate)
 
-		var tidying, restoring sync.WaitGroup
+		var maintaining, restoring sync.WaitGroup
 		var timeline history.Timeline
 		var needs history.Needs
-		var tidyErr, restoreErr error
-		tidying.Go(func() {
-			timeline, needs, tidyErr = s.Tidy(ctx, db.Chores{Prune: ledger.Prune{Checkpoints: []ledger.Checkpoint{dropped}}})
+		var maintainErr, restoreErr error
+		maintaining.Go(func() {
+			timeline, needs, maintainErr = s.Maintain(ctx, db.Maintenance{Prune: ledger.Prune{Checkpoints: []ledger.Checkpoint{dropped}}})
 		})
 		synctest.Wait()
 		go s.Checkpoint(ctx)
@@ -96,8 +96,8 @@ func TestTidyHeedsAPinThatCameAfterItsManifest(t *testing.T) {
 			restoring.Wait()
 			return restoreErr
 		}))
-		tidying.Wait()
-		s.ok(tidyErr)
+		maintaining.Wait()
+		s.ok(maintainErr)
 
 		if pins := s.Manifest().Pins; len(timeline.Manifest.Pins) != 0 || len(pins) != 1 || pins[0].Checkpoint != dropped.Number ||
 			slices.Contains(needs.Checkpoints, dropped.Number) {

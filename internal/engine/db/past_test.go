@@ -137,7 +137,7 @@ func TestRestoreRefusesAGapOrAShortArchive(t *testing.T) {
 				s.ok(s.bucket.Put(ctx, name, data[:len(data)-1]))
 			} else {
 				s.ok(s.Checkpoint(ctx))
-				_, _, err := s.Tidy(ctx, db.Chores{Prune: ledger.Prune{Archives: []base.ArchiveRef{victim}}})
+				_, _, err := s.Maintain(ctx, db.Maintenance{Prune: ledger.Prune{Archives: []base.ArchiveRef{victim}}})
 				s.ok(err)
 			}
 			if _, err := s.restore(last.Time - 1); !errors.As(err, new(*base.CorruptionError)) {
@@ -166,7 +166,7 @@ func TestBranchDuringACheckpointKeepsItsBlobs(t *testing.T) {
 
 		gone := s.set(s.DB, "k", nil)
 		s.ok(s.Checkpoint(ctx))
-		timeline, needs, err := s.Tidy(ctx, db.Chores{Horizon: gone.Time})
+		timeline, needs, err := s.Maintain(ctx, db.Maintenance{Horizon: gone.Time})
 		s.ok(err)
 		s.ok(timeline.Garbage(ctx, needs, func(d ledger.Dead) error {
 			if d.ID == image.Ref.ID {

@@ -27,7 +27,7 @@ type replica struct {
 	log   wal.Log
 	pages *pack.Store
 	room  *room
-	given []byte // an archive, perhaps, from a Parting
+	given []byte // an archive, perhaps, from a HandoverState
 
 	checkpoint base.Commit
 	groups     []wal.Group

@@ -83,7 +83,7 @@ func (w *world) timeTakeover(segments float64, hasStandby bool, runFor time.Dura
 	start, before := time.Now(), w.store.Stats().Puts
 	var successor *db.DB
 	if hasStandby {
-		successor = w.promote(standby, db.Parting{})
+		successor = w.promote(standby, db.HandoverState{})
 	} else {
 		successor = w.openIn(env, opts)
 	}

@@ -312,7 +312,7 @@ func TestAMemberIsFollowedPeekedAtAndHandedOverWithoutSeals(t *testing.T) {
 		w.must(standby.Warm(w.Context()))
 		w.must(d.Close(w.Context()))
 		start := time.Now()
-		successor, err := standby.Promote(w.Context(), d.Parting(), nil)
+		successor, err := standby.Promote(w.Context(), d.HandoverState(), nil)
 		w.must(err)
 		defer successor.Abort()
 		if _, seals, _ := w.sharedObjects(); seals > 0 || time.Since(start) > time.Second {

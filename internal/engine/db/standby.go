@@ -74,8 +74,8 @@ func (s *Standby) Warm(ctx context.Context) error {
 	}
 }
 
-// Promote ends the standby and opens its database, as OpenGuarded would. The zero Parting will do.
-func (s *Standby) Promote(ctx context.Context, p Parting, guard Guard) (*DB, error) {
+// Promote ends the standby and opens its database, as OpenGuarded would. The zero HandoverState will do.
+func (s *Standby) Promote(ctx context.Context, p HandoverState, guard Guard) (*DB, error) {
 	s.stop()
 	s.workers.Wait()
 	r := s.replica

@@ -19,7 +19,7 @@ func (w *world) follow(env *db.Env, opts db.Options) *db.Standby {
 	return s
 }
 
-func (w *world) promote(s *db.Standby, p db.Parting) *db.DB {
+func (w *world) promote(s *db.Standby, p db.HandoverState) *db.DB {
 	d, err := s.Promote(w.Context(), p, nil)
 	w.must(err)
 	w.Cleanup(d.Abort)
@@ -49,13 +49,13 @@ func TestStandbyLosesNothingWhateverItMissed(t *testing.T) {
 					w.must(d.Close(w.Context()))
 				}
 				d.Abort()
-				parting := d.Parting()
+				handover := d.HandoverState()
 				if how == "damaged handover" {
-					parting.Archive[len(parting.Archive)/2]++
+					handover.Archive[len(handover.Archive)/2]++
 				}
 				w.store.SetOutage("standby", simstore.NoOutage)
 
-				d = w.promote(standby, parting)
+				d = w.promote(standby, handover)
 				w.must(d.Checkpoint(w.Context()))
 				if got, again := len(w.contents(d)), len(w.contents(w.open("d", opts))); got != 8001 || again != got {
 					w.Errorf("the standby has %d keys, and its successor %d", got, again)
@@ -110,7 +110,7 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 
 		start := time.Now()
 		w.must(d.Close(w.Context()))
-		d = w.promote(standby, db.Parting{})
+		d = w.promote(standby, db.HandoverState{})
 		if moved, took := time.Since(start), w.readRows(d); moved > time.Second || took > 0 {
 			w.Errorf("the move took %v, and reads after it %v", moved, took)
 		}
@@ -170,7 +170,7 @@ func TestStandbyLosesNothingWhateverItIsTold(t *testing.T) {
 					standby.Advise(position)
 				}
 				d.Abort()
-				if got := len(w.contents(w.promote(standby, db.Parting{}))); got != 400 {
+				if got := len(w.contents(w.promote(standby, db.HandoverState{}))); got != 400 {
 					w.Errorf("it has %d keys of 400", got)
 				}
 			})

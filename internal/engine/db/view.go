@@ -72,7 +72,7 @@ func (v *View) writeScratch(ctx context.Context, onto quarantine.Tree, c replay.
 	}, cmp.Or(d.opts.Sizes.PackBytes, pack.DefaultBytes))
 	defer w.Close()
 	// No other build will read these pages, so they may use any format.
-	next, _, err := onto.Apply(ctx, w, quarantine.Change{Batch: c.Batch, Shape: d.hurriedSizes().Shape, MayQuarantine: true})
+	next, _, err := onto.Apply(ctx, w, quarantine.Change{Batch: c.Batch, Shape: d.replaySizes().Shape, MayQuarantine: true})
 	if err != nil {
 		return onto, err
 	}

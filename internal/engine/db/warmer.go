@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// heatDuty keeps surveying the cache to a small share of one core, unless that would
+	// heatDuty keeps building heat maps to a small share of one core, unless that would
 	// make the map older than maxHeatAge times the usual.
 	heatDuty, maxHeatAge = 50, 60
 	// A handover makes do with the last map, if making one takes longer than this.
-	handoverSurvey = 5 * time.Second
+	handoverMapLimit = 5 * time.Second
 )
 
 // warm loads the pages of t that m's heat map names, behind every other request.
@@ -73,7 +73,7 @@ func (w *warmer) run() {
 	w.warm.Store(true)
 
 	var due <-chan time.Time
-	var surveyTook time.Duration
+	var buildTook time.Duration
 	for inUse, pause := w.inUse, w.opts.HeatEvery; ; {
 		select {
 		case <-inUse:
@@ -81,11 +81,11 @@ func (w *warmer) run() {
 		case <-due:
 			start = time.Now()
 			w.warn("could not save the heat map", w.saveHeat())
-			surveyTook = time.Since(start)
-			inUse, pause = w.inUse, max(w.opts.HeatEvery, min(heatDuty*surveyTook, maxHeatAge*w.opts.HeatEvery))
+			buildTook = time.Since(start)
+			inUse, pause = w.inUse, max(w.opts.HeatEvery, min(heatDuty*buildTook, maxHeatAge*w.opts.HeatEvery))
 		case done := <-w.handovers:
 			var err error
-			if surveyTook < handoverSurvey {
+			if buildTook < handoverMapLimit {
 				err = w.saveHeat()
 			}
 			done <- errors.Join(err, w.archiver.merge(nil))
@@ -102,7 +102,7 @@ func (w *warmer) saveHeat() error {
 	if m.Checkpoint.Data.Level == 0 {
 		return nil // one read warms it
 	}
-	heat, err := btree.Open(w.pages, m.Checkpoint.Data).Survey(ctx, !w.mayWrite(clusterversion.HeatMapRows))
+	heat, err := btree.Open(w.pages, m.Checkpoint.Data).BuildHeatMap(ctx, !w.mayWrite(clusterversion.HeatMapRows))
 	if err != nil {
 		return err
 	}

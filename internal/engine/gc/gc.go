@@ -62,7 +62,7 @@ type Collector struct {
 	swept   wal.Epoch // our own, as it was at the last sweep
 	sweptAt clock.Instant
 
-	restingSince clock.Instant // see survey
+	restingSince clock.Instant // see scanAccounts
 }
 
 // New returns a Collector. It does no I/O.
@@ -91,24 +91,24 @@ func (c *Collector) round(ctx context.Context, d *db.DB, at moment, p Policy) (r
 	}
 	w, err := c.plan(ctx, t, at, p)
 	if err == nil && w.worthwhile {
-		err = carryOut(ctx, d, w.chores, p, &r)
+		err = carryOut(ctx, d, w.maintenance, p, &r)
 	}
 	// Sparse packs die when their pages are copied out, and go in a later round.
 	for batch := range slices.Chunk(w.sparse, checkpoint.MaxEvacuations) {
 		if err == nil {
-			err = p.tidy(ctx, db.Chores{Evacuate: batch})
+			err = p.maintain(ctx, db.Maintenance{Evacuate: batch})
 		}
 	}
-	if err == nil && w.drains {
-		err = drain(ctx, at.now, p, &r)
+	if err == nil && w.flushDue {
+		err = flushDeltas(ctx, at.now, p, &r)
 	}
 	return r, err
 }
 
-// carryOut must be given the tenure that the chores were planned in: another
+// carryOut must be given the tenure that the maintenance was planned in: another
 // owner may since have come to rely on a checkpoint that they drop.
-func carryOut(ctx context.Context, d *db.DB, chores db.Chores, p Policy, r *Report) error {
-	t, needs, err := d.Tidy(ctx, chores)
+func carryOut(ctx context.Context, d *db.DB, maintenance db.Maintenance, p Policy, r *Report) error {
+	t, needs, err := d.Maintain(ctx, maintenance)
 	if err != nil {
 		return err
 	}
@@ -125,11 +125,11 @@ func carryOut(ctx context.Context, d *db.DB, chores db.Chores, p Policy, r *Repo
 	return b.empty(ctx)
 }
 
-// tidy does chores that are right in any tenure.
-func (p Policy) tidy(ctx context.Context, chores db.Chores) error {
+// maintain does maintenance that is right in any tenure.
+func (p Policy) maintain(ctx context.Context, maintenance db.Maintenance) error {
 	d, err := p.Open(ctx)
 	if err == nil {
-		_, _, err = d.Tidy(ctx, chores)
+		_, _, err = d.Maintain(ctx, maintenance)
 	}
 	return err
 }
@@ -185,7 +185,7 @@ func (b *bin) empty(ctx context.Context) error {
 	}
 	b.report.Objects += int64(objects)
 	b.report.Bytes += b.bytes
-	err := b.policy.tidy(ctx, db.Chores{Prune: b.rows})
+	err := b.policy.maintain(ctx, db.Maintenance{Prune: b.rows})
 	b.rows, b.names, b.mirrors, b.bytes = ledger.Prune{}, nil, nil, 0
 	return err
 }

@@ -52,7 +52,7 @@ func (c *Collector) sweep(ctx context.Context, d *db.DB, r *Report) error {
 		for len(l.lanes) > 0 {
 			nominees, err := l.next(ctx)
 			if err == nil {
-				err = deleteStrangers(ctx, store, t.Manifest, known, nominees, r)
+				err = deleteUnrecorded(ctx, store, t.Manifest, known, nominees, r)
 			}
 			if err != nil {
 				return err
@@ -79,8 +79,8 @@ func sweepLateSlots(ctx context.Context, store *objstore.Client, id base.Databas
 	})
 }
 
-// deleteStrangers deletes the nominees that neither a manifest nor its ledger knows.
-func deleteStrangers(ctx context.Context, store *objstore.Client, m *manifest.Manifest, known ledger.Known, nominees []listed, r *Report) error {
+// deleteUnrecorded deletes the nominees that neither a manifest nor its ledger knows.
+func deleteUnrecorded(ctx context.Context, store *objstore.Client, m *manifest.Manifest, known ledger.Known, nominees []listed, r *Report) error {
 	entries := make(map[base.ObjectID][]objstore.Entry)
 	for _, n := range nominees {
 		entries[n.id] = append(entries[n.id], n.Entry)
@@ -88,12 +88,12 @@ func deleteStrangers(ctx context.Context, store *objstore.Client, m *manifest.Ma
 	for _, a := range m.Archives {
 		delete(entries, a.ID)
 	}
-	strangers, err := known.Strangers(ctx, slices.SortedFunc(maps.Keys(entries), base.ObjectID.Compare))
+	unrecorded, err := known.Unrecorded(ctx, slices.SortedFunc(maps.Keys(entries), base.ObjectID.Compare))
 	if err != nil {
 		return err
 	}
 	var orphans []objstore.Entry
-	for _, id := range strangers {
+	for _, id := range unrecorded {
 		orphans = append(orphans, entries[id]...)
 	}
 	r.Orphans += int64(len(orphans))

@@ -20,14 +20,14 @@ func (p Policy) gone(ctx context.Context, m *manifest.Manifest) ([]base.Database
 	return p.Gone(ctx, pinning)
 }
 
-// narrow adds to chores the pins whose copies have outgrown them.
+// narrow adds to maintenance the pins whose copies have outgrown them.
 //
 // A copy forgets an ancestor's object just when it would have deleted one of its
 // own. So what any of its manifests no longer lists, it will never need again, and
 // a stale one only keeps a pin longer. So does one that cannot be read.
-func (c *Collector) narrow(ctx context.Context, m *manifest.Manifest, chores *db.Chores) {
+func (c *Collector) narrow(ctx context.Context, m *manifest.Manifest, maintenance *db.Maintenance) {
 	for _, pin := range m.Pins {
-		if slices.Contains(chores.Unpin, pin.For) {
+		if slices.Contains(maintenance.Unpin, pin.For) {
 			continue
 		}
 		// A copy that is still being made has no manifest, and Peek does not wait for one.
@@ -41,9 +41,9 @@ func (c *Collector) narrow(ctx context.Context, m *manifest.Manifest, chores *db
 		switch pages, blobs, err := t.Shares(ctx); {
 		case err != nil || pages:
 		case !blobs:
-			chores.Unpin = append(chores.Unpin, pin.For)
+			maintenance.Unpin = append(maintenance.Unpin, pin.For)
 		case !pin.BlobsOnly:
-			chores.Narrow = append(chores.Narrow, pin.For)
+			maintenance.Narrow = append(maintenance.Narrow, pin.For)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 	w, err := c.plan(ctx, t, at, p)
 	// A writer that crashed may have left orphans, and log that is in no checkpoint.
 	m := t.Manifest
-	return w.worthwhile || len(w.sparse) > 0 || w.drains || !m.Released() || m.Archived.Seq > m.Checkpoint.Commit.Seq, err
+	return w.worthwhile || len(w.sparse) > 0 || w.flushDue || !m.Released() || m.Archived.Seq > m.Checkpoint.Commit.Seq, err
 }
 
 // peek returns the timeline of a recent manifest of some database.
@@ -85,48 +85,48 @@ func (c *Collector) believe(m *manifest.Manifest, retention time.Duration) (at m
 
 // work is what a round has to do.
 type work struct {
-	chores     db.Chores
-	worthwhile bool // whether the chores would achieve enough
-	sparse     []base.ObjectID
-	drains     bool // whether a pass over the waiting writes is due
+	maintenance db.Maintenance
+	worthwhile  bool // whether the maintenance would achieve enough
+	sparse      []base.ObjectID
+	flushDue    bool // whether a pass over the waiting writes is due
 }
 
 func (c *Collector) plan(ctx context.Context, t history.Timeline, at moment, p Policy) (w work, err error) {
 	// What the new horizon expires is dropped in a later round. So no plan, however
 	// stale, can leave the horizon without a checkpoint before it.
 	expired := t.Expired
-	w.chores.Horizon, w.chores.Believed, t = at.horizon, at.now, t.From(at.horizon)
+	w.maintenance.Horizon, w.maintenance.Believed, t = at.horizon, at.now, t.From(at.horizon)
 	t.Expired = expired
-	if w.chores.Unpin, err = p.gone(ctx, t.Manifest); err != nil {
+	if w.maintenance.Unpin, err = p.gone(ctx, t.Manifest); err != nil {
 		return w, err
 	}
-	if w.chores.Prune.Checkpoints, err = t.Thin(ctx, at.now, p.Retention); err != nil {
+	if w.maintenance.Prune.Checkpoints, err = t.Thin(ctx, at.now, p.Retention); err != nil {
 		return w, err
 	}
-	if err = c.survey(ctx, t, at, p, &w); err != nil {
+	if err = c.scanAccounts(ctx, t, at, p, &w); err != nil {
 		return w, err
 	}
 	if at.now != 0 { // or else it is being dismantled
-		if _, w.drains, err = duePass(ctx, t, at.now, p.Retention); err != nil {
+		if _, w.flushDue, err = duePass(ctx, t, at.now, p.Retention); err != nil {
 			return w, err
 		}
 	}
-	if w.worthwhile = len(w.chores.Unpin)+len(w.chores.Narrow) > 0 || at.catchingUp; !w.worthwhile {
-		w.worthwhile, err = leavesGarbage(ctx, t, w.chores.Prune.Checkpoints)
+	if w.worthwhile = len(w.maintenance.Unpin)+len(w.maintenance.Narrow) > 0 || at.catchingUp; !w.worthwhile {
+		w.worthwhile, err = leavesGarbage(ctx, t, w.maintenance.Prune.Checkpoints)
 	}
 	return w, err
 }
 
-// survey is the part of a plan that reads every pack's account, and the copies'.
+// scanAccounts is the part of a plan that reads every pack's account, and the copies'.
 // What it finds comes about over days, so it rests whenever it has found nothing.
-func (c *Collector) survey(ctx context.Context, t history.Timeline, at moment, p Policy, w *work) (err error) {
+func (c *Collector) scanAccounts(ctx context.Context, t history.Timeline, at moment, p Policy, w *work) (err error) {
 	now := c.env.Clock.Now()
 	if c.restingSince != 0 && now.Sub(c.restingSince) < p.Retention/LooksPerRetention/2 {
 		return nil
 	}
-	c.narrow(ctx, t.Manifest, &w.chores)
+	c.narrow(ctx, t.Manifest, &w.maintenance)
 	w.sparse, err = sparsePacks(ctx, t, at.now, p.Retention)
-	if err == nil && len(w.sparse)+len(w.chores.Unpin)+len(w.chores.Narrow) == 0 {
+	if err == nil && len(w.sparse)+len(w.maintenance.Unpin)+len(w.maintenance.Narrow) == 0 {
 		c.restingSince = now
 	}
 	return err

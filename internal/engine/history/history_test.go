@@ -39,30 +39,30 @@ func TestNeedsAgreesWithAskingEveryCheckpoint(t *testing.T) {
 func TestThinning(t *testing.T) {
 	const retention = 14 * 24 * time.Hour
 	for _, load := range []struct{ commitsPerSecond, commitBytes, mostKept int64 }{{1, 250, 60}, {500, 250, 160}, {5000, 250, 1400}, {100, 20_000, 1600}} {
-		var marks []mark
+		var positions []position
 		for minute := range int64(21 * 24 * 60) {
 			commits, now := minute*60*load.commitsPerSecond, base.Timestamp(minute*60e6)
-			marks = append(marks, mark{base.Commit{Seq: base.Seq(commits), Time: now}, commits * load.commitBytes, false})
+			positions = append(positions, position{base.Commit{Seq: base.Seq(commits), Time: now}, commits * load.commitBytes, false})
 			if minute%20 != 19 {
 				continue
 			}
-			for _, i := range slices.Backward(thin(marks, now, retention)) {
-				marks = slices.Delete(marks, i, i+1)
+			for _, i := range slices.Backward(thin(positions, now, retention)) {
+				positions = slices.Delete(positions, i, i+1)
 			}
-			for marks[1].Time <= now-base.Timestamp(retention.Microseconds()) {
-				marks = marks[1:]
+			for positions[1].Time <= now-base.Timestamp(retention.Microseconds()) {
+				positions = positions[1:]
 			}
 		}
-		now := marks[len(marks)-1].Time
-		for i, to := range marks[1:] {
-			from := marks[i]
+		now := positions[len(positions)-1].Time
+		for i, to := range positions[1:] {
+			from := positions[i]
 			if span := to.Time - from.Time; span > max(60e6, (now-to.Time)/2) || span > 12*3600e6 || to.Seq-from.Seq > maxGapCommits || to.logBytes-from.logBytes > maxGapBytes {
 				t.Errorf("%+v: the gap from %+v to %+v is too long", load, from, to)
 			}
 		}
-		t.Logf("%+v: %d checkpoints", load, len(marks))
-		if int64(len(marks)) > load.mostKept {
-			t.Errorf("%+v: %d checkpoints are kept", load, len(marks))
+		t.Logf("%+v: %d checkpoints", load, len(positions))
+		if int64(len(positions)) > load.mostKept {
+			t.Errorf("%+v: %d checkpoints are kept", load, len(positions))
 		}
 	}
 }

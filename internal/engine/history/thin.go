@@ -22,8 +22,8 @@ const (
 	maxGapBytes   = 2 << 30
 )
 
-// mark is a checkpoint's place in the log.
-type mark struct {
+// position is a checkpoint's place in the log.
+type position struct {
 	base.Commit
 	logBytes int64 // since the base
 	ingests  bool  // the log cannot replace it
@@ -32,12 +32,12 @@ type mark struct {
 // Thin returns the checkpoints that are no longer worth keeping, expired ones
 // included. Dropping them makes no moment unrestorable.
 func (t Timeline) Thin(ctx context.Context, now base.Timestamp, retention time.Duration) ([]ledger.Checkpoint, error) {
-	marks := make([]mark, len(t.Checkpoints))
+	positions := make([]position, len(t.Checkpoints))
 	var logBytes int64
 	next := 0
 	place := func(before base.Seq) {
-		for ; next < len(marks) && t.Checkpoints[next].Commit.Seq < before; next++ {
-			marks[next] = mark{t.Checkpoints[next].Commit, logBytes, t.Checkpoints[next].Ingests()}
+		for ; next < len(positions) && t.Checkpoints[next].Commit.Seq < before; next++ {
+			positions[next] = position{t.Checkpoints[next].Commit, logBytes, t.Checkpoints[next].Ingests()}
 		}
 	}
 	err := t.Log(ctx, t.Checkpoints[0].Commit.Seq, func(a base.ArchiveRef) error {
@@ -48,20 +48,20 @@ func (t Timeline) Thin(ctx context.Context, now base.Timestamp, retention time.D
 	place(t.Manifest.Archived.Seq + 1)
 
 	dropped := t.Expired[:len(t.Expired):len(t.Expired)]
-	for _, i := range thin(marks, now, retention) {
+	for _, i := range thin(positions, now, retention) {
 		dropped = append(dropped, t.Checkpoints[i])
 	}
 	return dropped, err
 }
 
-// thin returns the indexes of the marks to drop, which are never the first or the last.
-func thin(marks []mark, now base.Timestamp, retention time.Duration) (dropped []int) {
-	for kept, i := 0, 1; i < len(marks)-1; i++ {
-		from, to := marks[kept], marks[i+1]
+// thin returns the indexes of the positions to drop, which are never the first or the last.
+func thin(positions []position, now base.Timestamp, retention time.Duration) (dropped []int) {
+	for kept, i := 0, 1; i < len(positions)-1; i++ {
+		from, to := positions[kept], positions[i+1]
 		span, age := to.Time.Time().Sub(from.Time.Time()), now.Time().Sub(to.Time.Time())
 		closeEnough := span <= min(age/gapPerAge, retention/gapsPerRetention) &&
 			to.Seq-from.Seq <= maxGapCommits && to.logBytes-from.logBytes <= maxGapBytes
-		if !marks[i].ingests && (closeEnough || marks[i].Seq == to.Seq) {
+		if !positions[i].ingests && (closeEnough || positions[i].Seq == to.Seq) {
 			dropped = append(dropped, i)
 		} else {
 			kept = i

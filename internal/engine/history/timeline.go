@@ -39,7 +39,7 @@ type Timeline struct {
 // Load reads a manifest's list of checkpoints.
 func Load(ctx context.Context, pages *pack.Store, m *manifest.Manifest) (Timeline, error) {
 	t := Timeline{Manifest: m, Ledger: ledger.Open(pages, m.Checkpoint), Data: btree.Open(pages, m.Checkpoint.Data), Checkpoints: []ledger.Checkpoint{{}}}
-	err := t.Ledger.History(ctx, func(c ledger.Checkpoint) error {
+	err := t.Ledger.Checkpoints(ctx, func(c ledger.Checkpoint) error {
 		t.Checkpoints = append(t.Checkpoints, c)
 		return nil
 	})

@@ -28,7 +28,7 @@ type Totals struct {
 // accounts equal a recount. census is that of the checkpoint's data, and is used up.
 func (l Ledger) Check(ctx context.Context, census *btree.Census) (Totals, error) {
 	a := audit{Ledger: l, census: census, live: make(map[base.ObjectID]bool), deadBlobs: make(map[base.ObjectID]Number)}
-	for _, step := range []func(context.Context) error{a.countLeaks, a.countPages, a.checkPacks, a.checkBlobs, a.checkDead, a.checkHistory} {
+	for _, step := range []func(context.Context) error{a.countLeaks, a.countPages, a.checkPacks, a.checkBlobs, a.checkDead, a.checkCheckpoints} {
 		if err := step(ctx); err != nil {
 			return Totals{}, err
 		}
@@ -163,9 +163,9 @@ func (a *audit) checkDead(ctx context.Context) error {
 	return err
 }
 
-func (a *audit) checkHistory(ctx context.Context) error {
+func (a *audit) checkCheckpoints(ctx context.Context) error {
 	var last Checkpoint
-	err := a.History(ctx, func(c Checkpoint) error {
+	err := a.Checkpoints(ctx, func(c Checkpoint) error {
 		if c.Number <= last.Number || c.Number >= a.of.Number || c.Commit.Seq < last.Commit.Seq {
 			return a.failf("checkpoint %d is out of order in the history", c.Number)
 		}

@@ -55,9 +55,9 @@ func (l Ledger) Known(ctx context.Context) (Known, error) {
 	})
 }
 
-// Strangers returns those of ids, which are in order, that the ledger has no record
+// Unrecorded returns those of ids, which are in order, that the ledger has no record
 // of. It reads the accounts from the first to the last, so batches should not overlap.
-func (k Known) Strangers(ctx context.Context, ids []base.ObjectID) ([]base.ObjectID, error) {
+func (k Known) Unrecorded(ctx context.Context, ids []base.ObjectID) ([]base.ObjectID, error) {
 	ids = slices.DeleteFunc(slices.Clone(ids), k.unordered.has)
 	ids, err := absent(ctx, k.ledger, packTable, func(id base.ObjectID) Pack { return Pack{ID: id} }, func(p Pack) base.ObjectID { return p.ID }, ids)
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 )
 
 // Number identifies a checkpoint; a commit does not, since a checkpoint may
-// only tidy up. The first is 1, and a branch goes on counting from its source.
+// only do maintenance. The first is 1, and a branch goes on counting from its source.
 type Number uint64
 
 // Root names one version of a ledger. The zero Root is an empty one.
@@ -134,9 +134,9 @@ func (l Ledger) DeadBlobs(ctx context.Context, visit func(Dead) error) error {
 	return scanSpan(ctx, l, deadTable, deadTable.from(Dead{IsBlob: true}), visit)
 }
 
-// History visits the checkpoints before this one, oldest first.
-func (l Ledger) History(ctx context.Context, visit func(Checkpoint) error) error {
-	return scan(ctx, l, historyTable, visit)
+// Checkpoints visits the checkpoints before this one, oldest first.
+func (l Ledger) Checkpoints(ctx context.Context, visit func(Checkpoint) error) error {
+	return scan(ctx, l, checkpointTable, visit)
 }
 
 // Archives visits the archives of the log, oldest first.
@@ -186,5 +186,5 @@ func get[R any](ctx context.Context, l Ledger, t table[R], like R) (row R, found
 	return row, true, nil
 }
 
-// corrupt blames the ledger's root for accounts that make no sense.
+// corrupted blames the ledger's root for accounts that make no sense.
 func (l Ledger) corrupted(err error) error { return l.pages.Corrupted(l.of.Ledger.Tree.Page, err) }

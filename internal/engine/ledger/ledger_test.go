@@ -102,7 +102,7 @@ func fuzzTable[R comparable](f *testing.F, t table[R]) func(*testing.T, []byte, 
 
 func FuzzRows(f *testing.F) {
 	tables := []func(*testing.T, []byte, []byte){
-		fuzzTable(f, packTable), fuzzTable(f, blobTable), fuzzTable(f, deadTable), fuzzTable(f, historyTable),
+		fuzzTable(f, packTable), fuzzTable(f, blobTable), fuzzTable(f, deadTable), fuzzTable(f, checkpointTable),
 		fuzzTable(f, archiveTable), fuzzTable(f, detachedTable), fuzzTable(f, carryTable),
 	}
 	f.Fuzz(func(t *testing.T, key, data []byte) {

@@ -18,7 +18,7 @@ func (p Prune) Len() int { return len(p.Checkpoints) + len(p.Dead) + len(p.Archi
 
 func (u *update) prune(p Prune) {
 	for _, c := range p.Checkpoints {
-		u.delete(historyTable.key(c))
+		u.delete(checkpointTable.key(c))
 	}
 	for _, d := range p.Dead {
 		u.delete(deadTable.key(d))

@@ -92,7 +92,7 @@ var deadTable = table[Dead]{
 }
 
 // History is in order of time, which is how a restore looks for a checkpoint.
-var historyTable = table[Checkpoint]{
+var checkpointTable = table[Checkpoint]{
 	prefix: 'h',
 	order:  func(c Checkpoint) []uint64 { return []uint64{uint64(c.Commit.Time), uint64(c.Number)} },
 	append: func(dst []byte, c Checkpoint) []byte {
@@ -155,14 +155,14 @@ var detachedTable = table[btree.Root]{
 // A leaked subtree's row is there to explain why the accounts exceed a recount.
 var leakedTable = table[btree.Root]{prefix: 'l', order: detachedTable.order, append: btree.AppendRoot, read: btree.ReadRoot}
 
-var drainTable = table[Drain]{
+var flushTable = table[FlushPass]{
 	prefix: 'w',
-	order:  func(d Drain) []uint64 { return []uint64{bit(d.BlobsOnly)} },
-	append: func(dst []byte, d Drain) []byte {
+	order:  func(d FlushPass) []uint64 { return []uint64{bit(d.BlobsOnly)} },
+	append: func(dst []byte, d FlushPass) []byte {
 		return codec.AppendBytes(appendInts(dst, int64(bit(d.BlobsOnly)), int64(d.Began), int64(d.Through)), d.Resume)
 	},
-	read: func(r *codec.Reader) Drain {
-		return Drain{r.UvarintUpTo(1) == 1, base.Timestamp(r.Uvarint()), base.Seq(r.Uvarint()), r.Bytes()}
+	read: func(r *codec.Reader) FlushPass {
+		return FlushPass{r.UvarintUpTo(1) == 1, base.Timestamp(r.Uvarint()), base.Seq(r.Uvarint()), r.Bytes()}
 	},
 }
 

@@ -24,7 +24,7 @@ type Entry struct {
 	Blobs      []base.BlobRef // mentioned by the log, whether or not Data refers to them
 	Archives   []base.ArchiveRef
 	Prune      Prune
-	Drained    *Drain
+	FlushPass  *FlushPass
 	Ingests    bool // Data has new pages that the log cannot replay
 	// Moved, if it freed any page, is an evacuation of the ledger's own tree.
 	Moved btree.Move
@@ -88,8 +88,8 @@ func (u *update) batch() (b kv.Batch) {
 
 func (u *update) enter(ctx context.Context, e Entry) (freed []pack.Pointer, err error) {
 	u.prune(e.Prune)
-	if e.Drained != nil {
-		u.put(drainTable.encode(*e.Drained))
+	if e.FlushPass != nil {
+		u.put(flushTable.encode(*e.FlushPass))
 	}
 	effects, err := u.release(ctx, e.Effects.Detached, e.ReleasePages)
 	if err != nil {
@@ -119,7 +119,7 @@ func (u *update) enterPrevious(ctx context.Context) error {
 	if u.of.Number == 0 {
 		return nil
 	}
-	u.put(historyTable.encode(u.of))
+	u.put(checkpointTable.encode(u.of))
 	if root := u.of.Ledger; !root.Carry.IsZero() {
 		u.put(deadTable.encode(Dead{
 			ID: root.Carry.Pack, Born: u.of.Number, Died: u.next.Number, Bytes: root.CarryPackBytes, Commit: u.next.Commit,

@@ -13,7 +13,7 @@ import (
 type Kind byte
 
 const (
-	// Leaf values are kv.Values, except that the first may be empty, for a placeholder: see tree/corrupt.go.
+	// Leaf values are kv.Values, except that the first may be empty, for a placeholder: see btree/corrupt.go.
 	Leaf Kind = iota
 	// Interior values describe subtrees.
 	Interior

@@ -17,8 +17,8 @@ const maxLayers = 1 << 14
 // Change is the input of Apply.
 type Change struct {
 	kv.Batch
-	Drains []kv.Span // see tree.Apply
-	Shape  btree.Shape
+	Flushes []kv.Span // see btree.Tree.Apply
+	Shape   btree.Shape
 	// MayQuarantine allows new layers. Without it, a corrupt page in the way is an error.
 	MayQuarantine bool
 }
@@ -74,9 +74,9 @@ func (t Tree) applyToMain(ctx context.Context, w *pack.Writer, c Change, copied 
 		c.Writes = kv.AppendMerged(nil, copied, c.Writes)
 	}
 	if c.MayQuarantine {
-		return t.open(t.main).ApplyAround(ctx, w, c.Shape, t.loaded != nil, c.Batch, c.Drains...)
+		return t.open(t.main).ApplyAround(ctx, w, c.Shape, t.loaded != nil, c.Batch, c.Flushes...)
 	}
-	main, effects, err := t.open(t.main).Apply(ctx, w, c.Shape, c.Batch, c.Drains...)
+	main, effects, err := t.open(t.main).Apply(ctx, w, c.Shape, c.Batch, c.Flushes...)
 	return main, effects, nil, err
 }
 

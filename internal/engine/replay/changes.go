@@ -131,8 +131,8 @@ func (s stack) bytes() (total int64) {
 	return total
 }
 
-// drain merges all the runs, of which there must be at least one.
-func (s *stack) drain() Changes {
+// mergeAll merges all the runs, of which there must be at least one.
+func (s *stack) mergeAll() Changes {
 	runs := *s
 	all := runs[len(runs)-1]
 	for _, older := range slices.Backward(runs[:len(runs)-1]) {

@@ -49,7 +49,7 @@ func TestMergedPiecesEqualCommitsAppliedInTurn(t *testing.T) {
 			}
 			pieces.push(g.finish())
 		}
-		all := pieces.drain()
+		all := pieces.mergeAll()
 		apply(got, all.Batch)
 		if all.Check() != nil || all.First != 1 || all.Last.Seq != seq || !maps.Equal(got, want) {
 			t.Errorf("with %d keys, commits %d to %d give %d keys, not %d: %v", keys, all.First, all.Last.Seq, len(got), len(want), all.Check())

@@ -217,7 +217,7 @@ func (f folder) merge(ctx context.Context, folded <-chan chan Changes, runBytes 
 		case ok && c.First != reached+1:
 			err = f.log.Corrupted(reached+1, fmt.Errorf("missing: the next record is %d", c.First))
 		case len(pieces) > 0 && (!ok || pieces.bytes() >= runBytes):
-			err = send(ctx, runs, run{pieces.drain(), !ok})
+			err = send(ctx, runs, run{pieces.mergeAll(), !ok})
 		}
 		if err != nil {
 			return err

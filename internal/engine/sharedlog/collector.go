@@ -33,7 +33,7 @@ type Report struct {
 	Held map[base.DatabaseID]bool
 }
 
-// Pass visits every log in the index.
+// Pass examines every log in the index.
 func (c Collector) Pass(ctx context.Context) (Report, error) {
 	ctx = objstore.WithPriority(ctx, objstore.PriorityBackground)
 	store, r := c.Store.For(Tenant), Report{Held: make(map[base.DatabaseID]bool)}
@@ -41,7 +41,7 @@ func (c Collector) Pass(ctx context.Context) (Report, error) {
 	err := store.Walk(ctx, layout.LogIndex, func(page []objstore.Entry) (string, error) {
 		for _, entry := range page {
 			if id, ok := layout.ParseSharedLog(entry.Name); ok {
-				failures = append(failures, c.visit(ctx, log{id: id, store: store, clock: c.Clock}, nil, &r))
+				failures = append(failures, c.examine(ctx, log{id: id, store: store, clock: c.Clock}, nil, &r))
 			}
 		}
 		return page[len(page)-1].Name, ctx.Err()
@@ -49,14 +49,14 @@ func (c Collector) Pass(ctx context.Context) (Report, error) {
 	return r, errors.Join(append(failures, err)...)
 }
 
-// visit starts from m, or from a later manifest if it finds one. m may be nil.
-func (c Collector) visit(ctx context.Context, l log, m *Manifest, r *Report) error {
+// examine starts from m, or from a later manifest if it finds one. m may be nil.
+func (c Collector) examine(ctx context.Context, l log, m *Manifest, r *Report) error {
 	m, err := c.find(ctx, l, m)
 	if err != nil {
 		return err
 	}
 	if m.State == Open {
-		abandoned, err := c.visitOpen(ctx, l, m, r)
+		abandoned, err := c.examineOpen(ctx, l, m, r)
 		if err != nil || !abandoned {
 			return err
 		}
@@ -97,9 +97,9 @@ func (c Collector) find(ctx context.Context, l log, known *Manifest) (*Manifest,
 	return m, err
 }
 
-// visitOpen deletes segments that landed after the writer had trimmed their slots, and
+// examineOpen deletes segments that landed after the writer had trimmed their slots, and
 // reports whether the log seems to be abandoned.
-func (c Collector) visitOpen(ctx context.Context, l log, m *Manifest, r *Report) (abandoned bool, _ error) {
+func (c Collector) examineOpen(ctx context.Context, l log, m *Manifest, r *Report) (abandoned bool, _ error) {
 	read := contents{manifest: m}
 	if c.age(m) >= c.Grace {
 		inUse, err := c.isListed(ctx, m)
@@ -111,7 +111,7 @@ func (c Collector) visitOpen(ctx context.Context, l log, m *Manifest, r *Report)
 		if base.IsCorruption(err) {
 			// Or it is alive after all, and has deleted these slots under a later manifest.
 			if later, _ := l.peek(ctx, m.Number+1); later != nil {
-				return false, c.visit(ctx, l, later, r)
+				return false, c.examine(ctx, l, later, r)
 			}
 		}
 		if err != nil {

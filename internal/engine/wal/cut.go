@@ -26,9 +26,9 @@ func (w *Writer) dequeue(limitBytes int64) []*Entry {
 	if n == len(w.queue) {
 		w.queue = nil
 	} else if n > 0 {
-		// The queue's mark is split. Those who wait for the rest will wake early, and wait again.
-		first := w.marks[len(w.marks)-1]
-		w.marks = append(w.marks, &mark{through: first.through, backlogBytes: first.backlogBytes - bytes, durable: make(chan struct{})})
+		// The queue's waitSet is split. Those who wait for the rest will wake early, and wait again.
+		first := w.waitSets[len(w.waitSets)-1]
+		w.waitSets = append(w.waitSets, &waitSet{through: first.through, backlogBytes: first.backlogBytes - bytes, durable: make(chan struct{})})
 		first.through, first.backlogBytes = entries[n-1].commit.Seq, bytes
 		w.queue = slices.Clone(w.queue[n:])
 	}

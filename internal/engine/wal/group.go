@@ -133,7 +133,7 @@ func (l Log) Records(ctx context.Context, g Group) ([]Record, error) {
 	return records, nil
 }
 
-// Corrupt describes a record that passed its object's checksum but makes no sense.
+// Corrupted describes a record that passed its object's checksum but makes no sense.
 func (l Log) Corrupted(seq base.Seq, err error) error {
 	return base.Unreadable(fmt.Sprintf("%v/log record %d", l.Lineage.DB, seq), 0, err)
 }

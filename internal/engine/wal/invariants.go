@@ -78,14 +78,14 @@ func (w *Writer) checkLocked() error {
 		return fmt.Errorf("record %d is carried, but the queue starts after %d", last.Seq, w.lastCutLocked())
 	}
 	covered := durable
-	for _, m := range w.marks {
+	for _, m := range w.waitSets {
 		if m.through <= covered {
-			return fmt.Errorf("a mark ends at record %d, after one that ends at %d", m.through, covered)
+			return fmt.Errorf("a wait set ends at record %d, after one that ends at %d", m.through, covered)
 		}
 		covered = m.through
 	}
 	if covered != w.appended.Seq {
-		return fmt.Errorf("record %d has been appended, but the marks end at %d", w.appended.Seq, covered)
+		return fmt.Errorf("record %d has been appended, but the wait sets end at %d", w.appended.Seq, covered)
 	}
 	return nil
 }

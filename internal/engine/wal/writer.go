@@ -86,9 +86,9 @@ type Writer struct {
 	queue    []*Entry // appended, but not yet in a group
 	carried  []Group  // not yet durable
 	unmerged []Group  // durable, but not yet archived
-	// marks cover the records that are not yet durable, in order. The last one
+	// waitSets cover the records that are not yet durable, in order. The last one
 	// covers the queue.
-	marks []*mark
+	waitSets []*waitSet
 	// won is a slot of the database's own log whose records are all unmerged or archived.
 	won base.Slot
 	// lastOwnSlot is the last slot that finished stays in the database's own log have sent.
@@ -105,8 +105,8 @@ type Usage struct {
 	SharedSegments float64
 }
 
-// mark lets the commits that share a segment wait on one channel.
-type mark struct {
+// waitSet lets the commits that share a segment wait on one channel.
+type waitSet struct {
 	through      base.Seq
 	backlogBytes int64
 	durable      chan struct{}
@@ -218,13 +218,13 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	e.commit = base.Commit{Seq: w.appended.Seq + 1, Time: max(base.TimestampOf(w.cfg.Clock.Wall()), w.appended.Time+1)}
 	w.appended = e.commit
 	if len(w.queue) == 0 {
-		w.marks = append(w.marks, &mark{durable: make(chan struct{})})
+		w.waitSets = append(w.waitSets, &waitSet{durable: make(chan struct{})})
 		w.stay.Load().route.wake()
 	}
 	w.usage.Commits++
 	w.usage.Bytes += int64(e.payloadBytes)
 	w.queue = append(w.queue, e)
-	m := w.marks[len(w.marks)-1]
+	m := w.waitSets[len(w.waitSets)-1]
 	m.through = e.commit.Seq
 	m.backlogBytes += e.backlogBytes
 	return e.commit, nil
@@ -258,7 +258,7 @@ func (w *Writer) Durable() base.Seq { return base.Seq(w.durable.Load()) }
 func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
 	for seq > w.Durable() {
 		select {
-		case <-w.markOf(seq):
+		case <-w.durableSignal(seq):
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", base.ErrUnknownOutcome, context.Cause(ctx))
 		case <-w.stopped:
@@ -268,12 +268,12 @@ func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
 	return nil
 }
 
-// markOf returns a channel that is closed no later than when an appended record is durable.
-func (w *Writer) markOf(seq base.Seq) <-chan struct{} {
+// durableSignal returns a channel that is closed no later than when an appended record is durable.
+func (w *Writer) durableSignal(seq base.Seq) <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if seq > w.Durable() {
-		return w.marks[slices.IndexFunc(w.marks, func(m *mark) bool { return m.through >= seq })].durable
+		return w.waitSets[slices.IndexFunc(w.waitSets, func(m *waitSet) bool { return m.through >= seq })].durable
 	}
 	closed := make(chan struct{})
 	close(closed)
@@ -310,10 +310,10 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	w.unmerged = append(w.unmerged, w.carried[:n]...)
 	w.carried = slices.Delete(w.carried, 0, n)
 	w.won = max(w.won, ownSlot)
-	for len(w.marks) > 0 && w.marks[0].through <= last {
-		w.release(w.marks[0].backlogBytes)
-		close(w.marks[0].durable)
-		w.marks = w.marks[1:]
+	for len(w.waitSets) > 0 && w.waitSets[0].through <= last {
+		w.release(w.waitSets[0].backlogBytes)
+		close(w.waitSets[0].durable)
+		w.waitSets = w.waitSets[1:]
 	}
 	if invariants.Enabled {
 		invariants.Must("wal", w.checkLocked())

@@ -86,7 +86,7 @@ func (a *auditor) run(t *tenant) error {
 	}
 
 	var earlier []ledger.Checkpoint
-	err = ledger.Open(a.pages, a.last.Checkpoint).History(a.ctx, func(c ledger.Checkpoint) error {
+	err = ledger.Open(a.pages, a.last.Checkpoint).Checkpoints(a.ctx, func(c ledger.Checkpoint) error {
 		earlier = append(earlier, c)
 		return nil
 	})
@@ -124,7 +124,7 @@ func (a *auditor) checkDeletedPacks() error {
 	if err != nil {
 		return err
 	}
-	scratch, err := known.Strangers(a.ctx, deleted)
+	scratch, err := known.Unrecorded(a.ctx, deleted)
 	if err == nil && len(scratch) < len(deleted) {
 		a.fail("wrongly deleted: of the packs %v, only %v are in no checkpoint", deleted, scratch)
 	}

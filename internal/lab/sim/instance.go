@@ -71,7 +71,7 @@ func (in *instance) openOrPromote() (*db.DB, error) {
 		return db.Open(in.ctx, in.env, in.tenant.id, in.opts)
 	}
 	in.world.count("takeovers: by a standby", 1)
-	return in.standby.Promote(in.ctx, db.Parting{}, nil)
+	return in.standby.Promote(in.ctx, db.HandoverState{}, nil)
 }
 
 func (in *instance) takeOver() bool {

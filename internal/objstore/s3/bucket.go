@@ -149,7 +149,7 @@ func (b *bucket) Delete(ctx context.Context, names []string) error {
 	// The request as a whole succeeds even if every name in it fails.
 	for _, e := range out.Errors {
 		if code := aws.ToString(e.Code); code != "NoSuchKey" {
-			return mark(fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), code, aws.ToString(e.Message)), classOf(0, code))
+			return withClass(fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), code, aws.ToString(e.Message)), classOf(0, code))
 		}
 	}
 	return nil

@@ -13,9 +13,9 @@ import (
 )
 
 // classify marks an error as throttling or as a rejection, if it is either.
-func classify(err error) error { return mark(err, classOf(statusOf(err), codeOf(err))) }
+func classify(err error) error { return withClass(err, classOf(statusOf(err), codeOf(err))) }
 
-func mark(err, class error) error {
+func withClass(err, class error) error {
 	if class != nil {
 		return fmt.Errorf("%w: %w", class, err)
 	}

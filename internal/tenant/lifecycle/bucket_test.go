@@ -96,7 +96,7 @@ func TestOldHistoriesOpen(t *testing.T) {
 			if pins := old.Manifest.Pins; len(pins) != 1 || !pins[0].BlobsOnly {
 				t.Errorf("%s: the pins are %+v", path, pins)
 			}
-			if pass, err := old.Ledger.Drain(r.ctx, false); err != nil || pass.Through == 0 || pass.Began.Time().After(bucketTime) {
+			if pass, err := old.Ledger.FlushPass(r.ctx, false); err != nil || pass.Through == 0 || pass.Began.Time().After(bucketTime) {
 				t.Errorf("%s: the last pass is %+v: %v", path, pass, err)
 			}
 			r.said("shop", base.TimestampOf(bucketTime), "old")

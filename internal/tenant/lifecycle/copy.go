@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// abandonLimit bounds the tidying up after a copy has failed. After that it is left to the GC scheduler.
+// abandonLimit bounds the clean-up after a copy has failed. After that it is left to the GC scheduler.
 const abandonLimit = 5 * time.Second
 
 // Copy is a database that was restored or branched.

@@ -49,35 +49,35 @@ type Invalidator struct {
 }
 
 // Read is Store.Read for a reader.
-func (h *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
-	r, err := h.open(ctx)
+func (v *Invalidator) Read(ctx context.Context, reader Reader, since Version) (*State, error) {
+	r, err := v.open(ctx)
 	if err == nil {
 		err = r.enrol(ctx, reader)
 	}
 	if err != nil {
 		return nil, err
 	}
-	r.remove(ctx, func(other Reader, age time.Duration) bool { return age > 2*MaxAge && !h.Audience.Expects(other) })
+	r.remove(ctx, func(other Reader, age time.Duration) bool { return age > 2*MaxAge && !v.Audience.Expects(other) })
 	return r.local.Read(ctx, since)
 }
 
 // Apply is Store.Apply.
-func (h *Invalidator) Apply(ctx context.Context, change Change) error {
-	r, err := h.open(ctx)
+func (v *Invalidator) Apply(ctx context.Context, change Change) error {
+	r, err := v.open(ctx)
 	if err == nil {
-		h.removeOlder(ctx, r, change.Finalise)
+		v.removeOlder(ctx, r, change.Finalise)
 		err = r.local.Apply(ctx, change)
 	}
 	if err != nil {
 		return err
 	}
-	patience := copyLife
+	limit := copyLife
 	if !change.MustBeHeard() {
-		patience = tellLimit
+		limit = tellLimit
 	}
 	var group sync.WaitGroup
 	for reader, read := range r.all() {
-		group.Go(func() { h.tell(ctx, r, reader, min(patience, read.Add(copyLife).Sub(h.Clock.Now()))) })
+		group.Go(func() { v.tell(ctx, r, reader, min(limit, read.Add(copyLife).Sub(v.Clock.Now()))) })
 	}
 	group.Wait()
 	if ctx.Err() != nil {
@@ -87,52 +87,52 @@ func (h *Invalidator) Apply(ctx context.Context, change Change) error {
 }
 
 // tell returns when a reader has heard of a change or has left the list, or after limit.
-func (h *Invalidator) tell(ctx context.Context, r *readerList, reader Reader, limit time.Duration) {
+func (v *Invalidator) tell(ctx context.Context, r *readerList, reader Reader, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for ctx.Err() == nil && r.has(reader) && !h.Audience.Tell(ctx, reader) {
+	for ctx.Err() == nil && r.has(reader) && !v.Audience.Tell(ctx, reader) {
 		clock.Sleep(ctx, tellPause)
 	}
 }
 
 // Dismiss takes a reader off the list. It must have closed its Cache.
-func (h *Invalidator) Dismiss(ctx context.Context, reader Reader) error {
-	r, err := h.open(ctx)
+func (v *Invalidator) Dismiss(ctx context.Context, reader Reader) error {
+	r, err := v.open(ctx)
 	if err == nil {
 		r.remove(ctx, func(other Reader, _ time.Duration) bool { return other == reader })
 	}
 	return err
 }
 
-func (h *Invalidator) open(ctx context.Context) (*readerList, error) {
-	manager, err := h.Opener.Open(ctx, base.SystemDatabase)
+func (v *Invalidator) open(ctx context.Context) (*readerList, error) {
+	manager, err := v.Opener.Open(ctx, base.SystemDatabase)
 	if err != nil {
 		return nil, err
 	}
-	if r := h.adopt(manager, nil); r != nil {
+	if r := v.adopt(manager, nil); r != nil {
 		return r, nil
 	}
-	r := &readerList{manager: manager, clock: h.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
+	r := &readerList{manager: manager, clock: v.Clock, listing: semaphore.NewWeighted(wholeListing), lastRead: map[Reader]clock.Instant{}}
 	r.local = Local{Opener: r}
 	listed, err := r.local.readers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, reader := range listed {
-		r.lastRead[reader] = h.Clock.Now()
+		r.lastRead[reader] = v.Clock.Now()
 	}
-	return h.adopt(manager, r), nil
+	return v.adopt(manager, r), nil
 }
 
 // adopt returns the list for this opening of the system database. If there is none yet, offered becomes that.
-func (h *Invalidator) adopt(manager *txn.Manager, offered *readerList) *readerList {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.readerList != nil && h.readerList.manager == manager {
-		return h.readerList
+func (v *Invalidator) adopt(manager *txn.Manager, offered *readerList) *readerList {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.readerList != nil && v.readerList.manager == manager {
+		return v.readerList
 	}
 	if offered != nil && manager.DB().Err() == nil {
-		h.readerList = offered
+		v.readerList = offered
 	}
 	return offered
 }

@@ -84,7 +84,7 @@ func (c *checker) countNewBlobs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ids, err := known.Strangers(ctx, slices.SortedFunc(maps.Keys(c.blobs), base.ObjectID.Compare))
+	ids, err := known.Unrecorded(ctx, slices.SortedFunc(maps.Keys(c.blobs), base.ObjectID.Compare))
 	for _, id := range ids {
 		c.usage(id, true).add(int64(base.ChunkCount(c.blobs[id])), c.blobs[id])
 	}

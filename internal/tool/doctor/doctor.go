@@ -38,8 +38,8 @@ type Check struct {
 type Config struct {
 	Bucket objstore.Bucket
 	Pace   wal.Pace
-	// Patience bounds each check.
-	Patience time.Duration
+	// Timeout bounds each check.
+	Timeout time.Duration
 	// OnCheck hears of each check as it ends.
 	OnCheck func(Check)
 }
@@ -73,7 +73,7 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 		{"large objects", e.timeTransfers, "Checkpoints write objects of this size. Look for a proxy that limits them, or a slow link."},
 		{"delete", e.delete, "The credentials need s3:DeleteObject, or the log and old history would pile up for ever."},
 	} {
-		limited, cancel := context.WithTimeout(ctx, cfg.Patience)
+		limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
 		detail, err := step.run(limited)
 		cancel()
 		check := Check{Name: step.name, Passed: err == nil, Detail: detail}

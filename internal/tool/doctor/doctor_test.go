@@ -27,7 +27,7 @@ func examine(t *testing.T, faults simstore.Faults, wrap func(objstore.Bucket) ob
 		if wrap != nil {
 			bucket = wrap(bucket)
 		}
-		report, err = Examine(t.Context(), Config{Bucket: bucket, Pace: wal.DefaultPace, Patience: 20 * time.Second, OnCheck: func(Check) {}})
+		report, err = Examine(t.Context(), Config{Bucket: bucket, Pace: wal.DefaultPace, Timeout: 20 * time.Second, OnCheck: func(Check) {}})
 		store.SetFaults(simstore.Faults{})
 		entries, _ := bucket.List(t.Context(), "", "", objstore.MaxBatch)
 		left = len(entries)

@@ -10,9 +10,10 @@ import (
 	"github.com/varvedb/varve/internal/engine/pack"
 )
 
-// Drain asks where writes are waiting in delta pages. Left alone, they go down only
+// FlushScope says where to look for writes that are waiting in delta pages. To flush them is
+// to send them down to their leaves, as in a B-epsilon tree. Left alone, they go down only
 // when more arrive, and until then what they delete or replace is kept.
-type Drain struct {
+type FlushScope struct {
 	From []byte
 	// BlobsOnly leaves out writes whose leaves refer to no blob.
 	BlobsOnly bool
@@ -23,17 +24,17 @@ type Drain struct {
 	MaxPages int
 }
 
-// PlanDrain returns spans for Apply to drain, and the key at which it stopped, or
+// PlanFlush returns spans for Apply to flush, and the key at which it stopped, or
 // nil at the end of the tree. It reads no leaves.
-func (t Tree) PlanDrain(ctx context.Context, d Drain) (spans []kv.Span, resume []byte, err error) {
-	p := drainPlan{Tree: t, Drain: d, reader: t.pages.NewReader(nil)}
+func (t Tree) PlanFlush(ctx context.Context, d FlushScope) (spans []kv.Span, resume []byte, err error) {
+	p := flushPlan{Tree: t, FlushScope: d, reader: t.pages.NewReader(nil)}
 	err = p.visit(ctx, []slot{{root: t.root}})
 	return p.spans, p.resume, err
 }
 
-type drainPlan struct {
+type flushPlan struct {
 	Tree
-	Drain
+	FlushScope
 	reader *pack.Reader
 
 	pages  int
@@ -42,7 +43,7 @@ type drainPlan struct {
 }
 
 // visit goes through subtrees of one level, whose writes are those waiting above them.
-func (p *drainPlan) visit(ctx context.Context, slots []slot) error {
+func (p *flushPlan) visit(ctx context.Context, slots []slot) error {
 	slots = slices.DeleteFunc(slots, func(s slot) bool {
 		return s.root.Level == 0 || !s.bounds.EndsAfter(p.From) || p.BlobsOnly && !s.root.Blobs ||
 			s.root.Page.Pack.Epoch <= p.Shared && len(s.writes) == 0
@@ -62,7 +63,7 @@ func (p *drainPlan) visit(ctx context.Context, slots []slot) error {
 	return err
 }
 
-func (p *drainPlan) visitNode(ctx context.Context, n node, c change) error {
+func (p *flushPlan) visitNode(ctx context.Context, n node, c change) error {
 	p.pages++
 	if n.Level() > 1 { // marks do not say which of a child's children a write is for
 		deltas, err := p.deltas(n)

@@ -9,16 +9,16 @@ import (
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
-// Parting is a copy of what an owner stored last. Its successor would otherwise have
+// HandoverState is a copy of what an owner stored last. Its successor would otherwise have
 // to read that while clients wait. Any part may be missing, old or corrupt: the
 // manifest is only where a claim starts, and holds the checksum of the archive.
-type Parting struct {
+type HandoverState struct {
 	Manifest, Archive []byte
 }
 
-// Parting is of most use after Close.
-func (d *DB) Parting() Parting {
-	p := Parting{Manifest: d.chain.Current().Encode()}
+// HandoverState is of most use after Close.
+func (d *DB) HandoverState() HandoverState {
+	p := HandoverState{Manifest: d.chain.Current().Encode()}
 	if groups := d.archiver.last.Load(); groups != nil {
 		p.Archive = wal.EncodeArchive(*groups)
 	}
@@ -26,7 +26,7 @@ func (d *DB) Parting() Parting {
 }
 
 // after returns p's manifest if that is a later one of the same database, and otherwise m.
-func (p Parting) after(m *manifest.Manifest) *manifest.Manifest {
+func (p HandoverState) after(m *manifest.Manifest) *manifest.Manifest {
 	if later, err := manifest.Decode(p.Manifest); err == nil && later.DB == m.DB && later.Number > m.Number {
 		return later
 	}

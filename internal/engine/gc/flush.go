@@ -22,21 +22,21 @@ const (
 	// free a large blob, so the parts that have those get passes of their own.
 	passesPerRetention, blobPassesPerRetention = 2, 14
 	minPassInterval                            = time.Hour
-	// drainPages bounds what a pass adds to one checkpoint, at about 16 MB.
-	drainPages = 2048
-	// drainSteps bounds the checkpoints for which it holds up the next round.
-	drainSteps = 16
+	// flushPages bounds what a pass adds to one checkpoint, at about 16 MB.
+	flushPages = 2048
+	// flushSteps bounds the checkpoints for which it holds up the next round.
+	flushSteps = 16
 )
 
 // duePass returns a pass that is under way or should begin, if there is one.
-func duePass(ctx context.Context, t history.Timeline, now base.Timestamp, retention time.Duration) (pass ledger.Drain, due bool, err error) {
+func duePass(ctx context.Context, t history.Timeline, now base.Timestamp, retention time.Duration) (pass ledger.FlushPass, due bool, err error) {
 	newest := t.Manifest.Checkpoint
 	turn := newest.Number%2 == 0 // so that a long pass does not hold up the other kind
 	for _, blobsOnly := range []bool{turn, !turn} {
 		if newest.Data.Level == 0 || blobsOnly && !newest.Data.Blobs {
 			continue
 		}
-		if pass, err = t.Ledger.Drain(ctx, blobsOnly); err != nil || len(pass.Resume) > 0 {
+		if pass, err = t.Ledger.FlushPass(ctx, blobsOnly); err != nil || len(pass.Resume) > 0 {
 			return pass, err == nil, err
 		}
 		interval := retention / passesPerRetention
@@ -48,15 +48,15 @@ func duePass(ctx context.Context, t history.Timeline, now base.Timestamp, retent
 		}
 		// One that began while the clock was far ahead must not put off the next.
 		if pass.Through < newest.Commit.Seq && now.Time().Sub(pass.Began.Time()).Abs() >= max(interval, minPassInterval) {
-			return ledger.Drain{BlobsOnly: blobsOnly, Began: now, Through: newest.Commit.Seq}, true, nil
+			return ledger.FlushPass{BlobsOnly: blobsOnly, Began: now, Through: newest.Commit.Seq}, true, nil
 		}
 	}
 	return pass, false, nil
 }
 
-// drain takes the passes that are due some steps further.
-func drain(ctx context.Context, now base.Timestamp, p Policy, r *Report) error {
-	for range drainSteps {
+// flushDeltas takes the passes that are due some steps further.
+func flushDeltas(ctx context.Context, now base.Timestamp, p Policy, r *Report) error {
+	for range flushSteps {
 		d, err := p.Open(ctx)
 		if err != nil {
 			return err
@@ -69,7 +69,7 @@ func drain(ctx context.Context, now base.Timestamp, p Policy, r *Report) error {
 		if !due {
 			return err
 		}
-		if err := drainStep(ctx, d, t, pass); err != nil {
+		if err := flushStep(ctx, d, t, pass); err != nil {
 			return err
 		}
 	}
@@ -77,20 +77,20 @@ func drain(ctx context.Context, now base.Timestamp, p Policy, r *Report) error {
 	return nil
 }
 
-func drainStep(ctx context.Context, d *db.DB, t history.Timeline, pass ledger.Drain) (err error) {
-	chores := db.Chores{Drained: &pass}
-	chores.Drain, pass.Resume, err = t.Data.PlanDrain(ctx, btree.Drain{
-		From: pass.Resume, BlobsOnly: pass.BlobsOnly, Shared: t.Manifest.Inherited(), MaxPages: drainPages,
+func flushStep(ctx context.Context, d *db.DB, t history.Timeline, pass ledger.FlushPass) (err error) {
+	maintenance := db.Maintenance{FlushPass: &pass}
+	maintenance.Flush, pass.Resume, err = t.Data.PlanFlush(ctx, btree.FlushScope{
+		From: pass.Resume, BlobsOnly: pass.BlobsOnly, Shared: t.Manifest.Inherited(), MaxPages: flushPages,
 	})
 	if err != nil {
 		return err
 	}
-	if t, _, err = d.Tidy(ctx, chores); err != nil {
+	if t, _, err = d.Maintain(ctx, maintenance); err != nil {
 		return err
 	}
-	done, err := t.Ledger.Drain(ctx, pass.BlobsOnly)
+	done, err := t.Ledger.FlushPass(ctx, pass.BlobsOnly)
 	if err == nil && (done.Began != pass.Began || !bytes.Equal(done.Resume, pass.Resume)) {
-		return errors.New("a checkpoint failed, and was repeated without draining delta pages")
+		return errors.New("a checkpoint failed, and was repeated without flushing delta pages")
 	}
 	return err
 }

@@ -18,16 +18,16 @@ func (f *fixture) waiting() {
 	}
 }
 
-func (f *fixture) plan(d Drain) ([]kv.Span, []byte) {
-	spans, resume, err := f.PlanDrain(ctx, d)
+func (f *fixture) plan(d FlushScope) ([]kv.Span, []byte) {
+	spans, resume, err := f.PlanFlush(ctx, d)
 	f.must(err)
 	return spans, resume
 }
 
-func TestDrainEmptiesDeltaPagesABoundedPartAtATime(t *testing.T) {
+func TestFlushEmptiesDeltaPagesABoundedPartAtATime(t *testing.T) {
 	run(t, func(f *fixture) {
 		f.waiting()
-		d := Drain{MaxPages: 100}
+		d := FlushScope{MaxPages: 100}
 		for more := true; more; more = d.From != nil {
 			var spans []kv.Span
 			spans, d.From = f.plan(d)
@@ -44,12 +44,12 @@ func TestDrainEmptiesDeltaPagesABoundedPartAtATime(t *testing.T) {
 	})
 }
 
-func TestDrainLeavesOutWhatWouldFreeNothing(t *testing.T) {
+func TestFlushLeavesOutWhatWouldFreeNothing(t *testing.T) {
 	run(t, func(f *fixture) {
 		f.waiting()
-		for _, d := range []Drain{{BlobsOnly: true, MaxPages: 1000}, {Shared: base.Epoch(1 << 20), MaxPages: 1000}} {
+		for _, d := range []FlushScope{{BlobsOnly: true, MaxPages: 1000}, {Shared: base.Epoch(1 << 20), MaxPages: 1000}} {
 			if spans, resume := f.plan(d); len(spans) > 0 || resume != nil {
-				t.Errorf("%+v drains %d spans", d, len(spans))
+				t.Errorf("%+v flushes %d spans", d, len(spans))
 			}
 		}
 	})

@@ -11,17 +11,17 @@ import (
 	"github.com/varvedb/varve/internal/engine/pack"
 )
 
-// Survey maps the keys that are in the cache. It reads only interior pages and rows that
+// BuildHeatMap maps the keys that are in the cache. It reads only interior pages and rows that
 // are, so it costs in proportion to the cache, not to the tree. A plain map is one that
 // release 0.1.0 can read: it has only whole pages.
-func (t Tree) Survey(ctx context.Context, plain bool) (HeatMap, error) {
+func (t Tree) BuildHeatMap(ctx context.Context, plain bool) (HeatMap, error) {
 	m := HeatMap{plain: plain}
 	if t.root.IsZero() {
 		return m, nil
 	}
-	err := t.survey(ctx, t.pages.NewReader(nil), &m, subtreeAt{t.root, kv.Span{}})
+	err := t.mapSubtree(ctx, t.pages.NewReader(nil), &m, subtreeAt{t.root, kv.Span{}})
 	if err == nil && !plain {
-		t.surveyRows(ctx, &m)
+		t.mapRows(ctx, &m)
 	}
 	return m, cmp.Or(err, ctx.Err())
 }
@@ -32,13 +32,13 @@ type subtreeAt struct {
 	span kv.Span
 }
 
-func (t Tree) survey(ctx context.Context, r *pack.Reader, m *HeatMap, at subtreeAt) error {
+func (t Tree) mapSubtree(ctx context.Context, r *pack.Reader, m *HeatMap, at subtreeAt) error {
 	switch {
 	case at.root.Level == 0:
-		t.surveyLeaf(m, at)
+		t.mapLeaf(m, at)
 		return nil
 	case t.pages.Heat(at.root.Page) == cache.Cold:
-		m.set(at.span.Start, unvisited)
+		m.set(at.span.Start, noHeat)
 		return ctx.Err()
 	}
 	nodes, err := t.readAll(ctx, r, []Root{at.root}, pack.ForScan)
@@ -47,21 +47,21 @@ func (t Tree) survey(ctx context.Context, r *pack.Reader, m *HeatMap, at subtree
 	}
 	children, err := t.children(nodes[0])
 	for i := 0; i < len(children) && err == nil; i++ {
-		err = t.survey(ctx, r, m, subtreeAt{children[i], nodes[0].bounds(at.span, i)})
+		err = t.mapSubtree(ctx, r, m, subtreeAt{children[i], nodes[0].bounds(at.span, i)})
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (t Tree) surveyLeaf(m *HeatMap, leaf subtreeAt) {
-	m.set(leaf.span.Start, visited(t.pages.Heat(leaf.root.Page)))
+func (t Tree) mapLeaf(m *HeatMap, leaf subtreeAt) {
+	m.set(leaf.span.Start, stepHeat(t.pages.Heat(leaf.root.Page)))
 	if filter := t.pages.FilterHeat(leaf.root.Page); filter != cache.Cold && !m.plain {
-		m.add(filterStep, leaf.span.Start, visited(filter))
+		m.add(filterStep, leaf.span.Start, stepHeat(filter))
 	}
 }
 
-// surveyRows adds the cached rows. If they are too many it takes those in memory, and then
+// mapRows adds the cached rows. If they are too many it takes those in memory, and then
 // those that the disk wrote last, among which are all that have lately been used.
-func (t Tree) surveyRows(ctx context.Context, m *HeatMap) {
+func (t Tree) mapRows(ctx context.Context, m *HeatMap) {
 	type row struct {
 		offset uint32 // in keys, which spares millions of allocations
 		length uint16
@@ -77,6 +77,6 @@ func (t Tree) surveyRows(ctx context.Context, m *HeatMap) {
 	keyOf := func(r row) []byte { return keys[r.offset:][:r.length] }
 	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(keyOf(a), keyOf(b)) })
 	for _, r := range rows {
-		m.add(rowStep, keyOf(r), visited(r.heat))
+		m.add(rowStep, keyOf(r), stepHeat(r.heat))
 	}
 }

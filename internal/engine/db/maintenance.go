@@ -17,29 +17,29 @@ import (
 // This is all that the collector may ask of a database. It decides and deletes;
 // the database only records.
 
-// Chores are the changes that the collector wants in a checkpoint and its manifest.
-type Chores struct {
-	Prune    ledger.Prune
-	Horizon  base.Timestamp
-	Believed base.Timestamp
-	Evacuate []base.ObjectID
-	Drain    []kv.Span
-	Drained  *ledger.Drain
+// Maintenance is the set of changes that the collector wants in a checkpoint and its manifest.
+type Maintenance struct {
+	Prune     ledger.Prune
+	Horizon   base.Timestamp
+	Believed  base.Timestamp
+	Evacuate  []base.ObjectID
+	Flush     []kv.Span
+	FlushPass *ledger.FlushPass
 	// Unpin are databases that are wholly gone, will never be finished, or share nothing any more.
 	Unpin []base.DatabaseID
 	// Narrow are those that share only blobs.
 	Narrow []base.DatabaseID
 }
 
-// chore is Chores on their way through the checkpointer.
-type chore struct {
-	Chores
+// maintenanceRequest is Maintenance on its way through the checkpointer.
+type maintenanceRequest struct {
+	Maintenance
 	readers   []manifest.Hold // of the snapshots that were open when the checkpoint began
 	published *manifest.Manifest
 	done      chan struct{}
 }
 
-func (c Chores) edit(m *manifest.Manifest) {
+func (c Maintenance) edit(m *manifest.Manifest) {
 	m.Horizon, m.Believed = max(m.Horizon, c.Horizon), cmp.Or(c.Believed, m.Believed)
 	m.Pins = slices.DeleteFunc(m.Pins, func(p manifest.Pin) bool { return slices.Contains(c.Unpin, p.For) })
 	for i, p := range m.Pins {
@@ -60,14 +60,14 @@ func (d *DB) Timeline(ctx context.Context) (history.Timeline, error) {
 // Log returns where the database is stored.
 func (d *DB) Log() wal.Log { return d.log }
 
-// Tidy does chores in the next checkpoint, without hurrying it. It returns the
+// Maintain makes the changes in the next checkpoint, without starting that early. It returns the
 // history that is left, and what is needed of it by anyone, now or later: a row
 // of that ledger that is not needed is garbage for good, even if this writer has
 // been replaced meanwhile.
-func (d *DB) Tidy(ctx context.Context, chores Chores) (t history.Timeline, needs history.Needs, err error) {
-	c := &chore{Chores: chores, done: make(chan struct{})}
+func (d *DB) Maintain(ctx context.Context, maintenance Maintenance) (t history.Timeline, needs history.Needs, err error) {
+	c := &maintenanceRequest{Maintenance: maintenance, done: make(chan struct{})}
 	stuck := d.checkpointer.stuck.context()
-	for queue, published := d.checkpointer.chores, false; !published; queue = nil {
+	for queue, published := d.checkpointer.maintenance, false; !published; queue = nil {
 		select {
 		case <-stuck.Done():
 			return t, needs, context.Cause(stuck)
