@@ -6,7 +6,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
-	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 // A child is a separate transaction, with its own snapshot and its own commit, that another one
@@ -15,11 +14,12 @@ import (
 
 // BeginChild starts a transaction that t will wait for. Several goroutines may call it at once.
 // If the child fails with ErrDeadlock, restart t.
-func (t *Txn) BeginChild() *Txn {
-	child := t.m.Begin(Options{OneShot: true})
-	if t.locks != nil && child.locks != nil {
-		child.parent, child.locks = t, t.locks.NewChild()
-	}
+func (t *Txn) BeginChild() *Txn { return t.beginChild(Options{}) }
+
+func (t *Txn) beginChild(opts Options) *Txn {
+	opts.OneShot = true
+	child := t.m.Begin(opts)
+	child.scheduler.SetParent(&t.scheduler)
 	return child
 }
 
@@ -30,28 +30,19 @@ func (t *Txn) RunChild(ctx context.Context, work func(*Txn) error) (base.Commit,
 
 // SubmitChild is RunChild with an Asynchronous commit.
 func (t *Txn) SubmitChild(ctx context.Context, work func(*Txn) error) (base.Commit, error) {
-	child := t.BeginChild()
-	child.opts.Asynchronous = true
-	return child.run(ctx, work)
+	return t.beginChild(Options{Asynchronous: true}).run(ctx, work)
 }
 
 // AwaitUnlocked waits, as a Share lock would, until no other transaction has an Update lock in span. It keeps no lock.
 func (t *Txn) AwaitUnlocked(ctx context.Context, span kv.Span) error {
-	child := t.BeginChild()
+	child := t.beginChild(Options{LockTimeout: t.opts.LockTimeout, Queues: t.opts.Queues})
 	defer child.Abort()
-	child.opts.LockTimeout, child.opts.Queues = t.opts.LockTimeout, t.opts.Queues
 	return child.Lock(ctx, span, Access{Mode: Share, Explicit: true})
 }
 
 // ReleaseLocks gives up all locks, even those kept from earlier attempts. It is for a transaction
 // that is about to wait for its children for a long time. Validation still protects its reads.
-func (t *Txn) ReleaseLocks() {
-	t.locks.Release(lock.Firm)
-	t.explicit = nil
-}
-
-// parentMustYield reports whether t is a child whose parent has to release its locks, so that restarting t alone is no use.
-func (t *Txn) parentMustYield() bool { return t.parent != nil && t.parent.childDeadlocked.Load() }
+func (t *Txn) ReleaseLocks() { t.scheduler.ReleaseLocks() }
 
 // StoreTimeout returns the option of that name.
 func (t *Txn) StoreTimeout() time.Duration { return t.opts.StoreTimeout }

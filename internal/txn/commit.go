@@ -59,7 +59,7 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	if err := t.awaitUploads(ctx, batch); err != nil {
 		return base.Commit{}, err
 	}
-	if err := t.lockToCommit(ctx); err != nil {
+	if err := t.scheduler.LockToCommit(ctx); err != nil {
 		return base.Commit{}, err
 	}
 	if err := t.settle(ctx); err != nil {
@@ -71,9 +71,9 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	}
 	defer prepared.Discard()
 	changes := footprintOf(batch)
-	if t.overruns(&changes) {
+	if t.scheduler.Overruns(changes.keys, changes.clears) {
 		prepared.Discard() // whoever has the lock may need the room
-		if err := t.lockLoad(ctx, &changes); err != nil {
+		if err := t.scheduler.LockBulkInsert(ctx, changes.keys, changes.clears); err != nil {
 			return base.Commit{}, err
 		}
 		return t.append(ctx)

@@ -39,7 +39,7 @@ func (t *Txn) assumptionOf(key []byte) *assumption {
 // inherit returns what the transaction's leaders have written to a key, and assumes it.
 // If it returns nil, the snapshot includes whatever any earlier leader committed.
 func (t *Txn) inherit(span kv.Span) (kv.Value, error) {
-	value := t.leadersValue(span)
+	value := t.scheduler.LeadersValue(span)
 	// The snapshot must be no older than the leader's, which has the schema and the blobs that go with the value.
 	if err := t.advance(); err != nil || value == nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (t *Txn) getAssumed(ctx context.Context, a assumption, access Access) (kv.V
 	if access.Mode == Plain {
 		return a.value, nil
 	}
-	if err := t.lock(ctx, a.span, access); err != nil {
+	if err := t.scheduler.Lock(ctx, a.span, access); err != nil {
 		return nil, err
 	}
 	if access.Wait != Block { // it has no leader left, but the last may have rolled back
@@ -70,7 +70,7 @@ func (t *Txn) settle(ctx context.Context) error {
 	if len(t.assumed) == 0 {
 		return nil
 	}
-	if err := t.awaitLeaders(ctx); err != nil {
+	if err := t.scheduler.AwaitLeaders(ctx); err != nil {
 		return err
 	}
 	for len(t.assumed) > 0 {
@@ -104,17 +104,36 @@ func (t *Txn) settleOne(ctx context.Context, a assumption) error {
 // settleToScan comes before a scan, which sees only the snapshot and the transaction's own writes.
 // Without it the transaction would still be serializable, but would nearly always fail.
 func (t *Txn) settleToScan(ctx context.Context, span kv.Span, access Access) error {
-	if t.opts.ReadOnly || !t.locks.HasFollowed() || access.Mode != Plain && access.Wait != Block {
+	if t.opts.ReadOnly || !t.scheduler.HasFollowed() || access.Mode != Plain && access.Wait != Block {
 		return nil // the last kind finds such a key locked
 	}
-	if !t.hasLeaderIn(span) && !slices.ContainsFunc(t.assumed, func(a assumption) bool { return a.span.Overlaps(span) }) {
+	if !t.scheduler.HasLeaderIn(span) && !slices.ContainsFunc(t.assumed, func(a assumption) bool { return a.span.Overlaps(span) }) {
 		return nil
 	}
-	if err := t.awaitLeaders(ctx); err != nil {
+	if err := t.scheduler.AwaitLeaders(ctx); err != nil {
 		return err
 	}
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
 	return t.advance()
+}
+
+// Follows reports whether the transaction has read a write that it has yet to see committed.
+func (t *Txn) Follows() bool { return len(t.assumed) > 0 }
+
+// SettleReads waits for the leaders whose writes the transaction has read, and validates what it read of theirs.
+func (t *Txn) SettleReads(ctx context.Context) error { return t.settle(ctx) }
+
+// StopPipelining waits for the transaction's leaders, and validates what it read of theirs.
+// From then on it neither follows nor leads.
+func (t *Txn) StopPipelining(ctx context.Context) error {
+	if !t.Pipelined() {
+		return nil
+	}
+	t.scheduler.StopPipeline()
+	if err := t.scheduler.AwaitLeaders(ctx); err != nil {
+		return err
+	}
+	return t.settle(ctx)
 }

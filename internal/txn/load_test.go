@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 func loadKey(i int) string { return fmt.Sprintf("k%04d", i) }
@@ -18,7 +20,7 @@ func (w *world) load(t *Txn, rows int) {
 
 func TestLoadHoldsAllItsRowsOnceItsStatementEnds(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const rows = 2*locksPerBatch + 50
+		const rows = 2*contention.LocksPerBatch + 50
 		loader, other := w.Begin(Options{}), w.Begin(Options{})
 		defer other.Abort()
 		w.load(loader, rows)
@@ -34,7 +36,7 @@ func TestLoadHoldsAllItsRowsOnceItsStatementEnds(t *testing.T) {
 
 func TestLoadWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const rows = 2 * vacanciesOfALoad
+		const rows = 2 * contention.VacanciesOfALoad
 		loader, other := w.Begin(Options{LockTimeout: time.Second}), w.Begin(Options{})
 		defer loader.Abort()
 		w.put(other, loadKey(rows-1), "other")
@@ -59,12 +61,12 @@ func TestLoadWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
 
 func TestLoadThatCommitsAtOnceLocksOnlyIfItMust(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const rows = 2*locksPerBatch + 50
+		const rows = 2*contention.LocksPerBatch + 50
 		loader, other := w.Begin(Options{OneShot: true}), w.Begin(Options{})
 		defer loader.Abort()
 		w.load(loader, rows)
 		w.must(loader.EndStatement(w.Context()))
-		if n := w.Stats().Locks.Spans; n > vacanciesOfALoad {
+		if n := w.Stats().Locks.Spans; n > contention.VacanciesOfALoad {
 			w.Errorf("it holds %d locks", n)
 		}
 

@@ -7,7 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/spinlock"
 	"github.com/varvedb/varve/internal/engine/db"
-	"github.com/varvedb/varve/internal/txn/lock"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // Manager runs the transactions of one database. All writes to the database
@@ -22,16 +22,11 @@ type Manager struct {
 	marks    atomic.Uint64 // how often Mark has been called
 	quiet    atomic.Pointer[quietSpell]
 
-	locks     lock.Table
-	heat      heat
-	admission admission
-	hotRows   hotRows
-	uploads   uploadPool
+	uploads uploadPool
 
-	contention contention
+	contention contention.Controller
 
 	begun, ended, commits, restarts atomic.Uint64
-	predictions                     atomic.Uint64
 	waits                           waitCounters
 }
 
@@ -40,7 +35,7 @@ func NewManager(d *db.DB) *Manager {
 	m := &Manager{db: d}
 	m.history.init(historyBytes)
 	m.uploads.init()
-	m.admission.commits = &m.commits
+	m.contention.Init(m.commits.Load)
 	return m
 }
 
@@ -70,17 +65,14 @@ type Stats struct {
 	Begun, Ended uint64
 	Commits      uint64 // appended to the log
 	Restarts     uint64
-	HeldBack     uint64 // transactions that had to wait to be admitted
-	Shed         uint64 // transactions that were turned away from a hot row
-	Predictions  uint64 // keys that were handed on before they were written
-	Locks        lock.Stats
+	contention.Stats
 }
 
 // Stats returns the current counts.
 func (m *Manager) Stats() Stats {
 	return Stats{
 		Ended: m.ended.Load(), Begun: m.begun.Load(), Commits: m.commits.Load(), Restarts: m.restarts.Load(),
-		HeldBack: m.admission.waited(), Shed: m.hotRows.shed.Load(), Predictions: m.predictions.Load(), Locks: m.locks.Stats(),
+		Stats: m.contention.Stats(),
 	}
 }
 
@@ -88,15 +80,8 @@ func (m *Manager) Stats() Stats {
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	m.begun.Add(1)
-	opts.Client.begin()
 	t := &Txn{m: m, opts: opts, marks: m.marks.Load()}
-	if !opts.ReadOnly {
-		t.locks = m.locks.NewOwner()
-		t.locks.SetLabel(opts.Label)
-	}
-	if opts.Pipelined && !opts.ReadOnly && !opts.OneShot {
-		t.pipeline = new(pipeline)
-	}
+	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t
 }
 
@@ -120,7 +105,7 @@ func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, erro
 				return commit, err
 			}
 		}
-		if Restartable(err) && t.restarts < maxRestarts && !t.parentMustYield() {
+		if Restartable(err) && t.restarts < maxRestarts && !t.scheduler.ParentMustYield() {
 			t.Restart()
 			continue
 		}

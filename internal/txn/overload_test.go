@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // An overload is an application with one pool of connections, on virtual time. Some of its sales
@@ -324,7 +325,7 @@ func TestSheddingStopsWhenItHelpsNobody(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o := small.with("", func(o *overload) { o.retry = endlessInPlace })
 		got := o.run(w, 1, 4*time.Second)
-		if shed := w.Stats().Shed; shed == 0 || shed > 2*maxSequels || got.hotPerSecond < 210 {
+		if shed := w.Stats().Shed; shed == 0 || shed > 2*contention.MaxSequels || got.hotPerSecond < 210 {
 			w.Error(got)
 		}
 	})
@@ -334,7 +335,7 @@ func TestSheddingStopsWhenItHelpsNobody(t *testing.T) {
 func TestARetryStormIsPaced(t *testing.T) {
 	inWorld(t, func(w *world) {
 		o := small.with("", func(o *overload) { o.hot, o.retry = 1000, endlessAtOnce })
-		if got := o.run(w, 1, 2*time.Second); got.shedPerSecond > float64(time.Second/shedInterval) || got.hotPerSecond < 210 {
+		if got := o.run(w, 1, 2*time.Second); got.shedPerSecond > float64(time.Second/contention.ShedInterval) || got.hotPerSecond < 210 {
 			w.Error(got)
 		}
 	})

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // TestRandomPipelinesAreStrictlySerializable puts chains before the oracle. Every attempt whose COMMIT
@@ -54,7 +53,7 @@ func (f *fuzzer) tryPipelined(think bool) (base.Commit, error) {
 			return base.Commit{}, err
 		}
 	}
-	f.txn.m.heat.setbacks[xxh3.HashString(f.hotKey())%uint64(len(setbacks{}))].Store(0) // or nothing would be handed on for long
+	contention.ForgetSetbacks(&f.txn.m.contention, []byte(f.hotKey())) // or nothing would be handed on for long
 	switch n := f.IntN(100); {
 	case n < 10:
 		return base.Commit{}, f.txn.Rollback(f.ctx)

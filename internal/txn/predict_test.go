@@ -1,14 +1,12 @@
 package txn
 
 import (
-	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // The oracle's clients have no habits to learn, so here every hot key is given a trusted trend, and many predictions are wrong.
@@ -33,9 +31,7 @@ func (f *fuzzer) preparePrediction(key, data string) {
 		return
 	}
 	f.intended = data
-	hash, heat := xxh3.HashString(key), &f.txn.m.heat
-	heat.piped.note(kv.Point([]byte(key)))
-	heat.trends.slot(hash).Store(&trend{hash: hash, after: value(data), score: maxTrendScore, schema: f.txn.m.quiet.Load()})
+	contention.TrustTrend(&f.txn.scheduler, []byte(key), value(data))
 }
 
 func (f *fuzzer) extrapolate(_, _, _ kv.Value) kv.Value {
@@ -61,32 +57,6 @@ func TestPredictionsDoNotCollapse(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestATrendIsTrustedOnlyWhileItHolds(t *testing.T) {
-	var ts trends
-	schema, counter := new(quietSpell), 0
-	add := func(times, step int) (trusted bool) {
-		for range times {
-			before, after := kv.NewValue(binary.AppendUvarint(nil, uint64(counter))), kv.NewValue(binary.AppendUvarint(nil, uint64(counter+step)))
-			ts.learn(trend{hash: 1, before: before, after: after, schema: schema}, extrapolateCounter)
-			counter += step
-		}
-		return ts.slot(1).Load().score >= trustedScore
-	}
-	if add(trustedScore-1, 1) || !add(1, 1) {
-		t.Errorf("it is not trusted from the %dth write on", trustedScore)
-	}
-	if !add(maxTrendScore, 1) || !add(1, 7) || add(3, 7) {
-		t.Error("it should survive one miss, but not four")
-	}
-	if !add(trustedScore, 7) {
-		t.Error("the new trend is not learned")
-	}
-	schema = new(quietSpell)
-	if add(1, 7) {
-		t.Error("it has outlived its schema")
 	}
 }
 

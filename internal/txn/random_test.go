@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // The oracle knows nothing of snapshots, read sets or locks. It runs each
@@ -322,12 +323,13 @@ func fuzzWith(w *world, seed uint64, pipelined, predicts bool) {
 		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, client)), ctx: w.Context(), keys: []int{6, 20, 60, 99, 40}[seed%5]}
 		wg.Go(func() {
 			for range 40 {
-				f.txn = w.Begin(Options{ReadOnly: f.IntN(10) == 0, Pipelined: pipelined && f.IntN(10) > 0})
+				opts := Options{ReadOnly: f.IntN(10) == 0, Pipelined: pipelined && f.IntN(10) > 0}
 				if predicts {
-					f.txn.opts.Extrapolate = f.extrapolate
+					opts.Extrapolate = f.extrapolate
 				}
+				f.txn = w.Begin(opts)
 				if !f.txn.opts.ReadOnly && f.IntN(5) == 0 {
-					f.txn.optimistic = true
+					contention.ForceOptimism(&f.txn.scheduler)
 				}
 				err := record(f)
 				for ; Restartable(err); err = record(f) {

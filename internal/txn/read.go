@@ -27,15 +27,15 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		}
 		return nil, err
 	}
-	t.noteLockedRead(key, value, access)
+	t.scheduler.NoteLockedRead(key, value, access)
 	return value, nil
 }
 
 func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
-	t.noteShown(key, access)
+	t.scheduler.NoteShown(key, access)
 	if value, ok := writes.get(key); ok {
 		if access.Explicit && access.Mode != Plain {
-			return value, t.lock(ctx, kv.Point(key), access)
+			return value, t.scheduler.Lock(ctx, kv.Point(key), access)
 		}
 		return value, nil
 	}
@@ -43,10 +43,10 @@ func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Acce
 		return t.getAssumed(ctx, *a, access)
 	}
 	if read := t.recalled.find(key); read != nil {
-		if access = t.escalated(read.span, access); access.Mode == Plain {
+		if access = t.scheduler.Escalated(read.span, access); access.Mode == Plain {
 			return read.value, nil
 		}
-		t.noteVacancy(read.value)
+		t.scheduler.NoteFound(read.value)
 		return read.value, t.lockToRead(ctx, read.span, access)
 	}
 	return t.getAnew(ctx, key, access)
@@ -59,13 +59,13 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 		return nil, err
 	}
 	span, fetchedAt := kv.Point(key), t.snap.Seq()
-	if access = t.escalated(span, access); access.Mode == Plain {
-		err = t.anticipateWrite(ctx, span)
+	if access = t.scheduler.Escalated(span, access); access.Mode == Plain {
+		err = t.awaitPlainRead(ctx, span)
 	} else {
-		t.noteVacancy(value)
+		t.scheduler.NoteFound(value)
 		err = t.lockToRead(ctx, span, access)
 	}
-	if err == nil && t.locks.HasFollowed() {
+	if err == nil && t.scheduler.HasFollowed() {
 		var inherited kv.Value
 		inherited, err = t.inherit(span)
 		if inherited != nil {
@@ -114,8 +114,8 @@ func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, er
 // Refresh moves to the newest state, if all that has been read is still true
 // there. Calling it before each statement makes conflicts rarer.
 func (t *Txn) Refresh() {
-	t.forgetLoad()
-	if t.snap != nil && !t.opts.ReadOnly && !t.locks.Ousted() {
+	t.scheduler.ForgetBulkInsert()
+	if t.snap != nil && !t.opts.ReadOnly && !t.scheduler.Ousted() {
 		_ = t.advance() // the old snapshot is still right, and Confirm will report a closed database
 	}
 }
@@ -163,12 +163,7 @@ func (t *Txn) start(ctx context.Context) error {
 		}
 		return err
 	}
-	if t.needsAdmission() && t.locks.Count() == 0 {
-		if err := t.awaitAdmission(ctx); err != nil {
-			return err
-		}
-	}
-	if err := t.lockOutline(ctx); err != nil {
+	if err := t.scheduler.AwaitStart(ctx); err != nil {
 		return err
 	}
 	t.m.history.join(&t.reads)

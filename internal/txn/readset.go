@@ -78,6 +78,20 @@ func (r *readSet) conflict() (kv.Span, bool) {
 	return r.blame, r.stale
 }
 
+// coarse reports whether the set has grown so large that it includes keys which were not read.
+func (r *readSet) coarse() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.spans.coarse
+}
+
+// outline returns at most n spans that cover the set.
+func (r *readSet) outline(n int) []kv.Span {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.spans.outline(n)
+}
+
 func (r *readSet) reset() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

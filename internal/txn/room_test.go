@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // buy has n transactions lock a row and change it, and returns how long the last waited for the lock.
@@ -44,11 +45,11 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 		upload, waits time.Duration // the buyers wait for about this long
 		want          error
 	}{
-		{"a crowd", Options{}, "image", minCrowd, 300 * ms, 0, ErrConflict},
+		{"a crowd", Options{}, "image", contention.MinCrowd, 300 * ms, 0, ErrConflict},
 		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
-		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, roomPatience, ErrConflict},
-		{"a retry", Options{Wary: true}, "image", minCrowd, 300 * ms, 300 * ms, nil},
-		{"the row is the image's", Options{}, "row", minCrowd, 300 * ms, 300 * ms, nil},
+		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, contention.RoomPatience, ErrConflict},
+		{"a retry", Options{Wary: true}, "image", contention.MinCrowd, 300 * ms, 300 * ms, nil},
+		{"the row is the image's", Options{}, "row", contention.MinCrowd, 300 * ms, 300 * ms, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -59,7 +60,7 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 				w.must(putImage(w.Context(), txn, c.imageKey, image))
 				wait := w.buy(c.buyers, "row")
 				_, err := txn.Commit(w.Context())
-				if waited := wait(); !errors.Is(err, c.want) || waited < c.waits || waited > c.waits+2*crowdPoll {
+				if waited := wait(); !errors.Is(err, c.want) || waited < c.waits || waited > c.waits+2*contention.CrowdPoll {
 					w.Fatalf("got %v, and others waited %v", err, waited)
 				}
 				if err == nil {
@@ -94,9 +95,9 @@ func TestKeptLocksLastUntilTheUploadEnds(t *testing.T) {
 			_ = upload.Wait(w.Context()) // Commit reports any failure
 			uploaded <- time.Since(start)
 		}()
-		wait := w.buy(minCrowd, "row")
+		wait := w.buy(contention.MinCrowd, "row")
 		w.commit(txn)
-		if waited, took := wait(), <-uploaded; took <= roomPatience || waited < took || waited > took+2*crowdPoll {
+		if waited, took := wait(), <-uploaded; took <= contention.RoomPatience || waited < took || waited > took+2*contention.CrowdPoll {
 			w.Errorf("others waited %v for an upload of %v", waited, took)
 		}
 	})
@@ -117,15 +118,15 @@ func TestAWaitForMemoryHoldsUpNobody(t *testing.T) {
 		locker := w.Begin(Options{})
 		w.get(locker, "row", explicit)
 		w.must(locker.AwaitMemory(w.Context(), noMemory)) // nobody else wants the row yet
-		wait := w.buy(minCrowd, "row")
+		wait := w.buy(contention.MinCrowd, "row")
 		if err := locker.AwaitMemory(w.Context(), noMemory); err != ErrHoldingUp {
 			w.Errorf("got %v", err)
 		}
-		if w.locks.Stats().Waiting != minCrowd {
+		if w.Stats().Locks.Waiting != contention.MinCrowd {
 			w.Error("the lock was taken from a client that is still using it")
 		}
 		locker.Abort()
-		if waited := wait(); waited > 2*crowdPoll {
+		if waited := wait(); waited > 2*contention.CrowdPoll {
 			w.Errorf("others waited %v for an explicit lock", waited)
 		}
 
@@ -143,9 +144,9 @@ func TestAWaitForMemoryHoldsUpNobody(t *testing.T) {
 func TestUploadsAreRefusedWhileManyAreOverdue(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.set("row", "0")
-		w.setLatency(overdueAfter + 500*ms)
+		w.setLatency(contention.OverdueAfter + 500*ms)
 		var uploaders sync.WaitGroup
-		for i := range maxOverdue {
+		for i := range contention.MaxOverdue {
 			uploaders.Go(func() {
 				txn := w.Begin(Options{})
 				w.must(putImage(w.Context(), txn, fmt.Sprint("image", i), noise(1000)))
@@ -154,7 +155,7 @@ func TestUploadsAreRefusedWhileManyAreOverdue(t *testing.T) {
 		}
 		begun, late := w.Begin(Options{}), w.Begin(Options{})
 		w.upload(begun, noise(1000))
-		time.Sleep(overdueAfter + ms)
+		time.Sleep(contention.OverdueAfter + ms)
 		w.upload(begun, noise(1000)) // or its first would be wasted
 		if _, err := late.Upload(w.Context(), noise(1000)); err != ErrUploadBacklog {
 			w.Errorf("got %v", err)
@@ -177,9 +178,9 @@ func TestAnUploadWithNoMemoryLetsGoOfALockedRow(t *testing.T) {
 		w.get(txn, "row", explicit)
 		w.setLatency(300 * ms)
 		w.upload(txn, noise(1000))
-		wait := w.buy(minCrowd, "row")
+		wait := w.buy(contention.MinCrowd, "row")
 		_, err := txn.Upload(w.Context(), noise(1000))
-		if waited := wait(); err != ErrGaveWay || waited > 2*crowdPoll || len(txn.uploads) != 2 {
+		if waited := wait(); err != ErrGaveWay || waited > 2*contention.CrowdPoll || len(txn.uploads) != 2 {
 			w.Errorf("got %v with %d uploads, and others waited %v", err, len(txn.uploads), waited)
 		}
 	})

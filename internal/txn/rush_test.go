@@ -11,6 +11,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // A rush is clients that never rest, on virtual time. Each transaction reads some
@@ -69,7 +70,7 @@ func (r rush) run(w *world, seed uint64, clients, seconds int) (commits []uint64
 	}
 	if *surveySeed != 0 {
 		s := w.Stats()
-		fmt.Printf("[waiting %4d tickets %3d deadlocks %5d restarts %6d] ", s.Locks.Waiting, w.admission.tickets, s.Locks.Deadlocks, s.Restarts)
+		fmt.Printf("[waiting %4d tickets %3d deadlocks %5d restarts %6d] ", s.Locks.Waiting, contention.AdmissionOf(&w.contention).Tickets, s.Locks.Deadlocks, s.Restarts)
 	}
 	cancel()
 	wg.Wait()
@@ -96,8 +97,8 @@ func TestARushDoesNotCollapse(t *testing.T) {
 				if commits, _ := c.run(w, 1, 1000, 2); commits[1] < c.minPerSecond {
 					w.Errorf("commits in each second: %d", commits)
 				}
-				time.Sleep(2 * calmTime)
-				if w.admission.rationing.Load() {
+				time.Sleep(2 * contention.CalmTime)
+				if contention.AdmissionOf(&w.contention).Active {
 					w.Error("rationing has outlasted the rush")
 				}
 			})
@@ -107,14 +108,14 @@ func TestARushDoesNotCollapse(t *testing.T) {
 
 func TestOpenTransactionsCannotKeepOthersOut(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.admission.note(troubleToStart)
+		contention.StartAdmissionControl(&w.contention)
 		began := time.Now()
-		for range 3 * firstTickets {
+		for range 3 * contention.FirstTickets {
 			idle := w.Begin(Options{})
 			defer idle.Abort()
 			w.get(idle, "a", Access{})
 		}
-		if waited := time.Since(began); w.Stats().HeldBack == 0 || waited > 4*roundTime {
+		if waited := time.Since(began); w.Stats().HeldBack == 0 || waited > 4*contention.RoundTime {
 			w.Errorf("%d were held back, for %v in all", w.Stats().HeldBack, waited)
 		}
 	})
@@ -122,9 +123,9 @@ func TestOpenTransactionsCannotKeepOthersOut(t *testing.T) {
 
 func TestWhoDoesNotWaitForAdmission(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.admission.note(troubleToStart)
-		for range firstTickets {
-			w.admission.enter(w.Context())
+		contention.StartAdmissionControl(&w.contention)
+		for range contention.FirstTickets {
+			contention.TakeTicket(w.Context(), &w.contention)
 		}
 		for _, opts := range []Options{{ReadOnly: true}, {OneShot: true}, {LockTimeout: ms}} {
 			began, tx := time.Now(), w.Begin(opts)
@@ -138,8 +139,8 @@ func TestWhoDoesNotWaitForAdmission(t *testing.T) {
 		defer cancel()
 		killed := w.Begin(Options{})
 		defer killed.Abort()
-		if _, err := killed.Get(ctx, []byte("a"), Access{}); err != ctx.Err() || err == nil || len(w.admission.queue) > 0 {
-			w.Errorf("a cancelled wait gave %v, and left a queue of %d", err, len(w.admission.queue))
+		if _, err := killed.Get(ctx, []byte("a"), Access{}); err != ctx.Err() || err == nil || contention.AdmissionOf(&w.contention).Queued > 0 {
+			w.Errorf("a cancelled wait gave %v, and left a queue of %d", err, contention.AdmissionOf(&w.contention).Queued)
 		}
 	})
 }

@@ -143,7 +143,7 @@ func (s *scan) claim(step kv.Span, found bool) (current bool, err error) {
 		}
 		span = kv.Point(s.key)
 	}
-	if access := t.escalated(span, s.access); access.Mode != Plain {
+	if access := t.scheduler.Escalated(span, s.access); access.Mode != Plain {
 		if err := t.lockToRead(s.ctx, span, access); err != nil {
 			return false, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // TestScripts runs the interleavings in testdata. Each "run" has a new database
@@ -145,9 +146,9 @@ func (a *actor) step(verb string, args []string) string {
 	case "undo":
 		a.RollbackTo(a.savepoint)
 	case "stall":
-		a.locks.Stall()
+		contention.LocksOf(&a.scheduler).Stall()
 	case "resume":
-		a.locks.Resume()
+		contention.LocksOf(&a.scheduler).Resume()
 	case "restart":
 		a.Restart()
 	case "commit":

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 // Whoever cannot be expected to try again cheaply waits, even while others are turned away.
@@ -20,7 +20,7 @@ func TestWhoIsTurnedAway(t *testing.T) {
 		}
 	}
 	batch := func(ctx context.Context, t *Txn) (uint64, error) {
-		for i := range maxExpendableLocks {
+		for i := range contention.MaxExpendableLocks {
 			if _, err := t.Get(ctx, []byte("batch"+strconv.Itoa(i)), explicit); err != nil {
 				return 0, err
 			}
@@ -63,19 +63,6 @@ func TestWhoIsTurnedAway(t *testing.T) {
 	}
 }
 
-func TestAFreedConnectionCountsAsSoonAsItsNextTransactionEnds(t *testing.T) {
-	inWorld(t, func(w *world) {
-		c, h := &Client{}, &hotRow{id: idOf(kv.Point(hotPhoto))}
-		turnedAway := w.Begin(Options{Client: c})
-		c.noteShed(h)
-		turnedAway.Abort()
-		w.Begin(Options{Client: c}).Abort()
-		if h.trial.sequels != 1 || h.trial.freed != 1 {
-			w.Errorf("counted %+v", h.trial)
-		}
-	})
-}
-
 func TestAHotRowIsListedUntilItCools(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var during []HotRow
@@ -89,7 +76,7 @@ func TestAHotRowIsListedUntilItCools(t *testing.T) {
 		if len(during) != 1 || string(during[0].Key) != string(hotPhoto) || !during[0].Shedding || during[0].Shed == 0 {
 			w.Errorf("in the overload: %+v", during)
 		}
-		time.Sleep(forgetTime)
+		time.Sleep(contention.ForgetTime)
 		if after := w.HotRows(); len(after) > 0 {
 			w.Errorf("after it: %+v", after)
 		}

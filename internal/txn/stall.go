@@ -69,9 +69,7 @@ func (w *watch) StallBegan() {
 		return
 	}
 	w.t.stalls.Add(1)
-	if w.yielded = w.t.locks != nil && !w.t.stubborn.Load(); w.yielded {
-		w.t.locks.Stall()
-	}
+	w.yielded = w.t.scheduler.Stall()
 	if observer := w.t.opts.Stalls; observer != nil {
 		observer.StallBegan()
 	}
@@ -91,7 +89,7 @@ func (w *watch) StallEnded() {
 		return
 	}
 	if w.yielded {
-		w.t.locks.Resume()
+		w.t.scheduler.Resume()
 	}
 	if observer := w.t.opts.Stalls; observer != nil {
 		observer.StallEnded()

@@ -26,13 +26,14 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/txn/contention"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
 var (
 	// ErrConflict means that something the transaction read has since changed,
 	// so it can never commit a write. Restart it, or end it.
-	ErrConflict = errors.New("conflict with a concurrent transaction")
+	ErrConflict = contention.ErrConflict
 
 	// ErrDeadlock means that others wait for this transaction while it waits for
 	// them. Restart it, or end it.
@@ -43,6 +44,19 @@ var (
 
 	// ErrLocked means that a NoWait access would have had to wait. The transaction may go on.
 	ErrLocked = lock.ErrLocked
+
+	// ErrShed means that the transaction was turned away from a hot row. End it, and run it again after a pause.
+	ErrShed = contention.ErrShed
+
+	// ErrGaveWay is an ErrConflict which means that the transaction let go of its Explicit locks during a wait
+	// to upload. If its client may still be relying on them, end the transaction.
+	ErrGaveWay = contention.ErrGaveWay
+
+	// ErrHoldingUp means that a wait for memory was ended because others queued behind it. The transaction may go on.
+	ErrHoldingUp = contention.ErrHoldingUp
+
+	// ErrUploadBacklog means that large values arrive faster than the store takes them. The transaction may go on.
+	ErrUploadBacklog = contention.ErrUploadBacklog
 
 	// ErrStoreTimeout means that a read waited longer than Options.StoreTimeout
 	// for the store. The transaction may go on.
@@ -77,10 +91,10 @@ type Options struct {
 	// ReadOnly and OneShot override it.
 	Pipelined bool
 	// Extrapolate, if it is not nil, lets a Pipelined transaction hand a key on even before it has
-	// amended it, with a predicted value: see predict.go.
+	// amended it, with a predicted value: see contention/predict.go.
 	Extrapolate Extrapolator
 	// KeepsLocks says that the transaction never gives up an Explicit lock because it has to wait
-	// for an upload or for memory, however many others queue for it: see room.go.
+	// for an upload or for memory, however many others queue for it: see contention/giveway.go.
 	KeepsLocks bool
 	// Client, if it is not nil, is the connection that the transaction is for. Only
 	// a transaction that has one can fail with ErrShed.
@@ -118,49 +132,16 @@ func (t *Txn) report(err error) error {
 	return err
 }
 
-// Access says how a read is to be scheduled. Every kind is serializable, apart
-// from the keys that SkipLocked leaves out.
-type Access struct {
-	Mode Mode
-	Wait Wait
-	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined,
-	// but the transaction may give it up and restart rather than hold it through an upload: see room.go.
-	Explicit bool
-}
-
-// Mode is the lock that a read takes.
-type Mode uint8
-
-const (
-	// Plain holds off nobody and never conflicts, at least until a Restart.
-	Plain Mode = iota
-	// Share holds off writers.
-	Share
-	// Update holds off writers and other locking reads.
-	Update
-)
-
-// Wait says what a locking read does about another's lock.
-type Wait uint8
-
-const (
-	// Block waits for it.
-	Block Wait = iota
-	// NoWait fails with ErrLocked.
-	NoWait
-	// SkipLocked treats the key as absent.
-	SkipLocked
-)
-
 // Txn is a transaction. It and its scans are for one goroutine at a time.
 //
 // Unless it is read-only it may see commits that are not yet durable. What it
 // has read is provisional until Commit, Rollback or Confirm succeeds.
 type Txn struct {
-	m     *Manager
-	opts  Options
-	ended bool
-	marks uint64 // the manager's, when this attempt began
+	m        *Manager
+	opts     Options
+	ended    bool
+	restarts int    // identifies the attempt
+	marks    uint64 // the manager's, when this attempt began
 
 	snap     *db.Snapshot // nil before an attempt's first read
 	seen     base.Seq     // of the newest snapshot that any attempt has had
@@ -173,7 +154,7 @@ type Txn struct {
 
 	stalls    atomic.Int64
 	stopwatch stopwatch
-	schedule
+	scheduler contention.Scheduler
 }
 
 // Wrote reports whether Commit would have anything to append.
@@ -187,7 +168,9 @@ func (t *Txn) Restart() {
 	if t.ended {
 		return
 	}
-	t.escalate()
+	t.restarts++
+	t.m.restarts.Add(1)
+	t.scheduler.Restart()
 	t.forget()
 	t.marks = t.m.marks.Load()
 }
@@ -225,7 +208,9 @@ var noWait = func() context.Context {
 // waits for that leader. It may then fail with a Restartable error, which leaves it open.
 func (t *Txn) Rollback(ctx context.Context) error {
 	read := t.snap != nil || t.restarts > 0
-	t.renounceWrites()
+	if t.Follows() {
+		t.scheduler.RenounceWrites()
+	}
 	err := t.settle(ctx)
 	if Restartable(err) {
 		return err
@@ -249,10 +234,7 @@ func (t *Txn) end(appended bool) {
 	}
 	t.ended = true
 	t.m.ended.Add(1)
-	t.opts.Client.reportSequel()
-	if !t.opts.ReadOnly {
-		t.unschedule(appended)
-	}
+	t.scheduler.End(appended)
 	t.forget()
 	t.m.uploads.finish(t.uploads, appended)
 	t.uploads = nil
@@ -272,5 +254,4 @@ func (t *Txn) forget() {
 	t.reads.reset()
 	t.recalled, t.assumed = recalled{}, nil
 	t.writes = writeSet{}
-	t.explicit = nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/txn/contention"
 )
 
 func noise(n int) []byte {
@@ -151,10 +152,10 @@ func TestHugeTransactionHoldsBoundedLocksAndRespectsOthers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		huge, other := w.Begin(Options{LockTimeout: time.Second}), w.Begin(Options{})
 		w.get(other, "held", explicit)
-		for i := range maxLocks + 1000 {
+		for i := range contention.MaxLocks + 1000 {
 			w.must(huge.Put(w.Context(), rowKey('k', i), value("")))
 		}
-		if spans := w.Stats().Locks.Spans; spans > maxLocks+1 {
+		if spans := w.Stats().Locks.Spans; spans > contention.MaxLocks+1 {
 			w.Errorf("%d locks", spans)
 		}
 		if err := huge.Put(w.Context(), []byte("held"), value("")); err != ErrLockTimeout {
@@ -178,7 +179,7 @@ func TestSlowTransactionOnHotKeysFinishes(t *testing.T) {
 			}
 			return increment(w.Context(), t, rowKey('k', 0))
 		})
-		if err != nil || attempts > restartsBeforeStubborn+1 {
+		if err != nil || attempts > contention.RestartsBeforeStubborn+1 {
 			w.Errorf("attempt %d gave %v", attempts, err)
 		}
 	})
@@ -294,7 +295,7 @@ func TestWrongGuessesCostWritersLittleAndSoonStop(t *testing.T) {
 			w.commit(txn)
 		}
 		var waits []time.Duration
-		for range maxScore/hotScore + 1 {
+		for range contention.MaxScore/contention.HotScore + 1 {
 			reader, writer, start := w.Begin(Options{}), w.Begin(Options{}), time.Now()
 			w.get(reader, "k", Access{})
 			w.put(writer, "k", "")
@@ -302,7 +303,7 @@ func TestWrongGuessesCostWritersLittleAndSoonStop(t *testing.T) {
 			w.commit(writer)
 			w.commit(reader)
 		}
-		if waits[0] != minGrace || waits[len(waits)-1] != 0 {
+		if waits[0] != contention.MinGrace || waits[len(waits)-1] != 0 {
 			w.Errorf("behind an idle reader, writers waited %v", waits)
 		}
 	})
@@ -315,7 +316,7 @@ func TestPlainReadWaitsBrieflyForAWriter(t *testing.T) {
 		w.put(quick, "quick", "new")
 		w.put(idle, "idle", "new")
 		time.AfterFunc(ms, func() { quick.Commit(w.Context()) })
-		if a, b := w.get(reader, "quick", Access{}), w.get(reader, "idle", Access{}); a != "new" || b != "old" || time.Since(start) > ms+minGrace {
+		if a, b := w.get(reader, "quick", Access{}), w.get(reader, "idle", Access{}); a != "new" || b != "old" || time.Since(start) > ms+contention.MinGrace {
 			w.Errorf("read %s and %s in %v", a, b, time.Since(start))
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -56,7 +55,7 @@ func (t *Txn) Upload(ctx context.Context, data []byte) (base.BlobRef, error) {
 }
 
 func (t *Txn) startUpload(ctx context.Context, data []byte, digest xxh3.Uint128) (ref base.BlobRef, _ error) {
-	if len(t.uploads) == 0 && t.m.uploads.overdue.Load() >= maxOverdue {
+	if len(t.uploads) == 0 && t.m.contention.UploadsAreBacklogged() {
 		return ref, ErrUploadBacklog
 	}
 	gaveWay, err := t.awaitOrGiveWay(ctx, false, func(ctx context.Context) error {
@@ -133,6 +132,23 @@ func (t *Txn) awaitUploads(ctx context.Context, batch kv.Batch) error {
 	return err
 }
 
+// awaitOrGiveWay calls wait under StoreTimeout, and reports whether the scheduler released the transaction's locks meanwhile.
+func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) (gaveWay bool, _ error) {
+	w := t.watch(ctx)
+	defer w.close()
+	gaveWay, err := t.scheduler.AwaitOrGiveWay(w, patient, w, wait)
+	return gaveWay, w.explain(err)
+}
+
+// locksRowWithBlob reports whether a blob is for a row that the client has locked.
+// Those who queue for that row are likely to be doing the same, and letting
+// them in would only make all but one of them fail.
+func (t *Txn) locksRowWithBlob(batch kv.Batch) bool {
+	return slices.ContainsFunc(batch.Writes, func(w kv.Write) bool {
+		return len(w.Value.Blobs()) > 0 && t.scheduler.LockedExplicitly(w.Key)
+	})
+}
+
 func (t *Txn) uploadsIn(batch kv.Batch) []*upload {
 	used := map[base.ObjectID]bool{}
 	for _, w := range batch.Writes {
@@ -152,8 +168,7 @@ func (u *upload) await(ctx context.Context) error {
 
 // uploadPool holds the spare uploads of transactions that did not commit.
 type uploadPool struct {
-	seed    uint64       // secret, so that nobody can craft two values with one digest
-	overdue atomic.Int32 // transactions that have long been waiting for room
+	seed uint64 // secret, so that nobody can craft two values with one digest
 
 	mu     sync.Mutex
 	spares []*upload

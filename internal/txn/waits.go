@@ -88,7 +88,7 @@ func (t *Txn) countCommit(err error) {
 		counters.notCommitted.Add(1)
 	default:
 		t.stopwatch.lap(ForLog)
-		t.stopwatch.causes[ForLocks] += t.locks.Waited()
+		t.stopwatch.causes[ForLocks] += t.scheduler.Waited()
 		var total time.Duration
 		for cause, wait := range t.stopwatch.causes {
 			total += wait

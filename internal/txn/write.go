@@ -27,6 +27,21 @@ func (t *Txn) Put(ctx context.Context, key []byte, value kv.Value) error {
 	return t.opts.Afford(ctx, t.HeldBytes())
 }
 
+// Amend is Put for a new value of a key that exists, where the caller changes no other key to match,
+// and no blob. A follower that sees this write alone therefore finds nothing amiss, such as a row
+// that its index does not lead to. Only such writes are handed on.
+func (t *Txn) Amend(ctx context.Context, key []byte, value kv.Value) error {
+	if !t.Pipelined() {
+		return t.Put(ctx, key, value)
+	}
+	earlier, written := t.writes.get(key)
+	if err := t.Put(ctx, key, value); err != nil {
+		return err
+	}
+	t.scheduler.NoteAmendment(key, value, earlier, written)
+	return nil
+}
+
 // HeldBytes estimates the memory that the writes take, not counting large values.
 func (t *Txn) HeldBytes() int64 {
 	const entryBytes = 96 // in a tree whose nodes are not full
@@ -68,7 +83,7 @@ func (t *Txn) RollbackTo(sp Savepoint) {
 		panic("txn: savepoint is from before a restart") // its writes rest on reads that are forgotten
 	}
 	t.writes = sp.writes
-	t.reclaimChanged()
+	t.scheduler.ReclaimChanged()
 }
 
 // writeSet is a batch in the making: the clears happen first, then the writes.

@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"cmp"
@@ -81,9 +81,9 @@ func (all *hotRows) watch(now time.Time, id rowID, key []byte) *hotRow {
 }
 
 // HotRows returns the keys that have standing queues, the longest first.
-func (m *Manager) HotRows() (found []HotRow) {
+func (c *Controller) HotRows() (found []HotRow) {
 	now := time.Now()
-	for _, h := range m.hotRows.load() {
+	for _, h := range c.hotRows.load() {
 		if row, standing := h.describe(now); standing {
 			found = append(found, row)
 		}
@@ -93,44 +93,44 @@ func (m *Manager) HotRows() (found []HotRow) {
 }
 
 // acquireOrShed waits for a lock that a client's statement needs, unless the transaction is turned away.
-func (t *Txn) acquireOrShed(ctx context.Context, r lock.Request) error {
+func (s *Scheduler) acquireOrShed(ctx context.Context, r lock.Request) error {
 	if r.NoWait || r.Mode != lock.Exclusive {
-		return t.acquire(ctx, r)
+		return s.acquire(ctx, r)
 	}
-	h := t.turnedAwayFrom(r.Span)
+	h := s.turnedAwayFrom(r.Span)
 	switch {
 	case h == nil:
-		return t.acquire(ctx, r)
+		return s.acquire(ctx, r)
 	case r.Grip == lock.Soft:
 		// A plain read must not fail on a guess that a write will follow. It goes on without its lock.
-		t.shedAtWrite = h
-		return ErrLockTimeout
+		s.shedAtWrite = h
+		return lock.ErrTimeout
 	}
-	return t.shed(ctx, h)
+	return s.shed(ctx, h)
 }
 
 // noteLock hears of each request for a lock, other than a soft one. It fails the write of a
 // row whose plain read was turned away, since others are about to change what that read saw.
-func (t *Txn) noteLock(ctx context.Context, r lock.Request) error {
-	c := t.opts.Client
+func (s *Scheduler) noteLock(ctx context.Context, r lock.Request) error {
+	c := s.opts.Client
 	if c == nil || r.Mode != lock.Exclusive || !r.Span.IsPoint() {
 		return nil
 	}
 	id := idOf(r.Span)
 	c.noteRow(id, false)
-	if h := t.shedAtWrite; h != nil && h.id == id && t.restarts == 0 && t.expendable() {
-		return t.shed(ctx, h)
+	if h := s.shedAtWrite; h != nil && h.id == id && s.restarts == 0 && s.expendable() {
+		return s.shed(ctx, h)
 	}
 	return nil
 }
 
-func (t *Txn) shed(ctx context.Context, h *hotRow) error {
-	t.opts.Client.noteShed(h)
+func (s *Scheduler) shed(ctx context.Context, h *hotRow) error {
+	s.opts.Client.noteShed(h)
 	h.shed.Add(1)
-	t.m.hotRows.shed.Add(1)
+	s.shared.hotRows.shed.Add(1)
 	if delay := h.pace(time.Now()); delay > 0 {
-		t.locks.Release(lock.Firm)
-		if queues := t.opts.Queues; queues != nil {
+		s.locks.Release(lock.Firm)
+		if queues := s.opts.Queues; queues != nil {
 			queues.StallBegan()
 			defer queues.StallEnded()
 		}
@@ -140,18 +140,18 @@ func (t *Txn) shed(ctx context.Context, h *hotRow) error {
 }
 
 // turnedAwayFrom counts the transaction's arrival at a queue, and returns nil if it may join.
-func (t *Txn) turnedAwayFrom(span kv.Span) *hotRow {
-	c := t.opts.Client
-	if c == nil || t.restarts > 0 || !span.IsPoint() {
+func (s *Scheduler) turnedAwayFrom(span kv.Span) *hotRow {
+	c := s.opts.Client
+	if c == nil || s.restarts > 0 || !span.IsPoint() {
 		return nil // a replay is no new arrival, and holds the row for no round trip
 	}
-	id, queue, now := idOf(span), t.m.locks.Queue(span), time.Now()
+	id, queue, now := idOf(span), s.shared.locks.Queue(span), time.Now()
 	c.noteRow(id, true)
-	h := t.m.hotRows.load()[id]
+	h := s.shared.hotRows.load()[id]
 	if h == nil && queue.Waiters >= minStandingWaiters {
-		h = t.m.hotRows.watch(now, id, span.Start)
+		h = s.shared.hotRows.watch(now, id, span.Start)
 	}
-	if h == nil || h.admit(now, arrival{Queue: queue, gap: c.gap(id), connections: c.Connections(), expendable: t.expendable()}) {
+	if h == nil || h.admit(now, arrival{Queue: queue, gap: c.gap(id), connections: c.Connections(), expendable: s.expendable()}) {
 		return nil
 	}
 	return h
@@ -159,6 +159,6 @@ func (t *Txn) turnedAwayFrom(span kv.Span) *hotRow {
 
 // expendable reports whether the transaction may be turned away. An autocommit statement is not the
 // cause of the queue, since it holds the row for no round trip, and few callers would run it again.
-func (t *Txn) expendable() bool {
-	return !t.opts.Client.Patient && !t.opts.OneShot && t.requests <= maxExpendableLocks
+func (s *Scheduler) expendable() bool {
+	return !s.opts.Client.Patient && !s.opts.OneShot && s.requests <= maxExpendableLocks
 }

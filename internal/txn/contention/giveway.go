@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 
 // A transaction with a large value may have to wait for room: in memory, or on the
 // link to the store. Its implicit locks can be taken meanwhile, as in any stall. A
-// lock that the client asked for cannot, so if others queue for one of those the
+// Lock that the client asked for cannot, so if others queue for one of those the
 // transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
 // finishes waiting, and is restarted. Between statements there is nothing to restart
 // it for, so there the wait fails instead. Options.KeepsLocks turns this off.
@@ -50,7 +50,7 @@ var (
 
 // roomWait observes one call that may wait for room, and cancels it if that holds others up.
 type roomWait struct {
-	m       *Manager
+	shared  *Controller
 	spans   []kv.Span // explicitly locked
 	patient bool      // not even a crowd ends the wait before roomPatience
 	next    base.StallObserver
@@ -63,13 +63,13 @@ type roomWait struct {
 }
 
 // awaitRoom calls wait, whose stalls must not overlap, and passes them on to next.
-func (t *Txn) awaitRoom(ctx context.Context, patient bool, next base.StallObserver, wait func(context.Context) error) error {
+func (s *Scheduler) awaitRoom(ctx context.Context, patient bool, next base.StallObserver, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// One whose last replay failed may never get through unless it keeps its locks.
-	w := &roomWait{m: t.m, patient: patient || t.opts.Wary, next: next, cancel: cancel}
-	if !t.stubborn.Load() && !t.opts.KeepsLocks {
-		w.spans = t.explicit
+	w := &roomWait{shared: s.shared, patient: patient || s.opts.Wary, next: next, cancel: cancel}
+	if !s.stubborn.Load() && !s.opts.KeepsLocks {
+		w.spans = s.explicit
 	}
 	err := wait(base.WithStallObserver(ctx, w))
 	if err != nil && context.Cause(ctx) == ErrHoldingUp {
@@ -78,35 +78,32 @@ func (t *Txn) awaitRoom(ctx context.Context, patient bool, next base.StallObserv
 	return err
 }
 
-// awaitOrGiveWay calls wait. If that holds others up it releases every lock, and calls wait
+// AwaitOrGiveWay calls wait. If that holds others up it releases every lock, and calls wait
 // again. The transaction must then restart, so as to take the locks back in their proper
 // order, or end. If it ends, the client's retry will find the uploads spare.
-func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) (gaveWay bool, _ error) {
-	w := t.watch(ctx)
-	defer w.close()
-	err := t.awaitRoom(w, patient, w, wait)
+func (s *Scheduler) AwaitOrGiveWay(ctx context.Context, patient bool, stalls base.StallObserver, wait func(context.Context) error) (gaveWay bool, _ error) {
+	err := s.awaitRoom(ctx, patient, stalls, wait)
 	if err != ErrHoldingUp {
-		return false, w.explain(err)
+		return false, err
 	}
-	t.locks.Release(lock.Firm)
-	t.explicit = nil
-	return true, w.explain(t.awaitRoom(w, patient, w, wait))
+	s.ReleaseLocks()
+	return true, s.awaitRoom(ctx, patient, stalls, wait)
 }
 
 // AwaitMemory calls wait, which gets memory for the transaction's next statement
 // and reports any waiting with base.Stall. It may end that with ErrHoldingUp.
-func (t *Txn) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if t.ended || t.opts.ReadOnly || t.stubborn.Load() {
+func (s *Scheduler) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
+	if s.locks == nil || s.stubborn.Load() {
 		return wait(ctx)
 	}
-	return t.awaitRoom(ctx, false, revocable{t}, wait)
+	return s.awaitRoom(ctx, false, revocable{s.locks}, wait)
 }
 
 // revocable lets a transaction's implicit locks be taken during a stall.
-type revocable struct{ t *Txn }
+type revocable struct{ locks *lock.Owner }
 
-func (r revocable) StallBegan() { r.t.locks.Stall() }
-func (r revocable) StallEnded() { r.t.locks.Resume() }
+func (r revocable) StallBegan() { r.locks.Stall() }
+func (r revocable) StallEnded() { r.locks.Resume() }
 
 // StallBegan implements base.StallObserver.
 func (w *roomWait) StallBegan() {
@@ -127,7 +124,7 @@ func (w *roomWait) StallEnded() {
 	w.timer = nil
 	if w.overdue {
 		w.overdue = false
-		w.m.uploads.overdue.Add(-1)
+		w.shared.overdue.Add(-1)
 	}
 	w.mu.Unlock()
 	w.next.StallEnded()
@@ -145,7 +142,7 @@ func (w *roomWait) reviewLocked() {
 	waited := time.Since(w.began)
 	if waited >= overdueAfter && !w.overdue {
 		w.overdue = true
-		w.m.uploads.overdue.Add(1)
+		w.shared.overdue.Add(1)
 	}
 	switch {
 	case w.holdsUpOthers(waited):
@@ -159,25 +156,24 @@ func (w *roomWait) reviewLocked() {
 
 func (w *roomWait) holdsUpOthers(waited time.Duration) bool {
 	enough := minCrowd
-	if waited >= roomPatience || w.m.uploads.overdue.Load() > 0 {
+	if waited >= roomPatience || w.shared.overdue.Load() > 0 {
 		enough = 1
 	} else if w.patient {
 		return false
 	}
-	return slices.ContainsFunc(w.spans, func(span kv.Span) bool { return w.m.locks.Waiters(span) >= enough })
+	return slices.ContainsFunc(w.spans, func(span kv.Span) bool { return w.shared.locks.Waiters(span) >= enough })
 }
 
-// locksRowWithBlob reports whether a blob is for a row that the client has locked.
-// Those who queue for that row are likely to be doing the same, and letting
-// them in would only make all but one of them fail.
-func (t *Txn) locksRowWithBlob(batch kv.Batch) bool {
-	return len(t.explicit) > 0 && slices.ContainsFunc(batch.Writes, func(w kv.Write) bool {
-		return len(w.Value.Blobs()) > 0 && slices.ContainsFunc(t.explicit, func(span kv.Span) bool { return span.Contains(w.Key) })
-	})
+// LockedExplicitly reports whether the client has asked for a lock on key in this attempt.
+func (s *Scheduler) LockedExplicitly(key []byte) bool {
+	return slices.ContainsFunc(s.explicit, func(span kv.Span) bool { return span.Contains(key) })
 }
 
-func (t *Txn) noteExplicit(span kv.Span) {
-	if len(t.explicit) < maxRevocableLocks {
-		t.explicit = append(t.explicit, span)
+// UploadsAreBacklogged reports whether a transaction that has no upload yet should get ErrUploadBacklog.
+func (c *Controller) UploadsAreBacklogged() bool { return c.overdue.Load() >= maxOverdue }
+
+func (s *Scheduler) noteExplicit(span kv.Span) {
+	if len(s.explicit) < maxRevocableLocks {
+		s.explicit = append(s.explicit, span)
 	}
 }

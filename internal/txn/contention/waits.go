@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"cmp"
@@ -28,26 +28,26 @@ func (w *LockWaits) add(other LockWaits) {
 	w.Time += other.Time
 }
 
-// contention finds the keys that are waited for longest, in bounded memory.
-type contention struct {
+// keyWaits finds the keys that are waited for longest, in bounded memory.
+type keyWaits struct {
 	mu     sync.Mutex
 	recent histogram.Window[map[string]*LockWaits]
 }
 
 // noteWait counts a wait that has ended, for the transaction's caller and against its key. Admission has no key.
-func (t *Txn) noteWait(span kv.Span, waited time.Duration) {
+func (s *Scheduler) noteWait(span kv.Span, waited time.Duration) {
 	if waited <= 0 {
 		return
 	}
-	if t.opts.LockWaits != nil {
-		t.opts.LockWaits.add(LockWaits{1, waited})
+	if s.opts.LockWaits != nil {
+		s.opts.LockWaits.add(LockWaits{1, waited})
 	}
 	if span.IsPoint() {
-		t.m.contention.note(span.Start, waited, time.Now())
+		s.shared.keyWaits.note(span.Start, waited, time.Now())
 	}
 }
 
-func (c *contention) note(key []byte, waited time.Duration, now time.Time) {
+func (c *keyWaits) note(key []byte, waited time.Duration, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recent.Advance(now, nil)
@@ -83,20 +83,20 @@ type ContendedKey struct {
 }
 
 // ContendedKeys returns up to limit of the keys that have lately been waited for longest, the worst first.
-func (m *Manager) ContendedKeys(limit int) (keys []ContendedKey) {
-	sums, over := m.contention.sum(time.Now())
+func (c *Controller) ContendedKeys(limit int) (keys []ContendedKey) {
+	sums, over := c.keyWaits.sum(time.Now())
 	for key, waits := range sums {
 		keys = append(keys, ContendedKey{Key: []byte(key), LockWaits: waits, Over: max(over, waits.Time/time.Duration(waits.Count))})
 	}
 	slices.SortFunc(keys, func(a, b ContendedKey) int { return cmp.Compare(b.Time, a.Time) })
 	keys = keys[:min(len(keys), limit)]
 	for i := range keys {
-		keys[i].Waiters = m.locks.Queue(kv.Point(keys[i].Key)).Waiters
+		keys[i].Waiters = c.locks.Queue(kv.Point(keys[i].Key)).Waiters
 	}
 	return keys
 }
 
-func (c *contention) sum(now time.Time) (_ map[string]LockWaits, over time.Duration) {
+func (c *keyWaits) sum(now time.Time) (_ map[string]LockWaits, over time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.recent.Previous == nil && c.recent.Current == nil {
@@ -115,7 +115,7 @@ func (c *contention) sum(now time.Time) (_ map[string]LockWaits, over time.Durat
 }
 
 // Blocked returns up to limit of the present waits for locks, the oldest first. Their labels are Options.Label.
-func (m *Manager) Blocked(limit int) []lock.Wait { return m.locks.Waits(limit) }
+func (c *Controller) Blocked(limit int) []lock.Wait { return c.locks.Waits(limit) }
 
 // Blockers returns the labels of the transactions that one with the given label waits for.
-func (m *Manager) Blockers(label lock.Label) []lock.Label { return m.locks.Blockers(label) }
+func (c *Controller) Blockers(label lock.Label) []lock.Label { return c.locks.Blockers(label) }

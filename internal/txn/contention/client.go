@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"github.com/zeebo/xxh3"

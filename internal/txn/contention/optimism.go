@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"sync/atomic"
@@ -115,36 +115,36 @@ func (c *crowds) has(span kv.Span) bool {
 
 // tryOptimism skips the queue for span if that is a bottleneck. Those that read
 // the row plainly are judged apart, since they are the likelier to fail.
-func (t *Txn) tryOptimism(span kv.Span, reads bool) bool {
-	if t.opts.OneShot || t.opts.Wary || t.restarts > 0 || t.stubborn.Load() {
+func (s *Scheduler) tryOptimism(span kv.Span, reads bool) bool {
+	if s.opts.OneShot || s.opts.Wary || s.restarts > 0 || s.stubborn.Load() {
 		return false
 	}
-	if !reads && t.isPiped(span) {
+	if !reads && s.isPiped(span) {
 		return false // its client may be about to read what it writes
 	}
-	if crowds := &t.m.heat.crowds; !crowds.has(span) {
-		if !t.m.locks.Crowded(span) {
+	if crowds := &s.shared.heat.crowds; !crowds.has(span) {
+		if !s.shared.locks.Crowded(span) {
 			return false
 		}
 		crowds.note(span)
 	}
-	kind := &t.m.heat.writers
+	kind := &s.shared.heat.writers
 	if reads {
-		kind = &t.m.heat.readers
+		kind = &s.shared.heat.readers
 	}
 	if kind.allows() {
-		t.optimistic, t.optimism = true, kind
+		s.optimistic, s.optimism = true, kind
 	}
-	return t.optimistic
+	return s.optimistic
 }
 
 // passIfCrowded turns to optimism at the head of a queue that became a crowd
 // during the wait. Otherwise each who had joined by then would still hold the row
 // through its round trips, with the optimists' replays waiting behind them all.
-func (t *Txn) passIfCrowded(span kv.Span, reads bool) bool {
-	if !t.tryOptimism(span, reads) {
+func (s *Scheduler) passIfCrowded(span kv.Span, reads bool) bool {
+	if !s.tryOptimism(span, reads) {
 		return false
 	}
-	t.locks.Pass(span)
+	s.locks.Pass(span)
 	return true
 }

@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"context"
@@ -38,7 +38,7 @@ const (
 
 // admission rations a database's open transactions. Mostly it is idle, and costs one atomic load.
 type admission struct {
-	commits   *atomic.Uint64
+	commits   func() uint64 // how many the database has appended
 	rationing atomic.Bool
 
 	mu      sync.Mutex
@@ -75,7 +75,7 @@ func (a *admission) note(trouble int) {
 }
 
 func (a *admission) endRoundLocked() (trouble, commits int) {
-	now := a.commits.Load()
+	now := a.commits()
 	trouble, commits = a.trouble, int(now-a.commitsBefore)
 	a.trouble, a.returned, a.commitsBefore = 0, 0, now
 	return trouble, commits
@@ -168,46 +168,46 @@ func (a *admission) waited() uint64 {
 
 // needsAdmission is false for a OneShot transaction, which is too brief to matter, and
 // may be a part of another's statement.
-func (t *Txn) needsAdmission() bool {
-	return t.m.admission.rationing.Load() && !t.opts.OneShot && !t.admitted && t.restarts == 0
+func (s *Scheduler) needsAdmission() bool {
+	return s.shared.admission.rationing.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0
 }
 
 // awaitAdmission waits for a ticket, or else for LockTimeout. The transaction holds no lock.
-func (t *Txn) awaitAdmission(ctx context.Context) error {
-	if queues := t.opts.Queues; queues != nil {
+func (s *Scheduler) awaitAdmission(ctx context.Context) error {
+	if queues := s.opts.Queues; queues != nil {
 		queues.StallBegan()
 		defer queues.StallEnded()
 	}
 	patience, began := ctx, time.Now()
-	if t.opts.LockTimeout > 0 {
+	if s.opts.LockTimeout > 0 {
 		var cancel context.CancelFunc
-		patience, cancel = context.WithTimeout(ctx, t.opts.LockTimeout)
+		patience, cancel = context.WithTimeout(ctx, s.opts.LockTimeout)
 		defer cancel()
 	}
-	t.ticket, t.admitted = t.m.admission.enter(patience), true
+	s.ticket, s.admitted = s.shared.admission.enter(patience), true
 	waited := time.Since(began)
-	t.stopwatch.causes[ForLocks] += waited
-	t.noteWait(kv.Span{}, waited)
+	s.admissionWait += waited
+	s.noteWait(kv.Span{}, waited)
 	return ctx.Err()
 }
 
 // acquireFirst waits for a transaction's first lock. If rationing has begun meanwhile, it
 // hands the lock on and waits for a ticket. Otherwise the whole of the rush that
 // started the trouble, which is in these queues, would have to thrash its way out.
-func (t *Txn) acquireFirst(ctx context.Context, r lock.Request) error {
-	if err := t.locks.Acquire(ctx, r); err != nil || !t.needsAdmission() {
+func (s *Scheduler) acquireFirst(ctx context.Context, r lock.Request) error {
+	if err := s.locks.Acquire(ctx, r); err != nil || !s.needsAdmission() {
 		return err
 	}
-	t.locks.Release(lock.Firm)
-	if err := t.awaitAdmission(ctx); err != nil {
+	s.locks.Release(lock.Firm)
+	if err := s.awaitAdmission(ctx); err != nil {
 		return err
 	}
-	return t.locks.Acquire(ctx, r)
+	return s.locks.Acquire(ctx, r)
 }
 
 // complain tells admission of trouble that it could have prevented.
-func (t *Txn) complain(trouble int) {
-	if !t.opts.OneShot {
-		t.m.admission.note(trouble)
+func (s *Scheduler) complain(trouble int) {
+	if !s.opts.OneShot {
+		s.shared.admission.note(trouble)
 	}
 }

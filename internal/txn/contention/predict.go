@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"bytes"
@@ -17,7 +17,7 @@ import (
 // prediction, as in a processor: the chain then runs at the server's speed, at any distance.
 //
 // To a follower a prediction is like any write that has yet to commit, and if it is wrong
-// the follower is ousted as if that write had been rolled back. No answer depends on it: see follow.go.
+// the follower is ousted as if that write had been rolled back. No answer depends on it: see txn/follow.go.
 
 const (
 	// A write is predicted from trustedScore up. Each that follows its key's trend scores one,
@@ -40,7 +40,7 @@ type trend struct {
 	score         int
 	// schema identifies the schema that the trend was learned under. After a change, the
 	// same write may also need to change an index, and so must not be handed on.
-	schema *quietSpell
+	schema SchemaID
 }
 
 // trends holds those of the hottest keys. Updates race, and a lost one does no harm.
@@ -82,31 +82,31 @@ type lockedRead struct {
 	value kv.Value
 }
 
-// noteLockedRead hears of each read of one key that has succeeded.
-func (t *Txn) noteLockedRead(key []byte, value kv.Value, access Access) {
-	p := t.pipeline
-	if p == nil || t.opts.Extrapolate == nil || !access.Explicit || access.Mode != Update || access.Wait != Block {
+// NoteLockedRead hears of each read of one key that has succeeded.
+func (s *Scheduler) NoteLockedRead(key []byte, value kv.Value, access Access) {
+	p := s.pipeline
+	if p == nil || s.opts.Extrapolate == nil || !access.Explicit || access.Mode != Update || access.Wait != Block {
 		return
 	}
-	if !value.Exists() || len(value) > maxTrendBytes || len(p.lockedReads) == maxAmendments || !t.isPiped(kv.Span{Start: key}) {
+	if !value.Exists() || len(value) > maxTrendBytes || len(p.lockedReads) == maxAmendments || !s.isPiped(kv.Span{Start: key}) {
 		return
 	}
-	_, written := t.writes.get(key)
+	_, written := s.txn.Written(key)
 	if !written && !slices.ContainsFunc(p.lockedReads, func(r lockedRead) bool { return bytes.Equal(r.span.Start, key) }) {
 		p.lockedReads = append(p.lockedReads, lockedRead{kv.Point(key), xxh3.Hash(key), bytes.Clone(value)})
 	}
 }
 
 // offerPredictions hands on the keys that have been locked but not yet written, where that is worth the risk.
-func (t *Txn) offerPredictions() {
-	p := t.pipeline
+func (s *Scheduler) offerPredictions() {
+	p := s.pipeline
 	for _, r := range p.lockedReads {
 		a := p.amendmentOf(r.span.Start)
-		_, written := t.writes.get(r.span.Start)
+		_, written := s.txn.Written(r.span.Start)
 		if written || a != nil && (a.offered != nil || a.final != nil) || a == nil && len(p.amendments) == maxAmendments {
 			continue
 		}
-		predicted := t.predict(r)
+		predicted := s.predict(r)
 		if predicted == nil {
 			continue
 		}
@@ -114,42 +114,36 @@ func (t *Txn) offerPredictions() {
 			p.amendments = append(p.amendments, amendment{span: r.span, hash: r.hash})
 			a = &p.amendments[len(p.amendments)-1]
 		}
-		t.m.predictions.Add(1)
-		t.retireLock(a, predicted)
+		s.shared.predictions.Add(1)
+		s.retireLock(a, predicted)
 	}
 }
 
 // predict returns nil unless the key has a queue, and a trend that can be trusted.
-func (t *Txn) predict(r lockedRead) kv.Value {
-	heat := &t.m.heat
+func (s *Scheduler) predict(r lockedRead) kv.Value {
+	heat := &s.shared.heat
 	known := heat.trends.slot(r.hash).Load()
 	if known == nil || known.hash != r.hash || known.score < trustedScore || heat.setbacks.tooMany(r.hash) {
 		return nil
 	}
-	if schema, current := t.schemaSeen(); !current || schema != known.schema || t.m.locks.Waiters(r.span) < predictionQueue {
+	if schema, current := s.txn.Schema(); !current || schema != known.schema || s.shared.locks.Waiters(r.span) < predictionQueue {
 		return nil
 	}
-	return known.apply(r.value, t.opts.Extrapolate)
-}
-
-// schemaSeen identifies the latest schema, and reports whether the transaction's snapshot has it.
-func (t *Txn) schemaSeen() (_ *quietSpell, current bool) {
-	schema := t.m.quiet.Load()
-	return schema, schema == nil || t.seen >= schema.since
+	return known.apply(r.value, s.opts.Extrapolate)
 }
 
 // learnTrends is for a transaction that has ended of its own accord. One that wrote a key and rolled
 // back still counts as having followed the trend, since it would have ousted its followers in any case.
-func (t *Txn) learnTrends() {
-	schema, current := t.schemaSeen()
+func (s *Scheduler) learnTrends() {
+	schema, current := s.txn.Schema()
 	if !current {
 		return
 	}
-	for _, r := range t.pipeline.lockedReads {
+	for _, r := range s.pipeline.lockedReads {
 		seen := trend{hash: r.hash, before: r.value, schema: schema}
-		if a := t.pipeline.amendmentOf(r.span.Start); a != nil && t.holdsAmended(a) && len(a.value) <= maxTrendBytes {
+		if a := s.pipeline.amendmentOf(r.span.Start); a != nil && s.holdsAmended(a) && len(a.value) <= maxTrendBytes {
 			seen.after = a.value
 		}
-		t.m.heat.trends.learn(seen, t.opts.Extrapolate)
+		s.shared.heat.trends.learn(seen, s.opts.Extrapolate)
 	}
 }

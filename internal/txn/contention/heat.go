@@ -1,4 +1,4 @@
-package txn
+package contention
 
 import (
 	"context"
@@ -97,23 +97,24 @@ func (h *heat) grace() time.Duration {
 	return min(max(4*time.Duration(h.thinkTime.Load()), minGrace), maxGrace)
 }
 
-// anticipateWrite comes before a plain read of one key. It queues for the key if
-// that is hot, and briefly if another is about to change it.
-func (t *Txn) anticipateWrite(ctx context.Context, span kv.Span) error {
+// AnticipateWrite comes before a plain read of one key. It queues for the key if
+// that is hot, and briefly if another is about to change it. It reports whether
+// the key was in demand, in which case the reader had better move to the newest snapshot.
+func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span) (advance bool, _ error) {
 	const gracesOfPatience = 10 // for a hot key, whose reader would have to wait at its write anyway
 
-	if _, again := t.reads.spans.overlapping(span); again || t.optimistic || t.stale() {
-		return nil // no wait could change the answer
+	if s.txn.HasRead(span) || s.optimistic || s.stale() {
+		return false, nil // no wait could change the answer
 	}
-	heat := &t.m.heat
+	heat := &s.shared.heat
 	g := guess{hash: xxh3.Hash(span.Start)}
 	g.hot = heat.hot(g.hash)
-	if !g.hot && !t.locks.Obstructed(span, lock.Shared) {
-		t.remember(g)
-		return nil
+	if !g.hot && !s.locks.Obstructed(span, lock.Shared) {
+		s.remember(g)
+		return false, nil
 	}
-	if g.hot && t.tryOptimism(span, true) {
-		return nil
+	if g.hot && s.tryOptimism(span, true) {
+		return false, nil
 	}
 	// Unless the key is hot, only wait. If each such reader held it in turn, those
 	// who came later would find it locked too, and the queue would never end.
@@ -121,47 +122,48 @@ func (t *Txn) anticipateWrite(ctx context.Context, span kv.Span) error {
 	if g.hot {
 		r.Mode, r.Grace, r.Patience = lock.Exclusive, r.Patience, gracesOfPatience*r.Patience
 	}
-	r.Follows = t.mayFollow(r)
+	r.Follows = s.mayFollow(r)
 	var err error
-	if g.waited = !t.locks.TryAcquire(r); g.waited {
-		err = t.acquireOrShed(ctx, r)
+	g.waited = !s.locks.TryAcquire(r)
+	if g.waited {
+		err = s.acquireOrShed(ctx, r)
 	}
-	if err == nil && g.hot && g.waited && t.passIfCrowded(span, true) {
-		return t.advance()
+	if err == nil && g.hot && g.waited && s.passIfCrowded(span, true) {
+		return true, nil
 	}
 	if err == nil {
 		g.lockedAt = time.Now()
-	} else if !errors.Is(err, ErrLockTimeout) {
-		return err
+	} else if !errors.Is(err, lock.ErrTimeout) {
+		return false, err
 	}
-	t.remember(g)
-	return t.advance()
+	s.remember(g)
+	return true, nil
 }
 
-func (t *Txn) remember(g guess) {
+func (s *Scheduler) remember(g guess) {
 	switch {
-	case t.guesses == nil:
-		t.guesses = make([]guess, 0, 4)
-	case len(t.guesses) == maxGuesses:
-		t.m.heat.cool(t.guesses[0])
-		t.guesses = slices.Delete(t.guesses, 0, 1)
+	case s.guesses == nil:
+		s.guesses = make([]guess, 0, 4)
+	case len(s.guesses) == maxGuesses:
+		s.shared.heat.cool(s.guesses[0])
+		s.guesses = slices.Delete(s.guesses, 0, 1)
 	}
-	t.guesses = append(t.guesses, g)
+	s.guesses = append(s.guesses, g)
 }
 
 // guessedRight learns from a write lock on span, if that was read plainly before.
-func (t *Txn) guessedRight(span kv.Span, contended bool) {
-	if len(t.guesses) == 0 {
+func (s *Scheduler) guessedRight(span kv.Span, contended bool) {
+	if len(s.guesses) == 0 {
 		return
 	}
 	hash := xxh3.Hash(span.Start)
-	i := slices.IndexFunc(t.guesses, func(g guess) bool { return g.hash == hash })
+	i := slices.IndexFunc(s.guesses, func(g guess) bool { return g.hash == hash })
 	if i < 0 {
 		return
 	}
-	g, heat := t.guesses[i], &t.m.heat
-	t.guesses = slices.Delete(t.guesses, i, i+1)
-	if contended || g.waited || !t.valid() {
+	g, heat := s.guesses[i], &s.shared.heat
+	s.guesses = slices.Delete(s.guesses, i, i+1)
+	if contended || g.waited || !s.txn.Valid() {
 		heat.warm(hash, hotScore)
 	} else {
 		heat.warm(hash, 1)

@@ -1,0 +1,156 @@
+package contention
+
+import (
+	"context"
+	"errors"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/txn/lock"
+)
+
+const (
+	// maxRevocableLocks is the most work that a stall may put at risk.
+	maxRevocableLocks = 256
+	// maxLocks bounds a huge transaction's memory. Past it, it waits for
+	// others' locks but takes no more, and if that leads to a conflict it locks
+	// the outline of all it read.
+	maxLocks = 1 << 16
+	// maxDeferredLocks bounds the work that optimism may have to do again.
+	maxDeferredLocks = 64
+)
+
+// LockToCommit takes the locks that were put off or lost. Validation might pass
+// without them, but only at the cost of whoever holds them now.
+func (s *Scheduler) LockToCommit(ctx context.Context) error {
+	if err := s.takeTurnToCommit(ctx); err != nil { // first, since a leader may want the same locks
+		return err
+	}
+	if err := s.lockDeferred(ctx); err != nil {
+		return err
+	}
+	for _, r := range s.locks.Lost() {
+		if !s.txn.Valid() {
+			return ErrConflict
+		}
+		if err := s.acquire(ctx, r); err != nil {
+			return err
+		}
+	}
+	if !s.txn.Valid() {
+		return ErrConflict
+	}
+	return s.takeTurnToCommit(ctx) // those locks may have given it new leaders
+}
+
+// Lock takes the lock that an access needs, puts it off until later, or does without it.
+func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error {
+	r := lock.Request{Span: span, Grip: lock.Revocable, NoWait: access.Wait != Block}
+	if access.Mode == Update {
+		r.Mode, s.wanted = lock.Exclusive, span
+	}
+	if access.Explicit {
+		r.Grip = lock.Firm
+		s.noteExplicit(span)
+	}
+	if r.NoWait && s.HasLeaderIn(span) {
+		return lock.ErrLocked
+	}
+	r.Follows = s.mayFollow(r)
+	if err := s.noteLock(ctx, r); err != nil {
+		return err
+	}
+	deferrable := !access.Explicit && !r.NoWait
+	if s.optimistic && deferrable && len(s.deferred) < maxDeferredLocks {
+		if !s.justDeferred(r) {
+			s.deferred = append(s.deferred, r)
+		}
+		return nil
+	}
+	s.requests++
+	if s.requests == maxRevocableLocks {
+		s.stubborn.Store(true)
+	}
+	if deferrable && s.loading() {
+		return s.lockInBatch(ctx, r)
+	}
+	if err := s.lockDeferred(ctx); err != nil {
+		return err
+	}
+	if deferrable && s.locks.Count() >= maxLocks && !s.locks.Obstructed(span, r.Mode) {
+		return nil
+	}
+
+	granted := s.locks.TryAcquire(r)
+	if r.Mode == lock.Exclusive {
+		s.guessedRight(span, !granted)
+	}
+	switch {
+	case granted:
+		return nil
+	case !r.NoWait && !s.txn.Valid():
+		return ErrConflict // do not queue for nothing
+	}
+	if !deferrable {
+		return s.acquireOrShed(ctx, r)
+	}
+	return s.acquireOrDefer(ctx, r)
+}
+
+func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
+	read := s.txn.HasRead(r.Span)
+	if !s.tryOptimism(r.Span, read) {
+		if err := s.acquireOrShed(ctx, r); err != nil || !s.passIfCrowded(r.Span, read) {
+			return err
+		}
+	}
+	s.deferred = append(s.deferred, r)
+	return nil
+}
+
+func (s *Scheduler) acquire(ctx context.Context, r lock.Request) error {
+	if queues := s.opts.Queues; queues != nil {
+		queues.StallBegan()
+		defer queues.StallEnded()
+	}
+	r.Timeout, r.Tangled = s.opts.LockTimeout, func() { s.complain(tangleTrouble) }
+	acquire := s.locks.Acquire
+	if s.locks.Count() == 0 && !r.NoWait {
+		acquire = s.acquireFirst
+	}
+	waited := s.locks.Waited()
+	err := acquire(ctx, r)
+	s.noteWait(r.Span, s.locks.Waited()-waited)
+	if !errors.Is(err, lock.ErrDeadlock) {
+		return err
+	}
+	if errors.Is(err, lock.ErrParentDeadlock) {
+		s.parent.childDeadlocked.Store(true)
+		return err
+	}
+	s.deadlocked = true
+	if len(s.locks.Lost()) > 0 || errors.Is(err, lock.ErrYield) {
+		return ErrConflict // the order of the client's statements is not at fault
+	}
+	return err
+}
+
+// justDeferred reports whether r is the write that follows a read whose lock was put off.
+func (s *Scheduler) justDeferred(r lock.Request) bool {
+	n := len(s.deferred)
+	return n > 0 && s.deferred[n-1].Mode >= r.Mode && s.deferred[n-1].Span.Covers(r.Span)
+}
+
+// lockDeferred ends optimism.
+func (s *Scheduler) lockDeferred(ctx context.Context) error {
+	for len(s.deferred) > 0 {
+		s.deferred = s.deferred[s.locks.TryAcquireAll(s.deferred):]
+		if len(s.deferred) > 0 {
+			if err := s.acquire(ctx, s.deferred[0]); err != nil {
+				return err
+			}
+			s.deferred = s.deferred[1:]
+		}
+	}
+	s.optimistic = false
+	return nil
+}

@@ -1,0 +1,35 @@
+package contention
+
+import (
+	"sync/atomic"
+
+	"github.com/varvedb/varve/internal/txn/lock"
+)
+
+// Controller is what the schedulers of one database share: the lock table, and what they have learned of its traffic.
+type Controller struct {
+	locks     lock.Table
+	heat      heat
+	admission admission
+	hotRows   hotRows
+	keyWaits  keyWaits
+
+	overdue     atomic.Int32 // transactions that have long been waiting for memory or for an upload
+	predictions atomic.Uint64
+}
+
+// Init must come before any other use. Admission control calls commits to learn how many transactions have been appended.
+func (c *Controller) Init(commits func() uint64) { c.admission.commits = commits }
+
+// Stats counts what a database's schedulers have done.
+type Stats struct {
+	HeldBack    uint64 // transactions that had to wait to be admitted
+	Shed        uint64 // transactions that were turned away from a hot row
+	Predictions uint64 // keys that were handed on before they were written
+	Locks       lock.Stats
+}
+
+// Stats returns the current counts.
+func (c *Controller) Stats() Stats {
+	return Stats{HeldBack: c.admission.waited(), Shed: c.hotRows.shed.Load(), Predictions: c.predictions.Load(), Locks: c.locks.Stats()}
+}
