@@ -15,8 +15,8 @@ import (
 const (
 	readSystem rpc.Method[system.Version, *system.State] = "system.read/1"
 	// applySystem answers false for system.ErrStale.
-	applySystem rpc.Method[system.Change, bool]       = "system.apply/2"
-	markLog     rpc.Method[base.DatabaseID, txn.Mark] = "system.mark/1"
+	applySystem rpc.Method[system.Change, bool]          = "system.apply/2"
+	putBarrier  rpc.Method[base.DatabaseID, txn.Barrier] = "system.mark/1"
 	// systemChanged is answered once a node will no longer act on an earlier state.
 	systemChanged rpc.Method[struct{}, struct{}] = "system.changed/1"
 	// farewell says that the caller has given up its copy for good.
@@ -68,17 +68,17 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 	})
 }
 
-func (s sharedSystem) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Mark, err error) {
+func (s sharedSystem) Barrier(ctx context.Context, id base.DatabaseID) (barrier txn.Barrier, err error) {
 	c := s.c
 	err = c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
 		if at == c.self {
-			mark, err = c.markLog(ctx, c.self, id)
+			barrier, err = c.putBarrier(ctx, c.self, id)
 		} else {
-			mark, err = markLog.Call(ctx, c.Peers, at, id)
+			barrier, err = putBarrier.Call(ctx, c.Peers, at, id)
 		}
 		return repeatable(err)
 	})
-	return mark, err
+	return barrier, err
 }
 
 // repeatable makes Chase retry an idempotent call whose node has failed or has lost the database.
@@ -96,7 +96,7 @@ func ownerHasLeft(err error) bool {
 func (c *Cluster) serveSystem() {
 	readSystem.Serve(c.Peers, c.readSystem)
 	applySystem.Serve(c.Peers, c.applySystem)
-	markLog.Serve(c.Peers, c.markLog)
+	putBarrier.Serve(c.Peers, c.putBarrier)
 	systemChanged.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, none struct{}) (struct{}, error) {
 		c.System.CatchUp(context.WithoutCancel(ctx))
 		return none, nil
@@ -106,8 +106,8 @@ func (c *Cluster) serveSystem() {
 	})
 }
 
-func (c *Cluster) markLog(ctx context.Context, _ rpc.ID, id base.DatabaseID) (txn.Mark, error) {
-	return system.Local{Opener: c}.Mark(ctx, id)
+func (c *Cluster) putBarrier(ctx context.Context, _ rpc.ID, id base.DatabaseID) (txn.Barrier, error) {
+	return system.Local{Opener: c}.Barrier(ctx, id)
 }
 
 func (c *Cluster) readSystem(ctx context.Context, reader rpc.ID, since system.Version) (*system.State, error) {

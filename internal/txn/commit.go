@@ -39,7 +39,7 @@ func (t *Txn) Commit(ctx context.Context) (base.Commit, error) {
 		t.countCommit(err)
 		return base.Commit{}, err
 	}
-	t.m.history.trim(&t.m.commitMu)
+	t.m.recent.trim(&t.m.commitMu)
 	if t.opts.Asynchronous {
 		return commit, nil
 	}
@@ -96,19 +96,19 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint) (base.
 	m := t.m
 	m.commitMu.Lock()
 	defer m.commitMu.Unlock()
-	if !t.valid() || t.marks != m.marks.Load() {
+	if !t.valid() || t.barriers != m.barriers.Load() {
 		return base.Commit{}, ErrConflict
 	}
 	if invariants.Enabled {
-		invariants.Must("txn", t.reads.checkCurrent(m.history.load()))
+		invariants.Must("txn", t.reads.checkCurrent(m.recent.load()))
 	}
-	defer m.renewSpellLocked(m.breakSpellLocked(&changes))
+	defer m.renewSchemaCacheLocked(m.invalidateSchemaCacheLocked(&changes))
 	commit, err := m.db.Append(prepared)
 	if err != nil {
 		return base.Commit{}, err
 	}
 	changes.seq = commit.Seq
-	m.history.recordLocked(changes)
+	m.recent.recordLocked(changes)
 	m.commits.Add(1)
 	return commit, nil
 }

@@ -13,7 +13,7 @@ import (
 // validation costs as much as there have been commits since the one before. In
 // the queue to commit that is the queue's length, so a long queue stayed long.
 //
-// A commit is noted here before it is in the history's window.
+// A commit is noted here before it is in the window of recentCommits.
 type lastWrites struct {
 	byHash [1 << 14]atomic.Uint64 // each a base.Seq
 	broad  atomic.Uint64          // the last commit that is not in byHash

@@ -16,11 +16,11 @@ type Manager struct {
 	db   *db.DB
 	view *db.View // if set, all transactions read this, and none writes
 
-	// commitMu makes the last validation, the append and the history's record of it one step.
+	// commitMu makes the last validation, the append and the record of it in recent one step.
 	commitMu spinlock.Mutex
-	history  history
-	marks    atomic.Uint64 // how often Mark has been called
-	quiet    atomic.Pointer[quietSpell]
+	recent   recentCommits
+	barriers atomic.Uint64 // how often Barrier has been called
+	schema   atomic.Pointer[schemaCache]
 
 	uploads uploadPool
 
@@ -33,7 +33,7 @@ type Manager struct {
 // NewManager returns the Manager for d. There must be only one.
 func NewManager(d *db.DB) *Manager {
 	m := &Manager{db: d}
-	m.history.init(historyBytes)
+	m.recent.init(recentCommitsBytes)
 	m.uploads.init()
 	m.contention.Init(m.commits.Load)
 	return m
@@ -80,7 +80,7 @@ func (m *Manager) Stats() Stats {
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	m.begun.Add(1)
-	t := &Txn{m: m, opts: opts, marks: m.marks.Load()}
+	t := &Txn{m: m, opts: opts, barriers: m.barriers.Load()}
 	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t
 }
@@ -118,16 +118,16 @@ func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, erro
 	}
 }
 
-// latest returns the newest state, all of whose commits are in the history.
+// latest returns the newest state, all of whose commits are in m.recent.
 func (m *Manager) latest() (*db.Snapshot, error) {
 	// A commit that is between its append and its record is left out. Waiting for
 	// it would put every statement in the queue for commitMu.
-	snap, err := m.db.LatestUpTo(m.history.load().last)
-	if err == nil && snap.Seq() > m.history.load().last {
+	snap, err := m.db.LatestUpTo(m.recent.load().last)
+	if err == nil && snap.Seq() > m.recent.load().last {
 		// Either such a commit is already durable, and others may have seen it, or
 		// these are records of the database's own, which change no keys.
 		m.commitMu.Lock()
-		m.history.skipToLocked(snap.Seq())
+		m.recent.skipToLocked(snap.Seq())
 		m.commitMu.Unlock()
 	}
 	return snap, err

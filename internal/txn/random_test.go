@@ -297,7 +297,7 @@ func fuzzWith(w *world, seed uint64, pipelined, predicts bool) {
 	w.reopen(w.env(), opts)
 	w.setLatency(time.Duration(seed%3) * 2 * ms)
 	if seed%2 == 0 {
-		w.history.maxBytes = 300 // so that most transactions outlast it
+		w.recent.maxBytes = 300 // so that most transactions outlast it
 	}
 	think := seed%8 < 6 // otherwise the goroutines truly race
 
@@ -353,8 +353,8 @@ func fuzzWith(w *world, seed uint64, pipelined, predicts bool) {
 	if !slices.Equal(got, want) {
 		w.Errorf("the database holds %v, not %v", got, want)
 	}
-	if stats := w.Stats(); stats.Locks.Spans != 0 || len(w.history.readers) != 0 {
-		w.Errorf("left %d readers and %+v", len(w.history.readers), stats)
+	if stats := w.Stats(); stats.Locks.Spans != 0 || len(w.recent.readers) != 0 {
+		w.Errorf("left %d readers and %+v", len(w.recent.readers), stats)
 	}
 }
 

@@ -42,7 +42,7 @@ func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Acce
 	if a := t.assumptionOf(key); a != nil {
 		return t.getAssumed(ctx, *a, access)
 	}
-	if read := t.recalled.find(key); read != nil {
+	if read := t.readCache.find(key); read != nil {
 		if access = t.scheduler.Escalated(read.span, access); access.Mode == Plain {
 			return read.value, nil
 		}
@@ -79,12 +79,12 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 		return nil, err
 	}
 	const maxCommitsToSearch = 16 // beyond which it is quicker to read again
-	if now := t.snap.Seq(); now-fetchedAt > maxCommitsToSearch || t.m.history.load().unchanged(span, kv.Ascending, fetchedAt, now).Empty() {
+	if now := t.snap.Seq(); now-fetchedAt > maxCommitsToSearch || t.m.recent.load().unchanged(span, kv.Ascending, fetchedAt, now).Empty() {
 		if value, err = t.fetch(ctx, key); err != nil {
 			return nil, err
 		}
 	}
-	t.recall(span, value)
+	t.cacheRead(span, value)
 	return value, nil
 }
 
@@ -124,12 +124,12 @@ func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error)
 	if err := t.start(ctx); err != nil {
 		return nil, t.report(err)
 	}
-	if value, ok := t.spellOf(key).get(key); ok {
+	if value, ok := t.schemaCacheOf(key).get(key); ok {
 		return value, nil
 	}
 	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
 		if value, err = t.snap.Get(ctx, key); err == nil {
-			t.spellOf(key).put(key, value)
+			t.schemaCacheOf(key).put(key, value)
 		}
 		return err
 	})
@@ -166,17 +166,17 @@ func (t *Txn) start(ctx context.Context) error {
 	if err := t.scheduler.AwaitStart(ctx); err != nil {
 		return err
 	}
-	t.m.history.join(&t.reads)
+	t.m.recent.join(&t.reads)
 	err := t.takeSnapshot()
 	if err != nil {
-		t.m.history.leave(&t.reads)
+		t.m.recent.leave(&t.reads)
 	}
 	return err
 }
 
 // advance moves to the newest state, unless the read set is stale.
 func (t *Txn) advance() error {
-	if t.snap.Seq() >= t.m.history.load().last || t.stale() {
+	if t.snap.Seq() >= t.m.recent.load().last || t.stale() {
 		return nil
 	}
 	return t.takeSnapshot()
@@ -187,7 +187,7 @@ func (t *Txn) takeSnapshot() error {
 	if err != nil {
 		return err
 	}
-	if !t.reads.move(&t.m.history, snap.Seq()) {
+	if !t.reads.move(&t.m.recent, snap.Seq()) {
 		snap.Close()
 		return nil
 	}
@@ -195,7 +195,7 @@ func (t *Txn) takeSnapshot() error {
 	t.snap, t.seen = snap, snap.Seq()
 	if old != nil {
 		for _, s := range t.scans {
-			s.trusted = t.m.history.load().unchanged(s.trusted, s.dir, old.Seq(), snap.Seq())
+			s.trusted = t.m.recent.load().unchanged(s.trusted, s.dir, old.Seq(), snap.Seq())
 		}
 		t.retire(old)
 	}
@@ -216,7 +216,7 @@ func (t *Txn) retire(snap *db.Snapshot) {
 }
 
 // valid reports whether all that has been read is still true.
-func (t *Txn) valid() bool { return t.reads.validate(&t.m.history, t.m.history.load().last) }
+func (t *Txn) valid() bool { return t.reads.validate(&t.m.recent, t.m.recent.load().last) }
 
 // stale reports whether something that was read is already known to have changed.
 func (t *Txn) stale() bool {

@@ -8,7 +8,7 @@ import (
 )
 
 // readSet is what a transaction has read, and how long that has stayed true.
-// The mutex is there because history.trim validates on the owner's behalf.
+// The mutex is there because recentCommits.trim validates on the owner's behalf.
 //
 // Invariant: unless it is stale, no commit in (at, checked] touched the spans.
 type readSet struct {
@@ -36,20 +36,20 @@ func (r *readSet) add(span kv.Span) bool {
 }
 
 // validate reports whether all that was read is still true at upTo.
-func (r *readSet) validate(h *history, upTo base.Seq) bool {
+func (r *readSet) validate(recent *recentCommits, upTo base.Seq) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.validateLocked(h, upTo)
+	return r.validateLocked(recent, upTo)
 }
 
-func (r *readSet) validateLocked(h *history, upTo base.Seq) bool {
+func (r *readSet) validateLocked(recent *recentCommits, upTo base.Seq) bool {
 	if r.stale || upTo <= r.checked {
 		return !r.stale
 	}
 	var buf [maxRecentSpans]kv.Span
-	if suspects := h.lastWrites.suspects(&r.spans, r.checked, buf[:0]); !suspects.empty() {
+	if suspects := recent.lastWrites.suspects(&r.spans, r.checked, buf[:0]); !suspects.empty() {
 		// The window is loaded under mu, so it cannot have been trimmed past checked.
-		commits := h.load().between(r.checked, upTo)
+		commits := recent.load().between(r.checked, upTo)
 		for i := range commits {
 			if r.blame, r.stale = suspects.touchedBy(&commits[i]); r.stale {
 				return false
@@ -61,10 +61,10 @@ func (r *readSet) validateLocked(h *history, upTo base.Seq) bool {
 }
 
 // move makes seq the snapshot, if all that was read is still true there.
-func (r *readSet) move(h *history, seq base.Seq) bool {
+func (r *readSet) move(recent *recentCommits, seq base.Seq) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.validateLocked(h, seq) {
+	if !r.validateLocked(recent, seq) {
 		return false
 	}
 	r.at = seq

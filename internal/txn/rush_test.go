@@ -99,7 +99,7 @@ func TestARushDoesNotCollapse(t *testing.T) {
 				}
 				time.Sleep(2 * contention.CalmTime)
 				if contention.AdmissionOf(&w.contention).Active {
-					w.Error("rationing has outlasted the rush")
+					w.Error("admission control has outlasted the rush")
 				}
 			})
 		})

@@ -28,7 +28,7 @@ func (v view) HasRead(span kv.Span) bool {
 }
 
 func (v view) Schema() (_ contention.SchemaID, current bool) {
-	schema := v.t.m.quiet.Load()
+	schema := v.t.m.schema.Load()
 	return schema, schema == nil || v.t.seen >= schema.since
 }
 
@@ -153,10 +153,10 @@ func (t *Txn) EndStatement(ctx context.Context) error {
 // Pipelined reports whether Amend differs from Put.
 func (t *Txn) Pipelined() bool { return t.scheduler.Pipelined() }
 
-// NoteSignpost says that a key was read only to find another, as with the entry of a unique
+// NoteIndexEntry says that a key was read only to find another, as with the entry of a unique
 // index. Its lock is then handed on with the other's, or nobody could get that far.
-func (t *Txn) NoteSignpost(key, target []byte, access Access) {
-	t.scheduler.NoteSignpost(key, target, access)
+func (t *Txn) NoteIndexEntry(key, target []byte, access Access) {
+	t.scheduler.NoteIndexEntry(key, target, access)
 }
 
 // AwaitMemory calls wait, which gets memory for the transaction's next statement

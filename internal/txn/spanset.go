@@ -57,7 +57,7 @@ func (s *spanSet) add(span kv.Span) {
 	s.recent = append(s.recent, span)
 }
 
-// addLast adds a span to the older ones if it is beyond them all, as those of a load mostly are.
+// addLast adds a span to the older ones if it is beyond them all, as those of a bulk insert mostly are.
 func (s *spanSet) addLast(span kv.Span) bool {
 	if last, _ := s.older.Max(); len(last.End) == 0 || bytes.Compare(last.End, span.Start) >= 0 {
 		return false
@@ -152,7 +152,7 @@ func (s *spanSet) touchedBy(f *footprint) (member kv.Span, ok bool) {
 }
 
 // olderHolding returns an older member that holds one of the sorted keys. It
-// leaps over those that lie between members, so two loads of different ranges
+// leaps over those that lie between members, so two bulk inserts of different ranges
 // are told apart in a step or two.
 func (s *spanSet) olderHolding(keys [][]byte) (member kv.Span, ok bool) {
 	for len(keys) > 0 {

@@ -1,20 +1,26 @@
-// Package txn runs strictly serializable transactions on a database.
+// Package txn runs strictly serializable transactions on a database, by multi-version concurrency
+// control (MVCC) for reads and optimistic concurrency control for commits.
 //
-// Validation decides; locks schedule.
+// A transaction reads from one snapshot, plus its own buffered writes, and records what it read in
+// a read set. Commit validates the read set against the commits since the snapshot, and appends the
+// writes to the log. So a transaction that writes behaves as if it ran alone at its commit, and one
+// that does not, as if it ran at its snapshot.
 //
-// A transaction reads from one snapshot, plus its own writes, and remembers what
-// it read. The snapshot moves forward only if no commit in between touched any
-// of that. Commit checks once more and appends, under one mutex. So a transaction
-// that writes behaves as if it ran alone at its commit, and one that does not,
-// as if it ran at its snapshot. The whole of that argument is in history.go,
-// lastwrite.go, readset.go, spanset.go, read.go, recall.go, quiet.go, scan.go, follow.go
-// and commit.go.
+// Invariants:
+//   - The read set covers every key, and every gap between keys, that the transaction has read from
+//     its snapshot (read.go, scan.go). Peek, Preview, Estimate and SkipLocked are the stated exceptions.
+//   - The snapshot moves forward only if no commit in between touched the read set (readset.go).
+//   - Every commit that an open transaction has yet to be validated against is in recentCommits (recent.go).
+//   - The last validation, the append and the record of the commit's keys are one step, under
+//     Manager.commitMu (commit.go).
+//   - A read of another transaction's uncommitted write is an assumption, which is checked against
+//     what was committed before a client may rely on it (follow.go).
+//   - Locks are released at the append, before the commit is durable (early lock release). So a
+//     transaction may read a commit that is not yet durable, and Commit, Rollback and Confirm wait until it is.
 //
-// The rest (schedule.go, heat.go, optimism.go, admission.go, load.go, escalate.go,
-// pipeline.go, predict.go, package lock) only puts transactions in an order in which validation will
-// pass. A mistake there costs time, never a right answer, and so it is free to guess, and
-// to take locks away. Likewise shed.go, hotrow.go and client.go only choose whom to turn
-// away from a row that has too long a queue.
+// None of that mentions who holds which lock. Locks and every other heuristic are in package
+// contention, which only puts transactions in an order in which validation will pass. It sees a
+// transaction through the read-only view in scheduling.go.
 package txn
 
 import (
@@ -141,16 +147,16 @@ type Txn struct {
 	opts     Options
 	ended    bool
 	restarts int    // identifies the attempt
-	marks    uint64 // the manager's, when this attempt began
+	barriers uint64 // how many the manager had made when this attempt began
 
-	snap     *db.Snapshot // nil before an attempt's first read
-	seen     base.Seq     // of the newest snapshot that any attempt has had
-	scans    []*scan      // those that have a source open
-	reads    readSet
-	recalled recalled
-	assumed  []assumption
-	writes   writeSet
-	uploads  []*upload
+	snap      *db.Snapshot // nil before an attempt's first read
+	seen      base.Seq     // of the newest snapshot that any attempt has had
+	scans     []*scan      // those that have a source open
+	reads     readSet
+	readCache readCache
+	assumed   []assumption
+	writes    writeSet
+	uploads   []*upload
 
 	stalls    atomic.Int64
 	stopwatch stopwatch
@@ -172,7 +178,7 @@ func (t *Txn) Restart() {
 	t.m.restarts.Add(1)
 	t.scheduler.Restart()
 	t.forget()
-	t.marks = t.m.marks.Load()
+	t.barriers = t.m.barriers.Load()
 }
 
 // Confirm waits until all that has been read is durable, and checks that this
@@ -248,10 +254,10 @@ func (t *Txn) forget() {
 		t.snap.Close()
 		t.snap = nil
 		if !t.opts.ReadOnly {
-			t.m.history.leave(&t.reads)
+			t.m.recent.leave(&t.reads)
 		}
 	}
 	t.reads.reset()
-	t.recalled, t.assumed = recalled{}, nil
+	t.readCache, t.assumed = readCache{}, nil
 	t.writes = writeSet{}
 }

@@ -44,9 +44,9 @@ func (w *world) keepRunning(clients int, work func(t *Txn, client, round int) er
 	}
 }
 
-func TestOutlastingTheHistoryChangesNoOutcome(t *testing.T) {
+func TestOutlastingTheRecentCommitsChangesNoOutcome(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.history.maxBytes = 1000
+		w.recent.maxBytes = 1000
 		w.set("a", "1", "b", "1", "c", "1")
 		innocent, overwritten := w.Begin(Options{}), w.Begin(Options{})
 		w.get(innocent, "a", Access{})
@@ -55,8 +55,8 @@ func TestOutlastingTheHistoryChangesNoOutcome(t *testing.T) {
 		for i := range 200 {
 			w.set(fmt.Sprint("other", i), "")
 		}
-		if window := w.history.load(); window.bytes > 1000 || window.floor < 100 {
-			w.Errorf("the history holds %d bytes, from %d", window.bytes, window.floor)
+		if window := w.recent.load(); window.bytes > 1000 || window.floor < 100 {
+			w.Errorf("the window holds %d bytes, from %d", window.bytes, window.floor)
 		}
 		if a, b := w.get(innocent, "c", Access{}), w.get(overwritten, "c", Access{}); a != "2" || b != "1" {
 			w.Errorf("they read c=%s and c=%s", a, b)
@@ -179,7 +179,7 @@ func TestSlowTransactionOnHotKeysFinishes(t *testing.T) {
 			}
 			return increment(w.Context(), t, rowKey('k', 0))
 		})
-		if err != nil || attempts > contention.RestartsBeforeStubborn+1 {
+		if err != nil || attempts > contention.RestartsBeforeNonPreemptible+1 {
 			w.Errorf("attempt %d gave %v", attempts, err)
 		}
 	})

@@ -133,10 +133,10 @@ func (t *Txn) awaitUploads(ctx context.Context, batch kv.Batch) error {
 }
 
 // awaitOrGiveWay calls wait under StoreTimeout, and reports whether the scheduler released the transaction's locks meanwhile.
-func (t *Txn) awaitOrGiveWay(ctx context.Context, patient bool, wait func(context.Context) error) (gaveWay bool, _ error) {
+func (t *Txn) awaitOrGiveWay(ctx context.Context, ignoresCrowds bool, wait func(context.Context) error) (gaveWay bool, _ error) {
 	w := t.watch(ctx)
 	defer w.close()
-	gaveWay, err := t.scheduler.AwaitOrGiveWay(w, patient, w, wait)
+	gaveWay, err := t.scheduler.AwaitOrGiveWay(w, ignoresCrowds, w, wait)
 	return gaveWay, w.explain(err)
 }
 

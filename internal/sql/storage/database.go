@@ -89,7 +89,7 @@ func NewDatabase(name string, m *txn.Manager) *Database {
 	d := &Database{name: name, m: m}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.jobs.tuning = defaultTuning
-	m.Remember(catalog.Schema)
+	m.CacheSchema(catalog.Schema)
 	m.DB().SetNamer(NewNamer())
 	d.spawn(d.reapLeftovers)
 	return d

@@ -175,7 +175,7 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 		entryKey := key
 		key, err = ix.rowKey(key, value)
 		if err == nil {
-			tx.NoteSignpost(entryKey, key, r.scan.Access)
+			tx.NoteIndexEntry(entryKey, key, r.scan.Access)
 			value, err = tx.Get(ctx, key, r.scan.Access)
 		}
 	}

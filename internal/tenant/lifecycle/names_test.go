@@ -175,8 +175,8 @@ func TestMarkOutlastsTheClosingOfItsDatabase(t *testing.T) {
 	run(t, func(r *rig) {
 		id := r.create("shop").ID()
 		last := r.say("shop", "last")
-		if mark, err := (system.Local{Opener: &closing{Node: r.node}}).Mark(r.ctx, id); err != nil || mark.Last != last {
-			r.t.Errorf("got %+v, %v, after a commit at %v", mark, err, last)
+		if barrier, err := (system.Local{Opener: &closing{Node: r.node}}).Barrier(r.ctx, id); err != nil || barrier.Last != last {
+			r.t.Errorf("got %+v, %v, after a commit at %v", barrier, err, last)
 		}
 	})
 }

@@ -25,9 +25,9 @@ func (a Alone) Read(ctx context.Context, since Version) (*State, error) {
 	return a.Invalidator.Read(ctx, a.self, since)
 }
 
-// Mark implements Store.
-func (a Alone) Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error) {
-	return Local{Opener: a.Opener}.Mark(ctx, id)
+// Barrier implements Store.
+func (a Alone) Barrier(ctx context.Context, id base.DatabaseID) (txn.Barrier, error) {
+	return Local{Opener: a.Opener}.Barrier(ctx, id)
 }
 
 // only is an Audience of one, whose Cache makes every change and so needs no telling.

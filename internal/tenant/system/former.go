@@ -91,11 +91,11 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 		if !ok || last.ID == d.ID {
 			continue // it has only got its own name back
 		}
-		mark, err := c.store.Mark(ctx, d.ID)
+		barrier, err := c.store.Barrier(ctx, d.ID)
 		if err != nil {
 			return nil, fmt.Errorf("%w: dating the new holder of the name %q: %v", base.ErrNotCommitted, d.Name, err)
 		}
-		last.Succeeded = mark.Next
+		last.Succeeded = barrier.Next
 		change.Record = append(change.Record, last)
 		if last.Until > last.Succeeded && state.restorable(last.ID) {
 			overlapping, change.Await = append(overlapping, last), true
@@ -134,9 +134,9 @@ func (c *Change) takeLastFormer(state *State, name string) (last Former, ok bool
 func (c *Cache) narrow(ctx context.Context, f Former) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if mark, err := c.store.Mark(ctx, f.ID); err == nil {
+	if barrier, err := c.store.Barrier(ctx, f.ID); err == nil {
 		exact := f
-		exact.Until = mark.Last
+		exact.Until = barrier.Last
 		c.Apply(ctx, Change{Forget: []Former{f}, Record: []Former{exact}})
 	}
 }

@@ -103,21 +103,21 @@ func (l Local) Apply(ctx context.Context, change Change) error {
 	})
 }
 
-// Mark implements Store, for the databases that this node can open.
-func (l Local) Mark(ctx context.Context, id base.DatabaseID) (mark txn.Mark, err error) {
+// Barrier implements Store, for the databases that this node can open.
+func (l Local) Barrier(ctx context.Context, id base.DatabaseID) (barrier txn.Barrier, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A database that has just lost its name is closed by the first statement to learn of that.
 	for range 2 {
 		var m *txn.Manager
 		if m, err = l.Opener.Open(ctx, id); err == nil {
-			mark, err = m.Mark(ctx)
+			barrier, err = m.Barrier(ctx)
 		}
 		if !errors.Is(err, base.ErrClosed) {
 			break
 		}
 	}
-	return mark, err
+	return barrier, err
 }
 
 func (l Local) run(ctx context.Context, opts txn.Options, work func(*txn.Txn) error) error {

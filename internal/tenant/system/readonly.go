@@ -10,20 +10,20 @@ import (
 )
 
 // A read-only mode is switched on in two steps. The change is made, and every node hears of
-// it, so each later commit is refused. Then the log of each database that it covers is marked.
+// it, so each later commit is refused. Then a barrier is put in the log of each database that it covers.
 // A transaction that had passed the check is by then either durable, or sent back to be
 // checked again. So once the second step is over, no further commit can appear.
 
-// parallelMarks bounds how many databases are being opened at once, to be marked.
-const parallelMarks = 32
+// parallelBarriers bounds how many databases are being opened at once, to be given a barrier.
+const parallelBarriers = 32
 
 // AwaitCommits is that second step.
 func (c *Cache) AwaitCommits(ctx context.Context, databases ...Database) error {
 	var group errgroup.Group
-	group.SetLimit(parallelMarks)
+	group.SetLimit(parallelBarriers)
 	for _, d := range databases {
 		group.Go(func() error {
-			_, err := c.store.Mark(ctx, d.ID)
+			_, err := c.store.Barrier(ctx, d.ID)
 			if err != nil {
 				return fmt.Errorf("%w: the change is made, but commits that were under way in database %s may yet land: %v", base.ErrUnknownOutcome, d.Name, err)
 			}

@@ -139,6 +139,6 @@ type Store interface {
 	Read(ctx context.Context, since Version) (*State, error)
 	// Apply makes a change durable.
 	Apply(ctx context.Context, change Change) error
-	// Mark marks the log of any database, wherever that is open.
-	Mark(ctx context.Context, id base.DatabaseID) (txn.Mark, error)
+	// Barrier puts a barrier in the log of any database, wherever that is open.
+	Barrier(ctx context.Context, id base.DatabaseID) (txn.Barrier, error)
 }

@@ -68,9 +68,9 @@ func (s *Scheduler) Lock(ctx context.Context, span kv.Span, access Access) error
 	}
 	s.requests++
 	if s.requests == maxRevocableLocks {
-		s.stubborn.Store(true)
+		s.nonPreemptible.Store(true)
 	}
-	if deferrable && s.loading() {
+	if deferrable && s.bulkInserting() {
 		return s.lockInBatch(ctx, r)
 	}
 	if err := s.lockDeferred(ctx); err != nil {

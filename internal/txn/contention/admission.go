@@ -22,7 +22,7 @@ const (
 	// Trouble is counted in units of which one for each commit is too many. Throughput
 	// peaks at about one tangle in four commits, or one failure for each.
 	tangleTrouble, failureTrouble = 4, 1
-	// Rationing starts after this much trouble, if there were under half as many commits meanwhile.
+	// Admission control starts after this much trouble, if there were under half as many commits meanwhile.
 	troubleToStart = 128
 
 	minTickets, firstTickets = 2, 32
@@ -32,14 +32,14 @@ const (
 	// A ticket lapses after between one and two of these. So a transaction that is left
 	// open, or waits for one that is, cannot keep others out.
 	roundTime = 100 * time.Millisecond
-	// Rationing ends when nobody has had to queue for this long.
+	// Admission control ends when nobody has had to queue for this long.
 	calmTime = time.Second
 )
 
-// admission rations a database's open transactions. Mostly it is idle, and costs one atomic load.
+// admission limits a database's open transactions. Mostly it is idle, and costs one atomic load.
 type admission struct {
-	commits   func() uint64 // how many the database has appended
-	rationing atomic.Bool
+	commits func() uint64 // how many the database has appended
+	active  atomic.Bool
 
 	mu      sync.Mutex
 	tickets int
@@ -64,12 +64,12 @@ func (a *admission) note(trouble int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.trouble += trouble
-	if a.rationing.Load() || a.trouble < troubleToStart {
+	if a.active.Load() || a.trouble < troubleToStart {
 		return
 	}
 	if trouble, commits := a.endRoundLocked(); trouble > 2*commits {
 		a.tickets, a.era, a.out, a.lastWait = firstTickets, a.era+2, [2]int{}, time.Now()
-		a.rationing.Store(true)
+		a.active.Store(true)
 		time.AfterFunc(roundTime, a.tick)
 	}
 }
@@ -87,7 +87,7 @@ func (a *admission) tick() {
 	if len(a.queue) > 0 {
 		a.lastWait = time.Now()
 	} else if time.Since(a.lastWait) >= calmTime {
-		a.rationing.Store(false)
+		a.active.Store(false)
 		return
 	}
 	if !a.revised {
@@ -119,7 +119,7 @@ func (a *admission) admitLocked() {
 func (a *admission) enter(ctx context.Context) ticket {
 	turn := make(chan ticket, 1)
 	a.mu.Lock()
-	if !a.rationing.Load() {
+	if !a.active.Load() {
 		a.mu.Unlock()
 		return 0
 	}
@@ -154,7 +154,7 @@ func (a *admission) leave(t ticket) {
 		a.out[age]--
 	}
 	a.returned++
-	if a.rationing.Load() && a.returned >= max(a.tickets, minRound) {
+	if a.active.Load() && a.returned >= max(a.tickets, minRound) {
 		a.reviseLocked()
 	}
 	a.admitLocked()
@@ -169,7 +169,7 @@ func (a *admission) waited() uint64 {
 // needsAdmission is false for a OneShot transaction, which is too brief to matter, and
 // may be a part of another's statement.
 func (s *Scheduler) needsAdmission() bool {
-	return s.shared.admission.rationing.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0
+	return s.shared.admission.active.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0
 }
 
 // awaitAdmission waits for a ticket, or else for LockTimeout. The transaction holds no lock.
@@ -178,20 +178,20 @@ func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 		queues.StallBegan()
 		defer queues.StallEnded()
 	}
-	patience, began := ctx, time.Now()
+	bounded, began := ctx, time.Now()
 	if s.opts.LockTimeout > 0 {
 		var cancel context.CancelFunc
-		patience, cancel = context.WithTimeout(ctx, s.opts.LockTimeout)
+		bounded, cancel = context.WithTimeout(ctx, s.opts.LockTimeout)
 		defer cancel()
 	}
-	s.ticket, s.admitted = s.shared.admission.enter(patience), true
+	s.ticket, s.admitted = s.shared.admission.enter(bounded), true
 	waited := time.Since(began)
 	s.admissionWait += waited
 	s.noteWait(kv.Span{}, waited)
 	return ctx.Err()
 }
 
-// acquireFirst waits for a transaction's first lock. If rationing has begun meanwhile, it
+// acquireFirst waits for a transaction's first lock. If admission control has begun meanwhile, it
 // hands the lock on and waits for a ticket. Otherwise the whole of the rush that
 // started the trouble, which is in these queues, would have to thrash its way out.
 func (s *Scheduler) acquireFirst(ctx context.Context, r lock.Request) error {

@@ -12,24 +12,24 @@ import (
 // few dozen such statements would do little but queue for its mutex. Others seldom
 // want a key that does not exist, so these locks are taken late, in batches.
 //
-// Even that would keep the mutex busy. So a load that commits as soon as it ends
+// Even that would keep the mutex busy. So a bulk insert that commits as soon as it ends
 // takes none, unless at the last moment it finds that it would overrun another's.
 
 const (
-	// vacanciesOfALoad is how many new keys in a row show that a statement is a load.
-	vacanciesOfALoad = 16
-	locksPerBatch    = 128
+	// bulkInsertThreshold is how many new keys in a row show that a statement is a bulk insert.
+	bulkInsertThreshold = 16
+	locksPerBatch       = 128
 )
 
-func (s *Scheduler) loading() bool {
-	return s.vacancies >= vacanciesOfALoad && s.restarts == 0 && !s.optimistic && s.locks.Count() < maxLocks
+func (s *Scheduler) bulkInserting() bool {
+	return s.newKeys >= bulkInsertThreshold && s.restarts == 0 && !s.optimistic && s.locks.Count() < maxLocks
 }
 
 // NoteFound hears what a locking read has found, before it takes its lock.
 func (s *Scheduler) NoteFound(value kv.Value) {
-	s.vacancies++
+	s.newKeys++
 	if value.Exists() {
-		s.vacancies = 0
+		s.newKeys = 0
 	}
 }
 
@@ -50,9 +50,9 @@ func (s *Scheduler) lockInBatch(ctx context.Context, r lock.Request) error {
 	return nil
 }
 
-// EndBulkInsert takes the locks that a load has put off, so that others wait for its rows.
+// EndBulkInsert takes the locks that a bulk insert has put off, so that others wait for its rows.
 func (s *Scheduler) EndBulkInsert(ctx context.Context) error {
-	s.vacancies = 0
+	s.newKeys = 0
 	if s.optimistic || len(s.deferred) == 0 {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (s *Scheduler) EndBulkInsert(ctx context.Context) error {
 	return nil
 }
 
-// Overruns reports whether a load has written, without a lock, what another has locked.
+// Overruns reports whether a bulk insert has written, without a lock, what another has locked.
 func (s *Scheduler) Overruns(keys [][]byte, clears []kv.Span) bool {
 	if !s.unlocked {
 		return false
@@ -79,9 +79,9 @@ func (s *Scheduler) Overruns(keys [][]byte, clears []kv.Span) bool {
 
 func (s *Scheduler) obstructed(span kv.Span) bool { return s.locks.Obstructed(span, lock.Exclusive) }
 
-// LockBulkInsert takes the locks that a load has done without.
+// LockBulkInsert takes the locks that a bulk insert has done without.
 func (s *Scheduler) LockBulkInsert(ctx context.Context, keys [][]byte, clears []kv.Span) error {
-	s.unlocked, s.vacancies = false, 0
+	s.unlocked, s.newKeys = false, 0
 	spans := slices.Clone(clears)
 	for _, key := range keys {
 		spans = append(spans, kv.Point(key))
@@ -94,9 +94,9 @@ func (s *Scheduler) LockBulkInsert(ctx context.Context, keys [][]byte, clears []
 	return nil
 }
 
-// ForgetBulkInsert drops the locks that a load which failed had yet to take.
+// ForgetBulkInsert drops the locks that a bulk insert which failed had yet to take.
 func (s *Scheduler) ForgetBulkInsert() {
-	s.vacancies = 0
+	s.newKeys = 0
 	if !s.optimistic {
 		s.deferred = nil
 	}

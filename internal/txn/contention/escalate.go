@@ -13,9 +13,9 @@ import (
 const (
 	// restartsBeforeLockingAll is when every plain read starts to take a lock.
 	restartsBeforeLockingAll = 3
-	// restartsBeforeStubborn is when locks start to be kept through a stall. It
+	// restartsBeforeNonPreemptible is when locks start to be kept through a stall. It
 	// is late because that holds up everyone, and each cold page may cost a restart.
-	restartsBeforeStubborn = 5
+	restartsBeforeNonPreemptible = 5
 )
 
 // blame is a read that failed an attempt, and takes a lock from then on.
@@ -49,8 +49,8 @@ func (s *Scheduler) Restart() {
 	}
 	s.assignBlame()
 	s.drawOutline()
-	if s.restarts >= restartsBeforeStubborn {
-		s.stubborn.Store(true)
+	if s.restarts >= restartsBeforeNonPreemptible {
+		s.nonPreemptible.Store(true)
 	}
 	if s.childDeadlocked.Swap(false) {
 		s.deadlocked = true
@@ -62,7 +62,7 @@ func (s *Scheduler) Restart() {
 		s.locks.Release(lock.Revocable) // or it would take the lost ones out of order
 	}
 	// The locks that it keeps may be out of order too, which is no other client's fault.
-	s.locks.Volunteer(!s.deadlocked && !s.stubborn.Load())
+	s.locks.Volunteer(!s.deadlocked && !s.nonPreemptible.Load())
 	s.requests, s.deadlocked, s.optimistic, s.unlocked, s.deferred, s.guesses = 0, false, false, false, nil, nil
 	s.explicit = nil
 }
@@ -88,7 +88,7 @@ func (s *Scheduler) drawOutline() {
 
 	switch {
 	case !s.txn.ReadsAreCoarse() && s.locks.Count() < maxLocks:
-	case s.restarts < restartsBeforeStubborn:
+	case s.restarts < restartsBeforeNonPreemptible:
 		s.outline = s.txn.OutlineReads(outlineSpans)
 	default:
 		s.outline = s.txn.OutlineReads(1)

@@ -13,7 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
-// A transaction with a large value may have to wait for room: in memory, or on the
+// A transaction with a large value may have to wait for a resource: memory, or the
 // link to the store. Its implicit locks can be taken meanwhile, as in any stall. A
 // Lock that the client asked for cannot, so if others queue for one of those the
 // transaction gives way, as the loser of a deadlock does: it lets go of all its locks,
@@ -21,14 +21,14 @@ import (
 // it for, so there the wait fails instead. Options.KeepsLocks turns this off.
 
 const (
-	// A queue of minCrowd ends the wait at once. So does a single waiter after roomPatience,
+	// A queue of minCrowd ends the wait at once. So does a single waiter after giveWayTimeout,
 	// or while some other wait is overdue, which shows that this one will be long.
-	minCrowd     = 4
-	roomPatience = time.Second
-	// crowdPoll is how often to look. Waits for room are too few to be worth a hook in the lock table.
+	minCrowd       = 4
+	giveWayTimeout = time.Second
+	// crowdPoll is how often to look. Such waits are too few to be worth a hook in the lock table.
 	crowdPoll = 10 * time.Millisecond
 
-	// While maxOverdue transactions have each waited overdueAfter for room, no other
+	// While maxOverdue transactions have each waited overdueAfter for a resource, no other
 	// may begin to upload. Each holds a connection, and they must not take the whole pool.
 	maxOverdue   = 32
 	overdueAfter = 2 * time.Second
@@ -48,13 +48,13 @@ var (
 	ErrHoldingUp = errors.New("there is no memory for a large statement, and others are waiting for a row that this transaction has locked")
 )
 
-// roomWait observes one call that may wait for room, and cancels it if that holds others up.
-type roomWait struct {
-	shared  *Controller
-	spans   []kv.Span // explicitly locked
-	patient bool      // not even a crowd ends the wait before roomPatience
-	next    base.StallObserver
-	cancel  context.CancelCauseFunc
+// resourceWait observes one call that may wait for a resource, and cancels it if that holds others up.
+type resourceWait struct {
+	shared        *Controller
+	spans         []kv.Span // explicitly locked
+	ignoresCrowds bool      // not even a crowd ends the wait before giveWayTimeout
+	next          base.StallObserver
+	cancel        context.CancelCauseFunc
 
 	mu      sync.Mutex
 	began   time.Time
@@ -62,13 +62,13 @@ type roomWait struct {
 	overdue bool
 }
 
-// awaitRoom calls wait, whose stalls must not overlap, and passes them on to next.
-func (s *Scheduler) awaitRoom(ctx context.Context, patient bool, next base.StallObserver, wait func(context.Context) error) error {
+// awaitResource calls wait, whose stalls must not overlap, and passes them on to next.
+func (s *Scheduler) awaitResource(ctx context.Context, ignoresCrowds bool, next base.StallObserver, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// One whose last replay failed may never get through unless it keeps its locks.
-	w := &roomWait{shared: s.shared, patient: patient || s.opts.Wary, next: next, cancel: cancel}
-	if !s.stubborn.Load() && !s.opts.KeepsLocks {
+	w := &resourceWait{shared: s.shared, ignoresCrowds: ignoresCrowds || s.opts.Wary, next: next, cancel: cancel}
+	if !s.nonPreemptible.Load() && !s.opts.KeepsLocks {
 		w.spans = s.explicit
 	}
 	err := wait(base.WithStallObserver(ctx, w))
@@ -81,22 +81,22 @@ func (s *Scheduler) awaitRoom(ctx context.Context, patient bool, next base.Stall
 // AwaitOrGiveWay calls wait. If that holds others up it releases every lock, and calls wait
 // again. The transaction must then restart, so as to take the locks back in their proper
 // order, or end. If it ends, the client's retry will find the uploads spare.
-func (s *Scheduler) AwaitOrGiveWay(ctx context.Context, patient bool, stalls base.StallObserver, wait func(context.Context) error) (gaveWay bool, _ error) {
-	err := s.awaitRoom(ctx, patient, stalls, wait)
+func (s *Scheduler) AwaitOrGiveWay(ctx context.Context, ignoresCrowds bool, stalls base.StallObserver, wait func(context.Context) error) (gaveWay bool, _ error) {
+	err := s.awaitResource(ctx, ignoresCrowds, stalls, wait)
 	if err != ErrHoldingUp {
 		return false, err
 	}
 	s.ReleaseLocks()
-	return true, s.awaitRoom(ctx, patient, stalls, wait)
+	return true, s.awaitResource(ctx, ignoresCrowds, stalls, wait)
 }
 
 // AwaitMemory calls wait, which gets memory for the transaction's next statement
 // and reports any waiting with base.Stall. It may end that with ErrHoldingUp.
 func (s *Scheduler) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if s.locks == nil || s.stubborn.Load() {
+	if s.locks == nil || s.nonPreemptible.Load() {
 		return wait(ctx)
 	}
-	return s.awaitRoom(ctx, false, revocable{s.locks}, wait)
+	return s.awaitResource(ctx, false, revocable{s.locks}, wait)
 }
 
 // revocable lets a transaction's implicit locks be taken during a stall.
@@ -106,7 +106,7 @@ func (r revocable) StallBegan() { r.locks.Stall() }
 func (r revocable) StallEnded() { r.locks.Resume() }
 
 // StallBegan implements base.StallObserver.
-func (w *roomWait) StallBegan() {
+func (w *resourceWait) StallBegan() {
 	w.next.StallBegan()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -118,7 +118,7 @@ func (w *roomWait) StallBegan() {
 }
 
 // StallEnded implements base.StallObserver.
-func (w *roomWait) StallEnded() {
+func (w *resourceWait) StallEnded() {
 	w.mu.Lock()
 	w.timer.Stop()
 	w.timer = nil
@@ -130,7 +130,7 @@ func (w *roomWait) StallEnded() {
 	w.next.StallEnded()
 }
 
-func (w *roomWait) review() {
+func (w *resourceWait) review() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer != nil {
@@ -138,7 +138,7 @@ func (w *roomWait) review() {
 	}
 }
 
-func (w *roomWait) reviewLocked() {
+func (w *resourceWait) reviewLocked() {
 	waited := time.Since(w.began)
 	if waited >= overdueAfter && !w.overdue {
 		w.overdue = true
@@ -154,11 +154,11 @@ func (w *roomWait) reviewLocked() {
 	}
 }
 
-func (w *roomWait) holdsUpOthers(waited time.Duration) bool {
+func (w *resourceWait) holdsUpOthers(waited time.Duration) bool {
 	enough := minCrowd
-	if waited >= roomPatience || w.shared.overdue.Load() > 0 {
+	if waited >= giveWayTimeout || w.shared.overdue.Load() > 0 {
 		enough = 1
-	} else if w.patient {
+	} else if w.ignoresCrowds {
 		return false
 	}
 	return slices.ContainsFunc(w.spans, func(span kv.Span) bool { return w.shared.locks.Waiters(span) >= enough })

@@ -101,7 +101,7 @@ func (h *heat) grace() time.Duration {
 // that is hot, and briefly if another is about to change it. It reports whether
 // the key was in demand, in which case the reader had better move to the newest snapshot.
 func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span) (advance bool, _ error) {
-	const gracesOfPatience = 10 // for a hot key, whose reader would have to wait at its write anyway
+	const gracesToWait = 10 // for a hot key, whose reader would have to wait at its write anyway
 
 	if s.txn.HasRead(span) || s.optimistic || s.stale() {
 		return false, nil // no wait could change the answer
@@ -118,9 +118,9 @@ func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span) (advance 
 	}
 	// Unless the key is hot, only wait. If each such reader held it in turn, those
 	// who came later would find it locked too, and the queue would never end.
-	r := lock.Request{Span: span, Mode: lock.Shared, Grip: lock.Soft, Patience: heat.grace()}
+	r := lock.Request{Span: span, Mode: lock.Shared, Grip: lock.Soft, HolderTimeout: heat.grace()}
 	if g.hot {
-		r.Mode, r.Grace, r.Patience = lock.Exclusive, r.Patience, gracesOfPatience*r.Patience
+		r.Mode, r.Grace, r.HolderTimeout = lock.Exclusive, r.HolderTimeout, gracesToWait*r.HolderTimeout
 	}
 	r.Follows = s.mayFollow(r)
 	var err error

@@ -25,12 +25,12 @@ const maxAmendments = 32
 
 // pipeline is a pipelined transaction's state.
 type pipeline struct {
-	amendments  []amendment
-	signposts   []signpost
-	lockedReads []lockedRead // in this attempt
-	shown       [8]uint64    // a Bloom filter of the keys that its client has read
-	stopped     bool         // it takes no new leaders
-	renounced   bool         // it is rolling back, and takes no new followers
+	amendments   []amendment
+	indexEntries []indexEntry
+	lockedReads  []lockedRead // in this attempt
+	shown        [8]uint64    // a Bloom filter of the keys that its client has read
+	stopped      bool         // it takes no new leaders
+	renounced    bool         // it is rolling back, and takes no new followers
 }
 
 // amendment is a key that the transaction has written only with Amend, or is predicted to. It outlasts
@@ -45,21 +45,21 @@ type amendment struct {
 	changed   bool // after final was first set
 }
 
-// signpost is a key that was locked only on the way to another.
-type signpost struct {
+// indexEntry is a key that was locked only on the way to another.
+type indexEntry struct {
 	span   kv.Span
 	target []byte
 }
 
-// NoteSignpost says that a key was read only to find another, as with the entry of a unique
+// NoteIndexEntry says that a key was read only to find another, as with the entry of a unique
 // index. Its lock is then handed on with the other's, or nobody could get that far.
-func (s *Scheduler) NoteSignpost(key, target []byte, access Access) {
+func (s *Scheduler) NoteIndexEntry(key, target []byte, access Access) {
 	p := s.pipeline
-	if p == nil || access.Mode != Update || len(p.signposts) == maxAmendments {
+	if p == nil || access.Mode != Update || len(p.indexEntries) == maxAmendments {
 		return
 	}
-	if !slices.ContainsFunc(p.signposts, func(e signpost) bool { return bytes.Equal(e.span.Start, key) }) {
-		p.signposts = append(p.signposts, signpost{kv.Point(key), target})
+	if !slices.ContainsFunc(p.indexEntries, func(e indexEntry) bool { return bytes.Equal(e.span.Start, key) }) {
+		p.indexEntries = append(p.indexEntries, indexEntry{kv.Point(key), target})
 	}
 }
 
@@ -158,11 +158,11 @@ func (s *Scheduler) offer(a *amendment) {
 	}
 }
 
-// retireLock lets followers have a key, and the signposts to it, and shows them value.
+// retireLock lets followers have a key, and the index entries that lead to it, and shows them value.
 func (s *Scheduler) retireLock(a *amendment, value kv.Value) {
 	evictable := !s.opts.Wary // a client that has just been sent back is spared, or a slow one would never commit
 	a.offered, a.contended = value, s.locks.Retire(a.span, value, evictable)
-	for _, e := range s.pipeline.signposts {
+	for _, e := range s.pipeline.indexEntries {
 		if _, written := s.txn.Written(e.span.Start); !written && a.span.Contains(e.target) && s.locks.Retire(e.span, nil, evictable) {
 			a.contended = true
 		}
@@ -197,7 +197,7 @@ func (s *Scheduler) reclaim(a *amendment) {
 	if s.locks.Reclaim(a.span) {
 		a.contended = true
 	}
-	for _, e := range s.pipeline.signposts {
+	for _, e := range s.pipeline.indexEntries {
 		if a.span.Contains(e.target) {
 			s.locks.Reclaim(e.span)
 		}

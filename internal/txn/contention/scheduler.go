@@ -90,9 +90,9 @@ type Scheduler struct {
 	deadlocked      bool
 	parent          *Scheduler  // if it is a child
 	childDeadlocked atomic.Bool // one of its children has lost a deadlock on its behalf
-	stubborn        atomic.Bool // keeps its locks through a stall
+	nonPreemptible  atomic.Bool // keeps its locks through a stall
 	guesses         []guess
-	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is stubborn
+	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is non-preemptible
 
 	pipeline *pipeline // nil unless it may lead and follow
 
@@ -107,8 +107,8 @@ type Scheduler struct {
 	optimism   *optimism // that allowed it, if it has ever been optimistic
 	deferred   []lock.Request
 
-	vacancies int  // how many of the statement's latest locking reads, in a row, found no value
-	unlocked  bool // it has done without some of a load's locks
+	newKeys  int  // how many of the statement's latest locking reads, in a row, found no value
+	unlocked bool // it has done without some of a bulk insert's locks
 
 	restarts int
 	wanted   kv.Span   // what it last asked to write
@@ -155,9 +155,9 @@ func (s *Scheduler) AwaitStart(ctx context.Context) error {
 func (s *Scheduler) Optimistic() bool { return s.optimistic }
 
 // Stall lets others take the transaction's implicit locks while it waits for the store, unless it
-// is stubborn. If Stall returns true, Resume must follow.
+// is non-preemptible. If Stall returns true, Resume must follow.
 func (s *Scheduler) Stall() bool {
-	if s.locks == nil || s.stubborn.Load() {
+	if s.locks == nil || s.nonPreemptible.Load() {
 		return false
 	}
 	s.locks.Stall()

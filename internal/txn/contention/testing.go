@@ -14,25 +14,25 @@ import (
 
 // These are the thresholds that the tests size their workloads by.
 const (
-	CalmTime               = calmTime
-	CrowdPoll              = crowdPoll
-	FirstTickets           = firstTickets
-	ForgetTime             = forgetTime
-	HotScore               = hotScore
-	LocksPerBatch          = locksPerBatch
-	MaxExpendableLocks     = maxExpendableLocks
-	MaxLocks               = maxLocks
-	MaxOverdue             = maxOverdue
-	MaxScore               = maxScore
-	MaxSequels             = maxSequels
-	MinCrowd               = minCrowd
-	MinGrace               = minGrace
-	OverdueAfter           = overdueAfter
-	RestartsBeforeStubborn = restartsBeforeStubborn
-	RoomPatience           = roomPatience
-	RoundTime              = roundTime
-	ShedInterval           = shedInterval
-	VacanciesOfALoad       = vacanciesOfALoad
+	CalmTime                     = calmTime
+	CrowdPoll                    = crowdPoll
+	FirstTickets                 = firstTickets
+	ForgetTime                   = forgetTime
+	HotScore                     = hotScore
+	LocksPerBatch                = locksPerBatch
+	MaxExpendableLocks           = maxExpendableLocks
+	MaxLocks                     = maxLocks
+	MaxOverdue                   = maxOverdue
+	MaxScore                     = maxScore
+	MaxSequels                   = maxSequels
+	MinCrowd                     = minCrowd
+	MinGrace                     = minGrace
+	OverdueAfter                 = overdueAfter
+	RestartsBeforeNonPreemptible = restartsBeforeNonPreemptible
+	GiveWayTimeout               = giveWayTimeout
+	RoundTime                    = roundTime
+	ShedInterval                 = shedInterval
+	BulkInsertThreshold          = bulkInsertThreshold
 )
 
 // ForceOptimism makes a transaction put off its implicit locks, whether or not any row is crowded.
@@ -71,5 +71,5 @@ func AdmissionOf(c *Controller) AdmissionState {
 	a := &c.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return AdmissionState{Active: a.rationing.Load(), Tickets: a.tickets, Queued: len(a.queue)}
+	return AdmissionState{Active: a.active.Load(), Tickets: a.tickets, Queued: len(a.queue)}
 }

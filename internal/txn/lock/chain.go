@@ -27,9 +27,9 @@ const (
 	// maxChain bounds how many transactions one rollback can send back.
 	maxChain = 16
 	// A chain's head is evicted if evictionQueue requests are waiting, of which the first would
-	// follow but that the head is waiting for the store, or has kept a full chain for leaderPatience.
-	evictionQueue  = 4
-	leaderPatience = 250 * time.Millisecond
+	// follow but that the head is waiting for the store, or has kept a full chain for leaderTimeout.
+	evictionQueue = 4
+	leaderTimeout = 250 * time.Millisecond
 )
 
 // ErrYield means that the owner was chosen to break a cycle of waits because it follows another,
@@ -333,7 +333,7 @@ func (t *Table) evictSlowHeadLocked(e *entry) {
 	if !head.retired || !head.evictable || head.owner.stalls == 0 && len(e.holds) < maxChain {
 		return
 	}
-	left := leaderPatience - time.Since(head.since)
+	left := leaderTimeout - time.Since(head.since)
 	if left <= 0 || head.owner.stalls > 0 {
 		t.stats.Evictions++
 		head.owner.ousted.Store(true)

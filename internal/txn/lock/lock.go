@@ -1,12 +1,15 @@
-// Package lock queues transactions that want the same keys.
+// Package lock is the lock table for two-phase locking: shared and exclusive locks on keys and key
+// ranges, deadlock detection on the waits-for graph (deadlock.go), and early lock release (chain.go).
 //
-// No answer depends on it: package txn validates every commit, and uses locks
-// only so that validation seldom fails. That is what makes it safe to take a
-// lock from an owner who is not using it.
+// Serializability does not depend on it: package txn validates every commit, and package contention
+// takes locks only so that validation seldom fails. That is what makes it safe to preempt
+// a lock whose owner is not using it.
 //
-// Every lock covers a span; a lock on one key is the shortest span that holds
-// it. Requests that conflict are granted in the order they were made, unless
-// that order would itself be a deadlock.
+// Invariants:
+//   - Every lock covers a span. A lock on one key is the shortest span that holds it.
+//   - Requests that conflict are granted in the order they were made, unless that order would itself
+//     be a deadlock, or the request is for a lock that was preempted.
+//   - A Firm lock is never preempted unless its owner has retired it, or holds it behind a leader: see chain.go.
 package lock
 
 import (
@@ -72,9 +75,9 @@ type Request struct {
 
 	// Grace is how long a Soft lock is safe from being taken.
 	Grace time.Duration
-	// Patience ends a Soft request's wait, with ErrTimeout, once any one owner
+	// HolderTimeout ends a Soft request's wait, with ErrTimeout, once any one owner
 	// in its way has held on for that long. A queue that moves is waited out.
-	Patience time.Duration
+	HolderTimeout time.Duration
 
 	// Tangled, if it is not nil, is called before a wait for an owner who is itself waiting.
 	Tangled func()

@@ -31,7 +31,7 @@ func exclusive(s string) Request { return Request{Span: span(s), Mode: Exclusive
 func firm(s string) Request      { return Request{Span: span(s), Mode: Exclusive, Grip: Firm} }
 
 func soft(s string) Request {
-	return Request{Span: span(s), Mode: Exclusive, Grip: Soft, Grace: 10 * ms, Patience: 50 * ms}
+	return Request{Span: span(s), Mode: Exclusive, Grip: Soft, Grace: 10 * ms, HolderTimeout: 50 * ms}
 }
 
 var errWaiting = errors.New("still waiting")
@@ -258,7 +258,7 @@ func randomOwner(t *testing.T, table *Table, rng *rand.Rand) {
 	var kept []Request
 	for range 1 + rng.IntN(5) {
 		first := 'a' + rng.Int32N(12)
-		r := Request{Span: span(string(first)), Mode: Mode(rng.IntN(2)), Grip: Grip(rng.IntN(3)), Grace: 2 * ms, Patience: 5 * ms}
+		r := Request{Span: span(string(first)), Mode: Mode(rng.IntN(2)), Grip: Grip(rng.IntN(3)), Grace: 2 * ms, HolderTimeout: 5 * ms}
 		if r.Grip != Soft && rng.IntN(3) == 0 {
 			r.Span = span(fmt.Sprintf("%c-%c", first, first+1+rng.Int32N(4)))
 		}

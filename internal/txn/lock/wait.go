@@ -31,7 +31,7 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 		return nil, nil
 	case c.NoWait:
 		return nil, ErrLocked
-	case c.Grip == Soft && t.patienceLocked(&c) <= 0:
+	case c.Grip == Soft && t.holderTimeLeftLocked(&c) <= 0:
 		return nil, ErrTimeout
 	}
 	w := &waiter{claim: c, entry: t.index.entry(c.Span, c.owner), done: make(chan struct{})}
@@ -53,14 +53,14 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 }
 
 func (t *Table) await(ctx context.Context, w *waiter) error {
-	var timeout, impatient <-chan time.Time
+	var timeout, holderTimeout <-chan time.Time
 	if w.Timeout > 0 {
 		timer := time.NewTimer(w.Timeout)
 		defer timer.Stop()
 		timeout = timer.C
 	}
 	if w.Grip == Soft {
-		impatient = time.After(w.Patience)
+		holderTimeout = time.After(w.HolderTimeout)
 	}
 	for {
 		select {
@@ -70,33 +70,33 @@ func (t *Table) await(ctx context.Context, w *waiter) error {
 			return t.abandon(w, ctx.Err())
 		case <-timeout:
 			return t.abandon(w, ErrTimeout)
-		case <-impatient:
-			left := t.patience(w)
+		case <-holderTimeout:
+			left := t.holderTimeLeft(w)
 			if left <= 0 {
 				return t.abandon(w, ErrTimeout)
 			}
-			impatient = time.After(left)
+			holderTimeout = time.After(left)
 		}
 	}
 }
 
-// patience returns how much longer a Soft waiter should stay. One that is held
+// holderTimeLeft returns how much longer a Soft waiter should stay. One that is held
 // up only by other waiters has no progress to watch, and should go.
-func (t *Table) patience(w *waiter) time.Duration {
+func (t *Table) holderTimeLeft(w *waiter) time.Duration {
 	t.mu.Lock()
 	defer t.unlock()
 	t.wakeLocked(w.Span) // a grace may have ended this instant
 	if t.holdInWayLocked(&w.claim) == nil {
 		return 0
 	}
-	return t.patienceLocked(&w.claim)
+	return t.holderTimeLeftLocked(&w.claim)
 }
 
-func (t *Table) patienceLocked(c *claim) time.Duration {
+func (t *Table) holderTimeLeftLocked(c *claim) time.Duration {
 	if h := t.holdInWayLocked(c); h != nil {
-		return c.Patience - time.Since(h.since)
+		return c.HolderTimeout - time.Since(h.since)
 	}
-	return c.Patience
+	return c.HolderTimeout
 }
 
 // abandon ends w's wait with err, unless it has just ended otherwise.

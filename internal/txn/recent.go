@@ -15,9 +15,9 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// historyBytes holds some ten thousand small commits. Transactions that outlast
+// recentCommitsBytes holds some ten thousand small commits. Transactions that outlast
 // it are not harmed: it decides only who does the work of validating them.
-const historyBytes = 4 << 20
+const recentCommitsBytes = 4 << 20
 
 // footprint is what one commit changed.
 type footprint struct {
@@ -35,7 +35,7 @@ const anyKey = ^summary(0)
 
 func summaryOf(key []byte) summary { return 1 << (xxh3.Hash(key) % 64) }
 
-// footprintOf copies the keys, so that the history keeps no values alive.
+// footprintOf copies the keys, so that recentCommits keeps no values alive.
 func footprintOf(batch kv.Batch) footprint {
 	const footprintOverheadBytes, keyOverheadBytes = 72, 24
 
@@ -95,7 +95,7 @@ type window struct {
 // between returns the commits in (after, upTo].
 func (w *window) between(after, upTo base.Seq) []footprint {
 	if after < w.floor || upTo > w.last {
-		panic("txn: commits to validate against are not in the history")
+		panic("txn: commits to validate against are no longer kept")
 	}
 	return w.commits[w.countUpTo(after):w.countUpTo(upTo)]
 }
@@ -122,10 +122,10 @@ func (w *window) unchanged(span kv.Span, dir kv.Direction, from, to base.Seq) kv
 	return span
 }
 
-// history remembers recent commits. Its Locked methods need Manager.commitMu.
+// recentCommits holds the keys that recent commits wrote, for validation. Its Locked methods need Manager.commitMu.
 //
 // Invariant: no read set in readers still needs a commit at or below the floor.
-type history struct {
+type recentCommits struct {
 	maxBytes   int
 	current    atomic.Pointer[window]
 	trimming   atomic.Bool
@@ -135,62 +135,62 @@ type history struct {
 	readers map[*readSet]struct{}
 }
 
-func (h *history) init(maxBytes int) {
-	h.maxBytes, h.readers = maxBytes, map[*readSet]struct{}{}
-	h.current.Store(&window{})
+func (c *recentCommits) init(maxBytes int) {
+	c.maxBytes, c.readers = maxBytes, map[*readSet]struct{}{}
+	c.current.Store(&window{})
 }
 
-func (h *history) load() *window { return h.current.Load() }
+func (c *recentCommits) load() *window { return c.current.Load() }
 
 // join must come before the reader takes its first snapshot.
-func (h *history) join(r *readSet) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.readers[r] = struct{}{}
+func (c *recentCommits) join(r *readSet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readers[r] = struct{}{}
 }
 
-func (h *history) leave(r *readSet) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	delete(h.readers, r)
+func (c *recentCommits) leave(r *readSet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.readers, r)
 }
 
-func (h *history) recordLocked(f footprint) {
-	h.lastWrites.note(&f)
-	w := *h.load()
+func (c *recentCommits) recordLocked(f footprint) {
+	c.lastWrites.note(&f)
+	w := *c.load()
 	w.commits, w.last, w.bytes = append(w.commits, f), f.seq, w.bytes+f.bytes
-	h.current.Store(&w)
+	c.current.Store(&w)
 }
 
-func (h *history) skipToLocked(seq base.Seq) {
-	if w := h.load(); seq > w.last {
-		h.current.Store(&window{floor: w.floor, last: seq, commits: w.commits, bytes: w.bytes})
+func (c *recentCommits) skipToLocked(seq base.Seq) {
+	if w := c.load(); seq > w.last {
+		c.current.Store(&window{floor: w.floor, last: seq, commits: w.commits, bytes: w.bytes})
 	}
 }
 
-// trim drops the older half of a full history. It first validates every reader
+// trim drops the older half of a full window. It first validates every reader
 // against what is to go, so that a slow one is neither failed nor waited for.
-func (h *history) trim(commitMu sync.Locker) {
-	if h.load().bytes <= h.maxBytes || !h.trimming.CompareAndSwap(false, true) {
+func (c *recentCommits) trim(commitMu sync.Locker) {
+	if c.load().bytes <= c.maxBytes || !c.trimming.CompareAndSwap(false, true) {
 		return
 	}
-	defer h.trimming.Store(false)
+	defer c.trimming.Store(false)
 
-	w := h.load()
+	w := c.load()
 	floor, dropped, droppedBytes := w.floor, 0, 0
-	for ; w.bytes-droppedBytes > h.maxBytes/2; dropped++ {
+	for ; w.bytes-droppedBytes > c.maxBytes/2; dropped++ {
 		floor, droppedBytes = w.commits[dropped].seq, droppedBytes+w.commits[dropped].bytes
 	}
-	h.mu.Lock()
-	readers := slices.Collect(maps.Keys(h.readers))
-	h.mu.Unlock()
+	c.mu.Lock()
+	readers := slices.Collect(maps.Keys(c.readers))
+	c.mu.Unlock()
 	for _, r := range readers {
-		r.validate(h, floor)
+		r.validate(c, floor)
 	}
 
 	commitMu.Lock()
 	defer commitMu.Unlock()
-	w = h.load()
+	w = c.load()
 	kept := append(make([]footprint, 0, len(w.commits)), w.commits[dropped:]...)
-	h.current.Store(&window{floor: floor, last: w.last, commits: kept, bytes: w.bytes - droppedBytes})
+	c.current.Store(&window{floor: floor, last: w.last, commits: kept, bytes: w.bytes - droppedBytes})
 }

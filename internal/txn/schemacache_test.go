@@ -11,10 +11,10 @@ import (
 )
 
 // Each commit gives a remembered key and an ordinary one the same value, so every snapshot must agree.
-func TestRememberedKeysFollowTheSnapshot(t *testing.T) {
+func TestTheSchemaCacheFollowsTheSnapshot(t *testing.T) {
 	ctx, m := t.Context(), NewManager(dbtest.Open(t))
 	defer m.Close()
-	m.Remember(kv.Prefix([]byte("q")))
+	m.CacheSchema(kv.Prefix([]byte("q")))
 	var readers sync.WaitGroup
 	done := make(chan struct{})
 	for i := range 4 {

@@ -18,7 +18,7 @@ func (w *world) load(t *Txn, rows int) {
 	}
 }
 
-func TestLoadHoldsAllItsRowsOnceItsStatementEnds(t *testing.T) {
+func TestBulkInsertHoldsAllItsRowsOnceItsStatementEnds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const rows = 2*contention.LocksPerBatch + 50
 		loader, other := w.Begin(Options{}), w.Begin(Options{})
@@ -34,9 +34,9 @@ func TestLoadHoldsAllItsRowsOnceItsStatementEnds(t *testing.T) {
 	})
 }
 
-func TestLoadWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
+func TestBulkInsertWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const rows = 2 * contention.VacanciesOfALoad
+		const rows = 2 * contention.BulkInsertThreshold
 		loader, other := w.Begin(Options{LockTimeout: time.Second}), w.Begin(Options{})
 		defer loader.Abort()
 		w.put(other, loadKey(rows-1), "other")
@@ -59,18 +59,18 @@ func TestLoadWaitsForAnotherWhoInsertsTheSameKey(t *testing.T) {
 	})
 }
 
-func TestLoadThatCommitsAtOnceLocksOnlyIfItMust(t *testing.T) {
+func TestBulkInsertThatCommitsAtOnceLocksOnlyIfItMust(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const rows = 2*contention.LocksPerBatch + 50
 		loader, other := w.Begin(Options{OneShot: true}), w.Begin(Options{})
 		defer loader.Abort()
 		w.load(loader, rows)
 		w.must(loader.EndStatement(w.Context()))
-		if n := w.Stats().Locks.Spans; n > contention.VacanciesOfALoad {
+		if n := w.Stats().Locks.Spans; n > contention.BulkInsertThreshold {
 			w.Errorf("it holds %d locks", n)
 		}
 
-		// Another was told that it has the key, so the load must not commit over it.
+		// Another was told that it has the key, so the bulk insert must not commit over it.
 		w.get(other, loadKey(rows-1), forUpdate)
 		w.put(other, loadKey(rows-1), "other")
 		time.AfterFunc(time.Second, func() { w.commit(other) })

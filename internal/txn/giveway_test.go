@@ -47,7 +47,7 @@ func TestCommitLetsGoOfALockedRowRatherThanUploadWithIt(t *testing.T) {
 	}{
 		{"a crowd", Options{}, "image", contention.MinCrowd, 300 * ms, 0, ErrConflict},
 		{"one waiter", Options{}, "image", 1, 300 * ms, 300 * ms, nil},
-		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, contention.RoomPatience, ErrConflict},
+		{"one waiter, and a slow upload", Options{}, "image", 1, 3000 * ms, contention.GiveWayTimeout, ErrConflict},
 		{"a retry", Options{Wary: true}, "image", contention.MinCrowd, 300 * ms, 300 * ms, nil},
 		{"the row is the image's", Options{}, "row", contention.MinCrowd, 300 * ms, 300 * ms, nil},
 	} {
@@ -97,7 +97,7 @@ func TestKeptLocksLastUntilTheUploadEnds(t *testing.T) {
 		}()
 		wait := w.buy(contention.MinCrowd, "row")
 		w.commit(txn)
-		if waited, took := wait(), <-uploaded; took <= contention.RoomPatience || waited < took || waited > took+2*contention.CrowdPoll {
+		if waited, took := wait(), <-uploaded; took <= contention.GiveWayTimeout || waited < took || waited > took+2*contention.CrowdPoll {
 			w.Errorf("others waited %v for an upload of %v", waited, took)
 		}
 	})

@@ -10,20 +10,20 @@ import (
 // statement, and a row to show it, to find it and to change it. The snapshot moves
 // only while all that was read stays true, so within an attempt the answer is fixed.
 
-const maxRecalled, maxRecalledBytes = 12, 1 << 10
+const maxCachedReads, maxCachedReadBytes = 12, 1 << 10
 
-// recalled is the first keys that an attempt has added to its read set, with their values.
-type recalled struct {
+// readCache is the first keys that an attempt has added to its read set, with their values.
+type readCache struct {
 	count int
-	reads [maxRecalled]recalledRead
+	reads [maxCachedReads]cachedRead
 }
 
-type recalledRead struct {
+type cachedRead struct {
 	span  kv.Span
 	value kv.Value
 }
 
-func (r *recalled) find(key []byte) *recalledRead {
+func (r *readCache) find(key []byte) *cachedRead {
 	for i := range r.reads[:r.count] {
 		if bytes.Equal(r.reads[i].span.Start, key) {
 			return &r.reads[i]
@@ -32,14 +32,14 @@ func (r *recalled) find(key []byte) *recalledRead {
 	return nil
 }
 
-func (t *Txn) recall(span kv.Span, value kv.Value) {
-	r := &t.recalled
-	if r.count == maxRecalled || len(value) > maxRecalledBytes {
+func (t *Txn) cacheRead(span kv.Span, value kv.Value) {
+	r := &t.readCache
+	if r.count == maxCachedReads || len(value) > maxCachedReadBytes {
 		return
 	}
-	if t.spellOf(span.Start) == nil { // which has a copy already
+	if t.schemaCacheOf(span.Start) == nil { // which has a copy already
 		value = bytes.Clone(value) // or an idle transaction would pin a page
 	}
-	r.reads[r.count] = recalledRead{span, value}
+	r.reads[r.count] = cachedRead{span, value}
 	r.count++
 }
