@@ -28,6 +28,27 @@ Types that each held the `*Session` would have lowered the count and hidden the 
 every part's methods. The explicit fields show where coupling remains: the transaction manager and the host of procedures each use about fifteen things, and most parts
 share the running statement's `execution`, whose flags decide whether it may run again.
 
+## Splitting the transaction
+
+`Txn` had 143 methods. The package's comment said that no answer depends on locks, heat, optimism, admission, pipelining or shedding, but
+a reader could check that only by reading all of them, and two did reach into the proof: the wait before a plain read moved the snapshot,
+and the end of a pipelined statement settled assumptions.
+
+The heuristics are now package `txn/contention`, and `Txn` has 83 methods. A `Scheduler` cannot import `txn`. It sees its transaction through an
+interface of eight questions, such as "is the read set still valid?" and "what has been written to this key?". The type behind that interface is
+a wrapper with no other methods, because a type assertion could have got `Put` back from the `Txn` itself. The two heuristics that reached in
+now return advice, and `txn` acts on it. The count of restarts had served both sides, to escalate locks and to refuse a scan or a savepoint
+of an earlier attempt, so each side now has its own.
+
+Only that direction is narrow. `txn` calls some three dozen methods of the scheduler. Fewer and larger hooks would have changed the order of the steps
+inside a read, and we wanted to move this code without redesigning it. The scheduler is a struct inside the `Txn`, not an interface, so it costs
+no allocation. `BenchmarkSale` with 300 clients, run alternately on two cores of a busy machine, made 60 allocations a commit before and after,
+and took 21.9, 22.3 and 21.5 µs before and 23.8, 21.2 and 22.1 µs after.
+
+The compiler does not check everything. Keys and values are byte slices, which the scheduler could overwrite. What a client asks of locks
+themselves, such as which rows `SKIP LOCKED` leaves out, still rests on the scheduler. And the tests of the heuristics stayed in `txn`, since they need real
+transactions and share their workloads with the oracle; they reach the scheduler through `contention/testing.go`.
+
 ## A wrong guess
 
 That code which compiles and passes `make test` after a move is whole. The runner of the planted bugs names directories in strings, and runs only under its own target.
@@ -46,3 +67,6 @@ That code which compiles and passes `make test` after a move is whole. The runne
 | in `sql/session`: home, guest, leg | main transaction, auxiliary transaction, `dbTxn` |
 | in `sql/session`: history, mark, tab, `vouchFor` | replay log, rollback point, reservation, `validateError` |
 | in `sql/wire`: patrol, loan | watchdog, reservation |
+| `txn/schedule.go`, `load.go`, `room.go` | `txn/contention/acquire.go`, `bulk.go`, `giveway.go`; the other heuristics kept their file names there |
+| in `txn`: spell (`quiet.go`), history, mark | schema cache, recent commits, barrier |
+| in `txn`: vacancies, stubborn, rationing, signpost | bulk insert, non-preemptible, admission control, index entry |
