@@ -51,11 +51,15 @@ func TestAdminPagesNeedSuper(t *testing.T) {
 		create user away@'10.1.2.3' identified by 'pw'; grant super on *.* to away@'10.1.2.3'`))
 	expect := func(login string, want int, paths ...string) {
 		t.Helper()
+		var requests sync.WaitGroup // side by side, as each failed login is delayed by up to a second
 		for _, path := range paths {
-			if code, _ := get(t, site(p)+path, login); code != want {
-				t.Errorf("%s as %q: status %d, want %d", path, login, code, want)
-			}
+			requests.Go(func() {
+				if code, _ := get(t, site(p)+path, login); code != want {
+					t.Errorf("%s as %q: status %d, want %d", path, login, code, want)
+				}
+			})
 		}
+		requests.Wait()
 	}
 	admin := []string{"/", "/status.json", "/status.js", "/debug/pprof/", "/debug/pprof/heap"}
 	for _, login := range []string{"", "root:", "root:wrong", "nobody:secret", "tenant:pw", "ops:", "ops:wrong", "secure:pw", "away:pw"} {
