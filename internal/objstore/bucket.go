@@ -1,8 +1,18 @@
 // Package objstore is how Varve talks to an object store. A Bucket makes single
-// requests; a Client adds deadlines, retries, hedging, racing and priorities.
+// requests, and a Client turns those into calls that have a definite result.
+//
+// The Client retries with jittered backoff, and hedges a slow request by sending it again.
+// Each priority has a lane, in which each tenant has a window of requests that shrinks when
+// the store throttles, as in TCP (window.go). Delay-based congestion control keeps bulk
+// transfers from filling the link that the log needs (congestion.go).
 //
 // The store is trusted for one thing: of several creates of one name, exactly
 // one wins. Listings and 404s may be stale, and bodies may be corrupt.
+//
+// Invariants:
+//   - Every try of a create sends the same bytes. A try that loses is followed by a read
+//     of the object, since the winner may have been an earlier try.
+//   - Read reports corruption only after retries, and returns no bytes that failed the caller's check.
 package objstore
 
 import (

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/invariants"
 )
 
 // Nobody can tell a node how wide its link to the store is, but a full link
@@ -145,6 +147,9 @@ func (c *congestion) endRound(now time.Time) {
 		c.remeasuring = max(c.remeasuring, 1)
 	}
 	c.round = round{began: now, latencies: c.round.latencies[:0]}
+	if invariants.Enabled {
+		invariants.Must("objstore", c.check())
+	}
 }
 
 func (c *congestion) adjust(quiet bool) {

@@ -1,5 +1,7 @@
 package objstore
 
+import "github.com/varvedb/varve/internal/base/invariants"
+
 // window is how many requests one tenant may have in flight in one lane. As in
 // TCP, it shrinks by a factor and grows by steps. Unlike TCP it answers to the
 // share of requests that are refused, not to each refusal, because stores
@@ -36,6 +38,9 @@ func (w *window) served() {
 		w.size += 2 / w.size // two more each round trip
 	}
 	w.size = min(w.size, float64(w.shape.requests))
+	if invariants.Enabled {
+		invariants.Must("objstore", w.check())
+	}
 }
 
 // refused records that a request was throttled. It was sent when w.cuts was
@@ -58,5 +63,8 @@ func (w *window) cut(factor float64, sentAt uint64, inFlight int) {
 	if sentAt == w.cuts {
 		w.cuts++
 		w.size = max(factor*min(w.size, float64(inFlight)), float64(w.shape.floor))
+	}
+	if invariants.Enabled {
+		invariants.Must("objstore", w.check())
 	}
 }

@@ -1,6 +1,12 @@
-// Package blob stores large values, such as images, outside the tree. A blob is
-// cut into chunks of base.ChunkBytes, each an object of its own, so that they
-// travel in parallel and a failure repeats one chunk, not all.
+// Package blob stores large values, such as images, outside the tree, which keeps only
+// a reference to each. This is key-value separation, as in WiscKey: rewriting a page
+// does not copy its large values. A blob is cut into chunks of base.ChunkBytes, each an
+// object of its own, so that they travel in parallel and a failure repeats one chunk, not all.
+//
+// Invariants:
+//   - A blob never changes. A new value is a new blob, with a new ID.
+//   - The reference holds the checksum of every chunk. A chunk is checked against that
+//     before it is written, and whenever it is read from the store or the disk.
 package blob
 
 import (

@@ -1,5 +1,15 @@
 // Package checkpoint turns the commits since the last checkpoint into the next:
 // a new version of the data tree, and of the ledger that accounts for it.
+//
+// The technique is shadow paging. Changed pages go to new packs, and the checkpoint
+// takes effect only when the caller names its roots in a manifest.
+//
+// Invariants:
+//   - Writing a checkpoint changes and deletes nothing, so the previous one stays whole
+//     whether or not the new one is finished.
+//   - Write returns a checkpoint only when all its packs are durable.
+//   - A checkpoint's last commit is never before that of the previous checkpoint.
+//   - The ledger's accounts equal a recount of the tree, which is what Check verifies.
 package checkpoint
 
 import (

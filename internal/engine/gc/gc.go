@@ -1,4 +1,5 @@
-// Package gc deletes what a database no longer needs.
+// Package gc is the garbage collector: it deletes what a database no longer needs. It
+// traces no pages, since the ledger's reference counts say when each object died.
 //
 // A round has four steps, and may die after any of them:
 //
@@ -8,9 +9,11 @@
 //  3. Wait, for those who are still reading an earlier manifest, and delete.
 //  4. Have the database take the deleted objects out of its ledger.
 //
-// So nothing is deleted before it is declared dead, and nothing is forgotten
-// before it is deleted. A collector that has been replaced may go on deleting:
-// what its manifest declared dead is dead in every later one.
+// Invariants:
+//   - Nothing is deleted before a manifest has declared it dead.
+//   - An object leaves the ledger only after it has been deleted.
+//   - What one manifest declares dead is dead in every later one. So a collector that
+//     has been replaced may go on deleting.
 package gc
 
 import (

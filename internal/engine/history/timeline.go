@@ -1,4 +1,5 @@
-// Package history reads a database's past from one manifest: where a restore
+// Package history is the arithmetic of point-in-time recovery, from checkpoints and
+// archived log. It reads a database's past from one manifest: where a restore
 // starts, which checkpoints are worth keeping, and which objects are garbage.
 // It writes nothing.
 //
@@ -6,8 +7,12 @@
 //	checkpoints  |------:---|--------|----|--|-|-| current
 //	log          |======:===========================
 //
-// The base is the last checkpoint at or before the horizon. Every later moment
-// is some checkpoint from the base on, and the log after that.
+// The base is the last checkpoint at or before the horizon.
+//
+// Invariants:
+//   - The state at any time from the horizon on is some checkpoint from the base on,
+//     and the log after that. A gap in that log is reported as corruption.
+//   - Thinning never drops the base, the current checkpoint, or one that has ingested pages.
 package history
 
 import (

@@ -3,8 +3,14 @@
 // They are rows of a tree of their own, so they cost a checkpoint in proportion
 // to what it changed, and are published atomically with the data.
 //
-// Time in the ledger is the checkpoint Number. Checkpoint K may need an object
-// if Born <= K < Died, and never otherwise.
+// The technique is reference counting, with birth and death times as in ZFS. A pack's
+// account counts its live bytes, and a blob's counts its references. An object dies in
+// the checkpoint that brings its count to zero. Time in the ledger is the checkpoint Number.
+//
+// Invariants:
+//   - Checkpoint K may need an object if Born <= K < Died, and never otherwise.
+//   - No page is freed twice.
+//   - No count goes below zero. One that would is reported as corruption.
 package ledger
 
 import (

@@ -4,6 +4,12 @@
 // Manifests are numbered from 1. Each is created only by someone who has read
 // the one before, and none is ever deleted, so creating the next is a
 // compare-and-swap on the whole database.
+//
+// Invariants, from each manifest to the next:
+//   - The epoch, the horizon, the last archived commit and the checkpoint never go back.
+//   - A listed epoch keeps its window and its lease, and its floor never falls. Once it
+//     has ended, its last slot is fixed.
+//   - No manifest follows one that has purged the database.
 package manifest
 
 import (

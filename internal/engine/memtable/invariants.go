@@ -8,9 +8,12 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// checkApplied verifies that a search from the head of the list, which uses neither the
-// finger nor the hints that put did, finds each of a commit's writes as the newest version.
+// checkApplied verifies that a commit is later than the one before. It also verifies that a search from the
+// head of the list, which uses neither the finger nor the hints that put did, finds each of the commit's writes as the newest version.
 func (t *Table) checkApplied(seq base.Seq, b kv.Batch) error {
+	if seq <= t.last {
+		return fmt.Errorf("commit %d is applied after commit %d", seq, t.last)
+	}
 	for _, w := range b.Writes {
 		_, n := t.list.seek(w.Key)
 		if n == nil || !bytes.Equal(n.key(), w.Key) {

@@ -1,5 +1,14 @@
 // Package memtable holds the commits since the last checkpoint, in key order
-// and with every version, so that a reader can see them as of any commit.
+// and with every version, so that a reader can see them as of any commit (MVCC).
+//
+// It is a skip list in an arena, with one writer and any number of readers, who take no
+// lock. Each key has a chain of versions. The deletion of a span is kept once, as a range
+// tombstone, which the code calls a clear.
+//
+// Invariants:
+//   - Commits are applied in the order of their sequence numbers, so each key's versions
+//     run from the newest to the oldest.
+//   - Nothing is overwritten or removed, so what a reader sees as of an applied commit never changes.
 package memtable
 
 import (
@@ -18,6 +27,7 @@ type Table struct {
 	list   skiplist
 	clears atomic.Pointer[[]clearing] // in commit order; only appended to
 	blobs  []base.BlobRef
+	last   base.Seq // the last commit that was applied
 }
 
 // clearing is the deletion of a span. They come from schema changes, so they
@@ -45,6 +55,7 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 	if invariants.Enabled {
 		invariants.Must("memtable", t.checkApplied(seq, b))
 	}
+	t.last = seq
 }
 
 // ApplyIn is Apply for a commit that may have brought Space.

@@ -1,5 +1,11 @@
-// Package page is the format of one node of a tree: a sorted run of keys and
-// values that is searched where it lies, with no parsing and no allocation.
+// Package page is the format of one node of a tree. It is a slotted page: an array of
+// offsets, and then the sorted keys and values. A binary search reads it in place,
+// with no parsing and no allocation.
+//
+// Invariants, which both Encode and Decode check, so that the accessors need not:
+//   - A page has at least one entry, and its keys rise strictly.
+//   - Every offset lies within the page.
+//   - A page is above level 0 if and only if it is an interior page.
 package page
 
 import (

@@ -159,7 +159,7 @@ func (t Tree) Graft(ctx context.Context, w *pack.Writer, shape btree.Shape, graf
 	return t, effects, err
 }
 
-// Evacuate is tree.Evacuate for the main tree and the quarantine's own two. The layers
+// Evacuate is btree.Tree.Evacuate for the main tree and the quarantine's own two. The layers
 // cannot be rewritten, so they keep their packs live.
 func (t Tree) Evacuate(ctx context.Context, w *pack.Writer, e btree.Evacuation) (Tree, btree.Move, error) {
 	var all btree.Move

@@ -183,7 +183,7 @@ func (t Tree) Spans(ctx context.Context) (spans []kv.Span, _ error) {
 	return spans, nil
 }
 
-// Check is tree.Check for the main tree and all that is in quarantine.
+// Check is btree.Tree.Check for the main tree and all that is in quarantine.
 func (t Tree) Check(ctx context.Context, census *btree.Census) error {
 	if err := t.open(t.main).Check(ctx, census); err != nil {
 		return err

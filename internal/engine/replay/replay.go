@@ -2,6 +2,10 @@
 //
 // Nobody reads the states in between, so commits need not be applied one by one.
 // Pieces of the log are fetched, decoded and sorted in parallel, and then merged.
+// This is a parallel merge sort in which the later write of a key replaces the earlier.
+//
+// The invariant is that the batches cover the commits in order and without a gap, so
+// applying them has the same effect as applying each commit in turn.
 package replay
 
 import (

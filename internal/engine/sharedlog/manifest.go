@@ -1,9 +1,17 @@
-// Package sharedlog runs the logs that a node's quiet databases share.
+// Package sharedlog runs the logs that a node's quiet databases share. This is group
+// commit across databases: one request to the store makes the commits of many durable.
 //
 // Package wal writes such a log's slots. This package keeps its manifests, and has
 // a type for each party to the protocol in docs/shared-log.md: a Pool starts a node's
 // logs and raises their floors, a Reader follows or ends the logs of other nodes, and
 // a Collector deletes those that are finished or abandoned.
+//
+// Invariants:
+//   - A log's state only moves forward: open, closed, ended, collected.
+//   - Only the writer raises the floor, only while the log is open, and only past parts
+//     that their members have archived.
+//   - The first end that is recorded for a log is its end for ever.
+//   - Manifests and seals are never deleted.
 package sharedlog
 
 import (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/histogram"
+	"github.com/varvedb/varve/internal/base/invariants"
 )
 
 const (
@@ -124,6 +125,9 @@ func (r *Recorder) recordNew(c *Call) {
 		d.entries[c.Shape] = e
 		r.entries.Store(entryKey{c.DB, c.Shape}, e)
 		r.shapes++
+		if invariants.Enabled {
+			invariants.Must("activity", r.checkLocked())
+		}
 	}
 	e.count(c)
 }

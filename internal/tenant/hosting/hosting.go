@@ -1,5 +1,9 @@
 // Package hosting keeps the databases that are open in this process. Each is
 // opened on first use, once, and again if it is needed after it has stopped.
+// Callers that want a database while it is being opened all wait for that one opening.
+//
+// The invariant is that a node has at most one instance of a database: it starts to open
+// the next only when the last has finished closing.
 package hosting
 
 import (

@@ -1,6 +1,13 @@
 // Package quota keeps one tenant from taking all of a node's connections, its
 // memory for large statements, or its processors. The store client, the memtables
 // and the cache each see to their own sharing.
+//
+// This is admission control. Connections and memory have fixed limits. The limit on a
+// tenant's running statements is set by feedback, and only while the processors are
+// saturated and several tenants are active.
+//
+// The invariant is that a statement whose transaction holds locks never waits for a
+// turn, since the statements ahead of it may be waiting for those locks.
 package quota
 
 import (

@@ -1,5 +1,14 @@
 // Package system keeps what all of a store's databases share: their names and
 // the accounts that may use them. Both live in the system database.
+//
+// Every node reads a copy of the whole of it, which is a cache with a lease (Cache).
+// The owner of the system database invalidates those copies when it makes a change
+// (Invalidator). A Change is a compare-and-swap, with a condition for each part.
+//
+// Invariants:
+//   - No node acts on a copy that is older than MaxAge.
+//   - A change that takes a name or a privilege away succeeds only when every earlier
+//     copy has been invalidated or has expired.
 package system
 
 import (
