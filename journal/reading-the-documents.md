@@ -64,4 +64,16 @@ Mending only the sentences that were misread would have left the same habits eve
 Where the code has one word for two things, as with *base* and *spill*, the glossary gives both senses, since a new word in the documents alone would not lead a reader to the code.
 
 `TestLinksInDocumentsResolve` and `TestPathsInDocumentsExist` now fail if a relative link, a heading that a link names, or a path under `internal/` does not exist. They would have caught none of the stale statements above, whose package names were written without a path.
-The rewritten pages have not had a second such reading.
+
+### A second reading
+The README, the architecture, the commit path and the shared log were then read by another reader, again before the code. Nothing in the README was misread. In the other three, the words were now clear, and what was left were missing steps and rules stated too broadly.
+
+| the page said | the reader | the truth |
+|---|---|---|
+| A transaction reads from a snapshot, new snapshots include only durable commits, and locks are released before durability. | could not see how the next transaction on a hot row ever passes validation | A snapshot moves forward while what was read is unchanged, and a transaction that may write can move to commits that are not yet durable. None of the three pages said so. |
+| "No name is used twice", and only the database that wrote an object deletes it | found both contradicted by the shared log's page | A late request can fill a deleted slot again, and any node may delete the segments of a shared log. |
+| A branch starts "from the source's newest manifest, that is, from its present state" | wondered whether it lacks the last ten seconds | The source archives its log first. |
+| After a conflict the client gets an error "only if" a result differs | believed it | Some transactions cannot be replayed, and the number of replays is bounded. |
+| A segment's base is the slot "whose records it follows on from" | did not understand it | It is the highest slot that was won when the segment was sent. |
+
+Those passages were mended. The page of the shared log's model, whose cells were still fragments such as "nor does a collector", was rewritten from the model. The other rewritten pages have not had a second reading.
