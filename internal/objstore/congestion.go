@@ -17,6 +17,10 @@ import (
 //
 // There is no limit until the log has been seen to suffer, so a wide link has no slow start.
 //
+// That rule hears of a queue only when the probes in it come back, and a transfer cannot be recalled.
+// A sudden flood would meanwhile queue many seconds' worth. So bulk transfers also
+// pause for as long as the probes that are still on their way are overdue.
+//
 // A log that is delayed carries more in each segment. If it already takes much of the link,
 // a queue therefore feeds on itself, and the rule above would be too slow. On such a tight
 // link the limit is trimmed at the first sign of a queue, and grows again only gradually.
@@ -56,6 +60,7 @@ const (
 
 // probe is what the link was doing when one of the log's PUTs was sent.
 type probe struct {
+	sent  time.Time
 	bytes int64
 	quiet bool
 	// stale is set while more is in flight than a limit that has just been cut.
@@ -71,6 +76,10 @@ type congestion struct {
 	usualCount  int
 	measuredAt  time.Time
 	remeasuring int // rounds for which the link is still to be kept quiet
+
+	// unanswered holds the times of the probes in flight that were sent after every answered one, in order.
+	unanswered   []time.Time
+	overdueAfter time.Duration // zero until the usual latency is known
 
 	round       round
 	wasSlow     bool // the last round
@@ -113,8 +122,25 @@ func (c *congestion) allowedBytes() int64 {
 	return c.limit
 }
 
-// observe takes in how long a probe took.
-func (c *congestion) observe(now time.Time, p probe, latency time.Duration) {
+// logIsOverdue reports whether several probes in a row have gone unanswered, for longer than chance explains.
+func (c *congestion) logIsOverdue(now time.Time) bool {
+	return c.overdueAfter > 0 && len(c.unanswered) >= fewestProbes && now.Sub(c.unanswered[0]) > c.overdueAfter
+}
+
+// expect takes in a probe that is being sent. Either observe or forget must follow.
+func (c *congestion) expect(p probe) { c.unanswered = append(c.unanswered, p.sent) }
+
+// forget drops a probe that failed in a way that says nothing about the link.
+func (c *congestion) forget(p probe) {
+	if i := slices.IndexFunc(c.unanswered, p.sent.Equal); i >= 0 {
+		c.unanswered = slices.Delete(c.unanswered, i, i+1)
+	}
+}
+
+// observe takes in a probe that has just come back.
+func (c *congestion) observe(now time.Time, p probe) {
+	latency := now.Sub(p.sent)
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(sent time.Time) bool { return !sent.After(p.sent) })
 	if p.stale {
 		c.round.began = now // the log is not idle
 		return
@@ -141,6 +167,9 @@ func (c *congestion) endRound(now time.Time) {
 		c.remeasuring--
 	} else {
 		c.adjust(quiet)
+	}
+	if c.usualCount >= fewestProbes {
+		c.overdueAfter = time.Duration(float64(c.usualLatency()+targetDelay) / beyondChance)
 	}
 	old := now.Sub(c.measuredAt) > remeasureAfter
 	if !quiet && (c.usualCount < fewestProbes || old && c.round.pressed) {

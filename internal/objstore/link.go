@@ -116,7 +116,11 @@ func (l *link) leave(r *request) {
 
 // tryAdmitLocked always admits a lone transfer, so that none is too big to send.
 func (l *link) tryAdmitLocked(bytes int64) bool {
-	if l.transfers > 0 && l.bytes+bytes > l.congestion.allowedBytes() {
+	allowed := l.congestion.allowedBytes()
+	if l.congestion.logIsOverdue(time.Now()) {
+		allowed = minLimitBytes
+	}
+	if l.transfers > 0 && l.bytes+bytes > allowed {
 		return false
 	}
 	l.transfers++
@@ -140,18 +144,32 @@ func (l *link) notePeakLocked() {
 	round.pressed = round.pressed || len(l.waiting) > 0
 }
 
-// beginProbe describes the link as one of the log's PUTs sets out.
+// beginProbe describes the link as one of the log's PUTs sets out. Either endProbe or dropProbe must follow.
 func (l *link) beginProbe(bytes int64) probe {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lone := l.transfers <= 1
-	return probe{bytes: bytes, quiet: lone || l.bytes <= minLimitBytes, stale: !lone && l.bytes > l.congestion.allowedBytes()}
+	p := probe{
+		sent:  time.Now(),
+		bytes: bytes,
+		quiet: lone || l.bytes <= minLimitBytes,
+		stale: !lone && l.bytes > l.congestion.allowedBytes(),
+	}
+	l.congestion.expect(p)
+	return p
 }
 
-func (l *link) endProbe(p probe, latency time.Duration) {
+func (l *link) endProbe(p probe) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.congestion.observe(time.Now(), p, latency)
+	l.congestion.observe(time.Now(), p)
+	l.refillLocked()
+}
+
+func (l *link) dropProbe(p probe) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.congestion.forget(p)
 	l.refillLocked()
 }
 

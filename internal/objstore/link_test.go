@@ -214,3 +214,34 @@ func crowdCarryingLog(t *testing.T) (p99 time.Duration, rate float64) {
 	})
 	return p99, rate
 }
+
+// Images arrive at 90 MB/s whether or not the link takes them, on a link that has never been full.
+func TestTheFirstFloodOfANarrowLinkDelaysTheLogOnlyBriefly(t *testing.T) {
+	const calm, flood = 3 * time.Second, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		store := simstore.New(sink{simstore.NewMemory()}, 1)
+		defer store.Close()
+		store.SetFaults(withLink(simstore.Typical(), 37_500_000))
+		client := objstore.NewClient(store.Bucket("node"), objstore.Config{Seed: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), calm+flood)
+		defer cancel()
+		log := &carryingLog{client: client, durable: time.Now(), from: time.Now().Add(calm)}
+		data := make([]byte, 2<<20)
+
+		var all sync.WaitGroup
+		for slot := 0; ctx.Err() == nil; slot++ {
+			all.Go(func() { log.send(ctx, slot, data) })
+			if time.Now().After(log.from) {
+				all.Go(func() { _ = client.Create(ctx, fmt.Sprint(slot, "/x"), data[:(2<<20)>>(slot%4)], nil) }) // most are cut off at the end
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		all.Wait()
+		slices.Sort(log.waits)
+		median, longest := log.waits[len(log.waits)/2], slices.Max(log.waits)
+		t.Logf("commit p50 %v, longest %v", median.Round(time.Millisecond), longest.Round(time.Millisecond))
+		if longest > time.Second {
+			t.Error("commits wait behind the flood")
+		}
+	})
+}

@@ -200,13 +200,14 @@ func (c *Client) call(ctx context.Context, r *request) reply {
 	if !r.isProbe() {
 		return r.call(c.awaitingDate(ctx))
 	}
-	p, start := c.link.beginProbe(r.bytes), time.Now()
+	p := c.link.beginProbe(r.bytes)
 	got := r.call(c.awaitingDate(ctx))
-	latency := time.Since(start)
 	// On a link that is full enough, every probe times out. The store is then still answering others.
-	starved := errors.Is(ctx.Err(), context.DeadlineExceeded) && c.Silence() < latency/2
+	starved := errors.Is(ctx.Err(), context.DeadlineExceeded) && c.Silence() < time.Since(p.sent)/2
 	if got.answered() || starved && !p.quiet {
-		c.link.endProbe(p, latency)
+		c.link.endProbe(p)
+	} else {
+		c.link.dropProbe(p)
 	}
 	return got
 }
