@@ -20,6 +20,7 @@ const shortParam = 255
 
 // Argument returns the value and the type of a parameter, which came through the protocol or was
 // lifted out of the text. Plans are keyed by these types, so there are few: a length is not part of one.
+// The value shares v's memory, which must never change, and must not be part of a larger buffer.
 func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 	text := encodings.BytesToString(v.Raw())
 	switch t := v.Type(); {
@@ -39,9 +40,9 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 		width = unbounded
 	}
 	if collation := (&Builder{Ctx: ctx}).connection(); !v.IsBinary() && v.Type() != sqltypes.Bit && collation != sql.Collation_binary {
-		return strings.Clone(text), stringType(collation, width), nil
+		return text, stringType(collation, width), nil
 	}
-	return asBytes(strings.Clone(text)), stringType(sql.Collation_binary, width), nil
+	return asBytes(text), stringType(sql.Collation_binary, width), nil
 }
 
 var errIllegalValue = sqlerr.Code{Number: 1367, State: "22007"}

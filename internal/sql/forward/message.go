@@ -13,6 +13,7 @@
 package forward
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -216,6 +217,9 @@ func (r reader) request() (o Request, statement []byte) {
 		o.State = new(r.state())
 	}
 	o.Describe, o.Progress, o.Args = r.flag(), r.progress(), r.values()
+	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it
+		o.Args[i] = sqltypes.MakeTrusted(arg.Type(), bytes.Clone(arg.Raw()))
+	}
 	return o, r.Bytes()
 }
 
