@@ -88,7 +88,23 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 // is moved again, closed as idle, or that node fails or drains.
 func (c *Cluster) Move(ctx context.Context, id base.DatabaseID, target rpc.ID) error {
 	_, err := adopt.Call(ctx, c.Peers, target, adoption{DB: id, Pinned: true, WarmLimit: warmLimit})
+	if err == nil {
+		c.awaitListing(ctx, id, target)
+	}
 	return err
+}
+
+// awaitListing gives etcd a moment to tell this node of a database's new owner, so that an operator who
+// looks straight after a move sees it. The move is complete whether or not etcd does so.
+func (c *Cluster) awaitListing(ctx context.Context, id base.DatabaseID, owner rpc.ID) {
+	const limit, pause = 3 * time.Second, 2 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for c.Directory.Current() && c.Directory.Assignment(id).Owner != owner {
+		if clock.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
 }
 
 func (c *Cluster) adopt(ctx context.Context, a adoption) error {
