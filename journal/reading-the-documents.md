@@ -57,6 +57,9 @@ Trying the pages on the running program found statements that were untrue, or ad
 - "Every `CALL varve...`" was said to need `SUPER`, but a tenant may cancel its own jobs.
 - A database was said to have 47 time series, and has 53. The widest gap between checkpoints was given as 12 hours, which holds only for the default retention period.
 
+`performance.md` was read last, and so not quite cold. It used *the number*, *in turn*, *the others*, *rate held*, *share of linear* and *sound* without explaining them, and its *rows* were sometimes a database's and sometimes its own tables'. It also said that
+everything below one heading was measured on release 0.1.0, after newer figures had been added there.
+
 The changelog had the changed defaults scattered among some fifty other entries, several of them under "Added", including one that can cost $1,300 a month. They are now in one table near the top, each with the way back.
 
 ## What was done
