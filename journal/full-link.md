@@ -101,6 +101,38 @@ With real processes the p99 went from 351, 338 and 294 ms to 290, 265 and 205, i
 about 70 ms. One known difference is that it settles for ten seconds, and the benchmark for four. The first flood on a link that has never been full still delays the log for some seconds.
 A bulk load on a wide link ran at 99 and 117 MB/s with no limit, and at 114 and 102 with the first one.
 
+## The first flood
+
+A line for each second, of the controller and of the longest queue for a row, showed two separate faults behind the runs that took seconds.
+
+The first showed at 1,000 commits/s. With no limit yet, the flood held the log at 1 to 2 s for seven seconds. A round ends only when its probes have come back through
+the queue, so the fuller the link, the later the controller hears of it, and what it has let through meanwhile cannot be recalled. Our tests had all allowed time to settle, and so hid this.
+
+Slow start would tax every wide link, and an idle limit is forgotten within minutes, so it would seldom be in force when needed. We did not build it. Instead the link watches the probes that are *still
+on their way*. While five in a row are unanswered, and the oldest is as late as would cut the limit at once (about 260 ms), no bulk transfer starts beyond the floor. It needs no undoing, since the next answer ends it.
+
+| on virtual time | before | with the pause |
+|---|---|---|
+| a commit's median in the first ten seconds of a flood | 1.3 to 1.4 s | 114 to 119 ms |
+| the longest | 4.9 to 5.0 s, in four runs | 0.7 to 0.8 s, in over a hundred |
+| the wide links' tests | pass | pass, in 120 runs |
+| runs in which a neighbour gets under the 3 MB/s that its test asks for, on a link that narrows suddenly | 2 of 597 | 1 of 601, and 1 of another 120 |
+
+The last row is an older fault, which we have not mended. Pausing sooner, at about 200 ms, made no difference that we could see with real processes.
+
+## Eight cores are not enough
+
+We expected that to mend the runs on eight cores. **It did not.** In those the limit settled within seconds, and the log's PUTs took 140 to 200 ms nearly throughout. What grew was the queue for the hottest row,
+to between 250 and 500, and then the client's own backlog. The node was using 4.5 to 5.5 cores and the client about 2, on the eight that they shared with the store. A refused image has already been sent, and is sent three times, so the node
+reads far more than the 90 MB/s that are offered, and its allocation rose from about 450 to 800 MB/s when refusals began. With no idle processor, round trips slow down, and a row that is held for five of them falls behind.
+Once it is shed, clients that retry for ever take more of the processors still.
+
+Our next guess was that pipelining would then cure it. It only helps: `98e39c7`, confined to eight cores, had a p99 of 10,641, 299 and 10,338 ms, and 6,369, 404 and 1,236 with pipelining.
+On all 32 it had 197, 249, 198, 282 and 273 ms, and no transaction without an image took over 0.7 s. So we take the cause to be the want of CPU. When we ran three such benchmarks at once on a host that also withheld processors, sixteen cores fell behind too.
+
+A profile found that each parameter was copied twice. For images the second copy was 29% of the node's allocation and 13% of its CPU, and is gone. The next step would be to refuse a large packet from its header, and
+discard it unread. The header does not say whether the packet holds one large value or many small rows, so that needs more thought than we gave it.
+
 ## Still waiting with a row
 
 - A commit of many rows waits for room in the memtable, and for its own log to be uploaded, with its locks held.

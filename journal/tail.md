@@ -40,6 +40,9 @@ The first machine was a slower one, and has no run with the trunk as it is, so a
 One processor saves a third, since nothing is ever woken. But any node may be given a database at any moment, and one processor would put its commits behind
 every collection. An event loop for forwarded sessions would get that saving safely. It would mean replacing the wire library's goroutine for each connection.
 
+A later profile, of one run at 1,500 commits/s on a busy machine, looked for copies and encoding, and found little. On the forwarding node, system calls were 29% and the scheduler 24%. All of `Link.Run`, which
+encodes the request and decodes the reply, was 12%. On the owner, reading and writing the shared connection took 17%, and the messages under 6%. A better encoding could not reach the target, so we left the protocol alone.
+
 ## A store of 5 ms
 A commit waits on average 5 ms for the next segment, at the default pace of 100 a second, and then 5 for the store. So a p50 of 12 ms leaves 2 for everything else, and
 we take 4. With `--pace 200` it is 10.9 ms, for twice the bill. We kept the default.
