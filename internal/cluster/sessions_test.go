@@ -217,6 +217,28 @@ func TestNamedLocksAreOnePerDatabaseAndLostLoudly(t *testing.T) {
 	}
 }
 
+// A statement can hear of the move before the old owner has closed the database.
+func TestAHolderOfTableLocksThatMeetsAMoveIsDisconnected(t *testing.T) {
+	r := newRig(t, nil)
+	for _, node := range []string{"a", "b", "a", "b"} {
+		holder, other := r.dial(node, "root@/d"), r.dial("c", "root@/")
+		other.must("call varve.move('d', 'b')")
+		holder.must("lock tables t write")
+		last := make(chan string)
+		go func() {
+			reply := "(10)"
+			for reply == "(10)" || strings.HasPrefix(reply, "error 5000") {
+				reply = holder.run("select v from t for update")
+			}
+			last <- reply
+		}()
+		other.must("call varve.move('d', 'c')")
+		if reply := <-last; reply != "disconnected" {
+			t.Errorf("the holder on %s got %s", node, reply)
+		}
+	}
+}
+
 func TestOneDatabaseCannotTakeEveryConnection(t *testing.T) {
 	r := newRig(t, func(cfg *server.Config) { cfg.MaxPerDatabase = 2 })
 	first := r.dial("a", "root@/d").must("select * from t")

@@ -33,6 +33,12 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		facts.Tries, facts.InTransaction, facts.CommitsFirst = tries, inTransaction, commitsFirst(req.statement)
 		req.statement, req.using = sent, nil
 		elsewhere, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
+		if moved && s.locks.heldIn(elsewhere.DB) {
+			// The watcher would do this once the database has closed. Until then the statement
+			// would be sent after the database, to a node that knows nothing of the locks.
+			s.Kill()
+			return nil, sqlerr.Translate(err)
+		}
 		switch rerun.Decide(facts) {
 		case rerun.CarryOn:
 			return nil, elsewhere

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -61,6 +62,11 @@ func (l *lockSet) findNamedLocks(ctx *sql.Context) (err error) {
 	}
 	l.database = d
 	return nil
+}
+
+// heldIn reports whether the session held a lock in a database when watch was last called.
+func (l *lockSet) heldIn(id base.DatabaseID) bool {
+	return l.pin != nil && l.database.Manager().DB().ID() == id
 }
 
 // watch is called after each statement. While the session holds a lock, it keeps the database open,
