@@ -136,6 +136,16 @@ so the judge had never been told. Allowing 1041 everywhere would have hidden a l
 changed the load to suit the server. Instead the clients count the reads that overlap each, and a refusal with fewer than twelve still breaks the rule.
 The limit is the node's, so three tenants can use it up for everyone. That is not mended.
 
+## A lock that met a move
+The long run on twelve clusters found one bug, four times in 11,184 uses of `LOCK TABLES`. Neither rehearsal had. A holder got error 1235, "release this session's
+locks before it uses another database", though it had named no other. Its own database was being moved. A watcher disconnects holders once
+the old owner has closed the database, but a statement can hear of the move sooner, and the router took that for a second database. No exclusion was
+broken. By reading, a holder of `GET_LOCK` on the owner had the same window, in which it would have been forwarded without its lock.
+
+Now a statement that finds its locks' database elsewhere ends the session itself. A holder that reads in a loop during a move
+got 1235 in 25 of 32 tries before, and in none after. Test: `cluster` TestAHolderOfTableLocksThatMeetsAMoveIsDisconnected.
+The earlier test had waited for the disconnection, and accepted any reply on the way.
+
 ## The load is dear
 
 Offered 5,000 commits a second, an owner held to six cores took about 2,200. Nearly half of its time went on
