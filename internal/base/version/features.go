@@ -41,6 +41,8 @@ const (
 	HeatMapRows
 	// KeptLocks adds the variable varve_keep_locks_during_uploads to the sessions that nodes forward. It stores nothing.
 	KeptLocks
+	// PreparedDatabases sends, with a prepared statement, the database that it was prepared in. It stores nothing.
+	PreparedDatabases
 
 	end
 )
@@ -63,6 +65,8 @@ var features = [end]Feature{
 	StandbyPositions: {Release: "0.2.0", Summary: "standbys that keep up when listings lag (already in force)"},
 	HeatMapRows:      {Release: "0.2.0", Summary: "warming a cache with rows instead of whole pages"},
 	KeptLocks:        {Release: "0.2.0", Summary: "sessions that keep their locks during uploads (already in force)"},
+
+	PreparedDatabases: {Release: "0.2.0", Summary: "prepared statements that keep their database (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

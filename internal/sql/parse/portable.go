@@ -1,9 +1,12 @@
 package parse
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/base/codec"
 )
 
 // origin is what, besides its text, decides how a statement was parsed.
@@ -14,6 +17,7 @@ const (
 	pipesAsConcat
 	forShare // release 0.1.0 sent it, with FOR UPDATE written for FOR SHARE
 	prepared
+	hasDatabase // only in an encoded statement, where the name, after its length, then precedes the text
 )
 
 func (o origin) with(flag origin, set bool) origin {
@@ -40,18 +44,81 @@ func Use(name string) *Statement {
 // Reusable reports whether the statement was made to be run many times.
 func (s *Statement) Reusable() bool { return s.origin&prepared != 0 }
 
+// InDatabase returns a copy of a prepared statement that runs in the given database, or with none if
+// that is empty, whichever is current when it is executed. A statement that acts on the session's own
+// current database, or has no use for one, is returned as it is.
+func (s *Statement) InDatabase(name string) *Statement {
+	switch ast := s.AST.(type) {
+	case *sqlparser.Use, *Begin, *End, *sqlparser.Kill, *sqlparser.Execute, *sqlparser.Deallocate:
+		return s
+	case *Drop:
+		if ast.Object == DatabaseObject {
+			return s
+		}
+	}
+	bound := *s
+	bound.database = &name
+	return &bound
+}
+
+// HasDatabase reports whether the statement has a database of its own, from InDatabase.
+func (s *Statement) HasDatabase() bool { return s.database != nil }
+
+// Database returns what InDatabase was given. Any other statement runs in the current database.
+func (s *Statement) Database(current string) string {
+	if s.database == nil {
+		return current
+	}
+	return *s.database
+}
+
+// WithoutDatabase undoes InDatabase, for a node that lacks version.PreparedDatabases.
+func (s *Statement) WithoutDatabase() *Statement {
+	if s.database == nil {
+		return s
+	}
+	plain := *s
+	plain.database = nil
+	return &plain
+}
+
 // Append appends what Decode needs to make the same statement in another process.
-func (s *Statement) Append(dst []byte) []byte { return append(append(dst, byte(s.origin)), s.Text...) }
+func (s *Statement) Append(dst []byte) []byte {
+	dst = append(dst, byte(s.origin.with(hasDatabase, s.database != nil)))
+	if s.database != nil {
+		dst = codec.AppendBytes(dst, []byte(*s.database))
+	}
+	return append(dst, s.Text...)
+}
 
 // EncodedBytes returns how much Append appends.
-func (s *Statement) EncodedBytes() int { return 1 + len(s.Text) }
+func (s *Statement) EncodedBytes() int {
+	textless := Statement{database: s.database}
+	return len(textless.Append(nil)) + len(s.Text)
+}
 
 // Decode is the inverse of Append.
 func Decode(data []byte) (*Statement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("a statement is missing")
 	}
-	from, text := origin(data[0]), string(data[1:])
+	from, data := origin(data[0]), data[1:]
+	if from&hasDatabase == 0 {
+		return decodeText(string(data), from)
+	}
+	length, n := binary.Uvarint(data)
+	if n <= 0 || length > uint64(len(data)-n) {
+		return nil, errors.New("a statement's database is cut short")
+	}
+	database, text := data[n:][:length], data[n:][length:]
+	s, err := decodeText(string(text), from&^hasDatabase)
+	if err != nil {
+		return nil, err
+	}
+	return s.InDatabase(string(database)), nil
+}
+
+func decodeText(text string, from origin) (*Statement, error) {
 	if from&prepared == 0 {
 		if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
 			return s, nil

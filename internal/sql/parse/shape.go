@@ -17,8 +17,8 @@ const (
 // lists of values collapsed. So calls that differ only in their data have the same shape, and it
 // holds none of that data. It is computed once for a statement that is cached.
 func (s *Statement) Shape() string {
-	if shape := s.shape.Load(); shape != nil {
-		return *shape
+	if s.shape != nil && s.shape.Load() != nil {
+		return *s.shape.Load()
 	}
 	var shape string
 	switch {
@@ -29,7 +29,9 @@ func (s *Statement) Shape() string {
 	default:
 		shape = s.render(s.Text, false)
 	}
-	s.shape.Store(&shape)
+	if s.shape != nil {
+		s.shape.Store(&shape)
+	}
 	return shape
 }
 

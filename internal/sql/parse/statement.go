@@ -53,7 +53,9 @@ type Statement struct {
 
 	tokens int // how many it has
 	origin origin
-	shape  atomic.Pointer[string]
+	shape  *atomic.Pointer[string] // shared with its copies; nil if it is not worth keeping
+
+	database *string // see InDatabase
 }
 
 // Extent is a part of a statement's Text.
@@ -80,7 +82,7 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		return nil, "", err
 	}
 	end := l.at
-	s = &Statement{origin: from}
+	s = &Statement{origin: from, shape: new(atomic.Pointer[string])}
 	if alter, ok := alterReadOnlyFrom(tokens); ok {
 		s.AST = alter
 	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {

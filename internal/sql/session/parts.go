@@ -89,7 +89,7 @@ func (e *Engine) addTransactionParts(s *Session) {
 }
 
 func (e *Engine) addStatementParts(s *Session) {
-	s.prepared = &preparedStatements{vars: s.vars, tracker: s.tracker, tx: s.tx, parser: s.parser, replayBudget: e.replayBudget}
+	s.prepared = &preparedStatements{state: s.BaseSession, access: s.access, vars: s.vars, tracker: s.tracker, tx: s.tx, parser: s.parser, replayBudget: e.replayBudget}
 	s.planner = &planner{
 		parser: s.parser, databases: s.databases,
 		state: s.BaseSession, access: s.access, vars: s.vars, catalog: e.catalog, plans: &e.plans, counts: &e.counts,

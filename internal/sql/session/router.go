@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -59,7 +60,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return result, err
 	}
 	first := peers.Self()
-	if _, isCommand := s.admin.command(req); r.remote.link != nil && (!isCommand || r.remote.flags.Has(forward.Bound|forward.Locking)) {
+	if r.remote.link != nil && (r.remote.flags.Has(forward.Bound|forward.Locking) || r.suitsLink(req)) {
 		first = r.remote.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
@@ -78,6 +79,12 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		r.closeLink()
 	}
 	return result, err
+}
+
+// suitsLink reports whether a request should first be tried on the node that ran the last one.
+func (r *router) suitsLink(req *request) bool {
+	_, isCommand := r.local.admin.command(req)
+	return !isCommand && r.local.prepared.checkRunnableOn(r.remote.link.Peer(), req) == nil
 }
 
 // follow notes which database a request is being sent after. One that needs the
@@ -152,14 +159,21 @@ func (r *router) closeLink() {
 
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s := r.local
+	peer, runs := r.remote.link.Peer(), s.prepared.named(req.statement)
+	if err := s.prepared.checkRunnableOn(peer, req); err != nil {
+		return nil, err
+	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
 	if (mayCommit || !r.remote.flags.Has(forward.Bound|forward.Locking)) && r.remote.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
 	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
+	if !peer.Supports(version.PreparedDatabases) {
+		message.Statement = req.statement.WithoutDatabase()
+	}
 	if r.remote.stale {
-		message.State = new(s.export(r.remote.link.Peer()))
+		message.State = new(s.export(peer))
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it
@@ -183,6 +197,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if err != nil {
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
+	s.prepared.completeFrom(peer, runs)
 	r.remote.flags, r.remote.stale, req.Progress = reply.State.Flags, false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
@@ -201,11 +216,8 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 // mayCommit reports whether running a request could make anything durable.
 func (r *router) mayCommit(req *request) bool {
 	s := r.local
-	st, wrote := req.statement, r.remote.flags.Has(forward.Wrote)
-	if execute, ok := st.AST.(*sqlparser.Execute); ok {
-		st = s.vars.Prepared(strings.ToLower(execute.Name))
-	}
-	if st == nil || req.describe {
+	st, wrote := s.prepared.named(req.statement), r.remote.flags.Has(forward.Wrote)
+	if req.describe {
 		return false
 	}
 	switch ast := st.AST.(type) {

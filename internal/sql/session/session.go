@@ -141,7 +141,7 @@ func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []
 	return st, args, rest, err
 }
 
-// Prepare parses a statement that may have placeholders.
+// Prepare parses a statement that may have placeholders. It will run in the database that is current now.
 func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 	err = s.tracker.parsing(text, func() (err error) {
 		if err = s.parser.affordParsing(s.process.Context(), text); err == nil {
@@ -149,7 +149,10 @@ func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 		}
 		return err
 	})
-	return st, err
+	if err != nil {
+		return nil, err
+	}
+	return st.InDatabase(s.GetCurrentDatabase()), nil
 }
 
 // Query runs one statement and returns all its rows.
@@ -245,6 +248,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
+	defer s.prepared.enter(req.statement)()
 	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req)); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -60,8 +61,19 @@ func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *se
 // NewWatchedEngines is NewForwardingEngine with something between the owner and its node.
 func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host) (front, owner *session.Engine, _ *hosting.Node) {
 	t.Helper()
+	return newEnginePair(t, bucket, wrap, version.Supported)
+}
+
+// NewOlderEngines is NewForwardingEngine for two nodes that each take the other for a build that lacks a cluster version.
+func NewOlderEngines(t testing.TB, bucket objstore.Bucket, lacked version.Cluster) (front, owner *session.Engine, _ *hosting.Node) {
+	t.Helper()
+	return newEnginePair(t, bucket, func(host tenant.Host) tenant.Host { return host }, version.Range{Oldest: version.Oldest, Latest: lacked - 1})
+}
+
+func newEnginePair(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host, build version.Range) (front, owner *session.Engine, _ *hosting.Node) {
+	t.Helper()
 	host, cache := newNode(t, dbtest.NewEnv(t, bucket))
-	near, far := rpctest.Listen(t), rpctest.Listen(t)
+	near, far := rpctest.ListenAs(t, build), rpctest.ListenAs(t, build)
 	owner = newEngine(t, wrap(host), cache, session.Cluster{Peers: far, Limits: forward.Limits{Sessions: 1000, RequestBytes: 64 << 20}})
 	return newEngine(t, Absent{host, far.Self()}, cache, session.Cluster{Peers: near}), owner, host
 }

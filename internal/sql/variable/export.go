@@ -95,7 +95,7 @@ func (s *Set) Export(to rpc.ID) []byte {
 	var all []portable
 	for x, at := range c.at {
 		if at > c.told && x.knownTo(to) {
-			all = append(all, s.portable(x))
+			all = append(all, s.portable(x, to))
 		}
 	}
 	c.told = c.count
@@ -106,10 +106,13 @@ func (s *Set) Export(to rpc.ID) []byte {
 	return buffer.Bytes()
 }
 
-func (s *Set) portable(x Name) portable {
+func (s *Set) portable(x Name, to rpc.ID) portable {
 	p := portable{Name: x.name, System: x.system, Prepared: x.prepared}
 	if x.prepared {
 		if st := s.prepared[x.name]; st != nil {
+			if !to.Supports(version.PreparedDatabases) {
+				st = st.WithoutDatabase()
+			}
 			p.Value = st.Append(nil)
 		}
 		return p

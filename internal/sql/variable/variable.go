@@ -9,6 +9,8 @@
 package variable
 
 import (
+	"iter"
+	"maps"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -135,6 +137,9 @@ func (s *Set) SetPrepared(name string, st *parse.Statement) {
 
 // Prepared returns the statement that PREPARE gave a lower-case name, or nil.
 func (s *Set) Prepared(name string) *parse.Statement { return s.prepared[name] }
+
+// AllPrepared yields the statements that have names.
+func (s *Set) AllPrepared() iter.Seq2[string, *parse.Statement] { return maps.All(s.prepared) }
 
 // PreparedCount returns how many statements have names.
 func (s *Set) PreparedCount() int { return len(s.prepared) }

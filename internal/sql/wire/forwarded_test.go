@@ -21,6 +21,7 @@ func TestForwarded(t *testing.T) {
 		"MultiStatements":                  TestMultiStatements,
 		"ErrorInTheMiddleOfAResult":        TestErrorInTheMiddleOfAResult,
 		"PreparedStatements":               TestPreparedStatements,
+		"BinaryStatementKeepsItsDatabase":  TestABinaryStatementKeepsItsDatabase,
 		"LoadDataLocal":                    TestLoadDataLocal,
 		"HalfAFileIsNotLoaded":             TestHalfAFileIsNotLoaded,
 		"RunawayStatementsStop":            TestRunawayStatementsStop,
