@@ -130,6 +130,7 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 	c.addRepairs(&in)
 
 	var state ledger.Checkpoint
+	var published *manifest.Manifest // not the chain's current one, which others may advance at any moment
 	ok := c.retry("checkpoint", func() (err error) {
 		done, err := c.env.admitCheckpoint(c.ctx, frozen.Bytes())
 		if err != nil {
@@ -145,6 +146,7 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 		return c.update(func(m *manifest.Manifest) {
 			m.Checkpoint, m.Archives = state, m.Archives[len(log.Archives):]
 			maintenance.edit(m)
+			published = m
 		})
 	})
 	if ok {
@@ -156,7 +158,7 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 		ingest.answer(nil)
 	}
 	if ok && request != nil {
-		request.published = c.chain.Current()
+		request.published = published
 		close(request.done)
 	}
 	return ok
