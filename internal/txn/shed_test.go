@@ -48,6 +48,7 @@ func TestWhoIsTurnedAway(t *testing.T) {
 				o.extra = func(a *application) {
 					time.Sleep(1500 * ms)
 					for range 10 {
+						time.Sleep(7 * ms) // the last probe has just left the queue, and so has made room for exactly one
 						tx := a.Begin(c.opts)
 						_, err := c.work(a.ctx, tx)
 						shed = shed || errors.Is(err, ErrShed)
