@@ -88,15 +88,25 @@ func TestANarrowLinkIsSharedAndTheLogGoesFirst(t *testing.T) {
 	narrow := withLink(simstore.Typical(), 37_500_000)
 	for name, before := range map[string]simstore.Faults{"always": narrow, "suddenly": simstore.Typical()} {
 		t.Run(name, func(t *testing.T) {
-			got := fillLink(t, before, narrow)
-			if got.logP99 > 300*time.Millisecond {
-				t.Error("the log waits behind bulk transfers")
+			// The neighbour makes only about 37 uploads in a run, so chance moves its rate by 0.2 MB/s.
+			// Its share is therefore judged by the mean of several runs, and each run is checked for starvation.
+			const runs = 3
+			var neighbour float64
+			for range runs {
+				got := fillLink(t, before, narrow)
+				if got.logP99 > 300*time.Millisecond {
+					t.Error("the log waits behind bulk transfers")
+				}
+				if got.images+got.packs+got.neighbour < 25 { // the log takes 6
+					t.Error("the link is underused")
+				}
+				if got.packs < 10 || got.images < 4 || got.neighbour < 2.5 {
+					t.Error("the link is not shared fairly")
+				}
+				neighbour += got.neighbour / runs
 			}
-			if got.images+got.packs+got.neighbour < 25 { // the log takes 6
-				t.Error("the link is underused")
-			}
-			if got.packs < 10 || got.images < 4 || got.neighbour < 3 {
-				t.Error("the link is not shared fairly")
+			if neighbour < 3.1 {
+				t.Errorf("the neighbour gets only %.1f MB/s", neighbour)
 			}
 		})
 	}

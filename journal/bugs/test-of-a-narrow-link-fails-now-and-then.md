@@ -1,0 +1,11 @@
+# The test of a neighbour's share of a narrow link failed now and then
+
+`TestANarrowLinkIsSharedAndTheLogGoesFirst/suddenly` failed about one run in 300 to 1,000, because a neighbour got under 3 MB/s.
+
+The test was at fault. The neighbour makes about 37 uploads in the measured ten seconds, and in 600 runs its rate formed one hump, with a mean of 3.75 MB/s,
+a standard deviation of 0.23 and a minimum of 3.0. No run starved it: the limit lay in the tail of chance.
+
+The test now makes three runs, with the same load and timing. Their mean must reach 3.1 MB/s, which is above the old limit, and each run must reach 2.5. Every other limit
+still applies to each run. So a system whose true rate is under 3 MB/s fails more surely than before. It failed none of 600 times.
+
+Measuring for longer would also have narrowed the spread, but would have diluted the ten seconds that are nearest to the link's change.
