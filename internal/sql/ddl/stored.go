@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -84,6 +85,9 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	final := must(parse.ParseOne(must(edited.Unqualified(c.db.Name())), mode.ParserOptions()))
 	if c.st.Params > 0 {
 		fail(errViewVariable.New("A view, a trigger or a procedure cannot contain a placeholder"))
+	}
+	if slices.ContainsFunc(final.Tokens, func(t parse.Token) bool { return t.Kind != parse.String && strings.ContainsRune(t.Text, 0) }) {
+		fail(errInvalidText.New("A name in a view, a trigger or a procedure cannot contain a zero byte")) // at which a dump would cut it off
 	}
 	// One trigger that release 0.1.0 could not parse would fail every write to its database.
 	if _, err := sqlparser.ParseWithOptions(context.Background(), final.Text, mode.ParserOptions()); err != nil {

@@ -171,6 +171,8 @@ func (d *draft) repairIndexHint(at int) bool {
 	switch last := d.closing(open); {
 	case first == at-4 || last < 0:
 		return false
+	case slices.ContainsFunc(d.tokens[open+1:last], func(t Token) bool { return t.Kind > Name && !t.Is(",") }):
+		return false // what is dropped is never parsed, yet a view or a routine would keep it in its text
 	case at == first || last == open+1 || d.at(open-1).Is("by"):
 		return d.replace(first, last, "")
 	}

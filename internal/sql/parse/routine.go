@@ -110,32 +110,17 @@ func (s *Statement) Parts() (p Parts) {
 			}
 		}
 	}
-	p.Parameters = s.Text[h.parameters.Start:h.parameters.End]
-	p.Body = s.Text[d.at(h.body).Start:d.at(end-1).End()]
+	if h.parameters.End > 0 {
+		open := slices.IndexFunc(s.Tokens, func(t Token) bool { return t.End() == h.parameters.Start })
+		list := commentedText(s.Text, s.Tokens[open:d.closing(open)+1], h.Object)
+		p.Parameters = list[1 : len(list)-1]
+	}
 	if h.Object == ViewObject {
 		p.Body = portableText(s.Text, s.Tokens[h.body:end])
+	} else if h.body < end {
+		p.Body = commentedText(s.Text, s.Tokens[h.body:end], h.Object)
 	}
 	return p
-}
-
-// portableText returns some tokens without comments, and with no name in the quotes of ANSI_QUOTES. A dump
-// puts a view inside a comment of its own, and does not set the sql_mode that the view was made under.
-func portableText(text string, tokens []Token) string {
-	var out strings.Builder
-	for i, t := range tokens {
-		if i > 0 {
-			gap := text[tokens[i-1].End():t.Start]
-			if strings.TrimSpace(gap) != "" {
-				gap = " "
-			}
-			out.WriteString(gap)
-		}
-		if t.Kind == Name && t.Text[0] == '"' {
-			t.Text = backquote(t.Value())
-		}
-		out.WriteString(t.Text)
-	}
-	return out.String()
 }
 
 // Enclosed reports whether one pair of parentheses is around all of an expression.

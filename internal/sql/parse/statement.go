@@ -147,7 +147,11 @@ func withoutWrappers(text string, wrappers [][2]int) string {
 	done := 0
 	for _, w := range wrappers {
 		if w[1] <= len(text) {
-			out.WriteString(text[done:w[0]] + " ")
+			out.WriteString(text[done:w[0]])
+			if strings.HasSuffix(text[done:w[0]], "--") { // which a blank would make the start of a comment
+				out.WriteString("/**/")
+			}
+			out.WriteByte(' ')
 			done = w[1]
 		}
 	}
