@@ -97,6 +97,17 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	return catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}, final.AST.(*sqlparser.DDL)
 }
 
+// checkedRoutine is routine for a view or a trigger. It checks the privileges of the very text that
+// is to be stored, so that no edit of the statement can change what they are needed for.
+func (c *storedCode) checkedRoutine(named string, needs func(*sqlparser.DDL) []plan.Privilege) (catalog.Routine, *sqlparser.DDL) {
+	stored, final := c.routine(named)
+	c.authorize(needs(final))
+	if c.definer != stored.Definer { // the maker has taken over, which is one more edit
+		return c.checkedRoutine(named, needs)
+	}
+	return stored, final
+}
+
 // confine refuses a body that names another database.
 func (c *storedCode) confine(body sqlparser.Statement) {
 	for _, database := range parse.Databases(body) {
@@ -128,7 +139,9 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 		r.failUnless(c.ifNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return
 	}
-	stored, final := c.routine(n.Name)
+	stored, final := c.checkedRoutine(n.Name, func(final *sqlparser.DDL) []plan.Privilege {
+		return must(r.host.Bind(r.ctx, final.ViewSpec.ViewExpr, c.options(), nil)).Privileges
+	})
 	query := stored.Create[final.SubStatementPositionStart:final.SubStatementPositionEnd]
 	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer}))
 
@@ -137,7 +150,7 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 	must(r.host.Bind(r.ctx, reading.AST, c.options(), nil))
 }
 
-// bindView checks the query's privileges. It also writes out each *, as MySQL does, or else the
+// bindView checks the query as it was sent, and writes out each *, as MySQL does, or else the
 // view would show columns that were added to its tables later.
 func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 	parse.Inspect(spec.ViewExpr, func(node any) {
@@ -159,7 +172,7 @@ func (c *storedCode) bindView(spec *sqlparser.ViewSpec) {
 		}
 	}
 	query := must(c.host.Bind(c.ctx, spec.ViewExpr, options, nil))
-	c.authorize(query.Privileges)
+	check(c.host.Authorize(c.ctx, catalog.Account{}, query.Privileges...))
 	c.dropModes()
 }
 

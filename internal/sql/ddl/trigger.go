@@ -33,7 +33,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		return
 	}
 	check(c.db.UseForWrite(r.ctx, table.Name))
-	c.checkTrigger(spec, t.Schema())
+	stored, _ := c.checkedRoutine(named, func(final *sqlparser.DDL) []plan.Privilege { return c.checkTrigger(final.TriggerSpec, t.Schema()) })
 	at := len(all)
 	if order := spec.Order; order != nil {
 		at = triggerNamed(all, order.OtherTriggerName)
@@ -43,7 +43,6 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 			at++
 		}
 	}
-	stored, _ := c.routine(named)
 	check(c.db.SetTriggers(r.ctx, slices.Insert(slices.Clone(all), at, &storage.Trigger{Routine: stored, Table: table.Name})))
 }
 
@@ -59,7 +58,7 @@ type triggerChecker struct {
 	needed []plan.Privilege
 }
 
-func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schema) {
+func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schema) []plan.Privilege {
 	c.confine(spec.Body)
 	var schema sql.Schema
 	for _, column := range table.Columns {
@@ -68,7 +67,7 @@ func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schem
 	checker := &triggerChecker{storedCode: c, spec: spec, table: table}
 	checker.need(table.Name, sql.PrivilegeType_Trigger)
 	check(procedure.WalkTrigger(c.ctx, spec.Body, schema, checker))
-	c.authorize(checker.needed)
+	return checker.needed
 }
 
 func (c *triggerChecker) need(table string, privileges ...sql.PrivilegeType) {

@@ -273,7 +273,7 @@ func (s *Statement) Unqualified(database string) (string, error) {
 	const marker = "varve_marker_"
 	markers, positions, edits := Edits{}, map[string]int{}, Edits{}
 	d := &draft{tokens: s.Tokens}
-	hidden := d.cteNames()
+	hidden := cteNames(s.AST)
 	for i, t := range s.Tokens {
 		if t.Kind <= Name && system.SameName(t.Value(), database) && d.at(i+1).Is(".") && !d.at(i-1).Is(".") && !hidden[strings.ToLower(d.at(i+2).Value())] {
 			markers[Extent{t.Start, t.End()}] = " " + marker + strconv.Itoa(i)
@@ -296,15 +296,14 @@ func (s *Statement) Unqualified(database string) (string, error) {
 	return edits.Apply(s.Text), nil
 }
 
-// cteNames lists, in lower case, what may be the names of common table expressions. One would hide a table of its name.
-func (d *draft) cteNames() map[string]bool {
+// cteNames lists, in lower case, the names of a tree's common table expressions. One would hide a table of its name.
+func cteNames(ast sqlparser.Statement) map[string]bool {
 	names := map[string]bool{}
-	for i, t := range d.tokens {
-		as := max(i, d.closing(i+1)) + 1
-		if d.at(as).Is("as") && d.at(as+1).Is("(") && d.at(i-1).Is("with", "recursive", ",") {
-			names[strings.ToLower(t.Value())] = true
+	Inspect(ast, func(node any) {
+		if cte, ok := node.(sqlparser.CommonTableExpr); ok {
+			names[strings.ToLower(cte.As.String())] = true
 		}
-	}
+	})
 	return names
 }
 
