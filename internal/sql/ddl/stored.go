@@ -224,7 +224,7 @@ func (procedureChecker) Assignment(*sqlparser.SetVarExpr) error { return nil }
 func (procedureChecker) Statement(ast sqlparser.Statement, _ procedure.Variables) error {
 	switch ast := ast.(type) {
 	case *sqlparser.Use, *sqlparser.LockTables, *sqlparser.UnlockTables, *sqlparser.Load:
-		return errNotInRoutine.New("USE, LOCK, UNLOCK and LOAD DATA are not allowed in stored procedures")
+		return ErrNotInProcedure
 	case *parse.Nested:
 		drop, _ := ast.Inner.AST.(*parse.Drop)
 		if _, defines := ast.Inner.AST.(*parse.DefineDatabase); defines || drop != nil && drop.Object == parse.DatabaseObject {
@@ -233,6 +233,9 @@ func (procedureChecker) Statement(ast sqlparser.Statement, _ procedure.Variables
 	}
 	return nil
 }
+
+// ErrNotInProcedure is for what acts on the caller's connection. LOAD DATA would ask the caller for one of its files.
+var ErrNotInProcedure = errNotInRoutine.New("USE, LOCK, UNLOCK and LOAD DATA are not allowed in stored procedures")
 
 // ErrDatabaseInRoutine keeps a tenant's procedure from making or dropping databases with the privileges of its caller.
 var ErrDatabaseInRoutine = sqlerr.Unsupported.New("A procedure cannot create, alter or drop a database")

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
@@ -254,6 +255,8 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	case *sqlparser.Deallocate:
 		h.run.irreversible = true
 		return h.prepared.deallocate(ast)
+	case *sqlparser.Load: // by way of EXECUTE
+		return ddl.ErrNotInProcedure
 	}
 	switch st.Kind {
 	case parse.Control, parse.Account:
