@@ -74,7 +74,9 @@ type Options struct {
 	Database string // the current one
 	// Confined says that the statement is part of a trigger or a procedure of Database.
 	Confined bool
-	Params   []*expr.Param
+	// Describing says that only the columns are wanted, from a catalog that has only the present. The time after AS OF is then not evaluated.
+	Describing bool
+	Params     []*expr.Param
 	// Variable returns the variable of a procedure or a trigger that a name stands for, or nil.
 	Variable func(qualifier, name string) *expr.Param
 	// Star, if it is not nil, is told what each * stands for, so that CREATE VIEW can write it out.

@@ -211,6 +211,9 @@ func (b *binder) moment(s *scope, asOf *sqlparser.AsOf) any {
 		refuse("A subquery is not supported in AS OF; put the time in a variable")
 	}
 	b.out.Unshared = true
+	if b.options.Describing {
+		return "NULL"
+	}
 	env := &expr.Env{Ctx: b.ctx}
 	v := must(expr.Replace(e, func(e expr.Expr) expr.Expr {
 		if p, ok := e.(*expr.Param); ok {

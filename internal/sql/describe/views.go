@@ -73,7 +73,7 @@ func (o *object) bindView() (*plan.Statement, error) {
 		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: sqlparser.TableName{Name: sqlparser.NewTableIdent(o.name)}}},
 	}
 	names := &viewCatalog{database: o.in}
-	bound, err := bind.Statement(o.in.ctx, names, query, bind.Options{Database: o.in.name, Confined: true})
+	bound, err := bind.Statement(o.in.ctx, names, query, bind.Options{Database: o.in.name, Confined: true, Describing: true})
 	if failure := cmp.Or(names.failure, o.in.ctx.Err()); failure != nil || err == nil {
 		return bound, failure
 	} else if sqlerr.Translate(err).Num == sqlerr.OutOfMemory.Number {
@@ -87,7 +87,7 @@ func (o *object) bindView() (*plan.Statement, error) {
 func (o *object) isUpdatable() (bool, error) {
 	names := &viewCatalog{database: o.in}
 	from := sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: sqlparser.TableName{Name: sqlparser.NewTableIdent(o.name)}}}
-	_, err := bind.Statement(o.in.ctx, names, &sqlparser.Delete{TableExprs: from}, bind.Options{Database: o.in.name, Confined: true})
+	_, err := bind.Statement(o.in.ctx, names, &sqlparser.Delete{TableExprs: from}, bind.Options{Database: o.in.name, Confined: true, Describing: true})
 	return err == nil, cmp.Or(names.failure, o.in.ctx.Err())
 }
 

@@ -46,6 +46,8 @@ const (
 	Varies
 	// ReadsSession says that the result depends on the session, or on when the statement began.
 	ReadsSession
+	// ActsAsSession says that a call takes or changes something of the session's, or needs its global privileges.
+	ActsAsSession
 
 	truthValued // the result is a condition
 	lazy        // a large argument is not fetched
@@ -132,6 +134,16 @@ func (b *Builder) function(name string) *Function {
 		}
 	})
 	return functionsByName[name]
+}
+
+// TraitsOf returns the traits of a call with so many arguments, before those are bound. The name is in lower case.
+func (b *Builder) TraitsOf(name string, arguments int) Traits {
+	if name == setLastInsertID.Name && arguments > 0 {
+		return setLastInsertID.Traits
+	} else if f := b.function(name); f != nil {
+		return f.Traits
+	}
+	return 0
 }
 
 // Signature returns the letters of the operands, how many are required, and how many at the end may repeat.

@@ -35,7 +35,7 @@ var informationFunctions = []*Function{
 
 var (
 	getLastInsertID = fromLibrary("last_insert_id", "", Returns(types.Uint64), ReadsSession)
-	setLastInsertID = fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies)
+	setLastInsertID = fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies|ActsAsSession)
 )
 
 // aboutType is a function whose result is known once its argument has been bound.

@@ -109,7 +109,7 @@ func libraryResultType(d *draft, name string) (t sql.Type) {
 type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
 
 func spatial(name string) *Function {
-	f := fromLibrary(name, "[x*", Result{}, 0)
+	f := fromLibrary(name, "[x*", Result{}, ActsAsSession)
 	eval := f.Eval
 	f.Eval = func(a *Arguments) any {
 		if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {

@@ -44,7 +44,7 @@ func init() {
 		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
 	}
 	for _, f := range lockFunctions {
-		all = append(all, &expr.Function{Name: f.name, Operands: "sn"[:f.args], Result: expr.Returns(f.result), Traits: expr.Varies | expr.MayBeNull, Eval: f.call})
+		all = append(all, &expr.Function{Name: f.name, Operands: "sn"[:f.args], Result: expr.Returns(f.result), Traits: expr.Varies | expr.MayBeNull | expr.ActsAsSession, Eval: f.call})
 	}
 	for _, f := range all {
 		ownFunctions[f.Name] = f
