@@ -45,6 +45,8 @@ type Name struct {
 type Relation struct {
 	Table plan.Table
 	View  *View
+	// Superseded says that it is from the past, and its name is now another table's, another query's or nothing's.
+	Superseded bool
 }
 
 // View is a stored query.

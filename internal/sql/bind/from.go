@@ -167,14 +167,18 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 	if c := s.findCTE(table); c != nil && asOf == nil {
 		return b.readCTE(s, c, alias)
 	}
-	name := b.qualify(s, table)
+	name, asOfFrom := b.qualify(s, table), s.asOfFrom
 	if asOf != nil {
-		name.AsOf = b.moment(s, asOf)
+		name.AsOf, asOfFrom = b.moment(s, asOf), s.namespace
 	}
 	b.stopIfKilled()
+	relation := must(b.catalog.Relation(b.ctx, name))
+	if relation.Superseded && !asOfFrom.trusted { // a grant on the name was not meant for what had the name earlier
+		b.need(sql.PrivilegeType_Select, name.Database, "")
+	}
 	var found *source
-	if relation := must(b.catalog.Relation(b.ctx, name)); relation.View != nil {
-		found = b.expandView(s, name, relation.View, alias)
+	if relation.View != nil {
+		found = b.expandView(s, name, asOfFrom, relation.View, alias)
 	} else {
 		found = b.scan(relation.Table, alias)
 	}
@@ -232,13 +236,16 @@ func isSubquery(e expr.Expr) bool {
 	return ok
 }
 
-func (b *binder) expandView(s *scope, name Name, view *View, alias string) *source {
+func (b *binder) expandView(s *scope, name Name, asOfFrom *namespace, view *View, alias string) *source {
 	if slices.ContainsFunc(s.views, func(v string) bool { return catalog.SameName(v, name.Table) }) {
 		fail(errViewRecursion.New("`%s`.`%s` contains view recursion", name.Database, name.Table))
 	}
 	inside := &scope{
-		namespace: &namespace{database: name.Database, confined: true, trusted: s.trusted || !view.Invoker, asOf: name.AsOf, views: append(slices.Clip(s.views), name.Table)},
-		block:     &block{nesting: s.block.nesting},
+		namespace: &namespace{
+			database: name.Database, confined: true, trusted: s.trusted || !view.Invoker,
+			asOf: name.AsOf, asOfFrom: asOfFrom, views: append(slices.Clip(s.views), name.Table),
+		},
+		block: &block{nesting: s.block.nesting},
 	}
 	rel := b.query(inside, view.Query)
 	if view.Materialized {

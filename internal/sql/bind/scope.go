@@ -73,7 +73,8 @@ type namespace struct {
 	confined bool
 	trusted  bool // its tables need no privileges
 	asOf     any
-	views    []string // those that are being expanded
+	asOfFrom *namespace // that of the query which chose the time
+	views    []string   // those that are being expanded
 }
 
 // scope is what names mean at one place in a statement.

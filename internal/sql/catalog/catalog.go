@@ -26,6 +26,15 @@ type Entry struct {
 	Children []ForeignKey `json:"children,omitempty"`
 }
 
+// Continues reports whether an entry has the table that an earlier one had, or a view of the same text.
+// A table is known by the index that holds its rows, so one that has been truncated or rewritten counts as another.
+func (e Entry) Continues(earlier Entry) bool {
+	if e.Table != nil && earlier.Table != nil {
+		return e.Table.Indexes[0].ID == earlier.Table.Indexes[0].ID
+	}
+	return e.View != nil && earlier.View != nil && e.View.Create == earlier.View.Create && e.View.SQLMode == earlier.View.SQLMode
+}
+
 // View describes a view.
 type View struct {
 	Name    string  `json:"name"`

@@ -35,23 +35,46 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	past := name.AsOf != nil && !c.presentOnly
-	if past {
-		d, err = d.AsOf(ctx, name.AsOf)
-	} else {
-		err = c.dependOn(ctx, d)
+	if name.AsOf != nil && !c.presentOnly {
+		return c.pastRelation(ctx, d, name)
 	}
+	if err := c.dependOn(ctx, d); err != nil {
+		return bind.Relation{}, err
+	}
+	found, err := c.lookUp(ctx, d, name.Table)
+	if found.Table != nil && !slices.Contains(c.query.rowSources, d) {
+		c.query.rowSources = append(c.query.rowSources, d)
+	}
+	return found, err
+}
+
+func (c *resolver) lookUp(ctx *sql.Context, d *storage.Database, name string) (bind.Relation, error) {
+	table, err := d.Table(ctx, name)
+	if err != nil {
+		return bind.Relation{}, err
+	} else if table == nil {
+		return c.planner.parser.view(ctx, d, name)
+	}
+	return bind.Relation{Table: table}, nil
+}
+
+// pastRelation returns what had a name at an earlier time, and says whether it has the name still.
+func (c *resolver) pastRelation(ctx *sql.Context, d *storage.Database, name bind.Name) (bind.Relation, error) {
+	past, err := d.AsOf(ctx, name.AsOf)
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	table, err := d.Table(ctx, name.Table)
-	if table == nil && err == nil {
-		return pl.parser.view(ctx, d, name.Table)
+	found, err := c.lookUp(ctx, past, name.Table)
+	if err != nil {
+		return bind.Relation{}, err
 	}
-	if !past && !slices.Contains(c.query.rowSources, d) {
-		c.query.rowSources = append(c.query.rowSources, d)
+	then, err := past.Entry(ctx, name.Table)
+	if err != nil {
+		return bind.Relation{}, err
 	}
-	return bind.Relation{Table: table}, err
+	now, err := d.Entry(ctx, name.Table)
+	found.Superseded = !now.Continues(then)
+	return found, err
 }
 
 // systemTable returns a table of information_schema or mysql, or the one that a SHOW reads.
