@@ -157,6 +157,12 @@ func (s *Set) GetSystem(ctx *sql.Context, name string) (any, error) {
 	return s.base.GetSessionVariable(ctx, name)
 }
 
+// GlobalAutocommit returns the value of @@autocommit with which a new session starts.
+func GlobalAutocommit() bool {
+	_, value, _ := sql.SystemVariables.GetGlobal(sql.AutoCommitSessionVar)
+	return value == int8(1)
+}
+
 // AllSystem returns the system variables, for SHOW VARIABLES.
 func (s *Set) AllSystem() map[string]any { return withReadOnly(s.base.GetAllSessionVariables()) }
 

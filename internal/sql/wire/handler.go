@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -55,7 +56,10 @@ func clientOf(conn *mysql.Conn) *client { return conn.ClientData.(*client) }
 func (h handler) NewConnection(conn *mysql.Conn) {
 	c := conn.Conn.(*socket).client
 	c.conn, conn.ClientData = conn, c
-	conn.ConnectionID, conn.StatusFlags = h.server.cfg.Engine.NewConnectionID(), mysql.ServerStatusAutocommit
+	conn.ConnectionID, conn.StatusFlags = h.server.cfg.Engine.NewConnectionID(), 0
+	if variable.GlobalAutocommit() {
+		conn.StatusFlags = mysql.ServerStatusAutocommit
+	}
 	c.loginBegan, c.unsynced = c.accounts()
 }
 
@@ -79,7 +83,22 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	c.socket.trust()
 	c.packets = interpose(conn, h.server.budget, c.socket.closed)
 	c.packets.statistics = func() string { return statistics(cfg.Engine.Status()) }
+	greeted := conn.StatusFlags
 	c.startSession()
+	return c.keepToGreeting(greeted&mysql.ServerStatusAutocommit != 0)
+}
+
+// keepToGreeting gives the first session the autocommit that the greeting announced, in case the global
+// value has changed since. Some drivers believe the greeting, and send no SET if it suits them.
+func (c *client) keepToGreeting(autocommit bool) error {
+	s := c.session.Load()
+	if s.Autocommit() == autocommit {
+		return nil
+	}
+	defer c.updateStatus()
+	if _, err := s.Query("SET autocommit = " + strconv.FormatBool(autocommit)); err != nil {
+		return sqlerr.Translate(err)
+	}
 	return nil
 }
 
