@@ -76,12 +76,34 @@ func (t takeover) run(ctx context.Context) (tail []wal.Group, _ error) {
 	if err := t.replica.finish(ctx, t.claim.Archived, tail); err != nil {
 		return nil, err
 	}
+	liftOpenLimit(ctx)
 	for t.env.Clock.Now() < leaseEnd {
 		if err := clock.Sleep(ctx, max(leaseEnd.Sub(t.env.Clock.Now()), time.Millisecond)); err != nil {
 			return nil, err
 		}
 	}
 	return tail, nil
+}
+
+// openLimitKey is the key, in a context, of the timer of WithOpenLimit.
+type openLimitKey struct{}
+
+// WithOpenLimit returns a context that is cancelled, with context.DeadlineExceeded for its cause, if opening a
+// database takes longer than limit. The final wait for earlier owners' leases is exempt. That wait is bounded
+// by manifest.MaxLease, and begins anew in each attempt, so a limit that cut it short would do so every time.
+func WithOpenLimit(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
+	return context.WithValue(ctx, openLimitKey{}, timer), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func liftOpenLimit(ctx context.Context) {
+	if timer, ok := ctx.Value(openLimitKey{}).(*time.Timer); ok {
+		timer.Stop()
+	}
 }
 
 // waitedOut returns when a lease that began by the given moment is over on every clock.

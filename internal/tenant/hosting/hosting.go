@@ -25,6 +25,7 @@ import (
 const (
 	// openWait is how long a caller waits for a database. The opening goes on
 	// without it, for up to openLimit, since a long log takes time to replay.
+	// The wait for the previous owner's lease comes on top of that.
 	openWait  = 30 * time.Second
 	openLimit = 10 * time.Minute
 	// closeLimit bounds a clean close. Past it the next owner waits out a lease.
@@ -203,10 +204,13 @@ func (d *database) releaseWhenIdle(after time.Duration) (stop func() bool) {
 }
 
 func (n *Node) takeOver(released context.Context, id base.DatabaseID) (opened *db.DB, err error) {
-	ctx, cancel := context.WithTimeout(released, openLimit)
+	ctx, cancel := db.WithOpenLimit(released, openLimit)
 	defer cancel()
 	opened, err = n.cfg.Open(ctx, id)
-	if errors.Is(err, context.Canceled) {
+	switch cause := context.Cause(ctx); {
+	case errors.Is(err, context.Canceled) && errors.Is(cause, context.DeadlineExceeded):
+		err = cause
+	case errors.Is(err, context.Canceled):
 		err = base.ErrClosed
 	}
 	return opened, err
