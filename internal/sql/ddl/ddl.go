@@ -148,6 +148,8 @@ func checkName(wrong sqlerr.Code, of parse.Object, named string) {
 		fail(errLongName.New("Identifier name '%.100s' is too long", named))
 	} else if named == "" || strings.HasSuffix(named, " ") || strings.ContainsRune(named, 0) || !utf8.ValidString(named) {
 		fail(wrong.New("Incorrect %s name '%s'", of, named))
+	} else if of == parse.TableObject && strings.HasPrefix(named, "@") { // no query could name it
+		fail(sqlerr.Unsupported.New("A name that begins with @ is not supported"))
 	}
 }
 

@@ -197,9 +197,11 @@ func (c *storedCode) dropModes() {
 
 // renameView puts the new name in the view's text too, which is what a dump has.
 func (r *runner) renameView(d *storage.Database, view catalog.View, to string) {
-	st := must(parse.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions()))
+	options := sql.NewSqlModeFromString(view.SQLMode).ParserOptions()
+	st := must(parse.ParseOne(view.Create, options))
 	check(d.SetView(r.ctx, view.Name, nil))
 	view.Name, view.Create = to, parse.Edits{st.Header().Name: quoteName(to)}.Apply(st.Text)
+	must(parse.ParseOne(view.Create, options))
 	check(d.SetView(r.ctx, to, &view))
 }
 

@@ -37,6 +37,9 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 	at := len(all)
 	if order := spec.Order; order != nil {
 		at = triggerNamed(all, order.OtherTriggerName)
+		if at >= 0 {
+			check(all[at].Unparsable)
+		}
 		if at < 0 || !catalog.SameName(all[at].Table, table.Name) || all[at].Time != spec.Time || all[at].Event != spec.Event {
 			fail(errNoOtherTrigger.New("Referenced trigger '%s' for the given action time and event type does not exist.", order.OtherTriggerName))
 		} else if order.PrecedesOrFollows == sqlparser.FollowsStr {

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -49,7 +50,12 @@ func (d *database) routines(triggers bool) (all []*routine, err error) {
 		var inOrder []*storage.Trigger
 		inOrder, err = d.stored.Triggers(d.ctx)
 		for _, t := range inOrder {
-			stored = append(stored, t.Routine)
+			if t.Unparsable == nil {
+				stored = append(stored, t.Routine)
+			} else if d.has(d.name, t.Table, sql.PrivilegeType_Trigger) {
+				told := sqlerr.Translate(t.Unparsable)
+				d.ctx.Warn(told.Num, "%s", told.Message)
+			}
 		}
 	} else {
 		stored, err = d.stored.Procedures(d.ctx)

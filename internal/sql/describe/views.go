@@ -19,8 +19,10 @@ import (
 
 var errInvalidView = sqlerr.Code{Number: 1356, State: "HY000"}
 
-// invalidView is the error of a view that names what is no longer there.
+// invalidView is the error of a view that names what is no longer there, or does not parse.
 type invalidView struct{ error }
+
+func (e invalidView) Unwrap() error { return e.error }
 
 // passOverInvalid makes a warning of an invalidView, so that one broken view does not hide a whole schema.
 func (o *object) passOverInvalid(err error) error {
@@ -61,7 +63,8 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, parse.Parts, error) {
 	st, err := d.session.ParseStored(view.Create, view.SQLMode)
 	if err != nil {
-		return nil, parse.Parts{}, err
+		return nil, parse.Parts{}, invalidView{errInvalidView.New("The stored text of view '%s.%s' does not parse; drop it, and create it again (%s)",
+			d.name, view.Name, sqlerr.Translate(err).Message)}
 	}
 	return st.AST.(*sqlparser.DDL).ViewSpec, st.Parts(), nil
 }
@@ -131,7 +134,7 @@ var views = &listing{
 		}
 		spec, parts, err := o.in.parseView(o.View)
 		if err != nil {
-			return nil, err
+			return nil, o.passOverInvalid(err)
 		}
 		updatable, err := o.isUpdatable()
 		if err != nil {
@@ -153,7 +156,8 @@ func viewTableUsage(d *database) (rows []row, _ error) {
 		}
 		spec, _, err := d.parseView(o.View)
 		if err != nil {
-			return nil, err
+			o.passOverInvalid(err)
+			continue
 		}
 		names := tablesNamed(spec.ViewExpr)
 		for _, used := range all {

@@ -351,9 +351,7 @@ func inspect(v reflect.Value, visit func(any)) {
 func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
 	tokens, _ := tokenize(newLexer(text, options), nil)
 	g, edits := &grammar{draft: &draft{tokens: tokens}}, Edits{}
-	for g.next < len(tokens) && !g.take("on") {
-		g.next++
-	}
+	g.skipToTriggerTable()
 	first := g.next
 	last := g.peek()
 	for g.next < len(tokens) && !g.take("for each row") {
@@ -367,4 +365,36 @@ func TriggerOn(table, text string, options sqlparser.ParserOptions) string {
 		edits[Extent{g.peek().Start, g.at(g.next + 2).Start}] = ""
 	}
 	return edits.Apply(text)
+}
+
+// TriggerTable returns the table that a stored trigger is on, even if its text does not parse. It returns "" if there is no telling.
+func TriggerTable(text string, options sqlparser.ParserOptions) string {
+	var tokens []Token
+	l := newLexer(text, options)
+	for t, ok := l.next(); ok; t, ok = l.next() { // as far as it can be read
+		tokens = append(tokens, t)
+	}
+	g := &grammar{draft: &draft{tokens: tokens}}
+	g.skipToTriggerTable()
+	if g.at(g.next + 1).Is(".") {
+		g.next += 2
+	}
+	return g.peek().Value()
+}
+
+// skipToTriggerTable moves past the ON that follows a trigger's event. The trigger's own name may be ON too.
+// Earlier builds took that for the keyword, and so stored texts that have no event: in those, it is the first ON.
+func (g *grammar) skipToTriggerTable() {
+	first := len(g.tokens)
+	for i, t := range g.tokens {
+		if !t.Is("on") {
+			continue
+		}
+		if g.at(i-2).Is("before", "after") && g.at(i-1).Is("insert", "update", "delete") {
+			g.next = i + 1
+			return
+		}
+		first = min(first, i+1)
+	}
+	g.next = first
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -163,11 +162,12 @@ func (d *Database) SetProcedure(ctx *sql.Context, name string, p *catalog.Routin
 }
 
 // SetTriggers stores all the database's triggers, in the order in which they are to fire.
-func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) error {
+func (d *Database) SetTriggers(ctx *sql.Context, triggers []*Trigger) (err error) {
 	routines := make([]catalog.Routine, len(triggers))
 	for i, t := range triggers {
-		routines[i] = t.Routine
-		routines[i].Create = parse.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))
+		if routines[i], err = t.toStore(); err != nil {
+			return err
+		}
 	}
 	return d.write(ctx, catalog.TriggersKey, routines, catalog.RoutineVersionKey)
 }
@@ -184,7 +184,7 @@ func (d *Database) moveTriggers(ctx *sql.Context, from, to string) error {
 		if !isOwn(t) {
 			kept = append(kept, t)
 		} else if to != "" {
-			kept = append(kept, &Trigger{Routine: t.Routine, Table: to})
+			kept = append(kept, &Trigger{Routine: t.Routine, Table: to, Unparsable: t.Unparsable})
 		}
 	}
 	return d.SetTriggers(ctx, kept)

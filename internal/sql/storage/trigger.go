@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -10,13 +11,17 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // Trigger is a trigger, parsed. Sessions share it.
 type Trigger struct {
 	catalog.Routine
-	*sqlparser.TriggerSpec
-	Table string
+	*sqlparser.TriggerSpec // nil if it is Unparsable
+	Table                  string
+	// Unparsable is the error for a stored text that does not parse, which earlier builds could leave.
+	// Such a trigger stops writes to its own table until it is dropped, and nothing else.
+	Unparsable error
 }
 
 // triggerList is a database's triggers, decoded. Planning any write asks for them all.
@@ -37,10 +42,7 @@ func (d *Database) Triggers(ctx *sql.Context) ([]*Trigger, error) {
 		if err := catalog.Decode(stored, &routines); err != nil {
 			return nil, err
 		}
-		list = &triggerList{stamp: catalog.Stamp(stored)}
-		if list.triggers, err = parseTriggers(routines); err != nil {
-			return nil, err
-		}
+		list = &triggerList{stamp: catalog.Stamp(stored), triggers: parseTriggers(routines)}
 		d.triggers.Store(list)
 	}
 	return list.triggers, nil
@@ -50,25 +52,63 @@ func parserOptions(sqlMode string) sqlparser.ParserOptions {
 	return sql.NewSqlModeFromString(sqlMode).ParserOptions()
 }
 
+// parseDefinition parses the stored text of a view or a trigger.
+func parseDefinition(text, sqlMode string) (*sqlparser.DDL, error) {
+	st, err := parse.ParseOne(text, parserOptions(sqlMode))
+	if err != nil {
+		return nil, err
+	}
+	ddl, ok := st.AST.(*sqlparser.DDL)
+	if !ok || ddl.TriggerSpec == nil && ddl.ViewSpec == nil {
+		return nil, sqlerr.Syntax.New("The text defines no view or trigger")
+	}
+	return ddl, nil
+}
+
+var errUnparsableTrigger = sqlerr.Code{Number: 1602, State: "HY000"}
+
+func parseTrigger(r catalog.Routine) *Trigger {
+	ddl, err := parseDefinition(r.Create, r.SQLMode)
+	if err == nil {
+		return &Trigger{Routine: r, TriggerSpec: ddl.TriggerSpec, Table: ddl.Table.Name.String()}
+	}
+	table := parse.TriggerTable(r.Create, parserOptions(r.SQLMode))
+	return &Trigger{Routine: r, Table: table, Unparsable: errUnparsableTrigger.New(
+		"The stored text of trigger %s on table %s does not parse; run DROP TRIGGER %s, and create it again (%s)",
+		r.Name, table, quoteName(r.Name), sqlerr.Translate(err).Message)}
+}
+
 // parseTriggers follows FOLLOWS and PRECEDES, which release 0.1.0 left in the text.
-func parseTriggers(routines []catalog.Routine) (all []*Trigger, _ error) {
+func parseTriggers(routines []catalog.Routine) (all []*Trigger) {
 	for _, r := range routines {
-		st, err := parse.ParseOne(r.Create, parserOptions(r.SQLMode))
-		if err != nil {
-			return nil, err
-		}
-		ddl, at := st.AST.(*sqlparser.DDL), len(all)
-		if order := ddl.TriggerSpec.Order; order != nil {
-			if i := slices.IndexFunc(all, func(t *Trigger) bool { return strings.EqualFold(t.Name, order.OtherTriggerName) }); i >= 0 {
+		trigger, at := parseTrigger(r), len(all)
+		if trigger.Unparsable == nil && trigger.Order != nil {
+			if i := slices.IndexFunc(all, func(t *Trigger) bool { return strings.EqualFold(t.Name, trigger.Order.OtherTriggerName) }); i >= 0 {
 				at = i
-				if order.PrecedesOrFollows == sqlparser.FollowsStr {
+				if trigger.Order.PrecedesOrFollows == sqlparser.FollowsStr {
 					at++
 				}
 			}
 		}
-		all = slices.Insert(all, at, &Trigger{r, ddl.TriggerSpec, ddl.Table.Name.String()})
+		all = slices.Insert(all, at, trigger)
 	}
-	return all, nil
+	return all
+}
+
+// toStore returns the trigger with its table in its text. It refuses an edit after which the text does not parse.
+func (t *Trigger) toStore() (catalog.Routine, error) {
+	edited := t.Routine
+	if t.Unparsable != nil && t.Table == parse.TriggerTable(t.Create, parserOptions(t.SQLMode)) {
+		return edited, nil
+	}
+	edited.Create = parse.TriggerOn(t.Table, t.Create, parserOptions(t.SQLMode))
+	if edited.Create == t.Create {
+		return edited, nil
+	}
+	if now := parseTrigger(edited); now.Unparsable != nil || now.Table != t.Table {
+		return edited, cmp.Or(t.Unparsable, error(sqlerr.Syntax.New("Trigger %s cannot be stored on table %s, since its text would not parse", t.Name, t.Table)))
+	}
+	return edited, nil
 }
 
 // tableTriggers implements plan.Triggers.
@@ -84,7 +124,11 @@ func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
 	all, err := t.db.Triggers(ctx)
 	own := &tableTriggers{t, map[plan.Moment][]*Trigger{}}
 	for _, trigger := range all {
-		if catalog.SameName(trigger.Table, t.Table.Name) {
+		switch {
+		case trigger.Table != "" && !catalog.SameName(trigger.Table, t.Table.Name): // one whose table is not known may be on any
+		case trigger.Unparsable != nil:
+			return nil, trigger.Unparsable
+		default:
 			at := plan.Moment{After: trigger.Time == sqlparser.AfterStr, Event: triggerEvents[trigger.Event]}
 			own.byMoment[at] = append(own.byMoment[at], trigger)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // View is one unchanging state of a database, such as a db.Snapshot or a checkpoint's tree.
@@ -72,6 +73,9 @@ func NewVerifier(ctx context.Context, view View, blobs BlobSource) (*Verifier, e
 		return nil, err
 	}
 	if err := each(view.Scan(ctx, catalog.Jobs, kv.Ascending), v.checkJob); err != nil {
+		return nil, err
+	}
+	if err := v.checkTriggers(); err != nil {
 		return nil, err
 	}
 	return v, nil
@@ -140,10 +144,32 @@ func (v *Verifier) checkJob(key []byte, stored kv.Value) error {
 	return nil
 }
 
+func (v *Verifier) checkTriggers() error {
+	stored, err := v.view.Get(v.ctx, catalog.TriggersKey)
+	if err != nil || !stored.Exists() {
+		return err
+	}
+	var routines []catalog.Routine
+	if err := catalog.Decode(stored, &routines); err != nil {
+		v.problem("triggers: %v", err)
+	}
+	for _, t := range parseTriggers(routines) {
+		if t.Unparsable != nil {
+			v.problem("%s", sqlerr.Translate(t.Unparsable).Message)
+		}
+	}
+	return nil
+}
+
 func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 	e, err := decodeEntry("", key, stored)
 	if err != nil {
 		v.problem("%v", err)
+	}
+	if err == nil && e.View != nil {
+		if _, err := parseDefinition(e.View.Create, e.View.SQLMode); err != nil {
+			v.problem("The stored text of view %s does not parse; run DROP VIEW %s, and create it again (%v)", e.View.Name, quoteName(e.View.Name), err)
+		}
 	}
 	if err != nil || e.layout == nil {
 		return nil
