@@ -44,6 +44,7 @@ func (s *Session) KeepPrepared(bytes int64) error {
 
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
 func (s *Session) FinishStatement() {
+	*s.run = execution{} // which has the statement's text, tree and arguments
 	var writes int64
 	if s.tx.main != nil {
 		writes = s.tx.main.HeldBytes()

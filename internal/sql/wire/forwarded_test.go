@@ -27,6 +27,7 @@ func TestForwarded(t *testing.T) {
 		"RunawayStatementsStop":            TestRunawayStatementsStop,
 		"Timeouts":                         TestTimeouts,
 		"SeveralResultSets":                TestSeveralResultSets,
+		"IdleConnectionsKeepNothing":       TestIdleConnectionsKeepNothingUncounted,
 		"Images":                           TestImages,
 	} {
 		t.Run(name, test)
