@@ -47,7 +47,8 @@ func (m authMethod) verify(conn *mysql.Conn, user string, salt, answer []byte, f
 	switch {
 	case m.Name() == mysql.MysqlNativePassword && len(answer) != 0 && len(answer) < sha1.Size:
 		return nil, accessDenied(user) // the library would read past its end
-	case m.Name() == mysql.CachingSha2Password && len(answer) > 1: // a shorter one means that there is no password
+	case m.Name() == mysql.CachingSha2Password && len(answer) > 0 && string(answer) != "\x00":
+		// Those two answers say that there is no password, and the library decides them without reading one.
 		check := sha2Check{m.grants}
 		method = mysql.NewSha2CachingAuthMethod(check, check, nil)
 	}
