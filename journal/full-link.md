@@ -136,4 +136,4 @@ discard it unread. The header does not say whether the packet holds one large va
 ## Still waiting with a row
 
 - A commit of many rows waits for room in the memtable, and for its own log to be uploaded, with its locks held.
-- So does a forwarded statement that waits for a packet's memory, on either node, and a transaction with over 256 locks.
+- So does a transaction with over 256 locks. A forwarded statement that waits for a packet's memory [did too](bugs/the-holder-of-a-lock-waited-for-memory-that-its-waiters-had.md).

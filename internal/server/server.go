@@ -346,8 +346,8 @@ func (p *Process) checkRootPassword(accounts system.Accounts) error {
 	return err
 }
 
-func (p *Process) startSharing(memory memoryShares) *quota.Shares {
-	shares := quota.New(quota.Limits{Sessions: p.cfg.MaxPerDatabase, PacketBytes: memory.packets * 3 / 4})
+func (p *Process) startSharing() *quota.Shares {
+	shares := quota.New(quota.Limits{Sessions: p.cfg.MaxPerDatabase})
 	ctx, stop := context.WithCancel(context.Background())
 	p.onClose(stop)
 	go shares.Regulate(ctx)
@@ -358,7 +358,7 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	cfg := p.cfg
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
-		Shares: p.startSharing(shares), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
+		Shares: p.startSharing(), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 		PipelineHotRows: cfg.PipelineHotRows,
 		QueueHotRows:    cfg.QueueHotRows,
 		Activity:        p.gatherer.Activity, StatisticsBytes: shares.statistics,

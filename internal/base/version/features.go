@@ -43,6 +43,8 @@ const (
 	KeptLocks
 	// PreparedDatabases sends, with a prepared statement, the database that it was prepared in. It stores nothing.
 	PreparedDatabases
+	// MemoryWaits lets a node tell an owner that a session is waiting for memory, and the owner refuse a request unread. It stores nothing.
+	MemoryWaits
 
 	end
 )
@@ -67,6 +69,7 @@ var features = [end]Feature{
 	KeptLocks:        {Release: "0.2.0", Summary: "sessions that keep their locks during uploads (already in force)"},
 
 	PreparedDatabases: {Release: "0.2.0", Summary: "prepared statements that keep their database (already in force)"},
+	MemoryWaits:       {Release: "0.2.0", Summary: "forwarded transactions that give way while they wait for memory (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -61,6 +61,12 @@ func (f *framer) ReceiveWithin(admit func(bytes int) error) ([]byte, error) {
 	return frame, err
 }
 
+// Discard skips the rest of a frame of so many bytes, which ReceiveWithin did not admit.
+func (f *framer) Discard(bytes int) error {
+	_, err := io.CopyN(io.Discard, f.wire, int64(bytes))
+	return err
+}
+
 // SendJSON sends v as one frame.
 func (f *framer) SendJSON(v any) error {
 	data, err := json.Marshal(v)

@@ -17,14 +17,13 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 const (
 	// An Inbound caches the statements that it may be sent again, and so their plans.
 	maxKept      = 256
 	maxKeptBytes = 16 << 10
-	// freeBytes is the size up to which a request does not count against the budget.
-	freeBytes = 64 << 10
 	// goodbyeLimit is how long a node that is stopping waits for its last words to arrive.
 	goodbyeLimit = 2 * time.Second
 )
@@ -33,8 +32,10 @@ const (
 type Session interface {
 	// Handle runs a request, and may send rows ahead of its reply.
 	Handle(request *Request, stream func(*sqltypes.Result) error) Reply
-	// ReserveMemory waits for room in its tenant's share of memory.
-	ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error)
+	// Sender says whom the next request is charged to.
+	Sender() quota.Sender
+	// AwaitMemory calls wait, which gets memory for the next request, and may end that with txn.ErrHoldingUp.
+	AwaitMemory(ctx context.Context, wait func(context.Context) error) error
 	// Interrupt and Kill may be called from any goroutine.
 	Interrupt()
 	Kill()
@@ -50,6 +51,9 @@ type Inbound struct {
 	requests atomic.Uint64
 	kept     map[string]*parse.Statement
 	file     *file // the last that the running statement asked for
+
+	reservation *quota.Reservation
+	waiting     atomic.Pointer[requestWait]
 }
 
 // Peer returns the node that the client is connected to.
@@ -80,15 +84,20 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 			err = errors.New("panicked")
 		}
 	}()
-	var release func()
-	data, err := in.conn.ReceiveWithin(func(bytes int) (err error) {
-		if bytes > freeBytes {
-			release, err = in.reserve(ctx, int64(bytes))
-		}
-		return err
+	defer in.reservation.Release()
+	var size int
+	var noMemory error
+	data, err := in.conn.ReceiveWithin(func(bytes int) error {
+		size, noMemory = bytes, in.reserve(ctx, bytes)
+		return noMemory
 	})
-	if release != nil {
-		defer release()
+	if noMemory != nil {
+		return in.skip(size, noMemory)
+	}
+	if err == nil && size == 1 && data[0] == waitingTag {
+		if err = in.shareWait(ctx); err == nil {
+			return nil
+		}
 	}
 	if errors.Is(err, rpc.ErrStopped) {
 		in.sayGoodbye()
@@ -113,20 +122,13 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 	return in.conn.Send(frame(in.conn.Frame()).reply(&reply))
 }
 
-func (in *Inbound) reserve(ctx context.Context, bytes int64) (release func(), _ error) {
-	bytes = min(bytes, in.server.limits.RequestBytes)
-	releaseTenant, err := in.session.ReserveMemory(ctx, bytes)
-	if err != nil {
-		return nil, err
+// interrupt ends a request, if that is still waiting for memory or running.
+func (in *Inbound) interrupt(request uint64) {
+	if wait := in.waiting.Load(); wait != nil && wait.request == request {
+		wait.cancel()
+	} else if in.requests.Load() == request {
+		in.session.Interrupt()
 	}
-	if err := in.server.budget.Acquire(ctx, bytes); err != nil {
-		releaseTenant()
-		return nil, err
-	}
-	return func() {
-		in.server.budget.Release(bytes)
-		releaseTenant()
-	}, nil
 }
 
 func (in *Inbound) statement(encoded []byte) (*parse.Statement, error) {

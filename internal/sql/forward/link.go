@@ -73,8 +73,8 @@ type Client struct {
 }
 
 // Run sends a request and waits for its reply. If ctx ends, the statement is
-// interrupted, and still answered. After an error the link must be closed. Only
-// rpc.ErrNotSent means that the statement has not been run.
+// interrupted, and still answered. After any error but a *Refusal the link must be closed,
+// and of those only rpc.ErrNotSent means that the statement has not been run.
 func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply, error) {
 	l.requests++
 	answered, which := make(chan struct{}), interruption{l.connection, l.requests}
@@ -97,6 +97,8 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 			}
 		case goodbyeTag:
 			err = fmt.Errorf("%w: it is stopping", rpc.ErrNotSent)
+		case refusedTag:
+			err = &Refusal{r.sqlError()}
 		case wantFileTag:
 			l.sendFile(r.text(), client)
 		default:

@@ -8,7 +8,7 @@
 //
 // Invariants:
 //   - A link carries one request at a time, and a request is sent on it at most once.
-//   - Only rpc.ErrNotSent says that a request did not run. After any other failure it may have committed.
+//   - Only rpc.ErrNotSent and a Refusal say that a request did not run. After any other failure it may have committed.
 //   - A remote session ends with its link, which rolls back its transaction.
 package forward
 
@@ -108,6 +108,12 @@ const (
 	fileTag     // a piece of it; an empty one is its end
 	noFileTag   // it could not be read
 	resultsTag  // like resultTag, with earlier result sets first
+
+	// These need version.MemoryWaits.
+	waitingTag
+	doneWaitingTag
+	waitEndedTag
+	refusedTag // in place of a reply: an error, for a request that was not read
 )
 
 // frame appends fields. Numbers are uvarints, and strings and lists have their length in front.
@@ -223,12 +229,20 @@ func (r reader) request() (o Request, statement []byte) {
 	return o, r.Bytes()
 }
 
+func (f frame) sqlError(e *mysql.SQLError) frame {
+	return f.length(e.Num).text(e.State).text(e.Message)
+}
+
+func (r reader) sqlError() *mysql.SQLError {
+	return &mysql.SQLError{Num: int(r.Uvarint()), State: r.text(), Message: r.text()}
+}
+
 func (f frame) reply(reply *Reply) frame {
 	switch {
 	case reply.Elsewhere != nil:
 		f = append(append(f, elsewhereTag), reply.Elsewhere.DB[:]...).text(reply.Elsewhere.Node)
 	case reply.Err != nil:
-		f = append(f, errorTag).length(reply.Err.Num).text(reply.Err.State).text(reply.Err.Message)
+		f = append(f, errorTag).sqlError(reply.Err)
 	case len(reply.Earlier) > 0:
 		f = append(f, resultsTag).length(len(reply.Earlier))
 		for i := range reply.Earlier {
@@ -252,7 +266,7 @@ func (r reader) reply(tag byte) (reply Reply) {
 		copy(reply.Elsewhere.DB[:], r.Take(len(reply.Elsewhere.DB)))
 		reply.Elsewhere.Node = r.text()
 	case errorTag:
-		reply.Err = &mysql.SQLError{Num: int(r.Uvarint()), State: r.text(), Message: r.text()}
+		reply.Err = r.sqlError()
 	case resultsTag:
 		reply.Earlier = readList(r, r.result)
 		reply.Result = r.result()

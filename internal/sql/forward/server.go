@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -20,7 +18,7 @@ const closeLimit = 5 * time.Second
 type Server struct {
 	start   func(*Inbound) Session
 	limits  Limits
-	budget  *semaphore.Weighted
+	budget  *quota.Packets
 	inbound sync.Map // by Identity.Connection
 	places  *quota.Places
 
@@ -33,13 +31,13 @@ type Server struct {
 // Limits bound what other nodes can ask of this one.
 type Limits struct {
 	Sessions int
-	// RequestBytes is the most that large requests take while they are read or run, unless they are just one.
+	// RequestBytes bounds the large requests that are being read or run: see quota.Packets.
 	RequestBytes int64
 }
 
 // Serve gives each link from another node a session.
 func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Server {
-	s := &Server{start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: semaphore.NewWeighted(limits.RequestBytes)}
+	s := &Server{start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes)}
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.overdue, s.giveUp = context.WithCancel(context.Background())
 	peers.HandleStreams(service, s.serve)
@@ -68,7 +66,7 @@ func (s *Server) admit() bool {
 }
 
 func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
-	in := &Inbound{server: s, conn: conn, kept: map[string]*parse.Statement{}}
+	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation(), kept: map[string]*parse.Statement{}}
 	if conn.ReceiveJSON(&in.Identity) != nil {
 		return
 	}
@@ -94,10 +92,8 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 }
 
 func (s *Server) interrupt(_ context.Context, from rpc.ID, which interruption) (none struct{}, _ error) {
-	if found, ok := s.inbound.Load(which.Connection); ok {
-		if in := found.(*Inbound); in.conn.Peer == from && in.requests.Load() == which.Request {
-			in.session.Interrupt()
-		}
+	if found, ok := s.inbound.Load(which.Connection); ok && found.(*Inbound).Peer() == from {
+		found.(*Inbound).interrupt(which.Request)
 	}
 	return none, nil
 }

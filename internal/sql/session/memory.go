@@ -3,8 +3,10 @@ package session
 import (
 	"context"
 
-	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/workmem"
+	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // memoryAccount is a session's account with the node's memory budget. The session estimates what it holds
@@ -56,20 +58,27 @@ func (s *Session) FinishStatement() {
 // Pass implements row.Meter.
 func (s *Session) Pass(ctx context.Context, bytes int64) error { return s.memory.Pass(ctx, bytes) }
 
-// ReserveMemory waits until the current database's share of memory has room for a large statement.
-func (s *Session) ReserveMemory(ctx context.Context, bytes int64) (release func(), _ error) {
-	if release := s.admission.TryBorrow(bytes); release != nil {
-		return release, nil
+// Sender says whom the session's next large packet is charged to.
+func (s *Session) Sender() quota.Sender {
+	client := s.process.Client
+	sender := quota.Sender{Account: client.User + "@" + client.Address, Database: system.Fold(s.GetCurrentDatabase())}
+	switch {
+	case s.locks.tables != nil || s.locks.named.HoldsAny() || s.router.remote.flags.Has(forward.Locking):
+		sender.Holding = quota.HoldsSessionLocks
+	case s.tx.main != nil || s.router.inRemoteTransaction():
+		sender.Holding = quota.HoldsTransaction
 	}
-	defer base.Stall(ctx)()
-	return s.admission.Borrow(ctx, bytes)
+	return sender
 }
 
 // AwaitMemory calls wait, which gets memory for the next statement. If that
 // stalls, the open transaction does not keep others waiting for its rows.
 func (s *Session) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if s.tx.main == nil {
-		return wait(ctx)
+	switch {
+	case s.router.inRemoteTransaction():
+		return s.router.remote.link.AwaitMemory(ctx, wait)
+	case s.tx.main != nil:
+		return s.tx.main.AwaitMemory(ctx, wait)
 	}
-	return s.tx.main.AwaitMemory(ctx, wait)
+	return wait(ctx)
 }

@@ -191,7 +191,12 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 			return s.conn.ReadFile(name)
 		},
 	})
-	if err == nil {
+	if refusal, ok := errors.AsType[*forward.Refusal](err); ok {
+		if r.remote.stale {
+			s.vars.ExportAllNext() // the other node has not read those that it was sent
+		}
+		return nil, refusal.Why
+	} else if err == nil {
 		err = s.adopt(&reply.State)
 	}
 	if err != nil {

@@ -120,13 +120,13 @@ func (c *client) startSession() {
 			TLS:       encryption,
 		}))
 	c.packets.count = c.session.Load().CountTraffic
-	c.packets.reservation.reserve = c.session.Load().ReserveMemory
+	c.packets.sender = c.session.Load().Sender
 	c.packets.awaitMemory = c.session.Load().AwaitMemory
 	c.updateStatus()
 }
 
 func (c *client) readFile(name string) (_ io.ReadCloser, err error) {
-	c.packets.inFile = true
+	c.packets.beginFile()
 	if c.file, err = c.conn.LoadInfile(name); err != nil {
 		return nil, err
 	}

@@ -15,18 +15,14 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
-	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 const (
 	bufferBytes = 4 << 10
 	headerBytes = 4 // | length uint24 | sequence number |
 
-	// freeBytes is the size up to which a command does not count against the budget.
-	freeBytes = 64 << 10
-	// budgetLimit is how long a packet may wait for the budget. A client that holds
-	// some may fall stallLimit behind slowestByte, so none can sit on it.
-	budgetLimit = 2 * time.Minute
+	// A client that holds some of the budget may fall stallLimit behind slowestByte, so none can sit on it.
 	stallLimit  = time.Minute
 	slowestByte = 4 * time.Microsecond
 )
@@ -47,7 +43,8 @@ type packets struct {
 	closed context.Context
 	// longData returns how much the library holds of parameters that were sent ahead.
 	longData func() int
-	// awaitMemory, if it is set, is told of each wait for memory: see Session.AwaitMemory.
+	// sender and awaitMemory are the session's: see Session.Sender and Session.AwaitMemory.
+	sender      func() quota.Sender
 	awaitMemory func(context.Context, func(context.Context) error) error
 	// count, if it is set, is told of all traffic.
 	count func(received, sent int)
@@ -60,7 +57,8 @@ type packets struct {
 	inFile      bool   // the client is sending a file, not commands
 	ahead       bool   // parameters have been sent ahead of their statement
 	bytes       int    // of the current message and such parameters
-	reservation reservation
+	reservation *quota.Reservation
+	fileSender  quota.Sender
 	due         time.Time // when the client must have sent what the reservation is for
 
 	prepareText string // of the last COM_STMT_PREPARE
@@ -73,9 +71,9 @@ type packets struct {
 
 // interpose puts a packets below c. The library reads through a buffer that it
 // does not export, and which would read ahead of any budget, so that is taken over.
-func interpose(c *mysql.Conn, b *budget, closed context.Context) *packets {
+func interpose(c *mysql.Conn, budget *quota.Packets, closed context.Context) *packets {
 	buffer := unexported[*bufio.Reader](c, "bufferedReader")
-	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, reservation: reservation{budget: b}}
+	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, reservation: budget.NewReservation()}
 	p.longData = func() (n int) {
 		for _, prepared := range c.PrepareData {
 			for _, v := range prepared.BindVars {
@@ -158,8 +156,8 @@ func (p *packets) endMessage() {
 		p.bytes = p.longData()
 		p.ahead = p.bytes > 0
 	}
-	if !p.ahead && p.reservation.held() {
-		p.reservation.release()
+	if !p.ahead && p.reservation.Held() {
+		p.reservation.Release()
 		p.SetReadDeadline(time.Time{})
 	}
 }
@@ -169,38 +167,38 @@ func (p *packets) admit(size int) *mysql.SQLError {
 	if p.bytes > variable.MaxPacketBytes {
 		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", variable.MaxPacketBytes)
 	}
-	if p.bytes <= freeBytes || size == 0 {
+	if p.bytes <= quota.FreePacketBytes || size == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(p.closed, budgetLimit)
-	defer cancel()
 	left := time.Until(p.due)
-	if !p.reservation.held() {
+	if !p.reservation.Held() {
 		left = stallLimit
 	}
-	err := p.reserve(ctx, int64(size))
-	if errors.Is(err, txn.ErrHoldingUp) {
+	if err := p.reserve(int64(size)); err != nil {
 		return sqlerr.Translate(err)
-	} else if err != nil {
-		return sqlerr.OutOfResources.New("The server had no memory for this packet for %v; nothing was changed, so try again", budgetLimit)
 	}
 	p.due = time.Now().Add(left + time.Duration(size)*slowestByte)
 	p.SetReadDeadline(p.due)
 	return nil
 }
 
-func (p *packets) reserve(ctx context.Context, bytes int64) error {
-	grow := func(ctx context.Context) error { return p.reservation.grow(ctx, bytes) }
-	if p.awaitMemory == nil || p.inFile { // a file is read in the middle of a statement
-		return grow(ctx)
+func (p *packets) reserve(bytes int64) error {
+	if p.inFile { // a file is read in the middle of a statement, by another goroutine than the session's
+		return p.reservation.Grow(p.closed, p.fileSender, bytes)
 	}
-	return p.awaitMemory(ctx, grow)
+	return p.awaitMemory(p.closed, func(ctx context.Context) error { return p.reservation.Grow(ctx, p.sender(), bytes) })
+}
+
+// beginFile says that the next packets are a file, for a statement that may lock rows as it reads them.
+func (p *packets) beginFile() {
+	p.inFile, p.fileSender = true, p.sender()
+	p.fileSender.Holding = max(p.fileSender.Holding, quota.HoldsTransaction)
 }
 
 // refuse ends the connection with an error. It first skips the rest of the
 // message, as the client reads nothing until it has sent that.
 func (p *packets) refuse(refusal *mysql.SQLError, sequence byte) error {
-	p.reservation.release()
+	p.reservation.Release()
 	p.SetReadDeadline(time.Now().Add(stallLimit))
 	for {
 		if _, err := p.in.Discard(p.left); err != nil {
@@ -292,6 +290,6 @@ func (p *packets) send(body []byte, sequence byte) error {
 
 // finish sends what is left, and gives back all memory.
 func (p *packets) finish() {
-	p.reservation.release()
+	p.reservation.Release()
 	p.out.Flush()
 }

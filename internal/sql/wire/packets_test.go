@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 // sendSlowly has a client send a command of a megabyte, pausing before each sixteenth.
@@ -30,7 +33,9 @@ func sendSlowly(t *testing.T, pause time.Duration) (*packets, error) {
 			_, err = far.Write(make([]byte, size/16))
 		}
 	}()
-	p := &packets{Conn: near, in: bufio.NewReader(near), out: bufio.NewWriter(near), closed: t.Context(), reservation: reservation{budget: newBudget(2 * size)}}
+	p := &packets{Conn: near, in: bufio.NewReader(near), out: bufio.NewWriter(near), closed: t.Context(), reservation: quota.NewPackets(2 * size).NewReservation()}
+	p.sender = func() quota.Sender { return quota.Sender{} }
+	p.awaitMemory = func(ctx context.Context, wait func(context.Context) error) error { return wait(ctx) }
 	_, err := io.ReadFull(p, make([]byte, headerBytes+size+2))
 	return p, err
 }
@@ -50,8 +55,8 @@ func TestASlowClientMayFinishItsPacketAndThenIdle(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.AfterFunc(time.Hour, func() { p.Close() })
-		if _, err := p.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) || p.reservation.held() {
-			t.Errorf("got %v, holding %d bytes", err, p.reservation.bytes)
+		if _, err := p.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) || p.reservation.Held() {
+			t.Errorf("got %v; holding memory: %v", err, p.reservation.Held())
 		}
 	})
 }

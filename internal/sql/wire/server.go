@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - A client that has not logged in gets a bounded time and number of bytes, and does not count against MaxConnections.
-//   - A large packet is charged to the node's budget, and to its tenant's share, before it is read.
+//   - A large packet is charged to the node's budget, and to the shares of its database and its account, before it is read.
 package wire
 
 import (
@@ -37,7 +37,7 @@ type Config struct {
 	TLS        *tls.Config
 	RequireTLS bool
 	// PacketBytes bounds the large packets that are being read or acted on, over
-	// all connections. One more packet, of any legal size, may be on top of it.
+	// all connections. A few more packets may be on top of it: see quota.Packets.
 	PacketBytes    int64
 	MaxConnections int
 	// Logins slows the guessing of passwords. If it is nil, the server makes its own.
@@ -50,7 +50,7 @@ type Server struct {
 	cfg      Config
 	listener *mysql.Listener
 	auth     authServer
-	budget   *budget
+	budget   *quota.Packets
 	// places are for clients that have logged in. Others take none, or anybody
 	// who can reach the port could lock everybody out.
 	places *quota.Places
@@ -74,7 +74,7 @@ var quietProtocolLog = sync.OnceFunc(func() {
 // Start serves clients until Close.
 func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
 	quietProtocolLog()
-	s := &Server{cfg: cfg, budget: newBudget(cfg.PacketBytes), places: quota.NewPlaces(cfg.MaxConnections)}
+	s := &Server{cfg: cfg, budget: quota.NewPackets(cfg.PacketBytes), places: quota.NewPlaces(cfg.MaxConnections)}
 	if cfg.Logins == nil {
 		cfg.Logins = account.NewThrottle(cfg.Logger)
 	}

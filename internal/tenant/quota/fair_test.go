@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -35,26 +34,6 @@ func TestSessionsAreLimitedPerTenant(t *testing.T) {
 	if len(shares.tenants) > 0 {
 		t.Errorf("left %v", shares.tenants)
 	}
-}
-
-func TestOneTenantsPacketsDoNotHoldUpAnothers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shares := New(Limits{PacketBytes: 100})
-		a, b := seatsOf(t, shares, "a", 2), seatsOf(t, shares, "b", 1)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		repay, _ := a[0].Borrow(ctx, 1000)
-		if _, err := b[0].Borrow(ctx, 100); err != nil {
-			t.Error(err)
-		}
-		if _, err := a[1].Borrow(ctx, 1); err == nil {
-			t.Error("a borrowed more than its limit")
-		}
-		repay()
-		if _, err := a[1].Borrow(t.Context(), 1); err != nil {
-			t.Error(err)
-		}
-	})
 }
 
 func TestOnlyTheGreediestIsHeldBackAndOnlyWhileItMatters(t *testing.T) {

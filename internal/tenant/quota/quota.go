@@ -11,13 +11,10 @@
 package quota
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // ErrFull means that a tenant has all the sessions that it may.
@@ -25,8 +22,7 @@ var ErrFull = errors.New("too many connections")
 
 // Limits are what each tenant may have. Zero is no limit.
 type Limits struct {
-	Sessions    int
-	PacketBytes int64
+	Sessions int
 }
 
 // Shares is a node's tenants: each database that is some session's current one,
@@ -39,11 +35,10 @@ type Shares struct {
 }
 
 type tenant struct {
-	name    string
-	seats   int                 // guarded by Shares.mu
-	packets *semaphore.Weighted // nil if there is no limit
-	gate    gate
-	active  atomic.Bool // it has begun a statement since the regulator last looked
+	name   string
+	seats  int // guarded by Shares.mu
+	gate   gate
+	active atomic.Bool // it has begun a statement since the regulator last looked
 }
 
 // New returns Shares that hold back no statement until Regulate runs.
@@ -76,9 +71,6 @@ func (s *Seat) Move(name string) error {
 	t := all.tenants[name]
 	if t == nil {
 		t = &tenant{name: name}
-		if all.limits.PacketBytes > 0 {
-			t.packets = semaphore.NewWeighted(all.limits.PacketBytes)
-		}
 		all.tenants[name] = t
 	}
 	if name != "" && all.limits.Sessions > 0 && t.seats >= all.limits.Sessions {
@@ -115,31 +107,4 @@ func (s *Seat) vacateLocked() {
 		}
 		s.tenant = nil
 	}
-}
-
-// Borrow waits until the tenant may read a large packet. Call it before waiting
-// for the node's memory, so that a tenant's backlog is not in front of the others.
-func (s *Seat) Borrow(ctx context.Context, bytes int64) (repay func(), _ error) {
-	packets := s.tenant.packets
-	if packets == nil {
-		return func() {}, nil
-	}
-	bytes = min(bytes, s.shares.limits.PacketBytes)
-	if err := packets.Acquire(ctx, bytes); err != nil {
-		return nil, err
-	}
-	return func() { packets.Release(bytes) }, nil
-}
-
-// TryBorrow is Borrow if that needs no wait, and otherwise returns nil.
-func (s *Seat) TryBorrow(bytes int64) (repay func()) {
-	packets := s.tenant.packets
-	if packets == nil {
-		return func() {}
-	}
-	bytes = min(bytes, s.shares.limits.PacketBytes)
-	if !packets.TryAcquire(bytes) {
-		return nil
-	}
-	return func() { packets.Release(bytes) }
 }

@@ -1,0 +1,113 @@
+package cluster_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// padded makes a statement so large that it takes all of its database's share of the rig's memory for packets.
+func padded(query string) string { return query + strings.Repeat(" ", 6<<20) + " limit 9" }
+
+// answerOf fails a test whose statement is not answered in less than the time that a wait for a lock may take.
+func answerOf(t *testing.T, answer <-chan string) string {
+	t.Helper()
+	select {
+	case got := <-answer:
+		return got
+	case <-time.After(45 * time.Second):
+		t.Fatal("a statement was not answered")
+		return ""
+	}
+}
+
+func TestNodesForwardLargeStatementsToEachOther(t *testing.T) {
+	r := newRig(t, nil)
+	r.dial("a", "root@/").must("create database e", "call varve.move('e', 'a')", "create table e.t (v int)", "insert into e.t values (10)")
+	var answers []<-chan string
+	for range 3 {
+		answers = append(answers, r.dial("a", "root@/").start(padded("select v from d.t")), r.dial("b", "root@/").start(padded("select v from e.t")))
+	}
+	for _, answer := range answers {
+		if got := answerOf(t, answer); got != "(10)" {
+			t.Errorf("got %s", got)
+		}
+	}
+}
+
+// awaitRunning waits until so many updates have been read on b, which owns d.
+func (r *rig) awaitRunning(updates int) {
+	root := r.dial("b", "root@/")
+	eventually(r.t, "the updates run", func() bool {
+		return root.run("select count(*) from information_schema.processlist where info like 'update%'") == fmt.Sprintf("(%d)", updates)
+	})
+}
+
+// In each case, the statements that wait for a lock have the memory that its holder needs for its next statement.
+func TestTheHolderOfALockIsNotStarvedOfMemory(t *testing.T) {
+	const update, forUpdate = "update t set v = v + 1 where id = 1", "select v from t where id = 1 for update"
+	r := newRig(t, nil)
+	r.dial("b", "root@/d").must("create table other (v int)", "create table third (v int)")
+	for _, test := range []struct {
+		name, holderAt, waitersAt string
+		lock                      []string
+		waiters                   int // the second takes the memory that is kept for transactions
+		want, unlock              string
+	}{
+		{"a row, on the client's node", "c", "c", []string{"begin", forUpdate}, 1, "ok", "commit"},
+		{"a row, on the owner", "c", "a", []string{"begin", forUpdate}, 1, "ok", "commit"},
+		{"a row that can be taken, on the client's node", "c", "c", []string{"begin", update}, 2, "ok", "rollback"},
+		{"a row that can be taken, on the owner", "c", "a", []string{"begin", update}, 2, "ok", "rollback"},
+		{"a row that cannot, on the client's node", "c", "c", []string{"begin", forUpdate}, 2, "error 1041", ""},
+		{"a row that cannot, on the owner", "c", "a", []string{"begin", forUpdate}, 2, "error 1041", "rollback"},
+		{"a table", "b", "b", []string{"lock tables t write, other write"}, 2, "ok", "unlock tables"},
+		{"a table, through another node", "c", "c", []string{"lock tables t write, other write"}, 2, "ok", "unlock tables"},
+	} {
+		t.Log(test.name)
+		holder := r.dial(test.holderAt, "root@/d").must(test.lock...)
+		var answers []<-chan string
+		for n := range test.waiters {
+			waiter := r.dial(test.waitersAt, "root@/d").must("begin", "select * from third")
+			answer := make(chan string, 1)
+			go func() {
+				answer <- waiter.run(padded(update))
+				waiter.run("rollback")
+			}()
+			answers = append(answers, answer)
+			r.awaitRunning(n + 1)
+		}
+		if got := answerOf(t, holder.start(padded("select v from other"))); got != test.want {
+			t.Fatalf("the holder got %s", got)
+		}
+		if test.unlock != "" {
+			holder.must(test.unlock)
+		}
+		for _, answer := range answers {
+			if got := answerOf(t, answer); got != "ok" {
+				t.Fatalf("a waiter got %s", got)
+			}
+		}
+		r.dial("b", "root@/d").must("lock tables t write", "unlock tables") // all have rolled back
+	}
+}
+
+func TestAStatementThatWaitsForTheOwnersMemoryCanBeKilled(t *testing.T) {
+	r := newRig(t, nil)
+	holder := r.dial("b", "root@/d").must("lock tables t write")
+	first := r.dial("a", "root@/d").start(padded("update t set v = 11"))
+	r.awaitRunning(1)
+	victim, killer := r.dial("c", "root@/d").must("set @kept = 7"), r.dial("c", "root@/")
+	id := strings.Trim(victim.run("select connection_id()"), "()")
+	answer := victim.start(padded("delete from t"))
+	eventually(t, "it is killed", func() bool {
+		killer.must("kill query " + id)
+		return len(answer) > 0
+	})
+	if got := <-answer; got != "error 1317" {
+		t.Errorf("got %s", got)
+	}
+	holder.must("unlock tables")
+	answerOf(t, first)
+	victim.expect("(11 7)", "select v, @kept from t")
+}
