@@ -247,6 +247,20 @@ func (k *keptSchemas) addAndCheck() {
 		if got := queryText(k.t, root, numbered("SELECT name FROM copy@@.item@@", n)); got != "first" {
 			k.t.Errorf("copy %d has %q", n, got)
 		}
+		k.expectAccountWorks(n)
+	}
+}
+
+// expectAccountWorks logs in through every node, so each build forwards an account that either build created.
+func (k *keptSchemas) expectAccountWorks(n int) {
+	k.t.Helper()
+	for _, node := range names {
+		user, err := sql.Open("mysql", numbered("user@@:p", n)+"@tcp("+k.members[node].mysql+")/")
+		k.must(err)
+		if got := queryText(k.t, user, numbered("SELECT name FROM copy@@.item@@", n)); got != "first" {
+			k.t.Errorf("through %s, user %d reads %q", node, n, got)
+		}
+		user.Close()
 	}
 }
 

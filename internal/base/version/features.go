@@ -45,6 +45,8 @@ const (
 	PreparedDatabases
 	// MemoryWaits lets a node tell an owner that a session is waiting for memory, and the owner refuse a request unread. It stores nothing.
 	MemoryWaits
+	// AccountIdentities gives each account an ID, in a field that earlier builds keep, and adds it to the sessions that nodes forward.
+	AccountIdentities
 
 	end
 )
@@ -70,6 +72,7 @@ var features = [end]Feature{
 
 	PreparedDatabases: {Release: "0.2.0", Summary: "prepared statements that keep their database (already in force)"},
 	MemoryWaits:       {Release: "0.2.0", Summary: "forwarded transactions that give way while they wait for memory (already in force)"},
+	AccountIdentities: {Release: "0.2.0", Summary: "accounts that are told from earlier ones of the same name (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db/serial"
 
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -29,7 +30,36 @@ func Load(tables *mysql_db.MySQLDb, accounts system.Accounts) error {
 	if err := tables.OverwriteUsersAndGrantData(nil, editor, accounts.Data); err != nil {
 		return fmt.Errorf("accounts at version %d: %w", accounts.Version, err)
 	}
+	editor.VisitUsers(func(user *mysql_db.User) { user.PrivilegeSet = folded(user.PrivilegeSet) })
+	loadAdminOptions(editor, accounts.Data)
 	return nil
+}
+
+// folded returns a set that is keyed by folded names. The library's loader keys a set by the names as they were
+// written, although every lookup folds them. Earlier builds could thus store several entries for one object. A
+// session had the privileges of all those entries, so merging them gives and takes nothing.
+func folded(loaded mysql_db.PrivilegeSet) mysql_db.PrivilegeSet {
+	set := mysql_db.NewPrivilegeSet()
+	set.AddGlobalStatic(loaded.ToSlice()...)
+	for _, grantable := range []bool{false, true} {
+		set.AddGlobalDynamic(grantable, loaded.ToSliceDynamic(grantable)...)
+	}
+	for _, database := range loaded.GetDatabases() {
+		set.AddDatabase(database.Name(), database.ToSlice()...)
+		addObjects(set, database)
+	}
+	return set
+}
+
+// loadAdminOptions reads what the library stores for WITH ADMIN OPTION, but does not load.
+func loadAdminOptions(editor *mysql_db.Editor, data []byte) {
+	stored := serial.GetRootAsMySQLDb(data, 0)
+	for i := range stored.RoleEdgesLength() {
+		if edge := new(serial.RoleEdge); stored.RoleEdges(edge, i) && edge.WithAdminOption() {
+			e := mysql_db.LoadRoleEdge(edge)
+			grantRole(editor, mysql_db.RoleEdgesPrimaryKey{FromUser: e.FromUser, FromHost: e.FromHost, ToUser: e.ToUser, ToHost: e.ToHost}, true)
+		}
+	}
 }
 
 // change makes durable what edit does to the tables, unless it fails or makes them grow
@@ -95,26 +125,4 @@ func RootIsOpen(accounts system.Accounts) (open bool, err error) {
 		open = open || user.AuthString == "" && !user.Locked && user.Host != "localhost"
 	}
 	return open, err
-}
-
-// SameLogin reports whether an account exists, and asks the same of a client, at two versions.
-func SameLogin(before, after system.Accounts, user, host string) (bool, error) {
-	if before.Version == after.Version {
-		return true, nil
-	}
-	var demands [2]string
-	for i, accounts := range []system.Accounts{before, after} {
-		tables, err := copyOf(accounts)
-		if err != nil {
-			return false, err
-		}
-		reader := tables.Reader()
-		u := tables.GetUser(reader, user, host, false)
-		reader.Close()
-		if u == nil {
-			return false, nil
-		}
-		demands[i] = fmt.Sprintf("%q", []string{u.Host, u.Plugin, u.AuthString, u.SslType, u.SslCipher, u.X509Issuer, u.X509Subject})
-	}
-	return demands[0] == demands[1], nil
 }

@@ -57,19 +57,24 @@ func (a Actor) permit(ast sqlparser.Statement) (err error) {
 	case *sqlparser.RevokeRole:
 		err = a.administers(ast.Roles)
 	case *sqlparser.DDL: // ALTER USER
-		if keyOf(ast.User) != (mysql_db.UserPrimaryKey{User: a.User, Host: a.Host}) && !a.editsGrantTables() {
-			err = a.require(sql.PrivilegeType_CreateUser)
-		}
+		err = a.mayAlter(isNamed(ast.User, a.User, a.Host))
 	default:
 		err = a.require(sql.PrivilegeType_CreateUser)
 	}
 	return err
 }
 
+func (a Actor) mayAlter(ownAccount bool) error {
+	if ownAccount || a.editsGrantTables() {
+		return nil
+	}
+	return a.require(sql.PrivilegeType_CreateUser)
+}
+
 func (a Actor) administers(roles []sqlparser.AccountName) error {
 	for _, role := range roles {
 		administered := slices.ContainsFunc(a.Roles, func(edge *mysql_db.RoleEdge) bool {
-			return edge.WithAdminOption && keyOf(role) == mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}
+			return edge.WithAdminOption && isNamed(role, edge.FromUser, edge.FromHost)
 		})
 		if !administered && !a.has(sql.PrivilegeType_Super) {
 			return sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege, or that role WITH ADMIN OPTION")

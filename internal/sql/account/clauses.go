@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -32,8 +33,8 @@ const maxHashRounds = 20
 
 // Check returns an error if a statement about accounts has a clause that would
 // be ignored, or a name or a password that must not be stored.
-func Check(ast sqlparser.Statement) error {
-	switch ast := ast.(type) {
+func Check(st *parse.Statement) error {
+	switch ast := st.AST.(type) {
 	case *sqlparser.CreateUser:
 		return checkCreateUser(ast)
 	case *sqlparser.DDL: // ALTER USER
@@ -48,7 +49,9 @@ func Check(ast sqlparser.Statement) error {
 			}
 		}
 	case *sqlparser.GrantPrivilege:
-		return checkGrant(ast)
+		return cmp.Or(checkLevel(st.Tokens), checkGrant(ast))
+	case *sqlparser.RevokePrivilege:
+		return checkLevel(st.Tokens)
 	case *sqlparser.RenameUser:
 		return unsupported("RENAME USER")
 	case *sqlparser.GrantProxy, *sqlparser.RevokeProxy:
@@ -164,6 +167,22 @@ func isHash(plugin mysql.AuthMethodDescription, text string) bool {
 	}
 	rounds, _ := strconv.ParseInt(prefix[1], 16, 0)
 	return 0 < rounds && rounds <= maxHashRounds
+}
+
+// checkLevel refuses a name after ON that the syntax tree cannot tell from a wildcard, or from no name at all.
+func checkLevel(tokens []parse.Token) error {
+	inLevel := false
+	for _, t := range tokens {
+		switch {
+		case t.Is("on"):
+			inLevel = true
+		case t.Is("to", "from"):
+			inLevel = false
+		case inLevel && t.Kind != parse.Symbol && (t.Value() == "*" || t.Value() == ""):
+			return unsupported("A privilege on an object whose name is " + t.Text)
+		}
+	}
+	return nil
 }
 
 func checkGrant(grant *sqlparser.GrantPrivilege) error {

@@ -60,28 +60,27 @@ func (e *edit) apply(ast sqlparser.Statement) error {
 	case *sqlparser.RevokePrivilege:
 		return e.revoke(ast)
 	case *sqlparser.GrantRole:
-		return e.eachEdge(ast.Roles, ast.To, false, false, func(edge mysql_db.RoleEdgesPrimaryKey) {
-			e.tables.PutRoleEdge(&mysql_db.RoleEdge{
-				FromHost: edge.FromHost, FromUser: edge.FromUser, ToHost: edge.ToHost, ToUser: edge.ToUser, WithAdminOption: ast.WithAdminOption,
-			})
-		})
+		return e.grantRoles(ast)
 	case *sqlparser.RevokeRole:
 		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, e.tables.RemoveRoleEdge)
 	}
 	return unsupported("This statement on accounts")
 }
 
-func keyOf(name sqlparser.AccountName) mysql_db.UserPrimaryKey {
-	return mysql_db.UserPrimaryKey{User: name.Name, Host: cmp.Or(name.Host, "%")}
+func hostOf(name sqlparser.AccountName) string { return cmp.Or(name.Host, "%") }
+
+// isNamed reports whether a name in a statement is that of an account.
+func isNamed(name sqlparser.AccountName, user, host string) bool {
+	return name.Name == user && foldHost(hostOf(name)) == foldHost(host)
 }
 
 // find returns exactly the accounts that are named. A login is matched otherwise: there, app@localhost may be app@'%'.
 func (e *edit) find(names []sqlparser.AccountName, skipMissing bool) (found []*mysql_db.User, _ error) {
 	for _, name := range names {
-		if user, exists := e.tables.GetUser(keyOf(name)); exists {
+		if user := Find(e.tables, name.Name, hostOf(name)); user != nil {
 			found = append(found, user)
 		} else if !skipMissing {
-			return nil, sqlerr.NoSuchAccount.New("Operation failed: there is no account '%.32s'@'%.255s'", name.Name, keyOf(name).Host)
+			return nil, sqlerr.NoSuchAccount.New("Operation failed: there is no account '%.32s'@'%.255s'", name.Name, hostOf(name))
 		}
 	}
 	return found, nil
@@ -89,13 +88,13 @@ func (e *edit) find(names []sqlparser.AccountName, skipMissing bool) (found []*m
 
 // create adds an account that has the other fields of user.
 func (e *edit) create(name sqlparser.AccountName, user *mysql_db.User, ifNotExists bool) error {
-	key := keyOf(name)
-	if _, exists := e.tables.GetUser(key); exists && ifNotExists {
+	user.User, user.Host, user.PrivilegeSet = name.Name, foldHost(hostOf(name)), mysql_db.NewPrivilegeSet()
+	if exists := Find(e.tables, user.User, user.Host) != nil; exists && ifNotExists {
 		return nil
 	} else if exists {
-		return sqlerr.NoSuchAccount.New("Operation failed: the account '%s'@'%s' exists", key.User, key.Host)
+		return sqlerr.NoSuchAccount.New("Operation failed: the account '%s'@'%s' exists", user.User, user.Host)
 	}
-	user.User, user.Host, user.PrivilegeSet = key.User, key.Host, mysql_db.NewPrivilegeSet()
+	storeID(user, newID())
 	e.tables.PutUser(user)
 	return nil
 }
@@ -143,6 +142,11 @@ func (e *edit) alterUser(ast *sqlparser.DDL) error {
 	if len(users) == 0 {
 		return err
 	}
+	// The name may be the actor's own in another case, which an earlier build let a second account have.
+	if err := e.actor.mayAlter(users[0].User == e.actor.User && users[0].Host == e.actor.Host); err != nil {
+		return err
+	}
+	storeID(users[0], IdentityOf(users[0]).ID)
 	return identify(users[0], ast.Authentication)
 }
 

@@ -107,21 +107,30 @@ func (l level) add(set mysql_db.PrivilegeSet, privileges []sql.PrivilegeType) {
 func (l level) remove(set mysql_db.PrivilegeSet, privileges []sql.PrivilegeType) {
 	switch {
 	case l.procedure != "":
-		set.RemoveRoutine(l.database, l.procedure, true, privileges...)
+		set.RemoveRoutine(l.database, system.Fold(l.procedure), true, privileges...) // the library leaves an empty entry for any other spelling
 	case l.table != "":
 		set.RemoveTable(l.database, l.table, privileges...)
 	case l.database != "":
 		// Along with a database's last privilege, the library drops those on its tables and procedures.
 		database := set.Database(l.database)
 		set.RemoveDatabase(l.database, privileges...)
-		for _, table := range database.GetTables() {
-			level{database: database.Name(), table: table.Name()}.add(set, table.ToSlice())
-		}
-		for _, routine := range database.GetRoutines() {
-			level{database: database.Name(), procedure: routine.RoutineName()}.add(set, routine.ToSlice())
-		}
+		addObjects(set, database)
 	default:
 		set.RemoveGlobalStatic(privileges...)
+	}
+}
+
+// addObjects adds the privileges that are held on the tables and procedures of a database.
+func addObjects(set mysql_db.PrivilegeSet, database sql.PrivilegeSetDatabase) {
+	for _, table := range database.GetTables() {
+		if table.Count() > 0 {
+			set.AddTable(database.Name(), table.Name(), table.ToSlice()...)
+		}
+	}
+	for _, routine := range database.GetRoutines() {
+		if routine.Count() > 0 {
+			set.AddRoutine(database.Name(), routine.RoutineName(), routine.RoutineType() == "PROCEDURE", routine.ToSlice()...)
+		}
 	}
 }
 
@@ -200,7 +209,9 @@ func (e *edit) revoke(ast *sqlparser.RevokePrivilege) error {
 	for _, user := range users {
 		// To revoke what is simply not held succeeds, so that a REVOKE whose outcome is unknown can be repeated.
 		here, wider := g.heldIn(user.PrivilegeSet)
-		if len(here) == 0 && slices.ContainsFunc(g.static, func(p sql.PrivilegeType) bool { return slices.Contains(wider, p) }) {
+		onlyWider := func(p sql.PrivilegeType) bool { return slices.Contains(wider, p) && !slices.Contains(here, p) }
+		// ALL names whatever is held at this level, if anything is.
+		if !(g.isAll && len(here) > 0) && slices.ContainsFunc(g.static, onlyWider) {
 			return sqlerr.NoSuchGrant.New("There is no such grant defined for %s, which has that privilege at a wider level; revoke it there", user.UserHostToString("'"))
 		}
 		switch {

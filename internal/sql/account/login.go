@@ -3,37 +3,62 @@ package account
 import (
 	"crypto/sha1"
 	"crypto/subtle"
+	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
 )
 
-// Login is a name and a password in plain text.
+// Login is what a client offers: a name, and its password either in plain text or scrambled.
 type Login struct {
 	User, Password string
+	Salt, Scramble []byte // of mysql_native_password
 	Host           string // the client's address
 	Encrypted      bool
+	Cipher         string
 }
 
 // Authenticate returns the account that a login is good for, or nil.
 func Authenticate(tables *mysql_db.MySQLDb, login Login) *mysql_db.User {
-	reader := tables.Reader()
-	user := tables.GetUser(reader, login.User, login.Host, false)
-	reader.Close()
-	if user == nil || user.Locked {
-		return nil
-	}
-	// An account that must show a certificate cannot do so here.
-	if user.SslType != "" && (user.SslType != "ANY" || !login.Encrypted) {
-		return nil
-	}
-	hash, known := hashLike(user, login.Password)
-	if !known || subtle.ConstantTimeCompare(hash, []byte(user.AuthString)) != 1 {
+	user := Match(tables, login.User, login.Host)
+	if user == nil || user.Locked || !login.secureEnoughFor(user) || !login.hasPasswordOf(user) {
 		return nil
 	}
 	return user
+}
+
+// secureEnoughFor is false for an account that must show a certificate, since a node asks for none.
+func (l Login) secureEnoughFor(user *mysql_db.User) bool {
+	switch user.SslType {
+	case "":
+		return true
+	case "ANY":
+		return l.Encrypted
+	case "SPECIFIED": // which release 0.1.0 stored
+		return l.Encrypted && user.SslCipher == l.Cipher && user.X509Issuer == "" && user.X509Subject == ""
+	}
+	return false
+}
+
+func (l Login) hasPasswordOf(user *mysql_db.User) bool {
+	if len(l.Scramble) == 0 {
+		hash, known := hashLike(user, l.Password)
+		return known && subtle.ConstantTimeCompare(hash, []byte(user.AuthString)) == 1
+	}
+	hash, err := hex.DecodeString(strings.TrimPrefix(user.AuthString, "*"))
+	return err == nil && user.Plugin == string(mysql.MysqlNativePassword) && len(l.Scramble) >= sha1.Size &&
+		mysql.VerifyHashedMysqlNativePassword(l.Scramble, l.Salt, hash)
+}
+
+// SameLogin reports whether two copies are of one account, and ask the same of a client.
+func SameLogin(a, b *mysql_db.User) bool {
+	demands := func(u *mysql_db.User) [6]string {
+		return [...]string{u.Plugin, u.AuthString, u.SslType, u.SslCipher, u.X509Issuer, u.X509Subject}
+	}
+	return IdentityOf(a) == IdentityOf(b) && demands(a) == demands(b)
 }
 
 // IsAdmin reports whether a login is good, and its account itself has the SUPER privilege.

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -90,7 +91,7 @@ var privilegesOnTables = ofAccounts("GRANTEE TABLE_CATALOG TABLE_SCHEMA TABLE_NA
 })
 
 var userAttributes = ofAccounts("USER HOST ATTRIBUTE:text", func(user *mysql_db.User) []row {
-	return []row{{user.User, user.Host, orNull(*cmp.Or(user.Attributes, new("")))}}
+	return []row{{user.User, user.Host, nil}} // COMMENT and ATTRIBUTE are not stored
 })
 
 var errNoSuchGrant = sqlerr.Code{Number: 1141, State: "42000"}
@@ -101,15 +102,14 @@ func (r *reader) grantee(name, host string) (*mysql_db.User, error) {
 	switch {
 	case r.within != "":
 		return nil, sqlerr.Unsupported.New("Showing accounts is not supported in a stored procedure")
-	case user != nil && (host == "" || name == user.User && host == user.Host):
+	case user != nil && (host == "" || name == user.User && strings.EqualFold(host, user.Host) && !r.seesAllAccounts()):
 		return user, nil
 	case !r.seesAllAccounts():
 		return nil, r.deniedDatabase(system.Name)
 	}
 	accounts := r.session.Grants().Reader()
 	defer accounts.Close()
-	user, found := accounts.GetUser(mysql_db.UserPrimaryKey{Host: host, User: name})
-	if !found {
+	if user = account.Find(accounts, name, host); user == nil {
 		return nil, errNoSuchGrant.New("There is no such grant defined for user '%s' on host '%s'", name, host)
 	}
 	return user, nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/account"
 )
 
 // The services' names carry the protocol's version.
@@ -28,6 +29,7 @@ const (
 // connected to has checked its password; the other checks its privileges.
 type Identity struct {
 	Client     sql.Client
+	Account    account.Identity `json:",omitzero"` // from version.AccountIdentities on; an earlier build ignores it
 	Connection uint32
 	Address    string
 }

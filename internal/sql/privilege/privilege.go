@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -25,6 +26,7 @@ import (
 // Checker checks the privileges of one session. It is for that session's goroutine.
 type Checker struct {
 	grants *mysql_db.MySQLDb
+	own    *account.Principal
 	client sql.Client
 	scope  Scope
 }
@@ -38,8 +40,8 @@ type Scope struct {
 }
 
 // NewChecker returns a checker for a client that has logged in.
-func NewChecker(grants *mysql_db.MySQLDb, client sql.Client) *Checker {
-	return &Checker{grants: grants, client: client}
+func NewChecker(grants *mysql_db.MySQLDb, own *account.Principal, client sql.Client) *Checker {
+	return &Checker{grants: grants, own: own, client: client}
 }
 
 // EnterProcedure confines the session to a procedure's database. It returns the scope to Restore afterwards.
@@ -70,19 +72,12 @@ func (c *Checker) HasGlobal(ctx *sql.Context, privilege sql.PrivilegeType) bool 
 	if c.scope.confinedTo != "" {
 		return false
 	}
-	all := c.grants.UserActivePrivilegeSet(ctx)
+	all := c.own.Privileges()
 	return all.Has(privilege) || all.Has(sql.PrivilegeType_Super)
 }
 
 // Account returns the account whose privileges the session has, or nil. Any goroutine may call it.
-func (c *Checker) Account() *mysql_db.User { return FindAccount(c.grants, c.client) }
-
-// FindAccount returns the account that a client matches, or nil.
-func FindAccount(grants *mysql_db.MySQLDb, client sql.Client) *mysql_db.User {
-	reader := grants.Reader()
-	defer reader.Close()
-	return grants.GetUser(reader, client.User, client.Address, false)
-}
+func (c *Checker) Account() *mysql_db.User { return c.own.Account() }
 
 // CheckConfinement refuses a database that the running routine may not reach.
 func (c *Checker) CheckConfinement(database string) error {
@@ -201,7 +196,7 @@ func (c *Checker) Privileges(ctx *sql.Context) mysql_db.PrivilegeSet {
 	if c.scope.definer != nil {
 		return c.scope.definer.privileges
 	}
-	return c.grants.UserActivePrivilegeSet(ctx)
+	return c.own.Privileges()
 }
 
 // Actor returns the account whose privileges count.
@@ -216,20 +211,14 @@ func (c *Checker) Actor() catalog.Account {
 }
 
 // PrivilegesOf returns an account's privileges, including those of its roles.
-func (c *Checker) PrivilegesOf(account catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
+func (c *Checker) PrivilegesOf(name catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
 	accounts := c.grants.Reader()
 	defer accounts.Close()
-	user, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: account.User, Host: account.Host})
-	if !exists {
+	user := account.Find(accounts, name.User, name.Host)
+	if user == nil {
 		return mysql_db.NewPrivilegeSet(), false
 	}
-	all := user.PrivilegeSet.Copy()
-	for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}) {
-		if role, ok := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); ok {
-			all.UnionWith(role.PrivilegeSet)
-		}
-	}
-	return all, true
+	return account.Privileges(accounts, user), true
 }
 
 // AuthorizeDatabase checks a privilege on a whole database.

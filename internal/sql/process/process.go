@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -29,6 +30,7 @@ type Connection struct {
 	ID        uint32
 	Address   string
 	Client    sql.Client
+	Principal *account.Principal
 	Forwarded bool // its client is connected to another node
 }
 

@@ -57,7 +57,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 	}
 	a.run.irreversible = true
 	own, reader := a.access.Actor(), a.grants.Reader()
-	roles := reader.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: own.User, ToHost: own.Host})
+	roles := account.Roles(reader, own.User, own.Host)
 	reader.Close()
 	return account.Execute(ctx, a.system, st.AST,
 		account.Actor{User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase()})
@@ -96,7 +96,7 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 // refuseIgnoredClauses stops an administrative statement that would succeed without doing what it says.
 func refuseIgnoredClauses(st *parse.Statement) error {
 	if st.Kind == parse.Account {
-		return account.Check(st.AST)
+		return account.Check(st)
 	}
 	if flush, ok := st.AST.(*sqlparser.Flush); ok && flush.Option.ReadLock {
 		return sqlerr.Unsupported.New("FLUSH TABLES WITH READ LOCK is not supported; for a consistent dump, use --single-transaction")

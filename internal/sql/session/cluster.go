@@ -36,7 +36,7 @@ const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
-		s := e.newSession(v.Client, Conn{ID: v.Connection, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
+		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
 		return s
 	})

@@ -32,7 +32,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -189,13 +188,12 @@ func (e *Engine) Close() {
 
 // Sync makes names and accounts less than system.MaxAge old, or fails.
 //
-// It disconnects the clients of accounts that have been dropped. They would keep
-// their locks, and inherit the privileges of the next account with that name.
+// It disconnects the clients of accounts that have been dropped. They would keep their locks.
 func (e *Engine) Sync(ctx context.Context) error {
 	err := e.catalog.Sync(ctx)
 	if version := uint64(e.catalog.Version()); e.swept.Load() != version && e.swept.Swap(version) != version {
 		for p := range e.processes.All {
-			if p.Connected() && privilege.FindAccount(e.grants, p.Client) == nil {
+			if p.Connected() && p.Principal.Dropped() {
 				p.Kill()
 			}
 		}

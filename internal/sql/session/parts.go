@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
@@ -34,8 +35,10 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 }
 
 func (e *Engine) addClientParts(s *Session, client sql.Client) {
-	s.process = process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Forwarded: s.origin != ""}, s.conn.Close)
-	s.access = privilege.NewChecker(e.grants, client)
+	forwarded := s.origin != ""
+	principal := account.NewPrincipal(e, s.conn.Account, client, forwarded)
+	s.process = process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Principal: principal, Forwarded: forwarded}, s.conn.Close)
+	s.access = privilege.NewChecker(e.grants, principal, client)
 	s.modes = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
 	s.memory = &memoryAccount{Account: e.workMemory.NewAccount(func(again bool) { s.process.Evict(e.log, again) })}
 	s.template = sql.NewContext(s.process.Context(),

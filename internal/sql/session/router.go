@@ -136,7 +136,7 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	if node == peers.Self() {
 		return nil
 	}
-	link, err := forward.Dial(ctx, peers, node, r.identity())
+	link, err := r.dial(ctx, node, r.identity())
 	if err == nil {
 		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
 		s.vars.ExportAllNext()
@@ -144,9 +144,16 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	return err
 }
 
+func (r *router) dial(ctx context.Context, node rpc.ID, identity forward.Identity) (*forward.Link, error) {
+	if !node.Supports(version.AccountIdentities) && r.local.Principal().MistakenByEarlierBuilds() {
+		return nil, sqlerr.Unsupported.New("Node %s would take this account for another of the same name; upgrade that node", node.Address())
+	}
+	return forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
+}
+
 func (r *router) identity() forward.Identity {
 	s := r.local
-	return forward.Identity{Client: s.process.Client, Connection: s.process.ID, Address: s.process.Address}
+	return forward.Identity{Client: s.process.Client, Account: s.Principal().Identity(), Connection: s.process.ID, Address: s.process.Address}
 }
 
 func (r *router) closeLink() {
@@ -266,7 +273,7 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 func (r *router) killElsewhere(ctx context.Context, node rpc.ID, st *parse.Statement) error {
 	identity := r.identity()
 	identity.Connection = r.local.engine.NewConnectionID() // this session may have a link to that node already
-	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
+	link, err := r.dial(ctx, node, identity)
 	var reply forward.Reply
 	if err == nil {
 		defer link.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -30,6 +31,8 @@ import (
 type Conn struct {
 	ID      uint32
 	Address string
+	// Account is the one whose password the client gave. If it is zero, the client's name and address choose one.
+	Account account.Identity
 	// Close hangs up. It may be called from any goroutine.
 	Close func()
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
@@ -111,6 +114,9 @@ func (s *Session) Close() {
 	s.engine.processes.Remove(s.process)
 	s.process.Close()
 }
+
+// Principal returns the account that the session has logged in as.
+func (s *Session) Principal() *account.Principal { return s.process.Principal }
 
 // Autocommit reports the value of @@autocommit.
 func (s *Session) Autocommit() bool { return s.vars.Autocommit }
@@ -254,7 +260,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
 	if _, ends := req.statement.AST.(*parse.End); !ends {
-		if err := s.engine.Sync(ctx); err != nil {
+		if err := s.syncAccount(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -275,6 +281,26 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		return nil, err
 	}
 	return s.transact(ctx, req, stream)
+}
+
+// syncAccount is Engine.Sync, and ends the session if its account does not exist.
+func (s *Session) syncAccount(ctx context.Context) error {
+	for _, refresh := range []bool{false, true} {
+		if refresh { // the node that the client logged in to may have heard of a new account before this one has
+			if _, err := s.engine.system.Refresh(ctx); err != nil {
+				return err
+			}
+		}
+		if err := s.engine.Sync(ctx); err != nil {
+			return err
+		}
+		s.Principal().Identify()
+		if s.Principal().Account() != nil {
+			return nil
+		}
+	}
+	s.Kill()
+	return sqlerr.AccessDenied.New("Access denied for user '%s': the account has been dropped", s.Client().User)
 }
 
 func (s *Session) newContext(ctx context.Context, req *request) *sql.Context {

@@ -39,6 +39,11 @@ type Host interface {
 	Release(base.DatabaseID)
 }
 
+// Session is what the catalog needs of the session in a sql.Context.
+type Session interface {
+	Principal() *account.Principal
+}
+
 // Catalog is this node's view of the names and accounts in the system database.
 type Catalog struct {
 	host   Host
@@ -130,7 +135,7 @@ var overAllData = []sql.PrivilegeType{
 // Find hides a database from a session that has no privilege on it. go-mysql-server
 // would refuse it too, but only after it had been opened.
 func (c *Catalog) Find(ctx *sql.Context, name string) (system.Database, error) {
-	privileges := c.grants.UserActivePrivilegeSet(ctx)
+	privileges := ctx.Session.(Session).Principal().Privileges()
 	if name == "" || !slices.ContainsFunc(overAllData, func(p sql.PrivilegeType) bool { return privileges.Has(p) }) &&
 		!privileges.Database(name).HasPrivileges() {
 		return system.Database{}, sql.ErrDatabaseNotFound.New(name)

@@ -1,75 +1,102 @@
 package wire
 
 import (
-	"crypto/sha1"
+	"crypto/tls"
 	"net"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// authServer is the library's way of checking passwords, with every attempt put through a throttle.
-type authServer struct {
-	mysql.AuthServer
-	methods []mysql.AuthMethod
-}
+// authServer has package account check passwords, with every attempt put through a throttle.
+type authServer struct{ methods []mysql.AuthMethod }
 
 func newAuthServer(grants *mysql_db.MySQLDb, throttle *account.Throttle) authServer {
-	auth := authServer{AuthServer: grants}
-	for _, method := range grants.AuthMethods() {
-		auth.methods = append(auth.methods, authMethod{method, grants, throttle})
-	}
-	return auth
+	native, sha2 := passwordCheck{grants, mysql.MysqlNativePassword}, passwordCheck{grants, mysql.CachingSha2Password}
+	return authServer{[]mysql.AuthMethod{
+		authMethod{mysql.NewMysqlNativeAuthMethod(native, native), throttle},
+		authMethod{mysql.NewSha2CachingAuthMethod(sha2, sha2, sha2), throttle},
+	}}
 }
 
 func (a authServer) AuthMethods() []mysql.AuthMethod { return a.methods }
 
+func (authServer) DefaultAuthMethodDescription() mysql.AuthMethodDescription {
+	return mysql_db.DefaultAuthMethod
+}
+
 type authMethod struct {
 	mysql.AuthMethod
-	grants   *mysql_db.MySQLDb
 	throttle *account.Throttle
 }
 
 func (m authMethod) HandleAuthPluginData(conn *mysql.Conn, user string, salt, answer []byte, from net.Addr) (login mysql.Getter, err error) {
 	err = m.throttle.Attempt(clientOf(conn).socket.closed, user, hostOf(from), func() (err error) {
-		login, err = m.verify(conn, user, salt, answer, from)
+		login, err = m.AuthMethod.HandleAuthPluginData(conn, user, salt, answer, from)
 		return err
 	})
 	return login, err
 }
 
-func (m authMethod) verify(conn *mysql.Conn, user string, salt, answer []byte, from net.Addr) (mysql.Getter, error) {
-	method := m.AuthMethod
-	switch {
-	case m.Name() == mysql.MysqlNativePassword && len(answer) != 0 && len(answer) < sha1.Size:
-		return nil, accessDenied(user) // the library would read past its end
-	case m.Name() == mysql.CachingSha2Password && len(answer) > 0 && string(answer) != "\x00":
-		// Those two answers say that there is no password, and the library decides them without reading one.
-		check := sha2Check{m.grants}
-		method = mysql.NewSha2CachingAuthMethod(check, check, nil)
+// loggedIn is a connection's UserData.
+type loggedIn struct {
+	name    string         // that the client gave, which an anonymous account does not have
+	account *mysql_db.User // as it was when the password was checked
+}
+
+func (l loggedIn) Get() *querypb.VTGateCallerID {
+	return &querypb.VTGateCallerID{Username: l.account.User}
+}
+
+// passwordCheck answers the protocol library for one plugin. It takes the place of go-mysql-server's checks, which
+// choose the first account that matches and not the most specific, and hash a password of any length.
+type passwordCheck struct {
+	grants *mysql_db.MySQLDb
+	plugin mysql.AuthMethodDescription
+}
+
+// HandleUser treats a name that has no account like one that has the default plugin, so that a stranger cannot tell them apart.
+func (c passwordCheck) HandleUser(user string, from net.Addr) bool {
+	if found := account.Match(c.grants, user, hostOf(from)); found != nil {
+		return found.Plugin == string(c.plugin)
 	}
-	return method.HandleAuthPluginData(conn, user, salt, answer, from)
+	return c.plugin == mysql_db.DefaultAuthMethod
 }
 
-// sha2Check takes the place of the library's, which hashes a password of any length.
-// For the 64 KiB that a client may send before it has logged in, that takes 4 GiB.
-type sha2Check struct{ grants *mysql_db.MySQLDb }
-
-// UserEntryWithCacheHash has no cache, and so always asks for the password.
-func (sha2Check) UserEntryWithCacheHash(*mysql.Conn, []byte, string, []byte, net.Addr) (mysql.Getter, mysql.CacheState, error) {
-	return nil, mysql.AuthNeedMoreData, nil
+func (c passwordCheck) UserEntryWithHash(conn *mysql.Conn, salt []byte, user string, scramble []byte, from net.Addr) (mysql.Getter, error) {
+	return c.check(conn, from, account.Login{User: user, Salt: salt, Scramble: scramble})
 }
 
-func (c sha2Check) UserEntryWithPassword(conn *mysql.Conn, user, password string, from net.Addr) (mysql.Getter, error) {
-	found := account.Authenticate(c.grants, account.Login{User: user, Password: password, Host: hostOf(from), Encrypted: conn.TLSEnabled()})
+// UserEntryWithCacheHash has no cache, and so asks for the password, unless the client has said that it has none.
+func (c passwordCheck) UserEntryWithCacheHash(conn *mysql.Conn, _ []byte, user string, answer []byte, from net.Addr) (mysql.Getter, mysql.CacheState, error) {
+	if len(answer) > 1 || len(answer) == 1 && answer[0] != 0 {
+		return nil, mysql.AuthNeedMoreData, nil
+	}
+	login, err := c.check(conn, from, account.Login{User: user})
+	if err != nil {
+		return nil, mysql.AuthRejected, err
+	}
+	return login, mysql.AuthAccepted, nil
+}
+
+func (c passwordCheck) UserEntryWithPassword(conn *mysql.Conn, user, password string, from net.Addr) (mysql.Getter, error) {
+	return c.check(conn, from, account.Login{User: user, Password: password})
+}
+
+func (c passwordCheck) check(conn *mysql.Conn, from net.Addr, login account.Login) (mysql.Getter, error) {
+	login.Host, login.Encrypted = hostOf(from), conn.TLSEnabled()
+	if encrypted, ok := conn.Conn.(*tls.Conn); ok {
+		login.Cipher = tls.CipherSuiteName(encrypted.ConnectionState().CipherSuite)
+	}
+	found := account.Authenticate(c.grants, login)
 	if found == nil {
-		return nil, accessDenied(user)
+		return nil, accessDenied(login.User)
 	}
-	return sql.MysqlConnectionUser{User: found.User, Host: found.Host}, nil
+	return loggedIn{login.User, found}, nil
 }
 
 func accessDenied(user string) error {

@@ -34,13 +34,12 @@ func (c *client) changeUser(command []byte) error {
 	if !ok {
 		return sqlerr.AccessDenied.New("Malformed COM_CHANGE_USER")
 	}
-	began, err := c.accounts()
-	if err != nil {
+	if err := c.syncAccounts(); err != nil {
 		return err
 	}
 	account, err := c.authenticate(user)
 	if err == nil {
-		err = c.confirmLogin(began, account)
+		err = c.confirmLogin(account)
 	}
 	if err != nil {
 		return err

@@ -16,12 +16,12 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 const statusInReadOnlyTransaction = 0x2000
@@ -31,9 +31,8 @@ type client struct {
 	server        *Server
 	socket        *socket
 	conn          *mysql.Conn
-	holder        string          // the user whose place it has, which COM_CHANGE_USER does not change
-	loginBegan    system.Accounts // until it has logged in
-	unsynced      error           // why the accounts that its login is checked against may be stale
+	holder        string // the user whose place it has, which COM_CHANGE_USER does not change
+	unsynced      error  // why the accounts that its login is checked against may be stale
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*parse.Statement
@@ -60,16 +59,15 @@ func (h handler) NewConnection(conn *mysql.Conn) {
 	if variable.GlobalAutocommit() {
 		conn.StatusFlags = mysql.ServerStatusAutocommit
 	}
-	c.loginBegan, c.unsynced = c.accounts()
+	c.unsynced = c.syncAccounts()
 }
 
 func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	c, cfg := clientOf(conn), h.server.cfg
-	c.holder = conn.UserData.(sql.MysqlConnectionUser).User
+	c.holder = conn.UserData.(loggedIn).account.User
 	if c.unsynced == nil {
-		c.unsynced = c.confirmLogin(c.loginBegan, conn.UserData)
+		c.unsynced = c.confirmLogin(conn.UserData)
 	}
-	c.loginBegan = system.Accounts{}
 	switch _, encrypted := conn.Conn.(*tls.Conn); {
 	case c.unsynced != nil:
 		return sqlerr.Translate(c.unsynced)
@@ -103,7 +101,7 @@ func (c *client) keepToGreeting(autocommit bool) error {
 }
 
 func (c *client) startSession() {
-	user := c.conn.UserData.(sql.MysqlConnectionUser)
+	user := account.IdentityOf(c.conn.UserData.(loggedIn).account)
 	c.prepared, c.preparedBytes = map[uint32]*parse.Statement{}, 0
 	var encryption *tls.ConnectionState
 	if conn, ok := c.packets.Conn.(*tls.Conn); ok {
@@ -113,6 +111,7 @@ func (c *client) startSession() {
 		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities},
 		session.Conn{
 			ID:        c.conn.ConnectionID,
+			Account:   user,
 			Address:   c.socket.RemoteAddr().String(),
 			Close:     func() { c.socket.Close() },
 			ReadFile:  c.readFile,

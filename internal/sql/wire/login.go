@@ -1,31 +1,25 @@
 package wire
 
 import (
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// accounts brings those that logins are checked against up to date, and returns them.
-func (c *client) accounts() (system.Accounts, error) {
-	engine := c.server.cfg.Engine
-	err := engine.Sync(c.socket.closed)
-	return engine.Accounts(), err
-}
+// syncAccounts brings those that logins are checked against up to date.
+func (c *client) syncAccounts() error { return c.server.cfg.Engine.Sync(c.socket.closed) }
 
-// confirmLogin refuses a login whose account has changed since it began. A client
+// confirmLogin refuses a login whose password was checked against an account that has changed. A client
 // chooses when to send its password, and could hold it back until ALTER USER had returned.
-func (c *client) confirmLogin(began system.Accounts, login mysql.Getter) error {
-	now, err := c.accounts()
-	if err != nil {
+func (c *client) confirmLogin(userData mysql.Getter) error {
+	if err := c.syncAccounts(); err != nil {
 		return err
 	}
-	user := login.(sql.MysqlConnectionUser)
-	if same, err := account.SameLogin(began, now, user.User, user.Host); same || err != nil {
-		return err
+	login := userData.(loggedIn)
+	now := account.Match(c.server.cfg.Engine.Grants(), login.name, hostOf(c.socket.RemoteAddr()))
+	if now == nil || !account.SameLogin(login.account, now) {
+		return sqlerr.AccessDenied.New("Access denied for user '%s': the account changed during the login", login.name)
 	}
-	return sqlerr.AccessDenied.New("Access denied for user '%s': the account changed during the login", user.User)
+	return nil
 }

@@ -1,0 +1,55 @@
+package account
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+)
+
+// Identity tells an account from every other, including those that had its name before it, or will have.
+type Identity struct {
+	User, Host string
+	ID         string
+}
+
+// attributes is the JSON in mysql.user.User_attributes. Earlier builds store that column without looking into it.
+type attributes struct {
+	ID string `json:"id"`
+}
+
+// IdentityOf returns an account's identity.
+//
+// An account that an earlier build created has no stored ID. Its ID is a hash of its password and of when that was set,
+// so an account that such a build drops and creates again has another. ALTER USER stores the ID before it changes those.
+func IdentityOf(user *mysql_db.User) Identity {
+	var stored attributes
+	if user.Attributes == nil || json.Unmarshal([]byte(*user.Attributes), &stored) != nil || stored.ID == "" {
+		sum := sha256.Sum256(fmt.Append(nil, user.PasswordLastChanged.Unix(), " ", user.AuthString))
+		stored.ID = fmt.Sprintf("%x", sum[:idBytes])
+	}
+	return Identity{User: user.User, Host: user.Host, ID: stored.ID}
+}
+
+const idBytes = 16
+
+func newID() string {
+	var id [idBytes]byte
+	rand.Read(id[:])
+	return fmt.Sprintf("%x", id)
+}
+
+func storeID(user *mysql_db.User, id string) {
+	encoded, _ := json.Marshal(attributes{ID: id})
+	user.Attributes = new(string(encoded))
+}
+
+// find returns nil if the account has been dropped.
+func (i Identity) find(accounts mysql_db.UserFetcher) *mysql_db.User {
+	if user := Find(accounts, i.User, i.Host); user != nil && IdentityOf(user) == i {
+		return user
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package account
+
+import (
+	"sync/atomic"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// Source is a node's copy of the accounts.
+type Source interface {
+	Grants() *mysql_db.MySQLDb
+	// Accounts returns what Grants was loaded from, or something earlier.
+	Accounts() system.Accounts
+}
+
+// Principal is the account that a session has logged in as. Any goroutine may call its methods.
+//
+// Invariant: once it has found its account, it never stands for another, whatever is dropped or created.
+type Principal struct {
+	source    Source
+	client    sql.Client
+	forwarded bool
+	latest    atomic.Pointer[standing]
+}
+
+// standing is a principal at one version of the accounts.
+type standing struct {
+	version    system.Version
+	identity   Identity       // zero until it is known
+	seen       bool           // this node has had the account, at this version or an earlier one
+	user       *mysql_db.User // nil if there is no such account
+	privileges mysql_db.PrivilegeSet
+}
+
+// NewPrincipal returns the principal of a session. The identity is zero for a session inside this
+// process, and for one that an earlier build has forwarded. Identify then finds the account.
+func NewPrincipal(source Source, identity Identity, client sql.Client, forwarded bool) *Principal {
+	p := &Principal{source: source, client: client, forwarded: forwarded}
+	p.latest.Store(p.lookUp(&standing{identity: identity}, source.Accounts().Version))
+	return p
+}
+
+// Identity returns the zero Identity if the principal was given none, and has not found its account.
+func (p *Principal) Identity() Identity { return p.current().identity }
+
+// Account returns nil if the account has been dropped, or if this node has not yet heard of it.
+func (p *Principal) Account() *mysql_db.User { return p.current().user }
+
+// Dropped reports whether this node had the account, and no longer has.
+func (p *Principal) Dropped() bool {
+	now := p.current()
+	return now.seen && now.user == nil
+}
+
+// Privileges returns the account's, with those of its roles. The caller must not change them.
+func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.current().privileges }
+
+func (p *Principal) current() *standing {
+	for {
+		last := p.latest.Load()
+		version := p.source.Accounts().Version
+		if last.version == version {
+			return last
+		}
+		p.latest.CompareAndSwap(last, p.lookUp(last, version))
+	}
+}
+
+func (p *Principal) lookUp(last *standing, version system.Version) *standing {
+	next := &standing{version: version, identity: last.identity, seen: last.seen, privileges: mysql_db.NewPrivilegeSet()}
+	accounts := p.source.Grants().Reader()
+	defer accounts.Close()
+	if next.user = next.identity.find(accounts); next.user != nil {
+		next.seen, next.privileges = true, Privileges(accounts, next.user)
+	}
+	return next
+}
+
+// Identify finds the account of a principal that has no identity yet. The source must be up to date.
+func (p *Principal) Identify() {
+	for last := p.latest.Load(); last.identity == (Identity{}); last = p.latest.Load() {
+		version := p.source.Accounts().Version
+		if p.latest.CompareAndSwap(last, p.lookUp(&standing{identity: p.identifyClient()}, version)) {
+			return
+		}
+	}
+}
+
+// identifyClient returns the zero Identity if the client has no account. Earlier builds forward the host of the account
+// as the client's address, except that they forward the real address for caching_sha2_password without a password.
+func (p *Principal) identifyClient() Identity {
+	accounts := p.source.Grants().Reader()
+	user := Find(accounts, p.client.User, p.client.Address)
+	accounts.Close()
+	if user == nil {
+		user = Match(p.source.Grants(), p.client.User, p.client.Address)
+		if user != nil && p.forwarded && (user.Plugin != string(mysql.CachingSha2Password) || user.AuthString != "") {
+			user = nil
+		}
+	}
+	if user == nil || user.Locked {
+		return Identity{}
+	}
+	return IdentityOf(user)
+}
+
+// MistakenByEarlierBuilds reports whether a node that knows no identities would run the session as another account.
+// Such a node takes app@'127.0.0.1' for app@'%', if there are both.
+func (p *Principal) MistakenByEarlierBuilds() bool {
+	own, tables := p.Identity(), p.source.Grants()
+	accounts := tables.Reader()
+	defer accounts.Close()
+	taken := tables.GetUser(accounts, p.client.User, p.client.Address, false)
+	return taken != nil && IdentityOf(taken) != own
+}

@@ -1,0 +1,47 @@
+package account
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Privileges returns an account's privileges, together with those of all its Roles.
+func Privileges(accounts *mysql_db.Reader, user *mysql_db.User) mysql_db.PrivilegeSet {
+	all := user.PrivilegeSet.Copy()
+	for _, edge := range Roles(accounts, user.User, user.Host) {
+		if role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); exists {
+			all.UnionWith(role.PrivilegeSet)
+		}
+	}
+	return all
+}
+
+// Roles returns the grants of roles to an account, to those roles, and so on. The grants may form cycles.
+func Roles(accounts *mysql_db.Reader, user, host string) []*mysql_db.RoleEdge {
+	start := mysql_db.RoleEdgesToKey{ToUser: user, ToHost: host}
+	edges, visited := slices.Clone(accounts.GetToUserRoleEdges(start)), map[mysql_db.RoleEdgesToKey]bool{start: true}
+	for i := 0; i < len(edges); i++ {
+		if role := (mysql_db.RoleEdgesToKey{ToUser: edges[i].FromUser, ToHost: edges[i].FromHost}); !visited[role] {
+			visited[role] = true
+			edges = append(edges, accounts.GetToUserRoleEdges(role)...)
+		}
+	}
+	return edges
+}
+
+// grantRole adds an edge. If the edge is there already, it may gain the admin option, but never loses it.
+func grantRole(tables *mysql_db.Editor, key mysql_db.RoleEdgesPrimaryKey, withAdminOption bool) {
+	for _, edge := range tables.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: key.ToUser, ToHost: key.ToHost}) {
+		withAdminOption = withAdminOption || edge.WithAdminOption && edge.FromUser == key.FromUser && edge.FromHost == key.FromHost
+	}
+	tables.RemoveRoleEdge(key)
+	tables.PutRoleEdge(&mysql_db.RoleEdge{
+		FromHost: key.FromHost, FromUser: key.FromUser, ToHost: key.ToHost, ToUser: key.ToUser, WithAdminOption: withAdminOption,
+	})
+}
+
+func (e *edit) grantRoles(ast *sqlparser.GrantRole) error {
+	return e.eachEdge(ast.Roles, ast.To, false, false, func(key mysql_db.RoleEdgesPrimaryKey) { grantRole(e.tables, key, ast.WithAdminOption) })
+}
