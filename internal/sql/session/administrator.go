@@ -55,7 +55,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 	case req.describe:
 		return nil
 	}
-	a.run.irreversible = true
+	a.run.irreversible, a.run.tookEffect = true, true
 	own, reader := a.access.Actor(), a.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
 	reader.Close()

@@ -97,6 +97,7 @@ func (h *definitionHost) CreateDatabase(ctx *sql.Context, name string) (err erro
 		err = h.catalog.Create(ctx, name)
 	}
 	req.Created = err == nil // so the statement can go on where the new database is placed
+	h.run.tookEffect = err == nil
 	return err
 }
 
@@ -106,6 +107,7 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	}
 	err := h.catalog.Drop(ctx, name)
 	h.run.irreversible = h.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
+	h.run.tookEffect = err == nil
 	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {
 		h.state.SetCurrentDatabase("")
 	}

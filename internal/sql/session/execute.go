@@ -132,7 +132,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if err := s.runStatement(s.newContext(ctx, req), req, out); err != nil {
 		return err
 	}
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil && !s.run.tookEffect {
 		return err
 	}
 	if s.tx.main == nil {

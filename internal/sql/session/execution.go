@@ -25,6 +25,7 @@ type execution struct {
 	touched      bool // it has used a database
 	assigned     bool // it has set a variable
 	irreversible bool // it has had an effect that no rollback can reach
+	tookEffect   bool // it has changed a database's name or an account, so it is too late to interrupt it
 	streamed     bool // the client has some of its rows
 
 	procedures procedureState

@@ -220,7 +220,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		err = context.Cause(ctx)
 	}
 	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
-	failed := !goesOn && sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err)
+	failed := !goesOn && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
 	if failed && rerun.Decide(rerun.Facts{Committed: s.tx.lastCommit != before || req.Created}) == rerun.FailInDoubt {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
