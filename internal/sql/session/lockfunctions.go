@@ -20,10 +20,14 @@ var lockFunctions = []lockFunction{
 		switch acquired, err := s.locks.named.Acquire(ctx, name, seconds, rows); {
 		case err != nil:
 			return nil, err
-		case acquired:
-			return int8(1), nil
+		case !acquired:
+			return int8(0), nil
 		}
-		return int8(0), nil
+		if err := s.locks.awaitLastHolder(ctx); err != nil {
+			s.locks.named.Release(name)
+			return nil, err
+		}
+		return int8(1), nil
 	}},
 	{"release_lock", 1, types.Int8, func(_ *sql.Context, s *Session, name namedlock.Name, _ float64) (any, error) {
 		if s.locks.named.Release(name) {

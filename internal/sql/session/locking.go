@@ -64,6 +64,25 @@ func (l *lockSet) findNamedLocks(ctx *sql.Context) (err error) {
 	return nil
 }
 
+// awaitLastHolder follows the grant of a named lock, and returns once reads see all that earlier holders have written.
+func (l *lockSet) awaitLastHolder(ctx *sql.Context) error {
+	name := l.state.GetCurrentDatabase()
+	if name == "" || !storedDatabase(name) {
+		return nil
+	}
+	d, err := l.databases.open(ctx, name)
+	if sql.ErrDatabaseNotFound.Is(err) {
+		return nil
+	} else if err != nil {
+		return err
+	} else if d.Elsewhere() != nil {
+		return l.tx.needs(d.Elsewhere())
+	}
+	l.waits.StallBegan()
+	defer l.waits.StallEnded()
+	return d.AwaitCommits(ctx, l.vars.StoreTimeout)
+}
+
 // heldIn reports whether the session held a lock in a database when watch was last called.
 func (l *lockSet) heldIn(id base.DatabaseID) bool {
 	return l.pin != nil && l.database.Manager().DB().ID() == id

@@ -17,19 +17,24 @@ func (d *Database) LockTables(ctx context.Context, claims []tablelock.Claim, loc
 	if err != nil {
 		return nil, err
 	}
+	if err := d.AwaitCommits(ctx, storeTimeout); err != nil {
+		lock.Release()
+		return nil, err
+	}
+	return lock, nil
+}
+
+// AwaitCommits waits until every commit so far is durable, and confirms the lease. It must follow the grant of a
+// table lock or a named lock. A session that was killed, or timed out, during its COMMIT may no longer hold its
+// locks. But that commit may yet become durable, and a snapshot would show it only from then on.
+func (d *Database) AwaitCommits(ctx context.Context, storeTimeout time.Duration) error {
 	if storeTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 	}
-	// A session that was killed, or timed out, during its COMMIT no longer uses its tables. But
-	// that commit may yet become durable, and a snapshot would show it only from then on.
 	stored := d.m.DB()
-	if err := stored.Confirm(ctx, stored.Last().Seq); err != nil {
-		lock.Release()
-		return nil, err
-	}
-	return lock, nil
+	return stored.Confirm(ctx, stored.Last().Seq)
 }
 
 // UseForWrite waits for any LOCK TABLES on a table. It is for a statement that changes the table without opening it.
