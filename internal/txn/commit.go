@@ -71,6 +71,7 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	}
 	defer prepared.Discard()
 	changes := footprintOf(batch)
+	changes.notePartial(t.partial)
 	if t.scheduler.Overruns(changes.keys, changes.clears) {
 		prepared.Discard() // whoever has the lock may need the room
 		if err := t.scheduler.LockBulkInsert(ctx, changes.keys, changes.clears); err != nil {

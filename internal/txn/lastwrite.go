@@ -35,6 +35,11 @@ func (l *lastWrites) note(f *footprint) {
 	}
 }
 
+// mayFollow reports whether a commit after seq may have written key.
+func (l *lastWrites) mayFollow(key []byte, seq base.Seq) bool {
+	return base.Seq(max(l.broad.Load(), l.slot(key).Load())) > seq
+}
+
 // suspects returns a set, for reading only, with at least those members of s
 // that commits after seq have touched. It may keep them in buf.
 func (l *lastWrites) suspects(s *spanSet, seq base.Seq, buf []kv.Span) spanSet {

@@ -80,7 +80,7 @@ func (m *Manager) Stats() Stats {
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	m.begun.Add(1)
-	t := &Txn{m: m, opts: opts, barriers: m.barriers.Load()}
+	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load()}
 	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t
 }

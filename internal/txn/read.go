@@ -27,6 +27,7 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		}
 		return nil, err
 	}
+	t.shown.addKey(key, access.Unused)
 	t.scheduler.NoteLockedRead(key, value, access)
 	return value, nil
 }

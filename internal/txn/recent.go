@@ -25,6 +25,7 @@ type footprint struct {
 	summary summary
 	keys    [][]byte // in order
 	clears  []kv.Span
+	partial []partialWrite // those of the keys whose values have kept some parts
 	bytes   int
 }
 
@@ -35,9 +36,16 @@ const anyKey = ^summary(0)
 
 func summaryOf(key []byte) summary { return 1 << (xxh3.Hash(key) % 64) }
 
+func summaryOfSpan(span kv.Span) summary {
+	if span.IsPoint() {
+		return summaryOf(span.Start)
+	}
+	return anyKey
+}
+
 // footprintOf copies the keys, so that recentCommits keeps no values alive.
 func footprintOf(batch kv.Batch) footprint {
-	const footprintOverheadBytes, keyOverheadBytes = 72, 24
+	const footprintOverheadBytes, keyOverheadBytes = 96, 24
 
 	keyBytes := 0
 	for _, w := range batch.Writes {
@@ -56,6 +64,15 @@ func footprintOf(batch kv.Batch) footprint {
 		f.bytes += 2*keyOverheadBytes + len(span.Start) + len(span.End)
 	}
 	return f
+}
+
+// notePartial keeps writes.
+func (f *footprint) notePartial(writes []partialWrite) {
+	const overheadBytes = 32
+	f.partial = writes
+	for _, w := range writes {
+		f.bytes += overheadBytes + len(w.key)
+	}
 }
 
 // untouched returns what a scan of span would pass before it met a change.

@@ -150,6 +150,7 @@ func (s *scan) claim(step kv.Span, found bool) (current bool, err error) {
 	}
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
+			t.shown.add(span, s.access.Unused)
 			return true, nil
 		}
 		if err := t.advance(); err != nil {

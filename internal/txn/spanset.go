@@ -34,11 +34,7 @@ func (s *spanSet) add(span kv.Span) {
 	if span.Empty() {
 		return
 	}
-	if span.IsPoint() {
-		s.summary |= summaryOf(span.Start)
-	} else {
-		s.summary = anyKey
-	}
+	s.summary |= summaryOfSpan(span)
 	if s.older != nil && s.addLast(span) {
 		return
 	}

@@ -17,6 +17,7 @@
 //     what was committed before a client may rely on it (follow.go).
 //   - Locks are released at the append, before the commit is durable (early lock release). So a
 //     transaction may read a commit that is not yet durable, and Commit, Rollback and Confirm wait until it is.
+//     ConfirmShown waits for only those commits that a reply shows (shown.go).
 //
 // None of that mentions who holds which lock. Locks and every other heuristic are in package
 // contention, which only puts transactions in an order in which validation will pass. It sees a
@@ -141,7 +142,7 @@ func (t *Txn) report(err error) error {
 // Txn is a transaction. It and its scans are for one goroutine at a time.
 //
 // Unless it is read-only it may see commits that are not yet durable. What it
-// has read is provisional until Commit, Rollback or Confirm succeeds.
+// has read is provisional until Commit, Rollback or Confirm succeeds, or for what a reply shows, ConfirmShown.
 type Txn struct {
 	m        *Manager
 	opts     Options
@@ -155,7 +156,9 @@ type Txn struct {
 	reads     readSet
 	readCache readCache
 	assumed   []assumption
+	shown     shownReads
 	writes    writeSet
+	partial   []partialWrite // at most one for each key
 	uploads   []*upload
 
 	stalls    atomic.Int64
@@ -192,7 +195,10 @@ func (t *Txn) Confirm(ctx context.Context) error {
 
 // ConfirmLease checks that this node still had the right to serve what has been
 // read, but does not wait for that to be durable.
-func (t *Txn) ConfirmLease(ctx context.Context) error { return t.confirm(ctx, 0) }
+func (t *Txn) ConfirmLease(ctx context.Context) error {
+	t.shown = shownReads{all: true} // spares a transaction that asks for no more the cost of the record
+	return t.confirm(ctx, 0)
+}
 
 func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	// This ends every statement and seldom waits, so try first without setting a timer.
@@ -259,5 +265,5 @@ func (t *Txn) forget() {
 	}
 	t.reads.reset()
 	t.readCache, t.assumed = readCache{}, nil
-	t.writes = writeSet{}
+	t.writes, t.partial, t.shown = writeSet{}, nil, t.opts.shownReads()
 }

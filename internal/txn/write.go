@@ -18,9 +18,11 @@ func (t *Txn) Put(ctx context.Context, key []byte, value kv.Value) error {
 	if err := w.Check(); err != nil {
 		return err
 	}
-	if err := t.lockToWrite(ctx, kv.Point(key)); err != nil {
+	span := kv.Point(key)
+	if err := t.lockToWrite(ctx, span); err != nil {
 		return err
 	}
+	t.forgetPartial(span)
 	if err := t.writes.put(w); err != nil || t.opts.Afford == nil {
 		return err
 	}
@@ -60,6 +62,7 @@ func (t *Txn) Clear(ctx context.Context, span kv.Span) error {
 	if err := t.lockToWrite(ctx, span); err != nil || span.Empty() {
 		return err
 	}
+	t.forgetPartial(span)
 	return t.writes.clear(span)
 }
 

@@ -47,6 +47,8 @@ const (
 	MemoryWaits
 	// AccountIdentities gives each account an ID, in a field that earlier builds keep, and adds it to the sessions that nodes forward.
 	AccountIdentities
+	// DurableReads gives varve_durable_reads a third value, AUTO, in the sessions that nodes forward. It stores nothing.
+	DurableReads
 
 	end
 )
@@ -73,6 +75,7 @@ var features = [end]Feature{
 	PreparedDatabases: {Release: "0.2.0", Summary: "prepared statements that keep their database (already in force)"},
 	MemoryWaits:       {Release: "0.2.0", Summary: "forwarded transactions that give way while they wait for memory (already in force)"},
 	AccountIdentities: {Release: "0.2.0", Summary: "accounts that are told from earlier ones of the same name (already in force)"},
+	DurableReads:      {Release: "0.2.0", Summary: "replies that wait until what they show is durable (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -128,6 +128,9 @@ func (d *DB) WaitDurable(ctx context.Context, seq base.Seq) error {
 	return d.writer.WaitDurable(ctx, seq)
 }
 
+// Durable returns the last commit that is durable.
+func (d *DB) Durable() base.Seq { return d.writer.Durable() }
+
 // Commit takes a batch through all three steps. If its outcome is unknown, the
 // commit that it may have become is returned with the error.
 func (d *DB) Commit(ctx context.Context, b kv.Batch) (base.Commit, error) {

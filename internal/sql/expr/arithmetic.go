@@ -73,6 +73,25 @@ func (b *Builder) Arithmetic(op Operator, left, right Expr) Expr {
 	return a.WithChildren([]Expr{left, right})
 }
 
+// Increment returns what e adds to an integer or decimal column, or subtracts from it, if that is all that e does.
+func Increment(e Expr, column ColumnID) (amount Expr, ok bool) {
+	a, ok := e.(*arithmetic)
+	if !ok {
+		return nil, false
+	}
+	is := func(e Expr) bool {
+		c, ok := e.(*Column)
+		return ok && c.ID == column && kindOf(c.T) != kindFloat
+	}
+	switch {
+	case is(a.left) && (a.op == Plus || a.op == Minus):
+		return a.right, true
+	case is(a.right) && a.op == Plus:
+		return a.left, true
+	}
+	return nil, false
+}
+
 func decimalResult(op Operator, left, right Expr) sql.Type {
 	l, r := scaleOf(left.Type()), scaleOf(right.Type())
 	hidden := hasHiddenPlaces(left.Type()) || hasHiddenPlaces(right.Type())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // Writable is a stored table.
@@ -28,7 +29,8 @@ type Writable interface {
 type Writer interface {
 	// Fetch locks the row with a RowKey and returns it as it is now. Its Values are nil
 	// if it has gone. Its virtual columns are computed only if they are asked for.
-	Fetch(key []byte, virtual bool) (StoredRow, error)
+	// Nothing that the client is told, other than an error or a warning, may depend on the unused columns.
+	Fetch(key []byte, virtual bool, unused txn.Parts) (StoredRow, error)
 
 	// Convert returns a value as a column stores it. If the value does not fit, it returns the nearest
 	// that does, and a misfit that names the row by its number.

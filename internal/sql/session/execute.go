@@ -68,14 +68,14 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if s.tx.open {
 		s.replayer.record(req, &out, err)
 	}
-	if err != nil && isTransient(err) {
+	if err != nil && isTransient(err) && !s.run.assigned {
 		return nil, err // it says nothing about the data
 	}
 	if err == nil && !s.tx.open {
 		s.run.touched = false // the commit confirms the main database
 	}
 	// The statement has had its effect, so it is too late for KILL QUERY.
-	if unconfirmed := s.tx.confirm(s.process.Context()); unconfirmed != nil {
+	if unconfirmed := s.tx.confirm(s.process.Context(), err != nil); unconfirmed != nil {
 		return nil, s.tx.unanswerable(unconfirmed)
 	}
 	if err == nil && !s.tx.open {

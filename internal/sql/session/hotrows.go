@@ -28,7 +28,7 @@ func (h *hotRowPolicy) pipelines(d *storage.Database) bool {
 	switch {
 	case h.vars.KeepLocks: // a leader may be evicted while it uploads
 		return false
-	case h.vars.DurableReads:
+	case h.vars.DurableReads == variable.DurableReadsOn:
 		return false
 	case h.run.procedures.crossedBoundary: // a procedure's own transaction has no client to replay it for, nor to wait for
 		return false

@@ -62,7 +62,7 @@ func (e *Engine) addTransactionParts(s *Session) {
 		vars: s.vars, admission: s.admission, run: s.run,
 		system: e.system, queueHotRows: e.queueHotRows, pipelineHotRows: e.pipelineHotRows,
 	}
-	s.tx = &txnManager{
+	s.tx = &txnManager{state: s.BaseSession,
 		process: s.process, vars: s.vars, modes: s.modes, memory: s.memory, run: s.run, reads: s.reads, waits: s.waits,
 		tracker: s.tracker, meter: s.meter, hotRows: s.hotRows,
 		catalog: e.catalog, counts: &e.counts, replayBudget: e.replayBudget, clustered: e.cluster.Peers != nil,

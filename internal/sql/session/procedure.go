@@ -29,6 +29,7 @@ type procedureState struct {
 	depth           int
 	insideWrite     bool  // a trigger made the call, so nothing may commit
 	crossedBoundary bool  // one began or ended a transaction
+	raised          bool  // one met an error or a warning, which a handler may have acted on
 	fatal           error // ended the transaction, so no handler may swallow it
 }
 
@@ -176,6 +177,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 		ctx.SetQueryTime(h.now())
 	}
 	err := step(ctx)
+	calls.raised = calls.raised || err != nil || h.state.WarningCount() > 0
 	if sqlerr.EndsTransaction(err) {
 		calls.fatal = err
 	}

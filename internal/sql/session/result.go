@@ -246,7 +246,7 @@ type rowSender struct {
 func (r *rowSender) maySend() bool { return r.tx.open || !r.tx.wrote() }
 
 func (r *rowSender) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
-	if err := r.tx.confirm(ctx); err != nil {
+	if err := r.tx.confirm(ctx, false); err != nil {
 		return err
 	}
 	r.run.streamed = true

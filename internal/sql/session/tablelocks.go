@@ -107,7 +107,7 @@ func (l *lockSet) checkLockable(ctx *sql.Context, d *storage.Database, name stri
 	if err == nil && writes {
 		err = sqlerr.Unsupported.New("A view cannot be locked along with a WRITE lock; name its tables")
 	}
-	if unconfirmed := l.tx.confirm(ctx); unconfirmed != nil {
+	if unconfirmed := l.tx.confirm(ctx, err != nil); unconfirmed != nil {
 		return unconfirmed
 	}
 	return err

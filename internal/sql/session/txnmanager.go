@@ -37,6 +37,7 @@ type txnManager struct {
 	// onWrites is memory.affordWrites, bound once and not for each transaction.
 	onWrites func(context.Context, int64) error
 
+	state   *sql.BaseSession
 	process *process.Process
 	vars    *variable.Set
 	modes   *readonly.Guard
@@ -182,9 +183,9 @@ func (tx *txnManager) unanswerable(err error) error {
 }
 
 // confirm returns nil if what the running statement has read may be told to the
-// client. Inside a read-write transaction that needs only the lease: its reads
-// are provisional until it ends.
-func (tx *txnManager) confirm(ctx context.Context) error {
+// client, with the statement's error if it has failed. Only a client that has asked
+// for provisional reads is shown a commit that is not durable, and never by an error.
+func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	tx.tracker.StallBegan()
 	defer tx.tracker.StallEnded()
 	if err := tx.confirmAuxiliary(ctx); err != nil {
@@ -193,10 +194,16 @@ func (tx *txnManager) confirm(ctx context.Context) error {
 	switch main := tx.main; {
 	case main == nil || !tx.run.touched:
 		return nil
-	case tx.open && !tx.vars.DurableReads:
-		return main.ConfirmLease(ctx)
-	default:
+	case !tx.open:
 		return main.Confirm(ctx)
+	case failed:
+		return main.ConfirmReads(ctx)
+	case main.Pipelined(), tx.vars.DurableReads == variable.DurableReadsOff:
+		return main.ConfirmLease(ctx)
+	case tx.state.WarningCount() > 0, tx.run.procedures.raised: // either may rest on any value that was read
+		return main.ConfirmReads(ctx)
+	default:
+		return main.ConfirmShown(ctx)
 	}
 }
 
@@ -207,7 +214,7 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 	if len(tx.auxiliary) == 0 {
 		return nil
 	} else if tx.run.request.describe {
-		confirm = (*txn.Txn).ConfirmLease // some drivers prepare every statement, and must not wait for the log
+		confirm = (*txn.Txn).ConfirmReads // some drivers prepare every statement, and must not wait for the whole log
 	}
 	if len(tx.auxiliary) == 1 {
 		return confirm(tx.auxiliary[0].Txn, ctx)

@@ -159,7 +159,11 @@ func (w *tableWriter) hasMatch(ref *reference, r sql.Row) (found bool, err error
 	if ref.other == nil {
 		return false, nil
 	}
-	err = ref.index.eachMatch(w.ctx, w.tx, w.searchValues(ref, r), txn.Access{}, func([]byte, kv.Value) error {
+	access := txn.Access{Unused: txn.AllParts}
+	for _, ordinal := range ref.theirs {
+		access.Unused &^= txn.Part(ordinal)
+	}
+	err = ref.index.eachMatch(w.ctx, w.tx, w.searchValues(ref, r), access, func([]byte, kv.Value) error {
 		found = true
 		return errStop
 	})
@@ -279,7 +283,7 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 			return err
 		}
 	}
-	child, err := ref.writer.Fetch(key, false)
+	child, err := ref.writer.Fetch(key, false, 0)
 	if err != nil || child.Values == nil || slices.ContainsFunc(ref.theirs, func(i int) bool { return child.Values[i] == nil }) {
 		return err // an earlier child's own cascade has come to it
 	}

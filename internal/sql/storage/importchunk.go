@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/job"
 )
 
@@ -104,7 +105,7 @@ func errOnlyInserts() error {
 	return sqlerr.Unsupported.New("Only INSERT and LOAD DATA can write while varve_import_chunk is set")
 }
 
-func (c *chunkWriter) Fetch([]byte, bool) (plan.StoredRow, error) {
+func (c *chunkWriter) Fetch([]byte, bool, txn.Parts) (plan.StoredRow, error) {
 	return plan.StoredRow{}, errOnlyInserts()
 }
 func (c *chunkWriter) Update(plan.StoredRow, sql.Row) error { return errOnlyInserts() }

@@ -19,9 +19,10 @@ import (
 
 // reader is a plan.Scan made ready to run. Sessions share it.
 type reader struct {
-	table *Table
-	scan  *plan.Scan
-	paths []accessPath
+	table  *Table
+	scan   *plan.Scan
+	paths  []accessPath
+	access txn.Access // the scan's, with the columns that it has no use for
 
 	decoder *row.Decoder       // of the stored columns, straight into expr.Env.Columns
 	zoned   []expr.ColumnID    // those that are TIMESTAMPs
@@ -83,6 +84,13 @@ func (t *Table) newReader(scan *plan.Scan) *reader {
 			}
 		}
 	}
+	r.access = scan.Access
+	if r.virtual == nil && len(r.paths) == 1 { // or it decodes other columns than the scan's
+		r.access.Unused = txn.AllParts
+		for _, c := range scan.Columns {
+			r.access.Unused &^= txn.Part(c.Ordinal)
+		}
+	}
 	r.decoder = l.format.DecoderFrom(int(first), ordinals)
 	for _, path := range r.paths {
 		isGenerated := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
@@ -135,7 +143,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	}
 	view := tx.Freeze()
 	for i := range r.paths {
-		w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.scan.Access, window: firstPrefetchRows(r.scan)}
+		w := indexWalk{accessPath: &r.paths[i], ctx: env.Ctx, tx: tx, view: view, access: r.access, window: firstPrefetchRows(r.scan)}
 		err := w.run(spans[i], func(f found) error {
 			if seen, err := r.reached(env.Ctx, tx, spans[:i], f); err != nil || seen {
 				return err
@@ -170,13 +178,13 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 			return err
 		}
 	}
-	value, err := tx.Get(ctx, key, r.scan.Access)
+	value, err := tx.Get(ctx, key, r.access)
 	if err == nil && value.Exists() && path.needsRows {
 		entryKey := key
 		key, err = ix.rowKey(key, value)
 		if err == nil {
-			tx.NoteIndexEntry(entryKey, key, r.scan.Access)
-			value, err = tx.Get(ctx, key, r.scan.Access)
+			tx.NoteIndexEntry(entryKey, key, r.access)
+			value, err = tx.Get(ctx, key, r.access)
 		}
 	}
 	if err != nil || !value.Exists() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -13,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 var _ plan.Writable = (*Table)(nil)
@@ -75,8 +77,8 @@ func (w *tableWriter) join() (err error) {
 
 func (w *tableWriter) Stalls() int64 { return w.tx.Stalls() }
 
-func (w *tableWriter) Fetch(key []byte, virtual bool) (plan.StoredRow, error) {
-	stored, err := w.tx.Get(w.ctx, key, forWrite)
+func (w *tableWriter) Fetch(key []byte, virtual bool, unused txn.Parts) (plan.StoredRow, error) {
+	stored, err := w.tx.Get(w.ctx, key, txn.Access{Mode: txn.Update, Unused: unused})
 	if err != nil || !stored.Exists() {
 		return plan.StoredRow{}, err
 	}
@@ -135,10 +137,10 @@ func (w *tableWriter) Insert(r sql.Row) error {
 		return err
 	}
 	if len(w.parents) == 0 {
-		return w.put(w.ctx, storedRow{}, r, nil)
+		return w.put(w.ctx, storedRow{}, r, nil, 0)
 	}
 	return w.atomically(func() error {
-		if err := w.put(w.ctx, storedRow{}, r, nil); err != nil {
+		if err := w.put(w.ctx, storedRow{}, r, nil, 0); err != nil {
 			return err
 		}
 		return w.checkParents(nil, r) // only now, as a row may be its own parent
@@ -159,13 +161,29 @@ func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) erro
 	if err := w.followChildren(old.Values, r, cause, restrictions); err != nil {
 		return err
 	}
-	if err := w.put(w.ctx, storedRow{old.Key, old.Stored}, r, old.Stored.Blobs()); err != nil {
+	if err := w.put(w.ctx, storedRow{old.Key, old.Stored}, r, old.Stored.Blobs(), w.keptColumns(old.Values, r)); err != nil {
 		return err
 	}
 	if err := w.followChildren(old.Values, r, cause, actions); err != nil {
 		return err
 	}
 	return w.checkParents(old.Values, r)
+}
+
+// keptColumns returns the columns that an update leaves as they were. It returns none if a number stops
+// being NULL, since even an increment shows that: it changes the row only if the number is not NULL.
+func (w *tableWriter) keptColumns(old, r sql.Row) txn.Parts {
+	kept := txn.AllParts
+	for i, c := range w.schema {
+		switch {
+		case c.Virtual, row.Same(w.ctx, old[i], r[i]):
+		case old[i] == nil && types.IsNumber(c.Type):
+			return 0
+		default:
+			kept &^= txn.Part(i)
+		}
+	}
+	return kept
 }
 
 func (w *tableWriter) Delete(old plan.StoredRow) error {

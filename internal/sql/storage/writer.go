@@ -28,6 +28,9 @@ type writer struct {
 // forWrite is how a key is read when it is about to be written.
 var forWrite = txn.Access{Mode: txn.Update}
 
+// toClaim is how a key is read when all that matters is whether it is taken.
+var toClaim = txn.Access{Mode: txn.Update, Unused: txn.AllParts}
+
 // storedRow is a row as the transaction has it. The zero storedRow is no row.
 type storedRow struct {
 	key   []byte
@@ -63,7 +66,8 @@ func (d *Database) inActiveFormat(ctx *sql.Context, r sql.Row) (sql.Row, error) 
 }
 
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
-func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef) error {
+// The columns in kept are the same in both rows.
+func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef, kept txn.Parts) error {
 	r, err := w.conform(ctx, r)
 	if err == nil {
 		r, err = w.db.inActiveFormat(ctx, r)
@@ -88,13 +92,12 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 		return err
 	}
 	if old.value.Exists() && !bytes.Equal(key, old.key) {
-		writes = append(writes, kv.Write{Key: old.key})
+		writes, kept = append(writes, kv.Write{Key: old.key}), 0
 	}
-	if len(writes) == 0 && w.amends(old, value) {
-		err = w.tx.Amend(ctx, key, value)
-	} else {
-		err = w.apply(ctx, append(writes, kv.Write{Key: key, Value: value}))
+	if err := w.apply(ctx, writes); err != nil {
+		return err
 	}
+	err = w.tx.Change(ctx, key, value, kept, len(writes) == 0 && w.amends(old, value))
 	if err != nil || w.counter == nil {
 		return err
 	}
@@ -146,7 +149,7 @@ func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte
 	if err != nil || bytes.Equal(key, old.key) {
 		return key, err
 	}
-	taken, err := w.tx.Get(ctx, key, forWrite)
+	taken, err := w.tx.Get(ctx, key, toClaim)
 	if err == nil && taken.Exists() {
 		err = w.duplicate(ctx, w.primary, r, key)
 	} else if err == nil {
@@ -166,7 +169,7 @@ func (w *writer) newRowKey(ctx *sql.Context) ([]byte, error) {
 			continue
 		}
 		key := sortkey.AppendUint(w.primary.prefix, id)
-		if taken, err := w.tx.Get(ctx, key, forWrite); err != nil || !taken.Exists() {
+		if taken, err := w.tx.Get(ctx, key, toClaim); err != nil || !taken.Exists() {
 			return key, err
 		}
 	}

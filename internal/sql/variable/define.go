@@ -42,6 +42,10 @@ const shedVariable = "varve_shed_hot_rows"
 // The values of pipelineVariable. The first two are in the order that makes 0 and 1 mean them.
 const PipelineOff, PipelineOn, PipelineInherit = "OFF", "ON", "INHERIT"
 
+// The values of durableReadsVariable, which says whether a reply waits until the rows that it shows are durable.
+// AUTO means that it does unless the transaction is pipelined, and ON keeps the session out of pipelining.
+const DurableReadsOff, DurableReadsOn, DurableReadsAuto = "OFF", "ON", "AUTO"
+
 const (
 	lockTimeoutVariable  = "innodb_lock_wait_timeout"
 	storeTimeoutVariable = "varve_store_timeout"
@@ -73,7 +77,7 @@ var Define = sync.OnceFunc(func() {
 	seconds(storeTimeoutVariable, 30)
 	define(slowAfterVariable, true, types.NewSystemDoubleType(slowAfterVariable, 0, 1<<25), DefaultSlowAfter.Seconds())
 	define(skipPassesVariable, true, types.NewSystemStringType(skipPassesVariable), "")
-	define(durableReadsVariable, true, types.NewSystemBoolType(durableReadsVariable), int8(0))
+	define(durableReadsVariable, true, types.NewSystemEnumType(durableReadsVariable, DurableReadsOff, DurableReadsOn, DurableReadsAuto), DurableReadsAuto)
 	define(keepLocksVariable, true, types.NewSystemBoolType(keepLocksVariable), int8(0))
 	define(pipelineVariable, true, types.NewSystemEnumType(pipelineVariable, PipelineOff, PipelineOn, PipelineInherit), PipelineInherit)
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))

@@ -70,6 +70,19 @@ func (x Name) knownTo(node rpc.ID) bool {
 	return !x.system || !isNew || node.Supports(since)
 }
 
+// asKnownTo gives varve_durable_reads to an older node as the Boolean that it is there.
+// Such a node has no AUTO, and ON is the value that promises no less.
+func (p portable) asKnownTo(node rpc.ID) portable {
+	if p.System && p.Name == durableReadsVariable && !node.Supports(version.DurableReads) {
+		on := int8(1)
+		if p.Value == DurableReadsOff {
+			on = 0
+		}
+		p.Value = on
+	}
+	return p
+}
+
 // ExportAllNext makes the next Export complete, for a new remote session.
 func (s *Set) ExportAllNext() {
 	for _, x := range s.nonDefault() {
@@ -95,7 +108,7 @@ func (s *Set) Export(to rpc.ID) []byte {
 	var all []portable
 	for x, at := range c.at {
 		if at > c.told && x.knownTo(to) {
-			all = append(all, s.portable(x, to))
+			all = append(all, s.portable(x, to).asKnownTo(to))
 		}
 	}
 	c.told = c.count

@@ -21,22 +21,23 @@ type Settings struct {
 	Planning      string // the values of all those that a plan depends on
 	SkippedPasses []string
 	Pipeline      string
+	DurableReads  string
 
-	Autocommit, ReadOnly, DurableReads bool
-	ImportChunk                        int64
-	SafeUpdates, ShedHotRows           bool
-	KeepLocks                          bool
-	LockTimeout, StoreTimeout          time.Duration
-	SlowAfter                          time.Duration
-	SchemaLockTimeout                  time.Duration
-	ASCIIOnly                          bool // the client has said that it sends some encoding other than UTF-8
-	SelectLimit                        int64
-	sqlMode                            any
-	Parser                             sqlparser.ParserOptions
-	TextType                           sql.Type       // of a string constant
-	Location                           *time.Location // nil for UTC
-	AutoIncrement                      sequence.Series
-	Timeouts                           process.Timeouts
+	Autocommit, ReadOnly      bool
+	ImportChunk               int64
+	SafeUpdates, ShedHotRows  bool
+	KeepLocks                 bool
+	LockTimeout, StoreTimeout time.Duration
+	SlowAfter                 time.Duration
+	SchemaLockTimeout         time.Duration
+	ASCIIOnly                 bool // the client has said that it sends some encoding other than UTF-8
+	SelectLimit               int64
+	sqlMode                   any
+	Parser                    sqlparser.ParserOptions
+	TextType                  sql.Type       // of a string constant
+	Location                  *time.Location // nil for UTC
+	AutoIncrement             sequence.Series
+	Timeouts                  process.Timeouts
 }
 
 func (s *Set) load() {
@@ -52,7 +53,7 @@ func (s *Set) load() {
 	s.Settings = Settings{
 		Autocommit:   on(sql.AutoCommitSessionVar),
 		ReadOnly:     on("transaction_read_only") || on("tx_read_only"),
-		DurableReads: on(durableReadsVariable),
+		DurableReads: get(durableReadsVariable).(string),
 		Pipeline:     get(pipelineVariable).(string),
 		SafeUpdates:  on("sql_safe_updates"),
 		ShedHotRows:  on(shedVariable),

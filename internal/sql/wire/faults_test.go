@@ -86,7 +86,7 @@ func TestReplacedNodeAnswersNothingStale(t *testing.T) {
 
 func TestDurableReads(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
-	eager, careful := r.dial("root@/d"), r.dial("root@/d").must("set varve_durable_reads = 1")
+	eager, careful := r.dial("root@/d").must("set varve_durable_reads = 0"), r.dial("root@/d").must("set varve_durable_reads = 1")
 	r.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(50 * time.Millisecond)})
 	done := make(chan string)
 	go func() { done <- r.dial("root@/d").run("update t set v = 11 where id = 1") }()

@@ -214,7 +214,7 @@ func (e *edit) insert(p *pending) (inserted bool, _ error) {
 		if !ok || e.Proposed == 0 && r.Kind != plan.Replace {
 			return false, r.skip(err)
 		}
-		existing, err := e.rows.Fetch(duplicate.Existing, e.readsVirtual)
+		existing, err := e.rows.Fetch(duplicate.Existing, e.readsVirtual, e.unused)
 		if err != nil {
 			return false, err
 		} else if existing.Values == nil {

@@ -24,7 +24,7 @@ func (r *run) prepareFound() error {
 			continue
 		}
 		p := pending{target: i, number: r.records}
-		if p.old, err = e.rows.Fetch(key, e.readsVirtual); err != nil {
+		if p.old, err = e.rows.Fetch(key, e.readsVirtual, e.unused); err != nil {
 			return err
 		} else if p.old.Values == nil {
 			continue // a cascade has deleted it
@@ -90,7 +90,7 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 // refresh reads a row again, which a trigger, a cascade or another mention of its table may have changed.
 // What the statement has not changed in values, which may be nil, follows. It reports whether the row still exists.
 func (e *edit) refresh(old *plan.StoredRow, values sql.Row) (bool, error) {
-	now, err := e.rows.Fetch(old.Key, e.readsVirtual)
+	now, err := e.rows.Fetch(old.Key, e.readsVirtual, e.unused)
 	if err != nil || now.Values == nil || bytes.Equal(now.Stored, old.Stored) {
 		return now.Values != nil, err
 	}
@@ -133,6 +133,9 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		}
 	}
 	if err := e.fillNulls(values, -1); err != nil {
+		return err
+	}
+	if err := e.showUnlessCounted(old, values); err != nil {
 		return err
 	}
 	if !e.differ(old.Values, values) {

@@ -51,6 +51,7 @@ type target struct {
 	columns      []plan.TableColumn
 	auto         int // the ordinal of the AUTO_INCREMENT column, or -1
 	readsVirtual bool
+	exposure
 }
 
 // Compile takes the node after it has been optimised. The input is nil if the node has none.
@@ -61,7 +62,9 @@ func Compile(n *plan.Write, input Input) *Program {
 		read = read.Union(plan.Reads(*e))
 	}
 	for _, t := range n.Targets {
-		p.targets = append(p.targets, newTarget(t, read))
+		made := newTarget(t, read)
+		made.exposure = exposureOf(n, t)
+		p.targets = append(p.targets, made)
 	}
 	scans, scansTarget := p.countScans()
 	first := p.targets[0]

@@ -8,6 +8,8 @@ type Access struct {
 	// Explicit is for a lock that the client asked for. It is never taken away, unless Options.Pipelined,
 	// but the transaction may give it up and restart rather than hold it through an upload: see giveway.go.
 	Explicit bool
+	// Unused is the parts of the value on which nothing that the client is told depends. It does not affect scheduling.
+	Unused uint64
 }
 
 // Mode is the lock that a read takes.

@@ -1,0 +1,216 @@
+package session_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqltest"
+)
+
+// slowLog is a database d, in virtual time, whose commits take a while to become durable.
+type slowLog struct {
+	*testing.T
+	store  *simstore.Store
+	engine *session.Engine
+	lastID uint32
+}
+
+// trip is short enough that the lease outlasts several.
+const trip = 10 * time.Millisecond
+
+func withSlowLog(t *testing.T, test func(*slowLog)) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &slowLog{T: t, store: simstore.New(simstore.NewMemory(), 1)}
+		t.Cleanup(l.store.Close)
+		l.engine, _ = sqltest.NewEngineOn(t, l.store.Bucket("node"))
+		l.must(l.connect(), "create database d", "use d",
+			"create table t (id int primary key, n int, price int, tag int, key (tag))",
+			"create table child (id int primary key, t int, foreign key (t) references t (id))",
+			"create table capped (id int primary key, n tinyint)",
+			"create procedure bump() begin declare continue handler for sqlexception set @full = 1; update capped set n = n + 1; end",
+			"insert into t values (1, 0, 5, 1), (2, 0, 5, 2), (3, null, 5, 3)", "insert into capped values (1, 0)")
+		l.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(trip)})
+		test(l)
+		l.store.SetFaults(simstore.Faults{})
+	})
+}
+
+func (l *slowLog) connect(setup ...string) *session.Session {
+	l.lastID++
+	s := l.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{ID: l.lastID})
+	l.Cleanup(s.Close)
+	l.must(s, setup...)
+	return s
+}
+
+func (l *slowLog) must(s *session.Session, queries ...string) {
+	l.Helper()
+	for _, query := range queries {
+		if _, err := s.Query(query); err != nil {
+			l.Fatalf("%s: %v", query, err)
+		}
+	}
+}
+
+// start runs a statement until it waits for the store. The channel gets its reply.
+func (l *slowLog) start(s *session.Session, query string) <-chan string {
+	reply := make(chan string, 1)
+	go func() { reply <- replyTo(s, query) }()
+	synctest.Wait()
+	return reply
+}
+
+func replyTo(s *session.Session, query string) string {
+	result, err := s.Query(query)
+	switch {
+	case err != nil:
+		return fmt.Sprint("error ", sqlerr.Translate(err).Num)
+	case result.Schema == nil:
+		return fmt.Sprint("ok ", result.OK.RowsAffected)
+	}
+	return fmt.Sprint(result.Rows)
+}
+
+func TestAReplyWaitsForJustTheCommitsThatItShows(t *testing.T) {
+	const (
+		count, provisional, pipelined = "update t set n = n + 1 where id = 1", "set varve_durable_reads = 0", "set varve_pipeline_hot_rows = on"
+		add, remove, fill             = "insert into t values (9, 0, 0, 9)", "delete from t where id = 2", "update capped set n = 127"
+		waits, atOnce                 = true, false
+	)
+	for _, c := range []struct {
+		pending, before, query, reply string
+		waits                         bool
+	}{
+		{count, "", "select n from t where id = 1", "[[1]]", waits},
+		{count, "", "select n from t where id = 1 for update", "[[1]]", waits},
+		{count, "", "select max(n) from t", "[[1]]", waits},
+		{count, "", "select n from t where tag = 1", "[[1]]", waits},
+		{count, "", "select id from t where n = 0", "[[2]]", waits},
+		{count, "", "set @n = (select n from t where id = 1)", "ok 0", waits},
+		{count, "", "select price from t where id = 1", "[[5]]", atOnce},
+		{count, "", "select count(price) from t", "[[3]]", atOnce},
+		{count, "", "select n from t where id = 2 for update", "[[0]]", atOnce},
+
+		{count, "", count, "ok 1", atOnce},
+		{count, "", "update t set n = n - 1, price = 5, tag = 7 where id = 1", "ok 1", atOnce},
+		{count, "", "update t set price = 6 where id = 1", "ok 1", atOnce},
+		{count, "", "insert into t values (1, 0, 0, 0) on duplicate key update n = n + 1", "ok 2", atOnce},
+		{count, "", "insert into child values (1, 1)", "ok 1", atOnce},
+		{count, count, "select n from t where id = 2", "[[0]]", atOnce},
+		{count, count, "select n from t where id = 1", "[[2]]", waits},
+		{count, "", "update t set n = 1 where id = 1", "ok 0", waits},
+		{count, "", "update t set n = 0 where id = 1", "ok 1", waits},
+		{count, "", "update t set n = n + 1 where id = 1 and n = 1", "ok 1", waits},
+		{count, "", "update t set n = n + 1 where id = 1 and n = 0", "ok 0", waits},
+		{count, "", "update t set n = last_insert_id(n + 1) where id = 1", "ok 1", waits},
+		{count, "", "update t set price = price + n where id = 1", "ok 1", waits},
+		{count, "", "update t set price = price + 0, n = 1 where id = 1", "ok 0", waits},
+		{count, "", "update t set id = 8 where id = 1", "ok 1", waits},
+		{"update t set n = 0 where id = 3", "", "update t set n = n + 1 where id = 3", "ok 1", waits},
+
+		{add, "", "select count(*) from t", "[[4]]", waits},
+		{add, "", "select id from t where id < 3", "[[1] [2]]", atOnce},
+		{add, "", "update t set n = n + 1 where id = 9", "ok 1", waits},
+		{add, "", "insert into child values (1, 9)", "ok 1", waits},
+		{add, "", "insert ignore into t values (9, 0, 0, 9)", "ok 0", waits},
+		{remove, "", "select id from t where id = 2", "[]", waits},
+		{remove, "", "select id from t where tag between 2 and 2", "[]", waits},
+		{remove, "", "update t set n = n + 1 where id = 2", "ok 0", waits},
+		{remove, "", "insert into t values (2, 0, 0, 2)", "ok 1", waits},
+		{"truncate capped", "", "select * from capped", "[]", waits},
+		{"create table fresh (id int primary key)", "", "select * from fresh", "[]", waits},
+		{fill, "", "update ignore capped set n = n + 1", "ok 0", waits},
+		{fill, "", "call bump()", "ok 0", waits},
+
+		{count, provisional, "select n from t where id = 1", "[[1]]", atOnce},
+		{count, pipelined, "select n from t where id = 1", "[[1]]", atOnce},
+		{count, pipelined + ", varve_durable_reads = 1", "select n from t where id = 1", "[[1]]", waits},
+		{add, "", add, "error 1062", waits},
+		{add, provisional, add, "error 1062", waits},
+		{add, pipelined, add, "error 1062", waits},
+		{remove, provisional, "insert into child values (1, 2)", "error 1452", waits},
+		{fill, "", "update capped set n = n + 1", "error 1264", waits},
+		{"drop table capped", provisional, "select * from capped", "error 1146", waits},
+		{count, "", "insert into t values (2, 0, 0, 2)", "error 1062", atOnce},
+	} {
+		t.Run(c.query, func(t *testing.T) {
+			withSlowLog(t, func(l *slowLog) {
+				reader := l.connect("use d", "begin")
+				committed := l.start(l.connect("use d"), c.pending)
+				if c.before != "" {
+					l.must(reader, c.before)
+				}
+				if len(committed) > 0 {
+					l.Fatalf("%s has ended already", c.pending)
+				}
+				reply := replyTo(reader, c.query)
+				synctest.Wait()
+				if waited := len(committed) > 0; reply != c.reply || waited != c.waits {
+					l.Errorf("after %q and %q: got %s, want %s; waited: %v", c.pending, c.before, reply, c.reply, waited)
+				}
+				<-committed
+			})
+		})
+	}
+}
+
+// The recipe for a commit in doubt is to run it again, and to take a duplicate key for proof that it was made.
+func TestACommitThatNeverBecomesDurableIsNeverShown(t *testing.T) {
+	const add = "insert into t values (9, 0, 0, 9)"
+	withSlowLog(t, func(l *slowLog) {
+		const impatient = "set varve_store_timeout = 1"
+		reader, retrier := l.connect("use d", impatient, "begin"), l.connect("use d", impatient, "set varve_durable_reads = 0", "begin")
+		l.store.SetOutage("node", simstore.Refuse)
+		first := l.start(l.connect("use d", impatient), add)
+		read, retried := l.start(reader, "select id from t where id = 9"), l.start(retrier, add)
+		if got := fmt.Sprint(<-first, ", ", <-read, ", ", <-retried); got != "error 50002, error 50004, error 50004" {
+			l.Errorf("got %s", got)
+		}
+	})
+}
+
+func TestANamedLockIsGrantedOnceItsLastHoldersCommitIsDurable(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		first, second := l.connect("use d", "select get_lock('a', 0)", "set varve_store_timeout = 1"), l.connect("use d")
+		l.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(3 * time.Second)})
+		if got := replyTo(first, "update t set n = 1 where id = 1"); got != "error 50002" {
+			l.Fatalf("got %s", got)
+		}
+		l.must(first, "select release_lock('a')")
+		l.must(second, "select get_lock('a', 0)")
+		if got := replyTo(second, "select n from t where id = 1"); got != "[[1]]" {
+			l.Errorf("the next holder read %s", got)
+		}
+	})
+}
+
+func TestAnInterruptedChangeOfDatabasesOrAccountsDoesNotClaimToBeUndone(t *testing.T) {
+	for statement, probe := range map[string]string{
+		"drop database d":                       "show databases",
+		"create database e collate utf8mb4_bin": "show databases",
+		"create user u":                         "show grants for u",
+	} {
+		for delay, running := time.Duration(0), true; running; delay += trip {
+			withSlowLog(t, func(l *slowLog) {
+				s, other := l.connect(), l.connect()
+				before := replyTo(other, probe)
+				reply := l.start(s, statement)
+				time.Sleep(delay + trip/2)
+				running = len(reply) == 0
+				l.must(other, fmt.Sprint("kill query ", s.ID()))
+				got := <-reply
+				time.Sleep(time.Second)
+				if got == "error 1317" && replyTo(other, probe) != before {
+					l.Errorf("%s, interrupted after %v, gave 1317 and took effect", statement, delay)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package write
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// exposure says which columns of an existing row a write can reveal to its client. The reply waits for
+// earlier commits to those columns to be durable, so SET n = n + 1 must reveal none, or a counter would
+// take one commit for each trip to the store. The columns that choose the rows are the scan's concern.
+//
+// A write reveals a column if its count of changed rows depends on it, or if it copies the column to
+// somewhere that a later statement can read. An increment leaves its result in the column that it
+// read, so whoever reads that result waits then.
+type exposure struct {
+	unused   txn.Parts
+	counters []int // the columns that are incremented, and assigned nothing else
+}
+
+func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
+	schema := t.Table.Schema()
+	assigns := func(ordinal int) bool {
+		return slices.ContainsFunc(t.Set, func(set plan.Set) bool { return set.Ordinal == ordinal })
+	}
+	generated := slices.ContainsFunc(schema.Columns, func(c plan.TableColumn) bool { return c.Generated != "" })
+	if n.Kind == plan.Replace || t.Triggers != nil || len(n.Returning) > 0 || generated ||
+		len(schema.Indexes) > 0 && slices.ContainsFunc(schema.Indexes[0].Parts, assigns) {
+		return exposure{}
+	}
+	var read plan.ColumnSet
+	var assigned txn.Parts
+	for _, set := range t.Set {
+		value := set.Value
+		if value == nil {
+			value = t.Defaults[set.Ordinal]
+		}
+		if assigned&txn.Part(set.Ordinal) != 0 {
+			return exposure{}
+		}
+		assigned |= txn.Part(set.Ordinal)
+		if amount, ok := expr.Increment(value, t.Row+expr.ColumnID(set.Ordinal)); ok {
+			value, x.counters = amount, append(x.counters, set.Ordinal)
+		}
+		if value != nil {
+			read = read.Union(plan.Reads(value))
+		}
+	}
+	x.unused = txn.AllParts
+	if x.counters == nil {
+		x.unused &^= assigned // the count says whether they had these values already
+	}
+	for i := range schema.Columns {
+		indexed := slices.ContainsFunc(schema.Indexes, func(ix *plan.Index) bool { return slices.Contains(ix.Parts, i) })
+		copied := indexed && (!assigns(i) || slices.Contains(x.counters, i) || t.Table.Referenced()) // into an index, or a child
+		if copied || t.Row != 0 && read.Has(t.Row+expr.ColumnID(i)) {
+			x.unused &^= txn.Part(i)
+		}
+	}
+	return x
+}
+
+// showUnlessCounted is for a row whose increments may have come to nothing. Whether it
+// counts as changed then depends on the values that it had.
+func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
+	moved := func(i int) bool { return !row.Same(e.run.ctx, old.Values[i], values[i]) }
+	if e.counters == nil || slices.ContainsFunc(e.counters, moved) {
+		return nil
+	}
+	_, err := e.rows.Fetch(old.Key, false, 0)
+	return err
+}

@@ -1,0 +1,196 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// A read-write transaction reads commits that are not yet durable, and a crash may undo them. So a reply
+// must wait for the commits that it shows. If it waited for the whole snapshot, every statement in a busy
+// database would take as long as a commit, with its locks held. This file finds the last commit that matters.
+//
+// Each read says which parts of a value its caller has no use for (Access.Unused), and each Change says which
+// parts it leaves as they were. A reply shows a commit if that changed a part which a read has used. Once the
+// last such commit is durable, all that the client has been told is true of a durable state.
+
+// Parts is a set of the parts of a value, such as the columns of a row. The caller numbers them.
+// Whether the key exists is not among them: every read shows that.
+type Parts = uint64
+
+// AllParts is every part.
+const AllParts = ^Parts(0) >> 1
+
+// Part returns the set of one part. Those with high numbers cannot be told apart.
+func Part(n int) Parts { return 1 << min(n, 62) }
+
+// Beyond these, reads and changes count as being of whole values, which can only make a wait longer.
+const maxShownReads, maxPartialWrites = 64, 64
+
+// shownReads is what has been read since the last ConfirmShown.
+type shownReads struct {
+	reads []shownRead
+	all   bool // reads is incomplete, so the read set must stand in for it
+}
+
+type shownRead struct {
+	span   kv.Span
+	unused Parts
+}
+
+// partialWrite is a write that has left some parts of a value as they were.
+type partialWrite struct {
+	key  []byte
+	kept Parts
+}
+
+func (s *shownReads) addKey(key []byte, unused Parts) {
+	covers := func(r shownRead) bool { return r.unused&^unused == 0 && r.span.Contains(key) }
+	if !s.all && !slices.ContainsFunc(s.reads, covers) {
+		s.add(kv.Point(key), unused)
+	}
+}
+
+func (s *shownReads) add(span kv.Span, unused Parts) {
+	if s.all || span.Empty() {
+		return
+	}
+	for i, r := range slices.Backward(s.reads) {
+		if r.unused == unused && r.span.Touches(span) {
+			s.reads[i].span = r.span.Hull(span)
+			return
+		}
+	}
+	if len(s.reads) == maxShownReads {
+		*s = shownReads{all: true}
+		return
+	}
+	s.reads = append(s.reads, shownRead{span, unused})
+}
+
+// Change is Put for a key that exists and has been read, where the new value has some parts as they were.
+// If alone is true it is also an Amend.
+func (t *Txn) Change(ctx context.Context, key []byte, value kv.Value, kept Parts, alone bool) error {
+	if _, written := t.writes.get(key); written {
+		kept &= keptIn(t.partial, key)
+	}
+	put := t.Put
+	if alone {
+		put = t.Amend
+	}
+	if err := put(ctx, key, value); err != nil {
+		return err
+	}
+	if kept != 0 && len(t.partial) < maxPartialWrites {
+		t.partial = append(t.partial, partialWrite{bytes.Clone(key), kept & AllParts})
+	}
+	return nil
+}
+
+// forgetPartial has the writes to span count as changing whole values. A rollback to a savepoint does not undo that.
+func (t *Txn) forgetPartial(span kv.Span) {
+	t.partial = slices.DeleteFunc(t.partial, func(w partialWrite) bool { return span.Contains(w.key) })
+}
+
+func keptIn(writes []partialWrite, key []byte) Parts {
+	for _, w := range writes {
+		if bytes.Equal(w.key, key) {
+			return w.kept
+		}
+	}
+	return 0
+}
+
+// changes reports whether f changed anything that a read has used.
+func (f *footprint) changes(r shownRead) bool {
+	if slices.ContainsFunc(f.clears, r.span.Overlaps) {
+		return true
+	}
+	i, _ := slices.BinarySearchFunc(f.keys, r.span.Start, bytes.Compare)
+	for ; i < len(f.keys) && r.span.EndsAfter(f.keys[i]); i++ {
+		if kept := keptIn(f.partial, f.keys[i]); kept == 0 || kept|r.unused != AllParts {
+			return true
+		}
+	}
+	return false
+}
+
+// ConfirmShown is Confirm for only those parts of values that reads have used.
+func (t *Txn) ConfirmShown(ctx context.Context) error {
+	if t.shown.all {
+		return t.ConfirmReads(ctx)
+	}
+	durable := t.m.db.Durable()
+	var suspects summary
+	reads := slices.DeleteFunc(t.shown.reads, func(r shownRead) bool {
+		return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, durable)
+	})
+	t.shown.reads = reads
+	for _, r := range reads {
+		suspects |= summaryOfSpan(r.span)
+	}
+	var last base.Seq
+	if len(reads) > 0 {
+		last = t.m.recent.load().lastOf(durable, t.seen, func(f *footprint) bool {
+			return f.summary&suspects != 0 && slices.ContainsFunc(reads, f.changes)
+		})
+	}
+	err := t.confirm(ctx, last)
+	if err == nil {
+		t.shown.reads = reads[:0]
+	}
+	return err
+}
+
+// ConfirmReads is Confirm for only those keys that have been read. It is for an error, which may rest on any part of them.
+func (t *Txn) ConfirmReads(ctx context.Context) error {
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	last := t.seen
+	if !t.opts.ReadOnly && t.snap != nil {
+		last = t.reads.lastChange(t.m.recent.load(), t.m.db.Durable(), t.seen)
+	}
+	err := t.confirm(ctx, last)
+	if err == nil {
+		t.shown = t.opts.shownReads()
+	}
+	return err
+}
+
+// shownReads returns an empty record, which stays empty in a transaction that is not confirmed statement by statement.
+func (o *Options) shownReads() shownReads {
+	return shownReads{all: o.ReadOnly || o.OneShot || o.Pipelined}
+}
+
+// lastChange returns a commit in (after, upTo] that no change to the set follows, or 0 if there was none.
+func (r *readSet) lastChange(w *window, after, upTo base.Seq) base.Seq {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stale { // it has stopped recording reads
+		return upTo
+	}
+	return w.lastOf(after, upTo, func(f *footprint) bool {
+		_, touched := r.spans.touchedBy(f)
+		return touched
+	})
+}
+
+// lastOf returns the last commit in (after, upTo] that matches, or 0. Any that has left the window is taken to match.
+func (w *window) lastOf(after, upTo base.Seq, matches func(*footprint) bool) base.Seq {
+	if from := max(after, w.floor); from < upTo {
+		commits := w.between(from, upTo)
+		for i := len(commits) - 1; i >= 0; i-- {
+			if matches(&commits[i]) {
+				return commits[i].seq
+			}
+		}
+	}
+	if after < w.floor {
+		return min(w.floor, upTo)
+	}
+	return 0
+}
