@@ -21,7 +21,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	cfg := fernleaf.Default(fernleaf.Mix)
-	var asJSON, useTLS bool
+	var asJSON, useTLS, provisional bool
 	var generateIn string
 	cmd := &cobra.Command{
 		Use:   "bench",
@@ -32,6 +32,9 @@ The mix is what an application sends. Four transactions in five are sales: lock 
 (the most popular is in 5% of them), write back its counter, insert an order, credit the owner,
 charge the buyer, COMMIT. A few insert an image too. The fifth is an ORM's edit of a customer.
 As many reads go alongside: joins, pages of an index, and lookups. All share one pool.
+
+By default a read of that counter waits until the last sale is durable, so one photo sells about ten
+times a second, and the mix cannot keep up. It needs --provisional-reads, or a node that pipelines.
 
 Requests arrive at random whether or not the server keeps up, and each wait counts from when the
 request was due, retries included. Each run makes its own databases from a new seed, checks every
@@ -54,8 +57,8 @@ To test terabytes on a small disk, varve simstore can compute rows instead of st
 stopped, one with --generate-in; then one with --loaded. scripts/bench does all that.
 
 The password is taken from VARVE_ROOT_PASSWORD.`,
-		Example: `  varve bench --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
-  varve bench --distance 1ms --tls
+		Example: `  varve bench --provisional-reads --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
+  varve bench --provisional-reads --distance 1ms --tls
   varve bench --workload sales --images 0.01 --json
   varve bench --archive-rows 10000000 --cold 0.05
   varve bench --rate 0 --connections 8000
@@ -69,6 +72,9 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 				cfg.Seed = uint64(rand.Uint32())
 			}
 			applyWorkloadDefaults(cmd.Flags(), &cfg)
+			if provisional {
+				cfg.SessionSetup = append(cfg.SessionSetup, "SET varve_durable_reads = 0")
+			}
 			if useTLS {
 				cfg.TLS = &tls.Config{InsecureSkipVerify: true}
 			}
@@ -83,6 +89,7 @@ The password is taken from VARVE_ROOT_PASSWORD.`,
 	}
 	addBenchFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringVar(&generateIn, "generate-in", "", "only add the generated rows to a loaded database, in the simulated store with this `URL`")
+	cmd.Flags().BoolVar(&provisional, "provisional-reads", false, "set varve_durable_reads = 0 in every session, so that no read waits for another transaction's commit")
 	cmd.Flags().BoolVar(&useTLS, "tls", false, "encrypt the connections, to measure what that costs; the certificate is not checked")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON, with its timeline")
 	return cmd

@@ -68,6 +68,7 @@ A drill stages one delicate situation step by step, with no other load: ` + stri
 	flags.IntVar(&cfg.QuietTenants, "quiet-tenants", 8, "small databases to load and judge beside the main one, so that nodes have logs to share")
 	flags.IntVar(&cfg.Shops, "shops", 4, "groups of clients that run an application's SQL in another database, beside long jobs and an attacker")
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
+	flags.BoolVar(&cfg.Provisional, "provisional-reads", false, "have most sessions set varve_durable_reads = 0, as --pipelined also does")
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")
 	flags.StringSliceVar(&cfg.Faults, "faults", nil, "`names` of the faults to draw from, or none (default all but long-outage)")

@@ -56,8 +56,9 @@ func try(ctx context.Context, db *sql.DB, work func(*sql.Tx) error) error {
 	if err == nil {
 		return tx.Commit()
 	}
-	// What a transaction has seen, even a duplicate key, is known to be durable
-	// only once its COMMIT or ROLLBACK has succeeded.
+	// This program keeps the default of varve_durable_reads, so all that it has been told is durable.
+	// With varve_durable_reads = 0, or with pipelining, the rows that it has read are known to be
+	// durable only once its COMMIT or ROLLBACK has succeeded. So it checks that too.
 	if unconfirmed := tx.Rollback(); unconfirmed != nil && !retryable(err) {
 		return unconfirmed
 	}

@@ -39,14 +39,15 @@ type Config struct {
 	// QuietTenants is how many small databases get load beside the main one.
 	QuietTenants int
 	// Shops is how many groups of clients run an application's SQL in another database. See package anysql.
-	Shops     int
-	Crowded   bool
-	Pipelined bool
-	Faults    []string
-	Drills    []string // if any, they take the place of the load and the faults
-	Lease     time.Duration
-	Patience  time.Duration
-	Out       io.Writer
+	Shops       int
+	Crowded     bool
+	Pipelined   bool
+	Provisional bool // most sessions set varve_durable_reads = 0, as they also do with Pipelined
+	Faults      []string
+	Drills      []string // if any, they take the place of the load and the faults
+	Lease       time.Duration
+	Patience    time.Duration
+	Out         io.Writer
 
 	// For a cluster of our own.
 	Nodes     int
@@ -130,7 +131,8 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 		defer r.cluster.Close()
 	}
 	load, err := workload.New(workload.Config{
-		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Pipelined: r.Pipelined, Duration: r.Duration,
+		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Duration: r.Duration,
+		Pipelined: r.Pipelined, Provisional: r.Provisional || r.Pipelined,
 		Seed: r.Seed, Patience: r.Patience, Record: r.record,
 	})
 	if err != nil {

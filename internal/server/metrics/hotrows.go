@@ -17,7 +17,8 @@ const (
 	// namingLimit bounds the time that one sample spends on reading the names of rows.
 	namingLimit = Step / 4
 
-	hotRowAdvice = "hold it for fewer round trips, or set varve_pipeline_hot_rows"
+	hotRowAdvice = "hold it for fewer round trips, or set varve_pipeline_hot_rows; " +
+		"without that or varve_durable_reads = 0, each read of it waits until its last commit is durable"
 )
 
 // HotRow is a row whose queue is standing.

@@ -148,6 +148,8 @@ func (c *client) connect(database string) (err error) {
 		}
 		if c.app.Pipelined {
 			err = c.say("SET varve_pipeline_hot_rows = ON")
+		} else if c.app.Provisional {
+			err = c.say("SET varve_durable_reads = 0")
 		}
 	}
 	if err == nil && database != "" && database != c.database {

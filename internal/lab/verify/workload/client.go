@@ -45,7 +45,7 @@ type client struct {
 	conn     *sql.Conn
 	prepared map[string]*sql.Stmt // nil if this session sends text
 	database string
-	durable  bool   // the session has varve_durable_reads
+	durable  bool   // the session has not asked for provisional reads
 	asOf     string // a clause for the statements that read a copy, or empty
 
 	op *record.Op // in progress
@@ -83,6 +83,10 @@ func (c *client) connect() (err error) {
 	}
 	if c.durable {
 		err = c.say("SET varve_durable_reads = 1")
+	} else if c.w.Provisional && !c.scripted {
+		err = c.say("SET varve_durable_reads = 0")
+	} else {
+		c.durable = true // by default
 	}
 	if err == nil && c.w.Pipelined && !c.scripted && c.random.Float64() < pipelinedSessions {
 		err = c.say("SET varve_pipeline_hot_rows = ON")

@@ -27,16 +27,17 @@ type Node struct {
 
 // Config is what the clients need.
 type Config struct {
-	Nodes     []Node
-	Password  string // root's
-	Database  string // which must not exist
-	Rate      float64
-	Crowded   bool          // keep to a few thousand keys, whatever the rate
-	Pipelined bool          // see pipeline.go
-	Duration  time.Duration // roughly
-	Seed      uint64
-	Patience  time.Duration
-	Record    *record.Writer
+	Nodes       []Node
+	Password    string // root's
+	Database    string // which must not exist
+	Rate        float64
+	Crowded     bool          // keep to a few thousand keys, whatever the rate
+	Pipelined   bool          // see pipeline.go
+	Provisional bool          // most sessions ask for provisional reads; otherwise every read is held to be durable
+	Duration    time.Duration // roughly
+	Seed        uint64
+	Patience    time.Duration
+	Record      *record.Writer
 
 	pastReads *pastReads // made by New, and shared by the workloads that start from a copy of its Config
 }
