@@ -49,6 +49,8 @@ const (
 	AccountIdentities
 	// DurableReads gives varve_durable_reads a third value, AUTO, in the sessions that nodes forward. It stores nothing.
 	DurableReads
+	// ConfinedImports adds the variables varve_import_into, varve_import_from and varve_import_step to the sessions that nodes forward. It stores nothing.
+	ConfinedImports
 
 	end
 )
@@ -76,6 +78,7 @@ var features = [end]Feature{
 	MemoryWaits:       {Release: "0.2.0", Summary: "forwarded transactions that give way while they wait for memory (already in force)"},
 	AccountIdentities: {Release: "0.2.0", Summary: "accounts that are told from earlier ones of the same name (already in force)"},
 	DurableReads:      {Release: "0.2.0", Summary: "replies that wait until what they show is durable (already in force)"},
+	ConfinedImports:   {Release: "0.2.0", Summary: "imports that are confined to their staging database (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -102,6 +102,15 @@ func newLexer(text string, options sqlparser.ParserOptions) *lexer {
 	return &lexer{text: text, ansiQuotes: options.AnsiQuotes}
 }
 
+// Lex returns all the tokens of a text, under the default sql_mode. It checks no syntax.
+func Lex(text string) (tokens []Token) {
+	l := newLexer(text, sqlparser.ParserOptions{})
+	for t, ok := l.next(); ok; t, ok = l.next() {
+		tokens = append(tokens, t)
+	}
+	return tokens
+}
+
 // next returns false at the end of the text.
 func (l *lexer) next() (Token, bool) {
 	closed := l.skipSpace()

@@ -29,6 +29,8 @@ type Checker struct {
 	own    *account.Principal
 	client sql.Client
 	scope  Scope
+
+	staging string // the only database that the session can use, if it loads a dump
 }
 
 // Scope is what the running trigger or procedure changes about the checks. The zero Scope is that of a client's own statement.
@@ -58,6 +60,16 @@ func (c *Checker) EnterTrigger(database string, definer catalog.Account) (outer 
 	return outer
 }
 
+// ConfineImport confines the whole session to the staging database of an import. An empty name confines nothing.
+func (c *Checker) ConfineImport(staging string) { c.staging = staging }
+
+func (c *Checker) checkStaging(database string) error {
+	if c.staging != "" && database != "" && !system.SameName(c.staging, database) && !IsInformationSchema(database) {
+		return sqlerr.DatabaseDenied.New("An import cannot use database '%s'; name the dump's own tables without a database", database)
+	}
+	return nil
+}
+
 // Restore returns to an earlier scope.
 func (c *Checker) Restore(outer Scope) { c.scope = outer }
 
@@ -79,12 +91,12 @@ func (c *Checker) HasGlobal(ctx *sql.Context, privilege sql.PrivilegeType) bool 
 // Account returns the account whose privileges the session has, or nil. Any goroutine may call it.
 func (c *Checker) Account() *mysql_db.User { return c.own.Account() }
 
-// CheckConfinement refuses a database that the running routine may not reach.
+// CheckConfinement refuses a database that the running routine, or import, may not reach.
 func (c *Checker) CheckConfinement(database string) error {
 	if own := c.scope.confinedTo; own != "" && !system.SameName(own, database) && !IsInformationSchema(database) {
 		return sqlerr.DatabaseDenied.New("A trigger or procedure of '%s' cannot use database '%s'; name its own tables without a database", own, database)
 	}
-	return nil
+	return c.checkStaging(database)
 }
 
 // IsInformationSchema reports whether a name is that of the one database that every account may read.
@@ -113,6 +125,9 @@ func (c *Checker) CheckVisible(ctx *sql.Context, database, table string) error {
 // Authorize checks the privileges that a plan needs.
 func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
 	for _, p := range needed {
+		if err := c.checkStaging(p.Database); err != nil {
+			return err
+		}
 		switch {
 		case p.Database == "":
 			if !c.HasGlobal(ctx, p.Type) {

@@ -132,6 +132,11 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if err := s.runStatement(s.newContext(ctx, req), req, out); err != nil {
 		return err
 	}
+	if s.Staging() {
+		if err := s.recordImportStep(s.newContext(ctx, req), req); err != nil {
+			return err
+		}
+	}
 	if err := ctx.Err(); err != nil && !s.run.tookEffect {
 		return err
 	}

@@ -41,6 +41,9 @@ func (p *parser) parse(text string, several bool) (st *parse.Statement, args []s
 	} else {
 		st, err = parse.ParseOne(text, p.vars.Parser)
 	}
+	if err == nil {
+		st, err = p.withoutOriginalName(st)
+	}
 	return st, nil, rest, err
 }
 

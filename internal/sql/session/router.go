@@ -170,6 +170,11 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if err := s.prepared.checkRunnableOn(peer, req); err != nil {
 		return nil, err
 	}
+	if s.Staging() {
+		if err := checkConfines(peer); err != nil {
+			return nil, err
+		}
+	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
 	if (mayCommit || !r.remote.flags.Has(forward.Bound|forward.Locking)) && r.remote.link.Broken() {

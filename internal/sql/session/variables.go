@@ -23,6 +23,7 @@ func (s *Session) AutoIncrement() sequence.Series { return s.vars.AutoIncrement 
 // settingsChanged follows each change of a system variable.
 func (s *Session) settingsChanged() {
 	s.process.SetTimeouts(s.vars.Timeouts)
+	s.access.ConfineImport(s.vars.Staging.Database)
 	s.run.zone = nil
 }
 
@@ -44,6 +45,9 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 // SetSessionVariable implements sql.Session.
 func (s *Session) SetSessionVariable(_ *sql.Context, name string, v any) error {
 	if err := variable.CheckSystem(name, v); err != nil {
+		return err
+	}
+	if err := s.checkStagingVariable(name); err != nil {
 		return err
 	}
 	return s.assign(variable.System(name), variable.NewValue(v, nil))

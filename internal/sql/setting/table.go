@@ -7,6 +7,7 @@ var table = []group{
 		long_query_time max_execution_time net_write_timeout sql_safe_updates sql_select_limit time_zone transaction_read_only
 		tx_read_only varve_durable_reads varve_import_chunk varve_keep_locks_during_uploads varve_pipeline_hot_rows varve_refuse_warnings varve_shed_hot_rows varve_skip_optimizer_passes
 		varve_store_timeout wait_timeout`},
+	{honoured, "the session of an import acts on it", `varve_import_from varve_import_into varve_import_step`},
 	{honoured, "the planner or the executor acts on it", `
 		character_set_connection character_set_results character_set_server collation_connection collation_server
 		cte_max_recursion_depth foreign_key_checks group_concat_max_len local_infile lock_warnings server_id show_external_procedures

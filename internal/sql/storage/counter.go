@@ -94,6 +94,10 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 	if err := w.join(); err != nil {
 		return plan.Numbers{}, err
 	}
+	if session(w.ctx).Staging() {
+		highest, err := w.highestAutoValue(w.ctx, w.tx)
+		return w.numbersAfter(max(highest, above), count), err
+	}
 	series, limit := session(w.ctx).AutoIncrement(), counterLimit(w.schema[w.auto].Type)
 	if above > 0 {
 		w.counter.Pass(above)
@@ -107,6 +111,17 @@ func (w *tableWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
 		return limit, nil // as in MySQL, a counter that has run out repeats its last value, for the key to refuse
 	})
 	return plan.Numbers{First: first, Step: max(series.Step, 1), Last: series.Last(first, uint64(count), limit)}, err
+}
+
+// numbersAfter numbers a dump's rows from those that come before them. The counter would not do: it has also given numbers
+// to the rows of attempts that were cut off, and the dump's other tables may have the right ones as constants.
+func (w *tableWriter) numbersAfter(highest uint64, count int) plan.Numbers {
+	series, limit := session(w.ctx).AutoIncrement(), counterLimit(w.schema[w.auto].Type)
+	first, ok := series.After(max(highest, w.def.Counter.After), limit)
+	if !ok {
+		first = limit
+	}
+	return plan.Numbers{First: first, Step: max(series.Step, 1), Last: series.Last(first, uint64(count), limit)}
 }
 
 func (l *layout) highestAutoValue(ctx *sql.Context, tx *txn.Txn) (highest uint64, err error) {

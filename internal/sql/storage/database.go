@@ -50,6 +50,9 @@ type Session interface {
 	// ImportChunk returns the number under which the session's INSERTs go to an import, or -1.
 	ImportChunk() int64
 
+	// Staging reports whether the session loads a dump into a staging database, which nobody else writes.
+	Staging() bool
+
 	// Ended reports whether the session has been killed or closed, and not just its statement interrupted.
 	Ended() bool
 

@@ -89,11 +89,24 @@ func (c *chunkWriter) Insert(r sql.Row) error {
 	return nil
 }
 
+// Reserve numbers a dump's rows in the order of their chunks, so it refuses a chunk that is ahead of its turn.
+func (c *chunkWriter) Reserve(count int, above uint64) (plan.Numbers, error) {
+	if !session(c.ctx).Staging() {
+		return c.tableWriter.Reserve(count, above)
+	}
+	before, err := c.receiver.feed.Before(c.ctx, c.chunk)
+	return c.numbersAfter(max(before.Highest, above), count), c.explain(err)
+}
+
 func (c *chunkWriter) Finish() error {
 	if c.counter != nil {
 		c.counter.Pass(c.chunk.Highest)
 	}
-	err := c.receiver.feed.Send(c.ctx, c.chunk)
+	return c.explain(c.receiver.feed.Send(c.ctx, c.chunk))
+}
+
+// explain turns the feed's answer into the statement's.
+func (c *chunkWriter) explain(err error) error {
 	if errors.Is(err, job.ErrFeedStopped) {
 		<-c.receiver.done
 		err = cmp.Or(c.receiver.err, err)

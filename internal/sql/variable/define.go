@@ -31,6 +31,13 @@ const DefaultSlowAfter = time.Second
 // importChunkVariable, unless it is -1, sends the rows of an INSERT to the table's import, as the chunk of that number.
 const importChunkVariable = "varve_import_chunk"
 
+// These are for a session that loads a dump: see Staging.
+const (
+	ImportInto         = "varve_import_into"
+	importFromVariable = "varve_import_from"
+	importStepVariable = "varve_import_step"
+)
+
 // pipelineVariable lets a session's transactions hand hot rows on before they commit, and take
 // them from others that do. Such a transaction may see a write that never commits, and its
 // FOR UPDATE is no longer a mutex for work outside the database. See docs/hot-rows.md.
@@ -83,6 +90,14 @@ var Define = sync.OnceFunc(func() {
 	define(shedVariable, true, types.NewSystemBoolType(shedVariable), int8(1))
 	define(write.RefuseWarningsVariable, true, types.NewSystemBoolType(write.RefuseWarningsVariable), int8(0))
 	define(importChunkVariable, true, types.NewSystemIntType(importChunkVariable, -1, storage.MaxImportChunk, false), int64(-1))
+	defineForSessions := func(name string, t sql.Type, value any) {
+		sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&sql.MysqlSystemVariable{
+			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true, Type: t, Default: value,
+		}})
+	}
+	defineForSessions(ImportInto, types.NewSystemStringType(ImportInto), "")
+	defineForSessions(importFromVariable, types.NewSystemStringType(importFromVariable), "")
+	defineForSessions(importStepVariable, types.NewSystemIntType(importStepVariable, 0, 1<<62, false), int64(0))
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
 		"collation_connection":  catalog.DefaultCollation.Name(),

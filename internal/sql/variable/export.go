@@ -63,6 +63,10 @@ var newVariables = map[string]version.Cluster{
 	keepLocksVariable:   version.KeptLocks,
 
 	write.RefuseWarningsVariable: version.LongJobs,
+
+	ImportInto:         version.ConfinedImports, // a session that has set it is never forwarded to such a node
+	importFromVariable: version.ConfinedImports,
+	importStepVariable: version.ConfinedImports,
 }
 
 func (x Name) knownTo(node rpc.ID) bool {

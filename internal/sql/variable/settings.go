@@ -22,6 +22,7 @@ type Settings struct {
 	SkippedPasses []string
 	Pipeline      string
 	DurableReads  string
+	Staging       Staging
 
 	Autocommit, ReadOnly      bool
 	ImportChunk               int64
@@ -38,6 +39,13 @@ type Settings struct {
 	Location                  *time.Location // nil for UTC
 	AutoIncrement             sequence.Series
 	Timeouts                  process.Timeouts
+}
+
+// Staging describes a session that loads a dump. It is zero for any other.
+type Staging struct {
+	Database string // the only one that the session can use
+	Original string // the name by which the dump's definitions may refer to it
+	Step     int64  // the number under which the next definition is recorded, or zero
 }
 
 func (s *Set) load() {
@@ -65,6 +73,7 @@ func (s *Set) load() {
 	}
 	s.AutoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
 	s.ImportChunk = get(importChunkVariable).(int64)
+	s.Staging = Staging{get(ImportInto).(string), get(importFromVariable).(string), get(importStepVariable).(int64)}
 	s.SchemaLockTimeout = min(s.LockTimeout, seconds("lock_wait_timeout"))
 	s.SlowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
 	s.ASCIIOnly = !isReadAsUTF8(get("character_set_client"))

@@ -66,6 +66,7 @@ type Chunk struct {
 type feedRequest struct {
 	chunk  *Chunk
 	total  int64
+	before *Tally // if it is not nil, the chunk is not brought yet, and this is to be filled in
 	result chan error
 }
 
@@ -130,6 +131,13 @@ func (f *Feed) Send(ctx context.Context, c *Chunk) error {
 	return f.ask(ctx, feedRequest{chunk: c})
 }
 
+// Before returns the tally of the chunks that come before one, or ErrChunksMissing if the feed lacks any of them.
+// For a chunk that the feed has already, and so will not take again, the tally includes later ones.
+func (f *Feed) Before(ctx context.Context, c *Chunk) (before Tally, _ error) {
+	err := f.ask(ctx, feedRequest{chunk: c, before: &before})
+	return before, err
+}
+
 // End says how many chunks there are. If the feed has them all, Run ends.
 func (f *Feed) End(ctx context.Context, total int64) error {
 	return f.ask(ctx, feedRequest{total: total})
@@ -188,8 +196,10 @@ func (f *Feed) receive(ctx context.Context, add func(piece) error) (ended bool, 
 func (f *Feed) accept(r feedRequest) error {
 	next := f.tally.Chunks
 	switch {
-	case r.chunk == nil && r.total > next, r.chunk != nil && r.chunk.number >= next+FeedWindow:
+	case r.chunk == nil && r.total > next, r.chunk != nil && r.chunk.number >= next+FeedWindow, r.before != nil && r.chunk.number > next:
 		return fmt.Errorf("%w: the next that is wanted is number %d", ErrChunksMissing, next)
+	case r.before != nil:
+		*r.before = f.tally
 	case r.chunk == nil && (r.total < next || len(f.early) > 0):
 		return fmt.Errorf("more than %d chunks have been sent", r.total)
 	case r.chunk == nil:

@@ -1,0 +1,97 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
+)
+
+// A session that loads a dump runs somebody else's SQL with an administrator's privileges, and may be cut off
+// at any moment. So it names its staging database, and from then on can change nothing else. The server also
+// records each of its steps in the commit that makes the step, so that none runs twice. See docs/import.md.
+
+// Staging implements storage.Session.
+func (s *Session) Staging() bool { return s.vars.Staging.Database != "" }
+
+// refuseOutsideStaging refuses the statements that act on the cluster. The privilege checker refuses other databases.
+func (s *Session) refuseOutsideStaging(req *request) error {
+	if !s.Staging() {
+		return nil
+	}
+	_, outside := s.admin.command(req)
+	switch ast := req.statement.AST.(type) {
+	case *parse.SetReadOnly, *parse.AlterReadOnly, *sqlparser.Kill:
+		outside = true
+	case *parse.DefineDatabase:
+		outside = !ast.Alter
+	case *parse.Drop:
+		outside = ast.Object == parse.DatabaseObject
+	case *sqlparser.Set:
+		outside = slices.ContainsFunc(ast.Exprs, func(e *sqlparser.SetVarExpr) bool { return e.Scope == sqlparser.SetScope_Global })
+	}
+	if outside || req.statement.Kind == parse.Account {
+		return sqlerr.DatabaseDenied.New("An import can change nothing outside its own database: %.80s", req.statement.Text)
+	}
+	return nil
+}
+
+// checkStagingVariable keeps a session from leaving its staging database, and from naming one that its client's node would forget.
+func (s *Session) checkStagingVariable(name string) error {
+	switch {
+	case !strings.EqualFold(name, variable.ImportInto):
+		return nil
+	case s.Staging():
+		return sqlerr.DatabaseDenied.New("%s cannot be changed once it is set", variable.ImportInto)
+	case s.origin != "":
+		return checkConfines(s.origin)
+	}
+	return nil
+}
+
+// checkConfines refuses a node that would run an import's statements unconfined.
+func checkConfines(node rpc.ID) error {
+	if !node.Supports(version.ConfinedImports) {
+		return sqlerr.Unsupported.New("A dump cannot be imported until node %s has been upgraded", node.Address())
+	}
+	return nil
+}
+
+// withoutOriginalName makes a definition that names the dump's original database apply to the current one.
+func (p *parser) withoutOriginalName(st *parse.Statement) (*parse.Statement, error) {
+	original := p.vars.Staging.Original
+	if original == "" || st.Kind != parse.Define {
+		return st, nil
+	}
+	text, err := st.Unqualified(original)
+	if err != nil || text == st.Text {
+		return st, err
+	}
+	return parse.ParseOne(text, p.vars.Parser)
+}
+
+// recordImportStep adds the session's step to the table that has the staging database's own name, in the
+// transaction of the statement that has just run. If the step is there already, the statement fails as a duplicate.
+func (s *Session) recordImportStep(ctx *sql.Context, req *request) error {
+	staging := s.vars.Staging
+	_, deletes := req.statement.AST.(*sqlparser.Delete)
+	if staging.Step == 0 || req.describe || req.statement.Kind != parse.Define && !deletes {
+		return nil
+	}
+	name := strings.ReplaceAll(staging.Database, "`", "``")
+	st, err := parse.ParseOne(fmt.Sprintf("INSERT INTO `%s`.`%[1]s` VALUES (%d)", name, staging.Step), sqlparser.ParserOptions{})
+	if err != nil {
+		return err
+	}
+	s.run.executing = false
+	_, err = s.definitions.of(&request{statement: st, time: req.time}).Insert(ctx, st.AST.(*sqlparser.Insert))
+	return err
+}
