@@ -41,6 +41,6 @@ We guessed that the faults would be in catching up, at the switch, or in the cou
 - One tenant can hold both of a node's places for jobs, for as long as it keeps two imports open. Others' large index builds then wait, though their writers do not.
 - A corrupt page in the way of a job's second or later batch of pages still fails the job.
 - A paused job's hold on history ends only when SQL next uses its database.
-- A resumed import runs ALTER TABLE again. If that fails, as a second ADD PRIMARY KEY does, the import is discarded.
+- A resumed import ran ALTER TABLE again. That has [since been fixed](bugs/a-resumed-import-ran-statements-twice.md).
 - A cycle of waits through a table lock and a row lock ends only by a timeout.
 - CALL sends several result sets even to a client that has not said that it can read them.

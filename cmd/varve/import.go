@@ -81,6 +81,10 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 	}
 	rows, took := im.Progress().Rows, time.Since(began).Round(100*time.Millisecond)
 	result := map[string]any{"database": cfg.Database, "rows": rows, "seconds": took.Seconds()}
+	if im.FoundInPlace() {
+		result["already_imported"] = true
+		return result, fmt.Sprintf("an earlier run had already imported these files into %s, so this one has changed no rows", cfg.Database), nil
+	}
 	return result, fmt.Sprintf("imported %d rows into %s in %v", rows, cfg.Database, took), nil
 }
 
@@ -88,6 +92,8 @@ func adviseOnImport(im *importer.Import, err error) error {
 	_, bad := errors.AsType[*importer.BadInput](err)
 	status := classify(err).status
 	switch {
+	case im.InPlace():
+		return advise(err, fmt.Sprintf("The import is complete, so do not run it again. Only DROP TABLE IF EXISTS %s.%s is left to do.", im.Database, im.Into()))
 	case bad:
 		return failure{err, exitFailed, "Nothing was imported."}
 	case errors.Is(err, importer.ErrExists):

@@ -28,7 +28,9 @@ func badInput(at Place, format string, args ...any) error {
 // statement is any but an INSERT.
 type statement struct {
 	Place
-	text string
+	kind     kind
+	text     string
+	original string // the name by which it may refer to the dump's database
 }
 
 // chunk is consecutive rows of one file, which are sent as one INSERT.

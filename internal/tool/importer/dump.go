@@ -2,48 +2,37 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
-	"regexp"
 	"strings"
+
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // dumpReader divides SQL into statements as the mysql client does, and an INSERT further into rows.
-// It leaves all other syntax to the server.
+// Its script says what they mean.
 type dumpReader struct {
 	*lineReader
 	chunker
 	delimiter string
-	whole     *completeness
+	script    *script
 }
 
-// completeness is the evidence, over all of a dump's files, that the program which wrote it has finished.
-// One that fails between two statements leaves no other sign.
-type completeness struct {
-	hasContent bool  // beyond settings
-	unmatched  Place // of mysqldump's first comment, until its last has come
-}
-
-func (c *completeness) check(first Place) error {
-	switch {
-	case c.unmatched != Place{}:
-		return badInput(c.unmatched, `the dump that begins here has no line "-- Dump completed", so it was cut short; if you meant to cut it, remove this line`)
-	case !c.hasContent:
-		return badInput(first, "the dump is empty")
-	}
-	return nil
-}
-
-func readDump(r *lineReader, f file, k chunker, whole *completeness) error {
-	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", whole: whole}
+func readDump(r *lineReader, f file, k chunker, sc *script) error {
+	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", script: sc}
 	if f.fromMydumper {
 		d.delimiter = ";\n"
+	} else if d.atEnd() {
+		return badInput(d.Place, "the file is empty, so the program that was to write it has probably failed")
 	}
-	for d.skipBlanks(); !d.atEnd(); d.skipBlanks() {
+	for {
+		if err := d.skipBlanks(); err != nil {
+			return err
+		} else if d.atEnd() {
+			return d.flush()
+		}
 		if err := d.readStatement(); err != nil {
 			return err
 		}
 	}
-	return d.flush()
 }
 
 func isBlank(c byte) bool { return c == ' ' || c == '\n' || c == '\t' || c == '\r' }
@@ -62,27 +51,25 @@ func (d *dumpReader) commentEnd() string {
 }
 
 // skipBlanks passes over comments too.
-func (d *dumpReader) skipBlanks() {
+func (d *dumpReader) skipBlanks() error {
 	for !d.atEnd() {
 		switch c := d.peek(1)[0]; {
 		case isBlank(c):
 			d.next()
 		case strings.IndexByte("#-/", c) >= 0 && d.commentEnd() != "":
-			d.skipComment()
+			at, end := d.Place, d.commentEnd()
+			text, closed := d.appendThrough(nil, end)
+			if !closed && end != "\n" {
+				return badInput(at, "the file ends inside this comment")
+			}
+			if err := d.script.comment(at, string(text)); err != nil {
+				return err
+			}
 		default:
-			return
+			return nil
 		}
 	}
-}
-
-func (d *dumpReader) skipComment() {
-	switch {
-	case d.startsWith("-- MySQL dump "), d.startsWith("-- MariaDB dump "):
-		d.whole.unmatched = cmp.Or(d.whole.unmatched, d.Place)
-	case d.startsWith("-- Dump completed"):
-		d.whole.unmatched, d.whole.hasContent = Place{}, true // the database may really have been empty
-	}
-	d.appendThrough(nil, d.commentEnd())
+	return nil
 }
 
 func (d *dumpReader) startsWithWord(word string) bool {
@@ -111,9 +98,9 @@ func (d *dumpReader) readStatement() error {
 	if err := d.flush(); err != nil {
 		return err
 	}
-	s := statement{at, string(text)}
-	if kind, _, _ := s.classify(); kind != setting && kind != ignored {
-		d.whole.hasContent = true
+	s, err := d.script.statement(at, string(text))
+	if err != nil || s.kind == ignored {
+		return err
 	}
 	return d.to.statement(s)
 }
@@ -165,17 +152,6 @@ func (d *dumpReader) appendString(text []byte, quote, newQuote byte) ([]byte, er
 	}
 }
 
-const namePattern = "(`(?:[^`]|``)+`|[\\w$]+)"
-
-var insertHead = regexp.MustCompile(`(?is)^(?:insert|replace)\s+(?:(?:ignore|delayed|low_priority)\s+)*into\s+` + namePattern + `\s*(?:\(.*\))?\s*$`)
-
-func unquoteName(name string) string {
-	if name[0] != '`' {
-		return name
-	}
-	return strings.ReplaceAll(name[1:len(name)-1], "``", "`")
-}
-
 func (d *dumpReader) readInsert() error {
 	const values = "values"
 	at := d.Place
@@ -186,18 +162,24 @@ func (d *dumpReader) readInsert() error {
 	if err != nil {
 		return err
 	}
-	match := insertHead.FindSubmatch(text)
-	if match == nil || d.startsWith(d.delimiter) {
-		return badInput(at, "an import takes only INSERT INTO table VALUES, with no database in the table's name")
+	if d.startsWith(d.delimiter) {
+		return errInsert(at)
+	}
+	table, head, err := d.script.insert(at, string(text))
+	if err != nil {
+		return err
 	}
 	d.in.Discard(len(values))
-	table, head := unquoteName(string(match[1])), string(text)+" VALUES "
 	for more := true; more; more = d.skip(",") {
-		d.skipBlanks()
+		if err := d.skipBlanks(); err != nil {
+			return err
+		}
 		if err := d.addRow(table, head, d.Place, d.appendRow); err != nil {
 			return err
 		}
-		d.skipBlanks()
+		if err := d.skipBlanks(); err != nil {
+			return err
+		}
 	}
 	if !d.skip(";") && !d.skip(d.delimiter) {
 		return badInput(d.Place, "a row is followed by %q, and not by a comma or the end of its statement", d.peek(20))
@@ -211,6 +193,7 @@ func (d *dumpReader) appendRow(rows []byte) (_ []byte, err error) {
 	if !d.startsWith("(") {
 		return nil, badInput(at, "a row should begin with a parenthesis, not with %q", d.peek(20))
 	}
+	start, computed := len(rows), false
 	for depth := 0; ; {
 		c, ok := d.next()
 		switch {
@@ -223,71 +206,27 @@ func (d *dumpReader) appendRow(rows []byte) (_ []byte, err error) {
 				return nil, err
 			}
 			continue
+		case c == '#' || c == '-' || c == '/':
+			d.in.UnreadByte()
+			if end := d.commentEnd(); end != "" {
+				d.appendThrough(nil, end)
+				c = ' '
+			} else {
+				d.next()
+			}
+		case c == '@':
+			computed = true
 		case c == '(':
 			depth++
+			computed = computed || depth > 1
 		case c == ')':
 			depth--
 		}
 		rows = append(rows, c)
-		if depth == 0 {
+		if depth == 0 && computed {
+			return rows, checkValues(at, parse.Lex(string(rows[start:])), true)
+		} else if depth == 0 {
 			return rows, nil
 		}
 	}
-}
-
-// kind is what an import does with a statement.
-type kind int
-
-const (
-	// An other statement is run once all the rows before it are in their tables, since it may be a trigger.
-	other kind = iota
-	ignored
-	setting
-	// A mixedSetting sets both a variable that is ignored and one that decides what is stored.
-	mixedSetting
-	// changesRows would have another effect if it ran twice.
-	changesRows
-	createsTable
-	dropsTable
-	// namesDatabase is CREATE DATABASE, ALTER DATABASE or USE. An import has a database of its own.
-	namesDatabase
-)
-
-var executableComment = regexp.MustCompile(`/\*M?!\d*|\*/`)
-
-const (
-	ignoredVariable = `\b(autocommit|gtid_purged|gtid_slave_pos|sql_log_bin)\b`
-	obeyedVariable  = `\b(time_zone|sql_mode|names|character_set_\w+|collation_\w+)\b`
-)
-
-var kinds = []struct {
-	pattern *regexp.Regexp
-	kind
-}{
-	// Transactions, locks and replication are the business of whoever loads the dump.
-	{regexp.MustCompile(`(?is)^((un)?lock\s+tables?|commit|begin|start\s+transaction|drop\s+(database|schema)|change\s+(master|replication))\b`), ignored},
-	{regexp.MustCompile(`(?is)^alter\s+table\s+` + namePattern + `\s+(dis|en)able\s+keys$`), ignored},
-	{regexp.MustCompile(`(?is)^set\b.*(` + ignoredVariable + `.*` + obeyedVariable + `|` + obeyedVariable + `.*` + ignoredVariable + `)`), mixedSetting},
-	{regexp.MustCompile(`(?is)^set\b.*` + ignoredVariable), ignored},
-	{regexp.MustCompile(`(?is)^(update|call|with|load|insert|replace)\b`), changesRows},
-	{regexp.MustCompile(`(?is)^set\b`), setting},
-	{regexp.MustCompile(`(?is)^create\s+table\s+(?:if\s+not\s+exists\s+)?` + namePattern + `\s*\(`), createsTable},
-	{regexp.MustCompile(`(?is)^drop\s+table\s+if\s+exists\s+` + namePattern + `$`), dropsTable},
-	{regexp.MustCompile(`(?is)^(?:use|(?:create|alter)\s+(?:database|schema))\s+(?:if\s+not\s+exists\s+)?` + namePattern + `(.*)$`), namesDatabase},
-}
-
-// classify also returns the table or database that the statement names, and for a database its options.
-func (s statement) classify() (_ kind, name, options string) {
-	text := strings.TrimSpace(executableComment.ReplaceAllString(s.text, " "))
-	for _, k := range kinds {
-		match := k.pattern.FindStringSubmatch(text)
-		switch {
-		case match == nil:
-		case k.kind != createsTable && k.kind != dropsTable && k.kind != namesDatabase:
-			return k.kind, "", ""
-		default:
-			return k.kind, unquoteName(match[1]), strings.TrimSpace(strings.Join(match[2:], ""))
-		}
-	}
-	return other, "", ""
 }

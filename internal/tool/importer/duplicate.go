@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
 )
 
 // duplicate is the server's report of two rows with one key, which it finds only as it sorts them.
@@ -54,7 +56,7 @@ func (*rowFinder) beginFile(file) {}
 func (*rowFinder) statement(statement) error { return nil }
 
 func (f *rowFinder) chunk(c *chunk) error {
-	if c.table != f.table {
+	if !catalog.SameName(c.table, f.table) {
 		return nil
 	}
 	for i, w := range f.wanted {

@@ -6,8 +6,9 @@
 //   - Nothing is half visible. A dump goes into a staging database, which is renamed at the end.
 //     A table gets all its rows in one commit.
 //   - All progress is on the server. After any interruption the input is read again from its start, and
-//     what the server has is passed over: tables that have rows, and the chunks that it counts.
-//   - So the same files must always be cut into the same chunks.
+//     what the server has is passed over: the steps that it has recorded, and the chunks that it counts.
+//   - So the same files must always be cut into the same steps and chunks.
+//   - A dump gives what it would give in one session, or is refused. The server confines it to the staging database.
 package importer
 
 import (
@@ -46,6 +47,9 @@ type Config struct {
 // maxSetbacks is how often an import is resumed before it gives up.
 const maxSetbacks = 20
 
+// numbering must change whenever steps or chunks are counted in another way, so that no build resumes another's import.
+const numbering = 2
+
 // Import is one import.
 type Import struct {
 	Config
@@ -56,6 +60,8 @@ type Import struct {
 
 	// tableID is the one that a CSV import's table will have if this import's FINISH commits, or zero. Only the reading goroutine uses it.
 	tableID int64
+	// renaming says that this Import has asked for its staging database to be renamed, and renamed that it is known to have been.
+	renaming, renamed bool
 
 	readBytes atomic.Int64
 	rows      atomic.Int64
@@ -70,7 +76,7 @@ func New(cfg Config) (*Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
+	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
 	if cfg.CSV == nil {
 		im.into = fmt.Sprintf("%.40s_import_%s", cfg.Database, im.name)
 	}
@@ -106,23 +112,60 @@ func (im *Import) Run(ctx context.Context) error {
 	}
 	defer pool.Close()
 	pool.SetMaxIdleConns(0) // a connection's settings must not pass to its next user
-	if err := im.checkTarget(ctx, pool); err != nil {
-		return err
-	}
-	err = im.loadPersistently(ctx, pool)
+	err = im.persistently(ctx, func() error { return im.attempt(ctx, pool) })
 	if _, bad := errors.AsType[*BadInput](err); bad {
 		return errors.Join(err, im.discard(ctx, pool))
 	}
-	if err != nil || im.CSV != nil {
+	return err
+}
+
+// attempt goes on from wherever the last attempt, or an earlier Import of the same files, has stopped.
+func (im *Import) attempt(ctx context.Context, pool *sql.DB) error {
+	if im.CSV != nil {
+		if err := im.checkTarget(ctx, pool); err != nil {
+			return err
+		}
+		return im.load(ctx, pool, nil)
+	}
+	if !im.renamed {
+		err := im.stageAndRename(ctx, pool)
+		if err != nil && !isTransient(err) && !errors.Is(err, errInPlace) && ctx.Err() == nil {
+			err = cmp.Or(im.checkNotInPlace(ctx, pool), err) // an earlier rename may have taken the staging database away
+		}
+		if err != nil && !errors.Is(err, errInPlace) {
+			return err
+		}
+		im.renamed = true
+	}
+	return im.removeSteps(ctx, pool)
+}
+
+func (im *Import) stageAndRename(ctx context.Context, pool *sql.DB) error {
+	if err := im.checkTarget(ctx, pool); err != nil {
+		return err
+	}
+	steps, err := im.stage(ctx, pool)
+	if err != nil {
+		return err
+	}
+	if err := im.load(ctx, pool, steps); err != nil {
 		return err
 	}
 	procedure := "rename_database"
 	if im.Replace {
 		procedure = "replace_database"
 	}
+	im.renaming = true
 	_, err = pool.ExecContext(ctx, "CALL varve."+procedure+"(?, ?)", im.into, im.Database)
 	return err
 }
+
+// InPlace reports that the staging database has been renamed. If Run has failed all the same, it has only left the table of steps, whose name is Into.
+func (im *Import) InPlace() bool { return im.renamed }
+
+// FoundInPlace reports, after Run has succeeded, that an earlier Import of the same files had loaded
+// and renamed the database before it was interrupted. This one has then left the database's rows alone.
+func (im *Import) FoundInPlace() bool { return im.renamed && !im.renaming }
 
 // ErrExists means that a dump's database exists, and is not to be replaced.
 var ErrExists = errors.New("the database exists")
@@ -142,10 +185,12 @@ func (im *Import) checkTarget(ctx context.Context, pool *sql.DB) error {
 	return err
 }
 
-func (im *Import) loadPersistently(ctx context.Context, pool *sql.DB) error {
+func (im *Import) persistently(ctx context.Context, attempt func() error) error {
 	for setbacks := 0; ; {
-		err := im.load(ctx, pool)
-		if err == nil || !isTransient(err) || setbacks == maxSetbacks || ctx.Err() != nil {
+		err := attempt()
+		if err == nil {
+			return nil
+		} else if !isTransient(err) || setbacks == maxSetbacks || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
 		if codeOf(err) != lockTimeout { // which only means that the server is still finishing a table
@@ -164,7 +209,7 @@ func (im *Import) discard(ctx context.Context, pool *sql.DB) (err error) {
 	if im.CSV == nil {
 		_, err = pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into))
 	} else {
-		_, err = pool.ExecContext(ctx, im.step("CANCEL", im.CSV.Table))
+		_, err = pool.ExecContext(ctx, im.importStatement("CANCEL", im.CSV.Table))
 	}
 	if err != nil {
 		return fmt.Errorf("discarding the import into %s: %v", im.into, err)
@@ -172,13 +217,13 @@ func (im *Import) discard(ctx context.Context, pool *sql.DB) (err error) {
 	return nil
 }
 
-func (im *Import) step(verb, table string) string {
+func (im *Import) importStatement(verb, table string) string {
 	return fmt.Sprintf("ALTER TABLE %s.%s %s IMPORT '%s'", quoteName(im.into), quoteName(table), verb, im.name)
 }
 
 // readAll gives the whole input to a consumer.
 func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
-	var whole completeness
+	whole := newScript(im.Database)
 	for _, f := range im.files {
 		to.beginFile(f)
 		err := f.read(progress, func(r *lineReader) error {
@@ -186,7 +231,7 @@ func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
 			if im.CSV != nil {
 				return readCSV(r, im.CSV, k)
 			}
-			return readDump(r, f, k, &whole)
+			return readDump(r, f, k, whole)
 		})
 		if err != nil {
 			return err
@@ -195,5 +240,5 @@ func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
 	if im.CSV != nil {
 		return nil
 	}
-	return whole.check(Place{im.Paths[0], 1})
+	return whole.end(Place{im.Paths[0], 1})
 }

@@ -4,19 +4,22 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/txn/job"
 )
 
 // pass is one reading of the input. Its methods are for the goroutine that reads.
 type pass struct {
 	*Import
-	ctx  context.Context
-	pool *sql.DB
-	// resumed says that an earlier pass has made the staging database.
-	resumed bool
+	ctx   context.Context
+	pool  *sql.DB
+	steps *steps // nil for CSV
 
 	schema  *session      // runs the statements that are not INSERTs
 	idle    chan *session // for rows; a nil one is yet to connect
@@ -24,27 +27,16 @@ type pass struct {
 	loading sync.WaitGroup // the part of group that a statement may have to wait for
 
 	settings settings
-	database string // that the dump names
-	created  map[string]bool
-	seen     map[string]bool // the tables that have had rows
 	open     *tableLoad
 }
 
-func (im *Import) load(ctx context.Context, pool *sql.DB) error {
-	resumed := false
-	if im.CSV == nil {
-		_, err := pool.ExecContext(ctx, "CREATE DATABASE "+quoteName(im.into))
-		resumed = codeOf(err) == databaseExists
-		if err != nil && !resumed {
-			return err
-		}
-	}
+func (im *Import) load(ctx context.Context, pool *sql.DB, steps *steps) error {
 	schema, err := im.connect(ctx, pool)
 	if err != nil {
 		return err
 	}
 	defer schema.Close()
-	p := &pass{Import: im, pool: pool, resumed: resumed, schema: schema, idle: make(chan *session, im.Connections), created: map[string]bool{}, seen: map[string]bool{}}
+	p := &pass{Import: im, pool: pool, steps: steps, schema: schema, idle: make(chan *session, im.Connections)}
 	for range im.Connections {
 		p.idle <- nil
 	}
@@ -112,68 +104,42 @@ func (p *pass) startOnSession(work func(*session) error) error {
 }
 
 func (p *pass) beginFile(f file) {
-	if f.fromMydumper {
-		p.settings = settings{list: p.settings.list + 1}
+	if !f.fromMydumper {
+		return
+	}
+	p.settings = settings{list: p.settings.list + 1}
+	if mydumperOrder[f.mydumperRank()] == "" { // its rows count on the loader to keep an id of 0
+		p.settings.sets = []statement{{Place: Place{f.path, 1}, text: "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'"}}
 	}
 }
 
 func (p *pass) statement(s statement) error {
-	kind, name, options := s.classify()
-	switch kind {
-	case ignored:
-		return nil
+	switch s.kind {
 	case setting:
 		p.settings.sets = append(p.settings.sets, s)
 		return nil
-	case mixedSetting:
-		return badInput(s.Place, "an import ignores autocommit and the settings of replication, so set those in a statement of their own")
-	case changesRows:
-		return badInput(s.Place, "an import changes rows only by INSERT, since it would run this statement again if it were resumed; run it afterwards")
-	case namesDatabase:
-		return p.nameDatabase(s, name, options)
-	case dropsTable:
-		if !p.created[name] {
-			return nil // the database is new, or has the table from an earlier pass
-		}
-	case createsTable:
-		p.created[name] = true
+	case databaseOptions:
+		s.text = "ALTER DATABASE " + s.text
 	}
 	if err := p.endTable(); err != nil {
 		return err
 	}
-	if kind != createsTable {
-		p.loading.Wait()
-	}
-	return p.run(s)
-}
-
-func (p *pass) nameDatabase(s statement, name, options string) error {
-	if p.database != "" && p.database != name {
-		return badInput(s.Place, "the dump has the databases %s and %s, and an import takes one", p.database, name)
-	}
-	p.database = name
-	if options == "" {
+	step := p.steps.next()
+	if p.steps.wasMade(step) {
 		return nil
 	}
-	return p.run(statement{s.Place, "ALTER DATABASE " + quoteName(p.into) + " " + options})
-}
-
-// run passes over what an earlier pass has created.
-func (p *pass) run(s statement) error {
-	const tableExists, routineExists, triggerExists = 1050, 1304, 1359
+	if s.kind != createsTable {
+		p.loading.Wait()
+	}
 	if err := p.schema.adopt(p.ctx, p.settings); err != nil {
 		return err
 	}
-	err := p.schema.exec(p.ctx, s.text)
-	if code := codeOf(err); p.resumed && (code == tableExists || code == routineExists || code == triggerExists) {
-		return nil
-	}
-	return blame(s.Place, err)
+	return blame(s.Place, p.steps.run(p.ctx, p.schema, step, s))
 }
 
 func (p *pass) chunk(c *chunk) error {
 	c.settings = p.settings
-	if p.open == nil || p.open.table != c.table {
+	if p.open == nil || !catalog.SameName(p.open.table, c.table) {
 		if err := p.beginTable(c); err != nil {
 			return err
 		}
@@ -182,18 +148,17 @@ func (p *pass) chunk(c *chunk) error {
 	return p.open.add(c)
 }
 
-func (p *pass) beginTable(c *chunk) (err error) {
+func (p *pass) beginTable(c *chunk) error {
 	if err := p.endTable(); err != nil {
 		return err
 	}
-	if p.seen[c.table] {
-		return badInput(c.place(1), "the rows of table %s must all be together, and these come after other statements", c.table)
-	}
-	p.seen[c.table] = true
 	p.table.Store(&c.table)
-	p.open = &tableLoad{pass: p, table: c.table}
-	p.open.done, err = p.open.wasLoaded()
-	return blame(c.place(1), err)
+	p.open = &tableLoad{pass: p, table: c.table, at: c.place(1)}
+	if p.steps != nil {
+		p.open.step = p.steps.next()
+		p.open.done = p.steps.wasMade(p.open.step)
+	}
+	return nil
 }
 
 func (p *pass) endTable() error {
@@ -212,7 +177,9 @@ const window = 32
 type tableLoad struct {
 	*pass
 	table string
-	done  bool // in an earlier pass
+	at    Place // of its first row
+	step  int64 // zero for CSV
+	done  bool  // in an earlier pass
 
 	// Chunks are held until there are too many for an ordinary transaction.
 	held      []*chunk
@@ -224,27 +191,13 @@ type tableLoad struct {
 	unanswered []chan struct{}
 }
 
-// wasLoaded reports whether an earlier pass has given a dump's table its rows, which it does all at once.
-// Nobody else writes to a staging database.
-func (t *tableLoad) wasLoaded() (bool, error) {
-	if !t.resumed {
-		return false, nil
-	}
-	return t.hasRows(t.schema)
-}
-
-func (t *tableLoad) hasRows(s *session) (bool, error) {
-	return s.finds(t.ctx, "SELECT 1 FROM "+quoteName(t.table)+" LIMIT 1")
-}
-
 // isOwnWork reports whether START was refused because an earlier pass's FINISH has committed.
-// Anyone may write to the table of a CSV import, so there it is not enough that the table has rows.
-func (t *tableLoad) isOwnWork(refusal error) bool {
+// It is not enough that the table has rows, which may have come another way.
+func (t *tableLoad) isOwnWork(refusal error) (bool, error) {
 	if t.CSV != nil {
-		return strings.Contains(refusal.Error(), fmt.Sprintf("has rows (table ID %d)", t.tableID))
+		return strings.Contains(refusal.Error(), fmt.Sprintf("has rows (table ID %d)", t.tableID)), nil
 	}
-	loaded, _ := t.wasLoaded()
-	return loaded
+	return t.steps.isRecorded(t.ctx, t.schema, t.step)
 }
 
 func (t *tableLoad) add(c *chunk) error {
@@ -271,13 +224,15 @@ func (t *tableLoad) startImport() error {
 	if t.started {
 		return nil
 	}
-	result, err := t.schema.ExecContext(t.ctx, t.step("START", t.table))
-	if err != nil {
-		t.done = t.isOwnWork(err)
-		if t.done {
-			return nil
+	result, refusal := t.schema.ExecContext(t.ctx, t.importStatement("START", t.table))
+	if refusal != nil {
+		var err error
+		if t.done, err = t.isOwnWork(refusal); t.done || err != nil {
+			return err
+		} else if t.CSV != nil {
+			return refusal
 		}
-		return err
+		return blame(t.at, refusal)
 	}
 	t.started = true
 	t.tableID, _ = result.LastInsertId() // the driver always has both numbers
@@ -294,10 +249,10 @@ func (t *tableLoad) send(c *chunk) error {
 	if err := t.awaitAnswers(window - 1); err != nil {
 		return err
 	}
-	answered := make(chan struct{})
+	earlier, answered := slices.Clone(t.unanswered), make(chan struct{})
 	t.unanswered = append(t.unanswered, answered)
 	return t.startOnSession(func(s *session) error {
-		err := t.sendOn(s, c, number)
+		err := t.sendOn(s, c, number, earlier)
 		if err == nil {
 			close(answered)
 		}
@@ -306,9 +261,16 @@ func (t *tableLoad) send(c *chunk) error {
 }
 
 func (t *tableLoad) awaitAnswers(leaving int) error {
-	for ; len(t.unanswered) > leaving; t.unanswered = t.unanswered[1:] {
+	n := max(len(t.unanswered)-leaving, 0)
+	awaited := t.unanswered[:n]
+	t.unanswered = t.unanswered[n:]
+	return t.await(awaited)
+}
+
+func (t *tableLoad) await(answers []chan struct{}) error {
+	for _, answered := range answers {
 		select {
-		case <-t.unanswered[0]:
+		case <-answered:
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		}
@@ -316,7 +278,9 @@ func (t *tableLoad) awaitAnswers(leaving int) error {
 	return nil
 }
 
-func (t *tableLoad) sendOn(s *session, c *chunk, number int64) error {
+// sendOn sends a chunk. The server numbers a dump's rows in order, so if it must generate
+// AUTO_INCREMENT values for this chunk, it takes it only when the earlier ones have been answered.
+func (t *tableLoad) sendOn(s *session, c *chunk, number int64, earlier []chan struct{}) error {
 	if err := s.adopt(t.ctx, c.settings); err != nil {
 		return err
 	}
@@ -324,6 +288,12 @@ func (t *tableLoad) sendOn(s *session, c *chunk, number int64) error {
 		return err
 	}
 	refusal := s.insert(t.ctx, c, len(c.ends))
+	if isTransient(refusal) && strings.Contains(refusal.Error(), job.ErrChunksMissing.Error()) {
+		if err := t.await(earlier); err != nil {
+			return err
+		}
+		refusal = s.insert(t.ctx, c, len(c.ends))
+	}
 	switch {
 	case refusal == nil || isTransient(refusal):
 		return refusal
@@ -364,7 +334,12 @@ func (t *tableLoad) end() error {
 			return err
 		}
 		defer s.Close()
-		err = s.exec(t.ctx, fmt.Sprintf("%s AFTER %d CHUNKS", t.step("FINISH", t.table), t.next))
+		finish := fmt.Sprintf("%s AFTER %d CHUNKS", t.importStatement("FINISH", t.table), t.next)
+		if t.CSV != nil {
+			err = s.exec(t.ctx, finish)
+		} else {
+			err = t.steps.run(t.ctx, s, t.step, statement{text: finish})
+		}
 		if codeOf(err) == duplicateKey {
 			return &duplicate{t.table, err}
 		}
@@ -373,28 +348,32 @@ func (t *tableLoad) end() error {
 	return nil
 }
 
-// insertHeld loads a small table. The COMMIT of an earlier pass may still be under way, so the
-// transaction itself checks that the table is empty, and only one of the two can commit.
+// insertHeld loads a small table. The COMMIT of an earlier pass may still be under way,
+// but both transactions record the same step, so only one of them can commit.
 func (t *tableLoad) insertHeld(s *session) error {
-	const triggers = "SELECT 1 FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = ? AND EVENT_OBJECT_TABLE = ?"
-	at := t.held[0].place(1)
-	hasTriggers, err := s.finds(t.ctx, triggers, t.into, t.table)
-	if err != nil {
+	err := t.insertInTransaction(s)
+	if err == nil {
+		return s.exec(t.ctx, "COMMIT")
+	} else if isTransient(err) {
+		return err
+	}
+	if err := s.exec(t.ctx, "ROLLBACK"); err != nil {
+		return err
+	}
+	return t.steps.unlessRecorded(t.ctx, s, t.step, err)
+}
+
+func (t *tableLoad) insertInTransaction(s *session) error {
+	if err := t.checkTable(s); err != nil {
 		return err
 	}
 	if err := t.begin(s); err != nil {
 		return err
 	}
-	hasRows, err := t.hasRows(s)
-	switch {
-	case err != nil:
-		return blame(at, err)
-	case hasRows && t.resumed:
-		return s.exec(t.ctx, "COMMIT") // which waits until those rows are durable
-	case hasRows:
-		return badInput(at, "table %s has rows already", t.table)
-	case hasTriggers: // they could fill a table, which a resumed import would then pass over
-		return badInput(at, "table %s has triggers, which an import would not fire; create them afterwards", t.table)
+	if hasRows, err := s.finds(t.ctx, "SELECT 1 FROM "+quoteName(t.table)+" LIMIT 1"); err != nil {
+		return blame(t.at, err)
+	} else if hasRows {
+		return badInput(t.at, "table %s has rows already", t.table)
 	}
 	for _, c := range t.held {
 		if err := s.adopt(t.ctx, c.settings); err != nil {
@@ -407,5 +386,21 @@ func (t *tableLoad) insertHeld(s *session) error {
 			return s.locate(t.ctx, c, refusal)
 		}
 	}
-	return s.exec(t.ctx, "COMMIT")
+	return t.steps.record(t.ctx, s, t.step)
+}
+
+// checkTable refuses a small table's rows if they would change another table, which may be being loaded at the same time.
+// The server refuses those of a large one.
+func (t *tableLoad) checkTable(s *session) error {
+	for _, check := range [][2]string{
+		{"TRIGGERS WHERE TRIGGER_SCHEMA = ? AND LOWER(EVENT_OBJECT_TABLE) = LOWER(?)", "table %s has triggers, which an import would not fire; create them afterwards"},
+		{"VIEWS WHERE TABLE_SCHEMA = ? AND LOWER(TABLE_NAME) = LOWER(?)", "%s is a view, and an import takes rows only for tables"},
+	} {
+		if found, err := s.finds(t.ctx, "SELECT 1 FROM information_schema."+check[0]+" LIMIT 1", t.into, t.table); err != nil {
+			return err
+		} else if found {
+			return badInput(t.at, check[1], t.table)
+		}
+	}
+	return nil
 }

@@ -17,7 +17,7 @@ import (
 
 // These are codes of docs/errors.md.
 const (
-	databaseExists  = 1007
+	unknownTable    = 1146
 	unknownDatabase = 1049
 	duplicateKey    = 1062
 	lockTimeout     = 1205
@@ -81,8 +81,12 @@ func (im *Import) connect(ctx context.Context, pool *sql.DB) (*session, error) {
 	if err == nil && !im.AllowWarnings {
 		err = s.exec(ctx, "SET "+refuseWarnings+" = ON")
 	}
-	if err == nil && im.CSV == nil {
-		err = s.exec(ctx, "SET foreign_key_checks = 0") // a dump's tables come in any order
+	switch {
+	case err != nil:
+	case im.CSV == nil: // a dump's tables come in any order
+		err = s.exec(ctx, "SET foreign_key_checks = 0, varve_import_into = "+quoteText(im.into))
+	default: // an id of 0 is an id, and a file asks for a new one by NULL
+		err = s.exec(ctx, "SET sql_mode = CONCAT_WS(',', NULLIF(@@sql_mode, ''), 'NO_AUTO_VALUE_ON_ZERO')")
 	}
 	if err != nil {
 		conn.Close()
@@ -90,6 +94,9 @@ func (im *Import) connect(ctx context.Context, pool *sql.DB) (*session, error) {
 	}
 	return s, nil
 }
+
+// quoteText gives a string in a form that is read the same under any settings.
+func quoteText(text string) string { return fmt.Sprintf("CONVERT(x'%x' USING utf8mb4)", text) }
 
 func (s *session) exec(ctx context.Context, query string) error {
 	_, err := s.ExecContext(ctx, query)

@@ -1,0 +1,305 @@
+package importer
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// A dump is written for one session that runs it once, in order. An import spreads it over several sessions, and may be
+// resumed. So it takes only the statements that are known to have the same effect either way, and refuses all others.
+
+// kind is what an import does with a statement.
+type kind int
+
+const (
+	ignored kind = iota
+	// A setting is run on every connection.
+	setting
+	// A definition is run once, when all the rows before it are in their tables.
+	definition
+	// createsTable is a definition that need not wait for rows.
+	createsTable
+	// databaseOptions is a definition whose text is only what follows ALTER DATABASE and a name.
+	databaseOptions
+)
+
+// script follows a dump's statements through all its files, and says what each means for the import.
+type script struct {
+	target    string // the name that the import will have
+	named     string // the database of the dump's USE or CREATE DATABASE
+	commented string // the one in its opening comment
+
+	// These have folded names.
+	mayExist map[string]bool // every table, and perhaps other words
+	filled   map[string]bool // the tables that have had rows
+	filling  string          // the table whose rows came last, if no definition has come since
+
+	// These are the evidence that the program which wrote the dump has finished. One that fails between two statements leaves no other sign.
+	hasContent    bool  // beyond settings
+	unmatched     Place // of mysqldump's first comment, until its last has come
+	begun         Place // of a BEGIN, until its COMMIT has come
+	uncommitted   Place // of the first row that waits for a COMMIT because autocommit is off
+	autocommitOff bool
+}
+
+func newScript(target string) *script {
+	return &script{target: target, mayExist: map[string]bool{}, filled: map[string]bool{}}
+}
+
+// original returns the name by which the dump may refer to its own database.
+func (sc *script) original() string { return cmp.Or(sc.named, sc.commented, sc.target) }
+
+var databaseComment = regexp.MustCompile("^-- (?:Host: .* )?Database: `?(.*?)`?\\s*$")
+
+func (sc *script) comment(at Place, text string) error {
+	switch {
+	case strings.HasPrefix(text, "-- MySQL dump "), strings.HasPrefix(text, "-- MariaDB dump "):
+		if err := sc.checkMatched(); err != nil {
+			return err
+		}
+		sc.unmatched = at
+	case strings.HasPrefix(text, "-- Dump completed"):
+		sc.unmatched, sc.hasContent = Place{}, true // the database may really have been empty
+	}
+	if match := databaseComment.FindStringSubmatch(text); match != nil {
+		sc.commented = match[1]
+	}
+	return nil
+}
+
+func (sc *script) checkMatched() error {
+	if sc.unmatched != (Place{}) {
+		return badInput(sc.unmatched, `the dump that begins here has no line "-- Dump completed", so it was cut short; if you meant to cut it, remove this line`)
+	}
+	return nil
+}
+
+// end checks that the whole input has been a complete dump.
+func (sc *script) end(first Place) error {
+	switch open := cmp.Or(sc.begun, sc.uncommitted); {
+	case sc.unmatched != Place{}:
+		return sc.checkMatched()
+	case open != Place{}:
+		return badInput(open, "the transaction that begins here has no COMMIT, so the dump was probably cut short")
+	case !sc.hasContent:
+		return badInput(first, "the dump is empty")
+	}
+	return nil
+}
+
+// tokens is the rest of a statement, as the server's lexer divides it.
+type tokens []parse.Token
+
+// take passes over a phrase if that comes next.
+func (ts *tokens) take(phrases ...string) bool {
+	for _, phrase := range phrases {
+		words := strings.Fields(phrase)
+		if len(words) <= len(*ts) && slices.EqualFunc((*ts)[:len(words)], words, func(t parse.Token, word string) bool { return t.Is(word) }) {
+			*ts = (*ts)[len(words):]
+			return true
+		}
+	}
+	return false
+}
+
+// takeName returns "" if no name comes next.
+func (ts *tokens) takeName() string {
+	if len(*ts) == 0 || (*ts)[0].Kind > parse.Name && (*ts)[0].Text[0] != '"' { // which is a name under ANSI_QUOTES
+		return ""
+	}
+	name := (*ts)[0].Value()
+	*ts = (*ts)[1:]
+	return name
+}
+
+func (ts tokens) has(words ...string) bool {
+	return slices.ContainsFunc(ts, func(t parse.Token) bool { return t.Is(words...) })
+}
+
+func (ts tokens) String() string {
+	var texts []string
+	for _, t := range ts {
+		texts = append(texts, t.Text)
+	}
+	return strings.Join(texts, " ")
+}
+
+// takeTable returns "" unless a table of the dump's own database comes next.
+func (sc *script) takeTable(ts *tokens) string {
+	name := ts.takeName()
+	if !ts.take(".") {
+		return name
+	} else if system.SameName(name, sc.original()) {
+		return ts.takeName()
+	}
+	return ""
+}
+
+// insert reads an INSERT up to its VALUES. It returns the table, and the same text without a database.
+func (sc *script) insert(at Place, text string) (table, head string, _ error) {
+	ts := tokens(parse.Lex(text))
+	for ts.take("insert", "replace", "ignore", "delayed", "low_priority") {
+	}
+	into := ts.take("into")
+	name := ts
+	table = sc.takeTable(&ts)
+	if !into || table == "" || len(ts) > 0 && (!ts[0].Is("(") || !ts[len(ts)-1].Is(")")) || ts.has("select", ";") {
+		return "", "", errInsert(at)
+	}
+	name = name[:len(name)-len(ts)]
+	head = text[:name[0].Start] + quoteName(table) + text[name[len(name)-1].End():] + " VALUES "
+
+	folded := catalog.Fold(table)
+	if sc.filled[folded] && sc.filling != folded {
+		return "", "", badInput(at, "the rows of table %s must all be together, and these come after other statements", table)
+	}
+	sc.filled[folded], sc.filling = true, folded
+	if sc.autocommitOff {
+		sc.uncommitted = cmp.Or(sc.uncommitted, at)
+	}
+	return table, head, nil
+}
+
+func errInsert(at Place) error {
+	return badInput(at, "an import takes only INSERT INTO table VALUES, for a table of the dump's own database")
+}
+
+// statement reads any statement but an INSERT.
+func (sc *script) statement(at Place, text string) (s statement, err error) {
+	ts := tokens(parse.Lex(text))
+	for len(ts) > 0 && ts[len(ts)-1].Is(";") {
+		ts = ts[:len(ts)-1]
+	}
+	s = statement{Place: at, text: text, original: sc.original()}
+	if s.kind, err = sc.classify(&s, ts); err == nil && s.kind >= definition {
+		sc.filling, sc.uncommitted = "", Place{}
+		sc.hasContent = sc.hasContent || s.kind != databaseOptions
+	}
+	return s, err
+}
+
+func (sc *script) classify(s *statement, all tokens) (kind, error) {
+	ts := all
+	if ts.take("create", "alter", "drop", "rename") {
+		return sc.define(s, all[0], ts)
+	}
+	switch {
+	case len(ts) == 0:
+		return ignored, nil
+	case ts.has(";"): // several statements, under another delimiter
+	case ts.take("set"):
+		return sc.set(s.Place, ts)
+	case ts.take("use"):
+		return ignored, sc.nameDatabase(s.Place, ts.takeName())
+	case ts.take("begin", "start transaction"):
+		sc.begun, sc.uncommitted = s.Place, Place{}
+		return ignored, nil
+	case ts.take("commit"):
+		sc.begun, sc.uncommitted = Place{}, Place{}
+		return ignored, nil
+	case ts.take("lock table", "lock tables", "unlock table", "unlock tables", "analyze", "optimize", "flush"):
+		sc.uncommitted = Place{}
+		return ignored, nil
+	case ts.take("change master", "change replication", "stop slave", "start slave", "stop replica", "start replica"):
+		return ignored, nil
+	case ts.take("truncate"):
+		return definition, nil
+	case ts.take("delete from"): // which some tools write before a table's rows
+		if table := sc.takeTable(&ts); table != "" && len(ts) == 0 && !sc.filled[catalog.Fold(table)] {
+			s.text = "DELETE FROM " + quoteName(table)
+			return definition, nil
+		}
+	}
+	return 0, errStatement(s)
+}
+
+func errStatement(s *statement) error {
+	return badInput(s.Place, "an import takes only definitions, settings and INSERTs of rows; remove this statement, and run it afterwards: %.60s", s.text)
+}
+
+// define reads the rest of a CREATE, ALTER, DROP or RENAME.
+func (sc *script) define(s *statement, verb parse.Token, ts tokens) (kind, error) {
+	for ts.take("or replace", "unique", "fulltext", "spatial", "sql security definer", "sql security invoker") || takeOption(&ts) {
+	}
+	switch {
+	case ts.take("trigger", "procedure", "function", "event"):
+		return definition, nil
+	case ts.has(";"):
+	case ts.take("database", "schema"):
+		return sc.defineDatabase(s, verb, ts)
+	case ts.take("index", "view"):
+		return definition, nil
+	case ts.take("table", "tables"):
+		return sc.defineTable(s, verb, ts)
+	}
+	return 0, errStatement(s)
+}
+
+// takeOption passes over the ALGORITHM or the DEFINER of a view or a routine.
+func takeOption(ts *tokens) bool {
+	if !ts.take("algorithm =", "definer =") || len(*ts) == 0 {
+		return false
+	}
+	*ts = (*ts)[1:]
+	if !ts.take("( )") && len(*ts) > 0 && (*ts)[0].Kind == parse.AtName {
+		*ts = (*ts)[1:]
+	}
+	return true
+}
+
+func (sc *script) defineTable(s *statement, verb parse.Token, ts tokens) (kind, error) {
+	conditional := ts.take("if exists", "if not exists")
+	rest := ts
+	table := catalog.Fold(sc.takeTable(&rest))
+	switch {
+	case verb.Is("create") && ts.has("select", "table"), rest.take("start import", "finish import", "cancel import"):
+		return 0, errStatement(s)
+	case verb.Is("create"):
+		sc.mayExist[table] = true
+		return createsTable, nil
+	case table != "" && verb.Is("drop") && conditional && len(rest) == 0 && !sc.mayExist[table]:
+		return ignored, nil
+	case table != "" && verb.Is("alter") && len(rest) == 2 && rest.take("disable keys", "enable keys"):
+		return ignored, nil
+	case verb.Is("rename") || ts.has("rename"):
+		for _, t := range ts {
+			sc.mayExist[catalog.Fold(t.Value())] = true
+		}
+	}
+	return definition, nil
+}
+
+// defineDatabase keeps only the options, since an import has a database of its own.
+func (sc *script) defineDatabase(s *statement, verb parse.Token, ts tokens) (kind, error) {
+	ts.take("if exists", "if not exists")
+	if !verb.Is("alter") || len(ts) > 0 && !ts[0].Is("default", "character", "charset", "collate", "encryption", "read") {
+		if err := sc.nameDatabase(s.Place, ts.takeName()); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case verb.Is("drop") && sc.hasContent:
+		return 0, badInput(s.Place, "the dump drops its database after it has begun to fill it")
+	case len(ts) == 0, verb.Is("create") && sc.hasContent:
+		return ignored, nil
+	}
+	s.text = ts.String()
+	return databaseOptions, nil
+}
+
+func (sc *script) nameDatabase(at Place, name string) error {
+	switch {
+	case name == "":
+		return badInput(at, "this statement lacks the name of a database")
+	case sc.named != "" && !system.SameName(sc.named, name):
+		return badInput(at, "the dump has the databases %s and %s, and an import takes one", sc.named, name)
+	}
+	sc.named = name
+	return nil
+}

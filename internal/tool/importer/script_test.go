@@ -1,0 +1,220 @@
+package importer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/varvedb/varve/internal/tool/importer"
+)
+
+// importText imports a dump in place of the database shop.
+func (f *fixture) importText(text string) error {
+	return f.newImport(importer.Config{Replace: true}, f.write("shop.sql", text)).Run(f.Context())
+}
+
+func (f *fixture) expectRefusal(err error, file string, line int) {
+	f.Helper()
+	if bad, ok := errors.AsType[*importer.BadInput](err); !ok || filepath.Base(bad.File) != file || bad.Line != line {
+		f.Errorf("want a refusal of %s:%d, and the import ended with: %v", file, line, err)
+	}
+}
+
+func (f *fixture) expectTables(want string) {
+	f.Helper()
+	f.expect("select coalesce(group_concat(table_name order by table_name), '') from information_schema.tables where table_schema = 'shop'", want)
+}
+
+func (f *fixture) createLive() {
+	f.exec("create database live; create table live.t (id int primary key); insert into live.t values (1), (2), (3)")
+}
+
+func (f *fixture) expectLiveUntouched() {
+	f.Helper()
+	f.expect("select group_concat(id) from live.t", "1,2,3")
+	f.expect("select count(*) from information_schema.columns where table_schema = 'live'", "1")
+	f.expect("select count(*) from information_schema.triggers where trigger_schema = 'live'", "0")
+}
+
+func TestTheDumpsOriginalNameMeansTheImportedDatabase(t *testing.T) {
+	f := newFixture(t)
+	f.createLive()
+	const qualified = "DROP TABLE IF EXISTS `live`.`t`; CREATE TABLE `live`.`t` (id int primary key); TRUNCATE live.t; DELETE FROM live.t;\n" +
+		"CREATE TABLE live.live (id int, foreign key (id) references live.t (id)); INSERT INTO `live`.`t` VALUES (9); INSERT INTO LIVE.live VALUES (9);\n" +
+		"CREATE VIEW live.v AS SELECT live.id FROM live.live JOIN live.t ON live.t.id = live.id;\n" +
+		"/*!50003 CREATE*/ /*!50017 DEFINER=`root`@`%`*/ /*!50003 TRIGGER live.bump BEFORE INSERT ON live.t FOR EACH ROW SET NEW.id = NEW.id + 100 */;\n" +
+		"CREATE PROCEDURE live.p() INSERT INTO live.t VALUES (1);"
+	for _, text := range []string{
+		"CREATE SCHEMA IF NOT EXISTS `live` DEFAULT CHARACTER SET utf8mb4; USE `live`;\n" + qualified,
+		"-- Host: localhost    Database: live\n" + qualified,
+		strings.NewReplacer("live.id", "shop.id", "live", "shop", "LIVE", "SHOP").Replace(qualified),
+	} {
+		f.must(f.importText(text))
+		f.exec("call shop.p()")
+		f.expect("select group_concat(id) from shop.t", "9,101")
+		f.expect("select id from shop.v", "9")
+		f.expectLiveUntouched()
+	}
+}
+
+func TestAnImportChangesNothingOutsideItsDatabase(t *testing.T) {
+	f := newFixture(t)
+	f.createLive()
+	for _, statement := range []string{
+		"DROP TABLE IF EXISTS live.t", "DROP TABLE u, live.t", "TRUNCATE live.t", "DELETE FROM live.t", "INSERT INTO live.t VALUES (4)",
+		"ALTER TABLE live.t ADD n int", "CREATE TABLE live.u (id int)", "CREATE VIEW live.v AS SELECT 1", "RENAME TABLE live.t TO live.u",
+		"CREATE TRIGGER live.bump BEFORE INSERT ON live.t FOR EACH ROW SET NEW.id = 0", "CREATE PROCEDURE live.p() SELECT 1",
+		"CREATE USER intruder", "GRANT ALL ON *.* TO root", "SET GLOBAL wait_timeout = 100000", "SET varve_import_into = ''",
+		"PREPARE s FROM 'DROP TABLE live.t'; EXECUTE s", "USE live",
+	} {
+		t.Log(statement)
+		f.expectRefusal(f.importText("USE mine; CREATE TABLE u (id int);\n"+statement+";"), "shop.sql", 2)
+		f.expectLiveUntouched()
+	}
+	f.expectDatabases("")
+}
+
+func TestWhatCouldDifferFromOneSessionIsRefused(t *testing.T) {
+	f := newFixture(t)
+	const begun = "CREATE TABLE users (id int auto_increment primary key); CREATE TABLE t (s text); CREATE VIEW v AS SELECT s FROM t; INSERT INTO users VALUES (NULL);\n"
+	for _, statement := range []string{
+		"INSERT INTO t VALUES (LAST_INSERT_ID())", "INSERT INTO t VALUES (@@identity)", "INSERT INTO t VALUES (@n := 1)", "INSERT INTO t VALUES (DATABASE())",
+		"INSERT INTO t VALUES ((SELECT id FROM users))", "INSERT INTO V VALUES ('a')",
+		"SET @u = LAST_INSERT_ID()", "SET @u = UUID()", "SET @u = CURRENT_TIMESTAMP", "SET @u = (SELECT id FROM users)", "SELECT id INTO @u FROM users",
+		"SET auto_increment_increment = 10, autocommit = 1",
+		"CREATE TABLE copied (id int) SELECT id FROM users", "CREATE TEMPORARY TABLE x (id int)", "DELETE FROM users LIMIT 1",
+		"ROLLBACK", "BEGIN; INSERT INTO t VALUES ('a')", "SET autocommit = 0; INSERT INTO t VALUES ('a')", "DROP DATABASE shop",
+	} {
+		t.Log(statement)
+		f.expectRefusal(f.importText(begun+statement+";"), "shop.sql", 2)
+	}
+	f.expectDatabases("")
+}
+
+func TestValuesMayBeComputedFromConstants(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.importText(`SET @MYSQLDUMP_TEMP_LOG_BIN = @@SESSION.SQL_LOG_BIN; SET @@SESSION.SQL_LOG_BIN= 0; SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ 'a:1-5';
+		/*M!100616 SET @OLD_NOTE_VERBOSITY=@@NOTE_VERBOSITY, NOTE_VERBOSITY=0 */;
+		SET NAMES utf8mb4 COLLATE utf8mb4_bin; SET @s = CONCAT('a', 'b'), @n := 1;
+		CREATE TABLE t (s text);
+		SET @OLD_AUTOCOMMIT=@@AUTOCOMMIT, @@AUTOCOMMIT=0;
+		INSERT INTO t VALUES (@s), (UNHEX('63')), (CONVERT("d" USING UTF8MB4)), (/* it's; */ 3 -- isn't it
+			-@n), (YEAR(NOW()) > 2000);
+		COMMIT; SET AUTOCOMMIT=@OLD_AUTOCOMMIT;
+		/*!80002 ANALYZE TABLE t UPDATE HISTOGRAM ON s WITH 8 BUCKETS */;`))
+	f.expect("select group_concat(s) from shop.t", "ab,c,d,2,1")
+}
+
+func TestAWholeDumpDoesNotVouchForAnother(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create database shop; create table shop.precious (id int)")
+	whole := f.write("users.sql", "-- MySQL dump 10.13\nCREATE TABLE users (id int);\n-- Dump completed on 2027-01-04\n")
+	for _, failed := range []string{"-- MySQL dump 10.13\nCREATE TABLE orders (id int);\nINSERT INTO orders VALUES (1);\n", ""} {
+		err := f.newImport(importer.Config{Replace: true}, f.write("orders.sql", failed), whole).Run(t.Context())
+		f.expectRefusal(err, "orders.sql", 1)
+		f.expectTables("precious")
+	}
+}
+
+func TestATableThatIsSpelledInTwoWaysIsOneTable(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.importText("CREATE TABLE Users (id int primary key); DROP TABLE IF EXISTS users; CREATE TABLE USERS (id int primary key, n int);" +
+		"INSERT INTO Users VALUES (1, 1); INSERT INTO users VALUES (2, 2);"))
+	f.expect("select count(*) from shop.users", "2")
+	err := f.importText("CREATE TABLE t (n int); CREATE TRIGGER bump BEFORE INSERT ON t FOR EACH ROW SET @n = 1;\nINSERT INTO T VALUES (1);")
+	f.expectRefusal(err, "shop.sql", 2)
+}
+
+func TestAnIDOfZeroIsKept(t *testing.T) {
+	f, dir := newFixture(t), t.TempDir()
+	for name, text := range map[string]string{
+		"shop.users-schema.sql": "CREATE TABLE `users` (`id` int AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT=6;\n",
+		"shop.users.sql":        "/*!40101 SET NAMES binary*/;\nINSERT INTO `users` VALUES\n(0),\n(5);\n",
+	} {
+		f.must(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	f.must(f.newImport(importer.Config{}, dir).Run(t.Context()))
+	f.expect("select group_concat(id) from shop.users", "0,5")
+
+	f.exec("truncate shop.users")
+	cfg := importer.Config{CSV: &importer.CSV{Table: "users", Separator: ',', Null: `\N`}}
+	f.must(f.newImport(cfg, f.write("users.csv", "0\n\\N\n")).Run(t.Context()))
+	f.expect("select group_concat(id) from shop.users", "0,1")
+}
+
+// Other tables of the dump may have these ids as constants.
+func TestGeneratedIDsFollowTheDump(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, rows := range []int{1000, 6000} { // which make a small table and a large one
+		var text strings.Builder
+		text.WriteString("CREATE TABLE t (id int auto_increment primary key, line int) AUTO_INCREMENT = 11;\n")
+		for n := 11; n < 11+rows; n++ {
+			fmt.Fprintf(&text, "INSERT INTO t (line) VALUES (%d);\n", n)
+		}
+		for _, c := range []*cut{{text: "nothing"}, {text: fmt.Sprint("(", rows/2, ")"), delivered: true}} {
+			f.must(f.runThrough(c, f.newImport(importer.Config{Replace: true}, f.write("shop.sql", text.String()))))
+			f.expect("select count(*) from shop.t where id = line", fmt.Sprint(rows))
+			f.exec("insert into shop.t (line) values (0)")
+		}
+	}
+}
+
+// The dump is in phpMyAdmin's form, with some statements that would succeed a second time and undo their work.
+func TestAResumedImportRunsEachStatementOnce(t *testing.T) {
+	t.Parallel()
+	text := `SET SQL_MODE = "NO_AUTO_VALUE_ON_ZERO"; START TRANSACTION; SET time_zone = "+00:00";
+		CREATE TABLE t (id int not null, n int); TRUNCATE TABLE t; INSERT INTO t (id, n) VALUES (0, 0), (1, 10), (2, 20);
+		CREATE TABLE u LIKE t; DELETE FROM u; INSERT INTO u VALUES ` + strings.Repeat("(9, 90),", 999) + `(9, 90);
+		CREATE TABLE v (n int);
+		ALTER TABLE t ADD PRIMARY KEY (id);
+		ALTER TABLE t ADD INDEX (n);
+		ALTER TABLE t MODIFY id int NOT NULL AUTO_INCREMENT, AUTO_INCREMENT=3;
+		RENAME TABLE t TO x, u TO t, x TO u;
+		RENAME TABLE v TO w; DROP TABLE IF EXISTS w;
+		CREATE ALGORITHM=UNDEFINED DEFINER=root@localhost SQL SECURITY DEFINER VIEW v AS SELECT 1;
+		COMMIT;`
+	for _, at := range []string{"FINISH", "ADD PRIMARY", "ADD INDEX", "RENAME TABLE t", "VIEW v"} {
+		for _, delivered := range []bool{false, true} {
+			t.Run(fmt.Sprint(at, " ", delivered), func(t *testing.T) {
+				t.Parallel()
+				f, c := newFixture(t), &cut{text: at, delivered: delivered}
+				f.must(f.runThrough(c, f.newImport(importer.Config{}, f.write("shop.sql", text))))
+				f.expectTables("t,u,v")
+				f.expect("select concat(count(*), ' ', sum(n)) from shop.t", "1000 90000")
+				f.expect("select group_concat(id order by id) from shop.u", "0,1,2")
+				f.expect("select group_concat(index_name order by column_name) from information_schema.statistics where table_schema = 'shop'", "PRIMARY,n")
+			})
+		}
+	}
+}
+
+// The rename commits, its reply is lost, the application begins to write, and the same import goes on or is run again.
+func TestAnImportIsNotReplacedByItself(t *testing.T) {
+	f := newFixture(t)
+	for _, interrupted := range []bool{true, false} {
+		path := f.write("shop.sql", "CREATE TABLE t (id int primary key); INSERT INTO t VALUES (1);")
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		im := f.newImport(importer.Config{Replace: true}, path)
+		im.Connect = f.connectThrough(&cut{text: im.Into() + "\x04shop", delivered: true, meanwhile: func() { // the arguments of the CALL
+			f.exec("insert into shop.t values (2)")
+			if interrupted {
+				interrupt()
+			}
+		}})
+		err := im.Run(ctx)
+		if interrupted {
+			err = f.newImport(importer.Config{Replace: true}, path).Run(t.Context())
+		}
+		f.must(err)
+		f.expect("select group_concat(id) from shop.t", "1,2")
+		f.expectTables("t")
+		f.expectDatabases("shop")
+		f.exec("drop database shop")
+	}
+}

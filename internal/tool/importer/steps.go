@@ -1,0 +1,116 @@
+package importer
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+)
+
+// steps is a dump's progress. Each definition, and the rows of each table, is a step. Steps are numbered from 1 in the order
+// of the input, and the commit that makes one also adds its number to a table, so no step is made twice or taken for made.
+//
+// The table has the staging database's own name, and is dropped only after the rename. Until then it
+// shows that the renamed database is this import's, which must not be replaced by a second copy.
+type steps struct {
+	table string // quoted
+	made  map[int64]bool
+	last  int64
+}
+
+// stage makes the staging database, or finds how far an earlier pass has got with it.
+func (im *Import) stage(ctx context.Context, pool *sql.DB) (*steps, error) {
+	if _, err := pool.ExecContext(ctx, "CREATE DATABASE IF NOT EXISTS "+quoteName(im.into)); err != nil {
+		return nil, err
+	}
+	// This comes second, since an earlier run's rename may commit at any moment before the name is taken again.
+	if err := im.checkNotInPlace(ctx, pool); err != nil {
+		return nil, err
+	}
+	st := &steps{table: im.stepsIn(im.into), made: map[int64]bool{}}
+	if _, err := pool.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS "+st.table+" (step BIGINT PRIMARY KEY)"); err != nil {
+		return nil, err
+	}
+	rows, err := pool.QueryContext(ctx, "SELECT step FROM "+st.table)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var step int64
+		if err := rows.Scan(&step); err != nil {
+			return nil, err
+		}
+		st.made[step] = true
+	}
+	return st, rows.Err()
+}
+
+func (im *Import) stepsIn(database string) string {
+	return quoteName(database) + "." + quoteName(im.into)
+}
+
+var errInPlace = errors.New("the staging database has been renamed already")
+
+func (im *Import) checkNotInPlace(ctx context.Context, pool *sql.DB) error {
+	_, err := pool.ExecContext(ctx, "SELECT 1 FROM "+im.stepsIn(im.Database)+" LIMIT 0")
+	switch code := codeOf(err); {
+	case err == nil:
+		return errInPlace
+	case code == unknownDatabase, code == unknownTable:
+		return nil
+	}
+	return err
+}
+
+// removeSteps ends an import whose database is in place. A pass that did not know of the rename may have made another staging database.
+func (im *Import) removeSteps(ctx context.Context, pool *sql.DB) error {
+	if _, err := pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into)); err != nil {
+		return err
+	}
+	_, err := pool.ExecContext(ctx, "DROP TABLE IF EXISTS "+im.stepsIn(im.Database))
+	return err
+}
+
+func (st *steps) next() int64 {
+	st.last++
+	return st.last
+}
+
+// wasMade reports whether a step had been made when the pass began. If not, an earlier pass's commit may yet make it.
+func (st *steps) wasMade(step int64) bool { return st.made[step] }
+
+// run has the server record a step in the commit of a definition.
+func (st *steps) run(ctx context.Context, s *session, step int64, definition statement) error {
+	if err := s.exec(ctx, fmt.Sprintf("SET varve_import_step = %d, varve_import_from = %s", step, quoteText(definition.original))); err != nil {
+		return err
+	}
+	err := s.exec(ctx, definition.text)
+	if isTransient(err) {
+		return err
+	}
+	if err := s.exec(ctx, "SET varve_import_step = 0"); err != nil {
+		return err
+	}
+	return st.unlessRecorded(ctx, s, step, err)
+}
+
+// record adds a step to the session's open transaction.
+func (st *steps) record(ctx context.Context, s *session, step int64) error {
+	return s.exec(ctx, fmt.Sprintf("INSERT INTO %s VALUES (%d)", st.table, step))
+}
+
+func (st *steps) isRecorded(ctx context.Context, s *session, step int64) (bool, error) {
+	return s.finds(ctx, fmt.Sprintf("SELECT 1 FROM %s WHERE step = %d LIMIT 1", st.table, step))
+}
+
+// unlessRecorded returns the failure of a step, unless the reason for it is that an earlier pass has made the step meanwhile.
+func (st *steps) unlessRecorded(ctx context.Context, s *session, step int64, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	if recorded, err := st.isRecorded(ctx, s, step); recorded || err != nil {
+		return err
+	}
+	return failure
+}
