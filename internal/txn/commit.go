@@ -17,6 +17,10 @@ import (
 // It ends the transaction unless the error is Restartable. Any other failure to
 // write is base.ErrNotCommitted or base.ErrUnknownOutcome.
 func (t *Txn) Commit(ctx context.Context) (base.Commit, error) {
+	return t.commit(ctx, !t.opts.Asynchronous)
+}
+
+func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 	if t.ended {
 		return base.Commit{}, ErrEnded
 	}
@@ -40,7 +44,7 @@ func (t *Txn) Commit(ctx context.Context) (base.Commit, error) {
 		return base.Commit{}, err
 	}
 	t.m.recent.trim(&t.m.commitMu)
-	if t.opts.Asynchronous {
+	if !wait {
 		return commit, nil
 	}
 

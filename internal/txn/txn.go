@@ -169,6 +169,9 @@ type Txn struct {
 // Wrote reports whether Commit would have anything to append.
 func (t *Txn) Wrote() bool { return !t.writes.empty() }
 
+// AskedForLocks reports whether any attempt has made an Explicit access. The loser of a deadlock gives up those locks as it restarts.
+func (t *Txn) AskedForLocks() bool { return t.scheduler.AskedForLocks() }
+
 // Restart forgets all reads, writes, scans and savepoints, so that the same work
 // can be run again after ErrConflict or ErrDeadlock. The transaction keeps its
 // age, its uploads and the locks that will help. Each attempt locks more than

@@ -172,7 +172,11 @@ func (s *Scheduler) LockedExplicitly(key []byte) bool {
 // UploadsAreBacklogged reports whether a transaction that has no upload yet should get ErrUploadBacklog.
 func (c *Controller) UploadsAreBacklogged() bool { return c.overdue.Load() >= maxOverdue }
 
+// AskedForLocks reports whether the client has asked for a lock in any attempt.
+func (s *Scheduler) AskedForLocks() bool { return s.askedForLocks }
+
 func (s *Scheduler) noteExplicit(span kv.Span) {
+	s.askedForLocks = true
 	if len(s.explicit) < maxRevocableLocks {
 		s.explicit = append(s.explicit, span)
 	}

@@ -92,6 +92,7 @@ type Scheduler struct {
 	childDeadlocked atomic.Bool // one of its children has lost a deadlock on its behalf
 	nonPreemptible  atomic.Bool // keeps its locks through a stall
 	guesses         []guess
+	askedForLocks   bool      // in any attempt
 	explicit        []kv.Span // what the client has asked to lock in this attempt, until it is non-preemptible
 
 	pipeline *pipeline // nil unless it may lead and follow
