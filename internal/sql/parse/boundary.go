@@ -69,6 +69,18 @@ func parseStartOptions(options string) (begin *Begin, ok bool) {
 	return begin, !(begin.ReadOnly && begin.ReadWrite)
 }
 
+// isBoundaryWithOptions may be asked anywhere in a routine, where START and COMMIT can also be names.
+func (g *grammar) isBoundaryWithOptions() bool {
+	if g.take("start transaction") {
+		return g.takeOne("read only", "read write", "with consistent snapshot") != ""
+	}
+	if g.takeOne("commit", "rollback") == "" {
+		return false
+	}
+	g.take("work")
+	return g.takeOne("and chain", "and no chain", "release", "no release") != "" && (g.peek().Is(";", "release", "no") || g.next >= len(g.tokens))
+}
+
 func beginFrom(words []string) *Begin {
 	return &Begin{
 		ReadOnly:  slices.Contains(words, "only"),

@@ -187,12 +187,14 @@ func (d *draft) opensBlock(i int) bool {
 	return !(d.at(i+1).Is("exists") && !d.at(i+2).Is("(") || d.at(i+2).Is("exists") && !d.at(i+3).Is("("))
 }
 
-// respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in its place.
+// respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in
+// its place. It does the same for a statement that begins or ends a transaction with options, which the parser drops.
 func (d *draft) respellNested(first, last int) error {
 	for i := first; i <= last; i++ {
 		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat")) && (&grammar{draft: d, next: i}).isShow()
+		bounds := (&grammar{draft: d, next: i}).isBoundaryWithOptions()
 		defines := d.at(i).Is("create", "alter", "drop", "rename") && !d.at(i-1).Is("grant", "revoke", ",") && !d.at(i+1).Is("prepare")
-		if !shows && !defines {
+		if !shows && !defines && !bounds {
 			continue
 		}
 		end := i
@@ -206,7 +208,7 @@ func (d *draft) respellNested(first, last int) error {
 		if err != nil {
 			return err
 		}
-		if inner.Kind == Define || shows {
+		if inner.Kind == Define || shows || bounds {
 			clear(d.shown[i : end+1])
 			d.replace(i, end, fmt.Sprintf("call %s(%d)", backquote(nestedStandIn), len(d.nested)))
 			d.nested = append(d.nested, inner)

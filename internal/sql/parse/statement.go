@@ -29,7 +29,7 @@ const (
 	// Write changes or locks rows.
 	Write
 	// Define changes a schema, or the list of databases. It commits the open
-	// transaction first, and then itself.
+	// transaction first, and then itself, unless Statement.Commits says otherwise.
 	Define
 	// Account changes accounts or grants, and commits like Define.
 	Account
@@ -188,6 +188,27 @@ func FromAST(ast sqlparser.Statement) *Statement {
 	return &Statement{AST: ast, Kind: kindOf(ast)}
 }
 
+// Commits reports whether the statement commits the open transaction before it runs, and then itself, as in MySQL.
+func (s *Statement) Commits() bool {
+	switch ast := s.AST.(type) {
+	case *Maintain, *sqlparser.Flush:
+		return true
+	case *Drop:
+		return !ast.Temporary
+	}
+	return s.Kind == Define || s.Kind == Account
+}
+
+// WritesOrLocks reports whether a statement of a routine, whose Kind overlooks locking reads, needs more than a snapshot.
+func WritesOrLocks(s *Statement) bool {
+	found := s.Kind == Write
+	Inspect(s.AST, func(node any) {
+		lock, ok := node.(sqlparser.Lock)
+		found = found || ok && lock.Type != ""
+	})
+	return found
+}
+
 func kindOf(ast sqlparser.Statement) Kind {
 	switch ast := ast.(type) {
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.Call:
@@ -207,9 +228,14 @@ func kindOf(ast sqlparser.Statement) Kind {
 		*sqlparser.Use, *sqlparser.Kill, *sqlparser.Prepare, *sqlparser.Deallocate:
 		return Control
 	case *sqlparser.Set: // SET TRANSACTION with no scope sets no variable
-		if first := ast.Exprs[0]; first.Scope == sqlparser.SetScope_None && first.Name.EqualString(sqlparser.TransactionStr) {
+		if SetsNextTransaction(ast.Exprs[0]) {
 			return Control
 		}
 	}
 	return Read
+}
+
+// SetsNextTransaction reports whether an assignment is part of a SET TRANSACTION that has no scope.
+func SetsNextTransaction(assignment *sqlparser.SetVarExpr) bool {
+	return assignment.Scope == sqlparser.SetScope_None && assignment.Name.EqualString(sqlparser.TransactionStr)
 }
