@@ -35,7 +35,6 @@ type Facts struct {
 	// These are effects that a rollback does not undo.
 	Streamed     bool // the client has some of its rows
 	Irreversible bool // it has read the client's file, taken a named lock, or the like
-	Assigned     bool // it has set a variable, which only a replay can put back
 	Committed    bool // it has committed something, as a procedure may, and as DDL does to what preceded it
 
 	// InTransaction says that earlier statements had read or written in the transaction that has failed.
@@ -75,21 +74,20 @@ const maxTries = 3
 // Decide returns what to do about a failure.
 func Decide(f Facts) Action {
 	unseen := !f.Streamed && !f.Irreversible
-	traceless := unseen && !f.Assigned
 	switch f.Failure {
 	case Conflict:
 		if unseen {
 			return Replay
 		}
 	case Moved:
-		if traceless && f.CommitsFirst {
+		if unseen && f.CommitsFirst {
 			return CarryOn
 		}
-		if traceless && !f.InTransaction {
+		if unseen && !f.InTransaction {
 			return StartOver
 		}
 	case Closed:
-		if traceless && !f.InTransaction && f.Tries < maxTries {
+		if unseen && !f.InTransaction && f.Tries < maxTries {
 			return StartOver
 		}
 	case LinkLost:

@@ -9,7 +9,6 @@ func TestDecide(t *testing.T) {
 		want  Action
 	}{
 		{"a conflict", Facts{Failure: Conflict, InTransaction: true}, Replay},
-		{"a conflict after an assignment", Facts{Failure: Conflict, Assigned: true}, Replay},
 		{"a conflict after rows were sent", Facts{Failure: Conflict, Streamed: true}, Fail},
 		{"a conflict in LOAD DATA", Facts{Failure: Conflict, Irreversible: true}, Fail},
 		{"a conflict after a procedure's COMMIT", Facts{Failure: Conflict, Irreversible: true, Committed: true}, FailInDoubt},
@@ -17,14 +16,12 @@ func TestDecide(t *testing.T) {
 		{"the first statement finds that the database has moved", Facts{Failure: Moved}, StartOver},
 		{"a later one does", Facts{Failure: Moved, InTransaction: true}, Fail},
 		{"DDL does, having committed what preceded it", Facts{Failure: Moved, InTransaction: true, CommitsFirst: true, Committed: true}, CarryOn},
-		{"a move after an assignment", Facts{Failure: Moved, Assigned: true}, Fail},
 		{"a move after rows were sent", Facts{Failure: Moved, Streamed: true}, Fail},
 		{"DDL that has begun to work", Facts{Failure: Moved, CommitsFirst: true, Irreversible: true}, Fail},
 
 		{"the database is closed under an autocommit statement", Facts{Failure: Closed, Tries: 1}, StartOver},
 		{"for the third time", Facts{Failure: Closed, Tries: 3}, Fail},
 		{"under a transaction", Facts{Failure: Closed, Tries: 1, InTransaction: true}, Fail},
-		{"after an assignment", Facts{Failure: Closed, Tries: 1, Assigned: true}, Fail},
 
 		{"any other failure", Facts{}, Fail},
 		{"any other failure after a commit", Facts{Committed: true}, FailInDoubt},
@@ -49,9 +46,9 @@ func TestDecide(t *testing.T) {
 
 func TestNothingThatHasLeftATraceRunsAgain(t *testing.T) {
 	for failure := Other; failure <= LinkLost; failure++ {
-		for bits := range 1 << 9 {
+		for bits := range 1 << 8 {
 			bit := func(i int) bool { return bits>>i&1 == 1 }
-			f := Facts{failure, 1, bit(0), bit(1), bit(2), bit(3), bit(4), bit(5), bit(6), bit(7), bit(8)}
+			f := Facts{failure, 1, bit(0), bit(1), bit(2), bit(3), bit(4), bit(5), bit(6), bit(7)}
 			traced := f.Streamed || f.Irreversible
 			if failure == LinkLost {
 				traced = f.MayHaveStarted

@@ -87,7 +87,7 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 	if err := a.access.AuthorizeDatabase(ctx, name, sql.PrivilegeType_Alter); err != nil {
 		return err
 	}
-	if err := a.replayer.commit(ctx); err != nil {
+	if err := a.replayer.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	return a.modes.SetDatabase(ctx, name, alter.On)

@@ -2,18 +2,23 @@ package session
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// boundaries begins and ends transactions, by BEGIN, COMMIT and ROLLBACK or implicitly.
+// boundaries begins and ends transactions, by MySQL's rules, for a client's statements and a procedure's alike.
+//
+// Invariant: between statements, a transaction is open only if a statement began it or autocommit
+// is off. Otherwise there is none, so nothing that has been acknowledged waits for a commit.
 type boundaries struct {
 	released bool // the client has said COMMIT RELEASE or ROLLBACK RELEASE
 
@@ -28,44 +33,60 @@ type boundaries struct {
 	catalog *tenant.Catalog
 }
 
-// enlist puts a statement in the open transaction or in a new one. DDL first commits the open one, as in MySQL.
-func (b *boundaries) enlist(ctx context.Context, req *request) error {
-	kind := req.statement.Kind
-	if req.describe {
-		kind = parse.Read
+// check asserts the invariant.
+func (b *boundaries) check() {
+	tx := b.tx
+	if tx.open && !tx.explicit && b.vars.Autocommit || !tx.open && tx.main != nil || tx.pending != (txn.Pending{}) {
+		panic(fmt.Sprintf("session: a statement left work uncommitted: autocommit %t, open %t, explicit %t, bound %t, %d commits pending",
+			b.vars.Autocommit, tx.open, tx.explicit, tx.main != nil, tx.pending.Commits()))
 	}
-	standsAlone := kind == parse.Define || kind == parse.Account
+}
+
+// enlist puts a statement in the open transaction, or in a new one. If that is not
+// open, it is the statement's own. DDL and the like first commit the open one.
+func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 	forbidden := b.tx.readOnly && !b.tx.upgradable || !b.tx.open && b.tx.defaultReadOnly()
-	if forbidden && kind != parse.Read && mustWrite(req.statement.AST) {
+	if forbidden && st.Kind != parse.Read && mustWrite(st.AST) {
 		return txn.ErrReadOnly
 	}
+	// ANALYZE and FLUSH leave the tables locked, and READ locks are a transaction with nothing to commit.
+	standsAlone := st.Commits() && !(b.tx.tableLocks && st.Kind == parse.Read)
 	if standsAlone {
-		if err := b.replayer.commit(ctx); err != nil {
+		if err := b.commit(ctx); err != nil {
 			return err
 		}
 	}
-	switch {
-	case !b.tx.open:
+	if !b.tx.open {
 		b.tx.open = !b.vars.Autocommit && !standsAlone
-		b.tx.readOnly = b.tx.defaultReadOnly() || !b.tx.open && kind == parse.Read
-	case b.tx.upgradable && kind == parse.Write:
+		// A read-only transaction sees only what is durable, which a procedure's last statement need not be.
+		b.tx.readOnly = b.tx.defaultReadOnly() || !b.tx.open && st.Kind == parse.Read && !b.run.running
+	}
+	_, calls := st.AST.(*sqlparser.Call)
+	switch {
+	case !b.tx.upgradable:
+	case b.run.running && parse.WritesOrLocks(st):
+		return errMustUpgrade
+	case !b.run.running && st.Kind == parse.Write && !calls:
 		return b.replayer.upgrade(ctx)
 	}
 	return nil
 }
 
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
-	if err := b.replayer.commit(ctx); err != nil {
+	if err := b.commit(ctx); err != nil {
 		return err
 	}
+	b.run.irreversible = b.run.irreversible || b.run.running && b.locks.tables != nil
 	b.locks.releaseTables()
 	readOnly := begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly()
 	b.tx.transaction = transaction{open: true, explicit: true, readOnly: readOnly}
 	if !begin.Snapshot {
 		return nil
 	}
-	// Dump tools say this, not READ ONLY. A snapshot spares them a read set.
-	b.tx.readOnly, b.tx.upgradable = true, !readOnly
+	if !b.run.running { // an upgrade is a replay, which a procedure's own transaction cannot have
+		// Dump tools say this, not READ ONLY. A snapshot spares them a read set.
+		b.tx.readOnly, b.tx.upgradable = true, !readOnly
+	}
 	if err := b.takeSnapshot(ctx); err != nil {
 		b.tx.abort()
 		return err
@@ -88,7 +109,9 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 
 func (b *boundaries) end(ctx *sql.Context, end *parse.End) (err error) {
 	next := transaction{open: true, explicit: true, readOnly: b.tx.readOnly && !b.tx.upgradable}
-	if end.Keep {
+	if b.run.running {
+		err = b.cross(ctx, end.Keep)
+	} else if end.Keep {
 		err = b.replayer.commit(ctx)
 	} else {
 		err = b.replayer.rollback(ctx)
@@ -96,36 +119,130 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) (err error) {
 	if err == nil && end.Chain {
 		b.tx.transaction = next
 	}
-	b.released = err == nil && end.Release
+	b.released = b.released || err == nil && end.Release
 	return err
 }
 
-// crossInProcedure ends the transaction in the middle of a CALL, and starts the next.
-func (b *boundaries) crossInProcedure(ctx context.Context, keep, explicit bool) (err error) {
-	if b.run.procedures.insideWrite || b.run.replaying {
-		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
+// commit ends the open transaction, if there is one, for a statement other than COMMIT.
+func (b *boundaries) commit(ctx context.Context) error {
+	if b.run.running {
+		return b.cross(ctx, true)
 	}
-	if err := b.reads.failure(); err != nil {
+	return b.replayer.commitImplicitly(ctx)
+}
+
+// cross ends the transaction in the middle of a statement, which is a CALL or a SET.
+// After a conflict it leaves the transaction as it is, for the whole statement to be run again.
+func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
+	run, tx := b.run, b.tx
+	if run.procedures.insideWrite {
+		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
+	} else if run.replaying {
+		return run.fail(errDiverged)
+	} else if err := b.reads.failure(); err != nil {
 		return err
 	}
-	wrote := b.tx.wrote()
+	wrote := keep && tx.wrote()
 	if keep {
-		err = b.tx.tryCommit()
-	} else if b.tx.main != nil {
-		err = b.tx.main.Rollback(ctx)
+		err = tx.submit()
+	} else if err = tx.deferAuxiliary(); err == nil && tx.main != nil {
+		err = tx.main.Rollback(ctx)
 	}
 	if isConflict(err) {
+		return run.fail(err)
+	}
+	// The statement can still start over if nothing has been kept or lost for good.
+	run.irreversible = run.irreversible || len(tx.log.requests) > 0 || tx.log.lost
+	run.procedures.crossedBoundary = true
+	tx.abort()
+	if err == nil && (wrote || run.procedures.depth == 0) { // a SET that fails must do so while it can be undone
+		err = tx.awaitPending()
+	}
+	return run.fail(endingTransaction(err))
+}
+
+// runInProcedure runs one statement of a procedure, or evaluates one of its expressions, as if the client had sent it.
+func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, work func() error) error {
+	if err := b.enlist(ctx, st); err != nil {
+		return err
+	} else if b.tx.open {
+		return work()
+	}
+	run := b.run
+	// This statement has its own transaction, so it can be run again whatever those before it have done.
+	irreversible := run.irreversible
+	defer func() { run.irreversible = run.irreversible || irreversible }()
+	run.irreversible, run.procedures.crossedBoundary = false, true
+	var before surroundings
+	before.capture(b.state)
+	warnings := int(b.state.WarningCount())
+	err := b.attemptAlone(ctx, st, work)
+	for isConflict(err) && rerun.Decide(run.facts(rerun.Conflict)) == rerun.Replay {
+		earlier := b.state.Warnings()
+		if err = b.replayer.restart(ctx, err); err != nil {
+			return err
+		}
+		run.procedures.fatal = nil
+		before.restore(b.state)
+		for i := len(earlier) - 1; i >= max(0, len(earlier)-warnings); i-- {
+			b.state.Warn(earlier[i])
+		}
+		err = b.attemptAlone(ctx, st, work)
+	}
+	if sqlerr.EndsTransaction(err) {
 		return err
 	}
-	// The CALL can still start over if nothing has been kept or lost for good.
-	log, readOnly := b.tx.log, b.tx.readOnly
-	b.run.irreversible = b.run.irreversible || wrote && keep || len(log.requests) > 0 || log.lost
-	b.run.procedures.crossedBoundary = true
+	if err != nil { // a handler may act on it
+		if unconfirmed := b.tx.deferReads(); unconfirmed != nil {
+			return unconfirmed
+		}
+	}
 	b.tx.abort()
-	b.tx.transaction = transaction{open: explicit || !b.vars.Autocommit, explicit: explicit, readOnly: readOnly}
-	b.tx.log.variables, b.tx.log.restarts = log.variables, log.restarts
-	b.run.procedures.fatal = err
 	return err
+}
+
+// attemptAlone runs a procedure's statement once, and commits it. The reply to the CALL waits for that to be durable.
+func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work func() error) error {
+	err := work()
+	if fatal := b.run.procedures.fatal; fatal != nil {
+		return fatal
+	}
+	if err = b.reads.overrule(err); err == nil {
+		err = ctx.Err()
+	}
+	if err == nil && b.tx.main != nil {
+		err = b.tx.endStatement(ctx)
+	}
+	if err == nil {
+		err = b.tx.submit()
+	}
+	if err == nil && st.Commits() { // the schema is also read outside transactions, from what is durable
+		err = b.tx.awaitPending()
+	}
+	return err
+}
+
+// setNextInProcedure runs a procedure's SET TRANSACTION.
+func (b *boundaries) setNextInProcedure(ctx context.Context, set *sqlparser.Set) error {
+	if !b.tx.begun() { // it is open only because autocommit is off
+		if err := b.cross(ctx, true); err != nil {
+			return err
+		}
+	}
+	if b.run.procedures.insideWrite {
+		return errInTransaction
+	}
+	return b.tx.setNext(set)
+}
+
+// endingTransaction returns the error of a commit that a client has not asked for by name. Only
+// its SQLSTATE can tell the client that the transaction is gone, and not just the statement.
+func endingTransaction(err error) error {
+	if err == nil || sqlerr.EndsTransaction(err) {
+		return err
+	}
+	refusal := sqlerr.Translate(err)
+	return sqlerr.NotCommitted.New("Not committed; the transaction was rolled back, as its commit failed with error %d: %s", refusal.Num, refusal.Message)
 }
 
 // mustWrite tells a write from a statement that only may write, or only locks.

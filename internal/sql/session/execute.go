@@ -22,26 +22,27 @@ func (s *Session) beginExecution(run execution) {
 
 // transact runs a statement in the open transaction, or in one of its own.
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	if err := s.boundaries.enlist(ctx, req); err != nil {
+	st := req.statement
+	if req.describe {
+		st = &parse.Statement{Kind: parse.Read}
+	}
+	if err := s.boundaries.enlist(ctx, st); err != nil {
 		return nil, err
 	}
 	req.capture(s.BaseSession)
-	open, wasAutocommit := s.tx.open, s.vars.Autocommit
+	start := s.checkpoint()
 	result, err := s.attempt(ctx, req, stream)
-	for isConflict(err) && rerun.Decide(s.run.facts(rerun.Conflict)) == rerun.Replay {
-		s.tx.open = open // a procedure may have changed it
-		if err = s.replayer.restart(ctx, err); err != nil {
+	for tries := 0; tries < maxRestarts && isConflict(err) && rerun.Decide(s.run.facts(rerun.Conflict)) == rerun.Replay; tries++ {
+		if err = s.prepareToRetry(ctx, req, start, err); err != nil {
 			break
 		}
-		req.draws = nil // nobody has seen them
-		req.restore(s.BaseSession)
 		result, err = s.attempt(ctx, req, stream)
 	}
-	switch {
-	case !s.tx.open, !s.tx.explicit && s.tx.main == nil && len(s.tx.savepoints) == 0:
+	if s.run.committed && claimsNoEffect(err) {
+		err = partlyCommitted("was", err)
+	}
+	if !s.tx.begun() {
 		s.tx.abort()
-	case err == nil && s.vars.Autocommit && !wasAutocommit:
-		err = s.replayer.commit(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -49,9 +50,26 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 	return result, nil
 }
 
+// prepareToRetry puts the session back where it was before a statement that has lost a conflict, but on newer data.
+func (s *Session) prepareToRetry(ctx context.Context, req *request, start checkpoint, conflict error) error {
+	s.rewind(req, start)
+	switch {
+	case conflict == errMustUpgrade:
+		return s.replayer.upgrade(ctx)
+	case !s.run.procedures.crossedBoundary:
+		return s.replayer.restart(ctx, conflict)
+	}
+	// The transaction is one that the statement began, and it will begin another.
+	s.tx.log.variables = nil
+	err := s.replayer.restart(ctx, conflict) // so that the scheduler learns of the conflict
+	s.tx.abort()
+	start.restoreTransaction(s.tx)
+	return err
+}
+
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	s.beginExecution(execution{request: req, statement: req.statement})
+	s.beginExecution(execution{request: req, statement: req.statement, running: true})
 	out := output{sender: s.sender, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.log.lost}
 	if err := s.admission.Begin(ctx, s.tx.main == nil || s.tx.readOnly); err != nil {
 		return nil, err
@@ -59,6 +77,9 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	err := s.step(ctx, &out)
 	s.admission.End()
 	defer s.tx.endAuxiliary()
+	if unconfirmed := s.tx.awaitPending(); unconfirmed != nil && !sqlerr.UnknownOutcome.Is(err) {
+		err = unconfirmed
+	}
 	if err != nil {
 		s.memory.Release(int64(out.reserved))
 	}
@@ -68,7 +89,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if s.tx.open {
 		s.replayer.record(req, &out, err)
 	}
-	if err != nil && isTransient(err) && !s.run.assigned {
+	if err != nil && isTransient(err) && !s.run.changed {
 		return nil, err // it says nothing about the data
 	}
 	if err == nil && !s.tx.open {
@@ -86,7 +107,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 
 // runAgain runs a statement from the replay log.
 func (s *Session) runAgain(ctx context.Context, req *request, out *output) error {
-	s.beginExecution(execution{request: req, statement: req.statement, replaying: true})
+	s.beginExecution(execution{request: req, statement: req.statement, running: true, replaying: true})
 	return s.step(ctx, out)
 }
 
@@ -111,7 +132,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		s.tx.main.Refresh()
 	}
 	s.reads.failed.Store(nil)
-	start := s.tx.currentPoint()
+	start := s.tx.startStatement()
 	defer func() {
 		if r := recover(); r != nil {
 			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
@@ -124,7 +145,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		}
 		err = s.reads.overrule(err)
 		if err != nil && !sqlerr.EndsTransaction(err) {
-			s.tx.rollbackTo(start)
+			s.tx.undoStatement(start)
 			err = s.tx.validateError(ctx, err)
 		}
 	}()

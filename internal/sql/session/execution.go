@@ -3,6 +3,7 @@ package session
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"time"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -17,13 +18,19 @@ type execution struct {
 	statement *parse.Statement // the request's, or one in a procedure that it called
 	replaying bool
 	draws     int
+	steps     int         // how many of request.times a replay has used
+	overran   time.Time   // when a replay had used them all
+	variables firstValues // those that it has set
 	random    *rand.ChaCha8
 	zone      *zone.Zone // made on first use
 
+	running      bool // it is past enlist, so any statement that begins now is one of a routine
 	executing    bool // planning is over
 	readsCatalog bool // it names information_schema
 	touched      bool // it has used a database
-	assigned     bool // it has set a variable
+	changed      bool // it has set a variable or a savepoint, which outlast its failure
+	committed    bool // it has committed in its middle
+	unrepeatable bool // it may start over, but a later replay might not do the same
 	irreversible bool // it has had an effect that no rollback can reach
 	tookEffect   bool // it has changed a database's name or an account, so it is too late to interrupt it
 	streamed     bool // the client has some of its rows
@@ -35,7 +42,39 @@ type execution struct {
 
 // facts returns what the execution knows of whether it may run again.
 func (e *execution) facts(failure rerun.Failure) rerun.Facts {
-	return rerun.Facts{Failure: failure, Streamed: e.streamed, Irreversible: e.irreversible, Assigned: e.assigned}
+	return rerun.Facts{Failure: failure, Streamed: e.streamed, Irreversible: e.irreversible}
+}
+
+// fail returns err, which then ends the statement whatever a handler or go-mysql-server makes of it. It may be nil.
+func (e *execution) fail(err error) error {
+	if err != nil {
+		e.procedures.fatal = err
+	}
+	return err
+}
+
+// maxStepTimes bounds the memory that a procedure's loop takes for the sake of a replay.
+const maxStepTimes = 1 << 17
+
+// stepTime returns NOW() for the next step of a procedure. In a replay, that is what it was the first time.
+func (e *execution) stepTime(now time.Time, logged bool) time.Time {
+	req := e.request
+	switch {
+	case e.replaying && e.steps < len(req.times):
+		e.steps++
+		return time.Unix(0, req.times[e.steps-1])
+	case e.replaying && len(req.times) > 0: // it has taken a longer path, which may wait for the clock
+		if e.overran.IsZero() {
+			e.overran = now
+		}
+		return time.Unix(0, req.times[len(req.times)-1]).Add(now.Sub(e.overran))
+	case e.replaying, !logged:
+	case len(req.times) < maxStepTimes:
+		req.times = append(req.times, now.UnixNano())
+	default:
+		e.unrepeatable = true
+	}
+	return now
 }
 
 // randomSource gives the same values each time that the request runs.

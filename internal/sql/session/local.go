@@ -17,10 +17,16 @@ import (
 func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
 	s.meter.begin(req, s.tx.main)
 	defer func() { s.meter.end(req, result, err) }()
+	result, err = s.runUntilAnswered(ctx, req, stream)
+	s.boundaries.check()
+	return result, err
+}
 
+// runUntilAnswered starts a request over for as long as its database is closed under it, and that is safe.
+func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	sent := req.statement // an EXECUTE is replaced by what it names
 	for tries := 1; ; tries++ {
-		before, next, inTransaction := s.tx.unbound(), s.tx.nextReadOnly, s.tx.main != nil
+		before, inTransaction := s.checkpoint(), s.tx.main != nil
 		s.beginExecution(execution{})
 		s.tx.lastOpened = nil
 		result, err := s.dispatch(ctx, req, stream)
@@ -41,14 +47,21 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		}
 		switch rerun.Decide(facts) {
 		case rerun.CarryOn:
+			s.rewind(req, before)
+			if !before.tx.open { // or else SET TRANSACTION was for the one that has ended
+				before.restoreTransaction(s.tx)
+			}
 			return nil, elsewhere
 		case rerun.StartOver:
-			s.tx.transaction, s.tx.nextReadOnly = before, next
+			s.rewind(req, before)
+			before.restoreTransaction(s.tx)
 			if moved {
 				return nil, elsewhere
 			}
-			s.ClearWarnings()
 		default:
+			if !s.run.committed && !sqlerr.UnknownOutcome.Is(err) { // the client's own retry may read it
+				s.GetLastQueryInfo().LastInsertId.Store(before.previous.insertID)
+			}
 			if moved {
 				return nil, sqlerr.Translate(err)
 			}
@@ -66,5 +79,35 @@ func commitsFirst(st *parse.Statement) bool {
 	case *parse.Begin, *sqlparser.LockTables:
 		return true
 	}
-	return st.Kind == parse.Define
+	return st.Commits() && st.Kind != parse.Account
+}
+
+// A statement that runs again must start from the same session. All that a statement can change there is
+// either put back, by rewind and restoreTransaction, or forbids the run through txnManager.forbidReplay.
+
+// checkpoint is the session before a statement, without its variables and what its transaction has done in a database.
+type checkpoint struct {
+	surroundings
+	tx           transaction
+	nextReadOnly *bool
+}
+
+func (s *Session) checkpoint() checkpoint {
+	c := checkpoint{tx: s.tx.unbound(), nextReadOnly: s.tx.nextReadOnly}
+	c.capture(s.BaseSession)
+	return c
+}
+
+func (c checkpoint) restoreTransaction(tx *txnManager) {
+	tx.transaction, tx.nextReadOnly = c.tx, c.nextReadOnly
+}
+
+// rewind undoes what the last run of a request did to the session, outside its transaction.
+func (s *Session) rewind(req *request, to checkpoint) {
+	s.vars.Swap(s.run.variables)
+	s.run.variables = nil
+	to.restore(s.BaseSession)
+	req.draws, req.times = nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
+	s.boundaries.released = false
+	s.ClearWarnings()
 }

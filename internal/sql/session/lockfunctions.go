@@ -65,12 +65,13 @@ type lockFunction struct {
 func (f lockFunction) call(a *expr.Arguments) any {
 	ctx := a.Env.Ctx
 	s := sessionOf(ctx)
-	if s.run.replaying {
-		return a.Fail(sql.ErrUnsupportedFeature.New("replaying " + f.name))
-	} else if err := s.locks.findNamedLocks(ctx); err != nil {
+	if err := s.locks.findNamedLocks(ctx); err != nil {
+		return a.Fail(err)
+	} else if err := s.tx.forbidReplay(); err != nil {
+		return a.Fail(err)
+	} else if err := s.tx.awaitPending(); err != nil { // the lock's next holder must see what a procedure did under it
 		return a.Fail(err)
 	}
-	s.run.irreversible = true
 	name, seconds := namedlock.Name{Database: system.Fold(ctx.GetCurrentDatabase())}, 0.0
 	if a.Len() > 0 {
 		name.Lock = a.Text(0)

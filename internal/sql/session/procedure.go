@@ -61,23 +61,31 @@ type routineHost struct {
 	now func() time.Time
 }
 
-// call runs a stored procedure. It is atomic, like any other statement, unless the procedure says COMMIT.
+// call runs a stored procedure. Outside a transaction, each of its statements commits by itself.
 func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output) error {
-	d, spec, definer, err := h.findProcedure(ctx, ast)
-	if err != nil || req.describe {
+	if req.describe {
 		out.begin(nil, nil)
+		_, _, _, err := h.findProcedure(ctx, ast)
 		return err
 	}
-	args := make([]procedure.Variable, len(spec.Params))
-	for i, p := range spec.Params {
-		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.locals) == "" {
-			return errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
+	var (
+		d         *storage.Database
+		spec      *sqlparser.ProcedureSpec
+		definer   catalog.Account
+		args      []procedure.Variable
+		collation sql.CollationID
+	)
+	err := h.transact(ctx, reading(ast), func() (err error) {
+		h.run.executing = false
+		if d, spec, definer, err = h.findProcedure(ctx, ast); err == nil {
+			args, err = h.arguments(ctx, req, ast, spec)
+			collation = d.GetCollation(ctx)
 		}
-		if args[i].Value, args[i].Type, err = h.queries.evaluate(ctx, req, &ast.Params[i], false); err != nil {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	collation := d.GetCollation(ctx)
 	calledByTrigger := h.access.InTrigger()
 	leave := h.enterRoutine(d, nil)
 	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
@@ -104,6 +112,19 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		return sqlerr.Unsupported.New("This procedure returns several result sets, which the node that the client is connected to cannot pass on until it is upgraded")
 	}
 	return out.addResultSets(ctx, result)
+}
+
+func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.Call, spec *sqlparser.ProcedureSpec) (_ []procedure.Variable, err error) {
+	args := make([]procedure.Variable, len(spec.Params))
+	for i, p := range spec.Params {
+		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.locals) == "" {
+			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
+		}
+		if args[i].Value, args[i].Type, err = h.queries.evaluate(ctx, req, &ast.Params[i], false); err != nil {
+			return nil, err
+		}
+	}
+	return args, nil
 }
 
 func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *storage.Database, _ *sqlparser.ProcedureSpec, definer catalog.Account, _ error) {
@@ -140,6 +161,9 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
 	defer h.enterRoutine(d, t)()
+	// A trigger has savepoints of its own, as in MySQL.
+	defer func(outer []*savepoint) { h.tx.savepoints = outer }(h.tx.savepoints)
+	h.tx.savepoints = nil
 	return procedure.Fire(ctx, h, t.Body, d.GetCollation(ctx), schema, old, now)
 }
 
@@ -174,7 +198,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	}
 	if !calls.insideWrite { // each statement of a procedure has its own NOW()
 		ctx = ctx.WithContext(ctx.Context)
-		ctx.SetQueryTime(h.now())
+		ctx.SetQueryTime(h.run.stepTime(h.now(), h.tx.open && !h.tx.log.lost && !calls.crossedBoundary))
 	}
 	err := step(ctx)
 	calls.raised = calls.raised || err != nil || h.state.WarningCount() > 0
@@ -182,6 +206,20 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 		calls.fatal = err
 	}
 	return err
+}
+
+// transact does the work of one statement of a routine, in the transaction that it belongs to.
+// For a trigger, and for a procedure that one has called, that is the transaction of the write.
+func (h *routineHost) transact(ctx *sql.Context, st *parse.Statement, work func() error) error {
+	if h.run.procedures.insideWrite && !st.Commits() {
+		return work()
+	}
+	return h.boundaries.runInProcedure(ctx, st, work)
+}
+
+// reading returns a statement that stands for the evaluation of the expressions in ast.
+func reading(ast sqlparser.Statement) *parse.Statement {
+	return &parse.Statement{AST: ast, Kind: parse.Read}
 }
 
 // Run implements procedure.Host.
@@ -217,9 +255,11 @@ func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
 
 // Evaluate implements procedure.Host.
 func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v any, t sql.Type, err error) {
-	err = h.nested(ctx, func(ctx *sql.Context) (err error) {
-		v, t, err = h.queries.evaluate(ctx, &request{locals: in}, e, toStore)
-		return err
+	err = h.nested(ctx, func(ctx *sql.Context) error {
+		return h.transact(ctx, reading(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
+			v, t, err = h.queries.evaluate(ctx, &request{locals: in}, e, toStore)
+			return err
+		})
 	})
 	return v, t, err
 }
@@ -227,7 +267,11 @@ func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure
 // Set implements procedure.Host.
 func (h *routineHost) Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in procedure.Variables) error {
 	return h.nested(ctx, func(ctx *sql.Context) error {
-		return h.setter.runSet(ctx, &request{locals: in}, sqlparser.SetVarExprs{assignment})
+		set := &sqlparser.Set{Exprs: sqlparser.SetVarExprs{assignment}}
+		if parse.SetsNextTransaction(assignment) {
+			return h.boundaries.setNextInProcedure(ctx, set)
+		}
+		return h.transact(ctx, reading(set), func() error { return h.setter.runSet(ctx, &request{locals: in}, set.Exprs) })
 	})
 }
 
@@ -239,6 +283,12 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 		if h.run.procedures.insideWrite {
 			return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
 		}
+		// No log has the client's PREPAREs, so a replay could find another statement under the name.
+		if _, executes := st.AST.(*sqlparser.Execute); executes && !h.run.replaying && !h.tx.upgradable {
+			h.run.unrepeatable = true
+		} else if err := h.tx.forbidReplay(); err != nil {
+			return err
+		}
 	}
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		if err := h.prepared.resolveExecute(req, execute); err != nil {
@@ -248,37 +298,31 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	}
 	switch ast := st.AST.(type) {
 	case *parse.Begin:
-		return h.boundaries.crossInProcedure(ctx, true, true)
+		return h.boundaries.begin(ctx, ast)
 	case *parse.End:
-		return h.boundaries.crossInProcedure(ctx, ast.Keep, ast.Chain)
+		return h.boundaries.end(ctx, ast)
 	case *sqlparser.Prepare:
-		h.run.irreversible = true
 		return h.prepared.prepare(ctx, ast)
 	case *sqlparser.Deallocate:
-		h.run.irreversible = true
 		return h.prepared.deallocate(ast)
 	case *sqlparser.Load: // by way of EXECUTE
 		return ddl.ErrNotInProcedure
 	}
-	switch st.Kind {
-	case parse.Control, parse.Account:
+	if _, flushes := st.AST.(*sqlparser.Flush); flushes || st.Kind == parse.Control || st.Kind == parse.Account {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
-	case parse.Define:
-		if err := h.boundaries.crossInProcedure(ctx, true, false); err != nil {
-			return err
-		}
 	}
-	start := h.tx.currentPoint()
-	if err := h.runStatement(ctx, req, out); err != nil {
-		if !sqlerr.EndsTransaction(err) {
-			h.tx.rollbackTo(start) // a handler may carry on
+	work := func() error {
+		start := h.tx.startStatement()
+		err := h.runStatement(ctx, req, out)
+		if err != nil && !sqlerr.EndsTransaction(err) {
+			h.tx.undoStatement(start) // a handler may carry on
 		}
 		return err
 	}
-	if st.Kind == parse.Define {
-		return h.boundaries.crossInProcedure(ctx, true, false)
+	if _, calls := st.AST.(*sqlparser.Call); calls {
+		return work() // it is no one transaction's
 	}
-	return nil
+	return h.transact(ctx, st, work)
 }
 
 // assignArgument gives the value of an OUT parameter to the variable that was its argument.

@@ -21,6 +21,13 @@ const (
 	freeReplayBytes = 128 << 10
 )
 
+var (
+	// errDiverged ends a replay in which a procedure, on newer data, reaches something that cannot be replayed.
+	errDiverged = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (a procedure would now do something else)")
+	// errMustUpgrade has a CALL start over, once its transaction has been upgraded.
+	errMustUpgrade = fmt.Errorf("%w: a procedure needs more than its snapshot", txn.ErrConflict)
+)
+
 // replayer retries a transaction that has lost a conflict, without its client knowing.
 //
 // Such a transaction has usually done nothing wrong: it read a row that another then changed, and most
@@ -53,6 +60,11 @@ func (r *replayer) commit(ctx context.Context) error {
 	return err
 }
 
+// commitImplicitly is commit for a statement other than COMMIT.
+func (r *replayer) commitImplicitly(ctx context.Context) error {
+	return endingTransaction(r.commit(ctx))
+}
+
 // rollback ends the transaction, and returns nil once what it read is known to be true.
 func (r *replayer) rollback(ctx context.Context) error {
 	defer r.tx.abort()
@@ -76,7 +88,7 @@ func (r *replayer) record(req *request, out *output, err error) {
 	switch {
 	case log.lost:
 		return
-	case r.run.irreversible, r.run.procedures.crossedBoundary, err != nil && r.run.streamed, transient && r.run.assigned:
+	case r.run.irreversible, r.run.unrepeatable, r.run.procedures.crossedBoundary, err != nil && r.run.streamed, transient && r.run.changed:
 		log.forget(budget)
 		return
 	case transient, !r.run.touched && len(log.variables) == 0:
@@ -92,6 +104,7 @@ func (r *replayer) record(req *request, out *output, err error) {
 	}
 	req.digest = r.digestOf(out, err)
 	log.requests = append(log.requests, req)
+	log.locked = log.locked || r.tx.main != nil && r.tx.main.AskedForLocks()
 }
 
 // digestOf covers the reply, and what later statements could reveal of this one
@@ -108,7 +121,7 @@ func (r *replayer) digestOf(out *output, err error) digest {
 			d.addString(warning.Message)
 		}
 	}
-	var after request
+	var after surroundings
 	after.capture(r.state)
 	d.addNumber(uint64(after.previous.rowCount))
 	d.addNumber(uint64(after.previous.foundRows))
@@ -133,6 +146,9 @@ func (r *replayer) restart(ctx context.Context, cause error) error {
 		return cause
 	}
 	for isConflict(cause) && !log.lost && log.restarts < maxRestarts {
+		if r.losesLocks(cause) {
+			return cause
+		}
 		log.restarts++
 		r.counts.restarts.Add(1)
 		r.meter.work.Retries++
@@ -146,6 +162,14 @@ func (r *replayer) restart(ctx context.Context, cause error) error {
 		r.tx.replayFailed = true // or a slow leader that cannot be replayed would be evicted on every try
 	}
 	return cause
+}
+
+// losesLocks reports whether a restart would release locks that the client has been told it holds. A client
+// that has turned pipelining on has agreed to that.
+func (r *replayer) losesLocks(cause error) bool {
+	cause = sqlerr.Cause(cause)
+	releases := errors.Is(cause, txn.ErrDeadlock) || errors.Is(cause, txn.ErrGaveWay)
+	return releases && r.tx.log.locked && r.tx.main != nil && !r.tx.main.Pipelined()
 }
 
 // upgrade turns a transaction that has only read a snapshot into one that may write.
@@ -162,10 +186,11 @@ func (r *replayer) upgrade(ctx context.Context) error {
 
 // replay runs the logged statements in a transaction that has done nothing yet.
 func (r *replayer) replay(ctx context.Context) error {
-	var seen request
+	var seen surroundings
 	seen.capture(r.state)
 	defer seen.restore(r.state)
 	defer r.state.ClearWarnings()
+	defer func(running execution) { *r.run = running }(*r.run)
 
 	r.tx.savepoints = nil
 	log := &r.tx.log

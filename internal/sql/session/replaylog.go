@@ -27,13 +27,19 @@ type request struct {
 	forward.Progress
 	followed int // how often Follows has changed
 
-	time     time.Time // for NOW()
-	database string
-	previous previous
-	seed     *[32]byte // for RAND() and UUID(), once either is called
-	draws    []draw
+	time time.Time // for NOW()
+	surroundings
+	seed  *[32]byte // for RAND() and UUID(), once either is called
+	draws []draw
+	times []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
 
 	digest digest // of its reply
+}
+
+// surroundings are the state, other than variables, that a statement finds in its session.
+type surroundings struct {
+	database string
+	previous previous
 }
 
 // previous is what a statement can learn about those before it.
@@ -41,14 +47,14 @@ type previous struct{ rowCount, foundRows, insertID int64 }
 
 type draw struct{ counter, value uint64 }
 
-// capture notes the session state that the request starts from, and restore puts that back for a replay.
-func (r *request) capture(s *sql.BaseSession) {
+// capture notes the session state that a statement starts from, and restore puts that back for another run.
+func (r *surroundings) capture(s *sql.BaseSession) {
 	info := s.GetLastQueryInfo()
 	r.database = s.GetCurrentDatabase()
 	r.previous = previous{info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load()}
 }
 
-func (r *request) restore(s *sql.BaseSession) {
+func (r *surroundings) restore(s *sql.BaseSession) {
 	if s.GetCurrentDatabase() != r.database {
 		s.SetCurrentDatabase(r.database)
 	}
@@ -60,18 +66,31 @@ func (r *request) restore(s *sql.BaseSession) {
 
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *request) bytes() int64 {
-	n := 512 + 4*len(r.statement.Text) + 16*len(r.draws)
+	n := 512 + 4*len(r.statement.Text) + 16*len(r.draws) + 8*len(r.times)
 	for _, arg := range r.args {
 		n += 32 + arg.Len()
 	}
 	return int64(n)
 }
 
+// firstValues has the values that variables had before they were first set.
+type firstValues map[variable.Name]variable.Value
+
+func (first *firstValues) keep(x variable.Name, old variable.Value) {
+	if *first == nil {
+		*first = firstValues{}
+	}
+	if _, kept := (*first)[x]; !kept {
+		(*first)[x] = old
+	}
+}
+
 // replayLog is what it takes to run a transaction again.
 type replayLog struct {
 	requests  []*request
-	variables map[variable.Name]variable.Value // each that it has set, as it was before
-	lost      bool                             // it cannot be run again
+	variables firstValues // those that it has set
+	locked    bool        // the client has been told that it holds a row's lock
+	lost      bool        // it cannot be run again
 	restarts  int
 	bytes     int64
 	reserved  int64 // from the engine's budget

@@ -224,7 +224,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	if failed && rerun.Decide(rerun.Facts{Committed: s.tx.lastCommit != before || req.Created}) == rerun.FailInDoubt {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
-		err = sqlerr.UnknownOutcome.New("An earlier part of this work was committed; check before running it again (the rest: %s)", sqlerr.Translate(err).Message)
+		err = partlyCommitted("was", err)
 	}
 	if err != nil && !goesOn {
 		s.noteError(err)

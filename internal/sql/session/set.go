@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // assignment is one part of a SET, with its value worked out.
@@ -24,13 +25,18 @@ type assignment struct {
 
 // setter runs SET.
 type setter struct {
-	state   *sql.BaseSession
-	access  *privilege.Checker
-	run     *execution
-	queries *queryRunner
+	state      *sql.BaseSession
+	access     *privilege.Checker
+	vars       *variable.Set
+	run        *execution
+	tx         *txnManager
+	boundaries *boundaries
+	queries    *queryRunner
 }
 
-// runSet works out every value before it assigns any, as MySQL does.
+var errAutocommitInTrigger = sqlerr.Code{Number: 1445, State: "HY000"}.New("Not allowed to set autocommit from a stored function or trigger")
+
+// runSet works out every value before it assigns any, and assigns all or none, as MySQL does.
 func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.SetVarExprs) error {
 	var all []assignment
 	for _, ast := range assignments {
@@ -40,12 +46,46 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 		}
 		all = append(all, settings...)
 	}
+	var before firstValues
+	if err := st.applyAll(ctx, all, &before); err != nil {
+		st.vars.Swap(before)
+		return err
+	}
+	st.state.GetLastQueryInfo().RowCount.Store(0)
+	return nil
+}
+
+// applyAll first does what can be undone from before. It then commits, if it has turned autocommit on, and lastly sets global variables.
+func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValues) error {
+	var globals []assignment
+	commits := false
 	for _, x := range all {
-		if err := st.apply(ctx, x); err != nil {
+		settings, err := withCounterpart(x)
+		for i := 0; i < len(settings) && err == nil; i++ {
+			wasOff := !st.vars.Autocommit
+			if x.scope == sqlparser.SetScope_Global {
+				globals, err = append(globals, settings[i]), checkGlobal(ctx, settings[i])
+			} else {
+				err = st.apply(ctx, settings[i], before)
+			}
+			commits = commits || wasOff && st.vars.Autocommit
+		}
+		if err != nil {
 			return err
 		}
 	}
-	st.state.GetLastQueryInfo().RowCount.Store(0)
+	if commits {
+		if err := st.boundaries.commit(ctx); err != nil {
+			return err
+		}
+	}
+	for _, x := range globals {
+		if err := st.tx.forbidReplay(); err != nil {
+			return err
+		} else if err := sql.SystemVariables.SetGlobal(ctx, x.name, x.value); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -111,26 +151,48 @@ func (st *setter) settingValue(ctx *sql.Context, req *request, x assignment, ast
 	return v, nil
 }
 
-func (st *setter) apply(ctx *sql.Context, x assignment) error {
-	set := ctx.SetSessionVariable
+// withCounterpart returns what an assignment sets, unless there is no such variable.
+func withCounterpart(x assignment) ([]assignment, error) {
 	switch x.scope {
 	case sqlparser.SetScope_User:
-		return procedure.Assign(ctx, nil, "@"+x.name, x.value, x.t)
-	case sqlparser.SetScope_Global:
-		st.run.irreversible = true
-		set = sql.SystemVariables.SetGlobal
+		return []assignment{x}, nil
 	case sqlparser.SetScope_Persist, sqlparser.SetScope_PersistOnly:
-		return sqlerr.Unsupported.New("SET PERSIST is not supported; SET GLOBAL lasts until the node stops")
+		return nil, sqlerr.Unsupported.New("SET PERSIST is not supported; SET GLOBAL lasts until the node stops")
 	}
 	if _, _, known := sql.SystemVariables.GetGlobal(x.name); !known {
-		return sql.ErrUnknownSystemVariable.New(x.name)
+		return nil, sql.ErrUnknownSystemVariable.New(x.name)
 	}
 	counterpart, err := counterpartOf(x)
-	if err == nil {
-		err = set(ctx, x.name, x.value)
+	if counterpart.name == "" {
+		return []assignment{x}, err
 	}
-	if err == nil && counterpart.name != "" {
-		err = set(ctx, counterpart.name, counterpart.value)
+	return []assignment{x, counterpart}, err
+}
+
+// checkGlobal returns the error that setting a global variable would.
+func checkGlobal(ctx *sql.Context, x assignment) error {
+	v, _, _ := sql.SystemVariables.GetGlobal(x.name)
+	_, err := v.SetValue(ctx, x.value, true) // which only converts it
+	return err
+}
+
+// apply sets a variable of the session.
+func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (err error) {
+	name := variable.System(x.name)
+	if x.scope == sqlparser.SetScope_User {
+		name = variable.User(strings.Trim(x.name, "`"))
+	}
+	old := st.vars.Get(name)
+	switch {
+	case x.scope == sqlparser.SetScope_User:
+		err = procedure.Assign(ctx, nil, "@"+x.name, x.value, x.t)
+	case x.name == sql.AutoCommitSessionVar && st.run.procedures.insideWrite:
+		err = errAutocommitInTrigger
+	default:
+		err = ctx.SetSessionVariable(ctx, x.name, x.value)
+	}
+	if err == nil {
+		before.keep(name, old)
 	}
 	return err
 }

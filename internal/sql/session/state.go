@@ -39,6 +39,6 @@ func (s *Session) adopt(state *forward.State) error {
 		s.tx.nextReadOnly = new(has(forward.NextReadOnly))
 	}
 	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
-	(&request{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
+	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(state.Variables)
 }

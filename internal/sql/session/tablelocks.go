@@ -27,7 +27,7 @@ var (
 // lockTables runs LOCK TABLES. If all the locks are READ, the session cannot write, and what it wants is to see the
 // tables stand still. It gets a snapshot, which does that without stopping a database for the length of a dump.
 func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
-	if err := l.replayer.commit(ctx); err != nil {
+	if err := l.replayer.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	l.releaseTables()
@@ -119,7 +119,7 @@ func (l *lockSet) unlockTables(ctx *sql.Context) error {
 		return nil
 	}
 	defer l.releaseTables()
-	return l.replayer.commit(ctx)
+	return l.replayer.commitImplicitly(ctx)
 }
 
 func (l *lockSet) releaseTables() {

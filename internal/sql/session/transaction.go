@@ -28,7 +28,7 @@ type transaction struct {
 	main       *dbTxn
 	auxiliary  []*dbTxn
 	pastReads  []*past.Reader // of what the statement reads AS OF a time
-	savepoints []savepoint
+	savepoints []*savepoint   // never changed in place, so that a statement can keep those that it began with
 
 	log replayLog
 }
@@ -102,8 +102,42 @@ func (tx *transaction) rollbackTo(point rollbackPoint) {
 	}
 }
 
+// statementStart is where a statement began, in case it fails.
+type statementStart struct {
+	point      rollbackPoint
+	savepoints []*savepoint
+	ended      int // how many transactions the session had ended
+}
+
+func (tx *txnManager) startStatement() statementStart {
+	return statementStart{tx.currentPoint(), tx.savepoints, tx.ended}
+}
+
+// undoStatement undoes what a statement that has failed did in the present transaction. The savepoints that a procedure
+// has set stay, as in MySQL, but move to the statement's start, or rolling back to one would bring its writes back.
+func (tx *txnManager) undoStatement(start statementStart) {
+	if start.ended != tx.ended {
+		start = statementStart{}
+	}
+	tx.rollbackTo(start.point)
+	if left := tx.savepoints; !slices.Equal(left, start.savepoints) {
+		tx.savepoints = start.savepoints
+		for _, p := range left {
+			if !slices.Contains(start.savepoints, p) {
+				tx.setSavepoint(p.name)
+				tx.run.changed = true
+			}
+		}
+	}
+}
+
+// begun is false for a transaction that is open only because autocommit is off, and has done nothing.
+func (tx *transaction) begun() bool {
+	return tx.open && (tx.explicit || tx.main != nil || len(tx.savepoints) > 0)
+}
+
 func (tx *transaction) findSavepoint(name string) (int, error) {
-	i := slices.IndexFunc(tx.savepoints, func(p savepoint) bool { return strings.EqualFold(p.name, name) })
+	i := slices.IndexFunc(tx.savepoints, func(p *savepoint) bool { return strings.EqualFold(p.name, name) })
 	if i < 0 {
 		return 0, sql.ErrSavepointDoesNotExist.New(name)
 	}
@@ -111,10 +145,8 @@ func (tx *transaction) findSavepoint(name string) (int, error) {
 }
 
 func (tx *transaction) setSavepoint(name string) {
-	if i, err := tx.findSavepoint(name); err == nil {
-		tx.savepoints = slices.Delete(tx.savepoints, i, i+1)
-	}
-	tx.savepoints = append(tx.savepoints, savepoint{name, tx.currentPoint()})
+	others := slices.DeleteFunc(slices.Clone(tx.savepoints), func(p *savepoint) bool { return strings.EqualFold(p.name, name) })
+	tx.savepoints = append(others, &savepoint{name, tx.currentPoint()})
 }
 
 func (tx *transaction) rollbackToSavepoint(name string) error {
@@ -149,5 +181,5 @@ func (tx *transaction) unbound() transaction {
 
 // addBareSavepoint adds a savepoint at the transaction's beginning. A replay would not set it again, so it disables replay.
 func (tx *transaction) addBareSavepoint(name string) {
-	tx.savepoints, tx.log.lost = append(tx.savepoints, savepoint{name: name}), true
+	tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: name}), true
 }

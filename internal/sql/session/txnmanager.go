@@ -32,6 +32,9 @@ type txnManager struct {
 
 	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
 	lastCommit   base.Commit
+	pending      txn.Pending       // what the running statement's finished transactions have yet to wait for
+	lastDurable  base.Commit       // lastCommit, before any that is pending
+	ended        int               // counts the calls of abort
 	replayFailed bool              // since lastCommit
 	lastOpened   *storage.Database // by the running statement
 	// onWrites is memory.affordWrites, bound once and not for each transaction.
@@ -81,6 +84,11 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	}
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
+		if tx.readOnly || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
+			if err := tx.awaitPending(); err != nil {
+				return nil, err
+			}
+		}
 		i = len(tx.auxiliary)
 		tx.auxiliary = append(tx.auxiliary, tx.beginOn(d))
 	}
@@ -136,8 +144,7 @@ func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
 		}
 		return errTwoDatabases
 	}
-	tx.run.procedures.fatal = elsewhere // go-mysql-server may swallow or reword it
-	return elsewhere
+	return tx.run.fail(elsewhere)
 }
 
 // lockTimeout returns how long the running statement may wait for a lock. A change of
@@ -228,7 +235,10 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 
 // tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
 // turn an outcome that is about to be known into an unknown one.
-func (tx *txnManager) tryCommit() error {
+func (tx *txnManager) tryCommit() error { return tx.commitWith(nil) }
+
+// commitWith leaves the wait for the store to pending, unless that is nil.
+func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	if tx.main == nil {
 		return nil
 	}
@@ -241,7 +251,12 @@ func (tx *txnManager) tryCommit() error {
 		}
 	}
 	tx.tracker.StallBegan() // a procedure may commit in the middle of its statement
-	commit, err := tx.main.Commit(tx.process.Context())
+	var commit base.Commit
+	if pending != nil {
+		commit, err = pending.Commit(tx.process.Context(), tx.main.Txn)
+	} else {
+		commit, err = tx.main.Commit(tx.process.Context())
+	}
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		tx.lastCommit, tx.replayFailed = commit, false
@@ -261,6 +276,7 @@ func (tx *txnManager) abort() {
 	tx.endAuxiliary()
 	tx.log.forget(tx.replayBudget)
 	tx.transaction = transaction{}
+	tx.ended++
 	tx.memory.keepWrites(0)
 }
 
@@ -272,10 +288,12 @@ func (tx *txnManager) defaultReadOnly() bool {
 	return tx.vars.ReadOnly
 }
 
+var errInTransaction = sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
+
 // setNext runs SET TRANSACTION. Any isolation level gets serializable.
 func (tx *txnManager) setNext(set *sqlparser.Set) error {
 	if tx.open {
-		return sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
+		return errInTransaction
 	}
 	for _, characteristic := range set.Exprs {
 		if value, ok := characteristic.Expr.(*sqlparser.SQLVal); ok {
@@ -300,6 +318,18 @@ func (tx *txnManager) savepointStatement(ast sqlparser.Statement) error {
 		return sqlerr.Code{Number: 1059, State: "42000"}.New("Identifier name '%.100s' is too long", name)
 	}
 	tx.setSavepoint(name)
+	return nil
+}
+
+// forbidReplay comes before the running statement does something that no rollback can reach and no replay can repeat.
+func (tx *txnManager) forbidReplay() error {
+	switch run := tx.run; {
+	case run.replaying:
+		return run.fail(errDiverged)
+	case tx.upgradable && run.procedures.depth > 0: // afterwards it would be too late
+		return run.fail(errMustUpgrade)
+	}
+	tx.run.irreversible = true
 	return nil
 }
 

@@ -70,18 +70,14 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 	return s.assign(variable.User(name), variable.NewValue(v, t))
 }
 
-// assign sets a variable, and keeps its first value in case of a restart.
+// assign sets a variable, and keeps its first value in case the statement or the transaction is run again.
 func (s *Session) assign(x variable.Name, to variable.Value) error {
-	log, old := &s.tx.log, s.vars.Get(x)
+	old := s.vars.Get(x)
 	if err := s.vars.Put(x, to); err != nil {
 		return err
 	}
-	s.run.assigned = true
-	if _, kept := log.variables[x]; !kept {
-		if log.variables == nil {
-			log.variables = map[variable.Name]variable.Value{}
-		}
-		log.variables[x] = old
-	}
+	s.run.changed = true
+	s.run.variables.keep(x, old)
+	s.tx.log.variables.keep(x, old)
 	return nil
 }

@@ -119,6 +119,9 @@ func (f *fixture) contents() string {
 	return strings.Join(all, "\n")
 }
 
+// inTransaction has a statement run between BEGIN and COMMIT. The COMMIT is sent even if the statement fails.
+const inTransaction = "in a transaction, "
+
 var statementsThatRead = []string{
 	"update doc set body = convert(cast(body as binary) using utf8mb4), note = 'x'",
 	"update ignore doc set note = md5(binary body)",
@@ -142,6 +145,8 @@ var statementsThatRead = []string{
 	"insert into inbox values (1)",
 	"call careless()",
 	"call committing()",
+	inTransaction + "call careless()",
+	inTransaction + "call committing()",
 	"alter table orphan add foreign key (parent) references parent (id)",
 	"alter table orphan add check (parent <= 80)",
 	"alter table doc add check (body not like 'a%')",
@@ -161,6 +166,7 @@ var statementsThatRead = []string{
 
 // A statement must fail with the read's own error and change nothing, or else do all that it would have done.
 // The second is possible because not every read is needed: some only warm the cache, or feed an estimate.
+// Under autocommit each statement of a procedure is such a statement, and none may follow the one that fails.
 func TestEachReadFailsInTurn(t *testing.T) {
 	original := simstore.NewMemory()
 	var untouched string
@@ -168,15 +174,23 @@ func TestEachReadFailsInTurn(t *testing.T) {
 		failureSchema(newFixtureOn(t, original))
 		untouched = reopen(t, copyBucket(t, original)).contents()
 	})
+	afterFirstInsert := runWithBadSpot(t, original, "insert into log values (1, 'before')", 0, false).stored
 	for _, query := range statementsThatRead {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()
 			want := runWithBadSpot(t, original, query, 0, false)
 			for corrupts, code := range map[bool]sqlerr.Code{false: sqlerr.NotCommitted, true: sqlerr.Corrupted} {
 				failures, failed := 0, outcome{fmt.Sprint("error ", code.Number), untouched, true}
+				failedLater := failed
+				if query == "call careless()" || query == "call committing()" {
+					failedLater.stored = afterFirstInsert
+					if !corrupts { // it must not say that nothing was committed
+						failedLater.reply = fmt.Sprint("error ", sqlerr.UnknownOutcome.Number)
+					}
+				}
 				for n := 1; ; n++ {
 					got := runWithBadSpot(t, original, query, n, corrupts)
-					if got == failed {
+					if got == failed || got == failedLater {
 						failures++
 					} else if got.reply != want.reply || got.stored != want.stored {
 						t.Errorf("read %d: got %.200q, want %q or %.200q; stored as before: %v, as without the fault: %v",
@@ -211,9 +225,16 @@ func runWithBadSpot(t *testing.T, original objstore.Bucket, query string, n int,
 	synctest.Test(t, func(t *testing.T) {
 		bucket := &badSpot{Bucket: copyBucket(t, original), corrupts: corrupts}
 		f := reopen(t, bucket)
+		statement, enclosed := strings.CutPrefix(query, inTransaction)
+		if enclosed {
+			f.exec("begin")
+		}
 		bucket.arm(n)
-		o.reply = f.answer(query)
+		o.reply = f.answer(statement)
 		o.struck = bucket.heal()
+		if enclosed {
+			f.exec("commit")
+		}
 		time.Sleep(10 * time.Second) // for which a node remembers a corrupt page
 		o.stored = f.contents()
 		if elsewhere := reopen(t, bucket).contents(); elsewhere != o.stored {
