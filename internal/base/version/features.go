@@ -51,6 +51,8 @@ const (
 	DurableReads
 	// ConfinedImports adds the variables varve_import_into, varve_import_from and varve_import_step to the sessions that nodes forward. It stores nothing.
 	ConfinedImports
+	// Latin1Statements has a node convert the statements of a latin1 client to UTF-8 before it forwards them. It stores nothing.
+	Latin1Statements
 
 	end
 )
@@ -79,6 +81,7 @@ var features = [end]Feature{
 	AccountIdentities: {Release: "0.2.0", Summary: "accounts that are told from earlier ones of the same name (already in force)"},
 	DurableReads:      {Release: "0.2.0", Summary: "replies that wait until what they show is durable (already in force)"},
 	ConfinedImports:   {Release: "0.2.0", Summary: "imports that are confined to their staging database (already in force)"},
+	Latin1Statements:  {Release: "0.2.0", Summary: "statements in latin1 (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -2,13 +2,13 @@ package session
 
 import (
 	"context"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -26,7 +26,34 @@ type parser struct {
 	statements *parse.Cache
 }
 
+// parse takes a client's text. The rest is as it was sent, since the first statement may change the character set.
 func (p *parser) parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
+	first, taken, err := p.recode(text)
+	if err != nil {
+		return nil, nil, "", err
+	} else if !several {
+		return p.parseUTF8(first+text[taken:], false)
+	}
+	st, args, rest, err = p.parseUTF8(first, true)
+	if p.vars.Encoding == variable.Latin1 {
+		rest = parse.RestOf(text, first, taken, len(rest))
+	}
+	return st, args, rest, err
+}
+
+// recode is parse.Recode for the client's character set.
+func (p *parser) recode(text string) (recoded string, taken int, err error) {
+	if p.vars.Encoding != variable.Latin1 {
+		return text, len(text), nil
+	}
+	recoded, taken = parse.Recode(text, p.vars.Parser, p.vars.Encoding.Decode)
+	if len(recoded) > taken {
+		err = p.memory.Afford(p.process.Context(), int64(len(recoded)))
+	}
+	return recoded, taken, err
+}
+
+func (p *parser) parseUTF8(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
 	if st, rest := parse.Abridge(text, p.vars.Parser); st != nil && (several || rest == "") {
 		return st, nil, rest, nil
 	}
@@ -52,16 +79,15 @@ func (p *parser) affordParsing(ctx context.Context, text string) error {
 	return p.memory.Afford(ctx, parse.TreeBytes(text, p.vars.Parser))
 }
 
-// refuseOtherEncodings is @@character_set_client. Statements are always read as UTF-8, so one in
-// another encoding is run only if it is all ASCII. Refusing the variable instead would break
-// dumps, which set it to latin1 around each trigger and view that such a client made.
-func (p *parser) refuseOtherEncodings(req *request) error {
-	if !p.vars.ASCIIOnly {
+// refuseOtherEncodings refuses text that is not ASCII, unless it is UTF-8 or has been converted. The origin is the
+// node that the client is connected to, if that is another. An older one forwards latin1 as it was sent.
+func (p *parser) refuseOtherEncodings(req *request, origin rpc.ID) error {
+	if p.vars.Encoding == variable.UTF8 || p.vars.Encoding == variable.Latin1 && (origin == "" || origin.Supports(version.Latin1Statements)) {
 		return nil
 	}
-	misread := strings.ContainsFunc(req.statement.Text, func(r rune) bool { return r >= utf8.RuneSelf })
-	for _, arg := range req.args { // one that is not valid UTF-8 is taken for bytes
-		misread = misread || utf8.Valid(arg.Raw()) && utf8.RuneCount(arg.Raw()) < arg.Len()
+	misread := !variable.IsASCII(req.statement.Text)
+	for _, arg := range req.args {
+		misread = misread || !arg.IsBinary() && !variable.IsASCII(arg.ToString())
 	}
 	if misread {
 		return sqlerr.Unsupported.New("Text that is not ASCII must be sent as UTF-8; use SET NAMES utf8mb4")

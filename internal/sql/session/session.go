@@ -37,7 +37,7 @@ type Conn struct {
 	Close func()
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
 	ReadFile func(name string) (io.ReadCloser, error)
-	// Collation is the one that the client named as it logged in, if any.
+	// Collation is the one that the client named as it logged in, if any: see variable.LoginCollation.
 	Collation sql.CollationID
 	// TLS is nil unless the connection is encrypted.
 	TLS *tls.ConnectionState
@@ -133,6 +133,9 @@ func (s *Session) Released() bool { return s.boundaries.released }
 // ParserOptions returns the part of @@sql_mode that affects parsing.
 func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.vars.Parser }
 
+// Encoding returns how the client's text is read. Parse and Prepare see to that themselves.
+func (s *Session) Encoding() variable.Encoding { return s.vars.Encoding }
+
 // Parse returns the first statement of text, ready for Execute. If several are
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
@@ -150,6 +153,11 @@ func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []
 // Prepare parses a statement that may have placeholders. It will run in the database that is current now.
 func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 	err = s.tracker.parsing(text, func() (err error) {
+		first, taken, err := s.parser.recode(text)
+		if err != nil {
+			return err
+		}
+		text := first + text[taken:]
 		if err = s.parser.affordParsing(s.process.Context(), text); err == nil {
 			st, err = s.engine.statements.Prepare(text, s.ParserOptions())
 		}
@@ -255,7 +263,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		}
 	}
 	defer s.prepared.enter(req.statement)()
-	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req), s.refuseOutsideStaging(req)); err != nil {
+	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req, s.origin), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.

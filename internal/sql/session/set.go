@@ -46,6 +46,11 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 		}
 		all = append(all, settings...)
 	}
+	for _, x := range all {
+		if err := variable.CheckCharacterSet(x.name, x.value); err != nil && x.scope != sqlparser.SetScope_User {
+			return err
+		}
+	}
 	var before firstValues
 	if err := st.applyAll(ctx, all, &before); err != nil {
 		st.vars.Swap(before)

@@ -14,7 +14,7 @@ var table = []group{
 		strict_mysql_compatibility`},
 	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
-	{honoured, "unless it is UTF-8 or binary, the session refuses text that is not ASCII", `character_set_client`},
+	{honoured, "the session converts latin1; in any other that is not UTF-8 or binary, it refuses text that is not ASCII", `character_set_client`},
 
 	{harmless, "every transaction is serializable, which each level allows", `transaction_isolation tx_isolation`},
 	{harmless, "it permits a shortcut, and none is taken", `

@@ -31,7 +31,7 @@ type Settings struct {
 	LockTimeout, StoreTimeout time.Duration
 	SlowAfter                 time.Duration
 	SchemaLockTimeout         time.Duration
-	ASCIIOnly                 bool // the client has said that it sends some encoding other than UTF-8
+	Encoding                  Encoding
 	SelectLimit               int64
 	sqlMode                   any
 	Parser                    sqlparser.ParserOptions
@@ -76,7 +76,7 @@ func (s *Set) load() {
 	s.Staging = Staging{get(ImportInto).(string), get(importFromVariable).(string), get(importStepVariable).(int64)}
 	s.SchemaLockTimeout = min(s.LockTimeout, seconds("lock_wait_timeout"))
 	s.SlowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
-	s.ASCIIOnly = !isReadAsUTF8(get("character_set_client"))
+	s.Encoding = encodingOf(get("character_set_client"))
 	s.Location, _ = zone.Parse(get(timeZoneVariable).(string))
 	s.TextType = types.CreateLongText(s.base.GetCollation())
 	s.SkippedPasses = strings.FieldsFunc(get(skipPassesVariable).(string), func(r rune) bool { return r == ',' || r == ' ' })
@@ -92,11 +92,4 @@ func (s *Set) load() {
 	s.Parser = sql.LoadSqlMode(s.ctx).ParserOptions()
 	s.Timeouts = process.Timeouts{Idle: seconds("wait_timeout"), Write: seconds("net_write_timeout"), Query: duration("max_execution_time", time.Millisecond)}
 	s.onChange()
-}
-
-// isReadAsUTF8 reports whether text in a character set means the same when it is taken for UTF-8.
-func isReadAsUTF8(characterSet any) bool {
-	name, _ := characterSet.(string)
-	name = strings.ToLower(name)
-	return name == "" || name == "binary" || strings.HasPrefix(name, "utf8")
 }

@@ -105,6 +105,9 @@ func (s *Set) Put(x Name, to Value) (err error) {
 		s.charge(x, expr.ValueBytes(to.v))
 		return s.base.SetUserVariable(s.ctx, x.name, to.v, to.t)
 	}
+	if err := CheckCharacterSet(x.name, to.v); err != nil { // an older node may send one
+		return err
+	}
 	defer s.load()
 	return s.base.SetSessionVariable(s.ctx, x.name, to.v)
 }
@@ -188,20 +191,4 @@ func (s *Set) charge(x Name, bytes int64) {
 		s.charged = map[Name]int64{}
 	}
 	s.charged[x] = bytes
-}
-
-// adoptCollation gives string constants the collation that the client logged in with. Text is
-// always taken for UTF-8, so one of another character set stands for the matching one in utf8mb4.
-func (s *Set) adoptCollation(named sql.CollationID) {
-	_, rules, ok := strings.Cut(named.Name(), "_")
-	if named == sql.Collation_Unspecified || !ok {
-		return
-	}
-	collation, err := sql.ParseCollation("", "utf8mb4_"+rules, false)
-	if err != nil || collation.Sorter() == nil || named == sql.Collation_latin1_swedish_ci { // which clients name when they have no locale
-		collation = sql.Collation_utf8mb4_general_ci
-	}
-	if err := s.base.SetSessionVariable(s.ctx, "collation_connection", collation.Name()); err != nil {
-		panic(err)
-	}
 }

@@ -7,11 +7,13 @@ import (
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // argument returns a parameter that the client declared with type sent, and the
 // protocol library has decoded to v, with what the decoding lost put back.
-func argument(sent querypb.Type, v *querypb.BindVariable) sqltypes.Value {
+func argument(sent querypb.Type, v *querypb.BindVariable, encoding variable.Encoding) sqltypes.Value {
 	switch {
 	case v.Type == sqltypes.Null:
 		return sqltypes.NULL
@@ -19,6 +21,8 @@ func argument(sent querypb.Type, v *querypb.BindVariable) sqltypes.Value {
 		return sqltypes.MakeTrusted(sent, v.Value)
 	case sent == sqltypes.Date, sent == sqltypes.Datetime, sent == sqltypes.Timestamp, sent == sqltypes.Time:
 		return sqltypes.NewVarChar(padTime(string(v.Value)))
+	case (sent == sqltypes.Char || sent == sqltypes.VarChar) && encoding != variable.UTF8:
+		return sqltypes.NewVarChar(encoding.Decode(string(v.Value)))
 	case (sent == sqltypes.Char || sent == sqltypes.VarChar) && utf8.Valid(v.Value):
 		// Only the BLOB types mean bytes, though some drivers send those as strings too.
 		return sqltypes.MakeTrusted(sqltypes.VarChar, v.Value)

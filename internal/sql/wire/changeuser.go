@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // comChangeUser logs in again on an open connection. Some pools send it to reset
@@ -17,22 +19,27 @@ const comChangeUser = 0x11
 
 var resetStandIn = []byte{1, 0, 0, 0, mysql.ComResetConnection}
 
-// parseChangeUser reads | user 0 | length, scramble | database 0 | and ignores the rest.
-func parseChangeUser(body []byte) (user, database string, ok bool) {
+// parseChangeUser reads | user 0 | length, scramble | database 0 | and returns the rest, which begins with a collation's number if there is any.
+func parseChangeUser(body []byte) (user, database string, rest []byte, ok bool) {
 	name, rest, _ := bytes.Cut(body, []byte{0})
 	if len(rest) == 0 || len(rest) <= int(rest[0]) {
-		return "", "", false
+		return "", "", nil, false
 	}
-	schema, _, ok := bytes.Cut(rest[1+int(rest[0]):], []byte{0})
-	return string(name), string(schema), ok
+	schema, rest, ok := bytes.Cut(rest[1+int(rest[0]):], []byte{0})
+	return string(name), string(schema), rest, ok
 }
 
 // changeUser starts a session for the account that a command names. After an
 // error, the connection must be closed.
-func (c *client) changeUser(command []byte) error {
-	user, database, ok := parseChangeUser(command)
+func (c *client) changeUser(command []byte) (err error) {
+	user, database, rest, ok := parseChangeUser(command)
 	if !ok {
 		return sqlerr.AccessDenied.New("Malformed COM_CHANGE_USER")
+	}
+	if len(rest) >= 2 {
+		if c.collation, err = variable.LoginCollation(binary.LittleEndian.Uint16(rest)); err != nil {
+			return err
+		}
 	}
 	if err := c.syncAccounts(); err != nil {
 		return err
@@ -50,7 +57,8 @@ func (c *client) changeUser(command []byte) error {
 	if database == "" {
 		return nil
 	}
-	return c.session.Load().Use(database)
+	s := c.session.Load()
+	return s.Use(s.Encoding().Decode(database))
 }
 
 // authenticate asks for a password afresh, as the library has forgotten the salt of the first login.

@@ -31,8 +31,9 @@ type client struct {
 	server        *Server
 	socket        *socket
 	conn          *mysql.Conn
-	holder        string // the user whose place it has, which COM_CHANGE_USER does not change
-	unsynced      error  // why the accounts that its login is checked against may be stale
+	holder        string          // the user whose place it has, which COM_CHANGE_USER does not change
+	unsynced      error           // why the accounts that its login is checked against may be stale
+	collation     sql.CollationID // that it logged in with
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*parse.Statement
@@ -68,9 +69,13 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	if c.unsynced == nil {
 		c.unsynced = c.confirmLogin(conn.UserData)
 	}
+	var lacking error
+	c.collation, lacking = c.loginCollation()
 	switch _, encrypted := conn.Conn.(*tls.Conn); {
 	case c.unsynced != nil:
 		return sqlerr.Translate(c.unsynced)
+	case lacking != nil:
+		return sqlerr.Translate(lacking)
 	case cfg.RequireTLS && !encrypted:
 		return sqlerr.NeedsTLS.New("Connections using insecure transport are prohibited; connect with TLS")
 	case quota.CheckFiles(c.socket.Conn) != nil:
@@ -115,7 +120,7 @@ func (c *client) startSession() {
 			Address:   c.socket.RemoteAddr().String(),
 			Close:     func() { c.socket.Close() },
 			ReadFile:  c.readFile,
-			Collation: sql.CollationID(c.conn.CharacterSet),
+			Collation: c.collation,
 			TLS:       encryption,
 		}))
 	c.packets.count = c.session.Load().CountTraffic
@@ -126,7 +131,7 @@ func (c *client) startSession() {
 
 func (c *client) readFile(name string) (_ io.ReadCloser, err error) {
 	c.packets.beginFile()
-	if c.file, err = c.conn.LoadInfile(name); err != nil {
+	if c.file, err = c.conn.LoadInfile(c.encodeName(name)); err != nil {
 		return nil, err
 	}
 	return wholeFile{c.file, c.packets}, nil
@@ -179,7 +184,8 @@ func (h handler) ComResetConnection(conn *mysql.Conn) error {
 func (h handler) ComInitDB(conn *mysql.Conn, name string) error {
 	c := clientOf(conn)
 	defer c.updateStatus()
-	if err := c.session.Load().Use(name); err != nil {
+	s := c.session.Load()
+	if err := s.Use(s.Encoding().Decode(name)); err != nil {
 		return sqlerr.Translate(err)
 	}
 	return nil
@@ -217,7 +223,7 @@ func (h handler) ComPrepare(_ context.Context, conn *mysql.Conn, _ string, data 
 	for i, field := range fields {
 		own[i] = proto.CloneOf(field)
 	}
-	return own, nil
+	return clientOf(conn).encodeFields(own), nil
 }
 
 func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
@@ -268,7 +274,7 @@ func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql
 	defer c.session.Load().FinishStatement()
 	args := make([]sqltypes.Value, data.ParamsCount)
 	for i := range args {
-		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)])
+		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)], c.session.Load().Encoding())
 	}
 	_, err := c.execute(c.prepared[data.StatementID], args, binaryProtocol, send)
 	return err
@@ -280,7 +286,8 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, in protocol
 	s, began := c.session.Load(), false
 	result, err := s.Execute(st, args, func(batch *session.Result) error {
 		began = true
-		return send(in.show(&batch.Wire))
+		wire := batch.Wire // the next batch takes its fields from this one
+		return send(c.show(in, &wire))
 	})
 	if c.file != nil { // it must be read to its end, however the statement ended
 		c.file.Close()
@@ -294,7 +301,7 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, in protocol
 			c.kill() // the client is in the middle of a result
 			return false, err
 		}
-		return true, send(in.show(&result.Wire))
+		return true, send(c.show(in, &result.Wire))
 	case !began:
 		return false, sqlerr.Translate(err)
 	}

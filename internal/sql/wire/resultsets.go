@@ -26,9 +26,10 @@ type protocol struct {
 
 var textProtocol, binaryProtocol = protocol{textRow, true}, protocol{binaryRow, false}
 
-// show returns a result, having changed its values to those that the protocol sends.
-func (p protocol) show(result *sqltypes.Result) *sqltypes.Result {
-	if p.roundsFloats {
+// show returns a result, having changed its values to those that the protocol sends, and its names to the client's character set.
+func (c *client) show(in protocol, result *sqltypes.Result) *sqltypes.Result {
+	result.Fields = c.encodeFields(result.Fields)
+	if in.roundsFloats {
 		session.ShowFloats(result)
 	}
 	return result
@@ -49,6 +50,7 @@ func (c *client) sendEarlier(sets []sqltypes.Result, in protocol) error {
 		end = append(end, 0, 0) // an OK has its warnings after its status, and two zeros before it as well
 	}
 	for _, set := range sets {
+		c.show(in, &set)
 		c.sendPacket(appendLength(nil, len(set.Fields)))
 		for _, field := range set.Fields {
 			c.sendPacket(columnDefinition(field))
@@ -56,7 +58,7 @@ func (c *client) sendEarlier(sets []sqltypes.Result, in protocol) error {
 		if hasEOF {
 			c.sendPacket(end)
 		}
-		for _, row := range in.show(&set).Rows {
+		for _, row := range set.Rows {
 			body, err := in.appendRow(nil, row)
 			if err != nil {
 				return err

@@ -50,7 +50,8 @@ func (s *Server) admit(conn net.Conn) *socket {
 type socket struct {
 	net.Conn
 	client    *client
-	allowance int // bytes that it may still send before it has logged in
+	allowance int    // bytes that it may still send before it has logged in
+	opening   []byte // the first that it sent, up to openingBytes
 	trusted   bool
 	released  bool // nothing more is to be read; closeRead alone would let in what has arrived by then
 	accepted  time.Time
@@ -74,6 +75,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(p[:min(len(p), s.allowance)])
 	s.allowance -= n
+	s.opening = append(s.opening, p[:min(n, openingBytes-len(s.opening))]...)
 	return n, err
 }
 

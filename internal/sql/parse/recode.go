@@ -1,0 +1,56 @@
+package parse
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// Recode converts the first statement of text to UTF-8, from a character set of single bytes that extends ASCII. It leaves
+// alone a string that names its own character set, as _binary'...' does. It returns how many bytes of text it has taken.
+// Those may include further statements if the first is a definition, whose end only the parser can find.
+func Recode(text string, options sqlparser.ParserOptions, decode func(string) string) (recoded string, taken int) {
+	var out strings.Builder
+	l, done := newLexer(text, options), 0
+	taken = len(text)
+	var first Token
+	introduced := false
+	for t, ok := l.next(); ok; t, ok = l.next() {
+		if first.Text == "" && !t.Is(";") {
+			first = t
+		} else if first.Text != "" && t.Is(";") && !first.Is("create", "alter") {
+			taken = t.Start
+			break
+		}
+		if t.Kind != String {
+			introduced = isIntroducer(t)
+		} else if introduced {
+			out.WriteString(decode(text[done:t.Start]))
+			out.WriteString(t.Text)
+			done = t.End()
+		}
+	}
+	return out.String() + decode(text[done:taken]), taken
+}
+
+func isIntroducer(t Token) bool {
+	name, ok := strings.CutPrefix(t.Text, "_")
+	if !ok || t.Kind != Word || name == "" {
+		return false
+	}
+	_, err := sql.ParseCharacterSet(name)
+	return err == nil
+}
+
+// RestOf returns the statements of text that follow its first, as they were sent. It is given what Recode
+// returned, and how much of the end of that the parser left over. Both texts have the same semicolons.
+func RestOf(text, recoded string, taken, left int) string {
+	if left > 0 {
+		taken = 0
+		for range strings.Count(recoded[:len(recoded)-left], ";") {
+			taken += strings.IndexByte(text[taken:], ';') + 1
+		}
+	}
+	return strings.TrimLeft(text[taken:], separators)
+}

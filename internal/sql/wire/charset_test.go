@@ -1,0 +1,108 @@
+package wire_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	vitess "github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/sql/wire"
+)
+
+// loginAs logs in as root with a collation's number, and returns the server's reply.
+func (r *rig) loginAs(collation uint16) (*rawClient, []byte) {
+	conn, err := net.Dial("tcp", r.addr)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(2 * waitLimit))
+	c := &rawClient{r.t, conn, bufio.NewReader(conn)}
+	c.read()
+	login := make([]byte, 32)
+	binary.LittleEndian.PutUint32(login, vitess.CapabilityClientProtocol41|vitess.CapabilityClientSecureConnection)
+	binary.LittleEndian.PutUint16(login[8:], collation)
+	c.write(1, append(login, "root\x00\x00"...))
+	return c, c.read()
+}
+
+// In gbk, sjis and big5 a backslash's byte may be half of a character, so text that the client has escaped would run as SQL.
+func TestALoginInACharacterSetThatIsLackingIsRefused(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	for _, collation := range []string{"gbk_chinese_ci", "sjis_japanese_ci", "big5_chinese_ci", "cp1251_general_ci"} {
+		if _, err := r.tryDial("root@/d?collation=" + collation); outcome(err) != "error 1235" {
+			t.Errorf("%s: %v", collation, err)
+		}
+	}
+	// The first byte of utf8mb4_0900_bin, 309, is that of macroman_bin. The last two numbers are not known.
+	const gbk, utf16, latin1 = 28, 54, 8
+	for collation, accepted := range map[uint16]bool{gbk: false, 1024 + gbk: false, utf16: false, latin1: true, 0: true, 63: true, 255: true, 309: true, 100: true, 2304: true} {
+		if _, reply := r.loginAs(collation); (reply[0] == vitess.OKPacket) != accepted {
+			t.Errorf("a login with collation %d: %q", collation, reply)
+		}
+		c := r.dialRaw()
+		reply := c.command(string(binary.LittleEndian.AppendUint16([]byte("\x11root\x00\x00d\x00"), collation)))
+		if reply[0] == vitess.AuthSwitchRequestPacket {
+			c.write(2, nil)
+			reply = c.read()
+		}
+		if (reply[0] == vitess.OKPacket) != accepted {
+			t.Errorf("a change of user with collation %d: %q", collation, reply)
+		} else if accepted {
+			reply = c.command("\x03signal sqlstate '45000' set message_text = 'caf\xe9'")
+			if bytes.Contains(reply, []byte("café")) != (collation == latin1) {
+				t.Errorf("after a change of user with collation %d: %q", collation, reply)
+			}
+		}
+	}
+}
+
+func TestForwardedLatin1(t *testing.T) { TestLatin1IsConvertedBothWays(t) }
+
+func TestLatin1IsConvertedBothWays(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	root := r.dial("root@/d").must("create table w (id int primary key, `né` varchar(9), b blob)", "insert into w values (1, 'café', '')")
+	everyByte := make([]byte, 256)
+	for i := range everyByte {
+		everyByte[i] = byte(i)
+	}
+	escaped := strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(string(everyByte))
+	for _, login := range []string{"collation=latin1_swedish_ci", "collation=latin1_general_ci", "charset=latin1"} {
+		c := r.dial("root@/d?multiStatements=true&" + login)
+		c.expect("(1 caf\xe9)", "select id, n\xe9 from w where n\xe9 = 'caf\xe9'")
+		c.expect("(1)", "select id from w where n\xe9 = ?", "caf\xe9")
+		rows, err := c.QueryContext(t.Context(), "select n\xe9 from w")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if names, _ := rows.Columns(); names[0] != "n\xe9" {
+			t.Errorf("%s: the column is called %q", login, names[0])
+		}
+		rows.Close()
+
+		// The first of these is also valid as UTF-8.
+		c.must("insert into w values (2, '\xc9\xbb', '"+escaped+"')", "insert into w values (3, _utf8mb4'é', _binary'"+escaped+"')")
+		c.expect("ok", "insert into w values (4, ?, ?)", "\x80", everyByte)
+		root.expect("(É») (é) (€)", fmt.Sprintf("select `né` from w where b = x'%x' order by id", everyByte))
+
+		c.must("delete from w where id > 1; insert into w values (2, '\xe9', ''); create procedure p() begin insert into w values (3, '\xe8', ''); end;" +
+			"set names utf8mb4; call p(); insert into w values (4, 'ê', '')")
+		root.expect("(é) (è) (ê)", "select `né` from w where id > 1 order by id")
+		root.must("delete from w where id > 1", "drop procedure p")
+	}
+}
+
+func TestOtherCharacterSetsSendOnlyASCII(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table w (s varchar(9))", "insert into w values ('š')")
+	c := r.dial("root@/d?collation=cp1257_general_ci")
+	c.expect("(\xf0)", "select s from w")
+	c.expect("error 1235", "select s from w where s = '\xf0'")
+	c.expect("error 1235", "select s from w where s = ?", "\xf0")
+}
