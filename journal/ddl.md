@@ -72,5 +72,4 @@ Our wrong guesses, which it or go-mysql-server's tests found:
 ## Known limits
 
 - A new foreign key is checked in one transaction, whose read set grows with the number of distinct parents.
-- The `DEFINER` of a view or a trigger is checked once. A later `REVOKE` goes unnoticed.
 - After `ALTER ... DROP DEFAULT`, a nullable column still defaults to NULL. In MySQL it has no default at all.

@@ -53,6 +53,8 @@ const (
 	ConfinedImports
 	// Latin1Statements has a node convert the statements of a latin1 client to UTF-8 before it forwards them. It stores nothing.
 	Latin1Statements
+	// DefinersGrants stores, with a view or a trigger, the name that its database had when it was made.
+	DefinersGrants
 
 	end
 )
@@ -82,6 +84,7 @@ var features = [end]Feature{
 	DurableReads:      {Release: "0.2.0", Summary: "replies that wait until what they show is durable (already in force)"},
 	ConfinedImports:   {Release: "0.2.0", Summary: "imports that are confined to their staging database (already in force)"},
 	Latin1Statements:  {Release: "0.2.0", Summary: "statements in latin1 (already in force)"},
+	DefinersGrants:    {Release: "0.2.0", Summary: "new views and triggers that stop when their definer is dropped, or loses every privilege"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

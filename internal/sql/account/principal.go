@@ -56,6 +56,9 @@ func (p *Principal) Dropped() bool {
 	return now.seen && now.user == nil
 }
 
+// Version returns that of the accounts on this node, which changes whenever any of them does.
+func (p *Principal) Version() system.Version { return p.current().version }
+
 // Privileges returns the account's, with those of its roles. The caller must not change them.
 func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.current().privileges }
 

@@ -53,9 +53,9 @@ type Relation struct {
 type View struct {
 	Query   sqlparser.SelectStatement
 	Columns sqlparser.Columns // none, if they are named by the query
-	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise
-	// those of its maker were checked when it was made.
+	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise its Definer does.
 	Invoker bool
+	Definer plan.Definer
 	// Materialized is ALGORITHM = TEMPTABLE.
 	Materialized bool
 	// ReadOnly says that its options forbid writes through it. WITH CHECK OPTION does, since nothing makes the check.
@@ -236,6 +236,13 @@ func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (_ e
 // need records that the statement needs a privilege.
 func (b *binder) need(privilege sql.PrivilegeType, database, table string) {
 	b.needs(plan.Privilege{Type: privilege, Database: database, Table: table})
+}
+
+// needSelect records that a table, or a database if that is empty, is read by a query in a namespace.
+func (b *binder) needSelect(in *namespace, database, table string) {
+	if !in.trusted || in.definer != (plan.Definer{}) { // release 0.1.0 recorded nobody to check
+		b.needs(plan.Privilege{Type: sql.PrivilegeType_Select, Database: database, Table: table, Definer: in.definer})
+	}
 }
 
 func (b *binder) needs(p plan.Privilege) {

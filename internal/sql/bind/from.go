@@ -173,8 +173,8 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 	}
 	b.stopIfKilled()
 	relation := must(b.catalog.Relation(b.ctx, name))
-	if relation.Superseded && !asOfFrom.trusted { // a grant on the name was not meant for what had the name earlier
-		b.need(sql.PrivilegeType_Select, name.Database, "")
+	if relation.Superseded { // a grant on the name was not meant for what had the name earlier
+		b.needSelect(asOfFrom, name.Database, "")
 	}
 	var found *source
 	if relation.View != nil {
@@ -183,7 +183,9 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 		found = b.scan(relation.Table, alias)
 	}
 	found.database, found.table, found.past = name.Database, name.Table, name.AsOf != nil
-	if !s.trusted {
+	if s.trusted {
+		b.needSelect(s.namespace, name.Database, name.Table)
+	} else {
 		b.sources = append(b.sources, found)
 	}
 	return found
@@ -242,10 +244,13 @@ func (b *binder) expandView(s *scope, name Name, asOfFrom *namespace, view *View
 	}
 	inside := &scope{
 		namespace: &namespace{
-			database: name.Database, confined: true, trusted: s.trusted || !view.Invoker,
+			database: name.Database, confined: true, trusted: s.trusted, definer: s.definer,
 			asOf: name.AsOf, asOfFrom: asOfFrom, views: append(slices.Clip(s.views), name.Table),
 		},
 		block: &block{nesting: s.block.nesting},
+	}
+	if !view.Invoker {
+		inside.trusted, inside.definer = true, view.Definer
 	}
 	rel := b.query(inside, view.Query)
 	if view.Materialized {

@@ -71,7 +71,8 @@ func (t tables) makeNullable() {
 type namespace struct {
 	database string
 	confined bool
-	trusted  bool // its tables need no privileges
+	trusted  bool         // its tables need no privileges of the statement's user
+	definer  plan.Definer // who needs them then
 	asOf     any
 	asOfFrom *namespace // that of the query which chose the time
 	views    []string   // those that are being expanded

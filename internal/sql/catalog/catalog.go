@@ -42,6 +42,7 @@ type View struct {
 	Create  string  `json:"create"`
 	SQLMode string  `json:"sqlMode"`
 	Definer Account `json:"definer,omitzero"`
+	MadeIn  string  `json:"madeIn,omitempty"` // as in Routine
 }
 
 // Account names an account. Release 0.1.0 recorded none.
@@ -58,6 +59,8 @@ type Routine struct {
 	Created  time.Time `json:"created"`
 	Modified time.Time `json:"modified,omitzero"`
 	Definer  Account   `json:"definer,omitzero"`
+	// MadeIn is the name that the database had then, to which the definer's grants belong. Earlier builds recorded none.
+	MadeIn string `json:"madeIn,omitempty"`
 }
 
 // Job lists indexes and counters that belong to no table: they are being built,

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -101,6 +102,9 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 // is to be stored, so that no edit of the statement can change what they are needed for.
 func (c *storedCode) checkedRoutine(named string, needs func(*sqlparser.DDL) []plan.Privilege) (catalog.Routine, *sqlparser.DDL) {
 	stored, final := c.routine(named)
+	if c.db.Manager().DB().ClusterVersion() >= version.DefinersGrants {
+		stored.MadeIn = c.db.Name()
+	}
 	c.authorize(needs(final))
 	if c.definer != stored.Definer { // the maker has taken over, which is one more edit
 		return c.checkedRoutine(named, needs)
@@ -143,7 +147,7 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 		return must(r.host.Bind(r.ctx, final.ViewSpec.ViewExpr, c.options(), nil)).Privileges
 	})
 	query := stored.Create[final.SubStatementPositionStart:final.SubStatementPositionEnd]
-	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer}))
+	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer, MadeIn: stored.MadeIn}))
 
 	// Reading it shows whether its columns have names of their own, and whether it now contains itself.
 	reading := must(parse.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))

@@ -53,7 +53,7 @@ func triggerNamed(all []*storage.Trigger, named string) int {
 	return slices.IndexFunc(all, func(t *storage.Trigger) bool { return strings.EqualFold(t.Name, named) })
 }
 
-// triggerChecker gathers the privileges that a trigger's body needs, since nothing checks them when it fires.
+// triggerChecker gathers the privileges that a trigger's body needs when it is created. Each statement is checked again when it runs.
 type triggerChecker struct {
 	*storedCode
 	spec   *sqlparser.TriggerSpec
@@ -68,7 +68,7 @@ func (c *storedCode) checkTrigger(spec *sqlparser.TriggerSpec, table *plan.Schem
 		schema = append(schema, &sql.Column{Name: column.Name, Type: column.Type})
 	}
 	checker := &triggerChecker{storedCode: c, spec: spec, table: table}
-	checker.need(table.Name, sql.PrivilegeType_Trigger)
+	checker.need(table.Name, storage.TriggerPrivileges(spec)...)
 	check(procedure.WalkTrigger(c.ctx, spec.Body, schema, checker))
 	return checker.needed
 }
@@ -86,9 +86,6 @@ func (c *triggerChecker) Statement(ast sqlparser.Statement, in procedure.Variabl
 		c.need(ast.ProcName.Name.String(), sql.PrivilegeType_Execute)
 		for _, argument := range ast.Params {
 			c.bind(&sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: argument}}}, in)
-			if column, ok := argument.(*sqlparser.ColName); ok && strings.EqualFold(column.Qualifier.Name.String(), "new") && c.spec.Time == sqlparser.BeforeStr {
-				c.need(c.table.Name, sql.PrivilegeType_Update) // it may be for an OUT parameter
-			}
 		}
 	case sqlparser.SelectStatement:
 		if ast.GetInto() == nil {
@@ -126,7 +123,7 @@ func (c *triggerChecker) bind(ast sqlparser.Statement, in procedure.Variables, a
 	}
 }
 
-// rowChecker sees which columns of OLD and NEW a statement reads.
+// rowChecker checks the columns of OLD and NEW that a statement reads.
 type rowChecker struct {
 	*triggerChecker
 	in    procedure.Variables
@@ -140,7 +137,6 @@ func (c *rowChecker) Find(qualifier, named string) *procedure.Variable {
 			c.wrong = err
 			return nil
 		}
-		c.need(c.table.Name, sql.PrivilegeType_Select)
 	}
 	return c.in.Find(qualifier, named)
 }
@@ -169,7 +165,6 @@ func (c *triggerChecker) Assignment(to *sqlparser.SetVarExpr) error {
 	case c.spec.Time == sqlparser.AfterStr && c.spec.Event != sqlparser.DeleteStr:
 		return errRowIsReadOnly.New("Updating of NEW row is not allowed in after trigger")
 	}
-	c.need(c.table.Name, sql.PrivilegeType_Update)
 	return c.checkColumn("new", to.Name.Name.String())
 }
 

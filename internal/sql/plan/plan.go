@@ -21,6 +21,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 )
 
@@ -91,4 +92,12 @@ type Privilege struct {
 	Type            sql.PrivilegeType
 	Database, Table string // both are empty for a global privilege
 	UnderView       bool   // the table is written through a view
+	// Definer, unless it is zero, is that of the view which reads the table. It needs the privilege in place of the view's user.
+	Definer Definer
+}
+
+// Definer is the account whose privileges a view or a trigger has. It is zero for those of release 0.1.0.
+type Definer struct {
+	catalog.Account
+	MadeIn string // see catalog.Routine
 }

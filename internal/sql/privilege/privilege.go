@@ -3,9 +3,8 @@
 //
 // A trigger or a procedure is written by a tenant, and may be run by anybody, root included. Within
 // its database a procedure has the privileges of its caller, or of its definer if it says SQL SECURITY
-// DEFINER. A trigger has all, since those of its definer were checked when it was created. That check
-// could not see into a procedure that the trigger calls, or the table under a view that it writes,
-// so those need the definer's privileges when the trigger runs.
+// DEFINER. A trigger has its definer's, and so have a procedure that it calls and a view. They are checked
+// each time that they are used, so a REVOKE reaches them. See actAsDefiner for a copy of a database.
 //
 // Invariants:
 //   - While a trigger or a procedure runs, the session can open no other database, and has no global privilege.
@@ -29,6 +28,10 @@ type Checker struct {
 	own    *account.Principal
 	client sql.Client
 	scope  Scope
+
+	// The accounts that it has acted as, at one version of the accounts. A trigger asks again for every row.
+	definers map[catalog.Account]*definer
+	version  system.Version
 
 	staging string // the only database that the session can use, if it loads a dump
 }
@@ -54,6 +57,7 @@ func (c *Checker) EnterProcedure(database string) (outer Scope) {
 }
 
 // EnterTrigger confines the session to a trigger's database. It returns the scope to Restore afterwards.
+// Call ActAsTriggerDefiner next.
 func (c *Checker) EnterTrigger(database string, definer catalog.Account) (outer Scope) {
 	outer = c.scope
 	c.scope.confinedTo, c.scope.inTrigger, c.scope.triggerDefiner = database, true, definer
@@ -133,11 +137,15 @@ func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
 			if !c.HasGlobal(ctx, p.Type) {
 				return sqlerr.NeedsPrivilege.New("Access denied; you need the %s privilege for this operation", p.Type)
 			}
+		case p.Definer != plan.Definer{}:
+			if err := c.authorizeViewDefiner(ctx, p); err != nil {
+				return err
+			}
 		case c.scope.inTrigger && p.UnderView:
 			if err := c.authorizeTriggerDefiner(ctx, p); err != nil {
 				return err
 			}
-		case c.scope.inTrigger && c.CheckConfinement(p.Database) == nil, c.has(ctx, p):
+		case c.unchecked() && c.CheckConfinement(p.Database) == nil, c.has(ctx, p):
 		case p.Type == sql.PrivilegeType_Select && IsInformationSchema(p.Database): // it shows each account only what that may see
 		default:
 			if err := c.CheckVisible(ctx, p.Database, p.Table); err != nil {
@@ -160,13 +168,62 @@ func (c *Checker) authorizeTriggerDefiner(ctx *sql.Context, p plan.Privilege) er
 	return nil
 }
 
-// ActAsTriggerDefiner is for a procedure that a trigger has just called. If the definer has no privilege
-// on the database, as in a restored copy, the procedure keeps the privileges of whoever fired the trigger.
-func (c *Checker) ActAsTriggerDefiner(database string) {
-	account := c.scope.triggerDefiner
-	if privileges, _ := c.PrivilegesOf(account); privileges.Count() > 0 || privileges.Database(database).HasPrivileges() {
-		c.scope.definer = &definer{account, privileges}
+var (
+	errInvalidView = sqlerr.Code{Number: 1356, State: "HY000"}
+	errNoDefiner   = sqlerr.Code{Number: 1449, State: "HY000"}
+)
+
+func (c *Checker) authorizeViewDefiner(ctx *sql.Context, p plan.Privilege) error {
+	if IsInformationSchema(p.Database) {
+		return nil
 	}
+	defer c.Restore(c.scope)
+	switch acts, err := c.actAsDefiner(p.Definer, p.Database); {
+	case err != nil:
+		return err
+	case !acts:
+		p.Definer = plan.Definer{}
+		return c.Authorize(ctx, []plan.Privilege{p})
+	case !c.has(ctx, p):
+		return errInvalidView.New("A view in '%s' cannot be used, since its definer, '%s'@'%s', lacks the privilege to read what it reads", p.Database, p.Definer.User, p.Definer.Host)
+	}
+	return nil
+}
+
+// ActAsTriggerDefiner gives the trigger that has just been entered its definer's privileges, and checks those that it needs on its own table.
+func (c *Checker) ActAsTriggerDefiner(ctx *sql.Context, table, madeIn string, needed []sql.PrivilegeType) error {
+	if c.unchecked() {
+		return nil
+	}
+	if acts, err := c.actAsDefiner(plan.Definer{Account: c.scope.triggerDefiner, MadeIn: madeIn}, c.scope.confinedTo); !acts {
+		return err
+	}
+	for _, privilege := range needed {
+		if err := c.authorizeTriggerDefiner(ctx, plan.Privilege{Type: privilege, Database: c.scope.confinedTo, Table: table}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// actAsDefiner is ActAs for the definer of a view or a trigger, until the scope is restored. Grants belong to a database's
+// name, so a definer usually has none in a copy or after a rename. There it reports false, and the privileges of whoever
+// uses the view or fires the trigger go on counting. So it does if the name that the database had was not recorded.
+func (c *Checker) actAsDefiner(of plan.Definer, database string) (acts bool, _ error) {
+	d := c.lookUp(of.Account)
+	switch {
+	case !system.SameName(of.MadeIn, database) && d.privileges.Count() == 0 && !d.privileges.Database(database).HasPrivileges():
+		return false, nil
+	case !d.exists:
+		return false, errNoDefiner.New("The user specified as a definer ('%s'@'%s') does not exist", of.User, of.Host)
+	}
+	c.scope.definer = d
+	return true, nil
+}
+
+// unchecked reports whether the statement is in a trigger of release 0.1.0, which has no definer, and so has every privilege in its database.
+func (c *Checker) unchecked() bool {
+	return c.scope.inTrigger && c.scope.triggerDefiner == catalog.Account{}
 }
 
 func (c *Checker) has(ctx *sql.Context, p plan.Privilege) bool {
@@ -183,11 +240,11 @@ func (c *Checker) has(ctx *sql.Context, p plan.Privilege) bool {
 
 // AuthorizeCall checks the privilege to call a procedure.
 func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string) error {
-	if err := c.CheckVisible(ctx, database, ""); err != nil || c.scope.inTrigger {
+	if err := c.CheckVisible(ctx, database, ""); err != nil || c.unchecked() {
 		return err
 	}
 	if !c.has(ctx, plan.Privilege{Type: sql.PrivilegeType_Execute, Database: database, Table: name}) {
-		return sqlerr.TableDenied.New("EXECUTE command denied to user '%s' for routine '%s.%s'", c.client.User, database, name)
+		return sqlerr.TableDenied.New("EXECUTE command denied to user '%s' for routine '%s.%s'", c.Actor().User, database, name)
 	}
 	return nil
 }
@@ -196,13 +253,25 @@ func (c *Checker) AuthorizeCall(ctx *sql.Context, database, name string) error {
 type definer struct {
 	catalog.Account
 	privileges mysql_db.PrivilegeSet
+	exists     bool
+}
+
+func (c *Checker) lookUp(name catalog.Account) *definer {
+	const mostKept = 16
+	if version := c.own.Version(); c.definers == nil || version != c.version || len(c.definers) > mostKept {
+		c.definers, c.version = map[catalog.Account]*definer{}, version
+	}
+	if c.definers[name] == nil {
+		privileges, exists := c.PrivilegesOf(name)
+		c.definers[name] = &definer{name, privileges, exists}
+	}
+	return c.definers[name]
 }
 
 // ActAs checks privileges against another account's, until restore is called. One that has been dropped has none.
 func (c *Checker) ActAs(account catalog.Account) (restore func()) {
 	before := c.scope.definer
-	privileges, _ := c.PrivilegesOf(account)
-	c.scope.definer = &definer{account, privileges}
+	c.scope.definer = c.lookUp(account)
 	return func() { c.scope.definer = before }
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -115,6 +116,7 @@ func (p *parser) view(ctx *sql.Context, d *storage.Database, name string) (bind.
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	spec := definition.ViewSpec
-	return bind.Relation{View: bind.ViewOf(spec)}, nil
+	view := bind.ViewOf(definition.ViewSpec)
+	view.Definer = plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}
+	return bind.Relation{View: view}, nil
 }

@@ -86,12 +86,9 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	if err != nil {
 		return err
 	}
-	calledByTrigger := h.access.InTrigger()
 	leave := h.enterRoutine(d, nil)
 	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
 		h.access.ActAs(definer) // until it leaves
-	} else if calledByTrigger {
-		h.access.ActAsTriggerDefiner(d.Name())
 	}
 	result, err := procedure.Call(ctx, h, spec, collation, args)
 	leave()
@@ -161,6 +158,9 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
 	defer h.enterRoutine(d, t)()
+	if err := h.access.ActAsTriggerDefiner(ctx, t.Table, t.MadeIn, t.Privileges); err != nil {
+		return err
+	}
 	// A trigger has savepoints of its own, as in MySQL.
 	defer func(outer []*savepoint) { h.tx.savepoints = outer }(h.tx.savepoints)
 	h.tx.savepoints = nil

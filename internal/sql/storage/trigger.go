@@ -19,6 +19,7 @@ type Trigger struct {
 	catalog.Routine
 	*sqlparser.TriggerSpec // nil if it is Unparsable
 	Table                  string
+	Privileges             []sql.PrivilegeType // see TriggerPrivileges
 	// Unparsable is the error for a stored text that does not parse, which earlier builds could leave.
 	// Such a trigger stops writes to its own table until it is dropped, and nothing else.
 	Unparsable error
@@ -70,12 +71,45 @@ var errUnparsableTrigger = sqlerr.Code{Number: 1602, State: "HY000"}
 func parseTrigger(r catalog.Routine) *Trigger {
 	ddl, err := parseDefinition(r.Create, r.SQLMode)
 	if err == nil {
-		return &Trigger{Routine: r, TriggerSpec: ddl.TriggerSpec, Table: ddl.Table.Name.String()}
+		return &Trigger{Routine: r, TriggerSpec: ddl.TriggerSpec, Table: ddl.Table.Name.String(), Privileges: TriggerPrivileges(ddl.TriggerSpec)}
 	}
 	table := parse.TriggerTable(r.Create, parserOptions(r.SQLMode))
 	return &Trigger{Routine: r, Table: table, Unparsable: errUnparsableTrigger.New(
 		"The stored text of trigger %s on table %s does not parse; run DROP TRIGGER %s, and create it again (%s)",
 		r.Name, table, quoteName(r.Name), sqlerr.Translate(err).Message)}
+}
+
+// TriggerPrivileges returns those that a trigger needs on its own table: TRIGGER, SELECT if it reads OLD or NEW, and UPDATE if it may set NEW.
+func TriggerPrivileges(spec *sqlparser.TriggerSpec) []sql.PrivilegeType {
+	of := func(c *sqlparser.ColName, row string) bool {
+		return c != nil && strings.EqualFold(c.Qualifier.Name.String(), row)
+	}
+	reads, sets := 0, false
+	parse.Inspect(spec, func(node any) {
+		switch node := node.(type) {
+		case sqlparser.ColName:
+			if of(&node, "old") || of(&node, "new") {
+				reads++
+			}
+		case sqlparser.SetVarExpr:
+			if of(node.Name, "new") {
+				reads, sets = reads-1, true // its name is a ColName too
+			}
+		case sqlparser.Call:
+			for _, argument := range node.Params { // which may be for an OUT parameter
+				column, _ := argument.(*sqlparser.ColName)
+				sets = sets || of(column, "new") && spec.Time == sqlparser.BeforeStr
+			}
+		}
+	})
+	needed := []sql.PrivilegeType{sql.PrivilegeType_Trigger}
+	if reads > 0 {
+		needed = append(needed, sql.PrivilegeType_Select)
+	}
+	if sets {
+		needed = append(needed, sql.PrivilegeType_Update)
+	}
+	return needed
 }
 
 // parseTriggers follows FOLLOWS and PRECEDES, which release 0.1.0 left in the text.

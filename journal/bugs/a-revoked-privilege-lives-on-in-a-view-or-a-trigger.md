@@ -1,0 +1,18 @@
+# An account went on using a revoked privilege through its own view or trigger
+
+After `REVOKE`, an account still read a table through the view that it had made, and its trigger still updated that table. The definer's privileges were checked only at creation.
+
+A plan now lists the tables under a view with the view's definer, and a trigger runs as its definer, so the check that every execution makes covers both.
+A trigger also needs `TRIGGER` on its table when it fires, and `SELECT` or `UPDATE` if it uses `OLD` or `NEW`.
+
+Copies are the difficulty. Grants belong to a database's name, so in a branch the definer has none, and every write would fail, even root's. Falling back to the user's privileges whenever
+the definer has none would not do either: after `DROP USER`, a trigger would run with the privileges of whoever fired it. So a view or a trigger records the name that its database had,
+from the cluster version `DefinersGrants` on, and the fallback applies only under another name.
+
+What remains:
+
+- One that was made by an earlier build has no such record, so it falls back if its definer has no privilege left in the database. One of release 0.1.0 has no definer, and is not checked.
+- In a copy, a trigger whose definer was shut out of the source runs again, with the privileges of whoever fires it.
+- In a copy, an account that may use only the view or the trigger's table is refused until the definer is granted its privileges there.
+
+Tests: `sql/wire` definers.txt, "a view stops when its definer loses a privilege" and the two after it; `server` TestInACopyAViewOrATriggerHasItsUsersPrivileges.
