@@ -34,6 +34,7 @@ type client struct {
 	holder        string          // the user whose place it has, which COM_CHANGE_USER does not change
 	unsynced      error           // why the accounts that its login is checked against may be stale
 	collation     sql.CollationID // that it logged in with
+	handshake     *handshake
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*parse.Statement
@@ -56,6 +57,7 @@ func clientOf(conn *mysql.Conn) *client { return conn.ClientData.(*client) }
 func (h handler) NewConnection(conn *mysql.Conn) {
 	c := conn.Conn.(*socket).client
 	c.conn, conn.ClientData = conn, c
+	c.handshake = newHandshake(conn, h.server.cfg.TLS)
 	conn.ConnectionID, conn.StatusFlags = h.server.cfg.Engine.NewConnectionID(), 0
 	if variable.GlobalAutocommit() {
 		conn.StatusFlags = mysql.ServerStatusAutocommit
@@ -83,6 +85,7 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	case !h.server.places.Take(c.holder):
 		return sqlerr.TooManyConnections.New("Too many connections")
 	}
+	c.handshake.finish()
 	c.socket.trust()
 	c.packets = interpose(conn, h.server.budget, c.socket.closed)
 	c.packets.statistics = func() string { return statistics(cfg.Engine.Status()) }

@@ -54,6 +54,7 @@ type Server struct {
 	// places are for clients that have logged in. Others take none, or anybody
 	// who can reach the port could lock everybody out.
 	places *quota.Places
+	lobby  quota.Lobby // has the others
 
 	clients   sync.Map // the set of *client
 	connected atomic.Int64

@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 // A client gets this long, and this many bytes, to log in.
@@ -40,6 +42,8 @@ func (s *Server) admit(conn net.Conn) *socket {
 	c := &client{server: s}
 	c.socket = &socket{Conn: conn, client: c, allowance: loginBytes, accepted: time.Now()}
 	c.socket.closed, c.socket.close = context.WithCancel(context.Background())
+	c.socket.leaveLobby = s.lobby.Enter(c.socket)
+	s.lobby.SpareFiles(quota.FilesInUse(conn), quota.FileLimit())
 	s.clients.Store(c, nil)
 	s.connected.Add(1)
 	s.sockets.Add(1)
@@ -49,12 +53,13 @@ func (s *Server) admit(conn net.Conn) *socket {
 // socket is a client's connection, below any TLS.
 type socket struct {
 	net.Conn
-	client    *client
-	allowance int    // bytes that it may still send before it has logged in
-	opening   []byte // the first that it sent, up to openingBytes
-	trusted   bool
-	released  bool // nothing more is to be read; closeRead alone would let in what has arrived by then
-	accepted  time.Time
+	client     *client
+	allowance  int    // bytes that it may still send before it has logged in
+	opening    []byte // the first that it sent, up to openingBytes
+	trusted    bool
+	released   bool // nothing more is to be read; closeRead alone would let in what has arrived by then
+	accepted   time.Time
+	leaveLobby func()
 
 	reads, writes calls
 
@@ -93,11 +98,13 @@ func (s *socket) Write(p []byte) (written int, err error) {
 }
 
 func (s *socket) trust() {
+	s.leaveLobby()
 	s.trusted = true
 	s.SetDeadline(time.Time{})
 }
 
 func (s *socket) Close() error {
+	s.leaveLobby()
 	s.close()
 	return s.Conn.Close()
 }

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"io"
 	"net"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,4 +87,66 @@ func TestNoScrambleGetsALongPasswordHashed(t *testing.T) {
 			t.Errorf("%s, with no password, got %q", user, got)
 		}
 	}
+}
+
+// expectHangUp must succeed well before the time for logging in is over.
+func (s stranger) expectHangUp() {
+	s.t.Helper()
+	if _, err := io.Copy(io.Discard, s.in); os.IsTimeout(err) {
+		s.t.Fatal("the server is still waiting")
+	}
+}
+
+func TestAStrangerCannotAnnounceALargePacket(t *testing.T) {
+	r := newEncryptingRig(t)
+	r.dial("root@/").must("create user native identified by 'p'", "create user sha identified with caching_sha2_password by 'p'")
+	for _, test := range []struct {
+		name      string
+		encrypted bool
+		user      string // for whom the server asks another question first
+	}{
+		{"the first packet", false, ""}, {"the first inside TLS", true, ""},
+		{"after a switch of plugins", false, "native"}, {"after a switch inside TLS", true, "native"}, {"the password", true, "sha"},
+	} {
+		t.Log(test.name)
+		s := r.greet(test.encrypted)
+		if test.user != "" {
+			if got := s.answer(test.user, "scramble", "caching_sha2_password"); len(got) == 0 || got[0] == 0xff {
+				t.Fatalf("got %q", got)
+			}
+			s.sequence += 2
+		}
+		bytes := allocatedBy(func() {
+			s.Write(header(s.sequence, 1<<24-1))
+			s.expectHangUp()
+		})
+		if bytes >= 1<<24-1 {
+			t.Errorf("four bytes made the server allocate %d MiB", bytes>>20)
+		}
+	}
+}
+
+func TestStrangersGiveWayWhenFilesRunShort(t *testing.T) {
+	const files = 1000
+	r := newRig(t, wire.Config{})
+	var usual syscall.Rlimit
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual)
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
+		t.Skip(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)
+	for last := uintptr(0); last < files*88/100; {
+		filler, err := os.Open(os.DevNull)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer filler.Close()
+		last = filler.Fd()
+	}
+	oldest := r.greet(false)
+	for range 30 { // each takes two files, as both of its ends are in this process
+		r.greet(false)
+	}
+	oldest.expectHangUp()
+	r.dial("root@/d")
 }
