@@ -15,9 +15,15 @@ import (
 	"github.com/soheilhy/cmux"
 
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
-const headerLimit = 10 * time.Second
+// Anybody may connect to --http, so these bound what strangers can hold.
+const (
+	headerLimit       = 10 * time.Second
+	maxHeaderBytes    = 16 << 10
+	maxWebConnections = 256
+)
 
 // newWeb returns a server whose probes work from the start. Neither sends the
 // store anything, so polling them is free, and an outage of the store gets no
@@ -39,13 +45,14 @@ func (p *Process) newWeb() (*http.Server, *http.ServeMux) {
 		probe(func() bool { return p.ready.Load() && !p.clockDisputed() && p.isHomeOf(r.PathValue("database")) })(w, r)
 	})
 	return &http.Server{
-		Handler: mux, ReadHeaderTimeout: headerLimit, IdleTimeout: 5 * time.Minute,
+		Handler: mux, ReadHeaderTimeout: headerLimit, MaxHeaderBytes: maxHeaderBytes, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
 	}, mux
 }
 
 // serveWeb speaks HTTP, and on the same port HTTPS if the node has a certificate.
 func (p *Process) serveWeb(web *http.Server, listener net.Listener) {
+	listener = &webListener{Listener: listener}
 	if p.cfg.TLS != nil {
 		both := cmux.New(listener)
 		both.SetReadTimeout(headerLimit)
@@ -54,6 +61,32 @@ func (p *Process) serveWeb(web *http.Server, listener net.Listener) {
 		go both.Serve()
 	}
 	go web.Serve(listener)
+}
+
+// webListener closes its oldest connection when it has too many. To refuse the newest would let a flood fail the probes.
+type webListener struct {
+	net.Listener
+	lobby quota.Lobby
+}
+
+func (l *webListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	leave := l.lobby.Enter(conn)
+	l.lobby.Thin(min(maxWebConnections, quota.FileLimit()/4))
+	return &webConn{conn.(*net.TCPConn), leave}, nil
+}
+
+type webConn struct {
+	*net.TCPConn
+	leave func()
+}
+
+func (c *webConn) Close() error {
+	c.leave()
+	return c.TCPConn.Close()
 }
 
 func (p *Process) addAdminPages(mux *http.ServeMux) {

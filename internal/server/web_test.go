@@ -3,8 +3,10 @@ package server_test
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -70,6 +72,33 @@ func TestAdminPagesNeedSuper(t *testing.T) {
 	expect("", http.StatusOK, "/healthz", "/readyz", "/metrics")
 	must(t, exec(p, "root:secret", "revoke super on *.* from ops"))
 	expect("ops:pw", http.StatusUnauthorized, admin...)
+}
+
+func TestUnfinishedRequestsAreBounded(t *testing.T) {
+	t.Parallel()
+	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "")
+	must(t, err)
+	pad := func(r *http.Request) { r.Header.Set("Padding", strings.Repeat("a", 100<<10)) }
+	if status, _ := get(t, site(p)+"/healthz", "", pad); status != http.StatusRequestHeaderFieldsTooLarge {
+		t.Errorf("a request with 100 KiB of headers got %d", status)
+	}
+	var oldest net.Conn
+	for range 300 {
+		conn, err := net.Dial("tcp", p.HTTPAddr.String())
+		must(t, err)
+		defer conn.Close()
+		if oldest == nil { // once it has been answered, it may idle for minutes
+			oldest = conn
+			conn.Write([]byte("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n"))
+		}
+	}
+	oldest.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := io.Copy(io.Discard, oldest); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the oldest of 300 connections was kept")
+	}
+	if status, _ := get(t, site(p)+"/healthz", ""); status != http.StatusOK {
+		t.Errorf("a probe got %d", status)
+	}
 }
 
 func TestNoPasswordDoesOnlyOnThisMachine(t *testing.T) {
