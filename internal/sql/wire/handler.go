@@ -241,7 +241,6 @@ func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
 	}
 	s := c.session.Load()
 	st, err := s.Prepare(c.packets.prepareText)
-	c.packets.prepareText = ""
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ type packets struct {
 	closed context.Context
 	// longData returns how much the library holds of parameters that were sent ahead.
 	longData func() int
+	// dropParameters makes the library forget those of a statement.
+	dropParameters func(statement uint32)
 	// sender and awaitMemory are the session's: see Session.Sender and Session.AwaitMemory.
 	sender      func() quota.Sender
 	awaitMemory func(context.Context, func(context.Context) error) error
@@ -61,6 +63,7 @@ type packets struct {
 	fileSender  quota.Sender
 	due         time.Time // when the client must have sent what the reservation is for
 
+	executed    uint32 // the statement of the current COM_STMT_EXECUTE, or zero
 	prepareText string // of the last COM_STMT_PREPARE
 	changeUser  []byte // the COM_CHANGE_USER that the library has been told is a reset
 	denied      bool   // it failed, so no command may follow
@@ -81,6 +84,11 @@ func interpose(c *mysql.Conn, budget *quota.Packets, closed context.Context) *pa
 			}
 		}
 		return n
+	}
+	p.dropParameters = func(statement uint32) {
+		if prepared := c.PrepareData[statement]; prepared != nil {
+			clear(prepared.BindVars)
+		}
 	}
 	c.Conn, *buffer = p, nil
 	return p
@@ -151,7 +159,10 @@ func (p *packets) peekHeader() (size int, sequence byte, err error) {
 
 // endMessage gives back the memory of a command that has been answered.
 func (p *packets) endMessage() {
-	p.bytes, p.muted, p.changeUser, p.unseen = 0, false, nil, 0
+	if p.executed != 0 {
+		p.dropParameters(p.executed) // the library keeps those of a packet that it could not parse
+	}
+	p.bytes, p.muted, p.changeUser, p.unseen, p.executed, p.prepareText = 0, false, nil, 0, 0, ""
 	if p.ahead {
 		p.bytes = p.longData()
 		p.ahead = p.bytes > 0
@@ -230,6 +241,11 @@ func (p *packets) inspectCommand(size int) error {
 		// would use the session from a second goroutine, and lose its errors.
 		if len(head) > cursorFlags {
 			head[cursorFlags] = mysql.NoCursor
+			p.executed = binary.LittleEndian.Uint32(head[headerBytes+1:])
+		}
+	case mysql.ComInitDB:
+		if size > loginBytes { // the library keeps the name, even if there is no such database
+			return p.refuse(sqlerr.PacketTooLarge.New("COM_INIT_DB is too large"), 0)
 		}
 	case mysql.ComPrepare:
 		if p.more {
