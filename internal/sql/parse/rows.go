@@ -38,6 +38,7 @@ func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest s
 	if len(text) < minAbridgedBytes {
 		return nil, ""
 	}
+	wholeBytes := len(text)
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
 	start := startOfRows(text)
 	if start < 0 {
@@ -55,11 +56,12 @@ func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest s
 	if parsed == 0 || end < len(text) && !c.skip(';') {
 		return nil, ""
 	}
-	s, err := ParseOne(text[:parsed], options)
+	own := detach(text[:end], wholeBytes)
+	s, err := ParseOne(own[:parsed], options)
 	if err != nil || !insertsRows(s.AST, parsedRows) {
 		return nil, ""
 	}
-	s.Text, s.Rows, rows.text = strings.TrimRight(text[:end], blanks), rows, text[start:end]
+	s.Text, s.Rows, rows.text = strings.TrimRight(own, blanks), rows, own[start:]
 	return s, strings.TrimLeft(text[end:], separators)
 }
 

@@ -6,7 +6,9 @@
 // all of that parser's faults are repaired. A template has placeholders for its constants
 // (auto-parameterisation), so statements that differ only in those are parsed and planned once.
 //
-// Invariant: a Statement that comes from a Cache is shared between sessions, and is never modified.
+// Invariants:
+//   - A Statement that comes from a Cache is shared between sessions, and is never modified.
+//   - A Statement keeps alive at most about twice its Text, however long the text that it was parsed from.
 package parse
 
 import (
@@ -69,8 +71,10 @@ func Parse(text string, options sqlparser.ParserOptions) (s *Statement, rest str
 }
 
 func parse(text string, from origin) (s *Statement, rest string, err error) {
+	wholeBytes := len(text)
 	text = strings.TrimLeft(text, separators)
 	if s, rest := parseBoundary(text); s != nil {
+		s.Text = detach(s.Text, wholeBytes)
 		return s, rest, nil
 	}
 	l := newLexer(text, from.options())
@@ -82,6 +86,11 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		return nil, "", err
 	}
 	end := l.at
+	// One separator is left, as it may be part of a comment's opening.
+	if own := min(end, len(strings.TrimRight(text[:end], separators))+1); isSliver(own, wholeBytes) {
+		s, rest, err = parse(strings.Clone(text[:own]), from) // so that the tree too refers only to the copy
+		return s, strings.TrimLeft(text[own-len(rest):], separators), err
+	}
 	s = &Statement{origin: from, shape: new(atomic.Pointer[string])}
 	if alter, ok := alterReadOnlyFrom(tokens); ok {
 		s.AST = alter
@@ -108,6 +117,17 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		s.Text = strings.TrimRight(text[:end], separators)
 	}
 	return s, strings.TrimLeft(text[end:], separators), nil
+}
+
+// isSliver reports whether keeping a part of a text would keep far more memory than the part's length accounts for.
+func isSliver(partBytes, wholeBytes int) bool { return wholeBytes-partBytes > max(partBytes, 1<<10) }
+
+// detach returns part, which is cut from a text of so many bytes, or a copy if it is only a sliver of that.
+func detach(part string, wholeBytes int) string {
+	if isSliver(len(part), wholeBytes) {
+		return strings.Clone(part)
+	}
+	return part
 }
 
 // complete finishes a statement that has its AST from the parser.

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -82,6 +84,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	if len(name.Lock) > namedlock.MaxNameBytes {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
 	}
+	name.Lock = strings.Clone(name.Lock) // it may have been cut from a long string
 	v, err := f.eval(ctx, s, name, seconds)
 	a.Fail(err)
 	return v

@@ -9,6 +9,7 @@
 package variable
 
 import (
+	"bytes"
 	"iter"
 	"maps"
 	"strings"
@@ -101,6 +102,12 @@ func (s *Set) Put(x Name, to Value) (err error) {
 			s.noteChange(x)
 		}
 	}()
+	switch v := to.v.(type) { // it may have been cut from a longer string, which nothing would account for
+	case string:
+		to.v = strings.Clone(v)
+	case []byte:
+		to.v = bytes.Clone(v)
+	}
 	if !x.system {
 		s.charge(x, expr.ValueBytes(to.v))
 		return s.base.SetUserVariable(s.ctx, x.name, to.v, to.t)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -200,7 +201,13 @@ func (h handler) ComQuery(_ context.Context, conn *mysql.Conn, text string, send
 }
 
 func (h handler) ComMultiQuery(_ context.Context, conn *mysql.Conn, text string, send mysql.ResultSpoolFn) (string, error) {
-	return clientOf(conn).query(text, true, send)
+	c := clientOf(conn)
+	c.packets.textBytes = max(c.packets.textBytes, len(text))
+	rest, err := c.query(text, true, send)
+	if len(rest) < c.packets.textBytes/2 { // or a later statement that is kept would keep the earlier ones
+		rest, c.packets.textBytes = strings.Clone(rest), 0
+	}
+	return rest, err
 }
 
 // query runs the first statement of text. The first to fail is the last to run.

@@ -32,6 +32,7 @@ type rig struct {
 	t      testing.TB
 	store  *simstore.Store
 	engine *session.Engine
+	front  *session.Engine // that clients connect to, which is engine unless statements are forwarded
 	node   *hosting.Node
 	server *wire.Server
 	addr   string
@@ -63,7 +64,7 @@ func (r *rig) listen(cfg wire.Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg.Logger = slog.Default()
+	r.front, cfg.Logger = cfg.Engine, slog.Default()
 	cfg.PacketBytes, cfg.MaxConnections = cmp.Or(cfg.PacketBytes, 64<<20), cmp.Or(cfg.MaxConnections, 1000)
 	if r.server, err = wire.Start(listener, cfg); err != nil {
 		t.Fatal(err)

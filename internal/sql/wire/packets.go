@@ -64,6 +64,7 @@ type packets struct {
 	due         time.Time // when the client must have sent what the reservation is for
 
 	executed    uint32 // the statement of the current COM_STMT_EXECUTE, or zero
+	textBytes   int    // of the string that the current COM_QUERY's remaining statements are part of
 	prepareText string // of the last COM_STMT_PREPARE
 	changeUser  []byte // the COM_CHANGE_USER that the library has been told is a reset
 	denied      bool   // it failed, so no command may follow
@@ -162,7 +163,8 @@ func (p *packets) endMessage() {
 	if p.executed != 0 {
 		p.dropParameters(p.executed) // the library keeps those of a packet that it could not parse
 	}
-	p.bytes, p.muted, p.changeUser, p.unseen, p.executed, p.prepareText = 0, false, nil, 0, 0, ""
+	p.bytes, p.muted, p.changeUser, p.unseen = 0, false, nil, 0
+	p.executed, p.textBytes, p.prepareText = 0, 0, ""
 	if p.ahead {
 		p.bytes = p.longData()
 		p.ahead = p.bytes > 0
