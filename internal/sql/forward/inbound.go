@@ -17,21 +17,23 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 const (
-	// An Inbound caches the statements that it may be sent again, and so their plans.
-	maxKept      = 256
-	maxKeptBytes = 16 << 10
 	// goodbyeLimit is how long a node that is stopping waits for its last words to arrive.
 	goodbyeLimit = 2 * time.Second
 )
 
 // Session runs the statements that arrive on one link.
 type Session interface {
+	// Decode is parse.Decode, within the node's memory.
+	Decode(statement []byte) (*parse.Statement, error)
 	// Handle runs a request, and may send rows ahead of its reply.
 	Handle(request *Request, stream func(*sqltypes.Result) error) Reply
+	// FinishStatement gives back the memory of a request and its reply.
+	FinishStatement()
 	// Sender says whom the next request is charged to.
 	Sender() quota.Sender
 	// AwaitMemory calls wait, which gets memory for the next request, and may end that with txn.ErrHoldingUp.
@@ -49,7 +51,6 @@ type Inbound struct {
 	conn     *rpc.Stream
 	session  Session
 	requests atomic.Uint64
-	kept     map[string]*parse.Statement
 	file     *file // the last that the running statement asked for
 
 	reservation *quota.Reservation
@@ -92,7 +93,7 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 		return noMemory
 	})
 	if noMemory != nil {
-		return in.skip(size, noMemory)
+		return in.decline(noMemory, size)
 	}
 	if err == nil && size == 1 && data[0] == waitingTag {
 		if err = in.shareWait(ctx); err == nil {
@@ -107,10 +108,13 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 	}
 	r := reader{codec.NewReader(data)}
 	request, encoded := r.request()
-	if err = r.Finish(); err == nil {
-		request.Statement, err = in.statement(encoded)
+	if err := r.Finish(); err != nil {
+		return err
 	}
-	if err != nil {
+	defer in.session.FinishStatement()
+	if request.Statement, err = in.session.Decode(encoded); errors.Is(err, workmem.ErrExhausted) {
+		return in.decline(err, 0)
+	} else if err != nil {
 		return err
 	}
 	in.requests.Add(1)
@@ -129,23 +133,6 @@ func (in *Inbound) interrupt(request uint64) {
 	} else if in.requests.Load() == request {
 		in.session.Interrupt()
 	}
-}
-
-func (in *Inbound) statement(encoded []byte) (*parse.Statement, error) {
-	if st := in.kept[string(encoded)]; st != nil {
-		return st, nil
-	}
-	st, err := parse.Decode(encoded)
-	if err == nil && st.Reusable() && len(encoded) <= maxKeptBytes {
-		for victim := range in.kept { // one at random
-			if len(in.kept) >= maxKept {
-				delete(in.kept, victim)
-			}
-			break
-		}
-		in.kept[string(encoded)] = st
-	}
-	return st, err
 }
 
 func (in *Inbound) stream(rows *sqltypes.Result) error {

@@ -21,8 +21,11 @@ type fragileSession struct {
 	closed chan<- struct{}
 }
 
-func (fragileSession) Kill()    {}
-func (s fragileSession) Close() { s.closed <- struct{}{} }
+func (fragileSession) Decode(data []byte) (*parse.Statement, error) { return parse.Decode(data) }
+
+func (fragileSession) FinishStatement() {}
+func (fragileSession) Kill()            {}
+func (s fragileSession) Close()         { s.closed <- struct{}{} }
 
 func (fragileSession) Handle(request *Request, _ func(*sqltypes.Result) error) Reply {
 	if request.Statement.Text == parse.Use("bug").Text {

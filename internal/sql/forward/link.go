@@ -72,6 +72,8 @@ func (l *Link) Close() { l.conn.Close() }
 type Client struct {
 	Stream   func(*sqltypes.Result) error
 	ReadFile func(name string) (io.ReadCloser, error)
+	// Admit, if it is set, waits for room for a reply or a batch of rows, before that is received.
+	Admit func(bytes int) error
 }
 
 // Run sends a request and waits for its reply. If ctx ends, the statement is
@@ -86,7 +88,7 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 		return Reply{}, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
 	for {
-		data, err := l.conn.Receive()
+		data, err := l.conn.ReceiveWithin(client.Admit)
 		if err != nil {
 			return Reply{}, err
 		}

@@ -22,7 +22,7 @@ import (
 //	                      <-           waitEndedTag, with whether the wait holds up others: at once if it does
 //	doneWaitingTag        ->           or else now
 
-// Refusal is the error of a request that the other node did not read. Its session there is as it was, and the link may still be used.
+// Refusal is the error of a request that the other node had no memory for. Its session there is as it was, and the link may still be used.
 type Refusal struct{ Why *mysql.SQLError }
 
 func (r *Refusal) Error() string { return r.Why.Error() }
@@ -108,10 +108,10 @@ func (in *Inbound) reserve(ctx context.Context, bytes int) error {
 	})
 }
 
-// skip answers a request that got no memory, without keeping any of it.
-func (in *Inbound) skip(bytes int, why error) error {
+// decline answers a request that got no memory, and has not been run.
+func (in *Inbound) decline(why error, unreadBytes int) error {
 	in.requests.Add(1)
-	if !in.Peer().Supports(version.MemoryWaits) || in.server.closing.Err() != nil || in.conn.Discard(bytes) != nil {
+	if !in.Peer().Supports(version.MemoryWaits) || in.server.closing.Err() != nil || in.conn.Discard(unreadBytes) != nil {
 		in.sayGoodbye()
 		return why
 	}

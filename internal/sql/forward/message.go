@@ -113,7 +113,7 @@ const (
 	waitingTag
 	doneWaitingTag
 	waitEndedTag
-	refusedTag // in place of a reply: an error, for a request that was not read
+	refusedTag // in place of a reply: an error, for a request that got no memory
 )
 
 // frame appends fields. Numbers are uvarints, and strings and lists have their length in front.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/cluster/rpc"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
@@ -66,7 +65,7 @@ func (s *Server) admit() bool {
 }
 
 func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
-	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation(), kept: map[string]*parse.Statement{}}
+	in := &Inbound{server: s, conn: conn, reservation: s.budget.NewReservation()}
 	if conn.ReceiveJSON(&in.Identity) != nil {
 		return
 	}

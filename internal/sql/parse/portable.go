@@ -98,31 +98,51 @@ func (s *Statement) EncodedBytes() int {
 }
 
 // Decode is the inverse of Append.
-func Decode(data []byte) (*Statement, error) {
+func Decode(data []byte) (*Statement, error) { return decode(data, parseOne) }
+
+// Decode is the package's Decode. Before it parses anything, it passes the statement's TreeBytes to afford.
+func (c *Cache) Decode(data []byte, afford func(bytes int64) error) (*Statement, error) {
+	return decode(data, func(text string, from origin) (*Statement, error) {
+		cacheable := from&(prepared|forShare) == prepared
+		if cacheable && len(text) <= maxCachedBytes {
+			if s, _ := c.known.Get(cacheKey{text, from.options()}); s != nil {
+				return s, nil
+			}
+		}
+		if err := afford(TreeBytes(text, from.options())); err != nil {
+			return nil, err
+		} else if cacheable {
+			return c.Prepare(text, from.options())
+		}
+		return parseOne(text, from)
+	})
+}
+
+func decode(data []byte, parse func(string, origin) (*Statement, error)) (*Statement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("a statement is missing")
 	}
 	from, data := origin(data[0]), data[1:]
 	if from&hasDatabase == 0 {
-		return decodeText(string(data), from)
+		return decodeText(string(data), from, parse)
 	}
 	length, n := binary.Uvarint(data)
 	if n <= 0 || length > uint64(len(data)-n) {
 		return nil, errors.New("a statement's database is cut short")
 	}
 	database, text := data[n:][:length], data[n:][length:]
-	s, err := decodeText(string(text), from&^hasDatabase)
+	s, err := decodeText(string(text), from&^hasDatabase, parse)
 	if err != nil {
 		return nil, err
 	}
 	return s.InDatabase(string(database)), nil
 }
 
-func decodeText(text string, from origin) (*Statement, error) {
+func decodeText(text string, from origin, parse func(string, origin) (*Statement, error)) (*Statement, error) {
 	if from&prepared == 0 {
 		if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
 			return s, nil
 		}
 	}
-	return parseOne(text, from)
+	return parse(text, from)
 }

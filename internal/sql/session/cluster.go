@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -66,10 +67,14 @@ func (e *Engine) nodeOf(connection uint32) rpc.ID {
 	return ""
 }
 
+// Decode implements forward.Session.
+func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
+	return s.engine.statements.Decode(statement, func(bytes int64) error { return s.memory.Afford(s.process.Context(), bytes) })
+}
+
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
 	req := &request{statement: message.Statement, args: message.Args, describe: message.Describe, Progress: message.Progress}
-	defer s.FinishStatement()
 	var result *Result
 	var err error
 	if message.State != nil {

@@ -58,6 +58,15 @@ func (s *Session) FinishStatement() {
 // Pass implements row.Meter.
 func (s *Session) Pass(ctx context.Context, bytes int64) error { return s.memory.Pass(ctx, bytes) }
 
+// admitReply waits for room for what another node has answered. An interrupted statement is still
+// answered, so KILL QUERY does not end the wait. A small reply never waits, as it may report a commit.
+func (s *Session) admitReply(bytes int) error {
+	if bytes <= quota.FreePacketBytes {
+		return nil
+	}
+	return s.memory.Pass(s.process.Context(), int64(bytes))
+}
+
 // Sender says whom the session's next large packet is charged to.
 func (s *Session) Sender() quota.Sender {
 	client := s.process.Client

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
 // In a cluster, a session lives on the node that its client is connected to. When
@@ -202,6 +203,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 			involved = true
 			return s.conn.ReadFile(name)
 		},
+		Admit: s.admitReply,
 	})
 	if refusal, ok := errors.AsType[*forward.Refusal](err); ok {
 		if r.remote.stale {
@@ -211,7 +213,10 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	} else if err == nil {
 		err = s.adopt(&reply.State)
 	}
-	if err != nil {
+	if errors.Is(err, workmem.ErrExhausted) && !mayCommit && !s.tx.open && s.vars.Autocommit && !r.remote.flags.Has(forward.Locking) {
+		r.closeLink() // which loses nothing but this statement
+		return nil, err
+	} else if err != nil {
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
 	s.prepared.completeFrom(peer, runs)
