@@ -29,7 +29,11 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 	case sqltypes.IsFloat(t):
 		return parseFloat(text)
 	case sqltypes.IsIntegral(t), t == sqltypes.Decimal:
-		n, t, err := parseNumber(text)
+		parse := parseNumber
+		if t == sqltypes.Decimal {
+			parse = parseExact
+		}
+		n, t, err := parse(text)
 		if err == nil && kindOf(t) == kindDecimal && t != longLiteral() {
 			t = decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t)) // the widest with its scale
 		}
@@ -60,13 +64,24 @@ func parseNumber(text string) (any, sql.Type, error) {
 		return n, types.Int64, nil
 	} else if n, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return n, types.Uint64, nil
-	} else if number, rest := cutNumber(text); number == "" || rest != "" || strings.ContainsAny(text, "eE") {
+	} else if strings.ContainsAny(text, "eE") {
+		return parseFloat(text)
+	}
+	return parseExact(text)
+}
+
+// parseExact reads a decimal, with or without a point or an exponent. Only one that is too large becomes a double.
+func parseExact(text string) (any, sql.Type, error) {
+	if number, rest := cutNumber(text); number == "" || rest != "" {
 		return parseFloat(text)
 	}
 	d := parseDecimal(text)
 	if magnitude(d) > workingDigits {
 		return parseFloat(text)
-	} else if -d.Exponent > maxScale && magnitude(d) <= maxPrecision-maxScale {
+	} else if d.Exponent > 0 {
+		d = rescale(d, 0, halfAway)
+	}
+	if -d.Exponent > maxScale && magnitude(d) <= maxPrecision-maxScale {
 		return d, longLiteral(), nil
 	}
 	return d, decimalType(max(magnitude(d), 1), int(-d.Exponent), false), nil
