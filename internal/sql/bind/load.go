@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -18,6 +19,13 @@ func (b *binder) load(s *scope, ast *sqlparser.Load) {
 	w, t := b.insertion(s, ast.Table, ast.IgnoreOrReplace == sqlparser.ReplaceStr, false)
 	w.Ignore = w.Kind != plan.Replace // as the server cannot stop the client in the middle of its file
 	w.File, w.Rows = fileFormat(ast), [][]expr.Expr{nil}
+	w.File.Charset = b.fileCharset(ast.Charset)
+	w.File.Variable = types.CreateLongText(w.File.Charset.DefaultCollation())
+	if w.File.Charset == sql.CharacterSet_binary {
+		w.File.Variable = types.LongBlob
+	} else if w.File.Charset == b.ctx.GetCollation().CharacterSet() {
+		w.File.Variable = textType(b.ctx)
+	}
 	b.loadFields(w, t, ast.Columns)
 	for _, assignment := range ast.SetExprs {
 		ordinal := columnNamed(t.row.alone(), assignment.Name).ordinal
@@ -45,7 +53,7 @@ func (b *binder) loadFields(w *plan.Write, t *target, list sqlparser.Columns) {
 			fail(sqlerr.Syntax.New("A field cannot be loaded into %s; use a column or a user variable", name))
 		case isVariable && t.row.alone().find(reference, inFieldList) == nil:
 			w.Fields = append(w.Fields, plan.Field{Ordinal: -1, Variable: v.name})
-			b.declareText(v.name)
+			b.declareText(v.name, w.File.Variable)
 		default:
 			ordinal := columnNamed(t.row.alone(), reference).ordinal
 			if t.isGenerated(ordinal) {
@@ -57,8 +65,8 @@ func (b *binder) loadFields(w *plan.Write, t *target, list sqlparser.Columns) {
 }
 
 // declareText makes a user variable a string before SET is bound, since a variable has the type of its value.
-func (b *binder) declareText(variable string) {
-	if err := b.ctx.SetUserVariable(b.ctx, variable, "", textType(b.ctx)); err != nil {
+func (b *binder) declareText(variable string, t sql.Type) {
+	if err := b.ctx.SetUserVariable(b.ctx, variable, "", t); err != nil {
 		fail(err)
 	}
 }
@@ -90,11 +98,26 @@ func fileFormat(ast *sqlparser.Load) *plan.File {
 	if ast.IgnoreNum != nil {
 		f.IgnoreLines, _ = strconv.ParseInt(string(ast.IgnoreNum.Val), 10, 64) // the largest, if it is larger
 	}
-	if ast.Charset != "" {
-		f.Charset = must(sql.ParseCharacterSet(ast.Charset))
-		if f.Charset.Encoder() == nil {
-			refuse("LOAD DATA in character set %s is not supported; convert the file to utf8mb4", ast.Charset)
-		}
-	}
 	return f
+}
+
+// FileReader is a session that knows in which character set a file is, if its LOAD DATA does not say.
+type FileReader interface {
+	FileCharset(*sql.Context) (string, error)
+}
+
+func (b *binder) fileCharset(named string) sql.CharacterSetID {
+	if session, ok := b.ctx.Session.(FileReader); ok && named == "" {
+		named = must(session.FileCharset(b.ctx))
+	}
+	switch charset := must(sql.ParseCharacterSet(named)); charset {
+	case sql.CharacterSet_Unspecified, sql.CharacterSet_utf8mb3: // which may hold more than it should
+		return sql.CharacterSet_utf8mb4
+	default:
+		// As in MySQL, a file is split at single bytes, which would cut the characters of a wide set apart.
+		if charset.Encoder() == nil || charset == sql.CharacterSet_utf16 || charset == sql.CharacterSet_utf32 {
+			refuse("LOAD DATA in character set %s is not supported; give a file in UTF-8, and say CHARACTER SET utf8mb4", named)
+		}
+		return charset
+	}
 }

@@ -62,6 +62,14 @@ func encodeIn(charset sql.CharacterSetID, text string) string {
 	return encodings.BytesToString(charset.Encoder().EncodeReplaceUnknown(asBytes(text)))
 }
 
+// Decode returns as UTF-8 some text in a character set, or false if it is no such text.
+func Decode(charset sql.CharacterSetID, raw string) (string, bool) {
+	if charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_utf8mb3 || raw == "" {
+		return raw, utf8.ValidString(raw)
+	}
+	return decodeFrom(charset, raw)
+}
+
 // decodeFrom is the reverse of encodeIn. It returns false if raw is no text in that character set.
 func decodeFrom(charset sql.CharacterSetID, raw string) (string, bool) {
 	if charset == sql.CharacterSet_binary {

@@ -89,7 +89,8 @@ type Literals interface {
 // File is the client's file in a LOAD DATA LOCAL.
 type File struct {
 	Name        string
-	Charset     sql.CharacterSetID // unspecified if the bytes are to be taken as they are
+	Charset     sql.CharacterSetID // binary if each field is in that of its column
+	Variable    sql.Type           // of a field that is read into a variable
 	IgnoreLines int64
 
 	FieldsTerminatedBy, EnclosedBy, EscapedBy string

@@ -220,10 +220,10 @@ func defaultOf(x assignment) (any, error) {
 func counterpartOf(x assignment) (assignment, error) {
 	name, _ := x.value.(string)
 	switch x.name {
-	case "character_set_connection", "character_set_server":
+	case "character_set_connection", "character_set_server", "character_set_database":
 		charset, err := sql.ParseCharacterSet(name)
 		return assignment{name: strings.Replace(x.name, "character_set", "collation", 1), value: charset.DefaultCollation().Name()}, err
-	case "collation_connection", "collation_server":
+	case "collation_connection", "collation_server", "collation_database":
 		collation, err := sql.ParseCollation("", name, false)
 		return assignment{name: strings.Replace(x.name, "collation", "character_set", 1), value: collation.CharacterSet().Name()}, err
 	}

@@ -42,6 +42,16 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	return s.vars.GetSystem(ctx, name)
 }
 
+// FileCharset implements bind.FileReader. It is the current database's character set, unless the
+// session has set @@character_set_database, as mysqlimport does to keep a file from being converted.
+func (s *Session) FileCharset(ctx *sql.Context) (string, error) {
+	if s.vars.FileCharset != "" {
+		return s.vars.FileCharset, nil
+	}
+	collation, err := s.databases.currentCollation(ctx)
+	return collation.CharacterSet().Name(), err
+}
+
 // SetSessionVariable implements sql.Session.
 func (s *Session) SetSessionVariable(_ *sql.Context, name string, v any) error {
 	if err := variable.CheckSystem(name, v); err != nil {

@@ -15,11 +15,11 @@ var table = []group{
 	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
 	{honoured, "the session converts latin1; in any other that is not UTF-8 or binary, it refuses text that is not ASCII", `character_set_client`},
+	{honoured, "it reports the current database's, but LOAD DATA reads files in the one that was set", `character_set_database collation_database`},
 
 	{harmless, "every transaction is serializable, which each level allows", `transaction_isolation tx_isolation`},
 	{harmless, "it permits a shortcut, and none is taken", `
 		unique_checks max_sort_length windowing_use_high_precision information_schema_stats_expiry`},
-	{harmless, "it only reports the current database's, which ALTER DATABASE changes", `character_set_database collation_database`},
 	{harmless, "it changes only the wording of messages and definitions, or which notes are listed", `
 		end_markers_in_json lc_messages max_error_count print_identified_with_as_hex show_create_table_skip_secondary_engine
 		show_create_table_verbosity show_old_temporals sql_notes sql_quote_show_create sql_warnings`},

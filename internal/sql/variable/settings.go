@@ -32,6 +32,7 @@ type Settings struct {
 	SlowAfter                 time.Duration
 	SchemaLockTimeout         time.Duration
 	Encoding                  Encoding
+	FileCharset               string // @@character_set_database, if it has been set
 	SelectLimit               int64
 	sqlMode                   any
 	Parser                    sqlparser.ParserOptions
@@ -77,6 +78,10 @@ func (s *Set) load() {
 	s.SchemaLockTimeout = min(s.LockTimeout, seconds("lock_wait_timeout"))
 	s.SlowAfter = time.Duration(get(slowAfterVariable).(float64) * float64(time.Second))
 	s.Encoding = encodingOf(get("character_set_client"))
+	// The stock collation is not the default one of its character set, so setting any character set changes one of the two.
+	if charset := get("character_set_database"); charset != defaultVariables["character_set_database"] || get("collation_database") != defaultVariables["collation_database"] {
+		s.FileCharset, _ = charset.(string)
+	}
 	s.Location, _ = zone.Parse(get(timeZoneVariable).(string))
 	s.TextType = types.CreateLongText(s.base.GetCollation())
 	s.SkippedPasses = strings.FieldsFunc(get(skipPassesVariable).(string), func(r rune) bool { return r == ',' || r == ' ' })

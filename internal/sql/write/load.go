@@ -2,7 +2,6 @@ package write
 
 import (
 	"io"
-	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -15,6 +14,7 @@ import (
 var (
 	tooFewFields  = sqlerr.Code{Number: 1261, State: "01000"}
 	tooManyFields = sqlerr.Code{Number: 1262, State: "01000"}
+	invalidText   = sqlerr.Code{Number: 1300, State: "HY000"}
 )
 
 // readFile prepares a row for each line of the client's file.
@@ -36,7 +36,8 @@ func (r *run) readFile() (err error) {
 	for left := r.File.IgnoreLines; left > 0 && !lines.atEnd(); left-- {
 		lines.skipLine()
 	}
-	buffer, texts := make([]any, len(r.Fields)+1), slices.Repeat([]sql.Type{types.LongText}, len(r.Fields))
+	buffer := make([]any, len(r.Fields)+1)
+	charsets, fieldTypes := r.describeFields()
 	for err == nil {
 		var fields []any
 		if fields, err = lines.line(buffer); err == io.EOF {
@@ -46,27 +47,52 @@ func (r *run) readFile() (err error) {
 			err = r.tolerate(tooManyFields.New("Row %d was truncated; it contained more data than there were input columns", r.records+1))
 		}
 		if err == nil {
-			r.decodeFields(fields)
-			err = r.prepareNew(fields, texts, r.Rows[0])
+			err = r.decodeFields(fields, charsets)
+		}
+		if err == nil {
+			err = r.prepareNew(fields, fieldTypes, r.Rows[0])
 		}
 	}
 	return err
 }
 
-// decodeFields turns the file's character set into UTF-8, except for the columns that hold bytes.
-func (r *run) decodeFields(fields []any) {
-	if r.File.Charset == sql.CharacterSet_Unspecified {
-		return
-	}
-	for i, field := range r.Fields[:min(len(fields), len(r.Fields))] {
-		text, ok := fields[i].(string)
-		if !ok || field.Ordinal >= 0 && holdsBytes(r.targets[0].columns[field.Ordinal].Type) {
-			continue
+// describeFields returns the character set in which to read each field, and the type that it then has.
+func (r *run) describeFields() (charsets []sql.CharacterSetID, fieldTypes []sql.Type) {
+	for _, field := range r.Fields {
+		charset, t := r.File.Charset, sql.Type(types.LongText)
+		if field.Variable != "" {
+			t = r.File.Variable
+		} else if field.Ordinal < 0 || holdsBytes(r.targets[0].columns[field.Ordinal].Type) {
+			charset = sql.CharacterSet_binary
+		} else if column, ok := r.targets[0].columns[field.Ordinal].Type.(sql.TypeWithCollation); ok && charset == sql.CharacterSet_binary {
+			charset = column.Collation().CharacterSet()
 		}
-		if decoded, ok := r.File.Charset.Encoder().Decode([]byte(text)); ok {
-			fields[i] = string(decoded)
+		charsets, fieldTypes = append(charsets, charset), append(fieldTypes, t)
+	}
+	return charsets, fieldTypes
+}
+
+// decodeFields turns text into UTF-8. Even with IGNORE it refuses a column a field that is no text in
+// its character set: the whole file is then in another, and each value would be cut at its first accent.
+func (r *run) decodeFields(fields []any, charsets []sql.CharacterSetID) error {
+	for i, charset := range charsets[:min(len(fields), len(charsets))] {
+		raw, ok := fields[i].(string)
+		toVariable := r.Fields[i].Variable != ""
+		switch {
+		case !ok:
+		case charset == sql.CharacterSet_binary && toVariable:
+			fields[i] = []byte(raw)
+		case charset == sql.CharacterSet_binary:
+		default:
+			if text, valid := expr.Decode(charset, raw); valid {
+				fields[i] = text
+			} else if !toVariable { // whose bytes may be on their way to a BLOB
+				return invalidText.New("Invalid %s character string for column '%s' at row %d; name the file's encoding with CHARACTER SET",
+					charset.Name(), r.targets[0].columns[r.Fields[i].Ordinal].Name, r.records+1)
+			}
 		}
 	}
+	return nil
 }
 
 func holdsBytes(t sql.Type) bool {

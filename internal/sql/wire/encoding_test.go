@@ -1,0 +1,58 @@
+package wire_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/sql/wire"
+)
+
+func TestLoadDataReadsAFileInItsCharacterSet(t *testing.T) {
+	const latin1, utf8, whole = "caf\xe9 au lait\n", "café au lait\n", "(café au lait)"
+	r := newRig(t, wire.Config{})
+	defer mysql.DeregisterReaderHandler(t.Name())
+	for _, test := range []struct{ database, column, file, clauses, want string }{
+		{"latin1", "varchar(20)", latin1, "", whole},
+		{"latin1", "varchar(20) character set utf8mb4", latin1, "", whole},
+		{"latin1", "varchar(20)", utf8, "character set utf8mb4", whole},
+		{"latin1", "blob", latin1, "", "(caf\xe9 au lait)"},
+		{"latin1", "blob", latin1, "(@s) set s = @s", "(caf\xe9 au lait)"},
+		{"latin1", "text", latin1, "(@s) set s = if(@s = s or @s = '', null, @s)", whole},
+		{"utf8mb4", "text character set latin1", latin1, "character set binary", whole},
+		{"utf8mb4", "enum('x', 'café au lait') character set latin1", latin1, "character set binary", whole},
+		{"utf8mb4", "text", utf8, "character set binary", whole},
+		{"utf8mb4", "int", "12\n", "character set binary", "(12)"},
+		{"utf8mb4", "text", latin1, "character set binary (@s) set s = convert(@s using latin1)", whole},
+		{"utf8mb4", "blob", latin1, "(@s) set s = @s", "(caf\xe9 au lait)"},
+		{"utf8mb4", "text", latin1, "", "error 1300"},
+		{"utf8mb4", "text", latin1, "character set binary", "error 1300"},
+		{"utf8mb4", "text", utf8, "character set utf16", "error 1235"},
+		{"latin1 set utf8mb4", "text", utf8, "", whole},
+		{"latin1 set binary", "text character set utf8mb4", utf8, "", whole}, // as mysqlimport does
+	} {
+		c := r.dial("root@/d")
+		var chosen string
+		if test.database, chosen, _ = strings.Cut(test.database, " set "); chosen != "" {
+			c.must("set character_set_database = '" + chosen + "'")
+		}
+		c.must("alter database d character set "+test.database, "drop table if exists f", "create table f (s "+test.column+")")
+		mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader(test.file) })
+		got := c.run("load data local infile 'Reader::" + t.Name() + "' into table f " + test.clauses)
+		if got == "ok" {
+			got = c.run("select s from f")
+		}
+		if got != test.want {
+			t.Errorf("%+q: got %q (%v)", test, got, c.lastErr)
+		}
+	}
+}
+
+func TestALatin1ParameterIsNotCutAtItsFirstAccent(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	c := r.dial("root@/d").must("create table f (u text, l text character set latin1, b blob)", "set sql_mode = ''", "set names latin1")
+	c.expect("ok", "insert into f values (?, ?, ?)", "caf\xe9", "caf\xe9", "caf\xe9")
+	r.dial("root@/d").expect("(café café 636166E9)", "select u, l, hex(b) from f")
+}
