@@ -306,10 +306,29 @@ func (w *tableWriter) changeChild(ref *reference, action string, key []byte, old
 			return ref.errHasChildren(w.database)
 		}
 	}
+	if action == cascadeAction {
+		if err := w.keepChild(ref, r, values); err != nil {
+			return err
+		}
+	}
 	if misfit, err := ref.writer.Generate(values, 1); err != nil || misfit != nil {
 		return cmp.Or(err, misfit)
 	}
 	return ref.writer.update(child, values, change)
+}
+
+// keepChild fails unless a search for the children of parent would find child. The conversion
+// to the child's types may have rounded, padded or trimmed the key, and none of those is a misfit.
+func (w *tableWriter) keepChild(ref *reference, parent, child sql.Row) error {
+	stored, err := ref.writer.conform(w.ctx, child)
+	if err != nil {
+		return err
+	}
+	found, err := ref.index.beginsWith(w.ctx, stored, w.searchValues(ref, parent))
+	if err == nil && !found {
+		return ref.errHasChildren(w.database)
+	}
+	return err
 }
 
 // appendForeignKeys adds where the searches for some changes' parents and children will begin.

@@ -246,8 +246,16 @@ func (ix *index) hasValues(ctx *sql.Context, tx *txn.Txn, stored kv.Value, value
 	if err != nil {
 		return false, err
 	}
+	return ix.beginsWith(ctx, r, values)
+}
+
+// beginsWith reports whether the first parts of a row, as it is stored, equal some values or are NULL where they are.
+func (ix *index) beginsWith(ctx *sql.Context, r sql.Row, values []any) (bool, error) {
 	for i, v := range values {
-		p := ix.parts[i]
+		p := ix.keyParts[i]
+		if v == nil && r[p.ordinal] == nil {
+			continue
+		}
 		wanted, possible, err := p.AppendEqual(ctx, nil, v)
 		if !possible {
 			return false, err
