@@ -112,9 +112,20 @@ func (c *change) work(b *build) Work {
 	return w
 }
 
-// needsConversion reports whether a column's values may not do as they are for its new definition.
-func needsConversion(old, now *catalog.Column) bool {
+// NeedsConversion reports whether a column's values may not do as they are for its new definition.
+func NeedsConversion(old, now *catalog.Column) bool {
 	return !now.Type.Holds(old.Type) || now.Bounds() != "" && now.Bounds() != old.Bounds()
+}
+
+// ChangesResults reports whether a column's new definition may change what it computes, or what is computed from it,
+// even if no stored value changes. A DATETIME that is given more digits, for one, has another text.
+func ChangesResults(old, now *catalog.Column) bool {
+	if NeedsConversion(old, now) {
+		return true
+	} else if now.Generated == "" && slices.Contains([]string{"CHAR", "VARCHAR", "TEXT", "ENUM", "SET"}, now.Type.Name) {
+		return false // text reads the same however much room it has
+	}
+	return !old.Type.Holds(now.Type) || old.Bounds() != now.Bounds() || old.Zerofill != now.Zerofill || now.Zerofill && old.Width != now.Width
 }
 
 func (c *change) compareColumns(ctx *sql.Context) error {
@@ -137,9 +148,10 @@ func (c *change) compareColumns(ctx *sql.Context) error {
 		old := &c.from.def.Columns[source]
 		c.checks = c.checks || old.Nullable && !now.Nullable
 		c.rewrites = c.rewrites || old.Virtual != now.Virtual
-		if needsConversion(old, now) {
+		if NeedsConversion(old, now) {
 			c.Regenerates, c.converts = true, c.converts || !now.Virtual
 		}
+		c.Regenerates = c.Regenerates || ChangesResults(old, now) && (now.Generated != "" || to.bound.Load().reads(i))
 	}
 	c.checks = c.checks || c.Regenerates
 	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && c.Regenerates

@@ -32,7 +32,7 @@ func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
 	for i, c := range to.def.Columns {
 		source := from.def.ColumnWithID(c.ID)
 		s.sources = append(s.sources, source)
-		s.converts = append(s.converts, source >= 0 && c.Generated == "" && needsConversion(&from.def.Columns[source], &to.def.Columns[i]))
+		s.converts = append(s.converts, source >= 0 && c.Generated == "" && NeedsConversion(&from.def.Columns[source], &to.def.Columns[i]))
 	}
 	return s
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -66,6 +67,21 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 	}
 	l.bound.Store(bound)
 	return bound, nil
+}
+
+// reads reports whether a generated column or an enforced check reads a column.
+func (r *rules) reads(ordinal int) bool {
+	return slices.ContainsFunc(slices.Concat(r.generated, r.violations), func(e expr.Expr) bool { return slices.Contains(ordinalsReadBy(e), ordinal) })
+}
+
+// ordinalsReadBy takes one of a table's expressions, or nil.
+func ordinalsReadBy(e expr.Expr) (ordinals []int) {
+	if e != nil {
+		for _, id := range plan.Reads(e).IDs() {
+			ordinals = append(ordinals, int(id)-1)
+		}
+	}
+	return ordinals
 }
 
 func violation(check expr.Expr) (expr.Expr, error) {

@@ -39,8 +39,8 @@ func (l *layout) recipeFor(ctx *sql.Context, columns []plan.ScanColumn) (*virtua
 			stored[ordinal] = ordinal
 		} else if !seen[ordinal] {
 			seen[ordinal] = true
-			for _, id := range plan.Reads(bound.generated[ordinal]).IDs() {
-				need(int(id) - 1)
+			for _, read := range ordinalsReadBy(bound.generated[ordinal]) {
+				need(read)
 			}
 			recipe.compute = append(recipe.compute, ordinal)
 		}
