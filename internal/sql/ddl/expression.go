@@ -188,14 +188,18 @@ func (e *edit) declareColumn(c *catalog.Column, clause *parse.ColumnClause) {
 		}
 		text, _ := e.expression(inGenerated, c.Name, clause.Generated)
 		c.Generated = "(" + text + ")"
-		if old := e.from.ColumnWithID(c.ID); old >= 0 {
-			e.Regenerates = e.Regenerates || c.Generated != e.from.Columns[old].Generated || e.renamesColumns()
-		}
+		e.Regenerates = e.Regenerates || e.hasNewExpression(c)
 	}
 	if clause.OnUpdate != nil {
 		c.OnUpdate = currentTime(c, clause.OnUpdate, errInvalidOnUpdate.New("Invalid ON UPDATE clause for '%s' column", c.Name))
 	}
 	e.setDefault(c, clause.Default)
+}
+
+// hasNewExpression reports whether the statement, which declares a generated column, redefines one with another expression.
+func (e *edit) hasNewExpression(c *catalog.Column) bool {
+	old := e.from.ColumnWithID(c.ID)
+	return old >= 0 && (c.Generated != e.from.Columns[old].Generated || e.renamesColumns())
 }
 
 // renamesColumns reports whether a name may now mean another column than it did.

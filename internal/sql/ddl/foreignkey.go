@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -41,11 +42,10 @@ func (e *edit) defineForeignKeys(clauses []*parse.ForeignKeyClause) {
 			continue
 		}
 		e.keepIndex(key, key.Columns)
+		e.keepValues(key, key.Columns)
 		if e.isOwn(key.Parent) {
 			e.keepIndex(key, key.ParentColumns)
-		}
-		if slices.ContainsFunc(key.Columns, e.isRetyped) || e.isOwn(key.Parent) && slices.ContainsFunc(key.ParentColumns, e.isRetyped) {
-			e.keepTypes(key, t, e.described(key.Parent))
+			e.keepValues(key, key.ParentColumns)
 		}
 	}
 	e.checkChildren()
@@ -196,9 +196,7 @@ func (e *edit) checkChildren() {
 			e.keepColumns(errParentColumnNeeded, &key, key.ParentColumns)
 			e.To.FollowColumns(e.from, key.ParentColumns)
 			e.keepIndex(&key, key.ParentColumns)
-			if slices.ContainsFunc(key.ParentColumns, e.isRetyped) {
-				e.keepTypes(&key, child, e.To)
-			}
+			e.keepValues(&key, key.ParentColumns)
 		}
 	}
 }
@@ -221,22 +219,44 @@ func (e *edit) keepIndex(key *catalog.ForeignKey, columns []string) {
 	}
 }
 
-// keepTypes refuses a new type at one end of a key, if it does not suit the other or could change
-// a value. With foreign_key_checks off, the two ends can be changed one after the other.
-func (e *edit) keepTypes(key *catalog.ForeignKey, child, parent *catalog.Table) {
-	if parent == nil || !e.checksForeignKeys() {
+// keepValues refuses a new definition of the columns at one end of a key, if it does not suit the other end or
+// could change a value. With foreign_key_checks off, the two ends can be changed one after the other.
+func (e *edit) keepValues(key *catalog.ForeignKey, columns []string) {
+	values := e.changedValues()
+	changed := slices.IndexFunc(columns, func(column string) bool { return values[e.column(column).ID] })
+	if changed < 0 && !slices.ContainsFunc(columns, e.isRetyped) || !e.checksForeignKeys() {
 		return
 	}
-	e.checkTypes(key, child, parent)
-	columns := key.ParentColumns
-	if child == e.To {
-		columns = key.Columns
+	parent := e.described(key.Parent)
+	if parent == nil {
+		return
 	}
-	for _, column := range columns {
-		c := e.column(column)
-		old := e.from.Columns[e.from.ColumnWithID(c.ID)].Type
-		if !c.Type.Holds(old) {
-			fail(errKeyColumnChanges.New("Cannot change column '%s': used in a foreign key constraint '%s'", column, key.Name))
+	e.checkTypes(key, e.described(key.Table), parent)
+	if changed >= 0 {
+		fail(errKeyColumnChanges.New("Cannot change column '%s': used in a foreign key constraint '%s'", columns[changed], key.Name))
+	}
+}
+
+// changedValues returns the columns, by ID, whose values the statement may convert, number or compute anew.
+func (e *edit) changedValues() map[row.ColumnID]bool {
+	changed, readsDifferently := map[row.ColumnID]bool{}, map[row.ColumnID]bool{}
+	for _, generated := range []bool{false, true} { // a generated column comes after those generated ones that it reads
+		for i := range e.To.Columns {
+			now, from := &e.To.Columns[i], e.from.ColumnWithID(e.To.Columns[i].ID)
+			if generated != (now.Generated != "") {
+				continue
+			} else if from < 0 {
+				changed[now.ID], readsDifferently[now.ID] = true, true
+				continue
+			}
+			old := &e.from.Columns[from]
+			changed[now.ID] = storage.NeedsConversion(old, now) || now.AutoIncrement && !old.AutoIncrement
+			if generated {
+				changed[now.ID] = storage.ChangesResults(old, now) || e.declared[now.ID] != nil && e.hasNewExpression(now) ||
+					slices.ContainsFunc(columnsReadBy(now.Generated), func(read string) bool { return readsDifferently[e.column(read).ID] })
+			}
+			readsDifferently[now.ID] = changed[now.ID] || storage.ChangesResults(old, now)
 		}
 	}
+	return changed
 }
