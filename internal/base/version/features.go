@@ -55,6 +55,8 @@ const (
 	Latin1Statements
 	// DefinersGrants stores, with a view or a trigger, the name that its database had when it was made.
 	DefinersGrants
+	// CorrectedValues changes the answers of a few expressions: see expr.Corrected, and expr.Env.ForIndex.
+	CorrectedValues
 
 	end
 )
@@ -85,6 +87,7 @@ var features = [end]Feature{
 	ConfinedImports:   {Release: "0.2.0", Summary: "imports that are confined to their staging database (already in force)"},
 	Latin1Statements:  {Release: "0.2.0", Summary: "statements in latin1 (already in force)"},
 	DefinersGrants:    {Release: "0.2.0", Summary: "new views and triggers that stop when their definer is dropped, or loses every privilege"},
+	CorrectedValues:   {Release: "0.2.0", Summary: "indexes that are the same in every time zone, and other corrected computed values (already in force)", ChangesExpressions: true},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -54,6 +54,9 @@ type Env struct {
 	// Executor runs subqueries. It is a plan.Executor, which this package cannot name.
 	Executor any
 
+	// ForIndex says that the result must be the same in every session, and on every day: see local.go.
+	ForIndex bool
+
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult
 	// FoundRows is the count that SQL_CALC_FOUND_ROWS asked for, and Examined that of the rows which scans have yielded.

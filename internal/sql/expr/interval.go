@@ -196,7 +196,12 @@ func (b *Builder) Extract(unitName string, e Expr) (Expr, error) {
 		return nil, errUnknownUnit(unitName)
 	}
 	f := &Function{Name: "extract", Traits: MayBeNull, Eval: func(a *Arguments) any { return extractUnits(a, units) }}
-	return apply(f, types.Int64, e).printedAs("extract(" + strings.ToLower(unitName) + " from %s)"), nil
+	c := apply(f, types.Int64, e)
+	c.letters = "t"
+	if units[len(units)-1].isOfDays() {
+		c.letters = "d"
+	}
+	return c.printedAs("extract(" + strings.ToLower(unitName) + " from %s)"), nil
 }
 
 // extractUnits joins the digits of each unit, and gives them a TIME's sign.
@@ -204,7 +209,7 @@ func extractUnits(a *Arguments, wanted []unit) any {
 	t, x := types.ZeroTime, a.at(0)
 	var span time.Duration
 	var ok bool
-	if wanted[len(wanted)-1].isOfDays() || a.hasDate(0) || x.moment(a.Env).ok && strings.Count(x.spelled(), "-") == 2 {
+	if wanted[len(wanted)-1].isOfDays() || a.hasDate(0) || strings.Count(x.spelled(), "-") == 2 && x.moment(a.Env).ok {
 		t, ok = a.anyDate(0)
 		span = clockOf(t)
 	} else {

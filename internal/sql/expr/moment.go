@@ -68,6 +68,9 @@ func (x value) moment(env *Env) reading {
 	case time.Time:
 		return reading{Time: v, ok: true, timed: kindOf(x.t) != kindDate}
 	case types.Timespan:
+		if env.ForIndex {
+			env.refusal = ErrReadsToday
+		}
 		return reading{Time: env.now().Truncate(day).Add(v.AsTimeDuration()), ok: true, timed: true}
 	}
 	text := x.spelled()
@@ -85,7 +88,7 @@ func (x value) moment(env *Env) reading {
 			text = text[:widths[i]]
 		}
 	}
-	return parseMoment(text, zone.Of(env.Ctx))
+	return parseMoment(text, env.offsetZone())
 }
 
 func parseMoment(text string, z *zone.Zone) reading {

@@ -39,7 +39,8 @@ type Screener interface {
 
 // Generator is a Table that may have generated columns.
 type Generator interface {
-	// Generated returns a column's expression, in which column i has the ID i+1. It is nil if that cannot be bound.
+	// Generated returns a column's expression, in which column i has the ID i+1. It is nil if that cannot
+	// be bound, or may give this session another value than the column has.
 	Generated(ctx *sql.Context, ordinal int) expr.Expr
 }
 

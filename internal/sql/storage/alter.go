@@ -165,7 +165,8 @@ func (c *change) stamp() {
 	old := c.from.def
 	expressions := max(c.db.expressionVersion(), min(old.Semantics, latestExpressions))
 	c.To.Semantics = stampFor(c.To, expressions)
-	if keepsAny(c.To) && keepsAny(old) && (c.from.isStale(expressions) || c.To.Semantics != old.Semantics) {
+	leavesPrevious := (c.To.Semantics < plannerExpressions) != (old.Semantics < plannerExpressions)
+	if keepsAny(c.To) && keepsAny(old) && (c.from.isStale(expressions) || leavesPrevious) {
 		c.rewrites = true
 	}
 }

@@ -131,7 +131,7 @@ func (b *build) settings(ctx *sql.Context) any {
 func (b *build) describe(kind string, settings any) *catalog.Resumable {
 	return &catalog.Resumable{
 		Database: b.db.m.DB().ID(), Kind: kind, Table: b.from.def.Name, Version: digestOf(b.from.def),
-		Digest: digestOf([]any{kind, b.to.def, b.checksRows, latestExpressions, settings}), Started: time.Now().UTC(),
+		Digest: digestOf([]any{kind, b.to.def, b.checksRows, max(b.to.def.Semantics, plannerExpressions), settings}), Started: time.Now().UTC(),
 	}
 }
 

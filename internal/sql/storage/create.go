@@ -65,10 +65,14 @@ func (d *Database) checkTable(ctx *sql.Context, t *catalog.Table) (*layout, erro
 	if err == nil {
 		err = l.suitsZone(ctx)
 	}
-	if err == nil {
-		_, err = l.rules(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return l, err
+	bound, err := l.rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.refuseIndexOnToday(bound)
 }
 
 // replaceTable stores one description in place of another. One with no name stands for no table.

@@ -25,6 +25,10 @@ type rules struct {
 	violations          []expr.Expr // the negation of each check, or nil if it is not enforced
 
 	sharedMembers map[int][]expr.Expr // see bindSharedMembers
+
+	forIndex  []bool // by ordinal: the column is virtual, and an index depends on it
+	local     []bool // by ordinal: its expression may depend on the time zone or on the date
+	corrected bool   // what the table keeps may have been computed differently before version.CorrectedValues
 }
 
 func (l *layout) rules(ctx *sql.Context) (*rules, error) {
@@ -65,6 +69,7 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 	if failure != nil {
 		return nil, failure
 	}
+	l.classify(bound)
 	l.bound.Store(bound)
 	return bound, nil
 }
@@ -188,7 +193,10 @@ func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber 
 		return nil, err
 	}
 	defer leave(env, enter(env, r))
+	defer func() { env.ForIndex = false }()
 	for _, i := range ordinals {
+		// A stale table is read as it was, so that an index which is now refused can be dropped.
+		env.ForIndex = bound.forIndex[i] && !(bound.corrected && l.def.Semantics < latestExpressions)
 		if err := l.checkSharedMembers(env, bound.sharedMembers[i]); err != nil {
 			return nil, err
 		}

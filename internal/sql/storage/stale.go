@@ -17,6 +17,9 @@ import (
 //
 // Until an upgrade is finalised, a table whose expressions are portable has the previous release's
 // stamp, and both releases serve it. Any other table is served only by the release that built it.
+//
+// version.CorrectedValues changed so few answers that only the tables which it may affect are
+// given its stamp. All others keep that of version.OwnPlanner, and need no rebuilding.
 
 // expressionVersion returns the stamp for values that are computed in d now.
 func (d *Database) expressionVersion() int {
@@ -40,33 +43,47 @@ func stampFor(t *catalog.Table, expressions int) int {
 	switch {
 	case !keepsAny(t):
 		return 0
-	case expressions < latestExpressions && isPortable(t):
+	case expressions < plannerExpressions && isPortable(t):
 		return expressions
 	}
-	return latestExpressions
+	if l, err := newLayout("", t); err == nil && l.isCorrected() { // or else the description is about to be refused
+		return latestExpressions
+	}
+	return plannerExpressions
 }
 
-// isStale accepts a later stamp that this build knows, as another node may have heard of a finalisation first.
-func isStale(t *catalog.Table, expressions int) bool {
-	return (t.Semantics < expressions || t.Semantics > latestExpressions) && keepsAny(t)
+// isCorrected reports whether version.CorrectedValues may have changed what a table keeps.
+func (l *layout) isCorrected() bool {
+	bound := l.bound.Load()
+	if bound == nil {
+		bound, _ = l.rules(sql.NewEmptyContext()) // whatever uses the table reports why it cannot be bound
+	}
+	return bound != nil && bound.corrected
 }
 
 // isStale reports whether the table is stale now.
 func (t *Table) isStale() bool { return t.layout.isStale(t.db.expressionVersion()) }
 
+// isStale accepts a later stamp that this build knows, as another node may have heard of a finalisation first.
 func (l *layout) isStale(expressions int) bool {
-	if !l.shared {
-		expressions = latestExpressions
+	if !keepsAny(l.def) {
+		return false
+	} else if !l.shared {
+		expressions = max(expressions, latestExpressions)
 	}
-	return isStale(l.def, expressions)
+	stamp := l.def.Semantics
+	if stamp == plannerExpressions && !l.isCorrected() {
+		stamp = latestExpressions
+	}
+	return stamp < expressions || stamp > latestExpressions
 }
 
 // isShared reports whether a table has the previous release's stamp, and may keep it until the upgrade is finalised.
 func isShared(t *catalog.Table) bool {
-	return t.Semantics == latestExpressions-1 && keepsAny(t) && isPortable(t)
+	return t.Semantics == plannerExpressions-1 && keepsAny(t) && isPortable(t)
 }
 
-var latestExpressions = version.Latest.Expressions()
+var plannerExpressions, latestExpressions = version.OwnPlanner.Expressions(), version.Latest.Expressions()
 
 // rebuildStatement returns an ALTER TABLE that changes nothing but what is stale.
 func rebuildStatement(t *catalog.Table) string {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 )
 
@@ -39,4 +40,43 @@ func TestATableThatCannotBeBoundIsStillShown(t *testing.T) {
 	if shown := f.answer("show create table t"); !strings.Contains(shown, "no_such_function(n)") {
 		t.Error(shown)
 	}
+}
+
+func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
+	before := version.OwnPlanner.Expressions()
+	for computed, corrected := range map[string]bool{
+		"v datetime as (s) virtual, key (v)":                     true,
+		"w text as (s + interval 1 day), key ((left(w, 9)))":     true,
+		"v int as ('x' in (e, 'y')) stored":                      true,
+		"v tinytext character set latin1 as (s) stored":          true,
+		"v json as (json_array(cast(s as double))) stored":       true,
+		"v datetime as (s) stored, key (v)":                      false,
+		"v int as (e in ('x', 'y')) stored, w datetime as (s)":   false,
+		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))": false,
+	} {
+		f := newFixture(t)
+		f.exec("create table t (s varchar(40), e enum('a'), d datetime, " + computed + ")")
+		f.redescribe("t", func(table *catalog.Table) {
+			if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
+				t.Errorf("%s: stamped %d", computed, table.Semantics)
+			}
+			table.Semantics = before
+		})
+		if refused := f.answer("insert into t (e) values ('a')") == "error 1235"; refused != corrected || (f.report().Unportable != nil) != corrected {
+			t.Errorf("%s: refused %t, and named %v", computed, refused, f.report().Unportable)
+		}
+		f.exec("alter table t comment ''", "insert into t (e) values ('a')")
+	}
+}
+
+func TestAnIndexOnATimeOfTodayCanStillBeDropped(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (s time, n int as (hour(s)) stored, v datetime as (timestamp('2020-01-01', s)) virtual, key (v))", "insert into t (s) values ('10:00')")
+	f.redescribe("t", func(t *catalog.Table) {
+		t.Semantics, t.Columns[2].Generated = version.OwnPlanner.Expressions(), "(`s`)"
+	})
+	f.expect("delete from t", "error 1235")
+	f.expect("alter table t comment ''", "error 3102")
+	f.exec("alter table t drop key v", "delete from t")
+	f.verify()
 }

@@ -42,7 +42,13 @@ func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
 		if e.Table != nil {
 			survey.Expressions = append(survey.Expressions, storedExpressions(e.Table)...)
 		}
-		if e.Table != nil && isStale(e.Table, expressions) {
+		if e.Table == nil || !keepsAny(e.Table) {
+			return nil
+		}
+		l, err := newLayout("", e.Table)
+		if err != nil {
+			return fmt.Errorf("description %q: %w", key, err)
+		} else if l.isStale(expressions) {
 			survey.Stale = append(survey.Stale, describeStale(e.Table, o.Tables[e.Table.Name].Rows))
 		}
 		return nil

@@ -175,7 +175,7 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 		return nil
 	}
 	v.report.Tables++
-	if e.layout.isStale(latestExpressions - 1) {
+	if e.layout.isStale(plannerExpressions - 1) {
 		v.report.Unportable = append(v.report.Unportable, e.Table.Name)
 	}
 	v.own(e.Table.Counter.ID)

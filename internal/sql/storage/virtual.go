@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -17,6 +18,8 @@ func (t *Table) Generated(ctx *sql.Context, ordinal int) expr.Expr {
 	bound, err := t.layout.rules(ctx)
 	if err != nil || t.isStale() {
 		return nil
+	} else if bound.local[ordinal] && (!bound.forIndex[ordinal] || zone.Of(ctx) != nil) {
+		return nil // it was computed in UTC or in its writer's zone, and the query is computed in the session's
 	}
 	return bound.generated[ordinal]
 }

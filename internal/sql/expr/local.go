@@ -1,0 +1,96 @@
+package expr
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
+)
+
+// Even an expression that is Deterministic can depend on where and when it is evaluated, since two conversions
+// do: text with an offset becomes a time in the session's zone, and a TIME becomes that time of today.
+
+// ErrReadsToday refuses the second of those conversions in an expression that an index depends on.
+var ErrReadsToday = sqlerr.Code{Number: 3102, State: "HY000"}.New(
+	"An indexed expression cannot take a TIME for a date, as that is a time of today; give it a date, as in TIMESTAMP(d, t)")
+
+// offsetZone returns the zone in which text with an offset is read.
+func (env *Env) offsetZone() *zone.Zone {
+	if env.ForIndex {
+		return nil
+	}
+	return zone.Of(env.Ctx)
+}
+
+var endsInOffset = regexp.MustCompile(`:\d+(\.\d*)?([-+]\d\d:\d\d|Z)`)
+
+// ReadsZone reports whether e, or its conversion to a type, may read text with an offset as a date or a TIME.
+func ReadsZone(e Expr, to sql.Type) bool {
+	return convertsAny(e, to, func(operand Expr, _ bool) bool {
+		if k := kindOf(operand.Type()); !k.isString() && k != kindJSON {
+			return false
+		}
+		l, isLiteral := operand.(*Literal)
+		return !isLiteral || endsInOffset.MatchString(value{l.Value, l.T}.text())
+	})
+}
+
+// ReadsToday reports whether e, or its conversion to a type, takes a TIME for a date.
+func ReadsToday(e Expr, to sql.Type) bool {
+	return convertsAny(e, to, func(operand Expr, toDate bool) bool { return toDate && kindOf(operand.Type()) == kindSpan })
+}
+
+// convertsAny reports whether something is true of any part of e that is read as a date or a TIME.
+func convertsAny(e Expr, to sql.Type, is func(operand Expr, toDate bool) bool) bool {
+	check := func(operand Expr, as kind) bool {
+		return (as.isTemporal() || as == kindYear) && is(operand, as != kindSpan)
+	}
+	return check(e, kindOf(to)) || Contains(e, func(e Expr) bool {
+		switch e := e.(type) {
+		case *call:
+			for i, operand := range e.args {
+				if check(operand, e.readsAs(i)) {
+					return true
+				}
+			}
+		case *choice: // which converts its results. Its conditions are numbers.
+			return slices.ContainsFunc(e.operands, func(operand Expr) bool { return check(operand, kindOf(e.Type())) })
+		}
+		return false
+	})
+}
+
+// readsAs returns the kind of date or TIME as which a call reads an argument, or else some other kind.
+func (c *call) readsAs(i int) kind {
+	switch name := c.name(); {
+	case i < len(c.letters) && c.letters[i] == 'd', name == "timestampdiff":
+		return kindMoment
+	case i < len(c.letters) && c.letters[i] == 't':
+		return kindSpan
+	case c.letters != "", name == "date_add" && i > 0:
+		return kindNull
+	case name == "date_add" && kindOf(c.t) != kindSpan, (name == "greatest" || name == "least") && some(c.args, kind.hasDate):
+		return kindMoment
+	}
+	return kindOf(c.t)
+}
+
+// Corrected reports whether a column of a type that is computed by e may have had other values before version.CorrectedValues.
+func Corrected(e Expr, to sql.Type) bool {
+	charset := collationOf(to).CharacterSet()
+	if types.IsTextBlob(to) && kindOf(to) == kindText && charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_utf8mb3 {
+		return true // its size was measured in UTF-8
+	}
+	isFloat := func(e Expr) bool { return kindOf(e.Type()) == kindFloat }
+	hasMembers := func(e Expr) bool { return Contains(e, func(e Expr) bool { return kindOf(e.Type()).hasMembers() }) }
+	return kindOf(to) == kindJSON && isFloat(e) || Contains(e, func(e Expr) bool {
+		if in, ok := e.(*InList); ok { // all constants that are no member were equal
+			return IsGiven(in.Operand) && slices.ContainsFunc(in.List, hasMembers)
+		}
+		return kindOf(e.Type()) == kindJSON && slices.ContainsFunc(e.Children(), isFloat) // a double of 16 digits became an integer
+	})
+}

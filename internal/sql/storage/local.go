@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/expr"
+)
+
+// An index entry is removed by computing it again, so every session must compute it alike, on any day.
+// The virtual columns that an index depends on therefore read text with an offset in UTC, and
+// may not take a TIME for a time of today. suitsZone does the like for those that read a TIMESTAMP.
+
+// classify works out what depends on each generated column, and what its values depend on.
+func (l *layout) classify(r *rules) {
+	r.forIndex, r.local = make([]bool, len(l.schema)), make([]bool, len(l.schema))
+	kept := make([]bool, len(l.schema))
+	for _, i := range slices.Backward(l.generatedColumns) { // each reads only generated columns that come before it
+		c, e, t := l.def.Columns[i], r.generated[i], l.schema[i].Type
+		kept[i] = kept[i] || keeps(l.def, c)
+		r.forIndex[i] = r.forIndex[i] || c.Virtual && keeps(l.def, c)
+		for _, read := range ordinalsReadBy(e) {
+			if l.schema[read].Virtual {
+				kept[read], r.forIndex[read] = kept[read] || kept[i], r.forIndex[read] || r.forIndex[i]
+			}
+		}
+		r.corrected = r.corrected || kept[i] && expr.Corrected(e, t) || r.forIndex[i] && (expr.ReadsZone(e, t) || expr.ReadsToday(e, t))
+	}
+	for _, i := range l.generatedColumns {
+		r.local[i] = l.isLocal(r, r.generated[i], l.schema[i].Type)
+	}
+}
+
+// isLocal reports whether what one of the table's expressions gives as a type may depend on the time zone or on the date.
+func (l *layout) isLocal(r *rules, e expr.Expr, to sql.Type) bool {
+	return types.IsTimestampType(to) || expr.ReadsZone(e, to) || expr.ReadsToday(e, to) ||
+		slices.ContainsFunc(ordinalsReadBy(e), func(i int) bool {
+			return types.IsTimestampType(l.schema[i].Type) || l.schema[i].Virtual && r.local[i]
+		})
+}
+
+// refuseIndexOnToday is for a new description. What it cannot foresee is refused as each row is computed.
+func (l *layout) refuseIndexOnToday(r *rules) error {
+	for _, i := range l.virtualColumns {
+		if r.forIndex[i] && expr.ReadsToday(r.generated[i], l.schema[i].Type) {
+			return expr.ErrReadsToday
+		}
+	}
+	return nil
+}
