@@ -102,8 +102,9 @@ func survivesFloat(e Expr) bool {
 
 // comparesByMember reports whether two operands are the same string exactly if they are the same
 // member. Beside a member that is empty, that is untrue of the value that stands for an error.
+// A list must not be searched for a constant, since all strings that are no member have one number.
 func comparesByMember(op Op, operands, varying []Expr) bool {
-	if op != Equal && op != NotEqual && op != NullSafeEqual || len(varying) == 0 {
+	if op != Equal && op != NotEqual && op != NullSafeEqual || len(varying) == 0 || len(operands) > 2 && IsGiven(operands[0]) {
 		return false
 	}
 	members, ok := varying[0].Type().(interface{ Values() []string })
