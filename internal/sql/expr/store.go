@@ -114,8 +114,11 @@ func fitsUnread(large sql.AnyWrapper, from, to sql.Type) bool {
 	} else if kindOf(to) == kindJSON {
 		return true
 	}
-	charset := collationOf(to).CharacterSet()
-	return types.IsTextBlob(to) && large.MaxByteLength() <= to.(sql.StringType).MaxByteLength() &&
+	charset, mostBytes := collationOf(to).CharacterSet(), large.MaxByteLength()
+	if charset == sql.CharacterSet_utf16 || charset == sql.CharacterSet_utf32 { // the blob is in UTF-8, which may be shorter
+		mostBytes *= charset.MaxLength()
+	}
+	return types.IsTextBlob(to) && mostBytes <= to.(sql.StringType).MaxByteLength() &&
 		(charset == sql.CharacterSet_utf8mb4 || charset == collationOf(from).CharacterSet())
 }
 

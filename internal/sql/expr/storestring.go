@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -31,11 +32,11 @@ func (x value) storeString(env *Env, to sql.StringType) (any, error) {
 		return storeBytes(text, to)
 	}
 	text, misfit := storedCharacters(text, kindOf(x.t) == kindBytes, to.CharacterSet())
-	end := len(text)
-	if !types.IsTextBlob(to) {
+	var end int
+	if types.IsTextBlob(to) {
+		end = offsetWithin(text, to.CharacterSet(), int(to.MaxByteLength()))
+	} else {
 		end = offsetOf(text, int(to.MaxCharacterLength()), false)
-	} else if int64(end) > to.MaxByteLength() {
-		end = len(wholeCharacters(text, int(to.MaxByteLength())))
 	}
 	if strings.TrimRight(text[end:], " ") != "" { // spaces that do not fit are dropped
 		misfit = cmp.Or(misfit, tooLong)
@@ -82,6 +83,23 @@ func shortenFloat(f float64, width int) string {
 		}
 	}
 	return floatText(roundFloat(f, places, math.RoundToEven), 64)
+}
+
+// offsetWithin returns the length of the longest start of text that takes at most so many bytes in a character set.
+func offsetWithin(text string, charset sql.CharacterSetID, bytes int) int {
+	switch charset {
+	case sql.CharacterSet_utf8mb4, sql.CharacterSet_utf8mb3:
+		return len(wholeCharacters(text, bytes))
+	case sql.CharacterSet_utf16:
+		for offset, c := range text {
+			bytes -= 2 * utf16.RuneLen(c)
+			if bytes < 0 {
+				return offset
+			}
+		}
+		return len(text)
+	}
+	return offsetOf(text, bytes/int(charset.MaxLength()), false) // in the others, all characters have one width
 }
 
 // wholeCharacters cuts text to at most so many bytes, without splitting a character.
