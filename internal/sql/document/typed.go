@@ -48,19 +48,26 @@ func Scalar(v any) any {
 
 // HasTypes reports whether anything in a document is Typed.
 func HasTypes(doc any) bool {
+	return AnyScalar(doc, func(v any) bool {
+		_, typed := v.(Typed)
+		return typed
+	})
+}
+
+// AnyScalar reports whether something is true of any scalar in a document.
+func AnyScalar(doc any, is func(any) bool) bool {
 	switch doc := doc.(type) {
-	case Typed:
-		return true
 	case []any:
-		return slices.ContainsFunc(doc, HasTypes)
+		return slices.ContainsFunc(doc, func(element any) bool { return AnyScalar(element, is) })
 	case map[string]any:
 		for _, member := range doc {
-			if HasTypes(member) {
+			if AnyScalar(member, is) {
 				return true
 			}
 		}
+		return false
 	}
-	return false
+	return is(doc)
 }
 
 // MapScalars returns a copy of a document with each scalar replaced. It takes an object's

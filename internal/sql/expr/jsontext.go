@@ -98,7 +98,7 @@ func (x value) member(IsCondition bool) any {
 	case IsCondition:
 		return isTrue(x.v)
 	case k == kindFloat:
-		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1e15 {
+		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1<<53 {
 			return f
 		}
 		return rescale(x.decimal(nil), 1, halfAway)

@@ -31,19 +31,43 @@ const (
 // go-mysql-server offers for storage would turn its decimals into strings.
 func formatJSON(ctx context.Context, doc sql.JSONWrapper) ([]byte, error) {
 	var letters []byte
-	if parsed, ok := doc.(types.JSONDocument); ok && document.HasTypes(parsed.Val) {
-		letters = []byte{endOfText}
-		doc = types.JSONDocument{Val: document.MapScalars(parsed.Val, func(v any) any {
-			typed, _ := v.(document.Typed)
-			letters = append(letters, cmp.Or(byte(typed.Type), untyped))
-			return document.Scalar(v)
-		})}
+	if parsed, ok := doc.(types.JSONDocument); ok {
+		if document.HasTypes(parsed.Val) {
+			letters = []byte{endOfText}
+			parsed.Val = document.MapScalars(parsed.Val, func(v any) any {
+				typed, _ := v.(document.Typed)
+				letters = append(letters, cmp.Or(byte(typed.Type), untyped))
+				return document.Scalar(v)
+			})
+		}
+		if document.AnyScalar(parsed.Val, needsExponent) {
+			parsed.Val = document.MapScalars(parsed.Val, withExponent)
+		}
+		doc = parsed
 	}
 	text, err := types.JsonToMySqlBytes(ctx, doc)
 	if err == nil && !json.Valid(text) {
 		text, err = types.MarshallJson(ctx, doc)
 	}
 	return append(slices.Clip(text), letters...), err
+}
+
+// exactInFloat is the first integer whose successor a float64 cannot hold. Below it, a whole float64 stands for an integer.
+const exactInFloat = 1 << 53
+
+// needsExponent reports whether v is a double that a client sees with an exponent. go-mysql-server
+// would write all its digits, and a large one would then be read back as an integer.
+func needsExponent(v any) bool {
+	f, _ := v.(float64)
+	size := math.Abs(f)
+	return size >= exactInFloat || f != math.Trunc(f) && (size < 1e-15 || size >= 1e15)
+}
+
+func withExponent(v any) any {
+	if !needsExponent(v) {
+		return v
+	}
+	return json.RawMessage(strings.Replace(strconv.FormatFloat(v.(float64), 'e', -1, 64), "+", "", 1))
 }
 
 // textOf returns a stored document as a client sees it.
@@ -153,7 +177,6 @@ func parseNumbers(v any) any {
 			v[i] = parseNumbers(element)
 		}
 	case json.Number:
-		const exactInFloat = 1 << 53
 		f, _ := v.Float64()
 		if f > -exactInFloat && f < exactInFloat {
 			if f == math.Trunc(f) && strings.ContainsAny(string(v), ".eE") {
