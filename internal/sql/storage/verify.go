@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -23,7 +24,7 @@ type View interface {
 	Prefetch(ctx context.Context, keys [][]byte) error
 }
 
-// BlobSource reads a blob. Verify needs only those that an index is made from.
+// BlobSource reads a blob. Verify needs only those that an index, a generated column or a check reads.
 type BlobSource func(context.Context, base.BlobRef) ([]byte, error)
 
 // BlobReader implements row.Blobs.
@@ -37,6 +38,8 @@ type Report struct {
 	Jobs                  int      // of DDL, running or waiting to be reaped
 	Unportable            []string // tables that the previous release computed, and that this one refuses until they are rebuilt
 	Problems              []string // the first maxProblems
+	// Violations count the rows that break a constraint. They are no corruption: foreign_key_checks = 0 lets a client write such rows.
+	Violations []string
 }
 
 const (
@@ -45,8 +48,8 @@ const (
 )
 
 // Verifier checks that every row can be read and is under its own key, that each
-// index has exactly the entries of its table's rows, and that all keys belong to
-// some table or job. Its memory does not grow with the data. Its errors are about
+// index has exactly the entries of its table's rows, that stored generated columns have
+// their expressions' values, and that all keys belong to some table or job. Its memory does not grow with the data. Its errors are about
 // reading the view; what is wrong with the contents is in the report.
 //
 // The caller shows every key of the view to one VerifierPart or another, and merges those in any order.
@@ -60,6 +63,7 @@ type Verifier struct {
 	owned   map[catalog.ID]bool
 	tables  []*layout
 	indexes map[catalog.ID]*index
+	rules   map[*layout]*rowRules
 	sum     Tallies
 }
 
@@ -67,7 +71,7 @@ type Verifier struct {
 func NewVerifier(ctx context.Context, view View, blobs BlobSource) (*Verifier, error) {
 	v := &Verifier{
 		ctx: sql.NewContext(ctx), view: view, blobs: blobs,
-		owned: map[catalog.ID]bool{0: true}, indexes: map[catalog.ID]*index{}, sum: newTallies(),
+		owned: map[catalog.ID]bool{0: true}, indexes: map[catalog.ID]*index{}, rules: map[*layout]*rowRules{}, sum: newTallies(),
 	}
 	if err := each(view.Scan(ctx, catalog.Entries, kv.Ascending), v.checkEntry); err != nil {
 		return nil, err
@@ -116,6 +120,9 @@ func (v *Verifier) Finish() (Report, error) {
 		failure = cmp.Or(failure, v.checkTable(l))
 	}
 	failure = cmp.Or(failure, v.checkOwners(catalog.Data), v.checkOwners(catalog.Marks))
+	for _, what := range slices.Sorted(maps.Keys(v.sum.Violations)) {
+		v.report.Violations = append(v.report.Violations, fmt.Sprintf("%s: %d", what, v.sum.Violations[what]))
+	}
 	return v.report, failure
 }
 
@@ -183,6 +190,7 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 		v.own(ix.ID)
 	}
 	v.tables = append(v.tables, e.layout)
+	v.rules[e.layout] = e.layout.verifiableRules(v.ctx)
 	v.indexes[e.layout.primary.def.ID] = e.layout.primary
 	for _, ix := range e.layout.secondaries {
 		v.indexes[ix.def.ID] = ix
@@ -195,6 +203,11 @@ func (v *Verifier) checkTable(l *layout) error {
 	v.report.Rows += rows
 	for i := range l.secondaries {
 		if err := v.checkIndex(l, i, rows); err != nil {
+			return err
+		}
+	}
+	for i := range l.def.ForeignKeys {
+		if err := v.checkParents(l, &l.def.ForeignKeys[i]); err != nil {
 			return err
 		}
 	}

@@ -29,10 +29,12 @@ type Tallies struct {
 	Wanted   map[catalog.ID]Tally // by secondary index, as its table's rows have it
 	Hidden   []kv.Span            // keys that a corrupt page kept from being read
 	Problems []string
+
+	Violations map[string]int64 // rows, by the constraint that they break
 }
 
 func newTallies() Tallies {
-	return Tallies{Found: map[catalog.ID]Tally{}, Wanted: map[catalog.ID]Tally{}}
+	return Tallies{Found: map[catalog.ID]Tally{}, Wanted: map[catalog.ID]Tally{}, Violations: map[string]int64{}}
 }
 
 func (t *Tallies) add(other Tallies) {
@@ -41,6 +43,9 @@ func (t *Tallies) add(other Tallies) {
 	}
 	for id, tally := range other.Wanted {
 		t.Wanted[id] = t.Wanted[id].plus(tally)
+	}
+	for what, rows := range other.Violations {
+		t.Violations[what] += rows
 	}
 	t.Hidden = append(t.Hidden, other.Hidden...)
 }
@@ -78,6 +83,7 @@ func (p *VerifierPart) Add(key []byte, value kv.Value) {
 	if err != nil && len(p.Problems) < maxProblems {
 		p.Problems = append(p.Problems, fmt.Sprintf("table %s, row %x: %v", ix.table.def.Name, key, err))
 	}
+	p.checkRules(ix.table, key, value)
 	for _, e := range entries {
 		p.Wanted[e.index.def.ID] = p.Wanted[e.index.def.ID].plus(tallyOf(e.Key, e.Value))
 	}

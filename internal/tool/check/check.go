@@ -58,6 +58,8 @@ type Report struct {
 
 	// Unportable are the tables that this build refuses until they are rebuilt: see docs/upgrading.md.
 	Unportable []string `json:"unportable,omitempty"`
+	// Violations count the rows that break a check or a foreign key. They are not corruption.
+	Violations []string `json:"violations,omitempty"`
 	// Problems name what is corrupt.
 	Problems []string `json:"problems"`
 }
