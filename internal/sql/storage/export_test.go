@@ -12,3 +12,10 @@ func SortEveryJob() (undo func()) {
 	defaultTuning.limits = job.Limits{BatchRows: 200, RunBytes: 32 << 10, BlockBytes: 8 << 10, FanIn: 2, IngestBytes: 64 << 10}
 	return func() { defaultTuning = saved }
 }
+
+// LimitEarlyChunks sets how much of an import may wait for an earlier chunk, in the databases that are opened until it is undone.
+func LimitEarlyChunks(bytes int64) (undo func()) {
+	saved := defaultTuning
+	defaultTuning.limits.EarlyBytes = bytes
+	return func() { defaultTuning = saved }
+}

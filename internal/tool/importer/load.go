@@ -278,8 +278,8 @@ func (t *tableLoad) await(answers []chan struct{}) error {
 	return nil
 }
 
-// sendOn sends a chunk. The server numbers a dump's rows in order, so if it must generate
-// AUTO_INCREMENT values for this chunk, it takes it only when the earlier ones have been answered.
+// sendOn sends a chunk. The server refuses one that comes before its turn if it has no room to keep it, or must
+// generate a dump's AUTO_INCREMENT values for it. That one is sent again when the earlier ones have been answered.
 func (t *tableLoad) sendOn(s *session, c *chunk, number int64, earlier []chan struct{}) error {
 	if err := s.adopt(t.ctx, c.settings); err != nil {
 		return err

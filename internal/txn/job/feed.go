@@ -123,6 +123,7 @@ func (c *Chunk) Add(e Entry) { c.builder.add(e) }
 func (c *Chunk) Bytes() int { return len(c.builder.unsorted) }
 
 // Send hands a chunk to the feed. It waits while runs are being written more slowly than chunks come.
+// After ErrChunksMissing, the rows must be sent again in a new Chunk, once the earlier ones have been.
 func (f *Feed) Send(ctx context.Context, c *Chunk) error {
 	c.piece, c.builder = piece{entries: c.builder.sorted(), count: len(c.builder.places), uploads: c.Uploads}, blockBuilder{}
 	if err := c.Uploads.wait(ctx); err != nil {
@@ -178,6 +179,9 @@ func (f *Feed) receive(ctx context.Context, add func(piece) error) (ended bool, 
 		select {
 		case r := <-f.requests:
 			refusal := f.accept(r)
+			if refusal != nil && r.chunk != nil {
+				r.chunk.Uploads.release()
+			}
 			r.result <- refusal
 			if r.chunk == nil && refusal == nil {
 				return true, nil
@@ -207,10 +211,21 @@ func (f *Feed) accept(r feedRequest) error {
 		r.chunk.Uploads.release()
 	case f.ended:
 		return fmt.Errorf("the input has ended, after %d chunks", next)
+	case r.chunk.number > next && !f.hasRoomFor(r.chunk):
+		return fmt.Errorf("%w: the next that is wanted is number %d, and there is no room to keep more that come after it", ErrChunksMissing, next)
 	default:
 		f.early[r.chunk.number] = r.chunk
 	}
 	return nil
+}
+
+// hasRoomFor reports whether the job's memory can hold a chunk until its turn comes.
+func (f *Feed) hasRoomFor(c *Chunk) bool {
+	bytes := len(c.piece.entries)
+	for _, waiting := range f.early {
+		bytes += len(waiting.piece.entries)
+	}
+	return int64(bytes) <= f.job.Limits.EarlyBytes
 }
 
 // passOn gives the sorter the chunks whose turn has come.

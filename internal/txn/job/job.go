@@ -78,6 +78,7 @@ type Limits struct {
 	Workers     int   // cores that compute, apart from one that reads and one that merges
 	BatchRows   int   // for one call of Map, or one transaction
 	RunBytes    int64 // of entries that are sorted in memory
+	EarlyBytes  int64 // of a feed's chunks that wait for an earlier one
 	BlockBytes  int   // of a run, that are stored as one blob
 	BlockRows   int   // blocks whose rows are committed, or listed, at once
 	FanIn       int   // runs that are merged at once
@@ -101,6 +102,7 @@ func (j *Job) setLimits(memoryBytes int64) {
 	l.Workers = cmp.Or(l.Workers, min(max(runtime.GOMAXPROCS(0)/4, 1), 8))
 	l.BatchRows = cmp.Or(l.BatchRows, 4096)
 	l.RunBytes = cmp.Or(l.RunBytes, memoryBytes/4)
+	l.EarlyBytes = cmp.Or(l.EarlyBytes, memoryBytes/4)
 	l.BlockRows = cmp.Or(l.BlockRows, 128)
 	l.FanIn = cmp.Or(l.FanIn, 64)
 	l.BlockBytes = cmp.Or(l.BlockBytes, int(min(1<<20, memoryBytes/256)))
