@@ -19,7 +19,7 @@ type dumpReader struct {
 func readDump(r *lineReader, f file, k chunker, sc *script) error {
 	d := &dumpReader{lineReader: r, chunker: k, delimiter: ";", script: sc}
 	if f.fromMydumper {
-		d.delimiter = ";\n"
+		d.delimiter, sc.fromMydumper = ";\n", true
 	} else if d.atEnd() {
 		return badInput(d.Place, "the file is empty, so the program that was to write it has probably failed")
 	}

@@ -119,7 +119,7 @@ func (p *pass) statement(s statement) error {
 		p.settings.sets = append(p.settings.sets, s)
 		return nil
 	case databaseOptions:
-		s.text = "ALTER DATABASE " + s.text
+		s.text = "ALTER DATABASE " + quoteName(p.into) + " " + s.text
 	}
 	if err := p.endTable(); err != nil {
 		return err

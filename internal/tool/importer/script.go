@@ -46,6 +46,7 @@ type script struct {
 	begun         Place // of a BEGIN, until its COMMIT has come
 	uncommitted   Place // of the first row that waits for a COMMIT because autocommit is off
 	autocommitOff bool
+	fromMydumper  bool // which says in another way that it has finished, so its database may really have been empty
 }
 
 func newScript(target string) *script {
@@ -87,7 +88,7 @@ func (sc *script) end(first Place) error {
 		return sc.checkMatched()
 	case open != Place{}:
 		return badInput(open, "the transaction that begins here has no COMMIT, so the dump was probably cut short")
-	case !sc.hasContent:
+	case !sc.hasContent && !sc.fromMydumper:
 		return badInput(first, "the dump is empty")
 	}
 	return nil

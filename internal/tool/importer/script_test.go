@@ -218,3 +218,11 @@ func TestAnImportIsNotReplacedByItself(t *testing.T) {
 		f.exec("drop database shop")
 	}
 }
+
+func TestAnEmptyDatabaseKeepsItsCollation(t *testing.T) {
+	f, dir := newFixture(t), t.TempDir()
+	f.must(os.WriteFile(filepath.Join(dir, "live-schema-create.sql"), []byte("CREATE DATABASE `live` /*!40100 CHARSET utf8mb4 COLLATE utf8mb4_bin */;\n"), 0o600))
+	f.must(f.newImport(importer.Config{}, dir).Run(t.Context()))
+	f.expectTables("")
+	f.expect("select default_collation_name from information_schema.schemata where schema_name = 'shop'", "utf8mb4_bin")
+}
