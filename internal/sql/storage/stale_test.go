@@ -54,18 +54,21 @@ func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 		"v int as (e in ('x', 'y')) stored, w datetime as (s)":   false,
 		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))": false,
 	} {
-		f := newFixture(t)
-		f.exec("create table t (s varchar(40), e enum('a'), d datetime, " + computed + ")")
-		f.redescribe("t", func(table *catalog.Table) {
-			if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
-				t.Errorf("%s: stamped %d", computed, table.Semantics)
+		t.Run(computed, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.exec("create table t (s varchar(40), e enum('a'), d datetime, " + computed + ")")
+			f.redescribe("t", func(table *catalog.Table) {
+				if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
+					t.Errorf("%s: stamped %d", computed, table.Semantics)
+				}
+				table.Semantics = before
+			})
+			if refused := f.answer("insert into t (e) values ('a')") == "error 1235"; refused != corrected || (f.report().Unportable != nil) != corrected {
+				t.Errorf("%s: refused %t, and named %v", computed, refused, f.report().Unportable)
 			}
-			table.Semantics = before
+			f.exec("alter table t comment ''", "insert into t (e) values ('a')")
 		})
-		if refused := f.answer("insert into t (e) values ('a')") == "error 1235"; refused != corrected || (f.report().Unportable != nil) != corrected {
-			t.Errorf("%s: refused %t, and named %v", computed, refused, f.report().Unportable)
-		}
-		f.exec("alter table t comment ''", "insert into t (e) values ('a')")
 	}
 }
 
