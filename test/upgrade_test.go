@@ -16,20 +16,23 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-var previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
+var (
+	previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
+	earlier  = flag.String("earlier", "", "the `path` of an earlier build of the coming release, likewise")
+)
 
 // thisBuild stands for the program under test, where *previous might be given.
 const thisBuild = ""
 
-// startPreviousRelease starts a cluster of the previous release, on a store that it makes.
-func startPreviousRelease(t *testing.T) *cluster {
-	if *previous == "" {
+// startOlderBuild starts a cluster of an older program, on a store that it makes.
+func startOlderBuild(t *testing.T, build string) *cluster {
+	if build == "" {
 		t.Skip("run by make upgrade")
 	}
 	c := newCluster(t)
 	c.flags = []string{"--retention", "1m"} // so that both builds collect garbage
 	for _, name := range names {
-		c.rig.UseBuild(name, *previous)
+		c.rig.UseBuild(name, build)
 	}
 	c.start(names...)
 	return c
@@ -56,51 +59,82 @@ func (c *cluster) expectFailure(wanted string, args ...string) {
 	}
 }
 
-func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
-	c := startPreviousRelease(t)
-	clients, schemas := startTellers(c), &keptSchemas{cluster: c}
+// rollout replaces the nodes of a cluster that is under load.
+type rollout struct {
+	*cluster
+	clients    *tellers
+	schemas    *keptSchemas
+	awaitSales func()
+}
+
+// rollUnderLoad starts a cluster of an older build, takes the steps, and audits what the clients were told.
+func rollUnderLoad(t *testing.T, older string, steps func(*rollout)) {
+	c := startOlderBuild(t, older)
+	r := &rollout{cluster: c, clients: startTellers(c), schemas: &keptSchemas{cluster: c}}
 	var servers []string
 	for _, name := range names {
 		servers = append(servers, c.members[name].mysql)
 	}
 	underLoad(t, servers, func(awaitSales func()) {
-		settle := func() {
-			clients.spread()
-			awaitSales()
-			clients.awaitProgress()
-			schemas.addAndCheck()
-		}
-		roll := func(build string, names ...string) {
-			for _, name := range names {
-				c.replace(name, build, clients)
-				settle()
-			}
-		}
-		settle()
-		roll(thisBuild, names[:2]...)
-		c.expectFailure(names[2], "upgrade", "--yes")
-		c.expectStatisticsWithout(names[2])
-		roll(thisBuild, names[2])
-		c.expectNewFeaturesOff()
-		clients.expectSharedLog(false)
-		c.checkStoreWith(*previous)
-
-		roll(*previous, names...)
-		c.checkStoreWith(*previous)
-
-		roll(thisBuild, names...)
-		out, err := c.varve(names[0], "upgrade", "--yes")
-		c.must(err)
-		if strings.Contains(string(out), "not accepted") {
-			t.Errorf("this build refuses what the previous release stored:\n%s", out)
-		}
-		clients.expectSharedLog(true)
-		settle()
-		c.expectPreviousReleaseRefused()
-		settle()
+		r.awaitSales = awaitSales
+		r.settle()
+		steps(r)
 	})
-	clients.stopAndAudit()
+	r.clients.stopAndAudit()
 	c.checkStoreWith(thisBuild)
+}
+
+func (r *rollout) settle() {
+	r.clients.spread()
+	r.awaitSales()
+	r.clients.awaitProgress()
+	r.schemas.addAndCheck()
+}
+
+func (r *rollout) roll(build string, names ...string) {
+	for _, name := range names {
+		r.replace(name, build, r.clients)
+		r.settle()
+	}
+}
+
+// rollBackAndFinalise takes a cluster of this build back to the older one, forward again, and past the point of no return.
+func (r *rollout) rollBackAndFinalise(older string) {
+	r.checkStoreWith(older)
+	r.roll(older, names...)
+	r.checkStoreWith(older)
+
+	r.roll(thisBuild, names...)
+	out, err := r.varve(names[0], "upgrade", "--yes")
+	r.must(err)
+	if strings.Contains(string(out), "not accepted") {
+		r.t.Errorf("this build refuses what the older one stored:\n%s", out)
+	}
+	r.clients.expectSharedLog(true)
+	r.settle()
+	r.expectRefused(older)
+	r.settle()
+}
+
+func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
+	rollUnderLoad(t, *previous, func(r *rollout) {
+		r.roll(thisBuild, names[:2]...)
+		r.expectFailure(names[2], "upgrade", "--yes")
+		r.expectStatisticsWithout(names[2])
+		r.roll(thisBuild, names[2])
+		r.expectNewFeaturesOff()
+		r.clients.expectSharedLog(false)
+		r.rollBackAndFinalise(*previous)
+	})
+}
+
+func TestUpgradeFromAnEarlierBuildOfThisRelease(t *testing.T) {
+	rollUnderLoad(t, *earlier, func(r *rollout) {
+		r.roll(thisBuild, names[:2]...)
+		r.expectFailure(names[2], "upgrade", "--yes")
+		r.roll(thisBuild, names[2])
+		r.rollBackAndFinalise(*earlier)
+	})
 }
 
 // expectStatisticsWithout is for a cluster in which one node still runs the previous release, which keeps none.
@@ -154,19 +188,19 @@ func (c *cluster) checkStoreWith(build string) {
 	}
 }
 
-// expectPreviousReleaseRefused starts one more node, which must end at once and say why.
-func (c *cluster) expectPreviousReleaseRefused() {
+// expectRefused starts one more node of an older build, which must end at once and say why.
+func (c *cluster) expectRefused(build string) {
 	c.t.Helper()
-	c.rig.UseBuild("late", *previous)
+	c.rig.UseBuild("late", build)
 	_, err := c.rig.StartNode(c.t.Context(), "late", append(c.etcd.Join("late"), "--memory", "1GiB")...)
 	if err == nil || !strings.Contains(err.Error(), "the store has been upgraded") {
-		c.t.Errorf("a node of the previous release joined a finalised cluster, with %v", err)
+		c.t.Errorf("a node of an older build joined a finalised cluster, with %v", err)
 	}
 }
 
 // A node that is paused is no member, but may wake at any time with the databases that it had.
 func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
-	c := startPreviousRelease(t)
+	c := startOlderBuild(t, *previous)
 	clients := startTellers(c)
 	c.replace(names[0], thisBuild, clients)
 	c.replace(names[1], thisBuild, clients)
