@@ -4,5 +4,6 @@
 
 Each value was checked only as it was assigned. Now the session's variables are put back after any failure, even that of the commit which `autocommit = 1` makes.
 Global variables cannot be put back unseen, so they are checked first and assigned last.
+Nor can `KILL QUERY` now fail a `SET` that has finished.
 
 The tests are the scenarios on a `SET` that fails, in `internal/sql/wire/testdata/boundaries.txt`.

@@ -175,19 +175,18 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 	run.irreversible, run.procedures.crossedBoundary = false, true
 	var before surroundings
 	before.capture(b.state)
-	warnings := int(b.state.WarningCount())
-	err := b.attemptAlone(ctx, st, work)
+	earlierWarnings := int(b.state.WarningCount())
+	rehearsed := rehearsal{closed: true}
+	err := b.attemptAlone(ctx, st, work, &rehearsed)
 	for isConflict(err) && rerun.Decide(run.facts(rerun.Conflict)) == rerun.Replay {
-		earlier := b.state.Warnings()
+		all := b.state.Warnings() // copied only now, as a loop may have left thousands
+		warnings{all[max(0, len(all)-earlierWarnings):], true}.restore(b.state)
 		if err = b.replayer.restart(ctx, err); err != nil {
 			return err
 		}
 		run.procedures.fatal = nil
 		before.restore(b.state)
-		for i := len(earlier) - 1; i >= max(0, len(earlier)-warnings); i-- {
-			b.state.Warn(earlier[i])
-		}
-		err = b.attemptAlone(ctx, st, work)
+		err = b.attemptAlone(ctx, st, work, &rehearsed)
 	}
 	if sqlerr.EndsTransaction(err) {
 		return err
@@ -202,8 +201,8 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 }
 
 // attemptAlone runs a procedure's statement once, and commits it. The reply to the CALL waits for that to be durable.
-func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work func() error) error {
-	err := work()
+func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work func() error, rehearsed *rehearsal) error {
+	err := b.tx.rehearse(rehearsed, work())
 	if fatal := b.run.procedures.fatal; fatal != nil {
 		return fatal
 	}

@@ -92,6 +92,7 @@ type Engine struct {
 	workMemory    *workmem.Pool
 	now           func() time.Time
 	spill         *spill.Dir
+	rehearsing    atomic.Bool
 	operatorBytes atomic.Int64
 	retention     time.Duration
 	queueHotRows  bool

@@ -80,6 +80,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if unconfirmed := s.tx.awaitPending(); unconfirmed != nil && !sqlerr.UnknownOutcome.Is(err) {
 		err = unconfirmed
 	}
+	err = s.tx.rehearse(&req.rehearsed, err)
 	if err != nil {
 		s.memory.Release(int64(out.reserved))
 	}

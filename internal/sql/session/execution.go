@@ -28,11 +28,12 @@ type execution struct {
 	executing    bool // planning is over
 	readsCatalog bool // it names information_schema
 	touched      bool // it has used a database
+	drew         bool // it has taken a number from a counter
 	changed      bool // it has set a variable or a savepoint, which outlast its failure
 	committed    bool // it has committed in its middle
 	unrepeatable bool // it may start over, but a later replay might not do the same
 	irreversible bool // it has had an effect that no rollback can reach
-	tookEffect   bool // it has changed a database's name or an account, so it is too late to interrupt it
+	tookEffect   bool // it has changed a database's name or an account, or is a SET that has finished, so it is too late to interrupt it
 	streamed     bool // the client has some of its rows
 
 	procedures procedureState

@@ -27,6 +27,7 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 	sent := req.statement // an EXECUTE is replaced by what it names
 	for tries := 1; ; tries++ {
 		before, inTransaction := s.checkpoint(), s.tx.main != nil
+		req.rehearsed.closed = req.rehearsed.closed || inTransaction // which would be lost with its database
 		s.beginExecution(execution{})
 		s.tx.lastOpened = nil
 		result, err := s.dispatch(ctx, req, stream)
@@ -59,7 +60,8 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 				return nil, elsewhere
 			}
 		default:
-			if !s.run.committed && !sqlerr.UnknownOutcome.Is(err) { // the client's own retry may read it
+			if !s.run.committed && !sqlerr.UnknownOutcome.Is(err) { // the client's own retry must find the same session
+				s.vars.Swap(s.run.variables)
 				s.GetLastQueryInfo().LastInsertId.Store(before.previous.insertID)
 			}
 			if moved {
@@ -88,12 +90,13 @@ func commitsFirst(st *parse.Statement) bool {
 // checkpoint is the session before a statement, without its variables and what its transaction has done in a database.
 type checkpoint struct {
 	surroundings
+	warnings     warnings
 	tx           transaction
 	nextReadOnly *bool
 }
 
 func (s *Session) checkpoint() checkpoint {
-	c := checkpoint{tx: s.tx.unbound(), nextReadOnly: s.tx.nextReadOnly}
+	c := checkpoint{warnings: warningsOf(s.BaseSession), tx: s.tx.unbound(), nextReadOnly: s.tx.nextReadOnly}
 	c.capture(s.BaseSession)
 	return c
 }
@@ -109,5 +112,5 @@ func (s *Session) rewind(req *request, to checkpoint) {
 	to.restore(s.BaseSession)
 	req.draws, req.times = nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
 	s.boundaries.released = false
-	s.ClearWarnings()
+	to.warnings.restore(s.BaseSession)
 }

@@ -66,7 +66,7 @@ func (e *Engine) addTransactionParts(s *Session) {
 		process: s.process, vars: s.vars, modes: s.modes, memory: s.memory, run: s.run, reads: s.reads, waits: s.waits,
 		tracker: s.tracker, meter: s.meter, hotRows: s.hotRows,
 		catalog: e.catalog, counts: &e.counts, replayBudget: e.replayBudget, clustered: e.cluster.Peers != nil,
-		onWrites: s.memory.affordWrites,
+		onWrites: s.memory.affordWrites, rehearsing: &e.rehearsing,
 	}
 	s.replayer = &replayer{
 		state: s.BaseSession, vars: s.vars, memory: s.memory, run: s.run, meter: s.meter, tx: s.tx, runAgain: s.runAgain,

@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 const maxProcedureDepth = 64
@@ -85,6 +86,10 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	})
 	if err != nil {
 		return err
+	}
+	if h.run.procedures.depth == 0 && d.Elsewhere() == nil {
+		// Between its statements the procedure has no transaction to keep the database from being closed as idle.
+		defer d.Manager().Begin(txn.Options{ReadOnly: true}).Abort()
 	}
 	leave := h.enterRoutine(d, nil)
 	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {

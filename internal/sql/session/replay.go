@@ -50,7 +50,13 @@ type replayer struct {
 // commit ends the open transaction, if there is one, whether or not it succeeds.
 func (r *replayer) commit(ctx context.Context) error {
 	defer r.tx.abort()
-	err := r.tx.tryCommit()
+	var err error
+	if r.tx.wrote() {
+		err = r.tx.rehearse(&rehearsal{closed: true}, nil)
+	}
+	if err == nil {
+		err = r.tx.tryCommit()
+	}
 	for isConflict(err) {
 		if err = r.restart(ctx, err); err != nil {
 			return err
@@ -91,7 +97,7 @@ func (r *replayer) record(req *request, out *output, err error) {
 	case r.run.irreversible, r.run.unrepeatable, r.run.procedures.crossedBoundary, err != nil && r.run.streamed, transient && r.run.changed:
 		log.forget(budget)
 		return
-	case transient, !r.run.touched && len(log.variables) == 0:
+	case transient, !r.run.touched && (len(log.variables) == 0 || req.statement.KeepsWarnings()):
 		return // its reply did not depend on the database, and it changed nothing
 	}
 	log.bytes += req.bytes()
@@ -189,7 +195,7 @@ func (r *replayer) replay(ctx context.Context) error {
 	var seen surroundings
 	seen.capture(r.state)
 	defer seen.restore(r.state)
-	defer r.state.ClearWarnings()
+	defer warningsOf(r.state).restore(r.state)
 	defer func(running execution) { *r.run = running }(*r.run)
 
 	r.tx.savepoints = nil

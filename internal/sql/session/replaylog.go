@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -33,7 +34,8 @@ type request struct {
 	draws []draw
 	times []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
 
-	digest digest // of its reply
+	digest    digest // of its reply
+	rehearsed rehearsal
 }
 
 // surroundings are the state, other than variables, that a statement finds in its session.
@@ -62,6 +64,24 @@ func (r *surroundings) restore(s *sql.BaseSession) {
 	info.RowCount.Store(r.previous.rowCount)
 	info.FoundRows.Store(r.previous.foundRows)
 	info.LastInsertId.Store(r.previous.insertID)
+}
+
+// warnings is a session's list of them, newest first. SHOW WARNINGS finds one that has been left by the statement before.
+type warnings struct {
+	list    []*sql.Warning
+	counted bool // they are the running statement's own
+}
+
+func warningsOf(s *sql.BaseSession) warnings { return warnings{s.Warnings(), s.WarningCount() > 0} }
+
+func (w warnings) restore(s *sql.BaseSession) {
+	s.ClearWarnings()
+	for _, warning := range slices.Backward(w.list) {
+		s.Warn(warning)
+	}
+	if !w.counted {
+		s.ClearWarningCount()
+	}
 }
 
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
@@ -129,6 +149,7 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 		return req.draws[i].value, nil
 	}
 	value, err := next()
+	s.run.drew = true
 	if err == nil && !s.run.replaying && s.tx.open {
 		req.draws = append(req.draws, draw{counter, value})
 	}

@@ -247,7 +247,7 @@ func (r *router) mayCommit(req *request) bool {
 		return true
 	case *parse.End:
 		return ast.Keep && wrote
-	case *parse.Begin, *sqlparser.LockTables, *sqlparser.UnlockTables:
+	case *parse.Begin, *sqlparser.LockTables, *sqlparser.UnlockTables, *parse.Maintain, *sqlparser.Flush:
 		return wrote
 	case *sqlparser.Set:
 		return wrote && strings.Contains(strings.ToLower(st.Text), "autocommit")
@@ -255,7 +255,7 @@ func (r *router) mayCommit(req *request) bool {
 		return false
 	}
 	alone := !s.tx.open && s.vars.Autocommit
-	return st.Kind == parse.Define || st.Kind == parse.Account || st.Kind == parse.Write && alone
+	return st.Commits() || st.Kind == parse.Write && alone
 }
 
 // loseLink returns what to do about a request that will never be answered. The caller

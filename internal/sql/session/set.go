@@ -56,6 +56,7 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 		st.vars.Swap(before)
 		return err
 	}
+	st.run.tookEffect = st.run.procedures.depth == 0
 	st.state.GetLastQueryInfo().RowCount.Store(0)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -56,6 +57,7 @@ type txnManager struct {
 	counts       *counts
 	replayBudget *semaphore.Weighted
 	clustered    bool
+	rehearsing   *atomic.Bool
 }
 
 // on returns the transaction on a database, which becomes the main one if its rows are to be used.
@@ -341,7 +343,7 @@ func (tx *txnManager) failureOf(err error) rerun.Failure {
 		return rerun.Other
 	case moved:
 		return rerun.Moved
-	case tx.databaseIsGone():
+	case tx.databaseIsGone(), err == errRehearsedClose:
 		return rerun.Closed
 	}
 	return rerun.Other

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,38 @@ func init() {
 //
 // A session called user@db logs in as that user, with the password p.
 func TestScripts(t *testing.T) {
+	forEachScenario(t, func(string) bool { return true }, runScript)
+}
+
+// TestScriptsWithEveryStatementRunAgain has each statement start over as after a move, and then be replayed with its
+// transaction as after a conflict. It leaves out the scenarios whose replays would rightly meet another session's work.
+func TestScriptsWithEveryStatementRunAgain(t *testing.T) {
+	forEachScenario(t, hasOneWriterAtATime, func(t *testing.T, script string) {
+		r := newRig(t, wire.Config{})
+		r.engine.Rehearse()
+		runScriptOn(t, r, script)
+	})
+}
+
+var (
+	opensTransaction = regexp.MustCompile(`(?im)^(\S+): .*\b(begin$|start transaction|autocommit|lock tables)`)
+	waits            = regexp.MustCompile(`(?m)=> (blocks|queues)$`)
+	scriptLine       = regexp.MustCompile(`(?m)^([^#\s]+): (.*)`)
+)
+
+// hasOneWriterAtATime reports whether only one session, if any, uses transactions, while the others only read.
+func hasOneWriterAtATime(script string) bool {
+	if opener := opensTransaction.FindStringSubmatch(script); opener != nil {
+		for _, line := range scriptLine.FindAllStringSubmatch(script, -1) {
+			if line[1] != opener[1] && (!strings.HasPrefix(line[2], "select ") || strings.Contains(line[2], " for ")) {
+				return false
+			}
+		}
+	}
+	return !waits.MatchString(script)
+}
+
+func forEachScenario(t *testing.T, wanted func(script string) bool, run func(t *testing.T, script string)) {
 	files, _ := filepath.Glob("testdata/*.txt")
 	for _, file := range files {
 		text, err := os.ReadFile(file)
@@ -37,9 +70,12 @@ func TestScripts(t *testing.T) {
 		}
 		for _, scenario := range strings.Split("\n"+string(text), "\n== ")[1:] {
 			name, script, _ := strings.Cut(scenario, "\n")
+			if !wanted(script) {
+				continue
+			}
 			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				runScript(t, script)
+				run(t, script)
 			})
 		}
 	}
@@ -51,8 +87,9 @@ type actor struct {
 	blocked chan string
 }
 
-func runScript(t *testing.T, script string) {
-	r := newRig(t, wire.Config{})
+func runScript(t *testing.T, script string) { runScriptOn(t, newRig(t, wire.Config{}), script) }
+
+func runScriptOn(t *testing.T, r *rig, script string) {
 	root := r.dial("root@/d").must("create table t (id int primary key, v int)", "insert into t values (1, 10), (2, 20)")
 	actors := map[string]*actor{}
 	for line := range strings.Lines(script) {

@@ -1,0 +1,40 @@
+package session
+
+import (
+	"fmt"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Rehearse is for tests. Each statement then runs to its end and fails as if its database had closed, and next as if it
+// had lost a conflict, wherever it can be run again. Each commit is preceded by a replay. Clients should notice nothing.
+func (e *Engine) Rehearse() { e.rehearsing.Store(true) }
+
+var (
+	errRehearsedClose    = fmt.Errorf("%w in a rehearsal", base.ErrClosed)
+	errRehearsedConflict = fmt.Errorf("%w in a rehearsal", txn.ErrConflict)
+)
+
+// rehearsal is what has been rehearsed for one statement.
+type rehearsal struct{ closed, conflicted bool }
+
+// rehearse returns the failure that is to take the place of a statement's outcome, or else that outcome.
+func (tx *txnManager) rehearse(done *rehearsal, outcome error) error {
+	// A statement that runs again may draw other AUTO_INCREMENT numbers, and a test would notice that.
+	if !tx.rehearsing.Load() || sqlerr.EndsTransaction(outcome) || tx.run.drew || tx.log.lost || tx.log.restarts >= maxRestarts/2 ||
+		rerun.Decide(tx.run.facts(rerun.Conflict)) != rerun.Replay {
+		return outcome
+	}
+	switch {
+	case !done.closed:
+		done.closed = true
+		return errRehearsedClose
+	case !done.conflicted:
+		done.conflicted = true
+		return errRehearsedConflict
+	}
+	return outcome
+}
