@@ -10,6 +10,7 @@ and `;;` in an index hint that the parser was never shown.
 The text is now written anew from its tokens whenever it is shown (`parse/shown.go`), so routines that are already stored are covered too. Ordinary comments are kept.
 Removing the comments when the text is stored would have left those routines dangerous. A dump that was made before the fix is not made safe.
 
-The rules of the clients come from how they are known to read a script, and only the first case was run against a real one.
+Our first fix missed `2*/* ... */3`, whose `*/` ends the comment that a dump puts around a trigger. That showed when we dumped and reloaded random bodies with the `mariadb` client and `--comments`.
+Some 1,500 such bodies now load as they were. MySQL's own client was not tried.
 
 Tests: `parse` TestShownCodeIsReadAlikeByClients, TestAVersionCommentDoesNotMakeACommentOfTwoMinuses and TestAnIndexHintCannotHideStatements.

@@ -28,6 +28,7 @@ func TestShownCodeIsReadAlikeByClients(t *testing.T) {
 		{procedure, `SELECT 1 "a\", 2`, "SELECT 1 `a\\`, 2"},
 		{procedure, `DROP USER u@'a\\'`, "DROP USER u@`a\\\\`"},
 		{trigger, "SET @a = 1 /* first line */ + '*/',\n @b = /* second */ 2", "SET @a = 1   + '*/',\n @b = /* second */ 2"},
+		{trigger, "SET @a =\n2*/* ' */3", "SET @a =\n2* /* ' */3"},
 		{view, "SELECT 1--/* */1 a, '\n' b", "SELECT 1- - 1 a, '\n' b"},
 	} {
 		s, err := ParseOne(c.head+c.body, sqlparser.ParserOptions{AnsiQuotes: true})

@@ -57,7 +57,11 @@ func writeTokens(tokens []Token, token func(Token) string, gap func(Extent) stri
 	for i, t := range tokens {
 		if i > 0 {
 			before := tokens[i-1]
-			out.WriteString(gap(Extent{before.End(), t.Start}))
+			between := gap(Extent{before.End(), t.Start})
+			if before.Is("*") && strings.HasPrefix(between, "/") { // which would end the comment that a dump puts around a trigger
+				out.WriteByte(' ')
+			}
+			out.WriteString(between)
 			// A blank in place of the comment in 1--/**/1 would begin another comment. Two semicolons are a dump's delimiter.
 			beforeGap := i+1 < len(tokens) && t.End() < tokens[i+1].Start
 			if before.End() == t.Start && before.Text == t.Text && (t.Is("-") && beforeGap || t.Is(";")) {
