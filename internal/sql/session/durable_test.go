@@ -176,6 +176,31 @@ func TestACommitThatNeverBecomesDurableIsNeverShown(t *testing.T) {
 	})
 }
 
+func TestAStatementThatCannotBeAnsweredLeavesNothingThatItRead(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		const impatient = "set varve_store_timeout = 1"
+		reader := l.connect("use d", impatient, "set @n = 5", "begin")
+		l.store.SetOutage("node", simstore.Refuse)
+		first := l.start(l.connect("use d", impatient), "update t set n = 77 where id = 1")
+		got := replyTo(reader, "select @n := n, last_insert_id(n), concat(n, 'x') + 0 from t where id = 1")
+		<-first
+		got += fmt.Sprint(", ", len(reader.Warnings()), ", ", replyTo(reader, "select @n, last_insert_id()"))
+		if got != "error 50004, 1, [[5 0]]" {
+			l.Errorf("got %s", got)
+		}
+	})
+}
+
+func TestDurableReadsIsSetAsABooleanWas(t *testing.T) {
+	withSlowLog(t, func(l *slowLog) {
+		for value, want := range map[string]string{"0": "OFF", "false": "OFF", "off": "OFF", "1": "ON", "true": "ON", "'on'": "ON", "default": "AUTO"} {
+			if got := replyTo(l.connect("set varve_durable_reads = "+value), "select @@varve_durable_reads"); got != "[["+want+"]]" {
+				l.Errorf("%s gave %s", value, got)
+			}
+		}
+	})
+}
+
 func TestANamedLockIsGrantedOnceItsLastHoldersCommitIsDurable(t *testing.T) {
 	withSlowLog(t, func(l *slowLog) {
 		first, second := l.connect("use d", "select get_lock('a', 0)", "set varve_store_timeout = 1"), l.connect("use d")
