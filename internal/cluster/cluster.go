@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -73,6 +74,8 @@ type Cluster struct {
 	running context.Context
 	stop    context.CancelFunc // under mu
 	workers sync.WaitGroup
+
+	standingDown atomic.Bool // it cannot commit, so a move does not wait for its statements
 
 	mu       sync.Mutex
 	hints    map[base.DatabaseID]hint

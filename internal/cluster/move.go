@@ -29,8 +29,11 @@ const (
 	// has been told to stop cannot wait as long.
 	warmLimit        = 30 * time.Minute
 	leavingWarmLimit = 10 * time.Second
-	leavingLimit     = 20 * time.Second
+	leavingLimit     = 20*time.Second + finishLimit
 	parallelMoves    = 32
+	// finishLimit is how long the owner waits for statements that could not start over on the target.
+	// Statements may be queueing for the target meanwhile, so it is well under rpc.ChaseLimit.
+	finishLimit = 10 * time.Second
 	// closingLimit is more than a clean close can take.
 	closingLimit = time.Minute
 )
@@ -73,9 +76,14 @@ func (c *Cluster) leaveTo(ctx context.Context, successor rpc.ID, id base.Databas
 	if f.Held = c.Holds(id); !f.Held {
 		return f, nil
 	}
+	manager := c.Opened(id)
+	if manager != nil && !c.standingDown.Load() {
+		finishing, cancel := context.WithTimeout(c.running, finishLimit)
+		manager.Drain(finishing)
+		cancel()
+	}
 	c.setHint(id, hint{node: successor}, closingLimit)
 	defer c.setHint(id, hint{node: successor}, hintLife)
-	manager := c.Opened(id)
 	c.Release(id)
 	err = c.Released(ctx, id)
 	if manager != nil {
@@ -184,6 +192,8 @@ func (c *Cluster) leave(warmLimit time.Duration) {
 // takes none until resume is called, nor afterwards if an operator had drained it.
 func (c *Cluster) StandDown() (resume func()) {
 	self, _ := c.Directory.Member(c.self)
+	c.standingDown.Store(true)
+	defer c.standingDown.Store(false)
 	c.leave(time.Millisecond)
 	return func() { c.setDraining(self.Draining) }
 }

@@ -23,6 +23,7 @@ type Manager struct {
 	schema   atomic.Pointer[schemaCache]
 
 	uploads uploadPool
+	holds   *holds // shared with the Managers of its past
 
 	contention contention.Controller
 
@@ -32,7 +33,7 @@ type Manager struct {
 
 // NewManager returns the Manager for d. There must be only one.
 func NewManager(d *db.DB) *Manager {
-	m := &Manager{db: d}
+	m := &Manager{db: d, holds: &holds{}}
 	m.recent.init(recentCommitsBytes)
 	m.uploads.init()
 	m.contention.Init(m.commits.Load)
@@ -42,7 +43,7 @@ func NewManager(d *db.DB) *Manager {
 // In returns a Manager whose transactions only read, and see a view of the past.
 func (m *Manager) In(view *db.View) *Manager {
 	past := NewManager(m.db)
-	past.view = view
+	past.view, past.holds = view, m.holds
 	return past
 }
 

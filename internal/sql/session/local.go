@@ -29,8 +29,9 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 		before, inTransaction := s.checkpoint(), s.tx.main != nil
 		req.rehearsed.closed = req.rehearsed.closed || inTransaction // which would be lost with its database
 		s.beginExecution(execution{})
-		s.tx.lastOpened = nil
+		s.tx.lastOpened, s.tx.handover.refused = nil, nil
 		result, err := s.dispatch(ctx, req, stream)
+		s.tx.handover.release()
 		s.locks.watch()
 		if !sqlerr.EndsTransaction(err) {
 			return result, err
@@ -58,6 +59,8 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 			before.restoreTransaction(s.tx)
 			if moved {
 				return nil, elsewhere
+			} else if err := s.tx.handover.await(ctx); err != nil {
+				return nil, err
 			}
 		default:
 			if !s.run.committed && !sqlerr.UnknownOutcome.Is(err) { // the client's own retry must find the same session

@@ -88,6 +88,9 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		return err
 	}
 	if h.run.procedures.depth == 0 && d.Elsewhere() == nil {
+		if err := h.tx.holdDatabase(d); err != nil {
+			return err
+		}
 		// Between its statements the procedure has no transaction to keep the database from being closed as idle.
 		defer d.Manager().Begin(txn.Options{ReadOnly: true}).Abort()
 	}

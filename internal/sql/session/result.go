@@ -246,6 +246,9 @@ type rowSender struct {
 func (r *rowSender) maySend() bool { return r.tx.open || !r.tx.wrote() }
 
 func (r *rowSender) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := r.tx.holdDatabase(r.tx.databaseInUse()); err != nil {
+		return err
+	}
 	if err := r.tx.awaitPending(); err != nil {
 		return err
 	}

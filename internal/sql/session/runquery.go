@@ -58,6 +58,11 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}
 	if _, loads := src.ast.(*sqlparser.Load); loads {
+		if err := r.enter(q, env); err != nil {
+			return err
+		} else if err := r.tx.holdDatabase(r.tx.databaseInUse()); err != nil {
+			return err
+		}
 		r.run.irreversible = true // the client sends its file only once
 	}
 	rows, most := int64(0), int64(math.MaxInt64)

@@ -38,6 +38,7 @@ type txnManager struct {
 	ended        int               // counts the calls of abort
 	replayFailed bool              // since lastCommit
 	lastOpened   *storage.Database // by the running statement
+	handover     handoverHold
 	// onWrites is memory.affordWrites, bound once and not for each transaction.
 	onWrites func(context.Context, int64) error
 
@@ -343,7 +344,7 @@ func (tx *txnManager) failureOf(err error) rerun.Failure {
 		return rerun.Other
 	case moved:
 		return rerun.Moved
-	case tx.databaseIsGone(), err == errRehearsedClose:
+	case tx.databaseIsGone(), tx.handover.refused != nil, err == errRehearsedClose:
 		return rerun.Closed
 	}
 	return rerun.Other

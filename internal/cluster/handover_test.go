@@ -1,0 +1,103 @@
+package cluster_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+// Each statement is brought to where it could not start over, and is kept there while the database is asked to move.
+func TestAPlannedMoveLetsRunningStatementsFinish(t *testing.T) {
+	r := newRig(t, nil)
+	admin := r.dial("a", "root@/d").must("create table log (n int primary key)", "create table wide (id int primary key)",
+		"insert into wide with recursive r(n) as (select 1 union all select n + 1 from r where n < 400) select n from r",
+		"create procedure two(n int) begin insert into log values (n); update t set v = v + 1; end",
+		"create procedure one(n int) insert into log values (n)")
+	statements := map[string]func(*client) (finish func()){
+		"a CALL that has committed": func(c *client) func() {
+			holder := r.dial("a", "root@/d").must("begin", "select * from t for update")
+			called := c.start("call two(1)")
+			eventually(t, "it has committed", func() bool { return admin.run("select n from log where n = 1") == "(1)" })
+			return func() {
+				holder.run("rollback")
+				if got := <-called; got != "ok" {
+					t.Errorf("the CALL got %s", got)
+				}
+			}
+		},
+		"a read that has sent rows": func(c *client) func() {
+			holder := r.dial("a", "root@/d").must("begin", "select * from wide where id = 400 for update")
+			rows, err := c.QueryContext(t.Context(), "select id, repeat('x', 2000) from wide where id < 400 union all select id, 'last' from wide where id = 400 for update")
+			if err != nil {
+				t.Fatal(err)
+			}
+			return func() {
+				holder.run("rollback")
+				if got := render(rows, nil); !strings.HasSuffix(got, "(400 last)") {
+					t.Errorf("the read got %.100s", got)
+				}
+			}
+		},
+		"a LOAD DATA that has asked for its file": func(c *client) func() {
+			file, writer := io.Pipe()
+			mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return file })
+			loaded := c.start("load data local infile 'Reader::" + t.Name() + "' into table log")
+			io.WriteString(writer, "2\n")
+			return func() {
+				writer.Close()
+				if got := <-loaded; got != "ok" {
+					t.Errorf("the LOAD DATA got %s", got)
+				}
+			}
+		},
+	}
+	owner, late := "b", 10
+	for name, begin := range statements {
+		t.Log(name)
+		target := map[string]string{"b": "c", "c": "b"}[owner]
+		finish, latecomer := begin(r.dial("a", "root@/d")), r.dial(owner, "root@/d")
+		moved := r.dial("a", "root@/").start("call varve.move('d', '" + target + "')")
+		time.Sleep(300 * time.Millisecond) // for the move to get as far as it will
+		called := latecomer.start(fmt.Sprintf("call one(%d)", late))
+		finish()
+		if move, call := <-moved, <-called; move != "ok" || call != "ok" {
+			t.Errorf("beside %s, the move got %s, and a later CALL got %s", name, move, call)
+		}
+		owner, late = target, late+1
+	}
+	admin.expect("(1) (2) (10) (11) (12)", "select n from log")
+	admin.expect("(11)", "select v from t")
+}
+
+// There is never a moment without a running CALL, so the move has to keep new ones from starting.
+func TestPlannedMovesLeaveNoCallInDoubt(t *testing.T) {
+	r := newRig(t, nil)
+	admin := r.dial("a", "root@/d").must("create table log (id int primary key auto_increment)",
+		"create procedure p() begin insert into log values (); set @x = sleep(0.02); update t set v = v + 1; end")
+	var clients sync.WaitGroup
+	var stop atomic.Bool
+	var calls atomic.Int64
+	for _, node := range []string{"a", "b", "c", "a", "b", "c"} {
+		c := r.dial(node, "root@/d")
+		clients.Go(func() {
+			for !stop.Load() {
+				c.expect("ok", "call p()")
+				calls.Add(1)
+			}
+		})
+	}
+	for _, node := range []string{"c", "a", "b"} {
+		before := calls.Load()
+		eventually(t, "calls are answered", func() bool { return calls.Load() > before+12 })
+		admin.expect("ok", "call varve.move('d', '"+node+"')")
+	}
+	stop.Store(true)
+	clients.Wait()
+	admin.expect(fmt.Sprintf("(%d %[1]d)", calls.Load()), "select count(*), (select v - 10 from t) from log")
+}

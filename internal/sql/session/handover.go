@@ -1,0 +1,67 @@
+package session
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// A statement whose database is handed over starts again on the new owner. That is impossible once it has sent rows,
+// read the client's file, or committed part of a procedure. So it first holds the database, and a handover waits for it.
+// If a handover is waiting already, the statement gives up while it still can, and starts again once that is over.
+
+var errHandingOver = fmt.Errorf("%w for a move to another node", base.ErrClosed)
+
+// handoverHold is the running statement's part in a handover. It lasts through the statement's retries after conflicts.
+type handoverHold struct {
+	held    *txn.Manager
+	refused *txn.Manager
+}
+
+// holdDatabase comes before the running statement does something after which it could not start over on another node.
+func (tx *txnManager) holdDatabase(d *storage.Database) error {
+	switch h := &tx.handover; {
+	case h.held != nil, d == nil, d.Elsewhere() != nil, tx.run.replaying:
+	case d.Manager().Hold():
+		h.held = d.Manager()
+	default:
+		h.refused = d.Manager()
+		return tx.run.fail(errHandingOver)
+	}
+	return nil
+}
+
+// databaseInUse returns the database whose rows the running statement uses, if there is one.
+func (tx *transaction) databaseInUse() *storage.Database {
+	switch {
+	case tx.main != nil:
+		return tx.main.database
+	case len(tx.pastReads) > 0:
+		return tx.pastReads[0].Database
+	}
+	return nil
+}
+
+// release lets a handover go ahead.
+func (h *handoverHold) release() {
+	if h.held != nil {
+		h.held.Unhold()
+		h.held = nil
+	}
+}
+
+// await returns once the database that refused a hold, if one did, has closed. The session must have no transaction on it.
+func (h *handoverHold) await(ctx context.Context) error {
+	if h.refused == nil {
+		return nil
+	}
+	select {
+	case <-h.refused.DB().Done():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
