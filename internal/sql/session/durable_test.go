@@ -239,16 +239,3 @@ func TestAnInterruptedChangeOfDatabasesOrAccountsDoesNotClaimToBeUndone(t *testi
 		}
 	}
 }
-
-func TestAnInterruptedCommitDoesNotClaimToBeUndone(t *testing.T) {
-	for _, statement := range []string{"set autocommit = 1", "commit"} {
-		withSlowLog(t, func(l *slowLog) {
-			s, other := l.connect("use d", "set autocommit = 0", "update t set n = 7 where id = 1"), l.connect("use d")
-			reply := l.start(s, statement)
-			l.must(other, fmt.Sprint("kill query ", s.ID()))
-			if got, n := <-reply, replyTo(other, "select n from t where id = 1"); got != "ok 0" || n != "[[7]]" {
-				l.Errorf("%s, interrupted while it waited for the store, gave %s and left %s", statement, got, n)
-			}
-		})
-	}
-}

@@ -92,9 +92,6 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 			return err
 		}
 	}
-	if (commits || len(globals) > 0) && st.run.procedures.depth == 0 { // a procedure has more to do, and can still be stopped
-		st.run.tookEffect = true
-	}
 	return nil
 }
 
