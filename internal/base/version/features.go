@@ -57,6 +57,8 @@ const (
 	DefinersGrants
 	// CorrectedValues changes the answers of a few expressions: see expr.Corrected, and expr.Env.ForIndex.
 	CorrectedValues
+	// GlobalLocks adds, to the sessions that nodes forward, the named locks that were taken with no current database. It stores nothing.
+	GlobalLocks
 
 	end
 )
@@ -88,6 +90,7 @@ var features = [end]Feature{
 	Latin1Statements:  {Release: "0.2.0", Summary: "statements in latin1 (already in force)"},
 	DefinersGrants:    {Release: "0.2.0", Summary: "new views and triggers that stop when their definer is dropped, or loses every privilege"},
 	CorrectedValues:   {Release: "0.2.0", Summary: "indexes that are the same in every time zone, and other corrected computed values (already in force)", ChangesExpressions: true},
+	GlobalLocks:       {Release: "0.2.0", Summary: "named locks that need no current database (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -109,6 +109,10 @@ func (n *Network) CloseOnFailure(c *Conn) {
 	}
 }
 
+// CutLimit is how long a peer may take to close its end of a connection that has failed. A connection that has
+// carried data lately is spared by the first cut.
+func (n *Network) CutLimit() time.Duration { return 2 * failureTimeoutsToCut * n.cfg.FailureTimeout }
+
 func (w *watch) addDependent(c *Conn) {
 	n := w.n
 	n.mu.Lock()

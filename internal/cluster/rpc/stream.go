@@ -22,7 +22,7 @@ const (
 var ErrStopped = errors.New("this end has stopped reading")
 
 // Stream carries frames, as a Conn does, over a connection that it shares. Only
-// Close, Closed and StopReading may be called while it is in use.
+// Close, Closed, Severed, AfterClose and StopReading may be called while it is in use.
 type Stream struct {
 	Peer ID
 	framer
@@ -72,6 +72,12 @@ func (s *Stream) sendEndLocked() {
 
 // Closed reports whether either end has hung up, as far as this one has heard.
 func (s *Stream) Closed() bool { return s.life.Err() != nil || s.muxConn.conn.closed.Err() != nil }
+
+// Severed reports whether the connection that carries the stream has ended, of which the other end may not know yet.
+func (s *Stream) Severed() bool { return s.muxConn.conn.closed.Err() != nil }
+
+// AfterClose calls f, in a goroutine of its own, once the stream is Closed.
+func (s *Stream) AfterClose(f func()) (stop func() bool) { return context.AfterFunc(s.life, f) }
 
 // StopReading makes the current Receive fail, and every later one. Send still works.
 func (s *Stream) StopReading() {

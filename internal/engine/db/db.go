@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/checkpoint"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -88,6 +89,10 @@ type DB struct {
 	last      base.Commit
 	uploads   map[base.ObjectID]*Upload // not yet released
 	abandoned []base.BlobRef            // uploaded, but in no commit
+
+	// These are for the locks of clients: see Grace.
+	graceEnd    clock.Instant // of earlier owners; zero after a handover
+	leasedUntil atomic.Int64  // a clock.Instant, as far as holders of locks have looked
 
 	holds       *holdSet
 	corruptions *corruptions

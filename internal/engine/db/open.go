@@ -117,7 +117,11 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 		r.room.close()
 		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
-	return start(r, chain, tail, opts), nil
+	d := start(r, chain, tail, opts)
+	if claim.Unfinished > 0 { // the last owner did not hand the database over, and may still have clients
+		d.graceEnd = waitedOut(env.Clock.Now(), Grace)
+	}
+	return d, nil
 }
 
 // claimEpoch starts the next epoch. After a handover every round trip keeps clients

@@ -47,6 +47,14 @@ func (w *Writer) Leased() bool {
 	return w.Err() == nil && w.stay.Load().sender.lease.covers(w.cfg.Clock.Now())
 }
 
+// RenewLease asks for a renewal if one is due, and returns the latest moment, up to now, that the lease covers. It never waits.
+func (w *Writer) RenewLease() clock.Instant {
+	now := w.cfg.Clock.Now() // before the stay, as in ConfirmLease
+	l := w.stay.Load().sender.lease
+	l.confirm(now)
+	return min(now, clock.Instant(l.end.Load()))
+}
+
 // lease is one log's lease. All the members of a shared log hold it together.
 type lease struct {
 	length time.Duration

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -77,6 +78,14 @@ func (in *Inbound) sayGoodbye() {
 
 // Close hangs up. It may be called from any goroutine.
 func (in *Inbound) Close() { in.conn.Close() }
+
+// AwaitHangUp follows the end of the link. If the connection under it has failed, the other node may not know yet,
+// and its client still relies on its locks. So this waits until that node must have given up too.
+func (in *Inbound) AwaitHangUp() {
+	if in.conn.Severed() {
+		clock.Sleep(in.server.closing, in.server.peers.CutLimit())
+	}
+}
 
 func (in *Inbound) serveOne(ctx context.Context) (err error) {
 	defer func() { // as for a client of this node's own, a panic in the parser costs only its connection

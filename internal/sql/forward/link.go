@@ -68,6 +68,9 @@ func (l *Link) Broken() bool { return l.conn.Closed() || l.peers.Health(l.Peer()
 // Close ends the session on the other node, which rolls back its transaction.
 func (l *Link) Close() { l.conn.Close() }
 
+// AfterClose calls f, in a goroutine of its own, once either end has closed the link or it has failed.
+func (l *Link) AfterClose(f func()) (stop func() bool) { return l.conn.AfterClose(f) }
+
 // Client is where the rows of a long result go, and files come from.
 type Client struct {
 	Stream   func(*sqltypes.Result) error

@@ -30,7 +30,7 @@ import (
 // Flags are the parts of a State that are yes or no.
 type Flags uint64
 
-// All but the last four describe the transaction, or the next one.
+// The first group describes the transaction, or the next one.
 const (
 	Open Flags = 1 << iota
 	Explicit
@@ -42,8 +42,12 @@ const (
 
 	Bound    // the transaction has used a database, and so cannot leave that node
 	Wrote    // and has changed it
-	Locking  // the session holds named locks there
+	Locking  // the session holds table locks, or named locks in a database, there
 	Released // the client has asked to be disconnected
+
+	// These need version.GlobalLocks.
+	KeepsGlobalLocks // the sender is the node that has the locks of State.GlobalLocks
+	listsGlobalLocks // that list follows the other fields
 )
 
 // Has reports whether flag is set.
@@ -67,6 +71,13 @@ type State struct {
 	// Variables holds those that have changed since the other node last heard, in
 	// a form that only sessions understand.
 	Variables []byte
+	// GlobalLocks names the locks that it took with no current database, once for each grant.
+	GlobalLocks []string
+}
+
+// SetGlobalLocks is only for a node that supports version.GlobalLocks.
+func (s *State) SetGlobalLocks(names []string) {
+	s.Flags, s.GlobalLocks = s.Flags.With(listsGlobalLocks, len(names) > 0), names
 }
 
 // Request asks for one statement to be run.
@@ -147,16 +158,27 @@ func (f frame) state(s *State) frame {
 	for _, name := range s.Savepoints {
 		f = f.text(name)
 	}
-	return codec.AppendBytes(f, s.Variables)
+	f = codec.AppendBytes(f, s.Variables)
+	if s.Flags.Has(listsGlobalLocks) {
+		f = f.length(len(s.GlobalLocks))
+		for _, name := range s.GlobalLocks {
+			f = f.text(name)
+		}
+	}
+	return f
 }
 
 func (r reader) state() State {
-	return State{
+	s := State{
 		Flags: Flags(r.Uvarint()), Database: r.text(),
 		RowCount: int64(r.Uvarint()), FoundRows: int64(r.Uvarint()), InsertID: int64(r.Uvarint()),
 		LastCommit: base.Commit{Seq: base.Seq(r.Uvarint()), Time: base.Timestamp(r.Uvarint())},
 		Savepoints: readList(r, r.text), Variables: r.Bytes(),
 	}
+	if s.Flags.Has(listsGlobalLocks) {
+		s.GlobalLocks = readList(r, r.text)
+	}
+	return s
 }
 
 func (f frame) progress(p Progress) frame { return append(f.flag(p.Created), p.Follows[:]...) }

@@ -15,6 +15,7 @@ const closeLimit = 5 * time.Second
 
 // Server serves the links that other nodes open to this one.
 type Server struct {
+	peers   *rpc.Network
 	start   func(*Inbound) Session
 	limits  Limits
 	budget  *quota.Packets
@@ -36,7 +37,7 @@ type Limits struct {
 
 // Serve gives each link from another node a session.
 func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Server {
-	s := &Server{start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes)}
+	s := &Server{peers: peers, start: start, limits: limits, places: quota.NewPlaces(limits.Sessions), budget: quota.NewPackets(limits.RequestBytes)}
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.overdue, s.giveUp = context.WithCancel(context.Background())
 	peers.HandleStreams(service, s.serve)

@@ -32,6 +32,7 @@ type Table struct {
 }
 
 // Name is private to a database, or one tenant could hold up another by using the same framework.
+// Database is empty for a lock that was taken with no current database.
 type Name struct{ Database, Lock string }
 
 type entry struct {
@@ -81,15 +82,22 @@ type Holder struct {
 	memory     *workmem.Account
 	stalls     base.StallObserver
 	held       map[Name]int32 // how often it has taken each
+	heldIn     map[string]int // how many names it has in each database
 }
 
 // NewHolder returns a holder that has no locks. stalls is told when it waits for one.
 func (t *Table) NewHolder(connection uint32, memory *workmem.Account, stalls base.StallObserver) *Holder {
-	return &Holder{table: t, connection: connection, memory: memory, stalls: stalls, held: map[Name]int32{}}
+	return &Holder{table: t, connection: connection, memory: memory, stalls: stalls, held: map[Name]int32{}, heldIn: map[string]int{}}
 }
 
 // HoldsAny reports whether the session holds a lock.
 func (h *Holder) HoldsAny() bool { return len(h.held) > 0 }
+
+// HoldsIn reports whether the session holds a lock whose name belongs to a database.
+func (h *Holder) HoldsIn(database string) bool { return h.heldIn[database] > 0 }
+
+// Times returns how many Acquires of a lock the session has not yet undone.
+func (h *Holder) Times(name Name) int { return int(h.held[name]) }
 
 // Acquire returns false if it times out. It waits for ever if seconds is negative.
 // rows has the row locks of the session's transaction, and is nil if there is none.
@@ -108,6 +116,7 @@ func (h *Holder) Acquire(ctx context.Context, name Name, seconds float64, rows *
 		other := h.table.take(name, h.connection)
 		if other == nil {
 			h.memory.Keep(entryBytes)
+			h.heldIn[name.Database]++
 			break
 		}
 		if seconds > 0 && !h.table.beginWait(h.connection, other) {
@@ -143,6 +152,10 @@ func (h *Holder) release(name Name, times int32) {
 	h.held[name] -= times
 	if h.held[name] == 0 {
 		delete(h.held, name)
+		h.heldIn[name.Database]--
+		if h.heldIn[name.Database] == 0 {
+			delete(h.heldIn, name.Database)
+		}
 		h.table.free(name)
 		h.memory.Keep(-entryBytes)
 	}

@@ -37,7 +37,7 @@ const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
-		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, ReadFile: v.ReadFile}, v.Peer())
+		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
 		return s
 	})
@@ -78,7 +78,7 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	var result *Result
 	var err error
 	if message.State != nil {
-		err = s.adopt(message.State)
+		err = s.adopt(message.State, s.origin)
 	}
 	if err == nil {
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })

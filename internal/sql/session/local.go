@@ -32,7 +32,7 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 		s.tx.lastOpened, s.tx.handover.refused = nil, nil
 		result, err := s.dispatch(ctx, req, stream)
 		s.tx.handover.release()
-		s.locks.watch()
+		s.locks.check()
 		if !sqlerr.EndsTransaction(err) {
 			return result, err
 		}

@@ -1,58 +1,43 @@
 package session
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
+// maxGlobalLocks bounds the list of them that goes with each forwarded statement.
+const maxGlobalLocks = 1024
+
 var lockFunctions = []lockFunction{
-	{"get_lock", 2, types.Int8, func(ctx *sql.Context, s *Session, name namedlock.Name, seconds float64) (any, error) {
-		var rows *txn.Manager
-		if s.tx.main != nil {
-			rows = s.tx.main.database.Manager()
-		}
-		switch acquired, err := s.locks.named.Acquire(ctx, name, seconds, rows); {
-		case err != nil:
-			return nil, err
-		case !acquired:
-			return int8(0), nil
-		}
-		if err := s.locks.awaitLastHolder(ctx); err != nil {
-			s.locks.named.Release(name)
-			return nil, err
+	{"get_lock", 2, types.Int8, (*lockSet).getLock},
+	{"release_lock", 1, types.Int8, (*lockSet).releaseLock},
+	{"is_free_lock", 1, types.Int8, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+		if owner, err := l.owner(ctx, name); owner != nil || err != nil {
+			return int8(0), err
 		}
 		return int8(1), nil
 	}},
-	{"release_lock", 1, types.Int8, func(_ *sql.Context, s *Session, name namedlock.Name, _ float64) (any, error) {
-		if s.locks.named.Release(name) {
-			return int8(1), nil
-		} else if _, held := s.engine.namedLocks.Owner(name); held {
-			return int8(0), nil
-		}
-		return nil, nil
+	{"is_used_lock", 1, types.Uint32, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+		return l.owner(ctx, name)
 	}},
-	{"is_free_lock", 1, types.Int8, func(_ *sql.Context, s *Session, name namedlock.Name, _ float64) (any, error) {
-		if _, held := s.engine.namedLocks.Owner(name); held {
-			return int8(0), nil
+	{"release_all_locks", 0, types.Int32, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+		if err := l.prepareRelease(ctx, name); err != nil {
+			return nil, err
 		}
-		return int8(1), nil
-	}},
-	{"is_used_lock", 1, types.Uint32, func(_ *sql.Context, s *Session, name namedlock.Name, _ float64) (any, error) {
-		if owner, held := s.engine.namedLocks.Owner(name); held {
-			return owner, nil
-		}
-		return nil, nil
-	}},
-	{"release_all_locks", 0, types.Int32, func(_ *sql.Context, s *Session, _ namedlock.Name, _ float64) (any, error) {
-		return s.locks.named.ReleaseAll(), nil
+		return l.releaseNamed(), nil
 	}},
 }
 
@@ -61,20 +46,15 @@ type lockFunction struct {
 	name   string
 	args   int
 	result sql.Type
-	eval   func(ctx *sql.Context, s *Session, name namedlock.Name, seconds float64) (any, error)
+	eval   func(l *lockSet, ctx *sql.Context, name namedlock.Name, seconds float64) (any, error)
 }
 
 func (f lockFunction) call(a *expr.Arguments) any {
 	ctx := a.Env.Ctx
-	s := sessionOf(ctx)
-	if err := s.locks.findNamedLocks(ctx); err != nil {
-		return a.Fail(err)
-	} else if err := s.tx.forbidReplay(); err != nil {
-		return a.Fail(err)
-	} else if err := s.tx.awaitPending(); err != nil { // the lock's next holder must see what a procedure did under it
-		return a.Fail(err)
+	name, seconds := namedlock.Name{}, 0.0
+	if database := ctx.GetCurrentDatabase(); storedDatabase(database) {
+		name.Database = system.Fold(database)
 	}
-	name, seconds := namedlock.Name{Database: system.Fold(ctx.GetCurrentDatabase())}, 0.0
 	if a.Len() > 0 {
 		name.Lock = a.Text(0)
 	}
@@ -85,7 +65,193 @@ func (f lockFunction) call(a *expr.Arguments) any {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
 	}
 	name.Lock = strings.Clone(name.Lock) // it may have been cut from a long string
-	v, err := f.eval(ctx, s, name, seconds)
-	a.Fail(err)
+	v, err := f.eval(sessionOf(ctx).locks, ctx, name, seconds)
+	if err != nil {
+		return a.Fail(err)
+	}
 	return v
+}
+
+// findHome returns the home of a named lock, or has the statement sent to the node that owns it. Outside a cluster
+// one process has every database, so the system database stands for them all, and a lock outlasts DROP DATABASE.
+func (l *lockSet) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager, error) {
+	if l.clustered && name.Database != "" {
+		d, err := l.openCurrent(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return d.Manager(), nil
+	}
+	l.waits.StallBegan() // it may wait for a takeover
+	defer l.waits.StallEnded()
+	home, err := l.catalog.OpenSystem(ctx)
+	if elsewhere, moved := errors.AsType[*base.Elsewhere](err); moved {
+		return nil, l.tx.needs(elsewhere)
+	}
+	return home, err
+}
+
+func (l *lockSet) openCurrent(ctx *sql.Context) (*storage.Database, error) {
+	d, err := l.databases.open(ctx, l.state.GetCurrentDatabase())
+	if err == nil && d.Elsewhere() != nil {
+		return nil, l.tx.needs(d.Elsewhere())
+	}
+	return d, err
+}
+
+// prepare comes before a function answers, or changes a lock.
+func (l *lockSet) prepare() error {
+	if err := l.tx.forbidReplay(); err != nil {
+		return err
+	}
+	return l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
+}
+
+// prepareRelease lets a global lock be released on any node, and after the current database has been dropped.
+func (l *lockSet) prepareRelease(ctx *sql.Context, name namedlock.Name) error {
+	if name.Database != "" {
+		if _, err := l.findHome(ctx, name); err != nil && !sql.ErrDatabaseNotFound.Is(err) {
+			return err
+		}
+	}
+	return l.prepare()
+}
+
+// awaitStore calls wait, for at most @@varve_store_timeout.
+func (l *lockSet) awaitStore(ctx context.Context, wait func(context.Context) error) error {
+	if limit := l.vars.StoreTimeout; limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	l.waits.StallBegan()
+	defer l.waits.StallEnded()
+	return wait(ctx)
+}
+
+// confirmGrant returns once a lock that has been taken here may be shown to the client.
+func (l *lockSet) confirmGrant(ctx context.Context, home *txn.Manager) error {
+	l.waits.StallBegan()
+	err := home.DB().AwaitGrace(ctx)
+	l.waits.StallEnded()
+	if err != nil {
+		return err
+	}
+	return l.awaitStore(ctx, home.DB().ConfirmGrant)
+}
+
+func (l *lockSet) confirmLease(ctx context.Context, home *txn.Manager) error {
+	return l.awaitStore(ctx, func(ctx context.Context) error { return home.DB().Confirm(ctx, 0) })
+}
+
+func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (any, error) {
+	if name.Database == "" && len(l.global) >= maxGlobalLocks {
+		return nil, sqlerr.TooLarge.New("A session can take at most %d named locks with no current database", maxGlobalLocks)
+	}
+	if _, err := l.findHome(ctx, name); err != nil {
+		return nil, err
+	}
+	irreversible := l.run.irreversible
+	if err := l.prepare(); err != nil {
+		return nil, err
+	}
+	var rows *txn.Manager
+	if l.tx.main != nil {
+		rows = l.tx.main.database.Manager()
+	}
+	acquired, err := l.named.Acquire(ctx, name, seconds, rows)
+	if err != nil {
+		return nil, err
+	}
+	home, err := l.findHome(ctx, name) // it may have moved during the wait
+	if err == nil && !acquired {
+		return int8(0), l.confirmLease(ctx, home)
+	}
+	if err == nil {
+		err = l.awaitLastHolder(ctx, name)
+	}
+	if err == nil {
+		err = l.confirmGrant(ctx, home)
+	}
+	if err != nil {
+		if acquired {
+			l.named.Release(name)
+		}
+		l.run.irreversible = irreversible // so it may follow the database
+		return nil, err
+	}
+	l.noteGrant(name, home)
+	if l.tx.main != nil { // a procedure goes on in the same statement, to read what the last holder wrote
+		l.tx.main.Refresh()
+	}
+	return int8(1), nil
+}
+
+// awaitLastHolder returns once reads see all that earlier holders have written to the current database.
+// In a cluster that is the lock's home, for which confirmGrant does the same.
+func (l *lockSet) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
+	if l.clustered || name.Database == "" {
+		return nil
+	}
+	d, err := l.openCurrent(ctx)
+	if sql.ErrDatabaseNotFound.Is(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stored := d.Manager().DB()
+	return l.awaitStore(ctx, func(ctx context.Context) error { return stored.Confirm(ctx, stored.Last().Seq) })
+}
+
+func (l *lockSet) noteGrant(name namedlock.Name, home *txn.Manager) {
+	if l.namedWatches == nil {
+		l.namedWatches = map[string]*lockWatch{}
+	}
+	if l.namedWatches[name.Database] == nil {
+		l.namedWatches[name.Database] = l.watch(home)
+	}
+	if name.Database == "" {
+		l.global = append(l.global, name.Lock)
+	}
+}
+
+// releaseLock falls back on a global lock of the same name, since a tool that takes one goes on to choose a database.
+func (l *lockSet) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+	global := slices.Index(l.global, name.Lock)
+	if global < 0 && l.named.Times(name) == 0 {
+		owner, err := l.owner(ctx, name)
+		if owner == nil {
+			return nil, err
+		}
+		return int8(0), nil
+	}
+	if err := l.prepareRelease(ctx, name); err != nil {
+		return nil, err
+	}
+	l.check()
+	if name.Database == "" || !l.releaseHere(name) {
+		l.global = slices.Delete(l.global, global, global+1)
+		l.releaseHere(namedlock.Name{Lock: name.Lock})
+	}
+	return int8(1), nil
+}
+
+// owner returns the connection that holds a lock, or nil. It falls back as releaseLock does.
+func (l *lockSet) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
+	home, err := l.findHome(ctx, name)
+	if err == nil {
+		err = l.prepare()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if owner, held := l.table.Owner(name); held {
+		connection = owner
+	} else if slices.Contains(l.global, name.Lock) {
+		connection = l.process.ID
+	}
+	if err := l.confirmLease(ctx, home); err != nil {
+		return nil, err
+	}
+	return connection, nil
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -9,27 +10,31 @@ import (
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// heldLocks is what a lockSet knows of the one database that its locks are in.
-type heldLocks struct {
-	database *storage.Database // of the last LOCK TABLES, GET_LOCK or related function
-	tables   *tablelock.Lock   // nil unless LOCK TABLES has asked for WRITE
-	pin      *txn.Txn          // keeps the database from being closed as idle
-	unwatch  context.CancelFunc
-}
-
-// lockSet is the session's named locks and table locks. They are in the memory of the node that owns their
-// database, where all who want one are sent. They cannot move with the database, so their holders are
-// then disconnected: that is how a MySQL client expects to lose one.
+// lockSet is the session's named locks and table locks. Each has a home: a database whose owner keeps the lock in
+// memory, and to which all who want it are sent. A global lock is a named lock that was taken with no current
+// database, and its home is the system database.
+//
+// Invariants:
+//   - A lock is granted only under its home's lease, and after the grace period of any earlier owner: see db.Grace.
+//   - From its grant to its release a lock has a watch, which kills the session when the home closes or its grace
+//     period runs out. That is how a MySQL client expects to lose a lock.
 type lockSet struct {
-	heldLocks
-	named *namedlock.Holder
+	named        *namedlock.Holder
+	namedWatches map[string]*lockWatch // by the Database of a namedlock.Name
+	// global has the name of each global lock, once for each time that it was taken. It travels with the
+	// session, so that any node can release one. Their home then learns of that by keepOnly.
+	global []string
+
+	tables      *tablelock.Lock // nil unless LOCK TABLES has asked for WRITE
+	tablesIn    *storage.Database
+	tablesWatch *lockWatch
 
 	state     *sql.BaseSession
 	process   *process.Process
@@ -42,76 +47,103 @@ type lockSet struct {
 	parser    *parser
 	databases *locator
 
+	catalog   *tenant.Catalog
+	table     *namedlock.Table
 	clustered bool
 }
 
-// findNamedLocks makes sure that the current database's locks are on this node.
-func (l *lockSet) findNamedLocks(ctx *sql.Context) (err error) {
-	name := l.state.GetCurrentDatabase()
-	if !l.clustered || name == "" || !storedDatabase(name) {
-		return nil
-	}
-	d, err := l.databases.open(ctx, name)
-	if err != nil {
-		return err
-	} else if d.Elsewhere() != nil {
-		return l.tx.needs(d.Elsewhere())
-	}
-	if l.tables != nil && l.database != d {
-		return sqlerr.Unsupported.New("Unlock this session's tables before it takes named locks in another database")
-	}
-	l.database = d
-	return nil
+// lockWatch keeps the home of some locks open and leased.
+type lockWatch struct {
+	home   *txn.Manager
+	pin    *txn.Txn // keeps it from being closed as idle
+	cancel context.CancelFunc
 }
 
-// awaitLastHolder follows the grant of a named lock, and returns once reads see all that earlier holders have written.
-func (l *lockSet) awaitLastHolder(ctx *sql.Context) error {
-	name := l.state.GetCurrentDatabase()
-	if name == "" || !storedDatabase(name) {
-		return nil
-	}
-	d, err := l.databases.open(ctx, name)
-	if sql.ErrDatabaseNotFound.Is(err) {
-		return nil
-	} else if err != nil {
-		return err
-	} else if d.Elsewhere() != nil {
-		return l.tx.needs(d.Elsewhere())
-	}
-	l.waits.StallBegan()
-	defer l.waits.StallEnded()
-	return d.AwaitCommits(ctx, l.vars.StoreTimeout)
+// watch follows the grant of a lock.
+func (l *lockSet) watch(home *txn.Manager) *lockWatch {
+	ctx, cancel := context.WithCancel(l.process.Context())
+	go func() {
+		if home.DB().KeepLease(ctx) != nil && ctx.Err() == nil {
+			l.process.Kill()
+		}
+	}()
+	return &lockWatch{home: home, pin: home.Begin(txn.Options{ReadOnly: true}), cancel: cancel}
 }
 
-// heldIn reports whether the session held a lock in a database when watch was last called.
+func (w *lockWatch) stop() {
+	w.cancel()
+	w.pin.Abort()
+}
+
+// anyHome reports whether f is true of the home of some lock that the session holds on this node.
+func (l *lockSet) anyHome(f func(*txn.Manager) bool) bool {
+	for _, w := range l.namedWatches {
+		if f(w.home) {
+			return true
+		}
+	}
+	return l.tablesWatch != nil && f(l.tablesWatch.home)
+}
+
+// heldIn reports whether a database is the home of one of the session's locks.
 func (l *lockSet) heldIn(id base.DatabaseID) bool {
-	return l.pin != nil && l.database.Manager().DB().ID() == id
+	return l.anyHome(func(home *txn.Manager) bool { return home.DB().ID() == id })
 }
 
-// watch is called after each statement. While the session holds a lock, it keeps the database open,
-// and kills the session if the database closes all the same.
-func (l *lockSet) watch() {
-	if l.database == nil {
-		return
+// check kills the session if it has lost a lock. After a pause, a statement may run before the watch does.
+func (l *lockSet) check() {
+	if l.anyHome(func(home *txn.Manager) bool { return home.DB().CheckGrace() != nil }) {
+		l.process.Kill()
 	}
-	held := l.named.HoldsAny() && l.clustered || l.tables != nil
-	switch {
-	case held && l.pin == nil:
-		manager := l.database.Manager()
-		watching, unwatch := context.WithCancel(l.process.Context())
-		l.pin, l.unwatch = manager.Begin(txn.Options{ReadOnly: true}), unwatch
-		go func() {
-			select {
-			case <-manager.DB().Done():
-				l.process.Kill()
-			case <-watching.Done():
-			}
-		}()
-	case !held && l.pin != nil:
-		l.pin.Abort()
-		l.unwatch()
-		fallthrough
-	case !held:
-		l.heldLocks = heldLocks{}
+}
+
+// keepsGlobal reports whether this node has the session's global locks.
+func (l *lockSet) keepsGlobal() bool { return l.namedWatches[""] != nil }
+
+// keepsOthers reports whether this node has any other lock of the session's.
+func (l *lockSet) keepsOthers() bool {
+	return l.tables != nil || len(l.namedWatches) > 1 || len(l.namedWatches) == 1 && !l.keepsGlobal()
+}
+
+// keepOnly takes in which global locks the session still has, after a statement that ran on another node.
+func (l *lockSet) keepOnly(global []string) {
+	for _, lock := range l.global {
+		name, times := namedlock.Name{Lock: lock}, count(global, lock)
+		for l.named.Times(name) > times {
+			l.releaseHere(name)
+		}
 	}
+	l.global = slices.Clone(global)
+}
+
+func count(list []string, wanted string) (n int) {
+	for _, s := range list {
+		if s == wanted {
+			n++
+		}
+	}
+	return n
+}
+
+// releaseHere undoes one grant of a named lock by this node, if there was one.
+func (l *lockSet) releaseHere(name namedlock.Name) bool {
+	released := l.named.Release(name)
+	if released && !l.named.HoldsIn(name.Database) {
+		l.namedWatches[name.Database].stop()
+		delete(l.namedWatches, name.Database)
+	}
+	return released
+}
+
+// releaseNamed releases every named lock, and returns how many grants that undoes.
+func (l *lockSet) releaseNamed() int32 {
+	released := l.named.ReleaseAll()
+	if !l.keepsGlobal() {
+		released += int32(len(l.global))
+	}
+	for _, w := range l.namedWatches {
+		w.stop()
+	}
+	l.namedWatches, l.global = nil, nil
+	return released
 }

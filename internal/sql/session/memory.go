@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 
-	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -72,7 +71,7 @@ func (s *Session) Sender() quota.Sender {
 	client := s.process.Client
 	sender := quota.Sender{Account: client.User + "@" + client.Address, Database: system.Fold(s.GetCurrentDatabase())}
 	switch {
-	case s.locks.tables != nil || s.locks.named.HoldsAny() || s.router.remote.flags.Has(forward.Locking):
+	case s.locks.tables != nil || s.locks.named.HoldsAny() || len(s.locks.global) > 0 || s.router.remote.holdsLocks():
 		sender.Holding = quota.HoldsSessionLocks
 	case s.tx.main != nil || s.router.inRemoteTransaction():
 		sender.Holding = quota.HoldsTransaction

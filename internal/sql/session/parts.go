@@ -82,8 +82,8 @@ func (e *Engine) addTransactionParts(s *Session) {
 	s.locks = &lockSet{
 		state: s.BaseSession, process: s.process, access: s.access, vars: s.vars, run: s.run, waits: s.waits, tx: s.tx,
 		replayer: s.replayer, parser: s.parser, databases: s.databases,
-		clustered: e.cluster.Peers != nil,
-		named:     e.namedLocks.NewHolder(s.process.ID, s.memory.Account, s.tracker),
+		catalog: e.catalog, table: &e.namedLocks, clustered: e.cluster.Peers != nil,
+		named: e.namedLocks.NewHolder(s.process.ID, s.memory.Account, s.tracker),
 	}
 	s.boundaries = &boundaries{
 		state: s.BaseSession, vars: s.vars, run: s.run, reads: s.reads, tx: s.tx, replayer: s.replayer, locks: s.locks,

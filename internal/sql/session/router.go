@@ -31,6 +31,7 @@ import (
 type router struct {
 	local  *Session
 	remote remoteSession
+	parked remoteSession // one that only keeps global locks: see remotelocks.go
 }
 
 // inRemoteTransaction reports whether the session's open transaction has used a database on another node.
@@ -43,6 +44,9 @@ type remoteSession struct {
 	flags        forward.Flags // as of the last reply
 	// stale means that the session has changed here since then.
 	stale bool
+
+	stopKilling func() bool // nil unless it has locks
+	globalLocks int         // how many of those the other node last heard of
 }
 
 // route runs a request wherever its database is.
@@ -77,8 +81,9 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 	})
 	if sqlerr.EndsTransaction(err) && s.tx.open { // no node would have it
 		s.tx.abort()
-		r.closeLink()
+		r.leaveLink()
 	}
+	r.releaseParkedLocks()
 	return result, err
 }
 
@@ -133,8 +138,14 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 	if r.remote.flags.Has(forward.Locking) || s.locks.tables != nil && node != peers.Self() {
 		return sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 	}
-	r.closeLink()
+	r.leaveLink()
 	if node == peers.Self() {
+		return nil
+	}
+	if r.parked.link != nil && r.parked.link.Peer() == node {
+		r.remote, r.parked = r.parked, remoteSession{}
+		r.remote.stale = true
+		s.vars.ExportAllNext()
 		return nil
 	}
 	link, err := r.dial(ctx, node, r.identity())
@@ -157,14 +168,6 @@ func (r *router) identity() forward.Identity {
 	return forward.Identity{Client: s.process.Client, Account: s.Principal().Identity(), Connection: s.process.ID, Address: s.process.Address}
 }
 
-func (r *router) closeLink() {
-	if r.remote.link != nil {
-		r.remote.stopWatching()
-		r.remote.link.Close()
-		r.remote = remoteSession{}
-	}
-}
-
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s := r.local
 	peer, runs := r.remote.link.Peer(), s.prepared.named(req.statement)
@@ -178,7 +181,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	}
 	mayCommit := r.mayCommit(req)
 	// A session that has state on the other node tries a doubtful link, since that may recover.
-	if (mayCommit || !r.remote.flags.Has(forward.Bound|forward.Locking)) && r.remote.link.Broken() {
+	if (mayCommit || !r.remote.flags.Has(forward.Bound) && !r.remote.holdsLocks()) && r.remote.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
 	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
@@ -187,6 +190,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	}
 	if r.remote.stale {
 		message.State = new(s.export(peer))
+		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
 	}
 	var rows [][]sqltypes.Value // for a caller that takes no batches
 	involved := false           // the client has seen or sent some of it
@@ -211,16 +215,17 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		}
 		return nil, refusal.Why
 	} else if err == nil {
-		err = s.adopt(&reply.State)
+		err = s.adopt(&reply.State, peer)
 	}
-	if errors.Is(err, workmem.ErrExhausted) && !mayCommit && !s.tx.open && s.vars.Autocommit && !r.remote.flags.Has(forward.Locking) {
-		r.closeLink() // which loses nothing but this statement
+	if errors.Is(err, workmem.ErrExhausted) && !mayCommit && !s.tx.open && s.vars.Autocommit && !r.remote.holdsLocks() {
+		r.remote.close() // which loses nothing but this statement
 		return nil, err
 	} else if err != nil {
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
 	s.prepared.completeFrom(peer, runs)
-	r.remote.flags, r.remote.stale, req.Progress = reply.State.Flags, false, reply.Progress
+	r.remote.takeFlags(reply.State.Flags, s)
+	r.remote.stale, req.Progress = false, reply.Progress
 	for _, warning := range slices.Backward(reply.Warnings) {
 		s.Warn(warning)
 	}
@@ -263,10 +268,10 @@ func (r *router) mayCommit(req *request) bool {
 func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	s := r.local
 	flags, node := r.remote.flags, r.remote.link.Peer().Address()
-	r.closeLink()
-	if flags.Has(forward.Locking) {
+	if r.remote.holdsLocks() {
 		s.Kill() // which is the only way in which MySQL takes a named lock away
 	}
+	r.remote.close()
 	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.Context().Err() != nil
 	outcome := base.ErrNotCommitted
 	switch rerun.Decide(lost) {

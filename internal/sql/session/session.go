@@ -35,6 +35,8 @@ type Conn struct {
 	Account account.Identity
 	// Close hangs up. It may be called from any goroutine.
 	Close func()
+	// AwaitHangUp is for a client of another node. It returns once that node must know that the session has ended.
+	AwaitHangUp func()
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
 	ReadFile func(name string) (io.ReadCloser, error)
 	// Collation is the one that the client named as it logged in, if any: see variable.LoginCollation.
@@ -105,12 +107,15 @@ func (e *Engine) NewSession(client sql.Client, conn Conn) *Session {
 func (s *Session) Close() {
 	s.tx.abort()
 	s.tx.handover.release()
-	s.router.closeLink()
+	s.router.remote.close()
+	s.router.parked.close()
 	s.admission.Close()
 	s.tracker.Close()
-	s.locks.named.ReleaseAll()
+	if s.conn.AwaitHangUp != nil && (s.locks.keepsGlobal() || s.locks.keepsOthers()) {
+		s.conn.AwaitHangUp()
+	}
+	s.locks.releaseNamed()
 	s.locks.releaseTables()
-	s.locks.watch()
 	s.memory.Close()
 	s.engine.processes.Remove(s.process)
 	s.process.Close()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 )
@@ -13,9 +14,15 @@ func (s *Session) export(to rpc.ID) forward.State {
 			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
-			With(forward.Locking, s.locks.pin != nil).With(forward.Released, s.boundaries.released),
+			With(forward.Locking, s.locks.keepsOthers()).With(forward.Released, s.boundaries.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(to),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
+	}
+	if to.Supports(version.GlobalLocks) {
+		state.Flags = state.Flags.With(forward.KeepsGlobalLocks, s.locks.keepsGlobal())
+		state.SetGlobalLocks(s.locks.global)
+	} else { // an earlier build parks no link, but does keep to one that is Locking
+		state.Flags = state.Flags.With(forward.Locking, s.locks.keepsGlobal())
 	}
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
 		state.Savepoints = append(state.Savepoints, tx.savepoints[i].name)
@@ -24,8 +31,11 @@ func (s *Session) export(to rpc.ID) forward.State {
 }
 
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
-func (s *Session) adopt(state *forward.State) error {
+func (s *Session) adopt(state *forward.State, from rpc.ID) error {
 	s.tx.abort()
+	if from.Supports(version.GlobalLocks) {
+		s.locks.keepOnly(state.GlobalLocks)
+	}
 	has := state.Flags.Has
 	s.tx.transaction = transaction{
 		open: has(forward.Open), explicit: has(forward.Explicit), readOnly: has(forward.ReadOnly),

@@ -36,12 +36,7 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 		return err
 	}
 	if slices.ContainsFunc(lock.Tables, locksForWrite) {
-		if l.database != nil && l.database != d && l.named.HoldsAny() {
-			return sqlerr.Unsupported.New("Release this session's named locks before it locks the tables of another database")
-		}
-		l.tables, err = d.LockTables(l.waits.observe(ctx), claims, l.vars.SchemaLockTimeout, l.vars.StoreTimeout)
-		l.database = d
-		return lockError(err, "")
+		return l.lockForWrite(ctx, d, claims)
 	}
 	l.tx.transaction = transaction{open: true, explicit: true, readOnly: true, tableLocks: true}
 	for _, c := range claims { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
@@ -50,6 +45,19 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 			return err
 		}
 	}
+	return nil
+}
+
+func (l *lockSet) lockForWrite(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
+	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.vars.SchemaLockTimeout)
+	if err != nil {
+		return lockError(err, "")
+	}
+	if err := l.confirmGrant(ctx, d.Manager()); err != nil {
+		lock.Release()
+		return err
+	}
+	l.tables, l.tablesIn, l.tablesWatch = lock, d, l.watch(d.Manager())
 	return nil
 }
 
@@ -125,7 +133,8 @@ func (l *lockSet) unlockTables(ctx *sql.Context) error {
 func (l *lockSet) releaseTables() {
 	if l.tables != nil {
 		l.tables.Release()
-		l.tables = nil
+		l.tablesWatch.stop()
+		l.tables, l.tablesIn, l.tablesWatch = nil, nil, nil
 	}
 }
 
@@ -134,8 +143,8 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	if slices.ContainsFunc(l.tx.pastReads, func(v *past.Reader) bool { return v.Database == d }) {
 		return nil
 	}
-	if l.tables != nil && l.database != d {
-		if err := l.database.Manager().DB().Err(); err != nil {
+	if l.tables != nil && l.tablesIn != d {
+		if err := l.tablesIn.Manager().DB().Err(); err != nil {
 			return err // the lock was lost when its database closed
 		}
 		return errNotLocked.New("Table '%s' was not locked with LOCK TABLES", c.Table)

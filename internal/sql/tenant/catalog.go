@@ -123,6 +123,11 @@ func (c *Catalog) OpenEntry(ctx context.Context, entry system.Database) (*storag
 	return c.adopt(entry, manager)
 }
 
+// OpenSystem returns the system database, or a *base.Elsewhere.
+func (c *Catalog) OpenSystem(ctx context.Context) (*txn.Manager, error) {
+	return c.host.Open(ctx, base.SystemDatabase)
+}
+
 // overAllData are the global privileges that open every database. To go-mysql-server
 // any will do: a monitor's PROCESS, or the CREATE VIEW that it lends while it reads a view.
 var overAllData = []sql.PrivilegeType{

@@ -1,0 +1,50 @@
+package cluster_test
+
+import "testing"
+
+// disconnected sends a ping, which reaches only the node that the client is connected to.
+func (c *client) disconnected() bool { return c.PingContext(c.t.Context()) != nil }
+
+// The system database is on a, and d on b, so the three nodes are a lock's home, the database's owner, and neither.
+func TestANamedLockWithNoDatabaseIsOneInTheClusterAndFollowsItsHolder(t *testing.T) {
+	r := newRig(t, nil)
+	for node, otherNode := range map[string]string{"a": "b", "b": "c", "c": "a"} {
+		holder, other := r.dial(node, "root@/"), r.dial(otherNode, "root@/")
+		holder.must("set @n = 1, lock_wait_timeout = 7")
+		holder.expect("(1 1 1)", "select get_lock('migrate', 0), get_lock('migrate', 0), get_lock('more', 0)")
+		other.expect("(0)", "select get_lock('migrate', 0)")
+		holder.expect("(10)", "select v from d.t")
+		holder.must("set @n = 2, lock_wait_timeout = default")
+		holder.expect("(1 2 31536000)", "select is_used_lock('migrate') = connection_id(), @n, @@lock_wait_timeout")
+		holder.must("use d", "create table u (id int)", "drop table u", "begin", "select * from t for update")
+		other.expect("(0 0)", "select get_lock('migrate', 0), release_lock('migrate')")
+		holder.expect("(1 1)", "select is_used_lock('migrate') = connection_id(), release_lock('migrate')")
+		other.expect("(0)", "select get_lock('migrate', 0)")
+		holder.expect("(1 NULL)", "select release_lock('migrate'), release_lock('migrate')")
+		other.expect("(1 0 1)", "select get_lock('migrate', 0), get_lock('more', 0), release_lock('migrate')")
+		holder.expect("(1)", "select release_all_locks()")
+		other.expect("(1 1)", "select get_lock('more', 0), release_lock('more')")
+		holder.must("commit")
+	}
+}
+
+func TestTheHolderOfALockIsDisconnectedWhenItsHomeMoves(t *testing.T) {
+	r := newRig(t, nil)
+	root := r.dial("c", "root@/").must("create database e", "create table e.t (id int)")
+	for _, c := range []struct {
+		moves string
+		takes []string
+	}{
+		{"d", []string{"use d", "select get_lock('a', 0)"}},
+		{"e", []string{"use d", "select get_lock('a', 0)", "use e", "select get_lock('b', 0)"}},
+		{"e", []string{"lock tables d.t write", "lock tables e.t write"}},
+		{"mysql", []string{"select get_lock('a', 0)", "select * from d.t"}},
+	} {
+		for _, node := range []string{"a", "b"} {
+			root.must("call varve.move('d', 'b')", "call varve.move('e', 'b')", "call varve.move('mysql', 'a')")
+			holder := r.dial(node, "root@/").must(c.takes...)
+			root.must("call varve.move('" + c.moves + "', 'c')")
+			eventually(t, "the holder is disconnected", holder.disconnected)
+		}
+	}
+}

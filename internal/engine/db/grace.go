@@ -1,0 +1,79 @@
+package db
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// Grace is how long a lock that an owner has granted to a client outlasts the owner's lease. A client relies on
+// its lock between statements, so it cannot wait for a renewal as a read does, and without a grace period one
+// slow request to the store would cost it the lock. In return, a successor that has fenced its predecessor
+// grants no lock for as long.
+const Grace = 5 * time.Second
+
+// renewalInterval is how often KeepLease asks for a renewal, if one is due.
+const renewalInterval = 250 * time.Millisecond
+
+// AwaitGrace returns once every lock that an earlier owner granted has ended.
+func (d *DB) AwaitGrace(ctx context.Context) error {
+	if left := d.graceEnd.Sub(d.env.Clock.Now()); d.graceEnd != 0 && left > 0 {
+		return clock.Sleep(ctx, left)
+	}
+	return nil
+}
+
+// CheckGrace returns nil if no successor can have granted a lock yet. It never waits.
+func (d *DB) CheckGrace() error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	if d.env.Clock.Now() >= clock.Instant(d.leasedUntil.Load()).Add(Grace) {
+		return fmt.Errorf("%w: it has not been renewed for %v", base.ErrNoLease, Grace)
+	}
+	return nil
+}
+
+// ConfirmGrant is Confirm for the grant of a lock, and starts that lock's grace period. It waits for
+// every commit so far, since the lock's last holder may have been killed in the middle of one.
+func (d *DB) ConfirmGrant(ctx context.Context) error {
+	for {
+		asked := d.env.Clock.Now()
+		if err := d.Confirm(ctx, d.Last().Seq); err != nil {
+			return err
+		}
+		d.noteLease(asked)
+		if err := d.CheckGrace(); err == nil || ctx.Err() != nil { // or else the proof came too late to be of use
+			return err
+		}
+	}
+}
+
+// KeepLease renews the lease, which an idle database lets lapse, until ctx ends. It returns an error as soon as
+// CheckGrace does, and then the caller must give up its locks.
+func (d *DB) KeepLease(ctx context.Context) error {
+	ticker := time.NewTicker(renewalInterval)
+	defer ticker.Stop()
+	for {
+		d.noteLease(d.writer.RenewLease())
+		if err := d.CheckGrace(); err != nil {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-d.writer.Stopped():
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// noteLease takes in a moment until which no successor served.
+func (d *DB) noteLease(until clock.Instant) {
+	for known := d.leasedUntil.Load(); int64(until) > known && !d.leasedUntil.CompareAndSwap(known, int64(until)); {
+		known = d.leasedUntil.Load()
+	}
+}

@@ -1,0 +1,77 @@
+package session
+
+import (
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/sql/forward"
+)
+
+// A remote session that has locks must live for as long as they do, and its client must not outlive it. Locks in a
+// database tie the session to that link. Global locks do not, since a migration tool takes one and then works
+// on a database that may be anywhere. So the router parks their link while statements run on other nodes.
+
+// holdsLocks reports whether the other node has any lock of the session's.
+func (r *remoteSession) holdsLocks() bool {
+	return r.flags.Has(forward.Locking | forward.KeepsGlobalLocks)
+}
+
+// takeFlags takes in a reply. From then on the session is killed if the link closes while it has locks.
+func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
+	r.flags = flags
+	if r.link.Peer().Supports(version.GlobalLocks) {
+		r.globalLocks = len(s.locks.global)
+	}
+	switch {
+	case r.holdsLocks() && r.stopKilling == nil:
+		r.stopKilling = r.link.AfterClose(s.Kill)
+	case !r.holdsLocks() && r.stopKilling != nil:
+		r.stopKilling()
+		r.stopKilling = nil
+	}
+}
+
+func (r *remoteSession) close() {
+	if r.stopKilling != nil {
+		r.stopKilling()
+	}
+	if r.link != nil {
+		r.stopWatching()
+		r.link.Close()
+	}
+	*r = remoteSession{}
+}
+
+// leaveLink closes the link, or parks it if the other node has global locks.
+func (r *router) leaveLink() {
+	switch {
+	case !r.remote.holdsLocks():
+	case r.remote.flags.Has(forward.Locking), r.parked.link != nil: // only an earlier owner of the system database can be parked already
+		r.local.Kill()
+	default:
+		r.parked, r.remote = r.remote, r.parked
+	}
+	r.remote.close()
+}
+
+// releaseParkedLocks tells the node that has the global locks of any that a statement has released elsewhere.
+func (r *router) releaseParkedLocks() {
+	s := r.local
+	if r.parked.link == nil || r.parked.globalLocks == len(s.locks.global) {
+		return
+	}
+	// Any statement would do, as it is the state that releases them.
+	request := forward.Request{State: &forward.State{}}
+	request.State.SetGlobalLocks(s.locks.global)
+	var reply forward.Reply
+	var err error
+	if request.Statement, err = s.engine.statements.Prepare("rollback", s.ParserOptions()); err == nil {
+		reply, err = r.parked.link.Run(s.process.Context(), &request, forward.Client{})
+	}
+	if err != nil || reply.Err != nil {
+		s.Kill()
+		return
+	}
+	r.parked.takeFlags(reply.State.Flags, s)
+	if !r.parked.holdsLocks() {
+		r.parked.close()
+	}
+}
