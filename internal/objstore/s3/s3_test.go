@@ -110,6 +110,7 @@ func TestCreateOnTheWire(t *testing.T) {
 	requests := make(chan *http.Request, 1)
 	b := serve(t, "?sse-kms-key=alias/varve", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", `"1"`)
 		requests <- r
 	})
 	send := func(data []byte) *http.Request {
@@ -137,6 +138,24 @@ func TestCreateOnTheWire(t *testing.T) {
 	// The standard check value of CRC-32C is e3069283.
 	if sum := send([]byte("123456789")).Header.Get("X-Amz-Checksum-Crc32c"); sum != "4waSgw==" {
 		t.Errorf("checksum %q", sum)
+	}
+}
+
+func TestOnlyAnAcknowledgementWithAnETagCountsAsStored(t *testing.T) {
+	for _, c := range []struct {
+		status int
+		etag   string
+		stored bool
+	}{{200, `"1"`, true}, {200, "", false}, {202, `"1"`, false}, {202, "", false}, {204, "", false}} {
+		b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
+			if c.etag != "" {
+				w.Header().Set("ETag", c.etag)
+			}
+			w.WriteHeader(c.status)
+		})
+		if err := b.Create(t.Context(), "x", []byte("x")); (err == nil) != c.stored || meaning(err) != nil {
+			t.Errorf("status %d with the ETag %q gave %v", c.status, c.etag, err)
+		}
 	}
 }
 
@@ -170,6 +189,7 @@ func TestCancelledCreateLetsGoOfItsBuffer(t *testing.T) {
 	b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 		cancel()
 		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", `"1"`)
 	})
 	data := make([]byte, 16<<20)
 	if err := b.Create(ctx, "x", data); err != nil && !errors.Is(err, context.Canceled) {
@@ -232,6 +252,7 @@ func TestRequestsAreSignedWithTheStoresTime(t *testing.T) {
 	b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 		now := time.Now().Add(5 * time.Hour)
 		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		w.Header().Set("ETag", `"1"`)
 		if signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); now.Sub(signed).Abs() > 15*time.Minute {
 			w.WriteHeader(http.StatusForbidden)
 			io.WriteString(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>")
@@ -251,6 +272,7 @@ func TestWithoutCredentials(t *testing.T) {
 		t.Errorf("on Amazon: %v", err)
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
 		if r.Header.Get("Authorization") != "" {
 			w.WriteHeader(http.StatusForbidden)
 		}
