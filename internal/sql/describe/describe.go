@@ -47,8 +47,8 @@ type Host interface {
 	// Confinement returns the database of the trigger or procedure that is running, if one is.
 	// A trigger has every privilege there.
 	Confinement() (database string, inTrigger bool)
-	// DatabaseNames lists all databases, whoever may see them. It opens none.
-	DatabaseNames() []string
+	// DatabaseNames lists all databases, or at least the wanted ones if that is not nil, whoever may see them. It opens none.
+	DatabaseNames(ctx *sql.Context, wanted []string) ([]string, error)
 	// LookInto returns databases or their stand-ins, which it opens side by side. One that does not exist is nil.
 	LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error)
 	// OpenToShow returns a database for SHOW. If that is on another node, the statement may go there.

@@ -104,7 +104,11 @@ func (r *reader) each(l *listing, asked selection, visit func(row) error) error 
 		rows, err := l.ofServer(r)
 		return visitAll(rows, err, visit)
 	}
-	names := slices.DeleteFunc(append(r.session.DatabaseNames(), informationSchema, system.Name), func(name string) bool {
+	names, err := r.session.DatabaseNames(r.ctx, asked.databases)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(append(names, informationSchema, system.Name), func(name string) bool {
 		return asked.databases != nil && !slices.Contains(asked.databases, strings.ToLower(name)) || !r.knowsOf(name)
 	})
 	if asked.rulesOut != nil {

@@ -43,7 +43,9 @@ type descriptionHost struct {
 
 func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.grants }
 
-func (h *descriptionHost) DatabaseNames() []string { return h.catalog.Names() }
+func (h *descriptionHost) DatabaseNames(ctx *sql.Context, wanted []string) ([]string, error) {
+	return h.catalog.Names(ctx, wanted)
+}
 
 // Databases implements describe.Host.
 func (h *descriptionHost) Databases() map[string]system.Database {

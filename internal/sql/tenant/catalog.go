@@ -216,12 +216,26 @@ func (c *Catalog) HasDatabase(ctx *sql.Context, name string) bool {
 	return err == nil
 }
 
-// Names lists all databases, whoever may see them.
-func (c *Catalog) Names() (names []string) {
+// Names lists databases, whoever may see them. The list has all that were created before the call or,
+// if wanted is not nil, all of those that it names. This node hears of a lost name before anybody is told of
+// the loss, but may not have heard of a new one. So it asks, unless it knows every name that is wanted.
+func (c *Catalog) Names(ctx context.Context, wanted []string) (names []string, _ error) {
+	unknown := func(name string) bool {
+		_, known := c.state.Load().Lookup(name)
+		return !known && !system.SameName(name, system.Name) && !system.SameName(name, sql.InformationSchemaDatabaseName)
+	}
+	if wanted == nil || slices.ContainsFunc(wanted, unknown) {
+		if _, err := c.system.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		if err := c.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for _, entry := range c.state.Load().Databases {
 		names = append(names, entry.Name)
 	}
-	return names
+	return names, nil
 }
 
 // Create makes an empty database. Its objects exist before its name does, so a
@@ -233,7 +247,7 @@ func (c *Catalog) Create(ctx context.Context, name string) error {
 	entry := system.Database{Name: name, ID: base.NewDatabaseID()}
 	create := sync.OnceValue(func() error { return c.host.Create(ctx, entry.ID) })
 	return c.update(ctx, func(state *system.State) (system.Change, error) {
-		if _, taken := state.Lookup(name); taken {
+		if state.Taken(name) {
 			return system.Change{}, sql.ErrDatabaseExists.New(name)
 		}
 		return system.Change{Link: []system.Database{entry}}, create()

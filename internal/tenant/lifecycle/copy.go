@@ -81,10 +81,13 @@ func (s *Manager) Branch(ctx context.Context, source, as string) (Copy, error) {
 		}
 		// A dropped source is emptied when it expires, which it may have done before it was pinned.
 		state, err := s.System.Refresh(ctx)
-		if err == nil {
-			_, err = find(state, d.ID().String(), present)
+		if err != nil {
+			return last, err
 		}
-		return last, err
+		if _, ok := state.WithID(d.ID().String()); !ok {
+			return last, fmt.Errorf("%w: %q", ErrNotFound, source)
+		}
+		return last, nil
 	})
 }
 
@@ -149,7 +152,7 @@ func (s *Manager) abandon(ctx context.Context, t system.Tombstone) {
 	defer cancel()
 	t.Dropped, t.Stage = s.now(), system.Expired
 	err := s.System.Update(ctx, func(state *system.State) (change system.Change, _ error) {
-		if _, finished := state.Find(t.ID.String()); !finished {
+		if _, finished := state.WithID(t.ID.String()); !finished {
 			change.Exhume = slices.DeleteFunc(slices.Clone(state.Tombstones), func(o system.Tombstone) bool { return o.ID != t.ID })
 			change.Bury = []system.Tombstone{t}
 		}

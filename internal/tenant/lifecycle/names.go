@@ -18,6 +18,9 @@ const present = base.Timestamp(math.MaxInt64)
 
 // find returns the database that a name, or an ID, stood for at a time.
 func find(state *system.State, name string, at base.Timestamp) (system.Database, error) {
+	if d, ok := state.WithID(name); ok {
+		return d, nil
+	}
 	var holder system.Database
 	if at != present {
 		var err error
@@ -31,14 +34,14 @@ func find(state *system.State, name string, at base.Timestamp) (system.Database,
 		}
 		return holder, fmt.Errorf("%w: %q", ErrNotFound, name)
 	}
-	if d, ok := state.Find(holder.ID.String()); ok {
+	if d, ok := state.WithID(holder.ID.String()); ok {
 		return d, nil
 	}
 	return holder, fmt.Errorf("%w: the retention has ended of the one that was called %q at %v", ErrNotFound, name, at)
 }
 
 func checkFree(state *system.State, name string) error {
-	if _, taken := state.Lookup(name); taken {
+	if state.Taken(name) {
 		return fmt.Errorf("%w: %q", ErrExists, name)
 	}
 	return nil
@@ -68,8 +71,8 @@ func (s *Manager) Rename(ctx context.Context, from, to string, replace bool) err
 			return system.Change{}, fmt.Errorf("%w: %q", ErrNotFound, from)
 		}
 		change := system.Change{Unlink: []system.Database{d}, Link: []system.Database{{Name: to, ID: d.ID}}}
-		if old, taken := state.Lookup(to); taken && old != d {
-			if !replace {
+		if old, named := state.Lookup(to); old != d {
+			if !named || !replace {
 				return change, checkFree(state, to)
 			}
 			change.Unlink, change.Bury = append(change.Unlink, old), []system.Tombstone{system.Dropping(old, s.Env.Clock.Wall())}

@@ -180,3 +180,24 @@ func TestMarkOutlastsTheClosingOfItsDatabase(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIDNeverLeadsToADatabaseThatHasItForAName(t *testing.T) {
+	run(t, func(r *rig) {
+		id := r.create("shop").ID().String()
+		r.create("other")
+		r.refused(second(r.Branch(r.ctx, "shop", id)), lifecycle.ErrExists)
+		r.refused(r.Rename(r.ctx, "other", id, true), lifecycle.ErrExists)
+	})
+	run(t, func(r *rig) {
+		id := r.create("shop").ID().String()
+		r.create(id) // as earlier builds allowed
+		r.say(id, "impostor")
+		at := r.say("shop", "shop")
+		r.said("shop", at, "shop")
+		r.said(id, at, "shop")
+		r.drop("shop")
+		r.drop(id)
+		r.must(second(r.Undrop(r.ctx, id, "back")))
+		r.says("back", "shop")
+	})
+}

@@ -6,15 +6,13 @@ import (
 )
 
 // Find returns the database that has a name, or else the last that was dropped
-// under it. A database's ID serves as a name that is never ambiguous.
+// under it. A database's ID serves as a name that is never ambiguous, so it comes first.
 func (s *State) Find(name string) (Database, bool) {
-	if d, ok := s.Lookup(name); ok {
+	if d, ok := s.WithID(name); ok {
 		return d, true
 	}
-	for _, d := range s.Databases {
-		if d.Is(name) {
-			return d, true
-		}
+	if d, ok := s.Lookup(name); ok {
+		return d, true
 	}
 	dropped := s.DroppedAs(name)
 	if len(dropped) == 0 {
@@ -23,9 +21,34 @@ func (s *State) Find(name string) (Database, bool) {
 	return dropped[len(dropped)-1].Database, true
 }
 
-// DroppedAs returns the restorable tombstones that have a name or an ID, oldest first.
+// WithID returns the database, named or restorable, whose ID has the given text. It never goes by names.
+func (s *State) WithID(id string) (Database, bool) {
+	for _, d := range s.Databases {
+		if d.ID.String() == id {
+			return d, true
+		}
+	}
+	for _, t := range s.Tombstones {
+		if t.Stage == Dropped && t.ID.String() == id {
+			return t.Database, true
+		}
+	}
+	return Database{}, false
+}
+
+// Taken reports whether a name already stands for a database, as its name or as its ID.
+func (s *State) Taken(name string) bool {
+	_, named := s.Lookup(name)
+	_, identified := s.WithID(Fold(name))
+	return named || identified
+}
+
+// DroppedAs returns the restorable tombstone that has an ID, or else those that have a name, oldest first.
 func (s *State) DroppedAs(name string) []Tombstone {
-	found := slices.DeleteFunc(slices.Clone(s.Tombstones), func(t Tombstone) bool { return t.Stage != Dropped || !t.Is(name) })
+	d, isID := s.WithID(name)
+	found := slices.DeleteFunc(slices.Clone(s.Tombstones), func(t Tombstone) bool {
+		return t.Stage != Dropped || !t.Is(name) || isID && t.ID != d.ID
+	})
 	slices.SortFunc(found, func(a, b Tombstone) int { return cmp.Compare(a.Dropped, b.Dropped) })
 	return found
 }

@@ -75,7 +75,7 @@ func (s *State) Holder(name string, at base.Timestamp) (Database, error) {
 }
 
 func (s *State) restorable(id base.DatabaseID) bool {
-	_, ok := s.Find(id.String())
+	_, ok := s.WithID(id.String())
 	return ok
 }
 
