@@ -43,5 +43,10 @@ func momentOf(ctx *sql.Context, asOf any) (time.Time, error) {
 	if _, ok := local.(time.Time); err != nil || !ok {
 		return time.Time{}, sqlerr.WrongArguments.New("AS OF takes a time such as '2027-01-04 09:30:00.123456', not '%.100v'", asOf)
 	}
-	return zone.Of(ctx).Instant(local.(time.Time)), nil
+	at, ok := zone.Of(ctx).PastInstant(local.(time.Time))
+	if !ok {
+		return at, sqlerr.WrongArguments.New("The clocks of this session's time zone skipped '%.100v' or showed it twice: "+
+			"give AS OF a time with an offset, such as '2027-01-04T09:30:00+01:00', or set time_zone to an offset", asOf)
+	}
+	return at, nil
 }

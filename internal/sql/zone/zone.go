@@ -141,6 +141,17 @@ func (z *Zone) Instant(clock time.Time) time.Time {
 	return first
 }
 
+// PastInstant returns the instant that a reading of a past time stands for. It returns false
+// if the clocks skipped the reading, or if they have already shown it twice and it is not the statement's own time.
+func (z *Zone) PastInstant(clock time.Time) (time.Time, bool) {
+	const margin = time.Minute // for a client whose clock is ahead
+	first, last, shown := z.Instants(clock)
+	if z != nil && (last.Equal(z.now.Truncate(time.Microsecond)) || last.Equal(z.now.Truncate(time.Second))) {
+		return last, shown
+	}
+	return first, shown && (first.Equal(last) || last.Sub(z.now) > margin)
+}
+
 // WithOffset returns the reading for a string such as '2020-01-01 10:00:00+05:30', and false for any other value.
 func (z *Zone) WithOffset(v any) (time.Time, bool) {
 	text, _ := v.(string)
