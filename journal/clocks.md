@@ -67,7 +67,8 @@ after up to two idle days: none moves a right clock at all.
 
 ## What is not covered
 
-Three replies in a row may all come from the same wrong server, since connections are reused. They are then taken for the store's time.
+Three replies in a row may all come from the same wrong server, since connections are reused. They were once taken for the store's time.
+[Another page](bugs/wrong-dates-outvoted-a-right-clock.md) says what happens now, and [a third](bugs/a-slightly-wrong-clock-shifted-restores.md) gives the errors that remain.
 
 A `file://` store tells no time. `varve verify` makes a clock wrong inside the process, so libraries that read the time
 themselves, such as TLS and etcd's client, do not see its faults.

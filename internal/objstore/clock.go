@@ -16,6 +16,8 @@ const (
 	// It waits for twice as many while they are being set aside, which outvotes one wrong date.
 	syncTries = 3
 	syncGrace = 30 * time.Second
+	// trialPause is the time between requests while the clock is on trial.
+	trialPause = 300 * time.Millisecond
 )
 
 // Clock returns this node's clock, which every dated reply of the store helps to check.
@@ -38,13 +40,45 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 			c.clock.Extend(syncGrace)
 			return nil
 		}
-		// A rejection, too, is a reply with a date.
-		_, err := c.Peek(WithPriority(ctx, PriorityLog), clockName, Range{}, nil)
-		if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) {
+		if err := c.askTime(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SettleClock asks the store for the time until the clock is no longer on trial.
+func (c *Client) SettleClock(ctx context.Context) error {
+	for c.clock.OnTrial() {
+		if err := c.askDuringTrial(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) askDuringTrial(ctx context.Context) error {
+	select {
+	case c.syncTurn <- struct{}{}:
+		defer func() { <-c.syncTurn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if !c.clock.OnTrial() {
+		return nil
+	}
+	if err := clock.Sleep(ctx, trialPause); err != nil {
+		return err
+	}
+	return c.askTime(ctx)
+}
+
+func (c *Client) askTime(ctx context.Context) error {
+	_, err := c.Peek(WithPriority(ctx, PriorityLog), clockName, Range{}, nil)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRejected) { // a rejection, too, is a reply with a date
+		return nil
+	}
+	return err
 }
 
 type sentKey struct{}

@@ -77,6 +77,11 @@ func (p *Process) watchClock(ctx context.Context) {
 				p.cfg.Logger.Warn("this machine's clock has strayed, so the node goes by the store's", "skew", status.Skew.Round(time.Millisecond))
 			}
 			logged, strayed = status.State, time.Now()
+		case clock.Upheld:
+			if logged != clock.Upheld {
+				p.cfg.Logger.Warn("the store's clock has jumped, so the node goes by this machine's", "skew", status.Skew.Round(time.Millisecond))
+			}
+			logged, strayed = status.State, time.Now()
 		case clock.Disputed:
 			p.cfg.Logger.Error("either this machine's clock or the store's is wrong, so the node refuses commits and gives up its databases",
 				"skew", status.Skew.Round(time.Second))
@@ -111,6 +116,8 @@ func clockWarning(status clock.Status) string {
 	switch status.State {
 	case clock.Corrected:
 		return fmt.Sprintf("its clock is %v from the store's, so it goes by the store's", skew)
+	case clock.Upheld:
+		return fmt.Sprintf("the store's clock has jumped, and is %v from its own, so it goes by its own", skew)
 	case clock.Disputed:
 		return fmt.Sprintf("its clock is %v from the store's, and it cannot tell which is wrong, so it refuses commits", skew)
 	}

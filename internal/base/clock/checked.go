@@ -22,6 +22,13 @@ const (
 	// explain the move, they must also span rivalSpan.
 	rivalReplies = 3
 	rivalSpan    = time.Second
+	// After an idle spell, drift can explain a large move as well as a wrong server can. Nothing
+	// that lasts is dated until the store has kept to its new time for trialSpan.
+	trialSpan = 20 * time.Second
+
+	// minStep is the least step of the machine's time of day that is doubted. The dates
+	// cannot tell whether a smaller one made it better or worse.
+	minStep = 250 * time.Millisecond
 )
 
 // State says which time of day a Checked clock goes by.
@@ -32,12 +39,16 @@ const (
 	Unchecked State = iota
 	// Agreed means that the machine's time is used, and the store bears it out.
 	Agreed
-	// Corrected means that the machine's time has strayed, so the store's is used.
+	// Corrected means that the machine's time has strayed, so another is used: the time that the
+	// machine kept before it was set, if the store bears that out, and otherwise the store's.
 	Corrected
 	// Disputed means that the two are over MaxUnexplained apart, and nothing shows that the
 	// machine's is the wrong one: they have never been closer, or it was the store's that
 	// jumped. The machine's is used, but nothing that lasts may be dated by it.
 	Disputed
+	// Upheld means that the store's time has jumped, by no more than MaxUnexplained, away from a
+	// machine's time that has kept step with the monotonic clock. The machine's is used.
+	Upheld
 )
 
 // Status is a Checked clock's judgement at one moment.
@@ -50,8 +61,9 @@ type Status struct {
 // Checked is a Clock whose time of day is checked against the store's. It keeps an
 // interval that holds the store's time, narrows it with the date on each reply, as in
 // Marzullo's algorithm, and carries it forward on the monotonic clock. While the machine's
-// time of day fits that interval it is used, to the microsecond. Otherwise the interval's
-// midpoint is. Checked does no I/O, and is safe for concurrent use.
+// time of day fits that interval it is used, to the microsecond. When the two part, the
+// monotonic clock shows which of them jumped, and that one is disregarded. If neither did, the
+// interval's midpoint is used. Checked does no I/O, and is safe for concurrent use.
 type Checked struct {
 	machine Clock
 	belief  atomic.Pointer[belief] // nil until the store has told its time
@@ -67,6 +79,47 @@ type belief struct {
 	// store's has kept step with the monotonic clock since.
 	corroborated bool
 	freshUntil   Instant
+
+	// steady is the machine's time when the store last bore it out, or zero if it never has.
+	steady reading
+	// storeJumped says that the store's time has left the steady time faster than drift can explain.
+	storeJumped bool
+	// onTrial says that the store's time was far from the steady time after an idle spell, and has
+	// yet to be confirmed by a reply after trialEnd.
+	onTrial  bool
+	trialEnd Instant
+}
+
+// reading is a time of day, and the instant at which it was read.
+type reading struct {
+	wall time.Time
+	at   Instant
+}
+
+// carriedTo returns what the time of day would be now, had nobody set it.
+func (r reading) carriedTo(now Instant) time.Time { return r.wall.Round(0).Add(now.Sub(r.at)) }
+
+// judge says which time of day to go by.
+func (b *belief) judge(machine reading) Status {
+	wall, now := machine.wall, machine.at
+	skew, steady := wall.Sub(b.midpoint(now)), b.steady.carriedTo(now)
+	step := wall.Sub(steady)
+	stepped := step.Abs() >= minStep
+	switch {
+	case stepped && b.bearsOutSteady(now) && (b.contains(steady, now) || !b.contains(wall, now)):
+		return Status{Corrected, step}
+	case b.admits(wall, now):
+		return Status{Agreed, skew}
+	case !b.corroborated && skew.Abs() > MaxUnexplained:
+		return Status{Disputed, skew}
+	case b.storeJumped && !stepped && skew.Abs() <= MaxUnexplained:
+		return Status{Upheld, skew}
+	}
+	return Status{Corrected, skew}
+}
+
+func (b *belief) bearsOutSteady(now Instant) bool {
+	return b != nil && !b.steady.wall.IsZero() && b.admits(b.steady.carriedTo(now), now)
 }
 
 // rival is a run of replies that agree with each other, and have been set aside.
@@ -102,14 +155,27 @@ func (c *Checked) read() (wall time.Time, _ Status) {
 	if b == nil {
 		return c.machine.Wall(), Status{}
 	}
-	now, wall := c.machine.Now(), c.machine.Wall()
-	status := Status{State: Corrected, Skew: wall.Sub(b.midpoint(now))}
-	if b.admits(wall, now) {
-		status.State = Agreed
-	} else if !b.corroborated && status.Skew.Abs() > MaxUnexplained {
-		status.State = Disputed
+	machine := c.readMachine()
+	return machine.wall, b.judge(machine)
+}
+
+// readMachine reads both of the machine's clocks. A pause between the two would look like a step.
+func (c *Checked) readMachine() (r reading) {
+	const tries, maxPause = 3, time.Millisecond
+	for range tries {
+		r = reading{at: c.machine.Now(), wall: c.machine.Wall()}
+		if c.machine.Now().Sub(r.at) <= maxPause {
+			break
+		}
 	}
-	return wall, status
+	return r
+}
+
+// OnTrial reports whether the time of day rests on dates that may all come from one wrong server
+// of the store. Nothing that lasts may be dated by it until further replies have settled that.
+func (c *Checked) OnTrial() bool {
+	b := c.belief.Load()
+	return b != nil && b.onTrial
 }
 
 // FreshFor returns how much longer the estimate can go without a reply from the store.
@@ -152,14 +218,28 @@ func (c *Checked) Extend(d time.Duration) {
 func (c *Checked) Observe(date time.Time, sent Instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, wall := c.machine.Now(), c.machine.Wall()
+	machine, old := c.readMachine(), c.belief.Load()
+	now, wall := machine.at, machine.wall
 	reply := estimateFrom(date.Round(0), sent, now)
-	next, accepted := c.reviseLocked(c.belief.Load(), reply, wall)
+	next, accepted := c.reviseLocked(old, reply, wall)
 	if !accepted {
 		return
 	}
 	c.rival = rival{}
 	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
+	if next.judge(machine).State == Agreed {
+		next.steady = machine
+	}
+	switch {
+	case next.bearsOutSteady(now):
+		next.storeJumped, next.onTrial = false, false
+	case next.storeJumped:
+		next.onTrial = false
+	case old.bearsOutSteady(now) && next.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
+		next.onTrial, next.trialEnd = true, now.Add(trialSpan)
+	case sent >= next.trialEnd:
+		next.onTrial = false
+	}
 	if now.Sub(sent) <= quickReply {
 		next.freshUntil = now.Add(freshFor)
 	}
@@ -186,6 +266,7 @@ func (c *Checked) reviseLocked(old *belief, reply estimate, wall time.Time) (_ b
 	}
 	jump := c.rival.midpoint(reply.at).Sub(old.midpoint(reply.at))
 	next.estimate = c.rival.estimate
+	next.storeJumped = old.storeJumped || old.bearsOutSteady(reply.at)
 	next.corroborated = old.corroborated && jump.Abs() <= MaxUnexplained
 	return next, true
 }
@@ -207,8 +288,12 @@ func (b *belief) with(newer estimate) (next belief, agrees bool) {
 func moves(old *belief, next belief, wall time.Time) bool {
 	now := next.at
 	switch {
-	case next.admits(wall, now):
+	case old.bearsOutSteady(now) && next.bearsOutSteady(now):
 		return false // the machine's clock is a second witness
+	case old.bearsOutSteady(now):
+		return true
+	case next.admits(wall, now):
+		return false
 	case old == nil || old.admits(wall, now):
 		return true
 	}

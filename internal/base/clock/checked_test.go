@@ -193,3 +193,31 @@ func TestAStoreWhoseClockJumpsFarIsNotFollowed(t *testing.T) {
 	b.machine.Set(time.Hour, 0)
 	b.expect(clock.Corrected, 700*ms)
 }
+
+// Only the store's dates can show such a clock to be wrong. One that is ahead looks the same as a Date that lags.
+func TestHowFarOutABusyNodeIsIfItsClockWasNeverRight(t *testing.T) {
+	var behind, ahead time.Duration
+	for seed := range uint64(300) {
+		b := newBench(t, seed)
+		b.machine.Set(b.upTo(4*time.Second)-2*time.Second, 0)
+		b.ask(100)
+		for range 100 {
+			b.ask(1)
+			wrongBy := b.Wall().Sub(b.truth())
+			behind, ahead = max(behind, -wrongBy), max(ahead, wrongBy)
+		}
+	}
+	t.Logf("it was up to %v behind, and %v ahead", behind, ahead)
+	if behind > 400*ms || ahead > 1300*ms {
+		t.Fail()
+	}
+}
+
+func TestAClockThatIsSetRightIsUsedOnceTheDatesShowIt(t *testing.T) {
+	b := newBench(t, 1)
+	b.machine.Set(700*ms, 0)
+	b.ask(100)
+	b.machine.Set(0, 0)
+	b.ask(30)
+	b.expect(clock.Agreed, 0)
+}

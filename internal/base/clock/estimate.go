@@ -44,13 +44,19 @@ func (e estimate) narrow(newer estimate) (estimate, bool) {
 
 // admits reports whether the machine's time of day is near enough to be used as it is.
 //
-// A right clock is within the bounds, unless the store's own clock is a little out, or it
-// renews its Date header only once a second, as some servers do. So there is a tolerance,
-// which is as much of MaxError as the estimate's own uncertainty leaves. The bounds are
-// not widened for drift: a machine's two clocks drift together, so a jump of its time of
-// day shows however old the estimate is.
+// A right clock is within the bounds, unless the store's own clock is a little out. It may
+// also be ahead of them if the store renews its Date header only once a second, as some servers
+// do. So on that side the tolerance is as much of MaxError as the estimate's own uncertainty
+// leaves. The bounds are not widened for drift: a machine's two clocks drift together, so a
+// jump of its time of day shows however old the estimate is.
 func (e estimate) admits(wall time.Time, now Instant) bool {
 	const least, most = 100 * time.Millisecond, time.Second
 	tolerance := min(max(MaxError-least-e.width()-e.drift(now), least), most)
-	return wall.Sub(e.midpoint(now)).Abs() <= e.width()/2+tolerance
+	ahead := wall.Sub(e.midpoint(now))
+	return -e.width()/2-least <= ahead && ahead <= e.width()/2+tolerance
+}
+
+// contains is admits with no tolerance.
+func (e estimate) contains(wall time.Time, now Instant) bool {
+	return wall.Sub(e.midpoint(now)).Abs() <= e.width()/2
 }

@@ -39,6 +39,9 @@ func (e *Env) syncClock(ctx context.Context) error {
 	if err := e.Store.SyncClock(ctx, 0); err != nil {
 		return fmt.Errorf("asking the store for the time: %w", err)
 	}
+	if err := e.Store.SettleClock(ctx); err != nil {
+		return fmt.Errorf("%w: waiting for the store to confirm its time: %w", ErrClockSkew, err)
+	}
 	_, err := e.CheckClock()
 	return err
 }
@@ -47,6 +50,9 @@ func (e *Env) syncClock(ctx context.Context) error {
 func (e *Env) checkClockIsFresh() error {
 	if overdue := -e.Store.Clock().FreshFor(); overdue > appendGrace {
 		return fmt.Errorf("%w by %v", ErrClockOverdue, overdue.Round(time.Second))
+	}
+	if e.Store.Clock().OnTrial() {
+		return ErrClockOverdue
 	}
 	return nil
 }

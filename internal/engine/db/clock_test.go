@@ -152,3 +152,35 @@ func (s timed) commitOrRefuse() {
 		s.t.Fatalf("a commit has the time %v, and error %v", commit.Time, err)
 	}
 }
+
+func TestWrongDatesDoNotOutvoteAClockThatHasKeptStep(t *testing.T) {
+	for _, c := range []struct{ idle, wrongFor time.Duration }{
+		{0, 2 * time.Second}, {0, 15 * time.Minute}, {15 * time.Minute, 2 * time.Second}, {15 * time.Minute, 18 * time.Second},
+	} {
+		for _, offset := range []time.Duration{30 * time.Second, -30 * time.Second} {
+			withClocks(t, func(s timed) {
+				s.commitWithin(0)
+				time.Sleep(c.idle)
+				s.store.Set(offset, 0)
+				time.AfterFunc(c.wrongFor, func() { s.store.Set(0, 0) })
+				for range 40 {
+					s.commitWithin(0)
+					time.Sleep(c.wrongFor / 20)
+				}
+			})
+		}
+	}
+}
+
+func TestASmallStepOfTheClockShiftsNoCommit(t *testing.T) {
+	for _, step := range []time.Duration{900 * time.Millisecond, -900 * time.Millisecond, 300 * time.Millisecond, -300 * time.Millisecond} {
+		withClocks(t, func(s timed) {
+			s.commitWithin(0)
+			s.machine.Set(step, 0)
+			for range 20 {
+				s.commitWithin(0)
+				time.Sleep(777 * time.Millisecond)
+			}
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# A clock that was under a second wrong made restores inexact
+
+With the owner's clock set 0.9 s ahead or behind, a restore missed by that much. The machine's time was accepted up to a second outside what the store's dates allow, on either side.
+
+- **A clock that is set** by 250 ms or more is disregarded for as long as the dates bear out the time that it kept before, which the monotonic clock carries on. Commit times then stay exact.
+- **A clock that is behind** is accepted only to 100 ms, since a `Date` is never early. So a store whose clock is over 100 ms ahead when a node starts is now followed.
+
+The tests are `engine/db` TestASmallStepOfTheClockShiftsNoCommit, and `base/clock` TestHowFarOutABusyNodeIsIfItsClockWasNeverRight.
+
+**Why some error must remain.** A clock that starts wrong, or drifts, can be judged only by the dates. A date is written at an unknown moment of a round trip, so no number of them gives the time more closely than that.
+Some servers also renew the header only once a second. A right clock before such a server sees the same replies as a clock that is up to a second ahead before a prompt one, and a right clock must be used as it is.
+One reply, which is all that an idle node has, is good only to a second.
+
+| measured on virtual time, with round trips of up to 200 ms | worst error |
+|---|---|
+| a right clock that is set by 0.3 or 0.9 s, either way | 0 |
+| a busy node whose clock was never right, 300 seeds | 0.31 s behind, 1.23 s ahead |
+| any node, with steps, idle spells and drift of up to 4.5%, 300 seeds | 1.80 s |

@@ -1,0 +1,20 @@
+# Two seconds of wrong `Date` headers made later restores lose acknowledged commits
+
+Three replies from a server that was 30 s ahead outvoted a machine whose clock was right. Commit times cannot go back, so commits were stamped up to 30 s late, and a restore to just after one lacked it.
+
+The clock now remembers the machine's time as of when the store last bore it out, and carries that forward on the monotonic clock.
+
+- If the store's time leaves it faster than drift can explain, the store has jumped. The node keeps its own time for as long as that lasts, and warns. That costs nothing. Beyond a minute it stands down, as before.
+- After an idle spell, drift can explain the move: 5% of fifteen minutes is 45 s. If the move is over 2 s, commits wait until the dates come back, or have kept to the new time for 20 s.
+  So a machine whose clock really drifted that far while it was idle makes its first commit wait 20 s, once.
+
+The test is `engine/db` TestWrongDatesDoNotOutvoteAClockThatHasKeptStep.
+
+**What remains.** Dates that are wrong for over 20 s from the end of an idle spell, or from a node's start, are followed. The node sees exactly what it would see if its own oscillator had drifted, or its clock had been wrong from the
+start, and then it must follow them to keep within 2 s. Refusing commits instead of holding them would not change that.
+
+The first reproduction kept the dates wrong for ten commits, not for two seconds. On an idle node the first of those now waits, so the dates stay wrong until they have been believed, and that half of it
+still fails. The project's test ends the fault by the clock, after 2 s and after 18 s, and wants every commit's time to be exact.
+
+A virtual machine that is frozen for under a minute, with its monotonic clock stopped, looks like a store that jumped. It now keeps its own time, which is behind, until that is set. It used to take the store's.
+The promises already assume that the monotonic clock counts pauses.
