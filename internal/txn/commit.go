@@ -108,6 +108,8 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint) (base.
 		invariants.Must("txn", t.reads.checkCurrent(m.recent.load()))
 	}
 	defer m.renewSchemaCacheLocked(m.invalidateSchemaCacheLocked(&changes))
+	m.appending.Store(true)
+	defer m.appending.Store(false)
 	commit, err := m.db.Append(prepared)
 	if err != nil {
 		return base.Commit{}, err

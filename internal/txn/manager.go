@@ -17,10 +17,11 @@ type Manager struct {
 	view *db.View // if set, all transactions read this, and none writes
 
 	// commitMu makes the last validation, the append and the record of it in recent one step.
-	commitMu spinlock.Mutex
-	recent   recentCommits
-	barriers atomic.Uint64 // how often Barrier has been called
-	schema   atomic.Pointer[schemaCache]
+	commitMu  spinlock.Mutex
+	recent    recentCommits
+	appending atomic.Bool   // a commit may have its time, and not yet be in recent
+	barriers  atomic.Uint64 // how often Barrier has been called
+	schema    atomic.Pointer[schemaCache]
 
 	uploads uploadPool
 	holds   *holds // shared with the Managers of its past
@@ -47,12 +48,25 @@ func (m *Manager) In(view *db.View) *Manager {
 	return past
 }
 
-// durable returns what a read-only transaction reads.
-func (m *Manager) durable() (*db.Snapshot, error) {
+// lasting returns what a read-only transaction reads.
+func (m *Manager) lasting() (*db.Snapshot, error) {
 	if m.view != nil {
 		return m.view.Snapshot()
 	}
-	return m.db.Snapshot()
+	m.awaitAppend()
+	snap, err := m.latest()
+	if err == nil {
+		snap.MakeLasting()
+	}
+	return snap, err
+}
+
+// awaitAppend returns once every commit that already has its commit time is in m.recent.
+func (m *Manager) awaitAppend() {
+	if m.appending.Load() {
+		m.commitMu.Lock()
+		defer m.commitMu.Unlock()
+	}
 }
 
 // DB returns the database.
@@ -121,8 +135,8 @@ func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, erro
 
 // latest returns the newest state, all of whose commits are in m.recent.
 func (m *Manager) latest() (*db.Snapshot, error) {
-	// A commit that is between its append and its record is left out. Waiting for
-	// it would put every statement in the queue for commitMu.
+	// A commit that is between its append and its record is left out. Only a
+	// transaction's first snapshot waits for it, or every statement would queue for commitMu.
 	snap, err := m.db.LatestUpTo(m.recent.load().last)
 	if err == nil && snap.Seq() > m.recent.load().last {
 		// Either such a commit is already durable, and others may have seen it, or

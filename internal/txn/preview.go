@@ -87,5 +87,10 @@ func (t *Txn) CountWrites(span kv.Span) int {
 	return rank(span.End) - rank(span.Start)
 }
 
-// Snapshot returns what a read-only transaction would read now. The caller must close it.
-func (m *Manager) Snapshot() (*db.Snapshot, error) { return m.durable() }
+// Snapshot returns the durable state, or the view. The caller must close it.
+func (m *Manager) Snapshot() (*db.Snapshot, error) {
+	if m.view != nil {
+		return m.view.Snapshot()
+	}
+	return m.db.Snapshot()
+}

@@ -18,18 +18,34 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 // getOver is Get with the given writes laid over the snapshot.
 func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	if t.opts.ReadOnly {
-		return t.fetch(ctx, key)
+		return t.fetchDurable(ctx, key, access.Unused)
 	}
 	value, err := t.get(ctx, writes, key, access)
 	if err != nil {
 		if access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
-			err = nil
+			err = t.recordIfAbsent(ctx, key)
 		}
 		return nil, err
 	}
 	t.shown.addKey(key, access.Unused)
 	t.scheduler.NoteLockedRead(key, value, access)
 	return value, nil
+}
+
+// recordIfAbsent adds a locked key to the read set if it does not exist, since there is then no row to skip.
+func (t *Txn) recordIfAbsent(ctx context.Context, key []byte) error {
+	for {
+		if value, err := t.fetch(ctx, key); err != nil || value != nil {
+			return err
+		}
+		if t.reads.add(kv.Point(key)) {
+			t.shown.addKey(key, 0)
+			return nil
+		}
+		if err := t.advance(); err != nil {
+			return err
+		}
+	}
 }
 
 func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
@@ -158,15 +174,16 @@ func (t *Txn) start(ctx context.Context) error {
 	case t.ended:
 		return ErrEnded
 	case t.opts.ReadOnly:
-		snap, err := t.m.durable()
+		snap, err := t.m.lasting()
 		if err == nil {
-			t.snap, t.seen = snap, snap.Seq()
+			t.snap = snap // t.seen stays 0, as each read waits for what it shows
 		}
 		return err
 	}
 	if err := t.scheduler.AwaitStart(ctx); err != nil {
 		return err
 	}
+	t.m.awaitAppend()
 	t.m.recent.join(&t.reads)
 	err := t.takeSnapshot()
 	if err != nil {

@@ -96,6 +96,9 @@ func (s *scan) step() (bool, error) {
 		s.key, s.value = s.source.Key(), s.source.Value()
 	}
 	if s.t.opts.ReadOnly {
+		if err := s.awaitDurable(found); err != nil {
+			return false, err
+		}
 		s.done = !found
 		return found, nil
 	}
@@ -104,10 +107,11 @@ func (s *scan) step() (bool, error) {
 	if found {
 		step, rest = s.split(s.key)
 	}
-	current, err := s.claim(step, found)
-	if s.access.Wait == SkipLocked && errors.Is(err, ErrLocked) {
-		current, found, err = true, false, nil
+	claim := s.claim
+	if s.access.Mode != Plain && s.access.Wait == SkipLocked {
+		claim = s.claimUnlessLocked
 	}
+	current, found, err := claim(step, found)
 	if err != nil || !current {
 		s.closeSource()
 		return false, err
@@ -121,6 +125,18 @@ func (s *scan) step() (bool, error) {
 	return found, nil
 }
 
+// awaitDurable ends a step of a read-only transaction, once what the step shows is durable.
+func (s *scan) awaitDurable(found bool) error {
+	if s.snap.Seq() <= s.t.m.db.Durable() {
+		return nil
+	}
+	step := s.rest
+	if found {
+		step, s.rest = s.split(s.key)
+	}
+	return s.t.awaitDurable(s.ctx, step, s.access.Unused)
+}
+
 // split divides s.rest just beyond key.
 func (s *scan) split(key []byte) (step, rest kv.Span) {
 	point := kv.Point(key)
@@ -130,24 +146,59 @@ func (s *scan) split(key []byte) (step, rest kv.Span) {
 	return kv.Span{Start: point.Start, End: s.rest.End}, kv.Span{Start: s.rest.Start, End: point.Start}
 }
 
-// claim locks a step and adds it to the read set. It returns false if what the
-// source found there may be out of date, and must be looked for again.
-func (s *scan) claim(step kv.Span, found bool) (current bool, err error) {
+// claim locks a step and adds it to the read set. It returns whether what the source found there is
+// current, or must be looked for again, and whether the caller is to see a key.
+func (s *scan) claim(step kv.Span, found bool) (current, shown bool, err error) {
 	if !s.trusted.Covers(step) {
-		return false, nil
+		return false, false, nil
 	}
-	t, span := s.t, step
-	if s.access.Mode != Plain && s.access.Wait == SkipLocked {
-		if !found {
-			return true, nil
-		}
-		span = kv.Point(s.key)
-	}
-	if access := t.scheduler.Escalated(span, s.access); access.Mode != Plain {
-		if err := t.lockToRead(s.ctx, span, access); err != nil {
-			return false, err
+	if access := s.t.scheduler.Escalated(step, s.access); access.Mode != Plain {
+		if err := s.t.lockToRead(s.ctx, step, access); err != nil {
+			return false, false, err
 		}
 	}
+	current, err = s.record(step, step)
+	return current, found, err
+}
+
+// claimUnlessLocked is claim for SkipLocked. Only a key that another has locked is left out of the read
+// set, never the gap before it. The gap gets a Share lock, which holds off inserts but no other such
+// scan. If it cannot have one at once, validation alone protects it.
+func (s *scan) claimUnlessLocked(step kv.Span, found bool) (current, shown bool, err error) {
+	if !s.trusted.Covers(step) {
+		return false, false, nil
+	}
+	gap, read := step, step
+	if found {
+		key := kv.Point(s.key)
+		if s.dir == kv.Ascending {
+			gap.End = key.Start
+		} else {
+			gap.Start = key.End
+		}
+		if err := s.t.lockToRead(s.ctx, key, s.access); errors.Is(err, ErrLocked) {
+			read, found = gap, false
+		} else if err != nil {
+			return false, false, err
+		}
+	}
+	if !gap.Empty() {
+		share := s.access
+		share.Mode = Share
+		if err := s.t.lockToRead(s.ctx, gap, share); err != nil && !errors.Is(err, ErrLocked) {
+			return false, false, err
+		}
+	}
+	if read.Empty() {
+		return s.trusted.Covers(step), false, nil
+	}
+	current, err = s.record(step, read)
+	return current, found, err
+}
+
+// record adds part of a step to the read set. It returns false if the step may be out of date.
+func (s *scan) record(step, span kv.Span) (current bool, err error) {
+	t := s.t
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
 			t.shown.add(span, s.access.Unused)

@@ -8,7 +8,8 @@
 //
 // Invariants:
 //   - The read set covers every key, and every gap between keys, that the transaction has read from
-//     its snapshot (read.go, scan.go). Peek, Preview, Estimate and SkipLocked are the stated exceptions.
+//     its snapshot (read.go, scan.go). Peek, Preview, Estimate and the locked keys that SkipLocked leaves out
+//     are the stated exceptions.
 //   - The snapshot moves forward only if no commit in between touched the read set (readset.go).
 //   - Every commit that an open transaction has yet to be validated against is in recentCommits (recent.go).
 //   - The last validation, the append and the record of the commit's keys are one step, under
@@ -81,8 +82,8 @@ func Restartable(err error) bool { return errors.Is(err, ErrConflict) || errors.
 
 // Options configures a transaction. A zero timeout means none.
 type Options struct {
-	// ReadOnly reads the durable state as of the first read. It takes no locks,
-	// whatever the Access, and never conflicts.
+	// ReadOnly reads the state as of the first read, and waits for it where it is not yet durable
+	// (readonly.go). It takes no locks, whatever the Access, and never conflicts.
 	ReadOnly bool
 	// OneShot says that no client's think time falls inside the transaction, as
 	// with an autocommit statement. It is a hint for scheduling.

@@ -220,10 +220,17 @@ func TestLocksAreReleasedBeforeTheCommitIsDurable(t *testing.T) {
 		go writer.Commit(w.Context())
 
 		start := time.Now()
-		provisional, durable := w.get(reader, "k", forUpdate), w.get(w.Begin(Options{ReadOnly: true}), "k", Access{})
-		if provisional != "2" || durable != "1" || time.Since(start) > 0 {
-			w.Errorf("read %s and %s after %v", provisional, durable, time.Since(start))
+		if provisional := w.get(reader, "k", forUpdate); provisional != "2" || time.Since(start) > 0 {
+			w.Errorf("read %s after %v", provisional, time.Since(start))
 		}
+		var readOnly sync.WaitGroup
+		defer readOnly.Wait()
+		readOnly.Go(func() {
+			v, err := w.Begin(Options{ReadOnly: true}).Get(w.Context(), []byte("k"), Access{})
+			if err != nil || string(v.Data()) != "2" || time.Since(start) < 100*ms {
+				w.Errorf("a read-only transaction read %q after %v, with error %v", v.Data(), time.Since(start), err)
+			}
+		})
 		w.must(reader.Rollback(w.Context()))
 		if time.Since(start) < 100*ms {
 			w.Error("Rollback returned before what it had read was durable")

@@ -118,6 +118,9 @@ func (d *DB) currentSnapshot(limit base.Seq) (*Snapshot, error) {
 	return nil, d.Err()
 }
 
+// MakeLasting has a snapshot from Latest outlast its memtables, as one from Snapshot does. Call it before any read.
+func (s *Snapshot) MakeLasting() { s.lasts = true }
+
 // Seq returns the last commit that the snapshot includes.
 func (s *Snapshot) Seq() base.Seq { return s.seq }
 

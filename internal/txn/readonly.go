@@ -1,0 +1,44 @@
+package txn
+
+import (
+	"context"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// A commit gets its time when it is appended, and a restore to any later time includes it. So a transaction
+// that begins later must not read the state before that commit, even while the commit is on its way to the
+// store. Nor may it show the commit, which may never be durable. A read-only transaction therefore takes the
+// newest snapshot, and each of its reads waits for just those commits that changed what it uses.
+
+// fetchDurable reads a key for a read-only transaction.
+func (t *Txn) fetchDurable(ctx context.Context, key []byte, unused Parts) (kv.Value, error) {
+	value, err := t.fetch(ctx, key)
+	if err != nil || t.snap.Seq() <= t.m.db.Durable() {
+		return value, err
+	}
+	if err := t.awaitDurable(ctx, kv.Point(key), unused); err != nil {
+		return nil, t.report(err)
+	}
+	return value, nil
+}
+
+// awaitDurable waits for the last commit in the snapshot that changed a used part of span.
+func (t *Txn) awaitDurable(ctx context.Context, span kv.Span, unused Parts) error {
+	durable := t.m.db.Durable()
+	if span.Empty() || span.IsPoint() && !t.m.recent.lastWrites.mayFollow(span.Start, durable) {
+		return nil
+	}
+	read, suspects := shownRead{span, unused}, summaryOfSpan(span)
+	last := t.m.recent.load().lastOf(durable, t.snap.Seq(), func(f *footprint) bool {
+		return f.summary&suspects != 0 && f.changes(read)
+	})
+	if last <= durable {
+		return nil
+	}
+	if observer := t.opts.Stalls; observer != nil {
+		observer.StallBegan()
+		defer observer.StallEnded()
+	}
+	return t.confirm(ctx, last)
+}

@@ -1,0 +1,12 @@
+# A restore to T held a commit that readers after T had not seen
+
+A `DELETE` was sent as the store went out. Readers still saw the rows, and the `DELETE` returned 16 s later. A restore to a moment at which the rows had been seen had none.
+
+A commit gets its time when it is appended, but a read-only transaction read the last durable state. The time cannot be given later, since it is part of what is stored.
+
+A read-only transaction now takes the newest snapshot, as others do. Each read waits for the commits that are not yet durable and that changed a column which it uses, or added or removed a row where it looks.
+A first snapshot also waits for a commit that has its time but is still being put in the memtable.
+The tests are `txn` TestNoReaderSeesTheStateBeforeACommitThatHasItsTime and TestAReaderWaitsForADeletionThatHasItsTime. The first reproduction required the reader to get the old rows, so it can no longer be staged.
+
+**The cost.** A read of a value that is being committed waits for the rest of that commit's trip to the store. On a row that changes all the time, that is nearly every read of the changing column.
+In an outage such a read waits, and fails with 50004 after `varve_store_timeout`. Other cached reads go on under the lease with no wait, which the first test checks.
