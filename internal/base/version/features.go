@@ -59,6 +59,8 @@ const (
 	CorrectedValues
 	// GlobalLocks adds, to the sessions that nodes forward, the named locks that were taken with no current database. It stores nothing.
 	GlobalLocks
+	// CatalogReads adds, to the sessions that nodes forward, the schemas that a transaction has seen before using any rows. It stores nothing.
+	CatalogReads
 
 	end
 )
@@ -91,6 +93,7 @@ var features = [end]Feature{
 	DefinersGrants:    {Release: "0.2.0", Summary: "new views and triggers that stop when their definer is dropped, or loses every privilege"},
 	CorrectedValues:   {Release: "0.2.0", Summary: "indexes that are the same in every time zone, and other corrected computed values (already in force)", ChangesExpressions: true},
 	GlobalLocks:       {Release: "0.2.0", Summary: "named locks that need no current database (already in force)"},
+	CatalogReads:      {Release: "0.2.0", Summary: "forwarded transactions whose reads of the catalog are validated (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

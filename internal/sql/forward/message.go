@@ -48,6 +48,8 @@ const (
 	// These need version.GlobalLocks.
 	KeepsGlobalLocks // the sender is the node that has the locks of State.GlobalLocks
 	listsGlobalLocks // that list follows the other fields
+
+	hasSchemas // State.Schemas follows that. It needs version.CatalogReads.
 )
 
 // Has reports whether flag is set.
@@ -68,6 +70,9 @@ type State struct {
 	RowCount, FoundRows, InsertID int64
 	LastCommit                    base.Commit
 	Savepoints                    []string
+	// Schemas has, by folded name, the stamp of each database's schema that the transaction has read
+	// while it was not Bound. It needs version.CatalogReads.
+	Schemas map[string]uint64
 	// Variables holds those that have changed since the other node last heard, in
 	// a form that only sessions understand.
 	Variables []byte
@@ -152,7 +157,7 @@ func readList[T any](r reader, read func() T) (list []T) {
 }
 
 func (f frame) state(s *State) frame {
-	f = f.number(uint64(s.Flags)).text(s.Database)
+	f = f.number(uint64(s.Flags.With(hasSchemas, len(s.Schemas) > 0))).text(s.Database)
 	f = f.number(uint64(s.RowCount)).number(uint64(s.FoundRows)).number(uint64(s.InsertID))
 	f = f.number(uint64(s.LastCommit.Seq)).number(uint64(s.LastCommit.Time)).length(len(s.Savepoints))
 	for _, name := range s.Savepoints {
@@ -163,6 +168,12 @@ func (f frame) state(s *State) frame {
 		f = f.length(len(s.GlobalLocks))
 		for _, name := range s.GlobalLocks {
 			f = f.text(name)
+		}
+	}
+	if len(s.Schemas) > 0 {
+		f = f.length(len(s.Schemas))
+		for name, stamp := range s.Schemas {
+			f = f.text(name).number(stamp)
 		}
 	}
 	return f
@@ -177,6 +188,13 @@ func (r reader) state() State {
 	}
 	if s.Flags.Has(listsGlobalLocks) {
 		s.GlobalLocks = readList(r, r.text)
+	}
+	if s.Flags.Has(hasSchemas) {
+		s.Flags, s.Schemas = s.Flags&^hasSchemas, map[string]uint64{}
+		for range r.Count() {
+			name := r.text()
+			s.Schemas[name] = r.Uvarint()
+		}
 	}
 	return s
 }

@@ -42,7 +42,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 		err = partlyCommitted("was", err)
 	}
 	if !s.tx.begun() {
-		s.tx.abort()
+		s.tx.abortUnbegun()
 	}
 	if err != nil {
 		return nil, err
@@ -86,6 +86,9 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	}
 	if sqlerr.EndsTransaction(err) {
 		return nil, err
+	}
+	if unnoted := s.tx.noteSchemas(err); unnoted != nil {
+		return nil, s.tx.unanswerable(unnoted)
 	}
 	if s.tx.open {
 		s.replayer.record(req, &out, err)

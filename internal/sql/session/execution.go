@@ -36,6 +36,8 @@ type execution struct {
 	tookEffect   bool // it has changed a database's name or an account, or is a SET that has finished, so it is too late to interrupt it
 	streamed     bool // the client has some of its rows
 
+	readsCollation bool // it is looking up the current database's default collation
+
 	procedures procedureState
 	standIns   map[string]*storage.Database // by folded name
 	activity   map[activity.Topic]activity.Report

@@ -160,7 +160,7 @@ func (r *replayer) restart(ctx context.Context, cause error) error {
 		r.meter.work.Retries++
 		if main := r.tx.main; main != nil {
 			main.Restart()
-			main.origin = main.Savepoint()
+			main.origin, main.schemaChecked = main.Savepoint(), false
 		}
 		cause = r.replay(ctx)
 	}

@@ -27,6 +27,9 @@ func (s *Session) export(to rpc.ID) forward.State {
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
 		state.Savepoints = append(state.Savepoints, tx.savepoints[i].name)
 	}
+	if tx.main == nil && to.Supports(version.CatalogReads) {
+		state.Schemas = tx.schemas
+	}
 	return state
 }
 
@@ -39,7 +42,7 @@ func (s *Session) adopt(state *forward.State, from rpc.ID) error {
 	has := state.Flags.Has
 	s.tx.transaction = transaction{
 		open: has(forward.Open), explicit: has(forward.Explicit), readOnly: has(forward.ReadOnly),
-		upgradable: has(forward.Upgradable), tableLocks: has(forward.TableLocks),
+		upgradable: has(forward.Upgradable), tableLocks: has(forward.TableLocks), schemas: state.Schemas,
 	}
 	for _, name := range state.Savepoints {
 		s.tx.addBareSavepoint(name)

@@ -30,6 +30,10 @@ type transaction struct {
 	pastReads  []*past.Reader // of what the statement reads AS OF a time
 	savepoints []*savepoint   // never changed in place, so that a statement can keep those that it began with
 
+	// schemas has the stamp of each schema that was read before there was a main transaction, by the
+	// database's folded name. It is never changed in place. See schemareads.go.
+	schemas map[string]uint64
+
 	log replayLog
 }
 
@@ -38,6 +42,9 @@ type dbTxn struct {
 	*txn.Txn
 	database *storage.Database
 	origin   txn.Savepoint
+
+	described     bool // more of its schema has been read than the default collation
+	schemaChecked bool // against transaction.schemas, in this attempt
 
 	uses          tablelock.Uses
 	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
@@ -173,6 +180,7 @@ func isConflict(err error) bool {
 // unbound returns the transaction as it would be had it not used a database.
 func (tx *transaction) unbound() transaction {
 	bare := transaction{open: tx.open, explicit: tx.explicit, readOnly: tx.readOnly, upgradable: tx.upgradable, tableLocks: tx.tableLocks}
+	bare.schemas = tx.schemas
 	for _, p := range tx.savepoints {
 		bare.addBareSavepoint(p.name)
 	}

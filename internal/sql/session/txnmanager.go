@@ -75,7 +75,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	}
 	if tx.main != nil {
 		if tx.main.database == d {
-			return tx.main.Txn, nil
+			return tx.main.Txn, tx.checkSchema()
 		}
 		// The main database may have stopped and been opened again under the same name.
 		if err := tx.main.database.Manager().DB().Err(); err != nil {
@@ -96,12 +96,14 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 		tx.auxiliary = append(tx.auxiliary, tx.beginOn(d))
 	}
 	aux := tx.auxiliary[i]
-	if forRows {
-		if err := tx.promote(aux); err != nil {
-			return nil, err
-		}
+	aux.described = aux.described || !tx.run.readsCollation
+	if !forRows {
+		return aux.Txn, nil
 	}
-	return aux.Txn, nil
+	if err := tx.promote(aux); err != nil {
+		return nil, err
+	}
+	return aux.Txn, tx.checkSchema()
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {

@@ -15,12 +15,14 @@ package storage
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -151,6 +153,21 @@ func (d *Database) SchemaVersion(ctx *sql.Context) (uint64, error) {
 	}
 	entries, err := tx.Peek(ctx, catalog.EntryVersionKey)
 	return catalog.Stamp(routines) ^ catalog.Stamp(entries), err
+}
+
+// SchemaStamp identifies the whole schema as tx sees it, and has tx conflict with any change to it.
+// A stand-in needs no tx.
+func (d *Database) SchemaStamp(ctx context.Context, tx *txn.Txn) (stamp uint64, err error) {
+	for _, key := range [][]byte{catalog.RoutineVersionKey, catalog.EntryVersionKey} {
+		var version kv.Value
+		if d.outline != nil {
+			version = d.outline.get(key)
+		} else if version, err = tx.Get(ctx, key, txn.Access{}); err != nil {
+			return 0, err
+		}
+		stamp = bits.RotateLeft64(stamp, 1) ^ catalog.Stamp(version)
+	}
+	return stamp, nil
 }
 
 // GetCollation returns the default for new tables and variables. If it cannot be

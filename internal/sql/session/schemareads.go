@@ -1,0 +1,81 @@
+package session
+
+import (
+	"maps"
+
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Until a transaction uses rows it belongs to no database, and to no node. What it reads of a schema
+// meanwhile, from information_schema or from an error such as "no such table", is read in an auxiliary
+// transaction or from a stand-in, and neither outlasts the statement. So the session keeps the stamp of that
+// schema. If the database becomes the main one, its stamp is read again, which puts it in the read set.
+
+// noteSchemas records the schemas that the running statement has shown, with its rows or with its error.
+func (tx *txnManager) noteSchemas(failure error) error {
+	run := tx.run
+	shown := failure == nil && run.readsCatalog || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
+	if !shown || !tx.open || tx.main != nil || run.request.describe {
+		return nil
+	}
+	read := map[*storage.Database]*txn.Txn{}
+	for _, standIn := range run.standIns {
+		read[standIn] = nil
+	}
+	for _, aux := range tx.auxiliary {
+		if aux.described {
+			read[aux.database] = aux.Txn
+		}
+	}
+	schemas := map[string]uint64{}
+	maps.Copy(schemas, tx.schemas)
+	for d, t := range read {
+		stamp, err := d.SchemaStamp(tx.process.Context(), t)
+		if err != nil {
+			return err
+		}
+		name := system.Fold(d.Name())
+		if first, seen := schemas[name]; !seen {
+			schemas[name] = stamp
+		} else if stamp != first && system.SameName(name, tx.state.GetCurrentDatabase()) {
+			return errSchemaChanged(d)
+		}
+	}
+	tx.schemas = schemas
+	return nil
+}
+
+// checkSchema ends the transaction if the main database's schema is not the one that it has seen.
+func (tx *txnManager) checkSchema() error {
+	main := tx.main
+	if len(tx.schemas) == 0 || main.schemaChecked {
+		return nil
+	}
+	if first, seen := tx.schemas[system.Fold(main.database.Name())]; seen {
+		stamp, err := main.database.SchemaStamp(tx.process.Context(), main.Txn)
+		if err != nil {
+			return err
+		} else if stamp != first {
+			return tx.run.fail(errSchemaChanged(main.database))
+		}
+	}
+	main.schemaChecked = true
+	return nil
+}
+
+func errSchemaChanged(d *storage.Database) error {
+	return sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the schema of '%s')", d.Name())
+}
+
+// abortUnbegun follows a statement that has left no transaction begun. If autocommit is off, the
+// schemas that it has read still belong to the transaction that a later statement begins.
+func (tx *txnManager) abortUnbegun() {
+	schemas := tx.schemas
+	tx.abort()
+	if !tx.vars.Autocommit {
+		tx.schemas = schemas
+	}
+}
