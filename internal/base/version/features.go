@@ -61,6 +61,8 @@ const (
 	GlobalLocks
 	// CatalogReads adds, to the sessions that nodes forward, the schemas that a transaction has seen before using any rows. It stores nothing.
 	CatalogReads
+	// StoredCollations stores, with a view, a trigger or a procedure, the collations that it was made under.
+	StoredCollations
 
 	end
 )
@@ -94,6 +96,7 @@ var features = [end]Feature{
 	CorrectedValues:   {Release: "0.2.0", Summary: "indexes that are the same in every time zone, and other corrected computed values (already in force)", ChangesExpressions: true},
 	GlobalLocks:       {Release: "0.2.0", Summary: "named locks that need no current database (already in force)"},
 	CatalogReads:      {Release: "0.2.0", Summary: "forwarded transactions whose reads of the catalog are validated (already in force)"},
+	StoredCollations:  {Release: "0.2.0", Summary: "new views, triggers and procedures that keep the collations that they were made under"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -18,6 +18,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -56,6 +57,8 @@ type View struct {
 	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise its Definer does.
 	Invoker bool
 	Definer plan.Definer
+	// Collations are those that it was made under.
+	Collations catalog.Collations
 	// Materialized is ALGORITHM = TEMPTABLE.
 	Materialized bool
 	// ReadOnly says that its options forbid writes through it. WITH CHECK OPTION does, since nothing makes the check.
@@ -63,10 +66,10 @@ type View struct {
 }
 
 // ViewOf returns the View that a CREATE VIEW defines.
-func ViewOf(spec *sqlparser.ViewSpec) *View {
+func ViewOf(spec *sqlparser.ViewSpec, collations catalog.Collations) *View {
 	materialized := strings.EqualFold(spec.Algorithm, "temptable")
 	return &View{
-		Query: spec.ViewExpr, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker"),
+		Query: spec.ViewExpr, Collations: collations, Columns: spec.Columns, Invoker: strings.EqualFold(spec.Security, "invoker"),
 		Materialized: materialized, ReadOnly: materialized || spec.CheckOption != "",
 	}
 }

@@ -252,6 +252,8 @@ func (b *binder) expandView(s *scope, name Name, asOfFrom *namespace, view *View
 	if !view.Invoker {
 		inside.trusted, inside.definer = true, view.Definer
 	}
+	defer func(outer sql.CollationID) { b.build.Collation = outer }(b.build.Collation)
+	b.build.Collation = view.Collations.OfLiterals(b.ctx.GetCollation())
 	rel := b.query(inside, view.Query)
 	if view.Materialized {
 		rel = b.shown(rel)

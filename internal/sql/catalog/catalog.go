@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
@@ -43,6 +45,7 @@ type View struct {
 	SQLMode string  `json:"sqlMode"`
 	Definer Account `json:"definer,omitzero"`
 	MadeIn  string  `json:"madeIn,omitempty"` // as in Routine
+	Collations
 }
 
 // Account names an account. Release 0.1.0 recorded none.
@@ -61,6 +64,37 @@ type Routine struct {
 	Definer  Account   `json:"definer,omitzero"`
 	// MadeIn is the name that the database had then, to which the definer's grants belong. Earlier builds recorded none.
 	MadeIn string `json:"madeIn,omitempty"`
+	Collations
+}
+
+// Collations names those under which a view, a trigger or a procedure was made. Earlier builds recorded none.
+type Collations struct {
+	Connection string `json:"connectionCollation,omitempty"`
+	Database   string `json:"databaseCollation,omitempty"`
+}
+
+// OfLiterals returns the collation of the code's literals. If none was recorded it is that of
+// the connection that uses the code, unless its character set would lose characters.
+func (c Collations) OfLiterals(user sql.CollationID) sql.CollationID {
+	if user.CharacterSet() != sql.CharacterSet_utf8mb4 {
+		user = DefaultCollation
+	}
+	return collationOr(c.Connection, user)
+}
+
+// OfVariables returns the collation of variables that declare none, given the one that the database has now.
+func (c Collations) OfVariables(present sql.CollationID) sql.CollationID {
+	return collationOr(c.Database, present)
+}
+
+func collationOr(name string, otherwise sql.CollationID) sql.CollationID {
+	if name == "" {
+		return otherwise
+	}
+	if collation, err := ParseCollation(name); err == nil {
+		return collation
+	}
+	return otherwise
 }
 
 // Job lists indexes and counters that belong to no table: they are being built,

@@ -95,7 +95,11 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 		requireUpgrade(c.db, "syntax that is new in this release, in a view, a trigger or a procedure")
 	}
 	now := c.ctx.QueryTime().UTC()
-	return catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}, final.AST.(*sqlparser.DDL)
+	stored := catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}
+	if c.db.Manager().DB().ClusterVersion() >= version.StoredCollations {
+		stored.Collations = catalog.Collations{Connection: c.ctx.GetCollation().Name(), Database: c.db.GetCollation(c.ctx).Name()}
+	}
+	return stored, final.AST.(*sqlparser.DDL)
 }
 
 // checkedRoutine is routine for a view or a trigger. It checks the privileges of the very text that
@@ -147,7 +151,7 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 		return must(r.host.Bind(r.ctx, final.ViewSpec.ViewExpr, c.options(), nil)).Privileges
 	})
 	query := stored.Create[final.SubStatementPositionStart:final.SubStatementPositionEnd]
-	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer, MadeIn: stored.MadeIn}))
+	check(c.db.SetView(r.ctx, n.Name, &catalog.View{Name: n.Name, Select: query, Create: stored.Create, SQLMode: stored.SQLMode, Definer: c.definer, MadeIn: stored.MadeIn, Collations: stored.Collations}))
 
 	// Reading it shows whether its columns have names of their own, and whether it now contains itself.
 	reading := must(parse.ParseOne("SELECT * FROM "+quoteName(n.Name), sqlparser.ParserOptions{}))

@@ -18,14 +18,14 @@ import (
 )
 
 // settings returns the client's character set, the connection's collation and the database's, which
-// a dump sets before it makes stored code again. None is stored with the code, whose text is always UTF-8.
-func (d *database) settings() (row, error) {
+// a dump sets before it makes stored code again. The text is always UTF-8.
+func (d *database) settings(stored catalog.Collations) (row, error) {
 	own, err := d.collation()
 	connection := catalog.DefaultCollation
 	if own.CharacterSet() == connection.CharacterSet() {
 		connection = own // which another server knows too, if the dump is to load there at all
 	}
-	return row{connection.CharacterSet().Name(), connection.Name(), own.Name()}, err
+	return row{connection.CharacterSet().Name(), stored.OfLiterals(connection).Name(), stored.OfVariables(own).Name()}, err
 }
 
 // routine is a trigger or a procedure that is being described.
@@ -60,11 +60,14 @@ func (d *database) routines(triggers bool) (all []*routine, err error) {
 	} else {
 		stored, err = d.stored.Procedures(d.ctx)
 	}
-	settings, failure := d.settings()
-	if err != nil || failure != nil {
-		return nil, cmp.Or(err, failure)
+	if err != nil {
+		return nil, err
 	}
 	for _, s := range stored {
+		settings, err := d.settings(s.Collations)
+		if err != nil {
+			return nil, err
+		}
 		st, err := d.session.ParseStored(s.Create, s.SQLMode)
 		if err != nil {
 			return nil, err

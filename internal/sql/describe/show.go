@@ -341,7 +341,7 @@ func (s *showBuilder) aboutObject() error {
 		return s.deniedTable("SHOW VIEW", o.name)
 	}
 	text, err := o.createView()
-	settings, failure := o.in.settings()
+	settings, failure := o.in.settings(o.View.Collations)
 	s.set("View Create+View:text character_set_client collation_connection", row{o.name, text, settings[0], settings[1]})
 	return cmp.Or(err, failure)
 }

@@ -57,7 +57,7 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	return bind.Relation{View: bind.ViewOf(spec)}, nil
+	return bind.Relation{View: bind.ViewOf(spec, found.View.Collations)}, nil
 }
 
 func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, parse.Parts, error) {
@@ -140,7 +140,7 @@ var views = &listing{
 		if err != nil {
 			return nil, err
 		}
-		settings, err := o.in.settings()
+		settings, err := o.in.settings(o.View.Collations)
 		return []row{{theCatalog, o.in.name, o.name, choose(o.showsQuery() || o.in.is(o.View.Definer), parts.Body, ""), cmp.Or(parts.CheckOption, "NONE"),
 			choose(updatable, "YES", "NO"), listedDefiner(o.View.Definer), security(spec), settings[0], settings[1]}}, err
 	},

@@ -69,6 +69,9 @@ func levelOf(e Expr) coercibility {
 
 // connection returns the collation of a literal.
 func (b *Builder) connection() sql.CollationID {
+	if b.Collation != sql.Collation_Unspecified && b.Collation.Sorter() != nil {
+		return b.Collation
+	}
 	if b.Ctx != nil && b.Ctx.Session != nil {
 		if collation := b.Ctx.GetCollation(); collation != sql.Collation_Unspecified && collation.Sorter() != nil {
 			return collation

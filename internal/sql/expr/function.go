@@ -14,6 +14,8 @@ import (
 // Builder makes expressions under a session's sql_mode and connection collation. It is for one statement.
 type Builder struct {
 	Ctx *sql.Context
+	// Collation, if it is set, takes the place of the connection's, as it does inside a view.
+	Collation sql.CollationID
 
 	variables map[string]*variableUse
 }

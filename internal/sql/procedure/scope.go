@@ -56,12 +56,18 @@ type Variable struct {
 	assigned bool
 }
 
-// set converts a value as for a column in strict mode.
+// set converts a value as for a column.
 func (v *Variable) set(ctx *sql.Context, value any, from sql.Type) error {
-	value, err := expr.Store(&expr.Env{Ctx: ctx}, value, from, v.Type)
+	env := &expr.Env{Ctx: ctx}
+	value, err := expr.Store(env, value, from, v.Type)
 	if misfit, ok := err.(*expr.Misfit); ok {
-		return misfit.At(v.name, 1)
-	} else if err == nil {
+		if sql.LoadSqlMode(ctx).Strict() {
+			return misfit.At(v.name, 1)
+		}
+		misfit.Warn(env, v.name, 1)
+		err = nil
+	}
+	if err == nil {
 		v.Value, v.assigned = value, true
 	}
 	return err

@@ -116,7 +116,7 @@ func (p *parser) view(ctx *sql.Context, d *storage.Database, name string) (bind.
 	if err != nil {
 		return bind.Relation{}, err
 	}
-	view := bind.ViewOf(definition.ViewSpec)
+	view := bind.ViewOf(definition.ViewSpec, stored.Collations)
 	view.Definer = plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}
 	return bind.Relation{View: view}, nil
 }

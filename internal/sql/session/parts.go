@@ -103,7 +103,7 @@ func (e *Engine) addStatementParts(s *Session) {
 	}
 	s.setter = &setter{state: s.BaseSession, access: s.access, vars: s.vars, run: s.run, tx: s.tx, boundaries: s.boundaries, queries: s.queries}
 	s.routines = &routineHost{
-		state: s.BaseSession, process: s.process, access: s.access, memory: s.memory, run: s.run, reads: s.reads, tx: s.tx,
+		vars: s.vars, state: s.BaseSession, process: s.process, access: s.access, memory: s.memory, run: s.run, reads: s.reads, tx: s.tx,
 		parser: s.parser, prepared: s.prepared, databases: s.databases, queries: s.queries, setter: s.setter, boundaries: s.boundaries,
 		origin: s.origin, runStatement: s.runStatement,
 		now: e.now,

@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -47,6 +48,7 @@ type routineHost struct {
 	process      *process.Process
 	access       *privilege.Checker
 	memory       *memoryAccount
+	vars         *variable.Set
 	run          *execution
 	reads        *readObserver
 	tx           *txnManager
@@ -72,15 +74,15 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	var (
 		d         *storage.Database
 		spec      *sqlparser.ProcedureSpec
-		definer   catalog.Account
+		stored    *catalog.Routine
 		args      []procedure.Variable
 		collation sql.CollationID
 	)
 	err := h.transact(ctx, reading(ast), func() (err error) {
 		h.run.executing = false
-		if d, spec, definer, err = h.findProcedure(ctx, ast); err == nil {
+		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil {
 			args, err = h.arguments(ctx, req, ast, spec)
-			collation = d.GetCollation(ctx)
+			collation = stored.OfVariables(d.GetCollation(ctx))
 		}
 		return err
 	})
@@ -94,12 +96,14 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		// Between its statements the procedure has no transaction to keep the database from being closed as idle.
 		defer d.Manager().Begin(txn.Options{ReadOnly: true}).Abort()
 	}
-	leave := h.enterRoutine(d, nil)
-	if definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
-		h.access.ActAs(definer) // until it leaves
+	leave := h.enterRoutine(d, stored, false)
+	if stored.Definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
+		h.access.ActAs(stored.Definer) // until it leaves
 	}
-	result, err := procedure.Call(ctx, h, spec, collation, args)
-	leave()
+	result, err := func() (procedure.Result, error) {
+		defer leave() // even after a panic, which the session survives
+		return procedure.Call(ctx, h, spec, collation, args)
+	}()
 	for i := 0; i < len(args) && err == nil; i++ {
 		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
 			err = assignArgument(ctx, req.locals, ast.Params[i].(*sqlparser.ColName), args[i])
@@ -132,62 +136,65 @@ func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.C
 	return args, nil
 }
 
-func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *storage.Database, _ *sqlparser.ProcedureSpec, definer catalog.Account, _ error) {
+func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *storage.Database, _ *sqlparser.ProcedureSpec, _ *catalog.Routine, _ error) {
 	database, name := cmp.Or(ast.ProcName.Qualifier.String(), h.state.GetCurrentDatabase()), ast.ProcName.Name.String()
 	switch {
 	case ast.AsOf != nil:
-		return nil, nil, definer, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
+		return nil, nil, nil, sqlerr.Unsupported.New("CALL ... AS OF is not supported")
 	case database == "":
-		return nil, nil, definer, sql.ErrNoDatabaseSelected.New()
+		return nil, nil, nil, sql.ErrNoDatabaseSelected.New()
 	}
 	if err := h.access.AuthorizeCall(ctx, database, name); err != nil {
-		return nil, nil, definer, err
+		return nil, nil, nil, err
 	}
 	d, err := h.databases.open(ctx, database)
 	if err != nil {
-		return nil, nil, definer, err
+		return nil, nil, nil, err
 	}
 	stored, err := d.Procedure(ctx, name)
 	if err != nil || stored == nil {
-		return nil, nil, definer, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
+		return nil, nil, nil, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
 	definition, err := h.parser.definition(stored.Create, stored.SQLMode)
 	if err != nil {
-		return nil, nil, definer, err
+		return nil, nil, nil, err
 	}
 	if want := len(definition.ProcedureSpec.Params); want != len(ast.Params) {
-		return nil, nil, definer, errArgumentCount.New("Incorrect number of arguments for PROCEDURE %s.%s; expected %d, got %d", database, name, want, len(ast.Params))
+		return nil, nil, nil, errArgumentCount.New("Incorrect number of arguments for PROCEDURE %s.%s; expected %d, got %d", database, name, want, len(ast.Params))
 	}
-	return d, definition.ProcedureSpec, stored.Definer, nil
+	return d, definition.ProcedureSpec, stored, nil
 }
 
 // fire runs a trigger on one row.
 func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
-	defer h.enterRoutine(d, t)()
+	defer h.enterRoutine(d, &t.Routine, true)()
 	if err := h.access.ActAsTriggerDefiner(ctx, t.Table, t.MadeIn, t.Privileges); err != nil {
 		return err
 	}
 	// A trigger has savepoints of its own, as in MySQL.
 	defer func(outer []*savepoint) { h.tx.savepoints = outer }(h.tx.savepoints)
 	h.tx.savepoints = nil
-	return procedure.Fire(ctx, h, t.Body, d.GetCollation(ctx), schema, old, now)
+	return procedure.Fire(ctx, h, t.Body, t.OfVariables(d.GetCollation(ctx)), schema, old, now)
 }
 
-// enterRoutine makes a routine's database the current one, and confines the session to it. The trigger is nil for a procedure.
-func (h *routineHost) enterRoutine(d *storage.Database, trigger *storage.Trigger) (leave func()) {
+// enterRoutine makes a routine's database the current one, confines the session to it,
+// and puts in force the settings that the routine was made under.
+func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine, isTrigger bool) (leave func()) {
 	calls := &h.run.procedures
 	database, before := h.state.GetCurrentDatabase(), *calls
 	h.state.SetCurrentDatabase(d.Name())
 	var outer privilege.Scope
-	if trigger != nil {
-		outer, calls.insideWrite = h.access.EnterTrigger(d.Name(), trigger.Routine.Definer), true
+	if isTrigger {
+		outer, calls.insideWrite = h.access.EnterTrigger(d.Name(), routine.Definer), true
 	} else {
 		outer = h.access.EnterProcedure(d.Name())
 	}
 	calls.depth++
+	restoreSettings := h.vars.EnterRoutine(routine.SQLMode, routine.OfLiterals(h.vars.Collation()))
 	return func() {
+		restoreSettings()
 		h.state.SetCurrentDatabase(database)
 		h.access.Restore(outer)
 		h.run.executing = true

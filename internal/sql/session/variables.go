@@ -30,6 +30,9 @@ func (s *Session) settingsChanged() {
 // GetAllSessionVariables implements sql.Session.
 func (s *Session) GetAllSessionVariables() map[string]any { return s.vars.AllSystem() }
 
+// GetCollation implements sql.Session.
+func (s *Session) GetCollation() sql.CollationID { return s.vars.Collation() }
+
 // GetSessionVariable implements sql.Session.
 func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
 	if (name == "collation_database" || name == "character_set_database") && ctx != s.template && s.run.request != nil {
@@ -83,7 +86,7 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, v any, t sql.Ty
 // assign sets a variable, and keeps its first value in case the statement or the transaction is run again.
 func (s *Session) assign(x variable.Name, to variable.Value) error {
 	old := s.vars.Get(x)
-	if err := s.vars.Put(x, to); err != nil {
+	if err := s.vars.Put(x, to); err != nil || s.vars.OfRoutine(x) {
 		return err
 	}
 	s.run.changed = true

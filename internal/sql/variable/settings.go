@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/optimize"
@@ -35,6 +34,7 @@ type Settings struct {
 	FileCharset               string // @@character_set_database, if it has been set
 	SelectLimit               int64
 	sqlMode                   any
+	sessionPlanning           string // Planning, outside a routine
 	Parser                    sqlparser.ParserOptions
 	TextType                  sql.Type       // of a string constant
 	Location                  *time.Location // nil for UTC
@@ -83,7 +83,6 @@ func (s *Set) load() {
 		s.FileCharset, _ = charset.(string)
 	}
 	s.Location, _ = zone.Parse(get(timeZoneVariable).(string))
-	s.TextType = types.CreateLongText(s.base.GetCollation())
 	s.SkippedPasses = strings.FieldsFunc(get(skipPassesVariable).(string), func(r rune) bool { return r == ',' || r == ' ' })
 	if slices.Contains(s.SkippedPasses, "all") {
 		s.SkippedPasses = nil
@@ -92,9 +91,9 @@ func (s *Set) load() {
 		}
 	}
 	for _, name := range planningVariables {
-		s.Planning += fmt.Sprint(get(name), "\x00")
+		s.sessionPlanning += fmt.Sprint(get(name), "\x00")
 	}
-	s.Parser = sql.LoadSqlMode(s.ctx).ParserOptions()
+	s.loadDialect()
 	s.Timeouts = process.Timeouts{Idle: seconds("wait_timeout"), Write: seconds("net_write_timeout"), Query: duration("max_execution_time", time.Millisecond)}
 	s.onChange()
 }

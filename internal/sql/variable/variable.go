@@ -41,6 +41,7 @@ type Set struct {
 	ctx      *sql.Context
 	onChange func()
 	prepared map[string]*parse.Statement
+	routine  *routineSettings // nil outside a trigger or a procedure
 
 	memory  *workmem.Account
 	charged map[Name]int64
@@ -98,7 +99,7 @@ func (s *Set) Get(x Name) (current Value) {
 // Put changes a variable.
 func (s *Set) Put(x Name, to Value) (err error) {
 	defer func() {
-		if err == nil {
+		if err == nil && !s.OfRoutine(x) {
 			s.noteChange(x)
 		}
 	}()
@@ -114,6 +115,9 @@ func (s *Set) Put(x Name, to Value) (err error) {
 	}
 	if err := CheckCharacterSet(x.name, to.v); err != nil { // an older node may send one
 		return err
+	}
+	if s.OfRoutine(x) {
+		return s.putInRoutine(x.name, to.v)
 	}
 	defer s.load()
 	return s.base.SetSessionVariable(s.ctx, x.name, to.v)
@@ -157,6 +161,9 @@ func (s *Set) PreparedCount() int { return len(s.prepared) }
 // GetSystem returns a system variable. The planner asks for sql_mode many times a statement,
 // and the base session spells it out from its bits each time, so that one comes from Settings.
 func (s *Set) GetSystem(ctx *sql.Context, name string) (any, error) {
+	if value, hidden := s.routine.get(name); hidden {
+		return value, nil
+	}
 	if strings.EqualFold(name, sql.SqlModeSessionVar) {
 		return s.sqlMode, nil
 	}
@@ -174,7 +181,15 @@ func GlobalAutocommit() bool {
 }
 
 // AllSystem returns the system variables, for SHOW VARIABLES.
-func (s *Set) AllSystem() map[string]any { return withReadOnly(s.base.GetAllSessionVariables()) }
+func (s *Set) AllSystem() map[string]any {
+	all := withReadOnly(s.base.GetAllSessionVariables())
+	for name := range all {
+		if value, hidden := s.routine.get(name); hidden {
+			all[name] = value
+		}
+	}
+	return all
+}
 
 // CheckSystem refuses values for a system variable that go-mysql-server would accept, and Varve cannot.
 func CheckSystem(name string, v any) error {
