@@ -28,7 +28,30 @@ const warningClass, notFoundClass = "01", "02"
 // warning is a condition after which a procedure goes on, unless a handler says otherwise.
 type warning struct {
 	error
-	given bool // the client has it already
+	given  bool // the client has it already
+	isNote bool
+}
+
+// warningStates has the SQLSTATE of each warning or note for which that is not HY000. A session keeps only their numbers.
+var warningStates = map[int]string{
+	1048: "23000", 1050: "42S01", 1051: "42S02", 1060: "42S21", 1061: "42000", 1062: "23000", 1091: "42000", 1146: "42S02", 1235: "42000",
+	1261: "01000", 1262: "01000", 1263: "22004", 1264: "22003", 1265: "01000", 1292: "22007", 1305: "42000", 1329: "02000", 1365: "22012",
+	1367: "22007", 1406: "22001", 1441: "22008", 1451: "23000", 1452: "23000", 1642: "01000", 1690: "22003",
+}
+
+// raiseWarning returns the last of a statement's warnings and notes that has a handler, or nil.
+func (c *call) raiseWarning(s *scope) error {
+	if c.ctx.WarningCount() == 0 {
+		return nil
+	}
+	for _, given := range c.ctx.Warnings() { // the last comes first
+		state := cmp.Or(warningStates[given.Code], "HY000")
+		w := warning{error: code(given.Code, state).New("%s", given.Message), given: true, isNote: given.Level == "Note"}
+		if h, _ := s.findHandler(w); h != nil {
+			return w
+		}
+	}
+	return nil
 }
 
 // unhandled is an error for which handlers have been sought already.
@@ -50,21 +73,17 @@ func (c *call) handle(s *scope, raised error) error {
 	if c.ctx.Err() != nil || sqlerr.EndsTransaction(err) {
 		return unhandled{err}
 	}
-	condition := sqlerr.Translate(err)
-	for ; s != nil; s = s.outer {
-		if s.handling != nil {
-			s = s.outer // a handler is not covered by those declared beside it
-		} else if h := s.handlerOf(condition); h != nil {
-			inner := newScope(s)
-			inner.handling = err
-			if err := c.run(inner, h.Statement); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
-				return err
-			}
-			return jump{block: s}
+	if h, block := s.findHandler(raised); h != nil {
+		c.ctx.Session.ClearWarnings()
+		inner := newScope(block)
+		inner.handling = raised
+		if err := c.run(inner, h.Statement); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
+			return err
 		}
+		return jump{block: block}
 	}
 	if w, mild := raised.(warning); mild {
-		if !w.given {
+		if condition := sqlerr.Translate(err); !w.given {
 			c.ctx.Warn(condition.Num, "%s", condition.Message)
 		}
 		return nil
@@ -72,27 +91,53 @@ func (c *call) handle(s *scope, raised error) error {
 	return unhandled{err}
 }
 
-func (s *scope) hasHandlers() bool { return s != nil && (len(s.handlers) > 0 || s.outer.hasHandlers()) }
-
-// handlerOf prefers one that names the condition to one that names its class.
-func (s *scope) handlerOf(condition *mysql.SQLError) (general *sqlparser.DeclareHandler) {
-	class := sqlparser.DeclareHandlerCondition_SqlException
-	if strings.HasPrefix(condition.State, warningClass) {
-		class = sqlparser.DeclareHandlerCondition_SqlWarning
-	} else if strings.HasPrefix(condition.State, notFoundClass) {
-		class = sqlparser.DeclareHandlerCondition_NotFound
+// findHandler returns the innermost handler of a condition, if there is one, and the block that declares it.
+func (s *scope) findHandler(raised error) (*sqlparser.DeclareHandler, *scope) {
+	for ; s != nil; s = s.outer {
+		if s.handling != nil {
+			s = s.outer // a handler is not covered by those declared beside it
+		} else if h := s.handlerOf(raised); h != nil {
+			return h, s
+		}
 	}
+	return nil, nil
+}
+
+// handlerOf prefers a handler for the condition's number, then one for its SQLSTATE, and then the first for a class that it is in.
+func (s *scope) handlerOf(raised error) *sqlparser.DeclareHandler {
+	if len(s.handlers) == 0 {
+		return nil
+	}
+	condition := sqlerr.Translate(cause(raised))
+	number := strconv.Itoa(condition.Num)
+	var ofState, ofClass *sqlparser.DeclareHandler
 	for _, h := range s.handlers {
 		for _, wanted := range h.ConditionValues {
-			if code := wanted.MysqlErrorCode; code != nil && string(code.Val) == strconv.Itoa(condition.Num) ||
-				cmp.Or(s.state(wanted.String), wanted.String) == condition.State || s.state(wanted.String) == numbered+strconv.Itoa(condition.Num) {
+			switch code := wanted.MysqlErrorCode; {
+			case code != nil && string(code.Val) == number, s.state(wanted.String) == numbered+number:
 				return h
-			} else if wanted.ValueType == class {
-				general = h
+			case cmp.Or(s.state(wanted.String), wanted.String) == condition.State:
+				ofState = cmp.Or(ofState, h)
+			case isInClass(raised, condition.State, wanted.ValueType):
+				ofClass = cmp.Or(ofClass, h)
 			}
 		}
 	}
-	return general
+	return cmp.Or(ofState, ofClass)
+}
+
+// isInClass goes by a condition's level as well as by its SQLSTATE.
+func isInClass(raised error, state string, class sqlparser.DeclareHandlerConditionValue) bool {
+	w, mild := raised.(warning)
+	switch class {
+	case sqlparser.DeclareHandlerCondition_SqlWarning:
+		return strings.HasPrefix(state, warningClass) || mild && !w.isNote
+	case sqlparser.DeclareHandlerCondition_NotFound:
+		return strings.HasPrefix(state, notFoundClass)
+	case sqlparser.DeclareHandlerCondition_SqlException:
+		return !mild && !strings.HasPrefix(state, warningClass) && !strings.HasPrefix(state, notFoundClass)
+	}
+	return false
 }
 
 // numbered begins the state of a condition that is declared for an error's number. SIGNAL takes it for no SQLSTATE.
@@ -105,14 +150,19 @@ func (s *scope) state(condition string) string {
 func (c *call) resignal(s *scope, st *sqlparser.Resignal) error {
 	for handler := s; handler != nil; handler = handler.outer {
 		if handler.handling != nil {
-			return c.signal(s, &st.Signal, sqlerr.Translate(handler.handling))
+			return c.signal(s, &st.Signal, handler.handling)
 		}
 	}
 	return errNoHandler.New("RESIGNAL when handler not active")
 }
 
-// signal raises a condition, which is a variant of caught unless that is nil.
-func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) error {
+// signal raises a condition, which is a variant of handled unless that is nil.
+func (c *call) signal(s *scope, st *sqlparser.Signal, handled error) error {
+	c.ctx.Session.ClearWarnings()
+	var caught *mysql.SQLError
+	if handled != nil {
+		caught = sqlerr.Translate(cause(handled))
+	}
 	code, message := sqlerr.Code{Number: 1644, State: cmp.Or(st.SqlStateValue, s.state(st.ConditionName))}, "Unhandled user-defined exception condition"
 	switch {
 	case code.State == "" && caught != nil:
@@ -142,6 +192,9 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, caught *mysql.SQLError) er
 				return errBadSignal.New("Variable 'MYSQL_ERRNO' can't be set to the value of '%s'", text)
 			}
 		}
+	}
+	if w, mild := handled.(warning); mild && st.SqlStateValue == "" && st.ConditionName == "" { // it keeps its level
+		return warning{error: code.New("%s", message), isNote: w.isNote}
 	}
 	if strings.HasPrefix(code.State, warningClass) {
 		return warning{error: code.New("%s", message)}

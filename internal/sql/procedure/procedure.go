@@ -2,6 +2,8 @@
 // control flow, cursors and handlers. Every other statement, and every expression, it hands
 // back to its Host, to which the variables are parameters.
 //
+// As in MySQL, each statement begins with no warnings, so a routine leaves only those of its last.
+//
 // Invariant: it never writes to a syntax tree, and hands over the tree's own nodes, so the host
 // can keep a plan for each.
 package procedure
@@ -14,6 +16,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 )
 
 // Result is the reply to a statement: rows if it has a Schema, and otherwise OK.
@@ -107,16 +110,21 @@ func NoData(ctx *sql.Context, in Variables) error {
 
 // execute runs a statement that is none of the procedure's own business.
 func (c *call) execute(s *scope, statement sqlparser.Statement) error {
-	earlier := c.ctx.WarningCount()
+	if !showsWarnings(statement) {
+		c.ctx.Session.ClearWarnings()
+	}
 	r, err := c.host.Run(c.ctx, statement, s)
 	if err == nil {
 		err = c.keep(r)
 	}
-	if err == nil && c.ctx.WarningCount() > earlier && s.hasHandlers() {
-		latest := c.ctx.Warnings()[0]
-		return warning{error: code(latest.Code, warningClass+"000").New("%s", latest.Message), given: true}
+	if err != nil || showsWarnings(statement) {
+		return err
 	}
-	return err
+	return c.raiseWarning(s)
+}
+
+func showsWarnings(statement sqlparser.Statement) bool {
+	return (&parse.Statement{AST: statement}).KeepsWarnings()
 }
 
 // keep adds a statement's reply to the procedure's.
@@ -139,6 +147,7 @@ func (c *call) keep(r Result) error {
 
 // set runs each assignment in turn, as a later one sees those before it.
 func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
+	c.ctx.Session.ClearWarnings()
 	for _, assignment := range set.Exprs {
 		v := s.Find(assignment.Name.Qualifier.Name.String(), assignment.Name.Name.String())
 		if v != nil && assignment.Scope == sqlparser.SetScope_None {
@@ -150,7 +159,7 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 			return err
 		}
 	}
-	return nil
+	return c.raiseWarning(s)
 }
 
 func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {

@@ -132,6 +132,7 @@ func (c *call) open(s *scope, name string) error {
 	} else if found.rest != nil {
 		return code(1325, "24000").New("Cursor is already open")
 	}
+	c.ctx.Session.ClearWarnings()
 	r, err := c.host.Run(c.ctx, found.query, found.scope)
 	if err == nil {
 		found.rest = &r

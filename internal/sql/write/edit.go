@@ -139,7 +139,8 @@ func (e *edit) fireAfter(event plan.WriteKind, old, values sql.Row) error {
 	return e.fire(plan.Moment{After: true, Event: event}, old, values)
 }
 
-// fire first fails a write that has met a bad value. The triggers' own warnings are no reason to fail.
+// fire first fails a write that has met a bad value. The triggers' own warnings are no reason to fail,
+// and are not the statement's, so no handler of its caller sees them.
 func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
 	r := e.run
 	if err := r.judgeWarnings(); err != nil {
@@ -147,7 +148,7 @@ func (e *edit) fire(at plan.Moment, old, values sql.Row) error {
 	}
 	inUse := slices.Concat(tablesInUse(r.ctx), r.Targets)
 	err := e.Triggers.Fire(r.ctx.WithContext(context.WithValue(r.ctx.Context, inUseKey{}, inUse)), at, old, values)
-	r.keepWarnings(r.takeWarnings())
+	r.noteFirst(r.takeWarnings())
 	return err
 }
 

@@ -20,7 +20,7 @@ const maxWarnings = math.MaxUint16
 type warnings struct {
 	kept   []*sql.Warning // oldest first
 	warned int            // how many this statement has given
-	first  *sql.Warning   // of those, not counting notes
+	first  *sql.Warning   // of those and its triggers', not counting notes
 }
 
 // takeWarnings removes the session's warnings, and returns them oldest first.
@@ -36,15 +36,19 @@ func (r *run) takeWarnings() []*sql.Warning {
 
 func (r *run) keepWarnings(all []*sql.Warning) {
 	r.warned += len(all)
+	r.noteFirst(all)
+	r.kept = append(r.kept, all[:min(len(all), max(0, maxWarnings-len(r.kept)))]...)
+}
+
+func (r *run) noteFirst(all []*sql.Warning) {
 	for i := 0; i < len(all) && r.first == nil; i++ {
 		if all[i].Level != "Note" {
 			r.first = all[i]
 		}
 	}
-	r.kept = append(r.kept, all[:min(len(all), max(0, maxWarnings-len(r.kept)))]...)
 }
 
-// setAsideWarnings keeps those of a procedure's earlier statements.
+// setAsideWarnings keeps those that were given while the statement was planned.
 func (r *run) setAsideWarnings() { r.kept = r.takeWarnings() }
 
 func (r *run) restoreWarnings() {
