@@ -124,7 +124,12 @@ func (e *edit) applyUpdate(p *pending) error {
 func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	r := e.run
 	r.matched++
+	stamped := false
 	if e.fires(false, plan.Update) {
+		stamped = e.differ(old.Values, values)
+		if stamped { // the triggers see the new time, and may overrule it
+			e.rows.Stamp(old.Values, values, e.Set)
+		}
 		if err := e.fireBefore(plan.Update, old.Values, values); err != nil {
 			return err
 		}
@@ -142,7 +147,9 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		copy(values, old.Values)
 		return e.fireAfter(plan.Update, old.Values, values)
 	}
-	e.rows.Stamp(old.Values, values, e.Set)
+	if !stamped {
+		e.rows.Stamp(old.Values, values, e.Set)
+	}
 	if err := e.generate(values); err != nil {
 		return err
 	}
