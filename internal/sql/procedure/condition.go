@@ -83,7 +83,8 @@ func (c *call) handle(s *scope, raised error) error {
 		return jump{block: block}
 	}
 	if w, mild := raised.(warning); mild {
-		if condition := sqlerr.Translate(err); !w.given {
+		if !w.given {
+			condition := sqlerr.Translate(err)
 			c.ctx.Warn(condition.Num, "%s", condition.Message)
 		}
 		return nil

@@ -124,7 +124,8 @@ func (c *call) execute(s *scope, statement sqlparser.Statement) error {
 }
 
 func showsWarnings(statement sqlparser.Statement) bool {
-	return (&parse.Statement{AST: statement}).KeepsWarnings()
+	nested, ok := statement.(*parse.Nested)
+	return ok && nested.Inner.KeepsWarnings()
 }
 
 // keep adds a statement's reply to the procedure's.
