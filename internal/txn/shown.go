@@ -71,6 +71,9 @@ func (s *shownReads) add(span kv.Span, unused Parts) {
 	s.reads = append(s.reads, shownRead{span, unused})
 }
 
+// Use says that the reply depends on some parts of a value that has been read, after all.
+func (t *Txn) Use(key []byte, parts Parts) { t.shown.addKey(key, AllParts&^parts) }
+
 // Change is Put for a key that exists and has been read, where the new value has some parts as they were.
 // If alone is true it is also an Amend.
 func (t *Txn) Change(ctx context.Context, key []byte, value kv.Value, kept Parts, alone bool) error {

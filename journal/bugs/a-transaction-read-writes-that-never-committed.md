@@ -16,6 +16,8 @@ can reveal. Comparing with the durable value would have needed no notes, but mis
 
 If the wait fails, the statement's variables and warnings are put back, since they would show the same data.
 
+A comparison of replies with and without a pending commit then found [what this had missed](a-reply-rested-on-a-commit-that-it-did-not-wait-for.md).
+
 **Tests.** `TestAReplyWaitsForJustTheCommitsThatItShows` and `TestACommitThatNeverBecomesDurableIsNeverShown`. `varve verify` now holds even the failed
 transactions of default sessions to the rule "reads are durable"; `--provisional-reads` runs its earlier workload.
 

@@ -81,7 +81,7 @@ func Increment(e Expr, column ColumnID) (amount Expr, ok bool) {
 	}
 	is := func(e Expr) bool {
 		c, ok := e.(*Column)
-		return ok && c.ID == column && kindOf(c.T) != kindFloat
+		return ok && c.ID == column && Headroom(c.T) > 0
 	}
 	switch {
 	case is(a.left) && (a.op == Plus || a.op == Minus):
@@ -91,6 +91,30 @@ func Increment(e Expr, column ColumnID) (amount Expr, ok bool) {
 	}
 	return nil, false
 }
+
+// Headroom returns a magnitude within which two numbers can be added without leaving
+// the range of a type, other than below zero. It is 0 for a type that has no Increment.
+func Headroom(t sql.Type) float64 {
+	switch t.Type() {
+	case sqltypes.Int8, sqltypes.Uint8:
+		return math.MaxInt8 / 2
+	case sqltypes.Int16, sqltypes.Uint16:
+		return math.MaxInt16 / 2
+	case sqltypes.Int24, sqltypes.Uint24:
+		return 1<<22 - 1
+	case sqltypes.Int32, sqltypes.Uint32:
+		return math.MaxInt32 / 2
+	case sqltypes.Int64, sqltypes.Uint64:
+		return 1 << 51 // the sum is exact even if it is a double
+	case sqltypes.Decimal:
+		d := t.(sql.DecimalType)
+		return 0.4 * math.Pow10(int(d.Precision())-int(d.Scale()))
+	}
+	return 0
+}
+
+// Approximate returns a number of a type that has Headroom as a double.
+func Approximate(v any, t sql.Type) float64 { return value{v, t}.float(nil) }
 
 func decimalResult(op Operator, left, right Expr) sql.Type {
 	l, r := scaleOf(left.Type()), scaleOf(right.Type())

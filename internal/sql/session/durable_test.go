@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,12 +35,19 @@ func withSlowLog(t *testing.T, test func(*slowLog)) {
 			"create table t (id int primary key, n int, price int, tag int, key (tag))",
 			"create table child (id int primary key, t int, foreign key (t) references t (id))",
 			"create table capped (id int primary key, n tinyint)",
+			"create table stock (id int primary key, n int, most int, spare int unsigned, code int unique, t int, "+
+				"check (n between 0 and most), foreign key (t) references t (id))",
 			"create procedure bump() begin declare continue handler for sqlexception set @full = 1; update capped set n = n + 1; end",
-			"insert into t values (1, 0, 5, 1), (2, 0, 5, 2), (3, null, 5, 3)", "insert into capped values (1, 0)")
+			"insert into t values (1, 0, 5, 1), (2, 0, 5, 2), (3, null, 5, 3)", "insert into capped values (1, 0)",
+			"insert into stock values (1, 0, 5, 0, 1, 3)")
 		l.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(trip)})
 		test(l)
 		l.store.SetFaults(simstore.Faults{})
 	})
+}
+
+func runWithSlowLog(t *testing.T, name string, test func(*slowLog)) {
+	t.Run(name, func(t *testing.T) { withSlowLog(t, test) })
 }
 
 func (l *slowLog) connect(setup ...string) *session.Session {
@@ -115,6 +123,14 @@ func TestAReplyWaitsForJustTheCommitsThatItShows(t *testing.T) {
 		{count, "", "update t set id = 8 where id = 1", "ok 1", waits},
 		{"update t set n = 0 where id = 3", "", "update t set n = n + 1 where id = 3", "ok 1", waits},
 
+		{"update stock set n = 1", "", "update stock set n = n - 1", "ok 1", waits},
+		{"update stock set most = 9", "", "update stock set n = 9", "ok 1", waits},
+		{"update stock set spare = 1", "", "update stock set spare = spare - 1", "ok 1", waits},
+		{"update stock set spare = 1", "", "update stock set spare = spare + 1", "ok 1", atOnce},
+		{"update stock set code = 2", "", "update stock set spare = spare + 1, code = 2", "ok 1", waits},
+		{"update stock set t = 1", "", "update stock set spare = spare + 1, t = 1", "ok 1", waits},
+		{"update capped set n = -9", "", "update capped set n = n + 130", "ok 1", waits},
+
 		{add, "", "select count(*) from t", "[[4]]", waits},
 		{add, "", "select id from t where id < 3", "[[1] [2]]", atOnce},
 		{add, "", "update t set n = n + 1 where id = 9", "ok 1", waits},
@@ -157,6 +173,59 @@ func TestAReplyWaitsForJustTheCommitsThatItShows(t *testing.T) {
 				}
 				<-committed
 			})
+		})
+	}
+}
+
+// Each reply would be another, were the pending commit lost.
+func TestAReplyWaitsAfterWhatCameBefore(t *testing.T) {
+	for _, c := range []struct {
+		before         []string
+		pending, query string
+	}{
+		{[]string{"update capped set n = 127", "begin"}, "update capped set n = 0", "update capped set n = n + 1"},
+		{[]string{"set varve_pipeline_hot_rows = on", "begin", "select * from child", "set varve_durable_reads = 1"}, "update capped set n = 1", "select n from capped"},
+	} {
+		runWithSlowLog(t, c.query, func(l *slowLog) {
+			reader := l.connect(append([]string{"use d"}, c.before...)...)
+			committed := l.start(l.connect("use d"), c.pending)
+			l.must(reader, c.query)
+			synctest.Wait()
+			if len(committed) == 0 {
+				l.Errorf("after %q, %s did not wait", c.before, c.query)
+			}
+			<-committed
+		})
+	}
+}
+
+func TestAStatementThatFailsLeavesNoTraceOfACommitThatIsNotDurable(t *testing.T) {
+	runWithSlowLog(t, "select found_rows()", func(l *slowLog) {
+		const impatient = "set varve_store_timeout = 1"
+		reader := l.connect("use d", impatient, "select 1", "begin")
+		l.store.SetOutage("node", simstore.Refuse)
+		first := l.start(l.connect("use d", impatient), "insert into t values (9, 0, 0, 9)")
+		got := replyTo(reader, "select sql_calc_found_rows id from t limit 1") + replyTo(reader, "select found_rows()")
+		<-first
+		if got != "error 50004[[1]]" {
+			l.Errorf("got %s", got)
+		}
+	})
+	for query, probe := range map[string]string{
+		"update t set n = last_insert_id(n + 1) where id < 3":         "select last_insert_id()",
+		"update ignore t set price = concat(n, 'x') + 0 where id < 3": "show warnings",
+	} {
+		runWithSlowLog(t, probe, func(l *slowLog) {
+			l.connect("use d", "begin", "select id from t where id = 2 for update")
+			reader := l.connect("use d", "set innodb_lock_wait_timeout = 1, varve_store_timeout = 10", "begin")
+			l.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(1500 * time.Millisecond)})
+			committed := l.start(l.connect("use d"), "update t set n = 770 where id = 1")
+			got := replyTo(reader, query) + replyTo(reader, probe)
+			synctest.Wait()
+			if len(committed) == 0 && strings.Contains(got, "77") {
+				l.Errorf("%s showed %s", query, got)
+			}
+			<-committed
 		})
 	}
 }

@@ -93,7 +93,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if s.tx.open {
 		s.replayer.record(req, &out, err)
 	}
-	if err != nil && isTransient(err) && !s.run.changed {
+	if err != nil && isTransient(err) && !s.leftTraces(req) {
 		return nil, err // it says nothing about the data
 	}
 	if err == nil && !s.tx.open {
@@ -107,6 +107,11 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		err = s.tx.tryCommit()
 	}
 	return out.batch, err
+}
+
+// leftTraces reports whether a statement that has failed has left anything in the session that may come of what it read.
+func (s *Session) leftTraces(req *request) bool {
+	return s.run.changed || s.WarningCount() > 0 || s.GetLastQueryInfo().LastInsertId.Load() != req.previous.insertID
 }
 
 // runAgain runs a statement from the replay log.

@@ -66,6 +66,7 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 			if !s.run.committed && !sqlerr.UnknownOutcome.Is(err) { // the client's own retry must find the same session
 				s.vars.Swap(s.run.variables)
 				s.GetLastQueryInfo().LastInsertId.Store(before.previous.insertID)
+				s.GetLastQueryInfo().FoundRows.Store(before.previous.foundRows)
 				before.warnings.restore(s.BaseSession) // the statement's own may quote a commit that is not durable
 			}
 			if moved {

@@ -210,7 +210,7 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 		return main.Confirm(ctx)
 	case failed:
 		return main.ConfirmReads(ctx)
-	case main.Pipelined(), tx.vars.DurableReads == variable.DurableReadsOff:
+	case tx.vars.DurableReads == variable.DurableReadsOff, tx.vars.DurableReads == variable.DurableReadsAuto && main.Pipelined():
 		return main.ConfirmLease(ctx)
 	case tx.state.WarningCount() > 0, tx.run.procedures.raised: // either may rest on any value that was read
 		return main.ConfirmReads(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // rules are the expressions that a table declares, in which its column i has the ColumnID i+1.
@@ -23,6 +24,8 @@ import (
 type rules struct {
 	defaults, generated []expr.Expr // by ordinal; nil for a column that has none
 	violations          []expr.Expr // the negation of each check, or nil if it is not enforced
+
+	constrained txn.Parts // the columns of checks, of foreign keys, and of unique keys other than the primary one
 
 	sharedMembers map[int][]expr.Expr // see bindSharedMembers
 
@@ -70,6 +73,7 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 		return nil, failure
 	}
 	l.classify(bound)
+	bound.constrained = l.constrainedColumns(bound.violations)
 	l.bound.Store(bound)
 	return bound, nil
 }
@@ -77,6 +81,27 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 // reads reports whether a generated column or an enforced check reads a column.
 func (r *rules) reads(ordinal int) bool {
 	return slices.ContainsFunc(slices.Concat(r.generated, r.violations), func(e expr.Expr) bool { return slices.Contains(ordinalsReadBy(e), ordinal) })
+}
+
+func (l *layout) constrainedColumns(violations []expr.Expr) (columns txn.Parts) {
+	var ordinals []int
+	for _, e := range violations {
+		ordinals = append(ordinals, ordinalsReadBy(e)...)
+	}
+	for _, key := range l.def.ForeignKeys {
+		ordinals = append(ordinals, l.ordinalsOf(key.Columns)...)
+	}
+	for _, ix := range l.secondaries {
+		for _, p := range ix.parts {
+			if ix.def.Unique {
+				ordinals = append(ordinals, p.ordinal)
+			}
+		}
+	}
+	for _, ordinal := range ordinals {
+		columns |= txn.Part(ordinal)
+	}
+	return columns
 }
 
 // ordinalsReadBy takes one of a table's expressions, or nil.

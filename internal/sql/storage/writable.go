@@ -158,6 +158,9 @@ func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) erro
 	if err := w.check(r); err != nil {
 		return err
 	}
+	if err := w.showConstrained(old.Key); err != nil {
+		return err
+	}
 	if err := w.followChildren(old.Values, r, cause, restrictions); err != nil {
 		return err
 	}
@@ -170,20 +173,40 @@ func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) erro
 	return w.checkParents(old.Values, r)
 }
 
-// keptColumns returns the columns that an update leaves as they were. It returns none if a number stops
-// being NULL, since even an increment shows that: it changes the row only if the number is not NULL.
+// showConstrained has the reply wait for earlier commits to the columns of a row that its constraints read.
+// An update that succeeds reveals that they pass the checks, and a key that stays as it was is not checked again.
+func (w *tableWriter) showConstrained(key []byte) error {
+	bound, err := w.rules(w.ctx)
+	if err == nil && bound.constrained != 0 {
+		w.tx.Use(key, bound.constrained)
+	}
+	return err
+}
+
+// keptColumns returns the columns that an update leaves as they were. It returns none for the changes
+// that even an increment shows: a number stops being NULL, or moves away from a limit of its type.
 func (w *tableWriter) keptColumns(old, r sql.Row) txn.Parts {
 	kept := txn.AllParts
 	for i, c := range w.schema {
 		switch {
 		case c.Virtual, row.Same(w.ctx, old[i], r[i]):
-		case old[i] == nil && types.IsNumber(c.Type):
+		case types.IsNumber(c.Type) && (old[i] == nil || r[i] != nil && leavesLimit(c.Type, old[i], r[i])):
 			return 0
 		default:
 			kept &^= txn.Part(i)
 		}
 	}
 	return kept
+}
+
+// leavesLimit reports whether some small increment that overflows the first value may not overflow the second.
+func leavesLimit(t sql.Type, before, after any) bool {
+	room := expr.Headroom(t)
+	if room == 0 {
+		return false
+	}
+	from, to := expr.Approximate(before, t), expr.Approximate(after, t)
+	return from > room && to <= from || from < -room && to >= from
 }
 
 func (w *tableWriter) Delete(old plan.StoredRow) error {

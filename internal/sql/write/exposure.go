@@ -1,9 +1,11 @@
 package write
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -65,11 +67,21 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 	return x
 }
 
-// showUnlessCounted is for a row whose increments may have come to nothing. Whether it
-// counts as changed then depends on the values that it had.
+// showUnlessCounted is for a row whose increments may have come to nothing, since whether it counts as changed
+// then depends on the values that it had. So does the success of an increment that is large for its type, or
+// that takes from an unsigned number. Other increments can overflow only from values that a Writer does not hide.
 func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 	moved := func(i int) bool { return !row.Same(e.run.ctx, old.Values[i], values[i]) }
-	if e.counters == nil || slices.ContainsFunc(e.counters, moved) {
+	mayFail := func(i int) bool {
+		if old.Values[i] == nil || values[i] == nil {
+			return false
+		}
+		t := e.columns[i].Type
+		from, room := expr.Approximate(old.Values[i], t), expr.Headroom(t)
+		step := expr.Approximate(values[i], t) - from
+		return math.Abs(step) > room || types.IsUnsigned(t) && step <= 0 && moved(i)
+	}
+	if e.counters == nil || slices.ContainsFunc(e.counters, moved) && !slices.ContainsFunc(e.counters, mayFail) {
 		return nil
 	}
 	_, err := e.rows.Fetch(old.Key, false, 0)
