@@ -101,3 +101,28 @@ func TestPlannedMovesLeaveNoCallInDoubt(t *testing.T) {
 	clients.Wait()
 	admin.expect(fmt.Sprintf("(%d %[1]d)", calls.Load()), "select count(*), (select v - 10 from t) from log")
 }
+
+func TestPlannedMovesFailNoBranch(t *testing.T) {
+	r := newRig(t, nil)
+	admin := r.dial("a", "root@/")
+	var clients sync.WaitGroup
+	var stop atomic.Bool
+	var branches atomic.Int64
+	for _, node := range []string{"a", "b", "c"} {
+		c := r.dial(node, "root@/")
+		clients.Go(func() {
+			for !stop.Load() {
+				if got := c.run(fmt.Sprintf("call varve.branch('d', 'copy%d')", branches.Add(1))); !strings.HasPrefix(got, "(copy") {
+					t.Errorf("a branch got %s", got)
+				}
+			}
+		})
+	}
+	for _, node := range []string{"c", "a", "b"} {
+		before := branches.Load()
+		eventually(t, "branches are made", func() bool { return branches.Load() > before+3 })
+		admin.expect("ok", "call varve.move('d', '"+node+"')")
+	}
+	stop.Store(true)
+	clients.Wait()
+}

@@ -14,3 +14,5 @@ The wait is bounded at 10 s, because a move must end even if a client never read
 A node that stands down, since it cannot commit, does not wait. No message has changed, so an owner of an earlier build simply does not wait.
 
 The tests are `TestAPlannedMoveLetsRunningStatementsFinish` and `TestPlannedMovesLeaveNoCallInDoubt` in `cluster`.
+
+A branch or a restore holds its source in the same way, since it too failed when that was moved. The test is `TestPlannedMovesFailNoBranch`.

@@ -102,10 +102,12 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 	if err = cmp.Or(err, checkFree(state, as)); err != nil {
 		return Copy{}, err
 	}
-	d, err := s.open(ctx, from.ID)
+	held, err := s.hold(ctx, from.ID)
 	if err != nil {
 		return Copy{}, err
 	}
+	defer held.Unhold()
+	d := held.DB()
 	retention := state.Retention(from.ID, s.Retention)
 	if at != present {
 		if err := d.CheckWindow(at, retention); err != nil {

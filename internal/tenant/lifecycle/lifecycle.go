@@ -103,3 +103,22 @@ func (s *Manager) open(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	m.Begin(txn.Options{ReadOnly: true}).Abort()
 	return m.DB(), nil
 }
+
+// hold is open for work that a planned move is to wait for. If a move is waiting already, the work follows that.
+func (s *Manager) hold(ctx context.Context, id base.DatabaseID) (*txn.Manager, error) {
+	for {
+		m, err := s.Host.Open(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		m.Begin(txn.Options{ReadOnly: true}).Abort()
+		if m.Hold() {
+			return m, nil
+		}
+		select {
+		case <-m.DB().Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
