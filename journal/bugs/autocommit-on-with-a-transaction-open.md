@@ -7,3 +7,6 @@ Now the assignment itself commits, and a procedure's statements pass through the
 a transaction is open only if it is explicit or autocommit is off.
 
 The tests are the first scenarios of `internal/sql/wire/testdata/boundaries.txt`.
+
+During an upgrade, a node of an earlier build could hand over a session in that state, and the assertion then ended its connection. Such a transaction has not
+used a database, so it is now closed on arrival. The test is `TestASessionThatArrivesOpenUnderAutocommitIsClosed`.

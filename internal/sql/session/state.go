@@ -53,5 +53,9 @@ func (s *Session) adopt(state *forward.State, from rpc.ID) error {
 	}
 	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
-	return s.vars.Import(state.Variables)
+	err := s.vars.Import(state.Variables)
+	if !s.tx.explicit && s.vars.Autocommit && !has(forward.Bound) {
+		s.tx.transaction = transaction{} // an earlier build's procedure may have left it open, and nothing would commit it
+	}
+	return err
 }
