@@ -10,3 +10,6 @@ The cost is that a `CALL` under autocommit is no longer atomic. One that has com
 Inside a transaction, a `CALL` that fails is still undone as a whole.
 
 The tests are in `internal/sql/wire/testdata/boundaries.txt` and `internal/sql/wire/boundaries_test.go`.
+
+A `KILL QUERY` that came while a procedure's closing `COMMIT` waited for the store gave 1317, although the procedure had done all its work. A `CALL` that has
+committed and has run to its end is now past interruption. The test is `TestKillQueryDoesNotFailACallThatEndedWithItsCommit`.

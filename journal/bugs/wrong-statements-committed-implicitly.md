@@ -6,3 +6,6 @@ The implicit commit followed from whether a statement defines something, which i
 such a statement and loses the owner reports the outcome as unknown.
 
 The tests are in `internal/sql/wire/testdata/boundaries.txt`.
+
+A node of an earlier build does not expect `ANALYZE`, `OPTIMIZE` or `FLUSH` to commit, so it would say 50001 if it lost the owner during one that did. The owner therefore
+refuses them, with 1235, if such a node forwards them in a transaction that has written. The cluster version is `MaintenanceCommits`, and the test is `TestMaintenanceFromAnOlderNodeCommitsNoWrites`.

@@ -63,6 +63,8 @@ const (
 	CatalogReads
 	// StoredCollations stores, with a view, a trigger or a procedure, the collations that it was made under.
 	StoredCollations
+	// MaintenanceCommits has a node that forwards ANALYZE, OPTIMIZE or FLUSH know that it commits. It stores nothing.
+	MaintenanceCommits
 
 	end
 )
@@ -97,6 +99,8 @@ var features = [end]Feature{
 	GlobalLocks:       {Release: "0.2.0", Summary: "named locks that need no current database (already in force)"},
 	CatalogReads:      {Release: "0.2.0", Summary: "forwarded transactions whose reads of the catalog are validated (already in force)"},
 	StoredCollations:  {Release: "0.2.0", Summary: "new views, triggers and procedures that keep the collations that they were made under"},
+
+	MaintenanceCommits: {Release: "0.2.0", Summary: "ANALYZE, OPTIMIZE and FLUSH that commit the open transaction (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -33,7 +33,7 @@ type execution struct {
 	committed    bool // it has committed in its middle
 	unrepeatable bool // it may start over, but a later replay might not do the same
 	irreversible bool // it has had an effect that no rollback can reach
-	tookEffect   bool // it has changed a database's name or an account, or is a SET that has finished, so it is too late to interrupt it
+	tookEffect   bool // it has changed a database's name or an account, or has finished as a SET or as a CALL that committed, so it is too late to interrupt it
 	streamed     bool // the client has some of its rows
 
 	readsCollation bool // it is looking up the current database's default collation

@@ -112,6 +112,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	if err != nil {
 		return err
 	}
+	h.run.tookEffect = h.run.procedures.depth == 0 && h.run.committed
 	if result.Schema == nil {
 		out.begin(nil, nil)
 		out.addOK(result.OK)

@@ -2,10 +2,14 @@ package wire_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -83,4 +87,42 @@ func TestContendedCallsRunEachStatementOnce(t *testing.T) {
 	group.Wait()
 	root.expect(fmt.Sprintf("(%d) (%d)", 10+clients*calls, 20+clients*calls), "select v from t")
 	root.expect(fmt.Sprintf("(%d %d)", clients*calls, calls), "select count(*), max(n) from log")
+}
+
+// A client that is told 1317 may well run the CALL again.
+func TestKillQueryDoesNotFailACallThatEndedWithItsCommit(t *testing.T) {
+	r, c := withTable(t, wire.Config{})
+	c.must("create procedure p() begin start transaction; insert into t values (3, 30); commit; end")
+	killer, id := r.dial("root@/d"), strings.Trim(c.run("select connection_id()"), "()")
+	appended := func() (commits uint64) {
+		for _, m := range r.node.All() {
+			commits += m.Stats().Commits
+		}
+		return commits
+	}
+	before, called := appended(), make(chan string, 1)
+	r.store.SetOutage("first", simstore.OneWay)
+	go func() { called <- c.run("call p()") }()
+	for appended() == before && len(called) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	killer.must("kill query " + id)
+	r.store.SetOutage("first", simstore.NoOutage)
+	if got := <-called; got != "ok" {
+		t.Errorf("the CALL got %s", got)
+	}
+	c.expect("(30)", "select v from t where id = 3")
+}
+
+// An older node that lost the owner during such a statement would tell its client that nothing was committed.
+func TestMaintenanceFromAnOlderNodeCommitsNoWrites(t *testing.T) {
+	r := &rig{t: t}
+	front, _, _ := sqltest.NewOlderEngines(t, simstore.NewMemory(), version.MaintenanceCommits)
+	r.listen(wire.Config{Engine: front})
+	c := r.dial("root@/").must("create database d", "use d", "create table t (id int)", "analyze table t", "begin", "insert into t values (1)")
+	c.expect("error 1235", "analyze table t")
+	c.expect("error 1235", "flush tables")
+	c.expect("(1)", "select * from t")
+	c.must("rollback")
+	c.expect("(0)", "select count(*) from t")
 }
