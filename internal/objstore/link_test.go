@@ -89,9 +89,10 @@ func TestANarrowLinkIsSharedAndTheLogGoesFirst(t *testing.T) {
 	for name, before := range map[string]simstore.Faults{"always": narrow, "suddenly": simstore.Typical()} {
 		t.Run(name, func(t *testing.T) {
 			// The neighbour makes only about 37 uploads in a run, so chance moves its rate by 0.2 MB/s.
-			// Its share is therefore judged by the mean of several runs, and each run is checked for starvation.
-			const runs = 3
+			// So one run of several may fall a little short. Two would show an unfairness that comes only now and then.
+			const runs = 8
 			var neighbour float64
+			short := 0
 			for range runs {
 				got := fillLink(t, before, narrow)
 				if got.logP99 > 300*time.Millisecond {
@@ -104,9 +105,12 @@ func TestANarrowLinkIsSharedAndTheLogGoesFirst(t *testing.T) {
 					t.Error("the link is not shared fairly")
 				}
 				neighbour += got.neighbour / runs
+				if got.neighbour < 3 {
+					short++
+				}
 			}
-			if neighbour < 3.1 {
-				t.Errorf("the neighbour gets only %.1f MB/s", neighbour)
+			if neighbour < 3.1 || short > 1 {
+				t.Errorf("the neighbour gets %.1f MB/s, and under 3 in %d runs", neighbour, short)
 			}
 		})
 	}
