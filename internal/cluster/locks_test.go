@@ -1,6 +1,9 @@
 package cluster_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // disconnected sends a ping, which reaches only the node that the client is connected to.
 func (c *client) disconnected() bool { return c.PingContext(c.t.Context()) != nil }
@@ -46,5 +49,20 @@ func TestTheHolderOfALockIsDisconnectedWhenItsHomeMoves(t *testing.T) {
 			root.must("call varve.move('" + c.moves + "', 'c')")
 			eventually(t, "the holder is disconnected", holder.disconnected)
 		}
+	}
+}
+
+func TestAForwardedStatementThatWasKilledDoesNotCommit(t *testing.T) {
+	r := newRig(t, nil)
+	for i := range 10 {
+		holder, victim := r.dial("c", "root@/d").must("begin", "select * from t for update"), r.dial("c", "root@/d")
+		id := strings.Trim(victim.run("select connection_id()"), "()")
+		ended := victim.start("update t set v = 0")
+		eventually(t, "it waits", func() bool {
+			return holder.run("select count(*) from information_schema.processlist where id = "+id+" and info like 'update%'") == "(1)"
+		})
+		holder.must([]string{"kill query ", "kill "}[i%2]+id, "commit")
+		<-ended
+		holder.expect("(10)", "select v from t for update")
 	}
 }

@@ -48,11 +48,12 @@ type Session interface {
 // Inbound is the receiving end of a Link.
 type Inbound struct {
 	Identity
-	server   *Server
-	conn     *rpc.Stream
-	session  Session
-	requests atomic.Uint64
-	file     *file // the last that the running statement asked for
+	server      *Server
+	conn        *rpc.Stream
+	session     Session
+	requests    atomic.Uint64
+	interrupted atomic.Uint64 // the last request that was interrupted, which may not have arrived
+	file        *file         // the last that the running statement asked for
 
 	reservation *quota.Reservation
 	waiting     atomic.Pointer[requestWait]
@@ -137,12 +138,18 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 
 // interrupt ends a request, if that is still waiting for memory or running.
 func (in *Inbound) interrupt(request uint64) {
+	if request > in.interrupted.Load() { // the repeat for an earlier one may come late
+		in.interrupted.Store(request)
+	}
 	if wait := in.waiting.Load(); wait != nil && wait.request == request {
 		wait.cancel()
 	} else if in.requests.Load() == request {
 		in.session.Interrupt()
 	}
 }
+
+// Overtaken reports whether the running request has been interrupted, perhaps before its session could be.
+func (in *Inbound) Overtaken() bool { return in.interrupted.Load() == in.requests.Load() }
 
 func (in *Inbound) stream(rows *sqltypes.Result) error {
 	return in.conn.Send(append(frame(in.conn.Frame()), rowsTag).result(rows))

@@ -23,6 +23,8 @@ const (
 	filePieceBytes = 64 << 10
 	// interruptEvery is how often an interruption is repeated. It may overtake its statement.
 	interruptEvery = 250 * time.Millisecond
+	// interruptLimit is how long the other node may take to answer one.
+	interruptLimit = 5 * time.Second
 )
 
 // Identity is the client on whose behalf a link is opened. The node that it is
@@ -120,15 +122,26 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 
 func (l *Link) interrupt(which interruption, answered <-chan struct{}) {
 	for {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		interrupt.Call(ctx, l.peers, l.Peer(), which)
-		cancel()
+		l.interruptOnce(which)
 		select {
 		case <-answered:
 			return
 		case <-time.After(interruptEvery):
 		}
 	}
+}
+
+func (l *Link) interruptOnce(which interruption) {
+	ctx, cancel := context.WithTimeout(context.Background(), interruptLimit)
+	defer cancel()
+	interrupt.Call(ctx, l.peers, l.Peer(), which)
+}
+
+// NextInterrupt returns a function, for any goroutine, that interrupts the statement of the next Run and no other.
+// It returns once the other node has done so, or has failed to answer.
+func (l *Link) NextInterrupt() func() {
+	which := interruption{l.connection, l.requests + 1}
+	return func() { l.interruptOnce(which) }
 }
 
 // sendFile reads the client's file to its end, as the MySQL protocol requires, whatever happens.

@@ -44,14 +44,15 @@ type Process struct {
 	end     context.CancelFunc
 	removed bool // guarded by List.mu
 
-	mu        sync.Mutex
-	running   context.Context // shared by statements until one is interrupted
-	cancel    context.CancelCauseFunc
-	statement *parse.Statement // nil when idle
-	database  string
-	since     time.Time
-	lastSent  time.Time // when it last sent rows ahead of a reply
-	timeouts  Timeouts
+	mu              sync.Mutex
+	running         context.Context // shared by statements until one is interrupted
+	cancel          context.CancelCauseFunc
+	statement       *parse.Statement // nil when idle
+	database        string
+	since           time.Time
+	lastSent        time.Time // when it last sent rows ahead of a reply
+	timeouts        Timeouts
+	remoteInterrupt func()
 
 	// These are of its latest statement that used a database.
 	latestIn    base.DatabaseID
@@ -151,6 +152,31 @@ func (p *Process) Interrupt(cause error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.cancel(cause)
+}
+
+// SetRemoteInterrupt takes a function that interrupts the running statement on the node that
+// it has been forwarded to, and returns once that node knows. It takes nil after the reply.
+func (p *Process) SetRemoteInterrupt(interrupt func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.remoteInterrupt = interrupt
+}
+
+// Cancel is Interrupt, or Kill, for the KILL statement. Its caller may go on to free a lock that the
+// running statement waits for, so Cancel also waits until the node that runs that statement knows.
+func (p *Process) Cancel(connection bool) {
+	p.mu.Lock()
+	remote := p.remoteInterrupt
+	if !connection {
+		p.cancel(nil)
+	}
+	p.mu.Unlock()
+	if connection {
+		p.Kill()
+	}
+	if remote != nil {
+		remote()
+	}
 }
 
 // Kill fails the running statement and all later ones, and hangs up.

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // administrator runs the statements that act on the cluster: accounts, KILL, read-only modes and commands.
@@ -70,10 +71,8 @@ func (a *administrator) kill(ctx *sql.Context, id uint32, connection bool) error
 		return sqlerr.NoSuchConnection.New("Unknown thread id: %d", id)
 	case !a.process.SameAccount(victim) && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
 		return sqlerr.NotOwner.New("You are not owner of thread %d", id)
-	case connection:
-		victim.Kill()
 	default:
-		victim.Interrupt(nil)
+		victim.Cancel(connection)
 	}
 	return nil
 }
@@ -86,6 +85,9 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 	}
 	if err := a.access.AuthorizeDatabase(ctx, name, sql.PrivilegeType_Alter); err != nil {
 		return err
+	}
+	if a.tx.tableLocks {
+		return txn.ErrReadOnly
 	}
 	if err := a.replayer.commitImplicitly(ctx); err != nil {
 		return err

@@ -37,7 +37,7 @@ const fetchOutline rpc.Method[system.Database, *storage.Outline] = "outline/1"
 
 func (e *Engine) servePeers() {
 	e.forwarded = forward.Serve(e.cluster.Peers, e.cluster.Limits, func(v *forward.Inbound) forward.Session {
-		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, ReadFile: v.ReadFile}, v.Peer())
+		s := e.newSession(v.Client, Conn{ID: v.Connection, Account: v.Account, Address: v.Address, Close: v.Close, AwaitHangUp: v.AwaitHangUp, Overtaken: v.Overtaken, ReadFile: v.ReadFile}, v.Peer())
 		s.vars.ResetToDefaults()
 		return s
 	})

@@ -184,6 +184,11 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if (mayCommit || !r.remote.flags.Has(forward.Bound) && !r.remote.holdsLocks()) && r.remote.link.Broken() {
 		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
 	}
+	s.process.SetRemoteInterrupt(r.remote.link.NextInterrupt())
+	defer s.process.SetRemoteInterrupt(nil)
+	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
+		return nil, ctx.Err()
+	}
 	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
 	if !peer.Supports(version.PreparedDatabases) {
 		message.Statement = req.statement.WithoutDatabase()

@@ -37,6 +37,8 @@ type Conn struct {
 	Close func()
 	// AwaitHangUp is for a client of another node. It returns once that node must know that the session has ended.
 	AwaitHangUp func()
+	// Overtaken is for such a client too. It reports whether an interruption arrived ahead of the running statement.
+	Overtaken func() bool
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
 	ReadFile func(name string) (io.ReadCloser, error)
 	// Collation is the one that the client named as it logged in, if any: see variable.LoginCollation.
@@ -216,6 +218,9 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	req.time = s.engine.now()
 	ctx := s.process.BeginStatement(req.statement, s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
+	if s.conn.Overtaken != nil && s.conn.Overtaken() {
+		s.Interrupt()
+	}
 
 	if !req.describe {
 		s.process.Counters.CountStatement(req.statement.AST)
