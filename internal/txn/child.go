@@ -44,5 +44,8 @@ func (t *Txn) AwaitUnlocked(ctx context.Context, span kv.Span) error {
 // that is about to wait for its children for a long time. Validation still protects its reads.
 func (t *Txn) ReleaseLocks() { t.scheduler.ReleaseLocks() }
 
+// Unlock is ReleaseLocks for only the locks that overlap span.
+func (t *Txn) Unlock(span kv.Span) { t.scheduler.Unlock(span) }
+
 // StoreTimeout returns the option of that name.
 func (t *Txn) StoreTimeout() time.Duration { return t.opts.StoreTimeout }

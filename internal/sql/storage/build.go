@@ -189,6 +189,9 @@ func (b *build) runInline(ctx *sql.Context, tx *txn.Txn, ids []catalog.ID) error
 	if err := b.setTargets(ctx, ids, ids); err != nil {
 		return err
 	}
+	if err := b.lockOldKeys(ctx, tx); err != nil {
+		return err
+	}
 	var entries []job.Entry
 	d, rows := derivation{ctx, tx, tx, func(e job.Entry) { entries = append(entries, e) }}, 0
 	err := each(tx.Scan(ctx, b.from.primary.span(), kv.Ascending, txn.Access{Mode: txn.Share}), func(key []byte, value kv.Value) error {
@@ -235,6 +238,9 @@ func (b *build) runJob(statement *sql.Context, tx *txn.Txn, id catalog.ID, sorte
 		if done, err := b.trySwitch(ctx, tx, j, limit); done || err != nil {
 			return causeOf(ctx, err)
 		}
+		for _, span := range b.oldKeys() {
+			tx.Unlock(span)
+		}
 	}
 }
 
@@ -246,8 +252,37 @@ func causeOf(ctx context.Context, err error) error {
 	return err
 }
 
+// lockOldKeys has a rewrite wait for the transactions that have locked the table's rows, and hold off others.
+// The rows get new keys, and a lock on an old one, such as that of FOR UPDATE, would exclude nobody.
+func (b *build) lockOldKeys(ctx context.Context, tx *txn.Txn) error {
+	for _, span := range b.oldKeys() {
+		if err := tx.Lock(ctx, span, txn.Access{Mode: txn.Update, Explicit: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// oldKeys returns the keys that the build replaces.
+func (b *build) oldKeys() (spans []kv.Span) {
+	if b.reshaper == nil {
+		return nil
+	}
+	for _, ix := range append([]*index{b.from.primary}, b.from.secondaries...) {
+		spans = append(spans, ix.span())
+	}
+	return spans
+}
+
 // trySwitch reports false if the writers could not be kept waiting for long enough.
 func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit time.Duration) (done bool, _ error) {
+	briefly, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := b.lockOldKeys(briefly, tx); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return false, nil // so those who have queued behind it can go on
+	} else if err != nil {
+		return false, err
+	}
 	p, err := b.db.beginPause(ctx, b.from, limit)
 	if err != nil {
 		return false, err
@@ -268,6 +303,9 @@ func (b *build) trySwitch(ctx context.Context, tx *txn.Txn, j *job.Job, limit ti
 
 func (b *build) runBlocking(ctx context.Context, tx *txn.Txn, j *job.Job) error {
 	if err := b.whileTableLasts(ctx, tx, j.Admit); err != nil {
+		return err
+	}
+	if err := b.lockOldKeys(ctx, tx); err != nil {
 		return err
 	}
 	if err := b.from.lockGuard(ctx, tx); err != nil {

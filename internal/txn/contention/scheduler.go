@@ -177,6 +177,9 @@ func (s *Scheduler) ReleaseLocks() {
 	s.explicit = nil
 }
 
+// Unlock gives up the locks that overlap span.
+func (s *Scheduler) Unlock(span kv.Span) { s.locks.Drop(span) }
+
 // End releases the locks, and learns from how the transaction ended.
 func (s *Scheduler) End(appended bool) {
 	s.opts.Client.reportSequel()

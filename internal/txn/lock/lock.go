@@ -256,6 +256,19 @@ func (o *Owner) Pass(span kv.Span) {
 	}
 }
 
+// Drop gives up the owner's locks that overlap span, whatever their grip.
+func (o *Owner) Drop(span kv.Span) {
+	t := o.table
+	t.mu.Lock()
+	defer t.unlock()
+	for _, h := range o.holds {
+		if h.entry != nil && h.entry.span.Overlaps(span) {
+			t.dropLocked(h)
+		}
+	}
+	o.last = Request{}
+}
+
 // Release gives up every lock whose grip is upTo or looser. Only Firm gives up a place in a chain.
 func (o *Owner) Release(upTo Grip) {
 	const releasesPerTurn = 256 // so that a huge transaction holds up nobody else for long
