@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
@@ -36,7 +37,7 @@ func (h *Holder) await(ctx context.Context, wanted *entry, timeout <-chan time.T
 		case <-poll:
 		}
 		// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
-		found := h.table.waitsForItself(h.connection, rows)
+		found := h.table.WaitsForItself(h.connection, rows, nil)
 		if found && suspected {
 			return false, errDeadlock()
 		}
@@ -44,12 +45,18 @@ func (h *Holder) await(ctx context.Context, wanted *entry, timeout <-chan time.T
 	}
 }
 
-// waitsForItself follows a connection's waits for named locks, and for the rows of one database.
-func (t *Table) waitsForItself(connection uint32, rows *txn.Manager) bool {
+// WaitsForItself follows a connection's waits for named locks, and for the rows and tables of one database. tables may be nil.
+func (t *Table) WaitsForItself(connection uint32, rows *txn.Manager, tables *tablelock.Manager) bool {
 	origin := lock.Label(connection)
 	visited := map[lock.Label]bool{}
 	for queue := []lock.Label{origin}; len(queue) > 0; queue = queue[1:] {
-		for _, blocker := range append(rows.Blockers(queue[0]), t.blockers(queue[0])...) {
+		blockers := append(rows.Blockers(queue[0]), t.blockers(queue[0])...)
+		if tables != nil {
+			for _, blocker := range tables.Blockers(uint32(queue[0])) {
+				blockers = append(blockers, lock.Label(blocker))
+			}
+		}
+		for _, blocker := range blockers {
 			if blocker == origin {
 				return true
 			}

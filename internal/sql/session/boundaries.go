@@ -49,8 +49,7 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 	if forbidden && st.Kind != parse.Read && mustWrite(st.AST) {
 		return txn.ErrReadOnly
 	}
-	// ANALYZE and FLUSH leave the tables locked, and READ locks are a transaction with nothing to commit.
-	standsAlone := st.Commits() && !(b.tx.tableLocks && st.Kind == parse.Read)
+	standsAlone := st.Commits()
 	if standsAlone {
 		if err := b.commit(ctx); err != nil {
 			return err
@@ -73,6 +72,8 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 }
 
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
+	b.run.irreversible = b.run.irreversible || b.run.running && b.tx.tableLocks
+	b.tx.tableLocks = false
 	if err := b.commit(ctx); err != nil {
 		return err
 	}
@@ -104,12 +105,20 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	}
 	b.run.executing = true
 	_, err = d.SchemaVersion(ctx)
+	if b.tx.main != nil {
+		b.tx.main.keepsSnapshot = true
+	}
 	return err
 }
 
 func (b *boundaries) end(ctx *sql.Context, end *parse.End) (err error) {
 	next := transaction{open: true, explicit: true, readOnly: b.tx.readOnly && !b.tx.upgradable}
-	if b.run.running {
+	if b.tx.tableLocks && end.Chain { // it begins a transaction, and so unlocks the tables
+		b.tx.tableLocks, next.readOnly = false, b.tx.defaultReadOnly()
+	}
+	if b.tx.tableLocks {
+		b.keepReadLocks()
+	} else if b.run.running {
 		err = b.cross(ctx, end.Keep)
 	} else if end.Keep {
 		err = b.replayer.commit(ctx)
@@ -125,11 +134,19 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) (err error) {
 
 // commit ends the open transaction, if there is one, for a statement other than COMMIT.
 func (b *boundaries) commit(ctx context.Context) error {
+	if b.tx.tableLocks {
+		b.keepReadLocks()
+		return nil
+	}
 	if b.run.running {
 		return b.cross(ctx, true)
 	}
 	return b.replayer.commitImplicitly(ctx)
 }
+
+// keepReadLocks stands for a commit or a rollback under LOCK TABLES ... READ, which outlasts both. Those
+// locks are a read-only transaction, whose every reply has been confirmed, so only its savepoints end.
+func (b *boundaries) keepReadLocks() { b.tx.savepoints = nil }
 
 // cross ends the transaction in the middle of a statement, which is a CALL or a SET.
 // After a conflict it leaves the transaction as it is, for the whole statement to be run again.

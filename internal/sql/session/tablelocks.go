@@ -49,7 +49,7 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 }
 
 func (l *lockSet) lockForWrite(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
-	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.vars.SchemaLockTimeout)
+	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
 	if err != nil {
 		return lockError(err, "")
 	}
@@ -156,18 +156,27 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	if main.uses.Has(c) {
 		return nil
 	}
-	if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, l.tables, l.vars.SchemaLockTimeout); err != nil {
+	if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, l.tables, l.waiter(d)); err != nil {
 		return lockError(err, c.Table)
 	}
-	// A transaction that writes is validated, and one that has answered a statement must keep its snapshot, as in MySQL.
-	if !l.tx.readOnly || len(l.tx.log.requests) > 0 || l.tx.log.lost || l.run.streamed || l.run.irreversible {
+	// The snapshot may show the work of a lock's holder half done, or not at all.
+	releases := d.TableLocks.Releases()
+	if releases == main.tableReleases || main.keepsSnapshot {
 		return nil
 	}
-	if releases := d.TableLocks.Releases(); releases != main.tableReleases {
-		main.tableReleases = releases
-		return errUnlocked
+	main.tableReleases = releases
+	if len(l.tx.log.requests) > 0 || l.tx.log.lost || l.run.streamed || l.run.irreversible {
+		main.Refresh() // unless what it has read has changed: then it keeps its snapshot, as in MySQL
+		return nil
 	}
-	return nil
+	return errUnlocked
+}
+
+func (l *lockSet) waiter(d *storage.Database) tablelock.Waiter {
+	return tablelock.Waiter{
+		Connection: l.process.ID, Timeout: l.vars.SchemaLockTimeout,
+		WaitsForItself: func() bool { return l.table.WaitsForItself(l.process.ID, d.Manager(), &d.TableLocks) },
+	}
 }
 
 func locksForWrite(t *sqlparser.TableAndLockType) bool {
@@ -178,6 +187,8 @@ func lockError(err error, table string) error {
 	switch {
 	case errors.Is(err, tablelock.ErrTimeout):
 		return sqlerr.LockTimeout.New("Lock wait timeout exceeded; try restarting transaction")
+	case errors.Is(err, tablelock.ErrDeadlock):
+		return sqlerr.Conflict.New("Deadlock found when trying to get lock; try restarting transaction")
 	case errors.Is(err, tablelock.ErrLockedForRead):
 		return errLockedForRead.New("Table '%s' was locked with a READ lock and can't be updated", table)
 	}

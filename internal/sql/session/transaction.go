@@ -48,6 +48,7 @@ type dbTxn struct {
 
 	uses          tablelock.Uses
 	tableReleases uint64 // how many LOCK TABLES had ended before its snapshot was taken
+	keepsSnapshot bool   // the client asked for it, WITH CONSISTENT SNAPSHOT
 }
 
 // Abort ends the transaction, if that has not ended, and stops it from holding off LOCK TABLES.

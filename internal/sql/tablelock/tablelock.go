@@ -5,7 +5,7 @@
 // never hold off each other here: their serializability is the business of package txn.
 //
 // The locks are in the memory of the node that owns the database. They are all granted at once, so two
-// LOCK TABLES cannot deadlock.
+// LOCK TABLES cannot deadlock. Any other cycle that passes through a wait here is found by that waiter, which polls.
 package tablelock
 
 import (
@@ -41,34 +41,49 @@ func (c Claim) conflictsWith(other Claim) bool {
 var (
 	// ErrTimeout means that a wait ran out of time.
 	ErrTimeout = errors.New("timed out waiting for a table lock")
+	// ErrDeadlock means that a wait would never have ended.
+	ErrDeadlock = errors.New("deadlock while waiting for a table lock")
 	// ErrLockedForRead means that a session tried to write a table on which it has itself a Read lock.
 	ErrLockedForRead = errors.New("the table was locked with a READ lock")
 )
 
+// deadlockPoll is how often a waiter looks for a cycle.
+const deadlockPoll = 100 * time.Millisecond
+
+// Waiter is the session that asks for a lock or a use.
+type Waiter struct {
+	Connection uint32
+	Timeout    time.Duration // zero means none
+	// WaitsForItself follows the session's waits, through Blockers and through locks of other kinds.
+	WaitsForItself func() bool
+}
+
 // Manager has the table locks of one database. The zero Manager is ready for use.
 type Manager struct {
 	mu       sync.Mutex
-	uses     map[Claim]int // how many transactions have each
-	locks    []*Lock       // granted or waiting
-	releases atomic.Uint64 // of granted locks
-	changed  chan struct{} // closed when a waiter may be able to go on; nil if none waits
+	users    map[*Uses]struct{}         // those that are not empty
+	locks    []*Lock                    // granted or waiting
+	waits    map[uint32]func() []uint32 // by connection, a function that lists the connections in its way
+	releases atomic.Uint64              // of granted locks
+	changed  chan struct{}              // closed when a waiter may be able to go on; nil if none waits
 }
 
 // Lock is what one LOCK TABLES statement asked for.
 type Lock struct {
-	manager *Manager
-	claims  []Claim
-	granted bool // guarded by the manager's mutex
+	manager    *Manager
+	connection uint32
+	claims     []Claim
+	granted    bool // guarded by the manager's mutex
 }
 
 func (l *Lock) conflictsWith(c Claim) bool { return slices.ContainsFunc(l.claims, c.conflictsWith) }
 
-// Lock waits until it can take all the claims. A timeout of zero means none.
-func (m *Manager) Lock(ctx context.Context, claims []Claim, timeout time.Duration) (*Lock, error) {
-	l := &Lock{manager: m, claims: claims}
+// Lock waits until it can take all the claims.
+func (m *Manager) Lock(ctx context.Context, claims []Claim, w Waiter) (*Lock, error) {
+	l := &Lock{manager: m, connection: w.Connection, claims: claims}
 	m.mu.Lock()
 	m.locks = append(m.locks, l)
-	err := m.awaitLocked(ctx, timeout, func() bool { return m.canGrantLocked(l) })
+	err := m.awaitLocked(ctx, w, func() []uint32 { return m.blockersOfLockLocked(l) })
 	l.granted = err == nil
 	m.mu.Unlock()
 	if err != nil {
@@ -78,21 +93,31 @@ func (m *Manager) Lock(ctx context.Context, claims []Claim, timeout time.Duratio
 	return l, nil
 }
 
-func (m *Manager) canGrantLocked(l *Lock) bool {
+func (m *Manager) blockersOfLockLocked(l *Lock) (blockers []uint32) {
 	earlier := true
 	for _, other := range m.locks {
 		if other == l {
 			earlier = false
 		} else if (earlier || other.granted) && slices.ContainsFunc(l.claims, other.conflictsWith) {
-			return false
+			blockers = append(blockers, other.connection)
 		}
 	}
-	for use := range m.uses {
-		if l.conflictsWith(use) {
-			return false
+	for u := range m.users {
+		if slices.ContainsFunc(u.claims, l.conflictsWith) {
+			blockers = append(blockers, u.connection)
 		}
 	}
-	return true
+	return blockers
+}
+
+// Blockers returns the connections that one is waiting for here.
+func (m *Manager) Blockers(connection uint32) []uint32 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if blockers := m.waits[connection]; blockers != nil {
+		return blockers()
+	}
+	return nil
 }
 
 // Release gives up the lock.
@@ -109,15 +134,16 @@ func (l *Lock) Release() {
 
 // Uses is the tables that one transaction has used. The zero Uses is empty.
 type Uses struct {
-	claims []Claim
-	few    [4]Claim // the first backing array of claims
+	connection uint32
+	claims     []Claim  // changed only under the manager's mutex
+	few        [4]Claim // the first backing array of claims
 }
 
 // Has reports whether the transaction has made a use already.
 func (u *Uses) Has(c Claim) bool { return slices.Contains(u.claims, c) }
 
 // Use waits until no lock but own, which may be nil, is in the way of a new use, and adds that to a transaction's.
-func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, timeout time.Duration) error {
+func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter) error {
 	if own != nil && c.Mode == Write && own.conflictsWith(c) && !slices.Contains(own.claims, c) {
 		return ErrLockedForRead
 	}
@@ -127,16 +153,25 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, timeout 
 	inTheWay := func(l *Lock) bool { return l != own && (l.granted || isNew) && l.conflictsWith(c) }
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.awaitLocked(ctx, timeout, func() bool { return !slices.ContainsFunc(m.locks, inTheWay) }); err != nil {
-		return err
+	if slices.ContainsFunc(m.locks, inTheWay) {
+		err := m.awaitLocked(ctx, w, func() (blockers []uint32) {
+			for _, l := range m.locks {
+				if inTheWay(l) {
+					blockers = append(blockers, l.connection)
+				}
+			}
+			return blockers
+		})
+		if err != nil {
+			return err
+		}
 	}
-	if m.uses == nil {
-		m.uses = map[Claim]int{}
+	if m.users == nil {
+		m.users = map[*Uses]struct{}{}
 	}
 	if u.claims == nil {
-		u.claims = u.few[:0]
+		u.connection, u.claims, m.users[u] = w.Connection, u.few[:0], struct{}{}
 	}
-	m.uses[c]++
 	u.claims = append(u.claims, c)
 	return nil
 }
@@ -148,12 +183,7 @@ func (m *Manager) Finish(u *Uses) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, c := range u.claims {
-		m.uses[c]--
-		if m.uses[c] == 0 {
-			delete(m.uses, c)
-		}
-	}
+	delete(m.users, u)
 	u.claims = nil
 	m.wakeLocked()
 }
@@ -169,19 +199,29 @@ func (m *Manager) wakeLocked() {
 	}
 }
 
-// awaitLocked releases the mutex while it waits for ready to be true.
-func (m *Manager) awaitLocked(ctx context.Context, timeout time.Duration, ready func() bool) error {
-	if ready() {
+// awaitLocked releases the mutex while it waits for there to be no blockers.
+func (m *Manager) awaitLocked(ctx context.Context, w Waiter, blockers func() []uint32) error {
+	if len(blockers()) == 0 {
 		return nil
 	}
-	if timeout > 0 {
+	if w.Timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeout, ErrTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, w.Timeout, ErrTimeout)
 		defer cancel()
 	}
-	for !ready() {
+	if m.waits == nil {
+		m.waits = map[uint32]func() []uint32{}
+	}
+	m.waits[w.Connection] = blockers
+	defer delete(m.waits, w.Connection)
+	poll := time.NewTicker(deadlockPoll)
+	defer poll.Stop()
+	// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
+	for cycles := 0; len(blockers()) > 0; {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		} else if cycles > 1 {
+			return ErrDeadlock
 		}
 		if m.changed == nil {
 			m.changed = make(chan struct{})
@@ -192,6 +232,11 @@ func (m *Manager) awaitLocked(ctx context.Context, timeout time.Duration, ready 
 		select {
 		case <-changed:
 		case <-ctx.Done():
+		case <-poll.C:
+			cycles++
+			if !w.WaitsForItself() {
+				cycles = 0
+			}
 		}
 		endStall()
 		m.mu.Lock()
