@@ -2,6 +2,7 @@ package bind
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"strings"
 
@@ -84,4 +85,24 @@ func DeclaredType(declared sqlparser.ColumnType, collation sql.CollationID) (sql
 	}
 	declared.Unsigned = declared.Unsigned || declared.Zerofill
 	return types.ColumnTypeToType(&declared)
+}
+
+// DisplayWidths are those of the integer types when they are unsigned, as ZEROFILL makes them.
+var DisplayWidths = map[string]int{"tinyint": 3, "smallint": 5, "mediumint": 8, "int": 10, "bigint": 20}
+
+// DeclaredNumber returns what the declaration of a variable says, and its type t cannot.
+func DeclaredNumber(declared sqlparser.ColumnType, t sql.Type) (padding expr.Padding, bounds expr.Bounds) {
+	if !types.IsNumber(t) || types.IsYear(t) {
+		return padding, bounds
+	}
+	width := DisplayWidths[strings.ToLower(declared.Type)]
+	if declared.Length != nil && (types.IsInteger(t) || declared.Scale != nil) {
+		width, _ = strconv.Atoi(string(declared.Length.Val))
+	}
+	if types.IsFloat(t) && declared.Scale != nil {
+		bounds.Digits = width
+		bounds.Places, _ = strconv.Atoi(string(declared.Scale.Val))
+	}
+	bounds.Unsigned = bool(declared.Unsigned || declared.Zerofill)
+	return expr.DeclaredPadding(t, bounds, bool(declared.Zerofill), min(width, math.MaxUint8)), bounds
 }

@@ -87,6 +87,7 @@ func (b *binder) rowOf(found *source) (first expr.ColumnID, row *source) {
 	table := found.scan.Table
 	for i, described := range table.Schema().Columns {
 		c := b.newColumn(found.alias+"."+described.Name, described.Type, true)
+		c.Padding = described.Padding
 		if i == 0 {
 			first = c.ID
 		}

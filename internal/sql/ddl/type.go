@@ -17,9 +17,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// displayWidths are those of the integer types when they are unsigned, as ZEROFILL makes them.
-var displayWidths = map[string]int{"tinyint": 3, "smallint": 5, "mediumint": 8, "int": 10, "bigint": 20}
-
 var (
 	textTypes    = []string{"char", "varchar", "nchar", "nvarchar", "tinytext", "text", "mediumtext", "longtext", "enum", "set"}
 	lengthless   = []string{"boolean", "tinytext", "mediumtext", "longtext", "tinyblob", "mediumblob", "longblob", "date", "json"}
@@ -36,7 +33,7 @@ func numberOf(v *sqlparser.SQLVal) int {
 // declareType gives a column its type, and what the declaration says that a type cannot.
 func (e *edit) declareType(c *catalog.Column, declared sqlparser.ColumnType) {
 	length, scale := numberOf(declared.Length), numberOf(declared.Scale)
-	width, isInteger := displayWidths[declared.Type]
+	width, isInteger := bind.DisplayWidths[declared.Type]
 	isFloat := slices.Contains([]string{"float", "double", "real"}, declared.Type)
 	switch isText := slices.Contains(textTypes, declared.Type); {
 	case bool(declared.Unsigned) && !isInteger && !isFloat && declared.Type != "decimal" && declared.Type != "year",
@@ -126,7 +123,7 @@ func checkLength(column string, declared sqlparser.ColumnType, length, scale int
 		fail(errLargeSet.New("Too many strings for column %s and SET", column))
 	case t == "year" && declared.Length != nil && length != 4:
 		fail(errYearWidth.New("Supports only YEAR or YEAR(4) column."))
-	case t == "bit" && length > 64, length > 255 && (displayWidths[t] > 0 || declared.Scale != nil && t != "decimal"):
+	case t == "bit" && length > 64, length > 255 && (bind.DisplayWidths[t] > 0 || declared.Scale != nil && t != "decimal"):
 		fail(errDisplayWidth.New("Display width out of range for column '%s'", column))
 	case t == "float" && declared.Scale == nil && length > 53:
 		fail(errColumnSpecifier.New("Incorrect column specifier for column '%s'", column))

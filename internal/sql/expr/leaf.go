@@ -50,6 +50,8 @@ type Param struct {
 	Index int // in Env.Params
 	T     sql.Type
 	Null  bool
+	// Padding is that of a routine's variable.
+	Padding Padding
 
 	// Sample is its value in the execution that the plan is being made for. Estimates
 	// may use it freely. Anything that decides an answer must call Constant.

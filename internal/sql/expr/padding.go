@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
@@ -24,10 +26,35 @@ type Padding struct {
 // anyPlaces stands for the places of a number that is shown with as many as it needs.
 const anyPlaces = maxScale + 1
 
+// DeclaredPadding returns the Padding of a column or a variable. The width is an integer's.
+func DeclaredPadding(t sql.Type, bounds Bounds, zerofill bool, width int) (padding Padding) {
+	if decimal, ok := t.(sql.DecimalType); ok {
+		width = int(decimal.Precision() + min(decimal.Scale(), 1))
+	} else if bounds.Digits > 0 {
+		width, padding.Places, padding.Fixed = bounds.Digits, bounds.Places, true
+	}
+	if zerofill {
+		padding.Width = width
+	}
+	return padding
+}
+
+// Assigned returns a value and its type as they are to be stored in another type. A string keeps the zeros of ZEROFILL.
+func (p Padding) Assigned(v any, from, to sql.Type) (any, sql.Type) {
+	if p.Width == 0 || v == nil || !types.IsText(to) {
+		return v, from
+	}
+	text := p.Pad(value{v, from}.text(), from.Type())
+	return text, stringType(sql.Collation_Default, len(text))
+}
+
 // PaddingOf returns the Padding of a column that holds the value of e.
 func PaddingOf(e Expr) Padding {
-	if column, ok := e.(*Column); ok {
-		return column.Padding
+	switch e := e.(type) {
+	case *Column:
+		return e.Padding
+	case *Param:
+		return e.Padding
 	}
 	return CommonPadding(e)
 }
@@ -64,6 +91,10 @@ func placesOf(e Expr) int {
 	}
 	switch e := e.(type) {
 	case *Column:
+		if e.Padding.Fixed {
+			return e.Padding.Places
+		}
+	case *Param:
 		if e.Padding.Fixed {
 			return e.Padding.Places
 		}
@@ -175,6 +206,9 @@ func compareFixed(op Op, left, right Expr) Expr {
 func isRounded(e Expr) bool {
 	if kindOf(e.Type()) != kindFloat {
 		return !hasHiddenPlaces(e.Type())
+	}
+	if p, ok := e.(*Param); ok {
+		return p.T.Type() == sqltypes.Float64
 	}
 	column, ok := e.(*Column)
 	return ok && !column.Computed && column.T.Type() == sqltypes.Float64

@@ -86,6 +86,7 @@ type TableColumn struct {
 	Hidden        bool // * leaves it out
 	Internal      bool // it exists for an index on an expression, and has no name that SQL can use
 	Padding       expr.Padding
+	Bounds        expr.Bounds
 	Generated     string // the SQL that computes it, if any does
 }
 

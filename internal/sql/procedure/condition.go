@@ -205,11 +205,11 @@ func (c *call) signal(s *scope, st *sqlparser.Signal, handled error) error {
 
 func (c *call) signalItem(s *scope, item *sqlparser.SignalInfo) (text string, err error) {
 	const longest = 128
-	v, t, err := c.host.Evaluate(c.ctx, &item.Value, s, false)
-	if v != nil && err == nil {
-		text, err = expr.Text(&expr.Env{Ctx: c.ctx}, v, t)
+	v, err := c.host.Evaluate(c.ctx, &item.Value, s, false)
+	if v.Value != nil && err == nil {
+		text, err = expr.Text(&expr.Env{Ctx: c.ctx}, v.Value, v.Type)
 	}
-	if err == nil && (v == nil || len([]rune(text)) > longest) {
+	if err == nil && (v.Value == nil || len([]rune(text)) > longest) {
 		err = errBadSignal.New("Variable '%s' can't be NULL, or longer than %d characters", strings.ToUpper(string(item.ConditionItemName)), longest)
 	}
 	return text, err

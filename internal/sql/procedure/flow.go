@@ -79,8 +79,8 @@ func (c *call) step(s *scope, statement sqlparser.Statement) error {
 
 func (c *call) literal(s *scope, e *sqlparser.Expr) (*expr.Literal, error) {
 	c.ctx.Session.ClearWarnings()
-	v, t, err := c.host.Evaluate(c.ctx, e, s, false)
-	return &expr.Literal{Value: v, T: t}, err
+	v, err := c.host.Evaluate(c.ctx, e, s, false)
+	return &expr.Literal{Value: v.Value, T: v.Type}, err
 }
 
 // holds tests a condition or, given an operand, whether that equals e.

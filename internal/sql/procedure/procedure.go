@@ -33,7 +33,7 @@ type Result struct {
 type Host interface {
 	Run(ctx *sql.Context, statement sqlparser.Statement, in Variables) (Result, error)
 	// Evaluate, in strict mode, fails on a bad value in an expression whose result is to be stored.
-	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, toStore bool) (any, sql.Type, error)
+	Evaluate(ctx *sql.Context, e *sqlparser.Expr, in Variables, toStore bool) (Variable, error)
 	// Retain accounts for a result set that is kept until the statement ends.
 	Retain(ctx *sql.Context, set Result) error
 	// Set assigns to a user variable or a system variable.
@@ -61,7 +61,7 @@ func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation 
 	for i, p := range spec.Params {
 		v, err := c.declare(parameters, p.Name, p.Type)
 		if err == nil && p.Direction != sqlparser.ProcedureParamDirection_Out {
-			err = v.set(ctx, args[i].Value, args[i].Type)
+			err = v.set(ctx, args[i])
 		}
 		if err != nil {
 			return Result{}, err
@@ -93,7 +93,7 @@ func Assign(ctx *sql.Context, in Variables, name string, value any, t sql.Type) 
 func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, value any, t sql.Type) error {
 	if in != nil {
 		if v := in.Find(qualifier, name); v != nil {
-			return v.set(ctx, value, t)
+			return v.set(ctx, Variable{Value: value, Type: t})
 		}
 	}
 	return errUndeclared.New("Undeclared variable: %s", name)
@@ -164,9 +164,9 @@ func (c *call) set(s *scope, set *sqlparser.Set) (err error) {
 }
 
 func (c *call) assign(s *scope, e *sqlparser.Expr, targets ...*Variable) error {
-	v, t, err := c.host.Evaluate(c.ctx, e, s, true)
+	v, err := c.host.Evaluate(c.ctx, e, s, true)
 	for i := 0; i < len(targets) && err == nil; i++ {
-		err = targets[i].set(c.ctx, v, t)
+		err = targets[i].set(c.ctx, v)
 	}
 	return err
 }

@@ -52,30 +52,35 @@ func (s *scope) Find(qualifier, name string) *Variable {
 type Variable struct {
 	Type     sql.Type
 	Value    any
+	Padding  expr.Padding
+	bounds   expr.Bounds
 	name     string
 	assigned bool
 }
 
 // set converts a value as for a column.
-func (v *Variable) set(ctx *sql.Context, value any, from sql.Type) error {
+func (v *Variable) set(ctx *sql.Context, from Variable) error {
 	env := &expr.Env{Ctx: ctx}
-	value, err := expr.Store(env, value, from, v.Type)
+	value, t := from.Padding.Assigned(from.Value, from.Type, v.Type)
+	value, err := v.bounds.Store(env, value, t, v.Type)
 	if misfit, ok := err.(*expr.Misfit); ok {
 		if sql.LoadSqlMode(ctx).Strict() {
 			return misfit.At(v.name, 1)
 		}
 		misfit.Warn(env, v.name, 1)
-		err = nil
+	} else if err != nil {
+		return err
 	}
-	if err == nil {
-		v.Value, v.assigned = value, true
-	}
-	return err
+	v.Value, v.assigned = value, true
+	return nil
 }
 
 func (c *call) declare(s *scope, name string, declared sqlparser.ColumnType) (*Variable, error) {
 	t, err := bind.DeclaredType(declared, c.collation)
 	v := &Variable{name: name, Type: t}
+	if err == nil {
+		v.Padding, v.bounds = bind.DeclaredNumber(declared, t)
+	}
 	put(&s.variables, name, v)
 	return v, err
 }

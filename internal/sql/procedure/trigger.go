@@ -1,15 +1,18 @@
 package procedure
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/plan"
 )
 
 // triggerRows are OLD and NEW. A column becomes a variable when it is first named.
 type triggerRows struct {
-	schema   sql.Schema
+	columns  []plan.TableColumn
 	old, now sql.Row
 	named    map[triggerColumn]*Variable
 }
@@ -20,7 +23,8 @@ type triggerColumn struct {
 }
 
 func (r *triggerRows) find(qualifier, name string) *Variable {
-	column, row := triggerColumn{strings.EqualFold(qualifier, "new"), r.schema.IndexOfColName(name)}, r.old
+	ordinal := slices.IndexFunc(r.columns, func(c plan.TableColumn) bool { return strings.EqualFold(c.Name, name) })
+	column, row := triggerColumn{strings.EqualFold(qualifier, "new"), ordinal}, r.old
 	if column.isNew {
 		row = r.now
 	}
@@ -28,14 +32,15 @@ func (r *triggerRows) find(qualifier, name string) *Variable {
 		return nil
 	}
 	if r.named[column] == nil {
-		r.named[column] = &Variable{name: name, Type: r.schema[column.ordinal].Type, Value: row[column.ordinal]}
+		c := &r.columns[ordinal]
+		r.named[column] = &Variable{name: name, Type: c.Type, Padding: c.Padding, bounds: c.Bounds, Value: row[column.ordinal]}
 	}
 	return r.named[column]
 }
 
 // Fire runs the body of a trigger. Either row may be nil. It may change now.
-func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, schema sql.Schema, old, now sql.Row) error {
-	rows := &triggerRows{schema, old, now, map[triggerColumn]*Variable{}}
+func Fire(ctx *sql.Context, host Host, body sqlparser.Statement, collation sql.CollationID, columns []plan.TableColumn, old, now sql.Row) error {
+	rows := &triggerRows{columns, old, now, map[triggerColumn]*Variable{}}
 	c := &call{ctx: ctx, host: host, collation: collation}
 	if err := c.run(&scope{rows: rows}, body); err != nil {
 		return cause(err)

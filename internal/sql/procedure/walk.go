@@ -7,6 +7,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/plan"
 )
 
 // Visitor is shown all the SQL that a routine could hand to its Host, with the variables that are in scope there.
@@ -47,7 +49,11 @@ func WalkProcedure(ctx *sql.Context, spec *sqlparser.ProcedureSpec, visitor Visi
 func WalkTrigger(ctx *sql.Context, body sqlparser.Statement, schema sql.Schema, visitor Visitor) error {
 	r := make(sql.Row, len(schema))
 	w := &walker{call: call{ctx: ctx}, visitor: visitor}
-	return w.walk(&scope{rows: &triggerRows{schema, r, r, map[triggerColumn]*Variable{}}}, body)
+	var columns []plan.TableColumn
+	for _, c := range schema {
+		columns = append(columns, plan.TableColumn{Name: c.Name, Type: c.Type})
+	}
+	return w.walk(&scope{rows: &triggerRows{columns, r, r, map[triggerColumn]*Variable{}}}, body)
 }
 
 func (w *walker) walk(s *scope, statements ...sqlparser.Statement) (err error) {

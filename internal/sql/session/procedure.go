@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -130,7 +131,7 @@ func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.C
 		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.locals) == "" {
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
-		if args[i].Value, args[i].Type, err = h.queries.evaluate(ctx, req, &ast.Params[i], false); err != nil {
+		if args[i], err = h.queries.evaluateVariable(ctx, req, &ast.Params[i], false); err != nil {
 			return nil, err
 		}
 	}
@@ -167,7 +168,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 }
 
 // fire runs a trigger on one row.
-func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
+func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
 	defer h.enterRoutine(d, &t.Routine, true)()
@@ -177,7 +178,7 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 	// A trigger has savepoints of its own, as in MySQL.
 	defer func(outer []*savepoint) { h.tx.savepoints = outer }(h.tx.savepoints)
 	h.tx.savepoints = nil
-	return procedure.Fire(ctx, h, t.Body, t.OfVariables(d.GetCollation(ctx)), schema, old, now)
+	return procedure.Fire(ctx, h, t.Body, t.OfVariables(d.GetCollation(ctx)), columns, old, now)
 }
 
 // enterRoutine makes a routine's database the current one, confines the session to it,
@@ -270,14 +271,14 @@ func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
 }
 
 // Evaluate implements procedure.Host.
-func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v any, t sql.Type, err error) {
+func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v procedure.Variable, err error) {
 	err = h.nested(ctx, func(ctx *sql.Context) error {
 		return h.transact(ctx, reading(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
-			v, t, err = h.queries.evaluate(ctx, &request{locals: in}, e, toStore)
+			v, err = h.queries.evaluateVariable(ctx, &request{locals: in}, e, toStore)
 			return err
 		})
 	})
-	return v, t, err
+	return v, err
 }
 
 // Set implements procedure.Host.
@@ -364,6 +365,6 @@ func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
 }
 
 // Fire implements storage.Session.
-func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, schema sql.Schema, old, now sql.Row) error {
-	return s.routines.fire(ctx, d, t, schema, old, now)
+func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
+	return s.routines.fire(ctx, d, t, columns, old, now)
 }

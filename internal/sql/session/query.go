@@ -42,7 +42,7 @@ func (q *query) takes(src source) (params []any, ok bool) {
 		} else {
 			local := q.locals[i-len(src.types)]
 			v := src.locals.Find(local.qualifier, local.name)
-			if v == nil {
+			if v == nil || v.Padding != p.Padding {
 				return nil, false
 			}
 			params, t = append(params, v.Value), v.Type

@@ -159,29 +159,36 @@ func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, 
 // evaluate returns the value of an expression outside any query, as in SET or IF. In a routine,
 // its address in the syntax tree is the key of its plan. If it is to be stored, then in strict
 // mode a bad value is an error.
-func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (v any, t sql.Type, err error) {
+func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (any, sql.Type, error) {
+	v, err := r.evaluateVariable(ctx, req, e, toStore)
+	return v.Value, v.Type, err
+}
+
+// evaluateVariable is evaluate for a value that a routine's variable may be given.
+func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (v procedure.Variable, err error) {
 	src := source{key: r.planner.planKey(), locals: req.locals, reusable: req.locals != nil}
 	// With an INTO, a quotient keeps its hidden places.
 	src.ast = &sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: *e, InputExpression: "value"}}}
 	src.key.node = e
 	if req.statement != nil {
 		if src.values, src.types, err = r.planner.arguments(ctx, req); err != nil {
-			return nil, nil, err
+			return v, err
 		}
 	}
 	r.run.executing = false
 	q, env, err := r.planner.plan(ctx, src)
 	if err != nil {
-		return nil, nil, err
+		return v, err
 	}
 	err = r.execute(q, env, func() error {
-		v = env.Columns[q.Results[0].Value.ID]
+		v.Value = env.Columns[q.Results[0].Value.ID]
 		return nil
 	})
 	if err == nil && toStore {
 		err = expr.StrictError(env)
 	}
-	return v, q.Results[0].Value.T, err
+	v.Type, v.Padding = q.Results[0].Value.T, q.Results[0].Value.Padding
+	return v, err
 }
 
 // explain describes a plan that is made for the purpose. With ANALYZE it runs it first.

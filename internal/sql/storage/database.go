@@ -24,6 +24,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/txn"
@@ -38,7 +39,7 @@ type Session interface {
 	Past(ctx *sql.Context, d *Database, at base.Timestamp) (*Database, error)
 
 	// Fire runs a trigger of d on a row. It may change now, which like old may be nil.
-	Fire(ctx *sql.Context, d *Database, t *Trigger, schema sql.Schema, old, now sql.Row) error
+	Fire(ctx *sql.Context, d *Database, t *Trigger, columns []plan.TableColumn, old, now sql.Row) error
 
 	// UseTable waits for any LOCK TABLES that is in the way, and holds off later ones until the transaction ends.
 	UseTable(ctx *sql.Context, d *Database, c tablelock.Claim) error

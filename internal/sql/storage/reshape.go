@@ -19,8 +19,9 @@ import (
 // not fit its new type fails the statement, whatever the sql_mode.
 type reshaper struct {
 	from, to *layout
-	sources  []int  // for each column of to, its ordinal in from, or -1
-	converts []bool // by the same ordinal
+	sources  []int          // for each column of to, its ordinal in from, or -1
+	converts []bool         // by the same ordinal
+	paddings []expr.Padding // by the ordinal in from
 
 	numbers  bool   // a column is becoming AUTO_INCREMENT
 	lastAuto uint64 // its highest value so far
@@ -29,6 +30,9 @@ type reshaper struct {
 func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
 	from = from.unshared() // its computed values will not be kept
 	s := &reshaper{from: from, to: to, numbers: to.auto >= 0 && to.def.Counter.ID == 0, lastAuto: lastAuto}
+	for i := range from.def.Columns {
+		s.paddings = append(s.paddings, paddingOf(&from.def.Columns[i], from.schema[i].Type))
+	}
 	for i, c := range to.def.Columns {
 		source := from.def.ColumnWithID(c.ID)
 		s.sources = append(s.sources, source)
@@ -47,7 +51,8 @@ func (s *reshaper) reshape(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 	for i, source := range s.sources {
 		var misfit error
 		if s.converts[i] && !(old[source] == uint16(0) && types.IsEnum(s.to.schema[i].Type) && types.IsEnum(s.from.schema[source].Type)) { // that is no member of either
-			r[i], misfit, err = s.to.convert(env, i, old[source], s.from.schema[source].Type, rowNumber)
+			v, from := s.paddings[source].Assigned(old[source], s.from.schema[source].Type, s.to.schema[i].Type)
+			r[i], misfit, err = s.to.convert(env, i, v, from, rowNumber)
 		} else if source >= 0 {
 			r[i] = old[source]
 		}

@@ -195,7 +195,7 @@ func convert(env *expr.Env, c *sql.Column, b bounds, v any, from sql.Type, rowNu
 	}
 	if b.text != "" {
 		var fits bool
-		if v, fits = b.apply(v); !fits && misfit == nil {
+		if v, fits = b.Apply(v); !fits && misfit == nil {
 			misfit = sqlerr.OutOfRange.New("Out of range value for column '%s' at row %d", c.Name, rowNumber)
 		}
 	}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -84,6 +83,7 @@ func (l *layout) describe() {
 		l.planned.Columns = append(l.planned.Columns, plan.TableColumn{
 			Name: c.Name, Type: l.schema[i].Type, Nullable: c.Nullable, AutoIncrement: c.AutoIncrement,
 			Hidden: c.Hidden || c.ForIndex, Internal: c.ForIndex, Generated: c.Generated, Padding: paddingOf(&c, l.schema[i].Type),
+			Bounds: boundsOf(c.Extra).Bounds,
 		})
 	}
 	l.planned.Indexes = append(l.planned.Indexes, l.primary.describe(all))
@@ -127,16 +127,6 @@ func (l *layout) indexOf(planned *plan.Index) *index {
 	return l.primary
 }
 
-func paddingOf(c *catalog.Column, t sql.Type) (padding expr.Padding) {
-	width := c.Width
-	if decimal, ok := t.(sql.DecimalType); ok {
-		width = int(decimal.Precision() + min(decimal.Scale(), 1))
-	} else if types.IsFloat(t) {
-		found, _ := fmt.Sscanf(c.Bounds(), "(%d,%d)", &width, &padding.Places) // which leaves them alone if there are no bounds
-		padding.Fixed = found == 2
-	}
-	if c.Zerofill {
-		padding.Width = width
-	}
-	return padding
+func paddingOf(c *catalog.Column, t sql.Type) expr.Padding {
+	return expr.DeclaredPadding(t, boundsOf(c.Extra).Bounds, c.Zerofill, c.Width)
 }

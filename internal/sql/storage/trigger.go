@@ -177,7 +177,7 @@ func (t *tableTriggers) Has(at plan.Moment) bool { return len(t.byMoment[at]) > 
 
 func (t *tableTriggers) Fire(ctx *sql.Context, at plan.Moment, old, row sql.Row) error {
 	for _, trigger := range t.byMoment[at] {
-		if err := session(ctx).Fire(ctx, t.table.db, trigger, t.table.layout.schema, old, row); err != nil {
+		if err := session(ctx).Fire(ctx, t.table.db, trigger, t.table.layout.planned.Columns, old, row); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,8 @@ func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) 
 	if err != nil {
 		return err
 	}
-	return e.put(values, ordinal, v, value.Type(), number)
+	v, from := expr.PaddingOf(value).Assigned(v, value.Type(), e.columns[ordinal].Type)
+	return e.put(values, ordinal, v, from, number)
 }
 
 func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {

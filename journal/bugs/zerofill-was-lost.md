@@ -1,0 +1,9 @@
+# `ZEROFILL` was lost in triggers, in `UPDATE`, in `ALTER TABLE` and in variables
+
+`SELECT CONCAT('INV', n)` gave `INV00007`, but a trigger or an `UPDATE` stored `INV7`. A zip code that became a `VARCHAR` lost its first zero.
+A routine's variable also ignored the `(M,D)` of a `DOUBLE` and the `UNSIGNED` of a `DECIMAL`.
+
+- **Cause.** The padding and the bounds are no part of a type, and were left behind wherever a type was copied.
+- **Fix.** The row of a write, `OLD` and `NEW`, variables and the parameters that stand for them all carry both. A padded number that is assigned to text keeps its zeros.
+- **Tests.** `sql/wire/testdata/zerofill.txt`.
+- **Left open.** A generated text column whose whole expression is such a column, and a text variable that `SELECT ... INTO`, `FETCH` or an `OUT` parameter fills from one, still lack the zeros.
