@@ -11,8 +11,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
 // shortParam is the most bytes in a string whose parameter is a VARCHAR. Any other is a LONGTEXT.
@@ -38,6 +40,12 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 			t = decimalType(maxPrecision, scaleOf(t), hasHiddenPlaces(t)) // the widest with its scale
 		}
 		return n, t, err
+	case t == sqltypes.Date, t == sqltypes.Datetime, t == sqltypes.Timestamp, t == sqltypes.Time:
+		typed := temporalParam(t, text)
+		// One that is no date stays text, for whatever uses it to refuse or to warn of.
+		if v, err := Store(&Env{Ctx: ctx, warnings: maxWarnings}, text, types.LongText, typed); err == nil {
+			return v, typed, nil
+		}
 	}
 	width := shortParam
 	if len(text) > shortParam {
@@ -47,6 +55,21 @@ func Argument(ctx *sql.Context, v sqltypes.Value) (any, sql.Type, error) {
 		return text, stringType(collation, width), nil
 	}
 	return asBytes(text), stringType(sql.Collation_binary, width), nil
+}
+
+// temporalParam returns the type of a date or a time that a client has sent as one. As in MySQL, it has six digits or none.
+func temporalParam(sent querypb.Type, text string) sql.Type {
+	digits := 0
+	if _, fraction, _ := strings.Cut(text, "."); strings.Trim(fraction, "0") != "" {
+		digits = timespan.MaxDigits
+	}
+	switch sent {
+	case sqltypes.Date:
+		return types.Date
+	case sqltypes.Time:
+		return timespan.Of(digits)
+	}
+	return momentType(digits)
 }
 
 var errIllegalValue = sqlerr.Code{Number: 1367, State: "22007"}

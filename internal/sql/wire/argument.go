@@ -14,16 +14,17 @@ import (
 // argument returns a parameter that the client declared with type sent, and the
 // protocol library has decoded to v, with what the decoding lost put back.
 func argument(sent querypb.Type, v *querypb.BindVariable, encoding variable.Encoding) sqltypes.Value {
+	isText := sent == sqltypes.Char || sent == sqltypes.VarChar || sent == sqltypes.TypeJSON || sent == sqltypes.Enum || sent == sqltypes.Set
 	switch {
 	case v.Type == sqltypes.Null:
 		return sqltypes.NULL
 	case sent == sqltypes.Decimal:
 		return sqltypes.MakeTrusted(sent, v.Value)
 	case sent == sqltypes.Date, sent == sqltypes.Datetime, sent == sqltypes.Timestamp, sent == sqltypes.Time:
-		return sqltypes.NewVarChar(padTime(string(v.Value)))
-	case (sent == sqltypes.Char || sent == sqltypes.VarChar) && encoding != variable.UTF8:
+		return sqltypes.MakeTrusted(sent, []byte(padTime(string(v.Value), sent)))
+	case isText && encoding != variable.UTF8:
 		return sqltypes.NewVarChar(encoding.Decode(string(v.Value)))
-	case (sent == sqltypes.Char || sent == sqltypes.VarChar) && utf8.Valid(v.Value):
+	case isText && utf8.Valid(v.Value):
 		// Only the BLOB types mean bytes, though some drivers send those as strings too.
 		return sqltypes.MakeTrusted(sqltypes.VarChar, v.Value)
 	}
@@ -31,8 +32,10 @@ func argument(sent querypb.Type, v *querypb.BindVariable, encoding variable.Enco
 }
 
 // padTime restores leading zeros. Without them 5 microseconds read as half a second.
-func padTime(text string) string {
-	if text == " " {
+func padTime(text string, sent querypb.Type) string {
+	if text == " " && sent == sqltypes.Date {
+		return "0000-00-00"
+	} else if text == " " {
 		return "0000-00-00 00:00:00"
 	}
 	var year, month, day, hour, minute, second, micros int
