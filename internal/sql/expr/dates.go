@@ -58,7 +58,7 @@ var (
 		} else if k.hasDate() {
 			return momentOf(2).settle(d)
 		}
-		return ReturnsText(29).settle(d)
+		return d.b.timeTextType()
 	}}
 )
 

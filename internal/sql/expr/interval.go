@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
@@ -70,7 +71,7 @@ func (s shift) last() unit { return s.units[len(s.units)-1] }
 func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 	k, digits := kindOf(start.Type()), scaleOf(start.Type())
 	if !k.isTemporal() {
-		return stringType(b.connection(), 29)
+		return b.timeTextType()
 	} else if s.last().name == "MICROSECOND" {
 		digits = timespan.MaxDigits
 	} else if len(s.units) == 1 && s.last().name == "SECOND" {
@@ -86,6 +87,11 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 		return types.Date
 	}
 	return momentType(digits)
+}
+
+// timeTextType is that of a string to which time has been added. MySQL makes it a CHAR, which drivers can read a date from.
+func (b *Builder) timeTextType() sql.Type {
+	return types.MustCreateString(sqltypes.Char, 29, b.connection())
 }
 
 var digitRuns = regexp.MustCompile(`\d+`)

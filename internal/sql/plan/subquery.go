@@ -2,7 +2,6 @@ package plan
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 )
@@ -42,7 +41,7 @@ func (s *Subquery) Type() sql.Type {
 	if s.Kind == Scalar {
 		return s.Value.Type()
 	}
-	return types.Boolean
+	return expr.True.Type()
 }
 
 func (s *Subquery) Nullable() bool { return s.Kind == Scalar || s.Kind == Any && s.Value.Nullable() }
