@@ -38,9 +38,16 @@ func (m *memoryAccount) keepPrepared(ctx context.Context, bytes int64) error {
 	return nil
 }
 
-// KeepPrepared waits until the session may keep so many bytes of prepared statements in all.
+// KeepPrepared waits until the session may keep so many bytes of prepared statements and their cursors in all.
 func (s *Session) KeepPrepared(bytes int64) error {
 	return s.memory.keepPrepared(s.process.Context(), bytes)
+}
+
+// KeepFewerPrepared lowers the figure that was last given to KeepPrepared, without waiting.
+func (s *Session) KeepFewerPrepared(bytes int64) {
+	bytes = min(bytes, s.memory.preparedBytes)
+	s.memory.Keep(bytes - s.memory.preparedBytes)
+	s.memory.preparedBytes = bytes
 }
 
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base/version"
@@ -260,6 +261,9 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 
 // Retain implements procedure.Host.
 func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
+	if !sessionOf(ctx).TakesSeveralResults() {
+		return sqlerr.SeveralResults.New("The procedure can't return several result sets to a client that lacks CLIENT_MULTI_RESULTS")
+	}
 	const perColumn, perValue = 256, 24
 	bytes := int64(perColumn * len(set.Schema))
 	for _, row := range set.Rows {
@@ -367,4 +371,16 @@ func variableName(argument sqlparser.Expr, locals procedure.Variables) string {
 // Fire implements storage.Session.
 func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
 	return s.routines.fire(ctx, d, t, columns, old, now)
+}
+
+// IsCall reports whether a statement is a CALL, or an EXECUTE of one.
+func (s *Session) IsCall(st *parse.Statement) bool {
+	_, calls := s.prepared.named(st).AST.(*sqlparser.Call)
+	return calls
+}
+
+// TakesSeveralResults is false if the client is known to read only one result for a statement.
+func (s *Session) TakesSeveralResults() bool {
+	const known, several = mysql.CapabilityClientProtocol41, mysql.CapabilityClientMultiResults
+	return s.Client().Capabilities&(known|several) != known
 }

@@ -74,6 +74,7 @@ var (
 	NoSuchAccount      = Code{1396, "HY000"}
 	TooDeep            = Code{1436, "HY000"}
 	TooManyPrepared    = Code{1461, "42000"}
+	SeveralResults     = Code{1312, "0A000"}
 	NameTooLong        = Code{1470, "HY000"}
 	UnknownPlugin      = Code{1524, "HY000"}
 	InTransaction      = Code{1568, "25001"}

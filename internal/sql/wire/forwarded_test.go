@@ -28,6 +28,10 @@ func TestForwarded(t *testing.T) {
 		"Timeouts":                         TestTimeouts,
 		"SeveralResultSets":                TestSeveralResultSets,
 		"IdleConnectionsKeepNothing":       TestIdleConnectionsKeepNothingUncounted,
+		"CallEndsWithItsOwnResult":         TestACallEndsWithItsOwnResult,
+		"ClientThatReadsOneResult":         TestAClientThatReadsOneResultIsSentNoMore,
+		"Cursors":                          TestCursors,
+		"ParametersKeepTheirTypes":         TestParametersKeepTheirTypes,
 		"Images":                           TestImages,
 	} {
 		t.Run(name, test)

@@ -40,6 +40,7 @@ type client struct {
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	prepared      map[uint32]*parse.Statement
 	preparedBytes int64
+	cursors       cursors
 	file          io.ReadCloser // that the running statement has asked for
 }
 
@@ -90,6 +91,7 @@ func (h handler) ConnectionAuthenticated(conn *mysql.Conn) error {
 	c.socket.trust()
 	c.packets = interpose(conn, h.server.budget, c.socket.closed)
 	c.packets.statistics = func() string { return statistics(cfg.Engine.Status()) }
+	c.packets.fetch, c.packets.closeCursor = c.fetch, c.closeCursor
 	greeted := conn.StatusFlags
 	c.startSession()
 	return c.keepToGreeting(greeted&mysql.ServerStatusAutocommit != 0)
@@ -112,12 +114,13 @@ func (c *client) keepToGreeting(autocommit bool) error {
 func (c *client) startSession() {
 	user := account.IdentityOf(c.conn.UserData.(loggedIn).account)
 	c.prepared, c.preparedBytes = map[uint32]*parse.Statement{}, 0
+	c.cursors.closeAll()
 	var encryption *tls.ConnectionState
 	if conn, ok := c.packets.Conn.(*tls.Conn); ok {
 		encryption = new(conn.ConnectionState())
 	}
 	c.session.Store(c.server.cfg.Engine.NewSession(
-		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities},
+		sql.Client{User: user.User, Address: user.Host, Capabilities: c.conn.Capabilities | c.resultCapabilities()},
 		session.Conn{
 			ID:        c.conn.ConnectionID,
 			Account:   user,
@@ -165,6 +168,7 @@ func (h handler) ConnectionClosed(conn *mysql.Conn) {
 	defer h.server.clients.Delete(c)
 	if s := c.session.Load(); s != nil {
 		h.server.places.Give(c.holder)
+		c.cursors.closeAll()
 		s.Close()
 		c.packets.finish()
 	}
@@ -217,7 +221,8 @@ func (c *client) query(text string, several bool, send mysql.ResultSpoolFn) (res
 	if err != nil {
 		return "", sqlerr.Translate(err)
 	}
-	if ok, err := c.execute(st, args, textProtocol, func(r *sqltypes.Result) error { return send(r, rest != "") }); !ok {
+	r := &reply{client: c, in: textProtocol, more: rest != "", library: func(r *sqltypes.Result) error { return send(r, rest != "") }}
+	if ok, err := c.execute(st, args, r); !ok {
 		return "", err
 	}
 	return rest, nil
@@ -256,7 +261,7 @@ func (c *client) prepare(data *mysql.PrepareData) ([]*querypb.Field, error) {
 	}
 	fields, err := s.Describe(st)
 	if err == nil {
-		err = s.KeepPrepared(c.preparedBytes + st.Bytes())
+		err = s.KeepPrepared(c.preparedBytes + c.cursors.bytes + st.Bytes())
 	}
 	if err != nil {
 		return nil, err
@@ -285,33 +290,35 @@ func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql
 	for i := range args {
 		args[i] = argument(querypb.Type(data.ParamsType[i]), data.BindVars["v"+strconv.Itoa(i+1)], c.session.Load().Encoding())
 	}
-	_, err := c.execute(c.prepared[data.StatementID], args, binaryProtocol, send)
+	r := &reply{client: c, in: binaryProtocol, library: send}
+	if c.packets.wantsCursor {
+		r.cursor = data.StatementID
+	}
+	ok, err := c.execute(c.prepared[data.StatementID], args, r)
+	if !ok {
+		c.closeCursor(data.StatementID)
+	}
 	return err
 }
 
 // execute runs a statement and answers it. It returns an error only if the
 // library is to send that, or to hang up.
-func (c *client) execute(st *parse.Statement, args []sqltypes.Value, in protocol, send func(*sqltypes.Result) error) (ok bool, _ error) {
-	s, began := c.session.Load(), false
-	result, err := s.Execute(st, args, func(batch *session.Result) error {
-		began = true
-		wire := batch.Wire // the next batch takes its fields from this one
-		return send(c.show(in, &wire))
-	})
+func (c *client) execute(st *parse.Statement, args []sqltypes.Value, r *reply) (ok bool, _ error) {
+	s := c.session.Load()
+	r.ofCall = s.IsCall(st) && s.TakesSeveralResults()
+	result, err := s.Execute(st, args, func(batch *session.Result) error { return r.sendBatch(batch.Wire) })
 	if c.file != nil { // it must be read to its end, however the statement ended
 		c.file.Close()
 		c.file = nil
 	}
 	c.updateStatus()
 	c.socket.released = s.Released()
-	switch {
-	case err == nil:
-		if err := c.sendEarlier(result.EarlierWire, in); err != nil {
-			c.kill() // the client is in the middle of a result
-			return false, err
+	if err == nil {
+		if err = r.finish(result); err == nil || r.libraryBegan {
+			return err == nil, err
 		}
-		return true, send(c.show(in, &result.Wire))
-	case !began:
+	}
+	if !r.libraryBegan {
 		return false, sqlerr.Translate(err)
 	}
 	// The library believes that the result is complete, and sends its last packet.

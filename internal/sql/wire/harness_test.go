@@ -183,7 +183,9 @@ type rawClient struct {
 	in *bufio.Reader
 }
 
-func (r *rig) dialRaw() *rawClient {
+func (r *rig) dialRaw() *rawClient { return r.dialRawWith(0) }
+
+func (r *rig) dialRawWith(capabilities uint32) *rawClient {
 	conn, err := net.Dial("tcp", r.addr)
 	if err != nil {
 		r.t.Fatal(err)
@@ -193,7 +195,7 @@ func (r *rig) dialRaw() *rawClient {
 	c := &rawClient{r.t, conn, bufio.NewReader(conn)}
 	c.read()
 	const protocol41, secure, withDatabase, deprecateEOF = 1 << 9, 1 << 15, 1 << 3, 1 << 24
-	login := binary.LittleEndian.AppendUint32(nil, protocol41|secure|withDatabase|deprecateEOF)
+	login := binary.LittleEndian.AppendUint32(nil, protocol41|secure|withDatabase|deprecateEOF|capabilities)
 	c.write(1, append(append(login, make([]byte, 28)...), "root\x00\x00d\x00"...))
 	if reply := c.read(); len(reply) == 0 || reply[0] != 0 {
 		r.t.Fatalf("login: %q", reply)

@@ -52,6 +52,9 @@ type packets struct {
 	count func(received, sent int)
 	// statistics returns the reply to COM_STATISTICS.
 	statistics func() string
+	// fetch answers a COM_STMT_FETCH, and closeCursor ends a statement's cursor.
+	fetch       func(statement, rows uint32)
+	closeCursor func(statement uint32)
 
 	pending     []byte // to be read before anything else
 	left        int    // of the current packet, header included
@@ -64,13 +67,14 @@ type packets struct {
 	due         time.Time // when the client must have sent what the reservation is for
 
 	executed    uint32 // the statement of the current COM_STMT_EXECUTE, or zero
+	wantsCursor bool   // it has asked for one
 	textBytes   int    // of the string that the current COM_QUERY's remaining statements are part of
 	prepareText string // of the last COM_STMT_PREPARE
 	changeUser  []byte // the COM_CHANGE_USER that the library has been told is a reset
 	denied      bool   // it failed, so no command may follow
 	unseen      byte   // packets of this exchange that the library has not counted
 	instead     []byte // a body to send in place of the next packet, which must end a reply
-	muted       bool   // it has been sent, and the rest of that packet is dropped
+	muted       bool   // what the library writes is dropped
 }
 
 // interpose puts a packets below c. The library reads through a buffer that it
@@ -102,7 +106,7 @@ func unexported[T any](c *mysql.Conn, name string) *T {
 }
 
 func (p *packets) Read(b []byte) (n int, err error) {
-	if len(p.pending) == 0 && p.left == 0 {
+	for len(p.pending) == 0 && p.left == 0 {
 		if err := p.nextPacket(); err != nil {
 			return 0, err
 		}
@@ -164,7 +168,7 @@ func (p *packets) endMessage() {
 		p.dropParameters(p.executed) // the library keeps those of a packet that it could not parse
 	}
 	p.bytes, p.muted, p.changeUser, p.unseen = 0, false, nil, 0
-	p.executed, p.textBytes, p.prepareText = 0, 0, ""
+	p.executed, p.wantsCursor, p.textBytes, p.prepareText = 0, false, 0, ""
 	if p.ahead {
 		p.bytes = p.longData()
 		p.ahead = p.bytes > 0
@@ -239,12 +243,25 @@ func (p *packets) inspectCommand(size int) error {
 	case mysql.ComStmtSendLongData:
 		p.ahead = true
 	case mysql.ComStmtExecute:
-		// A server may decline a cursor, and send all rows at once. The library's
-		// would use the session from a second goroutine, and lose its errors.
 		if len(head) > cursorFlags {
-			head[cursorFlags] = mysql.NoCursor
+			p.wantsCursor = head[cursorFlags]&mysql.ReadOnly != 0
+			head[cursorFlags] = mysql.NoCursor // the library must not open one of its own
 			p.executed = binary.LittleEndian.Uint32(head[headerBytes+1:])
+			p.closeCursor(p.executed)
 		}
+	case mysql.ComStmtClose, mysql.ComStmtReset:
+		if len(head) >= cursorFlags {
+			p.closeCursor(binary.LittleEndian.Uint32(head[headerBytes+1:]))
+		}
+	case mysql.ComStmtFetch:
+		if size != 1+4+4 {
+			return errors.New("malformed command")
+		}
+		arguments, err := p.replaceCommand(nil)
+		if err == nil {
+			p.fetch(binary.LittleEndian.Uint32(arguments), binary.LittleEndian.Uint32(arguments[4:]))
+		}
+		return err
 	case mysql.ComInitDB:
 		if size > loginBytes { // the library keeps the name, even if there is no such database
 			return p.refuse(sqlerr.PacketTooLarge.New("COM_INIT_DB is too large"), 0)
@@ -277,7 +294,7 @@ func (p *packets) replaceCommand(standIn []byte) ([]byte, error) {
 
 // Write holds small packets back until the next Read, so that a reply is one segment.
 func (p *packets) Write(b []byte) (int, error) {
-	if p.count != nil {
+	if p.count != nil && !p.muted {
 		p.count(0, len(b))
 	}
 	switch {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -15,59 +16,59 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 )
 
-// The protocol library sends one result set for a statement, but a procedure may return several.
-// This file sends all but the last, which the library then sends as usual.
+// This file encodes the result sets that the protocol library does not send: see reply.
 
 // protocol is the form of a result's rows: text for COM_QUERY, and binary for COM_STMT_EXECUTE.
 type protocol struct {
-	appendRow    func(body []byte, row []sqltypes.Value) ([]byte, error)
-	roundsFloats bool
+	appendRow func(body []byte, row []sqltypes.Value) ([]byte, error)
+	isText    bool
 }
 
 var textProtocol, binaryProtocol = protocol{textRow, true}, protocol{binaryRow, false}
 
-// show returns a result, having changed its values to those that the protocol sends, and its names to the client's character set.
-func (c *client) show(in protocol, result *sqltypes.Result) *sqltypes.Result {
+// show changes a result's values to those that the protocol sends, and its names to the client's character set.
+func (c *client) show(in protocol, result *sqltypes.Result) {
 	result.Fields = c.encodeFields(result.Fields)
-	if in.roundsFloats {
+	if in.isText {
 		session.ShowFloats(result)
+	} else {
+		emptyZeroDates(result)
 	}
-	return result
 }
 
-// sendEarlier sends result sets, each marked as having another after it.
-func (c *client) sendEarlier(sets []sqltypes.Result, in protocol) error {
-	if len(sets) == 0 {
-		return nil
+// emptyZeroDates gives the zero date a length of 0, by which drivers tell it in the binary protocol.
+func emptyZeroDates(result *sqltypes.Result) {
+	for i, field := range result.Fields {
+		if field.Type != sqltypes.Date && field.Type != sqltypes.Datetime && field.Type != sqltypes.Timestamp {
+			continue
+		}
+		for _, row := range result.Rows {
+			if !row[i].IsNull() && len(bytes.TrimLeft(row[i].Raw(), "0-: .")) == 0 {
+				row[i] = sqltypes.MakeTrusted(field.Type, []byte{})
+			}
+		}
 	}
+}
+
+// sendColumns begins a result set, after whatever the library has written.
+func (c *client) sendColumns(fields []*querypb.Field) error {
 	if err := c.conn.FlushBuffer(); err != nil {
 		return err
 	}
-	status := c.conn.StatusFlags | mysql.ServerMoreResultsExists
-	end := binary.LittleEndian.AppendUint16([]byte{mysql.EOFPacket, 0, 0}, status)
-	hasEOF := c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0
-	if !hasEOF {
-		end = append(end, 0, 0) // an OK has its warnings after its status, and two zeros before it as well
+	c.sendPacket(appendLength(nil, uint64(len(fields))))
+	for _, field := range fields {
+		c.sendPacket(columnDefinition(field))
 	}
-	for _, set := range sets {
-		c.show(in, &set)
-		c.sendPacket(appendLength(nil, len(set.Fields)))
-		for _, field := range set.Fields {
-			c.sendPacket(columnDefinition(field))
-		}
-		if hasEOF {
-			c.sendPacket(end)
-		}
-		for _, row := range set.Rows {
-			body, err := in.appendRow(nil, row)
-			if err != nil {
-				return err
-			}
-			c.sendPacket(body)
-		}
-		c.sendPacket(end)
+	return nil
+}
+
+// endOfRows returns an EOF, or the OK that stands for one, with some flags added to the status.
+func (c *client) endOfRows(flags, warnings uint16) []byte {
+	le, status := binary.LittleEndian, c.conn.StatusFlags|flags
+	if c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0 {
+		return le.AppendUint16(le.AppendUint16([]byte{mysql.EOFPacket}, warnings), status)
 	}
-	return c.packets.out.Flush()
+	return le.AppendUint16(le.AppendUint16([]byte{mysql.EOFPacket, 0, 0}, status), warnings)
 }
 
 // sendPacket leaves any error for the next flush.
@@ -77,6 +78,7 @@ func (c *client) sendPacket(body []byte) {
 		n := min(len(body), mysql.MaxPacketSize)
 		c.packets.out.Write(binary.LittleEndian.AppendUint32(nil, uint32(n)|uint32(*sequence)<<24))
 		c.packets.out.Write(body[:n])
+		c.packets.count(0, headerBytes+n)
 		*sequence++
 		if n < mysql.MaxPacketSize {
 			return
@@ -85,18 +87,21 @@ func (c *client) sendPacket(body []byte) {
 	}
 }
 
-func appendLength(body []byte, n int) []byte {
+func appendLength(body []byte, n uint64) []byte {
 	if n < 0xfb {
 		return append(body, byte(n))
 	}
 	if n <= math.MaxUint16 {
 		return binary.LittleEndian.AppendUint16(append(body, 0xfc), uint16(n))
 	}
-	return binary.LittleEndian.AppendUint64(append(body, 0xfe), uint64(n))
+	if n < 1<<24 {
+		return append(body, 0xfd, byte(n), byte(n>>8), byte(n>>16))
+	}
+	return binary.LittleEndian.AppendUint64(append(body, 0xfe), n)
 }
 
 func appendString[T string | []byte](body []byte, s T) []byte {
-	return append(appendLength(body, len(s)), s...)
+	return append(appendLength(body, uint64(len(s))), s...)
 }
 
 func columnDefinition(f *querypb.Field) (body []byte) {
@@ -154,6 +159,9 @@ func appendBinary(body []byte, v sqltypes.Value) ([]byte, error) {
 			n = -n
 		}
 		return append(body, le.AppendUint64(nil, n)[:width]...), err
+	}
+	if text == "" { // an empty string, or the zero date
+		return append(body, 0), nil
 	}
 	switch v.Type() {
 	case sqltypes.Float32:

@@ -49,14 +49,14 @@ func (c *rawClient) mustRun(query string) {
 	}
 }
 
-// prepare returns the id of a statement that has no result set.
+// prepare returns the id of a statement.
 func (c *rawClient) prepare(query string) string {
 	c.t.Helper()
 	reply := c.command("\x16" + query)
 	if len(reply) < 9 || reply[0] != 0 {
 		c.t.Fatalf("%.50s: %.200q", query, reply)
 	}
-	for range binary.LittleEndian.Uint16(reply[7:]) {
+	for range binary.LittleEndian.Uint16(reply[5:]) + binary.LittleEndian.Uint16(reply[7:]) {
 		c.read()
 	}
 	return string(reply[1:5])

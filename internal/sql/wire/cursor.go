@@ -1,0 +1,138 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/sql/spill"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+)
+
+// A statement that asks for a cursor runs to its end at once, as in MySQL, and its rows are kept for COM_STMT_FETCH.
+// The protocol library's own cursor would use the session from a second goroutine, and lose its errors.
+
+// cursorBlockBytes is how much of a cursor's rows is written to disk, and read back, at a time.
+const cursorBlockBytes = 16 << 10
+
+var errNoCursor = sqlerr.Code{Number: 1421, State: "HY000"}
+
+// cursor is the rows that have yet to be fetched. Each is encoded, and follows its length as a uint32.
+type cursor struct {
+	spilled []spill.Block
+	last    []byte // the rows after those
+	offset  int    // of the next row in the first of them
+	bytes   int64  // of memory
+}
+
+// cursors are those that a connection has open.
+type cursors struct {
+	open  map[uint32]*cursor // by statement
+	file  *spill.File        // nil until one needs it
+	bytes int64              // of memory, for all
+}
+
+// addToCursor keeps a batch of rows in a statement's cursor, which the first batch opens.
+func (c *client) addToCursor(statement uint32, batch *sqltypes.Result) (err error) {
+	cur := c.cursors.open[statement]
+	if cur == nil {
+		if c.cursors.open == nil {
+			c.cursors.open = map[uint32]*cursor{}
+		}
+		cur = &cursor{}
+		c.cursors.open[statement] = cur
+	}
+	for _, row := range batch.Rows {
+		start := len(cur.last)
+		if cur.last, err = binaryRow(append(cur.last, 0, 0, 0, 0), row); err != nil {
+			return err
+		}
+		binary.LittleEndian.PutUint32(cur.last[start:], uint32(len(cur.last)-start-4))
+		if len(cur.last) >= cursorBlockBytes && c.server.cfg.Engine.Spill() != nil {
+			if err := c.spillCursor(cur); err != nil {
+				return err
+			}
+		}
+	}
+	const perBlock = 24
+	bytes := int64(cap(cur.last) + perBlock*cap(cur.spilled))
+	c.cursors.bytes += bytes - cur.bytes
+	cur.bytes = bytes
+	return c.session.Load().KeepPrepared(c.preparedBytes + c.cursors.bytes)
+}
+
+func (c *client) spillCursor(cur *cursor) (err error) {
+	if c.cursors.file == nil {
+		if c.cursors.file, err = c.session.Load().CreateSpillFile(); err != nil {
+			return err
+		}
+	}
+	block, err := c.cursors.file.Append(cur.last)
+	cur.spilled, cur.last = append(cur.spilled, block), nil
+	return err
+}
+
+// closeCursor does nothing if the statement has none.
+func (c *client) closeCursor(statement uint32) {
+	cur := c.cursors.open[statement]
+	if cur == nil {
+		return
+	}
+	delete(c.cursors.open, statement)
+	c.cursors.bytes -= cur.bytes
+	if len(c.cursors.open) == 0 {
+		c.cursors.closeAll()
+	}
+	c.session.Load().KeepFewerPrepared(c.preparedBytes + c.cursors.bytes)
+}
+
+func (all *cursors) closeAll() {
+	all.file.Close()
+	*all = cursors{}
+}
+
+// fetch answers a COM_STMT_FETCH, of which the library knows nothing.
+func (c *client) fetch(statement, rows uint32) {
+	sequence := unexported[uint8](c.conn, "sequence")
+	*sequence = 1
+	defer func() { *sequence = 0 }()
+	cur := c.cursors.open[statement]
+	if cur == nil {
+		c.sendPacket(errorBody(errNoCursor.New("The statement (%d) has no open cursor.", statement)))
+		return
+	}
+	switch ended, err := c.sendFromCursor(cur, rows); {
+	case err != nil:
+		c.closeCursor(statement)
+		c.sendPacket(errorBody(sqlerr.Translate(err)))
+	case ended:
+		c.closeCursor(statement)
+		c.sendPacket(c.endOfRows(mysql.ServerCursorLastRowSent, 0))
+	default:
+		c.sendPacket(c.endOfRows(mysql.ServerCursorExists, 0))
+	}
+}
+
+// sendFromCursor reports the end only when it is asked for a row beyond that, as MySQL does.
+func (c *client) sendFromCursor(cur *cursor, rows uint32) (ended bool, err error) {
+	for rows > 0 {
+		block := cur.last
+		if len(cur.spilled) > 0 {
+			if block, err = c.cursors.file.Read(cur.spilled[0], nil); err != nil {
+				return false, err
+			}
+		} else if cur.offset == len(block) {
+			return true, nil
+		}
+		for ; rows > 0 && cur.offset < len(block); rows-- {
+			size := int(binary.LittleEndian.Uint32(block[cur.offset:]))
+			c.sendPacket(block[cur.offset+4:][:size])
+			cur.offset += 4 + size
+		}
+		if len(cur.spilled) > 0 && cur.offset == len(block) {
+			cur.spilled, cur.offset = cur.spilled[1:], 0
+		}
+	}
+	return false, nil
+}

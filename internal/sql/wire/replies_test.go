@@ -1,0 +1,158 @@
+package wire_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/varvedb/varve/internal/sql/wire"
+)
+
+// These begin and end a COM_STMT_EXECUTE that has no parameters.
+const comExecute, withoutCursor, withCursor = "\x17", "\x00\x01\x00\x00\x00", "\x01\x01\x00\x00\x00"
+
+// readRows reads the packets of a result set up to its end, and returns them with the status there.
+func (c *rawClient) readRows() (rows [][]byte, status uint16) {
+	for {
+		switch packet := c.read(); {
+		case len(packet) == 0 || packet[0] == mysql.ErrPacket:
+			c.t.Fatalf("a result ends with %q", packet)
+		case packet[0] == mysql.EOFPacket:
+			return rows, binary.LittleEndian.Uint16(packet[3:])
+		default:
+			rows = append(rows, packet)
+		}
+	}
+}
+
+// Drivers shape what they return by the OK that follows the result sets.
+func TestACallEndsWithItsOwnResult(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create procedure one() select 1", "create procedure two() begin select 1; select 2; end",
+		"create procedure streamed() select repeat('x', 300000) union all select 'y'")
+	c := r.dialRawWith(mysql.CapabilityClientMultiResults)
+	c.mustRun("prepare named from 'call one()'")
+	for command, sets := range map[string]int{
+		"\x03call one()": 1, "\x03call two()": 2, "\x03call streamed()": 1, "\x03execute named": 1,
+		comExecute + c.prepare("call one()") + withoutCursor: 1, comExecute + c.prepare("call two()") + withCursor: 2,
+	} {
+		c.write(0, []byte(command))
+		for range sets {
+			if _, status := c.readRows(); status&mysql.ServerMoreResultsExists == 0 {
+				t.Fatalf("%q: nothing follows a result set", command)
+			}
+		}
+		if reply := c.read(); len(reply) < 7 || reply[0] != mysql.OKPacket || reply[3]&mysql.ServerMoreResultsExists != 0 {
+			t.Fatalf("%q ends with %q", command, reply)
+		}
+	}
+}
+
+func TestAClientThatReadsOneResultIsSentNoMore(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	root := r.dial("root@/d").must("create table l (n int)", "create procedure one() select 'only'",
+		"create procedure two() begin select 'first'; select 'second'; insert into l values (1); end")
+	c := r.dialRaw()
+	if reply := c.command("\x03call two()"); len(reply) < 3 || reply[0] != mysql.ErrPacket || binary.LittleEndian.Uint16(reply[1:]) != 1312 {
+		t.Fatalf("the CALL gave %q", reply)
+	}
+	for _, test := range [][2]string{{"call one()", "only"}, {"select 'mine'", "mine"}} {
+		c.write(0, []byte("\x03"+test[0]))
+		if rows, status := c.readRows(); len(rows) != 3 || string(rows[2][1:]) != test[1] || status&mysql.ServerMoreResultsExists != 0 {
+			t.Errorf("%s gave %q, and status %x", test[0], rows, status)
+		}
+	}
+	if got := root.run("select count(*) from l"); got != "(0)" {
+		t.Errorf("the refused procedure went on, and wrote %s", got)
+	}
+}
+
+func TestAnOKHasItsSummaryAndItsWarnings(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table counts (id int primary key, n tinyint)", "insert into counts values (1, 0), (2, 0)")
+	c := r.dialRaw()
+	const update, summary = "update ignore counts set n = 1000 * id - 1000", "Rows matched: 2  Changed: 1  Warnings: 1"
+	for _, command := range []string{"\x03" + update, comExecute + c.prepare(update) + withoutCursor} {
+		want := append([]byte{mysql.OKPacket, 1, 0, mysql.ServerStatusAutocommit, 0, 1, 0, byte(len(summary))}, summary...)
+		if reply := c.command(command); !bytes.Equal(reply, want) {
+			t.Errorf("%q gave %q", command, reply)
+		}
+		c.mustRun("update counts set n = 0")
+	}
+}
+
+func TestCursors(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table l (n int primary key)",
+		"insert into l with recursive s (n) as (select 1 union all select n + 1 from s where n < 900) select n from s")
+	c := r.dialRaw()
+	fetch := func(statement string, rows uint32) string {
+		return string(binary.LittleEndian.AppendUint32([]byte("\x1c"+statement), rows))
+	}
+	long, short := c.prepare("select concat(repeat('x', 1000), n) from l order by n"), c.prepare("select n from l limit 2")
+	for _, statement := range []string{long, short, long} {
+		c.write(0, []byte(comExecute+statement+withCursor))
+		if packets, status := c.readRows(); len(packets) != 2 || status&mysql.ServerCursorExists == 0 {
+			t.Fatalf("opening a cursor gave %d packets, and status %x", len(packets), status)
+		}
+	}
+	c.mustRun("delete from l")
+	for n := 0; n < 900; {
+		c.write(0, []byte(fetch(long, 7)))
+		rows, status := c.readRows()
+		if len(rows) != min(7, 900-n) || (status&mysql.ServerCursorLastRowSent != 0) != (len(rows) < 7) {
+			t.Fatalf("after %d rows came %d, and status %x", n, len(rows), status)
+		}
+		for _, row := range rows {
+			n++
+			if !bytes.HasSuffix(row, fmt.Append(nil, "x", n)) {
+				t.Fatalf("row %d is %q", n, row)
+			}
+		}
+	}
+	c.write(0, []byte(fetch(short, 1)))
+	if rows, _ := c.readRows(); len(rows) != 1 {
+		t.Errorf("the other cursor gave %q", rows)
+	}
+	c.command("\x1a" + short) // COM_STMT_RESET
+	for _, closed := range []string{long, short} {
+		if reply := c.command(fetch(closed, 1)); len(reply) < 3 || binary.LittleEndian.Uint16(reply[1:]) != 1421 {
+			t.Errorf("a closed cursor gave %q", reply)
+		}
+	}
+	c.mustRun("set @next = 1")
+}
+
+func TestTheZeroDateIsEmptyInABinaryResult(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d?parseTime=true").must(
+		"create table z (d date, dt datetime, micro datetime(6), ts timestamp null)", "insert into z values (0, 0, 0, 0)",
+		"create procedure p(n int) select * from z")
+	for _, query := range []string{"select * from z where ?", "call p(?)"} {
+		var got [4]time.Time
+		if err := c.QueryRowContext(t.Context(), query, 1).Scan(&got[0], &got[1], &got[2], &got[3]); err != nil || got != [4]time.Time{} {
+			t.Errorf("%s: %v, %v", query, got, err)
+		}
+	}
+}
+
+// Drivers take a TINYINT(1) for a boolean, and one takes a VARCHAR that is read as a date for a binary date.
+func TestComputedColumnsHaveTheTypesThatDriversExpect(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table l (id int primary key)")
+	for value, want := range map[string]string{
+		"exists (select 1 from l)": "BIGINT", "id in (select id from l)": "BIGINT", "id >= any (select id from l)": "BIGINT",
+		"date_add('2027-03-01 10:00:00', interval id day)": "CHAR", "addtime('2027-03-01 10:00:00', id)": "CHAR",
+	} {
+		rows, err := c.QueryContext(t.Context(), "select "+value+" from l")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if columns, err := rows.ColumnTypes(); err != nil || columns[0].DatabaseTypeName() != want {
+			t.Errorf("%s is no %s: %v", value, want, err)
+		}
+		rows.Close()
+	}
+}
