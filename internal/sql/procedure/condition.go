@@ -67,17 +67,24 @@ func cause(err error) error {
 	return err
 }
 
-// handle runs the innermost handler of a condition. None sees an error that ends the statement or the transaction.
+// handle runs the innermost handler of a condition. None sees an error that ends the statement, or can swallow one that ends the transaction.
 func (c *call) handle(s *scope, raised error) error {
 	err := cause(raised)
-	if c.ctx.Err() != nil || sqlerr.EndsTransaction(err) {
+	if c.ctx.Err() != nil {
 		return unhandled{err}
 	}
 	if h, block := s.findHandler(raised); h != nil {
-		c.ctx.Session.ClearWarnings()
-		inner := newScope(block)
-		inner.handling = raised
-		if err := c.run(inner, h.Statement); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
+		run := func() error {
+			c.ctx.Session.ClearWarnings()
+			inner := newScope(block)
+			inner.handling = raised
+			return c.run(inner, h.Statement)
+		}
+		if sqlerr.EndsTransaction(err) {
+			c.host.CleanUp(err, func() { run() })
+			return unhandled{err}
+		}
+		if err := run(); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
 			return err
 		}
 		return jump{block: block}

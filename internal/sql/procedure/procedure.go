@@ -38,6 +38,8 @@ type Host interface {
 	Retain(ctx *sql.Context, set Result) error
 	// Set assigns to a user variable or a system variable.
 	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
+	// CleanUp is offered the handler of an error that has ended the transaction. The call fails whatever that does.
+	CleanUp(failure error, handler func())
 }
 
 // Variables are those in scope at one place in a routine.

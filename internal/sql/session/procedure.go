@@ -259,6 +259,22 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier}, err
 }
 
+// CleanUp implements procedure.Host. A rollback undoes all that a handler might, except named locks.
+// So the handler runs only if the session has one, and the statement will not be run again.
+func (h *routineHost) CleanUp(failure error, handler func()) {
+	run, locks := h.run, h.boundaries.locks
+	lostConflict := isConflict(failure) || sqlerr.Conflict.Is(failure)
+	if !lostConflict || !run.irreversible || run.replaying || run.procedures.insideWrite || !locks.named.HoldsAny() && len(locks.global) == 0 {
+		return
+	}
+	h.tx.abort()
+	run.procedures.fatal, run.procedures.crossedBoundary = nil, true
+	handler()
+	if !sqlerr.UnknownOutcome.Is(run.procedures.fatal) {
+		run.fail(failure)
+	}
+}
+
 // Retain implements procedure.Host.
 func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
 	if !sessionOf(ctx).TakesSeveralResults() {
