@@ -52,6 +52,9 @@ func (s *Session) use(ctx *sql.Context, name string) error {
 		err = s.admit(name)
 	}
 	if err == nil {
+		err = s.forgetFileCharset()
+	}
+	if err == nil {
 		s.SetCurrentDatabase(name)
 	}
 	return err

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
@@ -53,6 +55,15 @@ func (s *Session) FileCharset(ctx *sql.Context) (string, error) {
 	}
 	collation, err := s.databases.currentCollation(ctx)
 	return collation.CharacterSet().Name(), err
+}
+
+// forgetFileCharset undoes a SET of @@character_set_database, as USE does in MySQL.
+func (s *Session) forgetFileCharset() error {
+	if s.vars.FileCharset == "" {
+		return nil
+	}
+	charset, collation := variable.System("character_set_database"), variable.System("collation_database")
+	return cmp.Or(s.assign(charset, variable.Stock(charset)), s.assign(collation, variable.Stock(collation)))
 }
 
 // SetSessionVariable implements sql.Session.

@@ -77,6 +77,9 @@ func System(name string) Name { return Name{name: strings.ToLower(name), system:
 // NewValue returns a value. Only a user variable has a type.
 func NewValue(v any, t sql.Type) Value { return Value{v, t} }
 
+// Stock returns the value that a system variable has before any SET.
+func Stock(x Name) Value { return Value{v: defaultVariables[x.name]} }
+
 // Raw returns the value without its type.
 func (v Value) Raw() any { return v.v }
 

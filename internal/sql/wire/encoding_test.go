@@ -56,3 +56,11 @@ func TestALatin1ParameterIsNotCutAtItsFirstAccent(t *testing.T) {
 	c.expect("ok", "insert into f values (?, ?, ?)", "caf\xe9", "caf\xe9", "caf\xe9")
 	r.dial("root@/d").expect("(café café 636166E9)", "select u, l, hex(b) from f")
 }
+
+func TestUseForgetsTheCharacterSetThatWasChosenForFiles(t *testing.T) {
+	mysql.RegisterReaderHandler(t.Name(), func() io.Reader { return strings.NewReader("café\n") })
+	defer mysql.DeregisterReaderHandler(t.Name())
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table f (s text)", "set character_set_database = latin1", "use d")
+	c.must("load data local infile 'Reader::" + t.Name() + "' into table f")
+	c.expect("(café)", "select s from f")
+}
