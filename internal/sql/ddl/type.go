@@ -153,8 +153,8 @@ func (e *edit) convertColumns() {
 		switch t := must(c.Type.SQL()).(type) {
 		case sql.StringType:
 			size := t.MaxCharacterLength()
-			if types.IsTextBlob(t) { // it must hold as many characters as before
-				size = min(size, types.LongTextBlobMax/to.CharacterSet().MaxLength())
+			if types.IsTextBlob(t) { // it must hold as many characters as before, and its size is in bytes
+				size = min(t.MaxByteLength()/t.CharacterSet().MaxLength()*to.CharacterSet().MaxLength(), types.LongTextBlobMax)
 			} else if size > maxVarying(to) {
 				fail(errLongColumn.New("Column length too big for column '%s' (max = %d); use BLOB or TEXT instead", c.Name, maxVarying(to)))
 			}
