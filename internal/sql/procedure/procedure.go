@@ -24,6 +24,8 @@ type Result struct {
 	Schema sql.Schema
 	Rows   []sql.Row
 	OK     types.OkResult
+	// Paddings has one for each column.
+	Paddings []expr.Padding
 
 	// Earlier has the result sets that a CALL returned before this one.
 	Earlier []Result
@@ -79,23 +81,23 @@ func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation 
 }
 
 // Assign sets a user variable, if name begins with @, or else one of a routine's, which may be nil.
-func Assign(ctx *sql.Context, in Variables, name string, value any, t sql.Type) error {
+func Assign(ctx *sql.Context, in Variables, name string, from Variable) error {
 	if name, isUsers := strings.CutPrefix(name, "@"); isUsers {
-		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: value, T: t})
+		assignment, err := (&expr.Builder{Ctx: ctx}).AssignVariable(strings.Trim(name, "`"), &expr.Literal{Value: from.Value, T: from.Type})
 		if err == nil {
 			_, err = assignment.Eval(&expr.Env{Ctx: ctx})
 		}
 		return err
 	}
-	return AssignLocal(ctx, in, "", name, value, t)
+	return AssignLocal(ctx, in, "", name, from)
 }
 
 // AssignLocal sets a routine's variable or, with a qualifier, a column of a trigger's row. A dot
 // within name is no qualifier, or `new.a` would get past the check of the trigger's privileges.
-func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, value any, t sql.Type) error {
+func AssignLocal(ctx *sql.Context, in Variables, qualifier, name string, from Variable) error {
 	if in != nil {
 		if v := in.Find(qualifier, name); v != nil {
-			return v.set(ctx, Variable{Value: value, Type: t})
+			return v.set(ctx, from)
 		}
 	}
 	return errUndeclared.New("Undeclared variable: %s", name)

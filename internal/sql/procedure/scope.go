@@ -158,7 +158,7 @@ func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
 	row := found.rest.Rows[0]
 	found.rest.Rows = found.rest.Rows[1:]
 	for i := 0; i < len(row) && err == nil; i++ {
-		err = Assign(c.ctx, s, fetch.Variables[i], row[i], found.rest.Schema[i].Type)
+		err = Assign(c.ctx, s, fetch.Variables[i], Variable{Value: row[i], Type: found.rest.Schema[i].Type, Padding: found.rest.Paddings[i]})
 	}
 	return err
 }

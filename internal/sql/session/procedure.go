@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
+	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -256,7 +257,11 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 	err := h.nested(ctx, func(ctx *sql.Context) error {
 		return h.runInProcedure(ctx, &request{statement: h.run.statement, locals: in}, &out)
 	})
-	return procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier}, err
+	result := procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier}
+	for _, field := range out.batch.Wire.Fields {
+		result.Paddings = append(result.Paddings, describe.PaddingOf(field))
+	}
+	return result, err
 }
 
 // CleanUp implements procedure.Host. A rollback undoes all that a handler might, except named locks.
@@ -365,9 +370,9 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 // assignArgument gives the value of an OUT parameter to the variable that was its argument.
 func assignArgument(ctx *sql.Context, locals procedure.Variables, to *sqlparser.ColName, from procedure.Variable) error {
 	if name := variableName(to, locals); strings.HasPrefix(name, "@") {
-		return procedure.Assign(ctx, nil, name, from.Value, from.Type)
+		return procedure.Assign(ctx, nil, name, from)
 	}
-	return procedure.AssignLocal(ctx, locals, to.Qualifier.Name.String(), to.Name.String(), from.Value, from.Type)
+	return procedure.AssignLocal(ctx, locals, to.Qualifier.Name.String(), to.Name.String(), from)
 }
 
 // variableName returns the whole name of the variable that an argument is, or "".

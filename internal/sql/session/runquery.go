@@ -147,7 +147,8 @@ func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, 
 		return procedure.NoData(env.Ctx, req.locals)
 	}
 	for i, name := range into.Variables {
-		if err := procedure.Assign(env.Ctx, req.locals, name.String(), row[i], q.columns[i].Type); err != nil {
+		from := procedure.Variable{Value: row[i], Type: q.columns[i].Type, Padding: q.Results[i].Value.Padding}
+		if err := procedure.Assign(env.Ctx, req.locals, name.String(), from); err != nil {
 			return err
 		}
 	}

@@ -191,7 +191,7 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 	old := st.vars.Get(name)
 	switch {
 	case x.scope == sqlparser.SetScope_User:
-		err = procedure.Assign(ctx, nil, "@"+x.name, x.value, x.t)
+		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: x.value, Type: x.t})
 	case x.name == sql.AutoCommitSessionVar && st.run.procedures.insideWrite:
 		err = errAutocommitInTrigger
 	default:
