@@ -6,4 +6,5 @@ A routine's variable also ignored the `(M,D)` of a `DOUBLE` and the `UNSIGNED` o
 - **Cause.** The padding and the bounds are no part of a type, and were left behind wherever a type was copied.
 - **Fix.** The row of a write, `OLD` and `NEW`, variables and the parameters that stand for them all carry both. A padded number that is assigned to text keeps its zeros.
 - **Tests.** `sql/wire/testdata/zerofill.txt`.
-- **Left open.** A generated text column whose whole expression is such a column still lacks the zeros. To change that changes stored values, so such tables would have to be rebuilt.
+- **Cost.** A generated text column whose whole expression is such a column has other values now. A table that stores or indexes one is among those
+  that the cluster version `CorrectedValues` has rebuilt, and `varve check` names it.

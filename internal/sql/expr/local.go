@@ -85,6 +85,9 @@ func Corrected(e Expr, to sql.Type) bool {
 	if types.IsTextBlob(to) && kindOf(to) == kindText && charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_utf8mb3 {
 		return true // its size was measured in UTF-8
 	}
+	if PaddingOf(e).Width > 0 && types.IsText(to) {
+		return true // it lacked the zeros of ZEROFILL
+	}
 	isFloat := func(e Expr) bool { return kindOf(e.Type()) == kindFloat }
 	hasMembers := func(e Expr) bool { return Contains(e, func(e Expr) bool { return kindOf(e.Type()).hasMembers() }) }
 	return kindOf(to) == kindJSON && isFloat(e) || Contains(e, func(e Expr) bool {

@@ -229,7 +229,8 @@ func (l *layout) generateIn(env *expr.Env, r sql.Row, ordinals []int, rowNumber 
 		if err != nil {
 			return nil, err
 		}
-		v, misfit, err := l.convert(env, i, v, bound.generated[i].Type(), rowNumber)
+		v, from := expr.PaddingOf(bound.generated[i]).Assigned(v, bound.generated[i].Type(), l.schema[i].Type)
+		v, misfit, err := l.convert(env, i, v, from, rowNumber)
 		if err != nil {
 			return nil, err
 		}

@@ -50,6 +50,7 @@ func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 		"v int as ('x' in (e, 'y')) stored":                      true,
 		"v tinytext character set latin1 as (s) stored":          true,
 		"v json as (json_array(cast(s as double))) stored":       true,
+		"z int(5) zerofill, v char(5) as (z) stored":             true,
 		"v datetime as (s) stored, key (v)":                      false,
 		"v int as (e in ('x', 'y')) stored, w datetime as (s)":   false,
 		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))": false,
