@@ -48,6 +48,7 @@ type Statement struct {
 	Kind    Kind
 	Params  int  // how many placeholders it has, if it came from Prepare
 	Spatial bool // it names a spatial type
+	Hints   Hints
 
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
@@ -91,7 +92,7 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		s, rest, err = parse(strings.Clone(text[:own]), from) // so that the tree too refers only to the copy
 		return s, strings.TrimLeft(text[own-len(rest):], separators), err
 	}
-	s = &Statement{origin: from, shape: new(atomic.Pointer[string])}
+	s = &Statement{Hints: hintsOf(text, tokens), origin: from, shape: new(atomic.Pointer[string])}
 	if alter, ok := alterReadOnlyFrom(tokens); ok {
 		s.AST = alter
 	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {

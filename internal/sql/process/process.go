@@ -8,6 +8,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -99,12 +100,15 @@ func (p *Process) SetTimeouts(t Timeouts) {
 	p.timeouts = t
 }
 
-// CheckTimeouts interrupts a SELECT that is past @@max_execution_time, and returns the
+// CheckTimeouts interrupts a SELECT that is past its hint or @@max_execution_time, and returns the
 // timeouts that are the caller's to enforce.
 func (p *Process) CheckTimeouts() Timeouts {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if limit := p.timeouts.Query; limit > 0 && p.statement != nil && time.Since(p.since) > limit {
+	if p.statement == nil {
+		return p.timeouts
+	}
+	if limit := cmp.Or(p.statement.Hints.TimeLimit, p.timeouts.Query); limit > 0 && time.Since(p.since) > limit {
 		if _, selects := p.statement.AST.(sqlparser.SelectStatement); selects {
 			p.cancel(sqlerr.TimedOut.New("Query execution was interrupted, maximum statement execution time exceeded"))
 		}

@@ -189,6 +189,13 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	if req.statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
+	if hints := req.statement.Hints.Variables; len(hints) > 0 {
+		before, err := s.vars.Hint(hints)
+		defer s.vars.Swap(before)
+		if err != nil {
+			return err
+		}
+	}
 	switch ast := req.statement.AST.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *parse.Show:
 		return s.queries.runQuery(ctx, req, out)

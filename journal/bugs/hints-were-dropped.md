@@ -1,0 +1,8 @@
+# SET_VAR and MAX_EXECUTION_TIME hints were dropped without a word
+
+A `GROUP_CONCAT` was cut short in spite of its hint, and a `DELETE` emptied its table in spite of `SET_VAR(sql_safe_updates = 1)`.
+
+- **Cause.** The lexer took a hint for a comment.
+- **Fix.** The parser keeps these two hints. The session sets the variables for the one statement, under the rules of `SET`, and then puts their values back.
+- **Test.** The scenarios about it in `sql/wire/testdata/hints.txt`.
+- **What remains.** The statements inside a procedure, a trigger or a view have no text of their own, and their hints are still comments.
