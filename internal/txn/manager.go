@@ -22,6 +22,7 @@ type Manager struct {
 	appending atomic.Bool   // a commit may have its time, and not yet be in recent
 	barriers  atomic.Uint64 // how often Barrier has been called
 	schema    atomic.Pointer[schemaCache]
+	onRelease atomic.Pointer[func(context.Context) error]
 
 	uploads uploadPool
 	holds   *holds // shared with the Managers of its past
@@ -131,6 +132,17 @@ func (t *Txn) run(ctx context.Context, work func(*Txn) error) (base.Commit, erro
 		}
 		return base.Commit{}, err
 	}
+}
+
+// OnRelease sets what PrepareRelease does.
+func (m *Manager) OnRelease(save func(context.Context) error) { m.onRelease.Store(&save) }
+
+// PrepareRelease lets the layer above commit what it has kept only in memory, before the database is closed cleanly.
+func (m *Manager) PrepareRelease(ctx context.Context) error {
+	if save := m.onRelease.Load(); save != nil {
+		return (*save)(ctx)
+	}
+	return nil
 }
 
 // latest returns the newest state, all of whose commits are in m.recent.

@@ -35,6 +35,7 @@ type Counter struct {
 	m      *txn.Manager
 	prefix []byte
 	spawn  func(func(context.Context))
+	loaded uint64 // what last was at first
 
 	mu         sync.Mutex
 	last       uint64 // the highest number handed out or seen
@@ -65,6 +66,7 @@ func Load(ctx context.Context, m *txn.Manager, prefix []byte, after uint64, spaw
 		c.covered = binary.BigEndian.Uint64(it.Key()[len(prefix):])
 	}
 	c.last = max(after, c.covered)
+	c.loaded = c.last
 	return c, it.Err()
 }
 
@@ -160,6 +162,22 @@ func (c *Counter) startCompactingLocked(limit uint64) {
 			c.covered, c.stride = ahead, stride
 		}
 	})
+}
+
+// Save commits a mark for the last number that was handed out, if that is above every mark, as it is after
+// a rollback. It is for a database that is about to close, whose next owner would give that number out again.
+func (c *Counter) Save(ctx context.Context) error {
+	c.mu.Lock()
+	last, covered := c.last, c.covered
+	c.mu.Unlock()
+	if last <= covered || last == c.loaded {
+		return nil
+	}
+	stored, err := Load(ctx, c.m, c.prefix, 0, nil)
+	if err == nil && stored.covered < last {
+		_, err = c.compact(ctx, last)
+	}
+	return err
 }
 
 // compact sets a mark and deletes those below it, unless the counter has been

@@ -30,6 +30,18 @@ func (d *Database) counter(ctx context.Context, def catalog.Counter) (*sequence.
 	return c.(*sequence.Counter), nil
 }
 
+// saveCounters keeps the next owner from giving out AUTO_INCREMENT numbers again that this one gave to rows which were rolled back.
+func (d *Database) saveCounters(ctx context.Context) error {
+	for id, c := range d.counters.Range {
+		if id == catalog.ID(0) { // no client sees the IDs of tables
+			continue
+		} else if err := c.(*sequence.Counter).Save(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // newID returns an ID that is never returned again if tx commits.
 func (d *Database) newID(ctx context.Context, tx *txn.Txn) (catalog.ID, error) {
 	ids, err := d.counter(ctx, catalog.Counter{})

@@ -96,6 +96,7 @@ func NewDatabase(name string, m *txn.Manager) *Database {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.jobs.tuning = defaultTuning
 	m.CacheSchema(catalog.Schema)
+	m.OnRelease(d.saveCounters)
 	m.DB().SetNamer(NewNamer())
 	d.spawn(d.reapLeftovers)
 	return d

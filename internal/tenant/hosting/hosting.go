@@ -176,6 +176,9 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 		log.Warn("database stopped", "err", opened.Err())
 		opened.Abort()
 	case <-ctx.Done():
+		if err := d.prepareRelease(); err != nil {
+			log.Warn("counters not saved before closing", "err", err)
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
 		defer cancel()
 		if err := opened.Close(ctx); err != nil {
@@ -183,6 +186,13 @@ func (n *Node) keep(ctx context.Context, id base.DatabaseID, d *database) {
 			opened.Abort()
 		}
 	}
+}
+
+// prepareRelease has a short limit, as clients wait for the next owner meanwhile.
+func (d *database) prepareRelease() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	return d.manager.PrepareRelease(ctx)
 }
 
 // releaseWhenIdle uses a timer, not a goroutine, until stop is called.
