@@ -333,7 +333,7 @@ func (c column) keys() (primary, unique, leads, anywhere bool) {
 			continue
 		}
 		alone := ix.Unique && len(ix.Parts) == 1
-		if i == 0 && indexRank(def, ix) <= couldBePrimary {
+		if i == 0 && catalog.IndexRank(def, ix) <= catalog.CouldBePrimary {
 			primary = true
 		} else if ix.Parts[0].Column == c.ID {
 			unique, leads = unique || alone, leads || !alone

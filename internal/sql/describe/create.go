@@ -112,40 +112,9 @@ func (c column) declaredDefault(ctx *sql.Context) (string, error) {
 	return text, err
 }
 
-// MySQL lists a table's indexes by these ranks, and otherwise in the order that they were made.
-const (
-	isPrimary = iota
-	couldBePrimary
-	uniqueOnPrefix
-	uniqueWithNulls
-	uniqueOnPrefixWithNulls
-	notUnique
-)
-
-func indexRank(def *catalog.Table, ix catalog.Index) int {
-	prefixed, nullable := false, false
-	for _, part := range ix.Parts {
-		c := def.Columns[def.ColumnWithID(part.Column)]
-		prefixed, nullable = prefixed || part.Prefix > 0, nullable || c.Nullable || c.Virtual
-	}
-	switch {
-	case ix.Name == catalog.PrimaryName:
-		return isPrimary
-	case !ix.Unique:
-		return notUnique
-	case prefixed && nullable:
-		return uniqueOnPrefixWithNulls
-	case nullable:
-		return uniqueWithNulls
-	case prefixed:
-		return uniqueOnPrefix
-	}
-	return couldBePrimary
-}
-
 func indexesInOrder(def *catalog.Table) []catalog.Index {
 	all := slices.DeleteFunc(slices.Clone(def.Indexes), func(ix catalog.Index) bool { return len(ix.Parts) == 0 })
-	slices.SortStableFunc(all, func(a, b catalog.Index) int { return indexRank(def, a) - indexRank(def, b) })
+	slices.SortStableFunc(all, func(a, b catalog.Index) int { return catalog.IndexRank(def, a) - catalog.IndexRank(def, b) })
 	return all
 }
 

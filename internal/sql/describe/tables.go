@@ -112,7 +112,7 @@ var statistics = &listing{
 			size, _, err = o.Table.Size(o.in.ctx)
 		}
 		for _, ix := range indexesInOrder(def) {
-			unique, nonUnique := indexRank(def, ix) != notUnique, 1
+			unique, nonUnique := catalog.IndexRank(def, ix) != catalog.NotUnique, 1
 			if unique {
 				nonUnique = 0
 			}
@@ -128,7 +128,7 @@ var statistics = &listing{
 }
 
 func uniqueIndexes(def *catalog.Table) []catalog.Index {
-	return slices.DeleteFunc(indexesInOrder(def), func(ix catalog.Index) bool { return indexRank(def, ix) == notUnique })
+	return slices.DeleteFunc(indexesInOrder(def), func(ix catalog.Index) bool { return catalog.IndexRank(def, ix) == catalog.NotUnique })
 }
 
 var tableConstraints = &listing{
@@ -138,7 +138,7 @@ var tableConstraints = &listing{
 			rows = append(rows, row{theCatalog, o.in.name, name, o.in.name, o.name, kind, yesOrNo(enforced)})
 		}
 		for _, ix := range uniqueIndexes(def) {
-			add(ix.Name, choose(indexRank(def, ix) == isPrimary, "PRIMARY KEY", "UNIQUE"), true)
+			add(ix.Name, choose(catalog.IndexRank(def, ix) == catalog.IsPrimary, "PRIMARY KEY", "UNIQUE"), true)
 		}
 		for _, key := range foreignKeysInOrder(def) {
 			add(key.Name, "FOREIGN KEY", true)

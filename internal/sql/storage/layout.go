@@ -30,6 +30,7 @@ type layout struct {
 
 	primary                          *index
 	secondaries                      []*index
+	byRank                           []*index // the secondaries, in the order in which a write looks for a duplicate
 	guardKey                         []byte
 	bounds                           map[int]bounds // by column, for those that have any
 	shared                           bool           // with the previous release: see portable.go
@@ -65,6 +66,9 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 			l.secondaries = append(l.secondaries, ix)
 		}
 	}
+	l.byRank = slices.SortedStableFunc(slices.Values(l.secondaries), func(a, b *index) int {
+		return catalog.IndexRank(def, *a.def) - catalog.IndexRank(def, *b.def)
+	})
 	l.addDecoders()
 	l.describe()
 	return l, nil

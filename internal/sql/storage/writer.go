@@ -184,7 +184,7 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 		}
 	}
 	all := before == nil || r == nil || w.primary.differs(ctx, before, r)
-	for _, ix := range w.secondaries {
+	for _, ix := range w.byRank {
 		if !all && !ix.differs(ctx, before, r) {
 			continue
 		}
