@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -21,6 +23,7 @@ import (
 // derivation is where one goroutine's rows get their large values from, and send their entries to.
 type derivation struct {
 	ctx      *sql.Context
+	asWriter *sql.Context // for a build that rewrites no row: unlike ctx, it has the statement's time zone and sql_mode
 	blobs    row.Blobs
 	uploader row.Uploader
 	emit     func(job.Entry)
@@ -31,7 +34,7 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 	if b.reshaper == nil {
 		r, err := b.to.decodeWhole(d.ctx, nil, stored.Value, d.blobs)
 		if err == nil {
-			err = b.admit(d.ctx, r)
+			err = b.admitUnchanged(d, stored.Value, r)
 		}
 		if err != nil {
 			return err
@@ -55,6 +58,30 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 		locator = sortkey.AppendUint(nil, uint64(rowNumber))
 	}
 	return d.emitRow(b.to, r, locator, stored.Value.Blobs())
+}
+
+// admitUnchanged judges a row that is not rewritten as a write of it by the statement's session
+// would be judged. inUTC is the row as its index entries are made from it.
+func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row) (err error) {
+	r := inUTC
+	if b.evaluatesChecks() && zone.Of(d.asWriter) != nil {
+		if r, err = b.to.decodeWhole(d.asWriter, b.to.zone(d.asWriter), stored, d.blobs); err != nil {
+			return err
+		}
+	}
+	for _, ix := range b.targets {
+		for _, p := range ix.parts {
+			if !b.to.schema[p.ordinal].Virtual {
+				continue
+			}
+			env := &expr.Env{Ctx: d.asWriter}
+			_, err := b.to.generateIn(env, inUTC.Copy(), []int{p.ordinal}, 0)
+			if err = cmp.Or(err, expr.StrictError(env)); err != nil {
+				return err
+			}
+		}
+	}
+	return b.admit(d.asWriter, r)
 }
 
 // emitRow emits a row and all its index entries. locator is for a table with no primary key.
@@ -103,12 +130,12 @@ func (b *build) needsSession() bool {
 
 // mapper returns derive, for a job.
 func (b *build) mapper(statement *sql.Context) job.Mapper {
-	newContext := statement.WithContext
+	newContext, settings := statement.WithContext, conversionSettingsOf(statement)
 	switch {
 	case b.reshaper == nil: // an index must not depend on the settings of who builds it
 		newContext = func(ctx context.Context) *sql.Context { return sql.NewContext(ctx) }
 	case !b.needsSession():
-		newContext = conversionSettingsOf(statement).newContext
+		newContext = settings.newContext
 	}
 	return func(ctx context.Context, batch job.Batch, emit func(int, job.Entry)) (err error) {
 		// Functions panic on all sorts of arguments, and the session recovers only its own goroutine.
@@ -118,7 +145,10 @@ func (b *build) mapper(statement *sql.Context) job.Mapper {
 			}
 		}()
 		var i int
-		d := derivation{newContext(ctx), BlobSource(b.db.m.DB().ReadBlob), batch.Uploads, func(e job.Entry) { emit(i, e) }}
+		d := derivation{ctx: newContext(ctx), blobs: BlobSource(b.db.m.DB().ReadBlob), uploader: batch.Uploads, emit: func(e job.Entry) { emit(i, e) }}
+		if b.reshaper == nil {
+			d.asWriter = settings.newContext(ctx)
+		}
 		for ; i < len(batch.Rows) && err == nil; i++ {
 			err = b.derive(d, batch.Rows[i], int(batch.Before)+i+1)
 		}
@@ -141,6 +171,9 @@ func conversionSettingsOf(ctx *sql.Context) conversionSettings {
 
 // newContext returns a context with those settings, for one goroutine.
 func (s conversionSettings) newContext(ctx context.Context) *sql.Context {
+	if s.zone != nil {
+		s.zone = new(*s.zone) // it notes what it has shown
+	}
 	worker := sql.NewContext(ctx, sql.WithSession(zonedSession{sql.NewBaseSession(), s.zone}))
 	worker.SetSessionVariable(worker, sql.SqlModeSessionVar, s.SQLMode)
 	worker.SetSessionVariable(worker, "time_zone", s.TimeZone)

@@ -80,12 +80,27 @@ func (s *reshaper) compute(env *expr.Env, r sql.Row, rowNumber int) (err error) 
 			case s.sources[i] < 0 && !c.AutoIncrement:
 				err = s.to.initialize(env, r, i, rowNumber)
 			}
+			if bad := expr.StrictError(env); bad != nil && s.computesAnew(i) {
+				misfit = bad
+			}
 			if err = cmp.Or(err, misfit); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// computesAnew reports whether the statement gives a column values that it did not have, which must be good enough for a
+// write. Those that are only computed again are not judged, so that a lenient write cannot keep a table from being rebuilt.
+func (s *reshaper) computesAnew(ordinal int) bool {
+	c, source := s.to.def.Columns[ordinal], s.sources[ordinal]
+	if c.Generated != "" && !keeps(s.to.def, c) {
+		return false
+	} else if source < 0 || s.from.def.Columns[source].Generated != c.Generated || !keeps(s.from.def, s.from.def.Columns[source]) {
+		return true
+	}
+	return slices.ContainsFunc(ordinalsReadBy(s.to.bound.Load().generated[ordinal]), func(i int) bool { return s.converts[i] })
 }
 
 // evaluatedDefaults returns, by ordinal, the defaults of new columns that are not constants.
@@ -163,8 +178,12 @@ func (b *build) admit(ctx *sql.Context, r sql.Row) error {
 			return errNullInUse.New("Invalid use of NULL value in column '%s'", c.Name)
 		}
 	}
-	if !b.checksRows || len(b.to.def.Checks) == 0 {
+	if !b.evaluatesChecks() {
 		return nil
 	}
-	return b.to.evalChecksIn(&expr.Env{Ctx: ctx}, r)
+	env := &expr.Env{Ctx: ctx}
+	err := b.to.evalChecksIn(env, r)
+	return cmp.Or(err, expr.StrictError(env))
 }
+
+func (b *build) evaluatesChecks() bool { return b.checksRows && len(b.to.def.Checks) > 0 }
