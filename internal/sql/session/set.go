@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // assignment is one part of a SET, with its value worked out.
@@ -114,6 +115,10 @@ func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 	switch words := strings.ToLower(fmt.Sprint(x.value)); x.name {
 	case "names":
 		return []assignment{with("character_set_client", x.value), with("character_set_connection", x.value), with("character_set_results", x.value)}, nil
+	case "time_zone": // an older node that is sent the variable knows only the exact name
+		if location, _ := zone.Parse(fmt.Sprint(x.value)); location != nil {
+			x.value = location.String()
+		}
 	case "charset":
 		ofDatabase, err := ctx.GetSessionVariable(ctx, "character_set_database")
 		return []assignment{with("character_set_client", x.value), with("character_set_results", x.value), with("character_set_connection", ofDatabase)}, err

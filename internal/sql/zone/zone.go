@@ -20,7 +20,7 @@ func init() { time.Local = time.UTC }
 
 var locations sync.Map // by name. Only those that exist are kept, so there are few.
 
-// Parse returns the location that a value of time_zone names, or nil if that is UTC.
+// Parse returns the location that a value of time_zone names in any case, or nil if that is UTC.
 func Parse(name string) (*time.Location, error) {
 	if strings.EqualFold(name, "SYSTEM") || strings.EqualFold(name, "UTC") || name == "+00:00" {
 		return nil, nil
@@ -33,6 +33,11 @@ func Parse(name string) (*time.Location, error) {
 		return time.FixedZone(name, int(offset/time.Second)), nil
 	}
 	location, err := time.LoadLocation(name)
+	if spelled := Spelled(name); err != nil && spelled != name {
+		if location, err := Parse(spelled); err == nil {
+			return location, nil
+		}
+	}
 	if err != nil || name == "" || name == "Local" || strings.Contains(name, ".") || strings.Contains(name, "//") {
 		return nil, sqlerr.UnknownTimeZone.New("Unknown or incorrect time zone: '%.100s'", name)
 	}
@@ -73,6 +78,11 @@ var firstPass, secondPass = time.FixedZone("UTC", 0), time.FixedZone("UTC", 0)
 // Pass reports whether Show gave t as a time that is shown twice, and if so whether for the second time.
 func Pass(t time.Time) (second, known bool) {
 	return t.Location() == secondPass, t.Location() == firstPass || t.Location() == secondPass
+}
+
+// OtherPass reports whether Show gave one reading for the first time that the clocks showed it, and the other for the second.
+func OtherPass(a, b time.Time) bool {
+	return a.Location() == firstPass && b.Location() == secondPass || a.Location() == secondPass && b.Location() == firstPass
 }
 
 func (z *Zone) offset(instant time.Time) time.Duration {
