@@ -16,6 +16,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // kind is the Go type in which go-mysql-server holds the values of a column.
@@ -178,7 +180,7 @@ func (k kind) fromBytes(ctx context.Context, b []byte) (any, error) {
 
 // Same reports whether two values of one column are stored alike. That is
 // stricter than comparing equal: 'a' is not 'A'. It fetches no blob, so it may
-// deny that a large value is the same as a copy of it.
+// deny that a large value is the same as a copy of it: see SameContents.
 func Same(ctx context.Context, a, b any) bool {
 	if a == nil || b == nil {
 		return a == nil && b == nil
@@ -188,9 +190,30 @@ func Same(ctx context.Context, a, b any) bool {
 	}
 	if k, x := toNumber(a); k != unknown && k.isNumber() {
 		other, y := toNumber(b)
-		return k == other && x == y
+		return k == other && x == y && (k != kindTime || !zone.OtherPass(a.(time.Time), b.(time.Time)))
 	}
 	x, errX := toBytes(ctx, a)
 	y, errY := toBytes(ctx, b)
 	return errX == nil && errY == nil && bytes.Equal(x, y)
+}
+
+// IsLarge reports whether a value is in a blob.
+func IsLarge(v any) bool { return asLarge(v) != nil }
+
+// SameContents is Same, but fetches a blob if the other value is just as long.
+func SameContents(ctx context.Context, a, b any) (bool, error) {
+	if !IsLarge(a) {
+		a, b = b, a
+	}
+	if same := Same(ctx, a, b); same || !IsLarge(a) || b == nil {
+		return same, nil
+	} else if IsLarge(b) && asLarge(b).ref.Bytes != asLarge(a).ref.Bytes {
+		return false, nil
+	}
+	y, err := toBytes(ctx, b)
+	if err != nil || int64(len(y)) != asLarge(a).ref.Bytes {
+		return false, err
+	}
+	x, err := toBytes(ctx, a)
+	return err == nil && bytes.Equal(x, y), err
 }

@@ -226,7 +226,13 @@ func (e *edit) insert(p *pending) (inserted bool, _ error) {
 		if err := e.delete(existing); err != nil || r.deleted == deleted && r.Ignore {
 			return false, err
 		}
-		if r.replacesInPlace && !e.differ(existing.Values, p.row) {
+		if !r.replacesInPlace {
+			continue
+		}
+		differs, err := e.differ(existing.Values, p.row)
+		if err != nil {
+			return false, err
+		} else if !differs {
 			r.deleted = deleted // MySQL counts once a row that is overwritten with its like
 		}
 	}

@@ -126,7 +126,10 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	r.matched++
 	stamped := false
 	if e.fires(false, plan.Update) {
-		stamped = e.differ(old.Values, values)
+		var err error
+		if stamped, err = e.differ(old.Values, values); err != nil {
+			return err
+		}
 		if stamped { // the triggers see the new time, and may overrule it
 			e.rows.Stamp(old.Values, values, e.Set)
 		}
@@ -143,7 +146,10 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	if err := e.showUnlessCounted(old, values); err != nil {
 		return err
 	}
-	if !e.differ(old.Values, values) {
+	differs, err := e.differ(old.Values, values)
+	if err != nil {
+		return err
+	} else if !differs {
 		copy(values, old.Values)
 		return e.fireAfter(plan.Update, old.Values, values)
 	}
@@ -160,14 +166,24 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	return e.fireAfter(plan.Update, old.Values, values)
 }
 
-// differ compares exactly, so that a change from 'a' to 'A' is one.
-func (e *edit) differ(a, b sql.Row) bool {
+// differ compares exactly, so that a change from 'a' to 'A' is one. It fetches large values only if all else is the same.
+func (e *edit) differ(a, b sql.Row) (bool, error) {
+	var large []int
 	for i := range e.columns {
-		if e.columns[i].Generated == "" && !row.Same(e.run.ctx, a[i], b[i]) {
-			return true
+		switch {
+		case e.columns[i].Generated != "" || row.Same(e.run.ctx, a[i], b[i]):
+		case row.IsLarge(a[i]) || row.IsLarge(b[i]):
+			large = append(large, i)
+		default:
+			return true, nil
 		}
 	}
-	return false
+	for _, i := range large {
+		if same, err := row.SameContents(e.run.ctx, a[i], b[i]); !same {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 func (e *edit) applyDelete(p *pending) error {
