@@ -31,6 +31,8 @@ const (
 // block is a query block: one SELECT, without its subqueries. It runs in this order:
 //
 //	FROM, WHERE, GROUP BY, HAVING, windows, the select list, DISTINCT, ORDER BY, LIMIT
+//
+// But a select list that has effects runs last, if it can: see splitAroundSort.
 type block struct {
 	clause   clause // that is being bound
 	nesting  int
@@ -83,7 +85,11 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	for _, window := range q.windows {
 		window.Input, node = node, window
 	}
-	rel := relation{node: project(node, q.assignments(false)), from: s}
+	beforeSort, afterLimit := q.assignments(false), []plan.Assignment(nil)
+	if !ast.QueryOpts.Distinct && (len(order) > 0 || ast.Limit != nil) {
+		beforeSort, afterLimit = q.splitAroundSort(order)
+	}
+	rel := relation{node: project(node, beforeSort), from: s}
 	for _, it := range q.items {
 		rel.columns = append(rel.columns, it.column)
 	}
@@ -96,7 +102,54 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		rel.node = distinct
 	}
 	rel.node, rel.limit = b.limit(s, sorted(rel.node, order), ast.Limit)
+	rel.node = project(rel.node, afterLimit)
 	return rel
+}
+
+// splitAroundSort holds back a select list that has effects, such as @rank := @rank + 1, so that they happen
+// only for the rows that are returned, and in their order. What the sort reads is computed first. If that, or
+// HAVING, uses a variable which the statement assigns, nothing is held back, as the items may rely on each other.
+func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []plan.Assignment) {
+	all := q.assignments(false)
+	if !slices.ContainsFunc(all, func(a plan.Assignment) bool { return expr.Volatile(a.Value) }) {
+		return all, nil
+	}
+	var needed plan.ColumnSet
+	var computedFirst []expr.Expr
+	need := func(e expr.Expr) { needed, computedFirst = needed.Union(plan.Reads(e)), append(computedFirst, e) }
+	for _, key := range order {
+		need(key.Value)
+	}
+	for _, a := range q.assignments(true) {
+		need(a.Value)
+	}
+	for _, a := range slices.Backward(all) {
+		if needed.Has(a.ID) {
+			need(a.Value)
+		}
+	}
+	if slices.ContainsFunc(computedFirst, usesAssignedVariable) {
+		return all, nil
+	}
+	for _, a := range all {
+		if needed.Has(a.ID) {
+			beforeSort = append(beforeSort, a)
+		} else {
+			afterLimit = append(afterLimit, a)
+		}
+	}
+	return beforeSort, afterLimit
+}
+
+// usesAssignedVariable takes any volatile subquery for one that does.
+func usesAssignedVariable(e expr.Expr) bool {
+	return expr.Contains(e, func(e expr.Expr) bool {
+		switch e.(type) {
+		case *expr.UserVariable, *expr.AssignVariable, *plan.Subquery:
+			return expr.Volatile(e)
+		}
+		return false
+	})
 }
 
 // where takes a clause that may be nil.

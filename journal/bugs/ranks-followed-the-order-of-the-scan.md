@@ -1,0 +1,7 @@
+# A counter in a select list numbered the rows before they were sorted
+
+`SELECT @r := @r + 1 ... ORDER BY score` ranked in the order of the scan, and `SELECT @job := id ... LIMIT 1` left another row's ID in the variable.
+
+- **Cause.** The binder put the select list below the sort and the limit.
+- **Fix.** A list that has effects is computed after both, except for what the sort reads. If the sort or `HAVING` uses an assigned variable, or there is a `DISTINCT`, the list stays where it was. MySQL promises no order there.
+- **Test.** The scenarios about it in `sql/wire/testdata/uservariables.txt`.
