@@ -19,3 +19,5 @@ func LimitEarlyChunks(bytes int64) (undo func()) {
 	defaultTuning.limits.EarlyBytes = bytes
 	return func() { defaultTuning = saved }
 }
+
+var IsPortable = isPortable

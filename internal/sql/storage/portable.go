@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/bind"
@@ -28,6 +29,7 @@ type kind = string
 const (
 	kindInteger kind = "i"
 	kindDecimal kind = "n"
+	kindResult  kind = "r" // a decimal that is computed. If it is zero, the previous release may print a minus sign.
 	kindText    kind = "s" // in utf8mb4
 	kindBytes   kind = "b"
 	kindDate    kind = "d" // DATE or DATETIME
@@ -48,12 +50,12 @@ var portableSignatures = func() map[string][]signature {
 	byName := make(map[string][]signature)
 	for _, row := range [][3]string{
 		{"+ - * abs", "i+", kindInteger},
-		{"+ - * abs", "[in]+", kindDecimal},
+		{"+ - * abs", "[inr]+", kindResult},
 		{"div %", "ii", kindInteger},
-		{"= != <> < <= > >=", "[in][in]|dd", kindInteger},
+		{"= != <> < <= > >=", "[inr][inr]|dd", kindInteger},
 		{"= != <>", "ss", kindInteger},
 		{"and or not", "i+", kindInteger},
-		{"isnull", "[insbdj]", kindInteger},
+		{"isnull", "[inrsbdj]", kindInteger},
 		{"length", "[sb]", kindInteger},
 		{"char_length crc32", "s", kindInteger},
 		{"year month day dayofmonth", "d", kindInteger},
@@ -74,9 +76,11 @@ var portableSignatures = func() map[string][]signature {
 		{"ifnull coalesce nullif", "[i0]+", kindInteger},
 		{"ifnull coalesce nullif", "[s0]+", kindText},
 		{"ifnull coalesce", "[in0]+", kindDecimal},
+		{"ifnull coalesce", "[inr0]+", kindResult},
 		{"if case", "(i[i0])+[i0]?", kindInteger},
 		{"if case", "(i[s0])+[s0]?", kindText},
 		{"if case", "(i[in0])+[in0]?", kindDecimal},
+		{"if case", "(i[inr0])+[inr0]?", kindResult},
 	} {
 		for name := range strings.FieldsSeq(row[0]) {
 			byName[name] = append(byName[name], signature{regexp.MustCompile("^(" + row[1] + ")$"), row[2]})
@@ -86,7 +90,7 @@ var portableSignatures = func() map[string][]signature {
 }()
 
 // storableKinds has, for the kind of a generated column, the kinds that its expression may have.
-var storableKinds = map[kind]string{kindInteger: "in", kindDecimal: "in", kindText: "sin", kindBytes: "bs", kindDate: "d"}
+var storableKinds = map[kind]string{kindInteger: "inr", kindDecimal: "inr", kindText: "sin", kindBytes: "bs", kindDate: "d"}
 
 var plainJSONPath = regexp.MustCompile(`^\$(\.[A-Za-z_]\w*|\."[\w -]+"|\[\d+\])*$`)
 
@@ -117,6 +121,8 @@ func (p portability) column(ordinal int) kind {
 		return kindOther
 	} else if c.Generated == "" {
 		return declared
+	} else if t, err := c.Type.SQL(); err != nil || t.Type() == sqltypes.Char { // the previous release keeps its trailing spaces
+		return kindOther
 	}
 	p.ofColumn[ordinal] = kindOther
 	ast, err := bind.ParseExpression(c.Generated)
@@ -162,6 +168,9 @@ func (p portability) kindOf(e sqlparser.Expr) kind {
 		}
 	}
 	name, operands := asCall(e)
+	if slices.Contains([]string{"=", "!=", "<>", "nullif"}, name) && len(p.collationsIn(e)) > 1 { // which this release may refuse to compare
+		return kindOther
+	}
 	var kinds strings.Builder
 	for _, operand := range operands {
 		kinds.WriteString(p.kindOf(operand))
@@ -172,6 +181,20 @@ func (p portability) kindOf(e sqlparser.Expr) kind {
 		}
 	}
 	return kindOther
+}
+
+// collationsIn returns the collations of the columns that an expression names.
+func (p portability) collationsIn(e sqlparser.Expr) map[string]bool {
+	found := map[string]bool{}
+	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if name, ok := node.(*sqlparser.ColName); ok && name != nil {
+			if i := p.table.ColumnNamed(name.Name.String()); i >= 0 && kindOfType(p.table.Columns[i].Type) == kindText {
+				found[p.table.Columns[i].Type.Collation] = true
+			}
+		}
+		return true, nil
+	}, e)
+	return found
 }
 
 func kindOfLiteral(e *sqlparser.SQLVal) kind {
