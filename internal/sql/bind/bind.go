@@ -146,7 +146,18 @@ func newBinder(ctx *sql.Context, catalog Catalog, options Options) (*binder, *sc
 // Statement binds a query, a write or a TRUNCATE. The caller deals with a query's INTO.
 func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, options Options) (_ *plan.Statement, err error) {
 	defer sqlerr.Catch(&err)
-	b, top := newBinder(ctx, catalog, options)
+	const mostWidenings = 4 // each follows one more assignment from variable to variable
+	for widenings := 0; ; widenings++ {
+		b, top := newBinder(ctx, catalog, options)
+		b.statement(top, ast)
+		if widenings == mostWidenings || !b.build.WidenVariables() {
+			return b.out, nil
+		}
+		options.Builder = b.build
+	}
+}
+
+func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 	switch ast := ast.(type) {
 	case sqlparser.SelectStatement:
 		b.selectStatement(top, ast)
@@ -168,7 +179,6 @@ func Statement(ctx *sql.Context, catalog Catalog, ast sqlparser.Statement, optio
 			b.need(sql.PrivilegeType_Select, source.database, source.table)
 		}
 	}
-	return b.out, nil
 }
 
 func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
@@ -177,7 +187,7 @@ func (b *binder) selectStatement(top *scope, ast sqlparser.SelectStatement) {
 	if ast.GetInto() == nil {
 		rel = b.shown(rel)
 	}
-	b.out.Root, b.out.Results = rel.node, resultsOf(rel.columns)
+	b.out.Root, b.out.Results, b.out.Limit = rel.node, resultsOf(rel.columns), rel.limit
 	if countsFoundRows(ast) {
 		b.out.CountsFoundRows = rel.limit
 	}

@@ -124,7 +124,7 @@ func (b *binder) upsert(outer *scope, w *plan.Write, t *target, assignments sqlp
 		return nil
 	}
 	for _, assignment := range assignments {
-		b.set(s, w, t, columnNamed(t.row.alone(), assignment.Name).ordinal, assignment.Expr)
+		b.set(s, t, columnNamed(t.row.alone(), assignment.Name).ordinal, assignment.Expr)
 	}
 	if slices.ContainsFunc(t.Set, func(set plan.Set) bool { return set.Value != nil && t.isReadBy(set.Value) }) {
 		fail(errTargetIsRead.New("You can't specify target table '%s' for update in FROM clause", t.Alias))

@@ -4,8 +4,10 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 )
 
@@ -35,6 +37,11 @@ func (b *binder) jsonRows(s *scope, table *source, spec *sqlparser.JSONTableSpec
 			ID: c.ID, Name: name, Type: c.T, Path: def.Opts.Path,
 			Ordinality: bool(def.Type.Autoincrement), Exists: def.Opts.Exists,
 			FailOnEmpty: def.Opts.ErrorOnEmpty, FailOnError: def.Opts.ErrorOnError,
+		}
+		described.Bounds.Unsigned = bool(def.Type.Unsigned)
+		if types.IsFloat(c.T) && def.Type.Scale != nil {
+			described.Bounds.Digits, described.Bounds.Places = lengthOf(def.Type.Length, 0), lengthOf(def.Type.Scale, 0)
+			c.Padding = expr.Padding{Fixed: true, Places: min(described.Bounds.Places, types.DecimalTypeMaxScale)}
 		}
 		if def.Opts.ValOnEmpty != nil {
 			described.OnEmpty = b.constant(s, def.Opts.ValOnEmpty)

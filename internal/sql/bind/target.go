@@ -150,16 +150,11 @@ func (b *binder) value(s *scope, t *target, ordinal int, ast sqlparser.Expr) exp
 }
 
 // set binds one assignment of an UPDATE or an upsert.
-func (b *binder) set(s *scope, w *plan.Write, t *target, ordinal int, ast sqlparser.Expr) {
+func (b *binder) set(s *scope, t *target, ordinal int, ast sqlparser.Expr) {
 	value := b.value(s, t, ordinal, ast)
 	if !t.isGenerated(ordinal) {
 		t.Set = append(t.Set, plan.Set{Ordinal: ordinal, Value: value})
 	}
-	sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		call, ok := node.(*sqlparser.FuncExpr)
-		w.SetsInsertID = w.SetsInsertID || ok && call.Name.EqualString("last_insert_id") && len(call.Exprs) > 0
-		return true, nil
-	}, ast)
 }
 
 // defaultOf binds DEFAULT(column).

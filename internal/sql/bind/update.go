@@ -33,7 +33,7 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 			t = b.target(c.source, plan.Update, sql.PrivilegeType_Update)
 			targets[c.source] = t
 		}
-		b.set(outer.inner(t.within(visible)), w, t, c.ordinal, assignment.Expr)
+		b.set(outer.inner(t.within(visible)), t, c.ordinal, assignment.Expr)
 	}
 	for _, found := range visible.sources {
 		if found.scan != nil && !found.past {

@@ -194,7 +194,7 @@ func (b *binder) frameBound(s *scope, ast *sqlparser.FrameBound, byRange bool, o
 		key = b.build.Cast(key, types.MustCreateDecimalType(21, 0), "RANGE")
 	}
 	moved := b.scalar(s, &sqlparser.BinaryExpr{Left: ready(key), Operator: operator, Right: ast.Expr})
-	comparison := must(b.build.Compare(expr.Less, key, moved)).(*expr.Comparison)
+	comparison := must(b.build.CompareExactly(expr.Less, key, moved))
 	bound.Key, bound.Value, bound.Order = comparison.Left, comparison.Right, comparison.Order
 	return bound
 }

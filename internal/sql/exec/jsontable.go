@@ -70,6 +70,12 @@ func (c *compiler) jsonRows(def *plan.JSONRows) jsonRows {
 }
 
 func documentOf(x *execution, v any) (any, error) {
+	if raw, ok := v.([]byte); ok {
+		v = string(raw)
+	}
+	if text, ok := v.(string); ok && !expr.IsJSONText(text) {
+		return nil, sql.ErrInvalidJSONText.New(1, "json_table", text)
+	}
 	v = row.KeepIntegers(v)
 	doc, err := json.GetJSONFromWrapperOrCoercibleString(x.Ctx, v, "json_table", 1)
 	if text, ok := v.(string); ok && err != nil {
@@ -140,7 +146,7 @@ func (c *jsonColumn) fallBack(x *execution, e expr.Expr) (any, error) {
 	return c.convert(x, v)
 }
 
-func (c *jsonColumn) convert(x *execution, v any) (_ any, err error) {
+func (c *jsonColumn) convert(x *execution, v any) (any, error) {
 	if types.IsJSON(c.Type) {
 		return types.JSONDocument{Val: v}, nil
 	}
@@ -148,18 +154,11 @@ func (c *jsonColumn) convert(x *execution, v any) (_ any, err error) {
 	switch v.(type) {
 	case []any, map[string]any:
 		return nil, errNotJSONScalar.New("Can't store an array or an object in the scalar column '%s' of JSON_TABLE", c.Name)
-	case bool, float64:
-		if types.IsText(c.Type) {
-			v, err = types.JSONDocument{Val: v}.JSONString()
-		}
 	}
-	convert := c.Type.Convert
-	if number, ok := c.Type.(sql.RoundingNumberType); ok {
-		convert = number.ConvertRound
-	}
-	converted, inRange, invalid := convert(x.Ctx, v)
-	if err != nil || invalid != nil || inRange != sql.InRange {
+	v, err := expr.StoreScalar(x.Env, v, c.Type)
+	v, fits := c.Bounds.Apply(v)
+	if err != nil || !fits {
 		return nil, sql.ErrInvalidJSONText.New(1, "JSON_TABLE", "Invalid value.")
 	}
-	return converted, nil
+	return v, nil
 }

@@ -124,6 +124,7 @@ func limitOf(x *execution, n *plan.Limit) (start, end int64, err error) {
 
 func (c *compiler) limit(n *plan.Limit, below plan.ColumnSet) operator {
 	counts, enough := n == c.statement.CountsFoundRows, &stop{"LIMIT"}
+	outermost := n == c.statement.Limit
 	c.limited = !counts
 	input := c.compile(n.Input, below)
 	return func(x *execution, yield func() error) error {
@@ -144,7 +145,7 @@ func (c *compiler) limit(n *plan.Limit, below plan.ColumnSet) operator {
 			}
 			return nil
 		})
-		if counts {
+		if counts || outermost {
 			x.FoundRows = seen
 		}
 		return enough.caught(err)

@@ -86,6 +86,34 @@ func AsComputed(e Expr) Expr {
 	return &computed
 }
 
+// withoutDocuments is for CASE and BETWEEN, which in MySQL do not compare documents as = and IN do.
+// They read a document as a number if there is a number among the operands, and otherwise as its text.
+func withoutDocuments(operands ...Expr) []Expr {
+	var to sql.Type = stringType(sql.Collation_utf8mb4_bin, unbounded)
+	if some(operands, kindFloat.is) {
+		to = types.Float64
+	} else if some(operands, kind.isNumber) {
+		to = anyDecimal() // which tells apart the IDs that a double does not
+	}
+	for i, e := range operands {
+		if kindOf(e.Type()) == kindJSON {
+			c := coerce(e, to)
+			c.f = documentAsScalar
+			operands[i] = c
+		}
+	}
+	return operands
+}
+
+// documentAsScalar does not warn of a document that is no number, just as no other comparison of documents does.
+// A warning would fail a strict write, or not, by whether its plan happened to reach that row.
+var documentAsScalar = &Function{Name: "cast", Eval: func(a *Arguments) any {
+	if kindOf(a.call.t) == kindText {
+		return a.Text(0)
+	}
+	return a.at(0).convert(nil, a.call.t)
+}}
+
 func isHeldAsInteger(t sql.Type) bool {
 	k := kindOf(t)
 	return k.isInteger() || k.hasMembers() || k == kindNull || isHexadecimal(t)
@@ -154,7 +182,7 @@ func (in domain) admit(e Expr, beside sql.Type) Expr {
 	t := e.Type()
 	switch k := kindOf(t); {
 	case in == asDocuments && k != kindJSON:
-		return apply(toMember, types.JSON, e)
+		return asMember(e)
 	case in == asDates && !k.hasDate():
 		return apply(comparedDate(beside, isConstant(e)), types.DatetimeMaxPrecision, e)
 	case in == asSpans && k != kindSpan:

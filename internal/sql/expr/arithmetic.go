@@ -50,8 +50,19 @@ func numeric(e Expr) Expr {
 	return coerce(e, types.Float64)
 }
 
+// textAsDecimal is for DIV, which keeps all the digits of a string.
+func textAsDecimal(e Expr) Expr {
+	if k := kindOf(e.Type()); k == kindText || k == kindJSON || isBinaryString(e) {
+		return coerce(e, anyDecimal())
+	}
+	return e
+}
+
 // Arithmetic returns left op right.
 func (b *Builder) Arithmetic(op Operator, left, right Expr) Expr {
+	if op == DivideInt {
+		left, right = textAsDecimal(left), textAsDecimal(right)
+	}
 	left, right = numeric(left), numeric(right)
 	l, r := kindOf(left.Type()), kindOf(right.Type())
 	a := &arithmetic{op: op, left: left, right: right, in: kindSigned, t: types.Int64}

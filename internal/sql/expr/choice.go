@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -32,7 +33,8 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 		return share(AsComputed(subject), func(subject Expr) (_ Expr, err error) {
 			tests = slices.Clone(tests)
 			for i := range tests {
-				if tests[i], err = b.Compare(Equal, subject, tests[i]); err != nil {
+				pair := withoutDocuments(subject, tests[i])
+				if tests[i], err = b.Compare(Equal, pair[0], pair[1]); err != nil {
 					return nil, err
 				}
 			}
@@ -251,10 +253,15 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 		if some(args, kindJSON.is) {
 			t = stringType(b.derive(args...).collation, unbounded)
 		}
-		compared := t
-		// Strings beside a date are compared as dates, though the result is a string.
+		compared, shown := t, t
+		// Strings beside a date are compared as dates. The result is a string, spelled as the widest of the dates is.
 		if kindOf(t).isString() && some(args, kind.hasDate) {
-			compared = types.DatetimeMaxPrecision
+			compared, shown = types.DatetimeMaxPrecision, types.Date
+			if some(args, kindMoment.is) {
+				digits, _ := b.digitsOf(args...)
+				shown = momentType(digits)
+			}
+			t = stringType(collationOf(t), max(widthOf(&Literal{T: t}), widthOf(&Literal{T: shown})))
 		}
 		order := OrderOf(compared)
 		c := apply(&Function{Name: name, Eval: func(a *Arguments) any {
@@ -273,6 +280,9 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 					}
 				}
 				best, bestKey = v, key
+			}
+			if date, ok := bestKey.(time.Time); ok && compared != t && !isZeroDate(date) {
+				return value{roundMoment(date, shown), shown}.text()
 			}
 			return best
 		}}, t, args...)

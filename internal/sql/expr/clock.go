@@ -106,7 +106,7 @@ func fromUnixTime(a *Arguments) any {
 	if len(a.values) == 1 {
 		return clock
 	}
-	return formatMoment(a.Text(1), clock, clockOf(clock))
+	return formatMoment(a.Text(1), fieldsOf(clock), clockOf(clock))
 }
 
 func convertZone(a *Arguments) any {

@@ -90,7 +90,7 @@ func (c *concatenation) Bytes() int64 { return 2*cellBytes + int64(cap(c.text)) 
 
 func settleDocument(_ *Builder, a *Aggregate) {
 	last := len(a.Args) - 1
-	a.T, a.Args[last] = types.JSON, apply(toMember, types.JSON, a.Args[last])
+	a.T, a.Args[last] = types.JSON, asMember(a.Args[last])
 }
 
 // collection is JSON_ARRAYAGG or JSON_OBJECTAGG.
@@ -118,6 +118,9 @@ func (c *collection) Add(env *Env, args []any) error {
 		return errNullKey
 	}
 	key, err := Text(env, args[0], c.of.Args[0].Type())
+	if err == nil {
+		err = checkUnicode(key)
+	}
 	if c.object == nil || c.shared {
 		previous := c.object
 		c.object, c.shared = make(map[string]any, len(previous)), false

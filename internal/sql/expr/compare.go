@@ -55,6 +55,15 @@ func (b *Builder) Compare(op Op, left, right Expr) (Expr, error) {
 	if fixed := compareFixed(op, left, right); fixed != nil {
 		return fixed, nil
 	}
+	comparison, err := b.CompareExactly(op, left, right)
+	if err != nil {
+		return nil, err
+	}
+	return comparison, nil
+}
+
+// CompareExactly is Compare without the tolerance for numbers that have fixed places.
+func (b *Builder) CompareExactly(op Op, left, right Expr) (*Comparison, error) {
 	operands := []Expr{left, right}
 	order, err := b.align(op, operands)
 	if err != nil {

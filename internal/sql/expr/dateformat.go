@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
@@ -23,16 +24,34 @@ var (
 const dateSpecifiers, clockSpecifiers = "abcDdejMmUuVvWwXxYy", "fHhIiklprSsT"
 
 func formatDate(a *Arguments) any {
-	if t, ok := a.anyDate(0); ok {
-		return formatMoment(a.Text(1), t, clockOf(t))
+	if d, ok := a.incompleteDate(0); ok {
+		return formatMoment(a.Text(1), func(specifier byte) string { return d.field(a, specifier) }, d.clock)
+	} else if t, ok := a.anyDate(0); ok {
+		return formatMoment(a.Text(1), fieldsOf(t), clockOf(t))
 	}
 	return nil
+}
+
+func fieldsOf(t time.Time) func(specifier byte) string {
+	return func(specifier byte) string { return dateField(specifier, t) }
+}
+
+// field is dateField. It refuses those of weeks and of days of the year, for which MySQL gives numbers that mean nothing.
+func (d incompleteDate) field(a *Arguments, specifier byte) string {
+	switch {
+	case !strings.ContainsRune("YybcMmDde", rune(specifier)):
+		a.Fail(sqlerr.Unsupported.New("%%%c is not supported for a date with a zero month or day", specifier))
+		return ""
+	case d.month == 0 && strings.ContainsRune("bcMm", rune(specifier)), d.day == 0 && strings.ContainsRune("Dde", rune(specifier)):
+		return dateField(specifier, types.ZeroTime)
+	}
+	return dateField(specifier, time.Date(d.year, time.Month(max(d.month, 1)), max(d.day, 1), 0, 0, 0, 0, time.UTC))
 }
 
 // formatSpan is TIME_FORMAT, whose hours may be more than a day's.
 func formatSpan(a *Arguments) any {
 	span, ok := a.span(0)
-	text, printable := formatMoment(a.Text(1), types.ZeroTime, span.Abs()).(string)
+	text, printable := formatMoment(a.Text(1), fieldsOf(types.ZeroTime), span.Abs()).(string)
 	if !ok || !printable {
 		return nil
 	} else if span < 0 {
@@ -42,7 +61,7 @@ func formatSpan(a *Arguments) any {
 }
 
 // formatMoment returns nil if the layout is empty, or asks the zero date what it cannot tell.
-func formatMoment(layout string, date time.Time, clock time.Duration) any {
+func formatMoment(layout string, dateField func(specifier byte) string, clock time.Duration) any {
 	if layout = shorthand.Replace(layout); layout == "" {
 		return nil
 	}
@@ -54,7 +73,7 @@ func formatMoment(layout string, date time.Time, clock time.Duration) any {
 			i++
 			if !strings.ContainsRune(dateSpecifiers, rune(layout[i])) {
 				text.WriteString(clockField(layout[i], clock))
-			} else if field := dateField(layout[i], date); field != "" {
+			} else if field := dateField(layout[i]); field != "" {
 				text.WriteString(field)
 			} else {
 				return nil

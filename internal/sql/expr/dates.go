@@ -70,9 +70,9 @@ var dateFunctions = []*Function{
 	datePart("dayofyear", false), datePart("dayofweek", false), datePart("weekday", false), datePart("weekofyear", false),
 	datePart("to_days", false), datePart("to_seconds", false),
 	spanPart("hour"), spanPart("minute"), spanPart("second"), spanPart("microsecond"), spanPart("time_to_sec"),
-	{"monthname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) any { return t.Month().String() })},
+	{"monthname", "d", ReturnsText(9), MayBeNull, nil, ofMonth(func(t time.Time) any { return t.Month().String() })},
 	{"dayname", "d", ReturnsText(9), MayBeNull, nil, ofDate(func(t time.Time) any { return t.Weekday().String() })},
-	{"last_day", "d", toDate, MayBeNull, nil, ofDate(func(t time.Time) any { return lastDay(t) })},
+	{"last_day", "d", toDate, MayBeNull, nil, ofMonth(func(t time.Time) any { return lastDay(t) })},
 	{"week", "d[i", toInt64, MayBeNull, nil, func(a *Arguments) any { return week(a, false) }},
 	{"yearweek", "d[i", toInt64, MayBeNull, nil, func(a *Arguments) any { return week(a, true) }},
 	{"date", "d", toDate, MayBeNull, nil, toResultType},
@@ -134,13 +134,28 @@ func ofDate(part func(time.Time) any) func(*Arguments) any {
 	}
 }
 
-// datePart is NULL for the zero date, unless that has the part, which is then 0.
+// ofMonth is ofDate for a function that does not need the day, which may therefore be 0.
+func ofMonth(part func(time.Time) any) func(*Arguments) any {
+	ofOthers := ofDate(part)
+	return func(a *Arguments) any {
+		if d, ok := a.incompleteDate(0); ok && d.month > 0 {
+			return part(time.Date(d.year, time.Month(d.month), 1, 0, 0, 0, 0, time.UTC))
+		}
+		return ofOthers(a)
+	}
+}
+
+// datePart is NULL for the zero date and for an incomplete one, unless those have the part.
 func datePart(names string, inZeroDate bool) *Function {
 	part := dateParts[strings.Fields(names)[0]]
 	ofOthers := ofDate(func(t time.Time) any { return int64(part(t)) })
 	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) any {
 		if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
 			return int64(0)
+		} else if inZeroDate && r.zeroPart {
+			if d, ok := a.incompleteDate(0); ok {
+				return int64(d.part(a.call.name()))
+			}
 		}
 		return ofOthers(a)
 	}}

@@ -142,9 +142,11 @@ func wholeOf(d *apd.Decimal) (_ integer, fits bool) {
 	return integer{d.Negative, d.Coeff.Uint64()}, true
 }
 
+// These bound what parseDecimal keeps.
+const mostDigits, mostExponent = 2 * workingDigits, 330
+
 // parseDecimal reads what cutNumber has found. It goes no further than a double does, either way.
 func parseDecimal(text string) *apd.Decimal {
-	const mostDigits, mostExponent = 2 * workingDigits, 330
 	mantissa, exponent := text, 0
 	if i := strings.IndexAny(text, "eE"); i >= 0 {
 		written, _ := strconv.ParseInt(text[i+1:], 10, 32) // the nearest, if it is out of range

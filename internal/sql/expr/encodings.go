@@ -69,6 +69,7 @@ var encodingFunctions = []*Function{
 	{"uncompressed_length", "s", toInt64, 0, nil, func(a *Arguments) any { return uncompressedLength(a.raw(0)) }},
 	{"random_bytes", "i", returnsBytes(1024), Varies, nil, randomBytes},
 	{"uuid", "", ReturnsText(36), Varies, nil, func(a *Arguments) any { return uuid.Must(uuid.NewRandomFromReader(a.Env.random())).String() }},
+	{"uuid_short", "", Returns(types.Uint64), Varies, nil, shortUUID},
 	{"is_uuid", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(uuidSpelling.MatchString(a.Text(0))) }},
 	{"inet_aton", "s", Returns(types.Uint64), MayBeNull, nil, inetAton},
 	{"inet_ntoa", "i", ReturnsText(15), MayBeNull, nil, inetNtoa},

@@ -59,7 +59,9 @@ type Env struct {
 
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult
-	// FoundRows is the count that SQL_CALC_FOUND_ROWS asked for, and Examined that of the rows which scans have yielded.
+	// SetInsertID says that LAST_INSERT_ID(x) has been called, so that the reply is to carry x.
+	SetInsertID bool
+	// FoundRows is the count of the rows that the outermost LIMIT has seen, and Examined that of the rows which scans have yielded.
 	FoundRows, Examined int64
 
 	state        map[any]any

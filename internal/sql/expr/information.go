@@ -21,7 +21,6 @@ var informationFunctions = []*Function{
 	fromLibrary("connection_id", "", Returns(types.Uint64), ReadsSession),
 	fromLibrary("found_rows", "", toInt64, ReadsSession),
 	fromLibrary("row_count", "", toInt64, ReadsSession),
-	fromLibrary("last_insert_uuid", "", ReturnsText(36), ReadsSession),
 	{Name: "last_insert_id", Operands: "[i", Traits: ReadsSession, Result: builtBy("BIGINT UNSIGNED", func(b *Builder, args []Expr) (Expr, error) {
 		return b.build([]*Function{getLastInsertID, setLastInsertID}[len(args)], args...)
 	})},
@@ -35,8 +34,17 @@ var informationFunctions = []*Function{
 
 var (
 	getLastInsertID = fromLibrary("last_insert_id", "", Returns(types.Uint64), ReadsSession)
-	setLastInsertID = fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies|ActsAsSession)
+	setLastInsertID = notingInsertID(fromLibrary("last_insert_id", "i", Returns(types.Uint64), ReadsSession|Varies|ActsAsSession))
 )
+
+func notingInsertID(f *Function) *Function {
+	eval := f.Eval
+	f.Eval = func(a *Arguments) any {
+		a.Env.SetInsertID = true
+		return eval(a)
+	}
+	return f
+}
 
 // aboutType is a function whose result is known once its argument has been bound.
 func aboutType(name string, describe func(Expr) any) *Function {

@@ -215,7 +215,14 @@ func extractUnits(a *Arguments, wanted []unit) any {
 	t, x := types.ZeroTime, a.at(0)
 	var span time.Duration
 	var ok bool
-	if wanted[len(wanted)-1].isOfDays() || a.hasDate(0) || strings.Count(x.spelled(), "-") == 2 && x.moment(a.Env).ok {
+	datePart := func(name string) int { return dateParts[name](t) }
+	d, incomplete := incompleteDate{}, false
+	if wanted[len(wanted)-1].isOfDays() && !strings.EqualFold(wanted[0].name, "week") {
+		d, incomplete = a.incompleteDate(0)
+	}
+	if incomplete {
+		t, ok, datePart = time.Time{}, true, d.part
+	} else if wanted[len(wanted)-1].isOfDays() || a.hasDate(0) || strings.Count(x.spelled(), "-") == 2 && x.moment(a.Env).ok {
 		t, ok = a.anyDate(0)
 		span = clockOf(t)
 	} else {
@@ -234,7 +241,7 @@ func extractUnits(a *Arguments, wanted []unit) any {
 		if !u.isOfDays() {
 			n += spanParts[name](span)
 		} else if !isZeroDate(t) {
-			n += int64(dateParts[name](t))
+			n += int64(datePart(name))
 		}
 	}
 	if span < 0 {

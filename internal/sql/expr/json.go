@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"encoding/json"
 	"math"
 	"strings"
 	"unicode/utf8"
@@ -17,7 +16,15 @@ import (
 )
 
 var (
-	toJSON   = Returns(types.JSON)
+	// toJSON is the Result of a function that makes a document, of which any argument marked x becomes a member.
+	toJSON = Result{"JSON", func(d *draft) sql.Type {
+		for i, letter := range d.letters {
+			if letter == 'x' {
+				d.args[i] = conditionAsBoolean(d.args[i])
+			}
+		}
+		return types.JSON
+	}}
 	jsonText = Result{"text", func(*draft) sql.Type { return stringType(sql.Collation_utf8mb4_bin, unbounded) }}
 
 	// toMember makes a document of a value, and toDocument also parses a string.
@@ -82,7 +89,27 @@ func (a *Arguments) document(i int) any {
 	return doc
 }
 
-func (a *Arguments) member(i int) any { return a.at(i).member(IsCondition(a.call.args[i])) }
+// conditionAsBoolean makes a condition true or false, and not 1 or 0, in a document. That is settled
+// as the call is built, because the optimiser may later put a condition in the place of a column.
+func conditionAsBoolean(e Expr) Expr {
+	if !IsCondition(e) {
+		return e
+	}
+	return apply(toBoolean, types.JSON, e).printedAs("%s")
+}
+
+var toBoolean = &Function{Name: "as_json_boolean", Eval: func(a *Arguments) any { return types.JSONDocument{Val: isTrue(a.values[0])} }}
+
+// asMember returns e as a document of its own. A string is not parsed.
+func asMember(e Expr) Expr { return apply(toMember, types.JSON, conditionAsBoolean(e)) }
+
+func (a *Arguments) member(i int) any {
+	member := a.at(i).member()
+	if text, ok := member.(string); ok {
+		a.Fail(checkUnicode(text))
+	}
+	return member
+}
 
 // made returns a document that a function has made, unless it is too large or too deep.
 func (a *Arguments) made(doc any) any {
@@ -170,7 +197,9 @@ func jsonObject(a *Arguments) any {
 		if a.values[i] == nil {
 			return a.Fail(errNullKey)
 		}
-		object[a.Text(i)] = a.member(i + 1)
+		key := a.Text(i)
+		a.Fail(checkUnicode(key))
+		object[key] = a.member(i + 1)
 	}
 	return a.made(object)
 }
@@ -298,7 +327,12 @@ func jsonType(a *Arguments) any {
 
 func jsonValid(a *Arguments) any {
 	text, isText := asString(a.values[0])
-	return truthOf(kindOf(a.at(0).t) == kindJSON || isText && json.Valid(asBytes(text)))
+	if k := kindOf(a.at(0).t); k == kindJSON || !isText {
+		return truthOf(k == kindJSON)
+	}
+	_, ok, err := parseDocument(a.Env, text)
+	a.Fail(err)
+	return truthOf(ok)
 }
 
 func jsonQuote(a *Arguments) any {

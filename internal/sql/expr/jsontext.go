@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -41,9 +43,43 @@ func parsedBytes(text string) int64 {
 	return 3*int64(len(text)) + 4*cellBytes*(count(",")+count("[")+count(":")) + 12*cellBytes*count("{")
 }
 
+// IsJSONText is json.Valid, but refuses what is not Unicode, for which Go's parser would silently put U+FFFD.
+func IsJSONText(text string) bool {
+	if !json.Valid(asBytes(text)) || !utf8.ValidString(text) {
+		return false
+	}
+	const escapeBytes = len(`\u0000`)
+	escaped := func(text string) rune { // or 0, if text begins with no such escape
+		if !strings.HasPrefix(text, `\u`) {
+			return 0
+		}
+		unit, _ := strconv.ParseUint(text[len(`\u`):escapeBytes], 16, 16)
+		return rune(unit)
+	}
+	for i := strings.IndexByte(text, '\\'); i >= 0; i = strings.IndexByte(text, '\\') {
+		switch first := escaped(text[i:]); {
+		case !utf16.IsSurrogate(first):
+			text = text[i+len(`\n`):]
+		case utf16.DecodeRune(first, escaped(text[i+escapeBytes:])) == utf8.RuneError:
+			return false
+		default:
+			text = text[i+2*escapeBytes:]
+		}
+	}
+	return true
+}
+
+// checkUnicode refuses a string that no document can hold.
+func checkUnicode(text string) error {
+	if utf8.ValidString(text) {
+		return nil
+	}
+	return sqlerr.Code{Number: 1300, State: "HY000"}.New("Invalid utf8mb4 character string: '%.32X'", text)
+}
+
 // parseDocument returns false if text is not JSON.
 func parseDocument(env *Env, text string) (doc any, ok bool, err error) {
-	if !json.Valid(asBytes(text)) {
+	if !IsJSONText(text) {
 		return nil, false, nil
 	} else if err := env.afford(parsedBytes(text)); err != nil {
 		return nil, false, err
@@ -91,12 +127,10 @@ func isFinite(doc any) bool {
 }
 
 // member returns a value as a part of a document. A string is not parsed.
-func (x value) member(IsCondition bool) any {
+func (x value) member() any {
 	switch k := kindOf(x.t); {
 	case x.v == nil:
 		return nil
-	case IsCondition:
-		return isTrue(x.v)
 	case k == kindFloat:
 		if f := x.float(nil); f != math.Trunc(f) || math.Abs(f) >= 1<<53 {
 			return f

@@ -203,6 +203,9 @@ func widthOf(e Expr) int {
 	case kindNull:
 		return 0
 	case kindSigned, kindDecimal:
+		if t == longLiteral() { // it is shown with all the places that parseDecimal keeps
+			fraction = len(".") + mostExponent + mostDigits
+		}
 		return len("-") + max(wholeDigits(e), 1) + fraction
 	case kindUnsigned, kindYear, kindBit:
 		return wholeDigits(e)

@@ -127,7 +127,6 @@ var libraryFunctions = sync.OnceValue(func() []*Function {
 		fromLibrary("get_format", "ss", ReturnsText(32), 0),
 		fromLibrary("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
 		fromLibrary("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
-		fromLibrary("uuid_short", "", Returns(types.Uint64), Varies),
 		fromLibrary("gtid_subtract", "ss", ReturnsText(unbounded), 0),
 		fromLibrary("is_binary", "x", toInt64, truthValued|TakesNull),
 		fromLibrary("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),

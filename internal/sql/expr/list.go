@@ -158,7 +158,7 @@ type Between struct {
 
 // Between returns a *Between.
 func (b *Builder) Between(operand, low, high Expr) (Expr, error) {
-	operands := []Expr{operand, AsComputed(low), AsComputed(high)}
+	operands := withoutDocuments(operand, AsComputed(low), AsComputed(high))
 	for i := 1; i < len(operands) && isYearColumn(operand) && IsGiven(low) != IsGiven(high); i++ {
 		if IsGiven(operands[i]) { // each bound is read as a year by itself
 			operands[i] = apply(comparedYear, anyDecimal(), operands[i])

@@ -91,9 +91,39 @@ func Corrected(e Expr, to sql.Type) bool {
 	isFloat := func(e Expr) bool { return kindOf(e.Type()) == kindFloat }
 	hasMembers := func(e Expr) bool { return Contains(e, func(e Expr) bool { return kindOf(e.Type()).hasMembers() }) }
 	return kindOf(to) == kindJSON && isFloat(e) || Contains(e, func(e Expr) bool {
+		if c, ok := e.(*call); ok && c.isCorrected() {
+			return true
+		} else if a, ok := e.(*arithmetic); ok && a.op == DivideInt { // it read a string as a double
+			return slices.ContainsFunc(a.Children(), func(operand Expr) bool {
+				c, ok := operand.(*call)
+				return ok && c.f == coercion && c.t == anyDecimal()
+			})
+		}
 		if in, ok := e.(*InList); ok { // all constants that are no member were equal
 			return IsGiven(in.Operand) && slices.ContainsFunc(in.List, hasMembers)
 		}
 		return kindOf(e.Type()) == kindJSON && slices.ContainsFunc(e.Children(), isFloat) // a double of 16 digits became an integer
 	})
+}
+
+// isCorrected is the part of Corrected that goes by the function.
+func (c *call) isCorrected() bool {
+	switch c.name() {
+	case "greatest", "least": // a string that won was not spelled as a date
+		return kindOf(c.t).isString() && some(c.args, kind.hasDate)
+	case "year", "quarter", "month", "day", "monthname", "last_day", "date_format", "extract": // they were NULL for an incomplete date
+		return !kindOf(c.args[0].Type()).isTemporal()
+	case "json_valid": // it took text that is not Unicode
+		return kindOf(c.args[0].Type()).isString()
+	case "convert_tz": // it was NULL for a name in another case
+		return slices.ContainsFunc(c.args[1:], func(e Expr) bool {
+			l, ok := e.(*Literal)
+			name := ""
+			if ok {
+				name, _ = asString(l.Value)
+			}
+			return !ok || zone.Spelled(name) != name
+		})
+	}
+	return c.f == documentAsScalar
 }

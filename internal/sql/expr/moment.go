@@ -40,6 +40,32 @@ type reading struct {
 	trailing  bool // something else followed it
 	zeroPart  bool // it would be a date, but its month or its day is 0
 	badDay    bool // it would be a date, but its month has fewer days
+
+	incomplete *incompleteDate // as it was written, if it has a zeroPart
+}
+
+// incompleteDate has a month or a day that is 0. No column holds one, but some functions read its parts, in any sql_mode.
+type incompleteDate struct {
+	year, month, day int
+	clock            time.Duration
+}
+
+func (d incompleteDate) part(name string) int {
+	return map[string]int{"year": d.year, "quarter": (d.month + 2) / 3, "month": d.month, "day": d.day}[name]
+}
+
+// incompleteDate reads an argument, if it is such a date.
+func (a *Arguments) incompleteDate(i int) (incompleteDate, bool) {
+	if kindOf(a.at(i).t).isTemporal() {
+		return incompleteDate{}, false
+	}
+	r := a.at(i).moment(a.Env)
+	if r.incomplete == nil || kindOf(a.at(i).t).isNumber() && a.Float(i) < 101 { // MySQL takes no smaller number for a date
+		return incompleteDate{}, false
+	} else if r.trailing {
+		a.Env.warn(sqlerr.WrongValue.Number, "Truncated incorrect datetime value: '%.128s'", a.Text(i))
+	}
+	return *r.incomplete, true
 }
 
 func isZeroDate(t time.Time) bool { return t.Year() < 0 }
@@ -116,6 +142,9 @@ func parseMoment(text string, z *zone.Zone) reading {
 	if month, date := atoi(m[2]), atoi(m[3]); !r.ok && month <= 12 && date <= 31 {
 		_, hasClock := civil(year, 1, 1, atoi(m[4]), atoi(m[5]), atoi(m[6]))
 		r.zeroPart, r.badDay = hasClock && month*date == 0, hasClock && month*date > 0
+		if r.zeroPart {
+			r.incomplete = &incompleteDate{year, month, date, clockOf(r.Time) + fractionOf(m[7])}
+		}
 	}
 	r.Time = r.Add(fractionOf(m[7]))
 	if m[8] != "" {

@@ -88,8 +88,12 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 	if strings.Contains(flags, "m") {
 		pattern.WriteString("(?m)")
 	}
-	inSet := false
+	inSet, previous := false, ""
 	for _, token := range regexpToken.FindAllString(source, -1) {
+		if inSet && (token[0] == '[' && !strings.HasPrefix(token, "[:") || token == "&" && previous == "&") {
+			return sqlerr.Unsupported.New(`Not supported in a regular expression: a set within a set, or &&; for the character itself, write \[ or \&`)
+		}
+		previous = token
 		pattern.WriteString(s.translate(token, inSet))
 		inSet = inSet && token != "]" || !inSet && token[0] == '[' && classes[token] == ""
 	}

@@ -77,6 +77,8 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	x := value{v, from}
 	var misfit *Misfit
 	switch kindOf(to) {
+	case kindNull: // the column of a recursion that begins with a bare NULL has room for nothing else
+		v, misfit = nil, tooLong
 	case kindSigned, kindUnsigned:
 		v, misfit = x.storeInteger(to)
 	case kindDecimal:
@@ -106,6 +108,24 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 		return v, misfit
 	}
 	return v, err
+}
+
+// StoreScalar is Store for a member of a document that is neither an array nor an object.
+func StoreScalar(env *Env, member any, to sql.Type) (any, error) {
+	switch v := member.(type) {
+	case nil, string:
+		return Store(env, v, types.LongText, to)
+	case []byte:
+		return Store(env, v, types.LongBlob, to)
+	}
+	if k := kindOf(to); k == kindText || k == kindBytes {
+		return Store(env, string(appendJSON(nil, member, 0, false)), types.LongText, to)
+	} else if holds, ok := member.(bool); ok {
+		member = truthOf(holds)
+	} else if f, ok := member.(float64); ok && k == kindFloat {
+		return Store(env, f, types.Float64, to)
+	}
+	return Store(env, value{member, types.Null}.decimal(nil), anyDecimal(), to)
 }
 
 func fitsUnread(large sql.AnyWrapper, from, to sql.Type) bool {
@@ -299,7 +319,7 @@ var errInvalidDocument = sqlerr.Code{Number: 3140, State: "22032"}
 func (x value) storeDocument(env *Env) (any, error) {
 	text, isText := asString(x.v)
 	if !isText {
-		return types.JSONDocument{Val: x.member(false)}, nil
+		return types.JSONDocument{Val: x.member()}, nil
 	}
 	doc, ok, err := parseDocument(env, text)
 	if err == nil && !ok {

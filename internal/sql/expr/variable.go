@@ -14,7 +14,10 @@ import (
 
 // variableUse is what a statement does with a user variable. It is settled once the statement is bound.
 type variableUse struct {
-	assigned sql.Type // nil unless the statement assigns it
+	assigned sql.Type // by the latest assignment, or nil unless the statement assigns it
+	read     sql.Type // the type that the first read took from an assignment, or nil
+	later    []Expr   // the assignments that follow that read
+	widened  sql.Type // that holds them all, once WidenVariables has found that the read's type does not
 }
 
 func (b *Builder) useOf(name string) *variableUse {
@@ -42,7 +45,8 @@ func (b *Builder) UserVariable(name string) (Expr, error) {
 	use := b.useOf(name)
 	switch {
 	case use.assigned != nil && kindOf(use.assigned) != kindNull:
-		t = use.assigned
+		t = cmp.Or(use.widened, use.assigned)
+		use.read = cmp.Or(use.read, b.variableType(t))
 	case v == nil || t == nil:
 		t = types.Null
 	}
@@ -101,8 +105,34 @@ type AssignVariable struct {
 // AssignVariable returns @name := v.
 func (b *Builder) AssignVariable(name string, v Expr) (Expr, error) {
 	name = strings.ToLower(name)
-	b.useOf(name).assigned = v.Type()
-	return &AssignVariable{name, v, b.variableType(v.Type())}, nil
+	use, assignment := b.useOf(name), &AssignVariable{name, v, b.variableType(v.Type())}
+	use.assigned = v.Type()
+	if use.read != nil && kindOf(v.Type()) != kindNull {
+		use.later = append(use.later, assignment)
+	}
+	return assignment, nil
+}
+
+// WidenVariables reports whether a statement that has been bound must be bound again, by the same Builder. That is
+// so if it starts a variable as one type of number, reads it, and goes on to assign what that type does not hold.
+func (b *Builder) WidenVariables() bool {
+	again := false
+	for _, use := range b.variables {
+		if use.read == nil || !kindOf(use.read).isNumber() {
+			continue
+		}
+		common := b.variableType(b.commonType(append(use.later, &UserVariable{t: use.read, use: use})))
+		// Places are added only once, as @x := @x * 1.5 would ask for more each time.
+		if kindOf(common) != kindOf(use.read) || use.widened == nil && scaleOf(common) > scaleOf(use.read) {
+			use.widened, again = common, true
+		}
+	}
+	if again {
+		for _, use := range b.variables {
+			*use = variableUse{widened: use.widened}
+		}
+	}
+	return again
 }
 
 func (a *AssignVariable) Eval(env *Env) (any, error) {

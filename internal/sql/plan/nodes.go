@@ -194,10 +194,11 @@ type JSONRows struct {
 
 // JSONColumn is a column of a JSON_TABLE.
 type JSONColumn struct {
-	ID   expr.ColumnID
-	Name string
-	Type sql.Type
-	Path string
+	ID     expr.ColumnID
+	Name   string
+	Type   sql.Type
+	Bounds expr.Bounds
+	Path   string
 
 	Ordinality, Exists       bool
 	OnEmpty, OnError         expr.Expr // nil for NULL

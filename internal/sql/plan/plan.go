@@ -50,6 +50,8 @@ type Statement struct {
 
 	// CountsFoundRows is SQL_CALC_FOUND_ROWS. It is the Limit that is to go on counting.
 	CountsFoundRows *Limit
+	// Limit is that of the outermost query. FOUND_ROWS() includes the rows that its OFFSET skips.
+	Limit *Limit
 
 	// Estimates has the rows that the optimiser expects of each run of a node, for EXPLAIN.
 	Estimates map[Node]float64

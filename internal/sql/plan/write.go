@@ -45,7 +45,6 @@ type Write struct {
 	File     *File
 
 	KeepsInsertID bool // it goes through a view that hides the AUTO_INCREMENT column, so LAST_INSERT_ID() does not change
-	SetsInsertID  bool // an assignment calls LAST_INSERT_ID(x), whose value the client is then sent
 	Returning     []Assignment
 }
 

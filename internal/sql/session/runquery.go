@@ -79,10 +79,8 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	switch {
 	case err != nil && err != errEnoughRows:
 		return err
-	case q.CountsFoundRows != nil:
-		r.noteRows(-1, int64(env.FoundRows))
 	case selects != nil:
-		r.noteRows(-1, rows)
+		r.noteRows(-1, max(rows, env.FoundRows))
 	case len(q.Results) == 0:
 		out.addOK(env.OK)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 func TestAnswersOfAnotherReleaseAreNotTrusted(t *testing.T) {
@@ -45,15 +46,24 @@ func TestATableThatCannotBeBoundIsStillShown(t *testing.T) {
 func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 	before := version.OwnPlanner.Expressions()
 	for computed, corrected := range map[string]bool{
-		"v datetime as (s) virtual, key (v)":                     true,
-		"w text as (s + interval 1 day), key ((left(w, 9)))":     true,
-		"v int as ('x' in (e, 'y')) stored":                      true,
-		"v tinytext character set latin1 as (s) stored":          true,
-		"v json as (json_array(cast(s as double))) stored":       true,
-		"z int(5) zerofill, v char(5) as (z) stored":             true,
-		"v datetime as (s) stored, key (v)":                      false,
-		"v int as (e in ('x', 'y')) stored, w datetime as (s)":   false,
-		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))": false,
+		"z int(5) zerofill, v char(5) as (z) stored":                    true,
+		"v datetime as (s) virtual, key (v)":                            true,
+		"w text as (s + interval 1 day), key ((left(w, 9)))":            true,
+		"v int as ('x' in (e, 'y')) stored":                             true,
+		"v tinytext character set latin1 as (s) stored":                 true,
+		"v json as (json_array(cast(s as double))) stored":              true,
+		"v int as (s div 10) stored":                                    true,
+		"v int as (month(s)) stored":                                    true,
+		"v int as (json_valid(s)) stored":                               true,
+		"v text as (greatest(d, s)) stored":                             true,
+		"v int as (cast(s as json) between 1 and 2) stored":             true,
+		"v int as (case cast(s as json) when 'null' then 1 end) stored": true,
+		"v datetime as (convert_tz(d, 'UTC', 'asia/tokyo')) stored":     true,
+		"v datetime as (convert_tz(d, 'UTC', 'Asia/Tokyo')) stored":     false,
+		"v int as (month(d) div 2.5) stored":                            false,
+		"v datetime as (s) stored, key (v)":                             false,
+		"v int as (e in ('x', 'y')) stored, w datetime as (s)":          false,
+		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))":        false,
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
@@ -83,4 +93,24 @@ func TestAnIndexOnATimeOfTodayCanStillBeDropped(t *testing.T) {
 	f.expect("alter table t comment ''", "error 3102")
 	f.exec("alter table t drop key v", "delete from t")
 	f.verify()
+}
+
+// Release 0.1.0 keeps the trailing spaces of a generated CHAR, and may print a computed zero with a minus sign.
+func TestTablesOnWhichTheReleasesDisagreeAreNotShared(t *testing.T) {
+	for computed, shared := range map[string]bool{
+		"v char(41) as (concat(s, ' '))":               false,
+		"v varchar(30) as (price * n)":                 false,
+		"v varchar(30) as (concat(ifnull(-price, 0)))": false,
+		"v varchar(30) as (nullif(s, other))":          false,
+		"v varchar(41) as (concat(s, ' ', price))":     true,
+		"v decimal(9, 2) as (ifnull(price * n, 0))":    true,
+	} {
+		f := newFixture(t)
+		f.exec("create table t (s varchar(20), other varchar(20) collate utf8mb4_bin, price decimal(9, 2), n int, " + computed + " virtual, key (v))")
+		f.redescribe("t", func(table *catalog.Table) {
+			if storage.IsPortable(table) != shared {
+				t.Errorf("%s: want shared to be %t", computed, shared)
+			}
+		})
+	}
 }

@@ -65,7 +65,7 @@ func (r *run) report() {
 	}
 	if r.generated && !r.KeepsInsertID {
 		last.LastInsertId.Store(int64(r.insertID))
-	} else if r.SetsInsertID && r.matched > 0 {
+	} else if r.env.SetInsertID && r.Kind != plan.Delete {
 		ok.InsertID = uint64(last.LastInsertId.Load())
 	}
 	last.RowCount.Store(int64(ok.RowsAffected))

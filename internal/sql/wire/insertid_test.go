@@ -1,0 +1,22 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/varvedb/varve/internal/sql/wire"
+)
+
+// The reply to an INSERT that calls LAST_INSERT_ID(n) carries n, as does that to an UPDATE.
+func TestTheReplyToAnInsertCarriesLastInsertID(t *testing.T) {
+	c := newRig(t, wire.Config{}).dial("root@/d").must("create table counter (name varchar(9) primary key, n int)")
+	for want := int64(1); want <= 2; want++ {
+		result, err := c.ExecContext(t.Context(),
+			"insert into counter values ('invoice', last_insert_id(1)) on duplicate key update n = last_insert_id(n + 1)")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := result.LastInsertId(); got != want {
+			t.Errorf("the reply has the number %d, want %d", got, want)
+		}
+	}
+}
