@@ -16,3 +16,6 @@ A client of an earlier build's node forwards no ID, and is still known by name.
 
 **Tests.** `TestAQuietNodeTellsADroppedAccountFromTheNextOfItsName`, `TestResettingAConnectionDoesNotReviveADroppedAccount`,
 `TestAnOwnerThatHasNotHeardOfANewAccountServesIt` and `TestAnIdentityLastsAsLongAsItsAccountUnderEitherBuild`.
+
+`COMMIT` skips the check that begins every other statement, so on a quiet node a dropped account could still commit its open transaction. A commit that has written
+already refreshes the names, and now asks about the account as well. Test: `sql/wire` TestADroppedAccountCannotCommitOnAQuietNode.

@@ -277,7 +277,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req, s.origin), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
 	}
-	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name.
+	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.
 	if _, ends := req.statement.AST.(*parse.End); !ends {
 		if err := s.syncAccount(ctx); err != nil {
 			return nil, err
@@ -319,7 +319,11 @@ func (s *Session) syncAccount(ctx context.Context) error {
 		}
 	}
 	s.Kill()
-	return sqlerr.AccessDenied.New("Access denied for user '%s': the account has been dropped", s.Client().User)
+	return accountDropped(s.Client().User)
+}
+
+func accountDropped(user string) error {
+	return sqlerr.AccessDenied.New("Access denied for user '%s': the account has been dropped", user)
 }
 
 func (s *Session) newContext(ctx context.Context, req *request) *sql.Context {

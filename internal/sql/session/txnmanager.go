@@ -251,6 +251,9 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 		if err := tx.catalog.Confirm(tx.process.Context(), tx.main.database); err != nil {
 			return err
 		}
+		if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date
+			return accountDropped(tx.process.Client.User)
+		}
 		if err := tx.modes.CheckWritable(tx.main.database); err != nil {
 			return err
 		}

@@ -70,6 +70,22 @@ func TestAQuietNodeTellsADroppedAccountFromTheNextOfItsName(t *testing.T) {
 	}
 }
 
+func TestADroppedAccountCannotCommitOnAQuietNode(t *testing.T) {
+	for _, forwarded := range []bool{false, true} {
+		owner, home, other := threeNodes(t)
+		root := owner.dial("root@/").must("create database d", "create table d.t (id int)", "create user app", "grant all on d.* to app")
+		if !forwarded {
+			home = owner
+		}
+		leftover := home.dial("app@/d").must("begin", "insert into t values (1)")
+		other.dial("root@/").must("drop user app")
+		if got := leftover.run("commit"); got == "ok" {
+			t.Errorf("forwarded %v: the dropped account committed", forwarded)
+		}
+		root.expect("empty", "select * from d.t")
+	}
+}
+
 func TestResettingAConnectionDoesNotReviveADroppedAccount(t *testing.T) {
 	owner, _, other := threeNodes(t)
 	owner.dial("root@/").must("create database d", "create user admin", "grant all on *.* to admin with grant option")
