@@ -26,3 +26,38 @@ func TestInACopyAViewOrATriggerHasItsUsersPrivileges(t *testing.T) {
 	guest.run("insert into notes values (1)")
 	guest.expect("select * from first", "2")
 }
+
+// An account that makes dumps often has such privileges, besides those on its own database.
+func TestAGlobalPrivilegeOfTheDefinerDoesNotStopACopy(t *testing.T) {
+	p, _ := startTenants(t)
+	logIn(t, p, "ann", "shop").run(`create table notes (n int); create view noted as select n from notes;
+		create trigger adds before insert on notes for each row set new.n = new.n + 1`)
+	root := logIn(t, p, "root", "")
+	root.run("call varve.branch('shop', 'copy')")
+	for _, privilege := range []string{"process", "select"} {
+		root.run("grant " + privilege + " on *.* to ann")
+		root.run("delete from copy.notes; insert into copy.notes values (1)")
+		root.expect("select * from copy.noted", "2")
+	}
+}
+
+// Nothing checks a procedure's body when it is created, so it may ask for what its author never had.
+func TestInACopyATriggersProcedureGainsNoPrivileges(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	root.run(`create table secret (n int); insert into secret values (42); create table notes (n int); create table seen (n int);
+		create user eve; grant select, trigger on shop.notes to eve; grant insert on shop.seen to eve; grant create routine, execute on shop.* to eve`)
+	logIn(t, p, "eve", "shop").run(`create procedure note(pries int) begin
+			if pries then insert into seen select n from secret; else insert into seen values (0); end if;
+		end;
+		create trigger notices after insert on notes for each row call note(new.n)`)
+	root.run("call varve.branch('shop', 'copy')")
+	root.run("insert into copy.notes values (0)")
+	for _, change := range []string{"select 0", "revoke all, grant option from eve", "drop user eve"} {
+		root.run(change)
+		if err := root.try("insert into copy.notes values (1)"); err == nil || !strings.Contains(err.Error(), "1142") {
+			t.Errorf("after %s: %v", change, err)
+		}
+	}
+	root.expect("select group_concat(n) from copy.seen", "0")
+}

@@ -9,10 +9,16 @@ Copies are the difficulty. Grants belong to a database's name, so in a branch th
 the definer has none would not do either: after `DROP USER`, a trigger would run with the privileges of whoever fired it. So a view or a trigger records the name that its database had,
 from the cluster version `DefinersGrants` on, and the fallback applies only under another name.
 
+The first form of the fallback had two faults. Any global privilege of the definer, such as `PROCESS`, turned it off, and so stopped the views and the writes of every branch. Now only the one
+that the view or the trigger cannot do without counts. And a procedure that the trigger called ran with root's privileges in the copy, although nothing had ever checked its body. It is now
+also held to the definer's grants on the original name. If those are gone, as after a rename, the write fails with 1142 until the definer is granted its privileges on the copy.
+
 What remains:
 
-- One that was made by an earlier build has no such record, so it falls back if its definer has no privilege left in the database. One of release 0.1.0 has no definer, and is not checked.
-- In a copy, a trigger whose definer was shut out of the source runs again, with the privileges of whoever fires it.
+- One that was made by an earlier build has no such record, so it falls back if its definer has no privilege left in the database, and so do the procedures that it calls, unless the definer has been dropped.
+  One of release 0.1.0 has no definer, and is not checked.
+- In a copy, a trigger whose definer was shut out of the source runs its own statements again, with the privileges of whoever fires it.
 - In a copy, an account that may use only the view or the trigger's table is refused until the definer is granted its privileges there.
 
-Tests: `sql/wire` definers.txt, "a view stops when its definer loses a privilege" and the two after it; `server` TestInACopyAViewOrATriggerHasItsUsersPrivileges.
+Tests: `sql/wire` definers.txt, "a view stops when its definer loses a privilege" and the two after it; `server` TestInACopyAViewOrATriggerHasItsUsersPrivileges,
+TestAGlobalPrivilegeOfTheDefinerDoesNotStopACopy and TestInACopyATriggersProcedureGainsNoPrivileges.

@@ -42,6 +42,11 @@ type Scope struct {
 	confinedTo     string          // the database of the trigger or procedure
 	inTrigger      bool            // the statement is in the body of a trigger
 	triggerDefiner catalog.Account // of the innermost trigger; zero if release 0.1.0 created that
+
+	// A trigger in a copy may have its user's privileges in place of its definer's. Its own body was checked when it
+	// was created, but the procedures that it calls were not. So they may do only what the definer may in the original.
+	limitOfCalls plan.Definer // set while such a trigger runs
+	limit        plan.Definer // set while a procedure that it has called runs
 }
 
 // NewChecker returns a checker for a client that has logged in.
@@ -52,6 +57,9 @@ func NewChecker(grants *mysql_db.MySQLDb, own *account.Principal, client sql.Cli
 // EnterProcedure confines the session to a procedure's database. It returns the scope to Restore afterwards.
 func (c *Checker) EnterProcedure(database string) (outer Scope) {
 	outer = c.scope
+	if c.scope.inTrigger {
+		c.scope.limit = c.scope.limitOfCalls
+	}
 	c.scope.confinedTo, c.scope.inTrigger = database, false
 	return outer
 }
@@ -61,6 +69,7 @@ func (c *Checker) EnterProcedure(database string) (outer Scope) {
 func (c *Checker) EnterTrigger(database string, definer catalog.Account) (outer Scope) {
 	outer = c.scope
 	c.scope.confinedTo, c.scope.inTrigger, c.scope.triggerDefiner = database, true, definer
+	c.scope.limitOfCalls, c.scope.limit = plan.Definer{}, plan.Definer{}
 	return outer
 }
 
@@ -151,6 +160,9 @@ func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
 			if err := c.CheckVisible(ctx, p.Database, p.Table); err != nil {
 				return err
 			}
+			if limit := c.scope.limit; limit != (plan.Definer{}) && holds(c.Privileges(ctx), p) {
+				return sqlerr.TableDenied.New("%s command denied to the trigger's definer, '%s', for table '%s'", p.Type, limit.User, p.Table)
+			}
 			if p.Table == "" {
 				return sqlerr.DatabaseDenied.New("Access denied for user '%s' to database '%s'; that needs the %s privilege on all of it", c.Actor().User, p.Database, p.Type)
 			}
@@ -178,7 +190,7 @@ func (c *Checker) authorizeViewDefiner(ctx *sql.Context, p plan.Privilege) error
 		return nil
 	}
 	defer c.Restore(c.scope)
-	switch acts, err := c.actAsDefiner(p.Definer, p.Database); {
+	switch acts, err := c.actAsDefiner(p.Definer, p.Database, p.Type); {
 	case err != nil:
 		return err
 	case !acts:
@@ -195,7 +207,11 @@ func (c *Checker) ActAsTriggerDefiner(ctx *sql.Context, table, madeIn string, ne
 	if c.unchecked() {
 		return nil
 	}
-	if acts, err := c.actAsDefiner(plan.Definer{Account: c.scope.triggerDefiner, MadeIn: madeIn}, c.scope.confinedTo); !acts {
+	of := plan.Definer{Account: c.scope.triggerDefiner, MadeIn: madeIn}
+	if acts, err := c.actAsDefiner(of, c.scope.confinedTo, sql.PrivilegeType_Trigger); !acts {
+		if madeIn != "" || !c.lookUp(of.Account).exists { // otherwise there is no telling which grants were the original's
+			c.scope.limitOfCalls = of
+		}
 		return err
 	}
 	for _, privilege := range needed {
@@ -209,15 +225,16 @@ func (c *Checker) ActAsTriggerDefiner(ctx *sql.Context, table, madeIn string, ne
 // actAsDefiner is ActAs for the definer of a view or a trigger, until the scope is restored. Grants belong to a database's
 // name, so a definer usually has none in a copy or after a rename. There it reports false, and the privileges of whoever
 // uses the view or fires the trigger go on counting. So it does if the name that the database had was not recorded.
-func (c *Checker) actAsDefiner(of plan.Definer, database string) (acts bool, _ error) {
+// Of the definer's global privileges, only the one that is essential to the view or the trigger counts as a grant there.
+func (c *Checker) actAsDefiner(of plan.Definer, database string, essential sql.PrivilegeType) (acts bool, _ error) {
 	d := c.lookUp(of.Account)
 	switch {
-	case !system.SameName(of.MadeIn, database) && d.privileges.Count() == 0 && !d.privileges.Database(database).HasPrivileges():
+	case !system.SameName(of.MadeIn, database) && !d.privileges.Database(database).HasPrivileges() && !holds(d.privileges, plan.Privilege{Type: essential}):
 		return false, nil
 	case !d.exists:
 		return false, errNoDefiner.New("The user specified as a definer ('%s'@'%s') does not exist", of.User, of.Host)
 	}
-	c.scope.definer = d
+	c.scope.definer, c.scope.limit = d, plan.Definer{}
 	return true, nil
 }
 
@@ -227,7 +244,16 @@ func (c *Checker) unchecked() bool {
 }
 
 func (c *Checker) has(ctx *sql.Context, p plan.Privilege) bool {
-	all := c.Privileges(ctx)
+	if limit := c.scope.limit; limit != (plan.Definer{}) {
+		inOriginal := plan.Privilege{Type: p.Type, Database: limit.MadeIn, Table: p.Table}
+		if !holds(c.lookUp(limit.Account).privileges, inOriginal) {
+			return false
+		}
+	}
+	return holds(c.Privileges(ctx), p)
+}
+
+func holds(all mysql_db.PrivilegeSet, p plan.Privilege) bool {
 	if all.Has(p.Type) || all.Has(sql.PrivilegeType_Super) {
 		return true
 	}
@@ -270,9 +296,9 @@ func (c *Checker) lookUp(name catalog.Account) *definer {
 
 // ActAs checks privileges against another account's, until restore is called. One that has been dropped has none.
 func (c *Checker) ActAs(account catalog.Account) (restore func()) {
-	before := c.scope.definer
-	c.scope.definer = c.lookUp(account)
-	return func() { c.scope.definer = before }
+	before := c.scope
+	c.scope.definer, c.scope.limit = c.lookUp(account), plan.Definer{}
+	return func() { c.scope.definer, c.scope.limit = before.definer, before.limit }
 }
 
 // Privileges returns those of the Actor.
