@@ -8,6 +8,8 @@ A number that names no collation we know stands for the default, as in MySQL.
 
 Refusing all that is not ASCII, as `SET NAMES latin1` used to, would not do for `latin1`. Stock clients name it when they have no locale, and send images inside strings.
 So its statements, parameters and column names are converted, on the node that the client is connected to. A string after an introducer such as `_binary` is left alone.
+So is the password in `CREATE USER` and `ALTER USER`, since a client hashes its bytes as they are. The user's name at a login is converted. At first we had both the other way
+round, and a `latin1` client could not log in to an account that it had just made.
 
 The costs:
 
@@ -16,4 +18,4 @@ The costs:
   Between an older node and a newer one, a `latin1` statement that is not all ASCII is refused.
 - The messages of errors are still in UTF-8.
 
-Tests: `sql/wire` TestALoginInACharacterSetThatIsLackingIsRefused, TestLatin1IsConvertedBothWays and TestOtherCharacterSetsSendOnlyASCII.
+Tests: `sql/wire` TestALoginInACharacterSetThatIsLackingIsRefused, TestLatin1IsConvertedBothWays, TestALatin1ClientLogsInToTheAccountThatItMade and TestOtherCharacterSetsSendOnlyASCII.

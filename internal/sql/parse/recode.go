@@ -8,14 +8,15 @@ import (
 )
 
 // Recode converts the first statement of text to UTF-8, from a character set of single bytes that extends ASCII. It leaves
-// alone a string that names its own character set, as _binary'...' does. It returns how many bytes of text it has taken.
-// Those may include further statements if the first is a definition, whose end only the parser can find.
+// alone a string that names its own character set, as _binary'...' does, and a password, whose bytes a client hashes as they are.
+// It returns how many bytes of text it has taken. Those may include further statements if the first is a definition,
+// whose end only the parser can find.
 func Recode(text string, options sqlparser.ParserOptions, decode func(string) string) (recoded string, taken int) {
 	var out strings.Builder
 	l, done := newLexer(text, options), 0
 	taken = len(text)
-	var first Token
-	introduced := false
+	var first, last Token
+	verbatim, onUser := false, false
 	for t, ok := l.next(); ok; t, ok = l.next() {
 		if first.Text == "" && !t.Is(";") {
 			first = t
@@ -24,12 +25,14 @@ func Recode(text string, options sqlparser.ParserOptions, decode func(string) st
 			break
 		}
 		if t.Kind != String {
-			introduced = isIntroducer(t)
-		} else if introduced {
+			onUser = !t.Is(";") && (onUser || last.Is("create", "alter") && t.Is("user"))
+			verbatim = isIntroducer(t) || onUser && t.Is("by")
+		} else if verbatim {
 			out.WriteString(decode(text[done:t.Start]))
 			out.WriteString(t.Text)
 			done = t.End()
 		}
+		last = t
 	}
 	return out.String() + decode(text[done:taken]), taken
 }

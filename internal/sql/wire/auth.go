@@ -35,6 +35,7 @@ type authMethod struct {
 }
 
 func (m authMethod) HandleAuthPluginData(conn *mysql.Conn, user string, salt, answer []byte, from net.Addr) (login mysql.Getter, err error) {
+	user = clientOf(conn).decodeUser(user)
 	err = m.throttle.Attempt(clientOf(conn).socket.closed, user, hostOf(from), func() (err error) {
 		login, err = m.AuthMethod.HandleAuthPluginData(conn, user, salt, answer, from)
 		return err

@@ -26,6 +26,18 @@ func (c *client) loginCollation() (sql.CollationID, error) {
 	return variable.LoginCollation(number)
 }
 
+// decodeUser returns, as UTF-8, the name that a client has given in its handshake or in COM_CHANGE_USER.
+func (c *client) decodeUser(name string) string {
+	collation := c.collation
+	if c.session.Load() == nil {
+		collation, _ = c.loginCollation() // one that is lacking is refused after the password
+	}
+	if collation != sql.Collation_Unspecified && collation.CharacterSet() == sql.CharacterSet_latin1 {
+		return variable.Latin1.Decode(name)
+	}
+	return name
+}
+
 // encodeName returns a name, of a column or a file, in the character set of the client's results.
 func (c *client) encodeName(name string) string {
 	if variable.IsASCII(name) {

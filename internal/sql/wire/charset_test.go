@@ -106,3 +106,23 @@ func TestOtherCharacterSetsSendOnlyASCII(t *testing.T) {
 	c.expect("error 1235", "select s from w where s = '\xf0'")
 	c.expect("error 1235", "select s from w where s = ?", "\xf0")
 }
+
+func TestForwardedLatin1Accounts(t *testing.T) { TestALatin1ClientLogsInToTheAccountThatItMade(t) }
+
+// A client hashes the bytes of its password as they are, and sends its name in its own character set.
+func TestALatin1ClientLogsInToTheAccountThatItMade(t *testing.T) {
+	const latin1 = "?collation=latin1_swedish_ci"
+	r := newRig(t, wire.Config{})
+	root := r.dial("root@/d" + latin1)
+	for _, c := range []struct{ statement, login string }{
+		{"create user u identified by 'caf\xe9'", "u:caf\xe9"},
+		{"alter user u identified with mysql_native_password by 'thé'", "u:thé"},
+		{"create user 'ren\xe9' identified by '\xe8', v identified by 'p'", "ren\xe9:\xe8"},
+	} {
+		root.must(c.statement)
+		if _, err := r.tryDial(c.login + "@/" + latin1); err != nil {
+			t.Errorf("after %q: %v", c.statement, err)
+		}
+	}
+	r.dial("root@/d").expect("(rené)", "select user from mysql.user where user like 'ren%'")
+}

@@ -91,7 +91,7 @@ func (h *handshake) revealTLS() {
 // HandleUser is the first thing that the library calls after it has parsed the client's answer to its greeting.
 func (m authMethod) HandleUser(conn *mysql.Conn, user string) bool {
 	clientOf(conn).handshake.revealTLS()
-	return m.AuthMethod.HandleUser(conn, user)
+	return m.AuthMethod.HandleUser(conn, clientOf(conn).decodeUser(user))
 }
 
 // finish takes h from under the library.
