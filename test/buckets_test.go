@@ -23,7 +23,7 @@ var fillBucket = []struct {
 	statements string
 	pause      time.Duration
 }{
-	{`CREATE DATABASE shop; CREATE USER fern IDENTIFIED BY 'secret'; GRANT ALL ON shop.* TO fern; USE shop;
+	{`CREATE DATABASE shop; CREATE USER fern IDENTIFIED BY 'secret'; GRANT ALL ON shop.* TO fern; USE shop; SET cte_max_recursion_depth = 3000;
 	CREATE TABLE photos (id INT AUTO_INCREMENT PRIMARY KEY, title VARCHAR(40), price DECIMAL(10,2), taken DATETIME(6), ratio DOUBLE,
 		state ENUM('draft', 'live') DEFAULT 'live', camera JSON, image LONGBLOB, UNIQUE (title), KEY by_price (price, taken), CHECK (price >= 0));
 	CREATE TABLE sales (photo INT, FOREIGN KEY (photo) REFERENCES photos (id));

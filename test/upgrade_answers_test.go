@@ -34,21 +34,21 @@ var sampleColumns = [][]string{
 // signature of the allow-list in package storage. The releases are known to disagree about most of the second.
 var (
 	portableExpressions = map[string]string{
-		"bigint": "i + b|i - u|i * b|-i|abs(b)|b div i|u % i|n|(i > 0)|(b <= u)|(n >= 1.5)|(d < dt)|(s = 'ABC')|(t <> 'abc')|(c = 'e')|(not i)|" +
+		"bigint": "i + b|i - u|i * b|-i|abs(b)|b div i|u % i|n|(i > 0)|(b <= u)|(n >= 1.5)|(d < dt)|(t <> 'abc')|(c = 'e')|(not i)|" +
 			"(i > 0 and b or u is null)|(j is not null)|length(y)|char_length(s)|crc32(s)|year(d)|month(dt)|day(d)|dayofmonth(dt)|" +
 			"ifnull(u, i)|coalesce(i, b, 0)|nullif(i, 0)|if(dt is null, 1, null)|case when i > 0 then 1 when i < 0 then b else 0 end",
 		"decimal(20, 2)": "i|n * i|n * n|n - 1.005|-n|abs(n)|ifnull(i, n)|if(i > 0, n, 0)",
 		"varchar(200)": "i|n|c|lower(s)|upper(s)|trim(s)|ltrim(s)|rtrim(t)|reverse(s)|concat(s, ' ', i, n)|concat_ws('-', s, u)|left(s, i)|" +
 			"right(s, 2)|substring(s, i)|substr(s, 2, 2)|substring_index(s, '@', -1)|replace(s, 'a', 'zz')|md5(y)|sha1(s)|sha2(t, 256)|hex(s)|" +
-			"ifnull(s, '')|nullif(s, 'ABC')|if(i, s, null)|j->>'$.a'|lower(json_unquote(json_extract(j, '$.a')))|j->>'$[0].a'|j->>'$.a[1]'",
+			"ifnull(s, '')|nullif(c, 'ABC')|if(i, s, null)|j->>'$.a'|lower(json_unquote(json_extract(j, '$.a')))|j->>'$[0].a'|j->>'$.a[1]'",
 		"varbinary(40)": "y|s|unhex(md5(s))|unhex(s)",
 		"date":          "dt|date(dt)",
 		"datetime":      "d|dt",
 	}
 	unportableExpressions = map[string]string{
-		"bigint":       "f|cast(j->>'$.a' as signed)",
+		"bigint":       "f|cast(j->>'$.a' as signed)|(s = 'ABC')",
 		"double":       "i / 3",
-		"varchar(200)": "d|dt|f|n * i|concat(n * 2)",
+		"varchar(200)": "d|dt|f|n * i|concat(n * 2)|nullif(s, 'ABC')",
 		"char(200)":    "concat(s, ' ')",
 	}
 )

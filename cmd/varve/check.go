@@ -104,6 +104,9 @@ func describeCheck(r check.Report) string {
 	for _, name := range r.Unportable {
 		fmt.Fprintf(&text, "table %s keeps answers of another release, so this build will refuse it until it is rebuilt\n", name)
 	}
+	for _, name := range r.Outdated {
+		fmt.Fprintf(&text, "table %s has an index on text in an older format, which is slow and may hold duplicates until \"varve upgrade\" rebuilds it\n", name)
+	}
 	for _, violation := range r.Violations {
 		fmt.Fprintln(&text, violation)
 	}

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/spf13/cobra"
 
 	"github.com/varvedb/varve/internal/server/upgrade"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -23,9 +25,10 @@ func newUpgradeCommand() *cobra.Command {
 stays as the previous release wrote it, and any node can be rolled back. Afterwards none can.
 
 It first lists what would be affected: tables whose stored generated columns or expression indexes
-must be computed again, and stored expressions that the new build does not accept. If there are any,
-it goes on only with --yes, and then rebuilds those tables one at a time. Each refuses writes, and
-reads of what it had computed, until its turn is over. Run it again to resume.
+must be computed again, tables whose indexes on text are in an older format, and stored expressions
+that the new build does not accept. If there are any, it goes on only with --yes, and then rebuilds
+those tables one at a time. Each of the first kind refuses writes, and reads of what it had computed,
+until its turn is over. Run it again to resume.
 
 It refuses while a node of an older build may be running. See docs/upgrading.md.`,
 		Example: `  varve upgrade --dry-run
@@ -61,7 +64,7 @@ type upgradeReport struct {
 
 func (r upgradeReport) staleTables() (count int) {
 	for _, d := range r.Databases {
-		count += len(d.Stale)
+		count += len(d.Stale) + len(d.Outdated)
 	}
 	return count
 }
@@ -78,13 +81,17 @@ func (r upgradeReport) String() string {
 	fmt.Fprintf(&text, "The store is at cluster version %d, and this node's build supports up to %d.\n", r.From, r.To)
 	list("Finalising turns on", r.Changes)
 	list("These nodes run an older build, and must be replaced first", r.OlderNodes)
-	var stale []string
+	var stale, outdated []string
 	for _, d := range r.Databases {
 		for _, t := range d.Stale {
 			stale = append(stale, fmt.Sprintf("%s.%s, about %d rows: %s", d.Name, t.Name, t.Rows, strings.Join(t.Expressions, ", ")))
 		}
+		for _, t := range d.Outdated {
+			outdated = append(outdated, fmt.Sprintf("%s.%s, about %d rows", d.Name, t.Name, t.Rows))
+		}
 	}
 	list("These tables store the results of expressions, and must be rebuilt", stale)
+	list("These tables have indexes on text in an older format, and stay in use while they are rebuilt", outdated)
 	list("These stored expressions are not accepted", r.Refused)
 	if !r.affectsAnything() {
 		text.WriteString("No table or stored expression is affected.")
@@ -130,10 +137,10 @@ func (o adminOptions) finalise(ctx context.Context, report *upgradeReport, progr
 	}
 	var failed []error
 	err = o.inEachDatabase(ctx, current.Databases, func(conn *sql.Conn, d upgrade.Database) error {
-		for _, t := range d.Stale {
+		for _, t := range slices.Concat(d.Stale, d.Outdated) {
 			fmt.Fprintf(progress, "rebuilding %s.%s\n", d.Name, t.Name)
 			if _, err := conn.ExecContext(ctx, t.Rebuild); err != nil {
-				failed = append(failed, fmt.Errorf("rebuilding %s.%s: %v", d.Name, t.Name, err))
+				failed = append(failed, fmt.Errorf("rebuilding %s.%s: %v%s", d.Name, t.Name, err, listCollisions(ctx, conn, t, err)))
 			}
 		}
 		return ctx.Err()
@@ -142,6 +149,30 @@ func (o adminOptions) finalise(ctx context.Context, report *upgradeReport, progr
 		return advise(err, `The upgrade is finalised. Put that right, and run "varve upgrade" again to rebuild the rest.`)
 	}
 	return nil
+}
+
+// listCollisions returns a line for each group of equal values, if it is for duplicates that a rebuild has failed.
+func listCollisions(ctx context.Context, conn *sql.Conn, t storage.StaleTable, failure error) string {
+	const duplicateEntry = 1062
+	if answer, ok := errors.AsType[*mysql.MySQLError](failure); !ok || answer.Number != duplicateEntry {
+		return ""
+	}
+	var text strings.Builder
+	for _, c := range t.Collisions {
+		rows, err := conn.QueryContext(ctx, c.Query)
+		if err == nil {
+			for err == nil && rows.Next() {
+				var values string
+				err = rows.Scan(&values)
+				fmt.Fprintf(&text, "\n  equal in %s: %s", c.Index, values)
+			}
+			err = errors.Join(err, rows.Err(), rows.Close())
+		}
+		if err != nil {
+			fmt.Fprintf(&text, "\n  listing the equal values in %s: %v", c.Index, err)
+		}
+	}
+	return text.String()
 }
 
 // inEachDatabase calls work with a connection whose current database is each in turn.

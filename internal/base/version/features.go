@@ -65,6 +65,8 @@ const (
 	StoredCollations
 	// MaintenanceCommits has a node that forwards ANALYZE, OPTIMIZE or FLUSH know that it commits. It stores nothing.
 	MaintenanceCommits
+	// WholeStrings lets an index's keys have the weights of whole strings, with expansions and ignored characters.
+	WholeStrings
 
 	end
 )
@@ -101,6 +103,7 @@ var features = [end]Feature{
 	StoredCollations:  {Release: "0.2.0", Summary: "new views, triggers and procedures that keep the collations that they were made under"},
 
 	MaintenanceCommits: {Release: "0.2.0", Summary: "ANALYZE, OPTIMIZE and FLUSH that commit the open transaction (already in force)"},
+	WholeStrings:       {Release: "0.2.0", Summary: "indexes whose keys follow the Unicode collations in full"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

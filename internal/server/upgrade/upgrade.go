@@ -88,7 +88,7 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Expressions) == 0 }), err
+	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Outdated)+len(d.Expressions) == 0 }), err
 }
 
 // olderNodes lists those that are members, or answer although etcd has lost them.

@@ -129,9 +129,10 @@ type Guard struct {
 //	| version byte | stamp uint64 | JSON |
 //
 // The version also covers the keys and rows of the tables described. Each is written only
-// where older releases would go wrong: 2 for a table with a Padded index, 3 for one with Semantics.
+// where older releases would go wrong: 2 for a table with a Padded index, 3 for one with Semantics,
+// 4 for one with an index of WholeStrings.
 const (
-	version     = 3
+	version     = 4
 	headerBytes = 9
 )
 
@@ -143,7 +144,9 @@ func Encode(description any) kv.Value {
 	}
 	needed := byte(1)
 	if e, ok := description.(Entry); ok && e.Table != nil {
-		if e.Table.Semantics != 0 {
+		if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.WholeStrings }) {
+			needed = 4
+		} else if e.Table.Semantics != 0 {
 			needed = 3
 		} else if slices.ContainsFunc(e.Table.Indexes, func(ix Index) bool { return ix.Padded }) {
 			needed = 2

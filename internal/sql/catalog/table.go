@@ -76,6 +76,9 @@ type Index struct {
 	// Padded says that its keys leave out trailing spaces where a column's collation
 	// does. Only an index from before version 2 has such a column and is not.
 	Padded bool `json:"padded,omitempty"`
+	// WholeStrings says that its keys weigh whole strings where a column's collation
+	// does. Only an index from before version 4 has such a column and does not.
+	WholeStrings bool `json:"wholeStrings,omitempty"`
 }
 
 // Part is one column of an index.

@@ -144,7 +144,7 @@ func (e *edit) addIndexes(clauses []*parse.IndexClause) {
 		} else if len(primary.Parts) > 0 {
 			fail(errTwoPrimaryKeys.New("Multiple primary key defined"))
 		} else {
-			ix.ID, ix.Padded = primary.ID, primary.Padded
+			ix.ID, ix.Padded, ix.WholeStrings = primary.ID, primary.Padded, primary.WholeStrings
 			*primary = ix
 			e.supersede(ix)
 		}

@@ -75,6 +75,9 @@ func (l *Like) Bounds() (low, high Expr, ok bool) {
 	if _, isColumn := l.Operand.(*Column); !isColumn {
 		return nil, nil, false
 	}
+	if whole := stringOrderOf(l.matcher.collation).whole; whole != nil && whole.Contracts() {
+		return nil, nil, false // in Czech, 'ch' is like 'c%' and comes after 'h'
+	}
 	if literal, isLiteral := l.Pattern.(*Literal); isLiteral {
 		pattern, _ := asString(literal.Value)
 		if prefix, whole := l.matcher.prefix(pattern); len(prefix) == 0 && !whole {
@@ -103,7 +106,7 @@ func (m matcher) bound(pattern string, direction, width int) string {
 			return m.join(append(prefix[:n-1], next, '~'))
 		}
 	}
-	return m.join(prefix) + strings.Repeat(m.join([]rune{m.extreme(direction)}), width)
+	return m.join(prefix) + strings.Repeat(m.join([]rune{m.extreme(direction)}), width+1)
 }
 
 func (m matcher) join(characters []rune) string {
@@ -122,17 +125,19 @@ func (m matcher) neighbour(r rune, direction int) (nearest rune, ok bool) {
 	if m.collation == sql.Collation_binary {
 		return r + 1, r < math.MaxUint8
 	}
-	weigh := stringOrderOf(m.collation).weigh
-	own, least := int64(weigh(r)), int64(math.MaxInt64)
+	order := stringOrderOf(m.collation)
+	own, least := int64(order.weigh(r)), int64(math.MaxInt64)
 	try := func(c rune) {
-		if distance := (int64(weigh(c)) - own) * int64(direction); utf8.ValidRune(c) && distance > 0 && distance < least {
+		distance := (int64(order.weigh(c)) - own) * int64(direction)
+		if utf8.ValidRune(c) && distance > 0 && distance < least && order.diverge(c, r) == direction {
 			nearest, least, ok = c, distance, true
 		}
 	}
-	for c := range rune(utf8.RuneSelf) {
+	// The likeliest come first, as each that is nearer than the last has to be weighed in full.
+	for c := max(r-4, 0); c <= r+4; c++ {
 		try(c)
 	}
-	for c := max(r-4, 0); c <= r+4; c++ {
+	for c := range rune(utf8.RuneSelf) {
 		try(c)
 	}
 	return nearest, ok
@@ -145,6 +150,8 @@ func (m matcher) extreme(direction int) rune {
 	key := [2]int{int(m.collation), direction}
 	if m.collation == sql.Collation_binary {
 		return math.MaxUint8
+	} else if whole := stringOrderOf(m.collation).whole; whole != nil {
+		return whole.Extreme(direction)
 	} else if known, ok := extremes.Load(key); ok {
 		return known.(rune)
 	}
@@ -195,7 +202,7 @@ func (m matcher) step(pattern string) (first rune, rest string) {
 
 // match goes back only to the latest %: whatever an earlier one could take, so can that.
 func (m matcher) match(ctx *sql.Context, text, pattern string) (bool, error) {
-	weigh := stringOrderOf(m.collation).weigh
+	order := stringOrderOf(m.collation)
 	var retryText, retryPattern string
 	for steps := 1; text != ""; steps++ {
 		if steps%4096 == 0 && ctx.Err() != nil {
@@ -210,7 +217,7 @@ func (m matcher) match(ctx *sql.Context, text, pattern string) (bool, error) {
 				pattern, retryText, retryPattern = restOfPattern, text, restOfPattern
 				continue
 			}
-			if r, rest := m.cut(text); wanted == anyOne || wanted == r || weigh(wanted) == weigh(r) {
+			if r, rest := m.cut(text); wanted == anyOne || order.alike(wanted, r) {
 				text, pattern = rest, restOfPattern
 				continue
 			}

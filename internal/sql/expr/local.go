@@ -91,7 +91,7 @@ func Corrected(e Expr, to sql.Type) bool {
 	isFloat := func(e Expr) bool { return kindOf(e.Type()) == kindFloat }
 	hasMembers := func(e Expr) bool { return Contains(e, func(e Expr) bool { return kindOf(e.Type()).hasMembers() }) }
 	return kindOf(to) == kindJSON && isFloat(e) || Contains(e, func(e Expr) bool {
-		if c, ok := e.(*call); ok && c.isCorrected() {
+		if c, ok := e.(*call); ok && c.isCorrected() || comparesWholeStrings(e) {
 			return true
 		} else if a, ok := e.(*arithmetic); ok && a.op == DivideInt { // it read a string as a double
 			return slices.ContainsFunc(a.Children(), func(operand Expr) bool {
@@ -126,4 +126,35 @@ func (c *call) isCorrected() bool {
 		})
 	}
 	return c.f == documentAsScalar
+}
+
+// comparesWholeStrings reports whether e itself compares text in a way that changed when collations came to weigh whole strings.
+func comparesWholeStrings(e Expr) bool {
+	var order Order
+	byCharacter := false
+	switch e := e.(type) {
+	case *Comparison:
+		order = e.Order
+	case *InList:
+		order = e.Order
+	case *Between:
+		order = e.Order
+	case *Like:
+		order, byCharacter = stringOrderOf(e.matcher.collation), true
+	case *call:
+		switch e.name() {
+		case "field":
+			if !some(e.args, kind.isNumber) {
+				order = stringOrderOf(e.collation)
+			}
+		case "greatest", "least":
+			order = OrderOf(e.t)
+		case "strcmp", "find_in_set":
+			order = stringOrderOf(e.collation)
+		case "locate", "instr", "json_search":
+			order, byCharacter = stringOrderOf(e.collation), true
+		}
+	}
+	text, ok := order.(*stringOrder)
+	return ok && text.whole != nil && (!byCharacter || text.pads) // see stringOrder.alike
 }

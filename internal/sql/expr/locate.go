@@ -10,15 +10,24 @@ func (a *Arguments) cutAlike(text, part string) (rest string, ok bool) {
 	if a.isBinary() {
 		return strings.CutPrefix(text, part)
 	}
-	weigh := stringOrderOf(a.call.collation).weigh
+	order := stringOrderOf(a.call.collation)
 	for _, wanted := range part {
 		c, size := utf8.DecodeRuneInString(text)
-		if size == 0 || c != wanted && weigh(c) != weigh(wanted) {
+		if size == 0 || !order.alike(c, wanted) {
 			return text, false
 		}
 		text = text[size:]
 	}
 	return text, true
+}
+
+// areAlike reports whether two strings are equal, counting trailing spaces.
+func (a *Arguments) areAlike(x, y string) bool {
+	if whole := stringOrderOf(a.call.collation).whole; whole != nil {
+		return whole.Alike(x, y)
+	}
+	rest, ok := a.cutAlike(x, y)
+	return ok && rest == ""
 }
 
 func locate(a *Arguments, text, part string, position int) any {
@@ -47,7 +56,7 @@ func findInSet(a *Arguments) any {
 	wanted, list, position := a.Text(0), a.Text(1), 0
 	for member := range strings.SplitSeq(list, ",") {
 		position++
-		if rest, ok := a.cutAlike(member, wanted); ok && rest == "" && list != "" {
+		if list != "" && a.areAlike(member, wanted) {
 			return int64(position)
 		}
 	}

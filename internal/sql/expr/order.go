@@ -156,6 +156,7 @@ func (instantOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 // stringOrder is that of a collation. It agrees with the keys of an index.
 type stringOrder struct {
 	keys     sortkey.Codec
+	whole    *sortkey.Collation // nil if each character has one weight
 	sorter   sql.CollationSorter
 	ascii    [utf8.RuneSelf]uint32 // the commonest weights, as the sorter looks each up in a map
 	pads     bool
@@ -168,7 +169,7 @@ func stringOrderOf(collation sql.CollationID) *stringOrder {
 	known, ok := stringOrders.Load(collation)
 	if !ok {
 		t := stringType(collation, unbounded)
-		o := &stringOrder{sorter: collation.Sorter(), pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
+		o := &stringOrder{whole: sortkey.WholeStrings(t), sorter: collation.Sorter(), pads: sortkey.Pads(t), bytewise: collation == sql.Collation_binary}
 		for c := range o.ascii {
 			o.ascii[c] = uint32(o.sorter(rune(c)))
 		}
@@ -197,6 +198,8 @@ func (o *stringOrder) Compare(env *Env, a, b any) (int, error) {
 func (o *stringOrder) compare(x, y string) int {
 	if o.bytewise || x == y {
 		return strings.Compare(x, y)
+	} else if o.whole != nil {
+		return o.whole.Compare(x, y)
 	}
 	for x != "" || y != "" {
 		if !o.pads && (x == "" || y == "") {
@@ -221,6 +224,24 @@ func cutOrPad(text string) (first rune, rest string) {
 	return first, text[size:]
 }
 
+// alike reports whether two characters match, as LIKE takes them: each by itself, so that 'ß' is not like 'ss'.
+func (o *stringOrder) alike(a, b rune) bool {
+	if a == b || o.weigh(a) != o.weigh(b) {
+		return a == b
+	}
+	// The weight of a space is also that of the characters which some collations ignore.
+	return o.whole == nil || o.weigh(a) != o.weigh(' ') || o.whole.Alike(string(a), string(b))
+}
+
+// diverge orders any two strings that begin with two characters, or returns 0 if that depends on what follows.
+func (o *stringOrder) diverge(a, b rune) int {
+	if o.whole != nil {
+		return o.whole.Diverge(a, b)
+	}
+	return cmp.Compare(o.weigh(a), o.weigh(b))
+}
+
+// weigh returns the rank of a character among single characters.
 func (o *stringOrder) weigh(c rune) uint32 {
 	if c < utf8.RuneSelf {
 		return o.ascii[c]
@@ -233,7 +254,9 @@ func (o *stringOrder) AppendKey(env *Env, dst []byte, v any) ([]byte, error) {
 		return append(dst, sortkey.BelowNull...), nil
 	}
 	text, err := fetchString(env, v)
-	if err == nil {
+	if err == nil && o.whole != nil {
+		err = env.afford(o.whole.KeyBytes(text))
+	} else if err == nil {
 		err = env.afford(3 * int64(len(text)))
 	}
 	if err != nil {

@@ -98,6 +98,8 @@ type Index struct {
 	Parts    []int
 	Declared int
 	Unique   bool // no two rows have the same Declared parts, unless one of them is NULL
+	// Unproven says that the index was built under an older rule of equality, so rows from that time may break Unique.
+	Unproven bool
 	// Invisible says that no query is to use it.
 	Invisible bool
 	// Zoned says that a Declared part is a TIMESTAMP. When clocks are set back, two keys then read alike.
@@ -113,7 +115,7 @@ type Index struct {
 
 // FindsOneForEachKey reports whether each combination of a range's values is a whole unique key.
 func (index *Index) FindsOneForEachKey(r Range) bool {
-	if !index.Unique || index.Zoned || index.Declared == 0 || r.Skip > 0 || len(r.Equal) < index.Declared {
+	if !index.Unique || index.Unproven || index.Zoned || index.Declared == 0 || r.Skip > 0 || len(r.Equal) < index.Declared {
 		return false
 	}
 	return !slices.ContainsFunc(r.Equal, func(points []Point) bool { return points[0].MatchesNull })

@@ -27,18 +27,45 @@ func (c Codec) Locate(ctx context.Context, v any, prefix int) (below, above []by
 		}
 		return locateAmongIntegers(toDecimal(ctx, v))
 	}
+	if c.family == texts && !c.Pinpoints(prefix) {
+		return c.surround(ctx, v, prefix)
+	}
 	if v = c.coerce(ctx, v); v == nil {
 		return []byte(AboveNull), []byte(AboveNull), nil
 	}
-	if raw, ok := v.([]byte); ok && c.loose {
-		v = string(raw)
-	}
-	if c.loose {
-		below, above = c.locateLoosely(v.(string), prefix)
-		return below, above, nil
-	}
 	part, err := c.Append(ctx, nil, v, prefix)
 	return part, kv.PrefixEnd(part), err
+}
+
+// Pinpoints reports whether equal values have one part, which Locate returns. If not, Locate only surrounds their parts.
+func (c Codec) Pinpoints(prefix int) bool { return !c.Loose() && (c.whole == nil || prefix == 0) }
+
+func (c Codec) surround(ctx context.Context, v any, prefix int) (below, above []byte, _ error) {
+	switch s, ok, err := c.text(ctx, v); {
+	case !ok:
+		return []byte(AboveNull), []byte(AboveNull), err
+	case c.outdated:
+		below, above = []byte(AboveNull), []byte(AboveAll)
+	case c.loose:
+		below, above = c.locateLoosely(s, prefix)
+	default:
+		below, above = c.whole.locatePrefix(s, prefix)
+	}
+	return below, above, nil
+}
+
+// text returns v as a string, or false if it equals none.
+func (c Codec) text(ctx context.Context, v any) (_ string, ok bool, err error) {
+	if v, err = sql.UnwrapAny(ctx, v); err != nil {
+		return "", false, err
+	}
+	switch v := c.coerce(ctx, v).(type) {
+	case string:
+		return v, true, nil
+	case []byte:
+		return string(v), true, nil
+	}
+	return "", false, nil
 }
 
 // AppendEqual appends the part of the value that equals v, or returns false if the column

@@ -29,11 +29,11 @@ func Pads(t sql.Type) bool {
 // Its Locate is loose: others than the equal values may lie between below and above.
 func (c Codec) Unpadded() Codec {
 	c.loose, c.pads = c.pads, false
-	return c
+	return c.ByCharacter()
 }
 
-// Loose reports whether c is Unpadded, and its collation is not.
-func (c Codec) Loose() bool { return c.loose }
+// Loose reports whether c is Unpadded and its collation is not, or is Outdated.
+func (c Codec) Loose() bool { return c.loose || c.outdated }
 
 // next returns the weight of the first character of s, and what follows it.
 func (c Codec) next(s string) (weight uint32, rest string) {
@@ -56,24 +56,42 @@ func (c Codec) weights(s string, prefix int) iter.Seq[uint32] {
 	}
 }
 
+// padder appends weights one by one. It holds spaces back until it sees what follows them.
+type padder struct {
+	space  uint32
+	spaces int
+}
+
+func (p *padder) append(dst []byte, weight uint32) []byte {
+	if weight == p.space {
+		p.spaces++
+		return dst
+	}
+	var shift uint32
+	if weight > p.space {
+		shift = 2
+	}
+	for ; p.spaces > 0; p.spaces-- {
+		dst = appendUnit(dst, p.space+shift)
+	}
+	return appendUnit(dst, weight+shift)
+}
+
 func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
-	space, spaces := uint32(c.weigh(' ')), 0
+	padder := padder{space: uint32(c.weigh(' '))}
 	dst = append(dst, tagList)
 	for weight := range c.weights(s, prefix) {
-		if weight == space {
-			spaces++
-			continue
-		}
-		var shift uint32
-		if weight > space {
-			shift = 2
-		}
-		for ; spaces > 0; spaces-- {
-			dst = appendUnit(dst, space+shift)
-		}
-		dst = appendUnit(dst, weight+shift)
+		dst = padder.append(dst, weight)
 	}
-	return append(appendUnit(dst, space+1), endOfList)
+	return c.endList(dst)
+}
+
+// endList appends what follows the last character of a string.
+func (c Codec) endList(dst []byte) []byte {
+	if c.pads {
+		dst = appendUnit(dst, uint32(c.weigh(' '))+1)
+	}
+	return append(dst, endOfList)
 }
 
 // locateLoosely surrounds the strings that have the same first word as s. Only

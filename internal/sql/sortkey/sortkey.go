@@ -37,6 +37,9 @@ type Codec struct {
 	weigh  sql.CollationSorter // of texts
 	pads   bool                // trailing spaces do not count
 	loose  bool                // they should not, but do
+
+	whole    *Collation // nil unless the collation weighs whole strings
+	outdated bool       // it does, but these keys have a weight for each character
 }
 
 // For returns the Codec of a type, or false if the type cannot be part of a key.
@@ -58,7 +61,7 @@ func For(t sql.Type) (Codec, bool) {
 	case sqltypes.Char, sqltypes.VarChar, sqltypes.Text:
 		collation := t.(sql.StringType).Collation()
 		c.family, c.runes, c.weigh = texts, collation.CharacterSet().Encoder(), collation.Sorter()
-		c.pads = Pads(t)
+		c.pads, c.whole = Pads(t), WholeStrings(t)
 	default:
 		return c, sqltypes.IsIntegral(t.Type())
 	}
@@ -132,7 +135,9 @@ func appendFloat(dst []byte, f float64) []byte {
 }
 
 func (c Codec) appendString(dst []byte, s string, prefix int) []byte {
-	if c.pads {
+	if c.whole != nil && !c.outdated {
+		return c.whole.appendKey(dst, c.whole.weigh(c.whole.cut(s, prefix)))
+	} else if c.pads {
 		return c.appendPadded(dst, s, prefix)
 	}
 	if prefix == 0 {

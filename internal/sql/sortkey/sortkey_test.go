@@ -45,7 +45,10 @@ func checkOrder[T any](t *testing.T, typ sql.Type, values *rapid.Generator[T]) {
 		a, x := draw()
 		b, y := draw()
 		want, err := typ.Compare(ctx, a, b)
-		if a != nil && b != nil && Pads(typ) {
+		if a != nil && b != nil && c.whole != nil {
+			checkKeysByCharacter(t, c, a.(string), b.(string))
+			want = c.whole.Compare(a.(string), b.(string))
+		} else if a != nil && b != nil && Pads(typ) {
 			want, err = typ.Compare(ctx, fmt.Sprintf("%-4s", a), fmt.Sprintf("%-4s", b))
 			below, above, _ := c.Unpadded().Locate(ctx, a, 0)
 			old, _ := c.Unpadded().Append(ctx, nil, b, 0)
@@ -66,6 +69,17 @@ func checkOrder[T any](t *testing.T, typ sql.Type, values *rapid.Generator[T]) {
 			t.Fatalf("%v is located at %x..%x", a, below, above)
 		}
 	}))
+}
+
+// checkKeysByCharacter checks that the keys of an outdated index keep the order that go-mysql-server gives.
+func checkKeysByCharacter(t *rapid.T, c Codec, a, b string) {
+	got := bytes.Compare(c.ByCharacter().appendString(nil, a, 0), c.ByCharacter().appendString(nil, b, 0))
+	if c.pads {
+		a, b = fmt.Sprintf("%-4s", a), fmt.Sprintf("%-4s", b)
+	}
+	if want, err := c.typ.Compare(context.Background(), a, b); err != nil || got != want {
+		t.Fatalf("%q and %q compare %d (%v), but their keys by character compare %d", a, b, want, err, got)
+	}
 }
 
 func TestKeysSortAsValuesCompare(t *testing.T) {

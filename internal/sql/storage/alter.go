@@ -225,6 +225,7 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	for i := 0; i < len(c.To.Columns) && c.rewrites; i++ {
 		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
+	c.db.chooseWeights(c.To)
 	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
 		return nil, err

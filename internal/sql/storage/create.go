@@ -31,6 +31,7 @@ func (d *Database) CreateTable(ctx *sql.Context, t *catalog.Table, nextAutoValue
 		return err
 	}
 	t.Semantics = stampFor(t, d.expressionVersion())
+	d.chooseWeights(t)
 	if _, err := d.allocateIndexes(ctx, tx, t); err != nil {
 		return err
 	}

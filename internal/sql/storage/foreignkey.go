@@ -242,6 +242,9 @@ func (w *tableWriter) followChildren(old, r sql.Row, cause *cascade, wanted cons
 			err = w.restrict(ref, old)
 		} else if err == nil && ref.other != nil {
 			err = ref.index.eachMatch(w.ctx, w.tx, w.searchValues(ref, old), txn.Access{}, func(key []byte, _ kv.Value) error {
+				if err := w.refuseTwin(ref, old, r); err != nil {
+					return err
+				}
 				return w.changeChild(ref, action, key, old, r, change)
 			})
 		}
@@ -359,7 +362,14 @@ func (w *tableWriter) appendForeignKeys(keys [][]byte, changes []plan.Change) ([
 func (ix *index) startOf(ctx *sql.Context, values []any) []byte {
 	key := slices.Clone(ix.prefix)
 	for i, v := range values {
-		below, _, _ := ix.keyParts[i].stored.Locate(ctx, v, ix.keyParts[i].prefix)
+		p := &ix.keyParts[i]
+		if p.stored.Outdated() { // most matches are spelled as v is
+			if longer, err := p.stored.Append(ctx, key, v, p.prefix); err == nil {
+				key = longer
+			}
+			continue
+		}
+		below, _, _ := p.stored.Locate(ctx, v, p.prefix)
 		key = append(key, below...)
 	}
 	return key

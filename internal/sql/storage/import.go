@@ -69,6 +69,7 @@ func (t *Table) openImport(ctx *sql.Context, name string) (*tableImport, error) 
 	for i := range def.Indexes {
 		def.Indexes[i].ID = 0
 	}
+	t.db.chooseWeights(def)
 	im := &tableImport{build: build{db: t.db, from: t.layout}, tx: tx}
 	if im.to, err = t.db.checkTable(ctx, def); err != nil {
 		return nil, err

@@ -43,14 +43,15 @@ type index struct {
 	covered []int // the ordinals of all columns that an entry holds
 
 	prefixes []uint16 // nil unless some part is a prefix
-	unpadded bool     // trailing spaces count in its keys, but not in their collation
+	loose    bool     // equal values may have different keys: see loose.go
+	outdated bool     // it is loose because its keys have a weight for each character
 }
 
 type part struct {
 	ordinal       int
 	prefix        int
 	sortkey.Codec               // orders values as they compare
-	stored        sortkey.Codec // makes the keys: the same, unless the index is unpadded
+	stored        sortkey.Codec // makes the keys: the same, unless the index is loose
 }
 
 func newIndex(l *layout, def *catalog.Index) (*index, error) {
@@ -66,10 +67,14 @@ func newIndex(l *layout, def *catalog.Index) (*index, error) {
 			return nil, errUnsupported("an index on column %s, which is of type %s", c.Name, c.Type)
 		}
 		stored := keyCodec
-		if !def.Padded {
+		switch {
+		case def.WholeStrings:
+		case def.Padded:
+			stored = keyCodec.ByCharacter()
+		default:
 			stored = keyCodec.Unpadded()
 		}
-		ix.unpadded = ix.unpadded || stored.Loose()
+		ix.loose, ix.outdated = ix.loose || stored.Loose(), ix.outdated || stored.Outdated()
 		ix.parts = append(ix.parts, part{i, p.Prefix, keyCodec, stored})
 		ix.prefixes = append(ix.prefixes, uint16(p.Prefix))
 	}
@@ -100,7 +105,7 @@ func (ix *index) isPrimary() bool { return ix == ix.table.primary }
 func (ix *index) span() kv.Span   { return kv.Prefix(ix.prefix) }
 
 // coarse reports whether its keys say too little to tell which rows are wanted, or their order.
-func (ix *index) coarse() bool { return ix.prefixes != nil || ix.unpadded }
+func (ix *index) coarse() bool { return ix.prefixes != nil || ix.loose }
 
 // key returns the prefix and the parts of r's key, and whether one of them is NULL.
 func (ix *index) key(ctx *sql.Context, r sql.Row, spareBytes int) (key []byte, hasNull bool, err error) {

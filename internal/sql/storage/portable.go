@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/sortkey"
 )
 
 // Until an upgrade is finalised, this release and the previous one write to the same tables. If they
@@ -175,6 +176,10 @@ func (p portability) kindOf(e sqlparser.Expr) kind {
 	for _, operand := range operands {
 		kinds.WriteString(p.kindOf(operand))
 	}
+	compares := name == "=" || name == "!=" || name == "<>" || name == "nullif"
+	if compares && strings.Contains(kinds.String(), kindText) && !p.comparesByCharacter(operands) {
+		return kindOther
+	}
 	for _, s := range portableSignatures[name] {
 		if s.operands.MatchString(kinds.String()) {
 			return s.result
@@ -194,6 +199,26 @@ func (p portability) collationsIn(e sqlparser.Expr) map[string]bool {
 		}
 		return true, nil
 	}, e)
+	return found
+}
+
+// comparesByCharacter reports whether one of the operands is a column of text, and every other is a literal or
+// such a column too, in collations that give each character one weight. The previous release did that in all.
+func (p portability) comparesByCharacter(operands []sqlparser.Expr) (found bool) {
+	for _, e := range operands {
+		if _, isLiteral := e.(*sqlparser.SQLVal); isLiteral {
+			continue
+		}
+		name, isColumn := e.(*sqlparser.ColName)
+		if !isColumn || p.kindOf(e) != kindText {
+			return false
+		}
+		t, err := p.table.Columns[p.table.ColumnNamed(name.Name.String())].Type.SQL()
+		if err != nil || sortkey.WholeStrings(t) != nil {
+			return false
+		}
+		found = true
+	}
 	return found
 }
 

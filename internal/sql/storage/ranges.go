@@ -61,13 +61,38 @@ func (s partSet) intersect(other partSet) (both partSet) {
 	return both
 }
 
-// equalTo appends the range of the keys that may hold a stored value, if any can.
+// unite makes a set of ranges that are in no order, and may overlap.
+func unite(ranges []partRange) partSet {
+	slices.SortFunc(ranges, func(a, b partRange) int { return bytes.Compare(a.low, b.low) })
+	set := ranges[:0]
+	for _, r := range ranges {
+		if len(set) == 0 || bytes.Compare(set[len(set)-1].high, r.low) <= 0 {
+			set = append(set, r)
+			continue
+		}
+		last := &set[len(set)-1]
+		last.single = last.single && r.single
+		if bytes.Compare(last.high, r.high) < 0 {
+			last.high = r.high
+		}
+	}
+	return set
+}
+
+// equalTo appends the ranges of the keys that may hold a stored value. The caller must unite them.
 func (p *keyPart) equalTo(ctx *sql.Context, set partSet, v any) (partSet, error) {
+	if p.stored.Outdated() {
+		stretches, err := p.stored.Spellings(ctx, v, p.prefix)
+		for _, s := range stretches {
+			set = append(set, partRange{s.Low, s.High, s.Single})
+		}
+		return set, err
+	}
 	below, above, err := p.stored.Locate(ctx, v, p.prefix)
 	if err != nil || bytes.Equal(below, above) {
 		return set, err
 	}
-	return append(set, partRange{below, above, !p.stored.Loose()}), nil
+	return append(set, partRange{below, above, p.stored.Pinpoints(p.prefix)}), nil
 }
 
 // beyond returns the keys of the stored values above v, or below it if it is an upper bound.
@@ -115,8 +140,7 @@ func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point) (part
 			return nil, err
 		}
 	}
-	slices.SortFunc(set, func(a, b partRange) int { return bytes.Compare(a.low, b.low) })
-	return slices.CompactFunc(set, func(a, b partRange) bool { return bytes.Equal(a.low, b.low) }), nil
+	return unite(set), nil
 }
 
 func (p *keyPart) bound(env *expr.Env, z *zone.Zone, b plan.Bound, upper bool) (partSet, error) {

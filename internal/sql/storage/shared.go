@@ -106,7 +106,8 @@ func (ix *index) describe(covered []int) *plan.Index {
 	if !ix.isPrimary() && !ix.def.Unique && !ix.coarse() && !l.primary.coarse() {
 		parts = slices.Concat(parts, l.primary.parts)
 	}
-	ix.planned = &plan.Index{Name: ix.def.Name, Declared: len(ix.parts), Unique: ix.def.Unique && len(parts) > 0, Invisible: ix.def.Invisible, Exact: !ix.coarse(), CanSkip: !ix.coarse(), Covered: covered}
+	ix.planned = &plan.Index{Name: ix.def.Name, Declared: len(ix.parts), Unique: ix.def.Unique && len(parts) > 0, Unproven: ix.loose,
+		Invisible: ix.def.Invisible, Exact: !ix.coarse(), CanSkip: !ix.coarse(), Covered: covered}
 	for i, p := range parts {
 		repeats := slices.IndexFunc(parts[:i], func(earlier part) bool { return earlier.ordinal == p.ordinal })
 		if i < len(ix.parts) || repeats < 0 {

@@ -12,15 +12,24 @@ import (
 // Survey is what an upgrade must know of one database's schema.
 type Survey struct {
 	Stale       []StaleTable
+	Outdated    []StaleTable // those that are not stale, but have an index with a weight for each character
 	Expressions []StoredExpression
 }
 
-// StaleTable is a table whose computed values must be computed again.
+// StaleTable is a table whose computed values, or whose keys, must be computed again.
 type StaleTable struct {
 	Name        string
 	Rows        uint64   // an estimate
 	Expressions []string // whose results it stores
 	Rebuild     string   // the statement that does it, in the table's database
+	// Collisions list the rows for which that statement would fail.
+	Collisions []Collisions
+}
+
+// Collisions finds the rows that an outdated unique index holds apart, though they are equal.
+type Collisions struct {
+	Index string
+	Query string // returns a row of text for each group of equal values, up to a limit
 }
 
 // StoredExpression is SQL text in the schema, which each release parses anew.
@@ -42,22 +51,25 @@ func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
 		if e.Table != nil {
 			survey.Expressions = append(survey.Expressions, storedExpressions(e.Table)...)
 		}
-		if e.Table == nil || !keepsAny(e.Table) {
+		if e.Table == nil {
 			return nil
 		}
 		l, err := newLayout("", e.Table)
 		if err != nil {
 			return fmt.Errorf("description %q: %w", key, err)
 		} else if l.isStale(expressions) {
-			survey.Stale = append(survey.Stale, describeStale(e.Table, o.Tables[e.Table.Name].Rows))
+			survey.Stale = append(survey.Stale, describeStale(l, o.Tables[e.Table.Name].Rows))
+		} else if l.isOutdated() {
+			survey.Outdated = append(survey.Outdated, StaleTable{Name: e.Table.Name, Rows: o.Tables[e.Table.Name].Rows, Rebuild: forceStatement(e.Table), Collisions: l.collisions()})
 		}
 		return nil
 	})
 	return survey, err
 }
 
-func describeStale(t *catalog.Table, rows uint64) StaleTable {
-	stale := StaleTable{Name: t.Name, Rows: rows, Rebuild: rebuildStatement(t)}
+func describeStale(l *layout, rows uint64) StaleTable {
+	t := l.def
+	stale := StaleTable{Name: t.Name, Rows: rows, Rebuild: rebuildStatement(t), Collisions: l.collisions()}
 	for _, c := range t.Columns {
 		if keeps(t, c) {
 			stale.Expressions = append(stale.Expressions, c.Generated)

@@ -37,6 +37,7 @@ type Report struct {
 	Tables, Rows, Entries int64
 	Jobs                  int      // of DDL, running or waiting to be reaped
 	Unportable            []string // tables that the previous release computed, and that this one refuses until they are rebuilt
+	Outdated              []string // tables with an index that has a weight for each character, which is slow until it is rebuilt
 	Problems              []string // the first maxProblems
 	// Violations count the rows that break a constraint. They are no corruption: foreign_key_checks = 0 lets a client write such rows.
 	Violations []string
@@ -184,6 +185,9 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 	v.report.Tables++
 	if e.layout.isStale(plannerExpressions - 1) {
 		v.report.Unportable = append(v.report.Unportable, e.Table.Name)
+	}
+	if e.layout.isOutdated() {
+		v.report.Outdated = append(v.report.Outdated, e.Table.Name)
 	}
 	v.own(e.Table.Counter.ID)
 	for _, ix := range e.Table.Indexes {

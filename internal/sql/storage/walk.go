@@ -225,14 +225,16 @@ func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access t
 func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(found) error) error {
 	f := make(keyFilter, len(values))
 	for i, v := range values {
-		var err error
-		f[i], err = ix.keyParts[i].equalTo(ctx, nil, v)
-		if len(f[i]) == 0 {
+		ranges, err := ix.keyParts[i].equalTo(ctx, nil, v)
+		if len(ranges) == 0 {
 			return err
 		}
+		f[i] = unite(ranges)
 	}
-	spans := ix.appendSpans(nil, f, ix.prefix, nil, 1, 1)
-	spans[0].filters = []keyFilter{f}
+	spans, filters := ix.appendSpans(nil, f, ix.prefix, nil, 1, maxProductSpans), []keyFilter{f}
+	for i := range spans {
+		spans[i].filters = filters
+	}
 	w := indexWalk{accessPath: &accessPath{index: ix, needsRows: !ix.isPrimary()}, ctx: ctx, tx: tx, view: tx.Freeze(), access: access, window: 1}
 	return w.run(spans, visit)
 }

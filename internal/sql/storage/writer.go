@@ -146,14 +146,16 @@ func (w *writer) claimRowKey(ctx *sql.Context, old storedRow, r sql.Row) ([]byte
 		return w.newRowKey(ctx)
 	}
 	key, _, err := w.primary.key(ctx, r, 0)
-	if err != nil || bytes.Equal(key, old.key) {
-		return key, err
+	if err != nil {
+		return nil, err
+	} else if bytes.Equal(key, old.key) {
+		return key, w.claimIfRespelled(ctx, w.primary, old, r)
 	}
 	taken, err := w.tx.Get(ctx, key, toClaim)
 	if err == nil && taken.Exists() {
-		err = w.duplicate(ctx, w.primary, r, key)
+		err = w.keyTaken(ctx, w.primary, r, key)
 	} else if err == nil {
-		err = w.claimPadded(ctx, w.primary, r, old.key)
+		err = w.claimLoosely(ctx, w.primary, r, old.key)
 	}
 	return key, err
 }
@@ -198,6 +200,8 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 		moved := !bytes.Equal(gone.Key, added.Key)
 		if moved && added.exclusive && err == nil {
 			err = w.claim(ctx, added, r, old.key)
+		} else if added.exclusive && err == nil {
+			err = w.claimIfRespelled(ctx, ix, old, r)
 		}
 		if err != nil {
 			return nil, err
@@ -218,13 +222,13 @@ func (w *writer) claim(ctx *sql.Context, e indexEntry, r sql.Row, ownKey []byte)
 	if err != nil {
 		return err
 	} else if !taken.Exists() {
-		return w.claimPadded(ctx, e.index, r, ownKey)
+		return w.claimLoosely(ctx, e.index, r, ownKey)
 	}
 	key, err := e.index.rowKey(e.Key, taken)
 	if err != nil {
 		return err
 	}
-	return w.duplicate(ctx, e.index, r, key)
+	return w.keyTaken(ctx, e.index, r, key)
 }
 
 // duplicate returns the error for a row, as it is stored, that has a unique key of the one at existing.

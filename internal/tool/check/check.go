@@ -58,6 +58,8 @@ type Report struct {
 
 	// Unportable are the tables that this build refuses until they are rebuilt: see docs/upgrading.md.
 	Unportable []string `json:"unportable,omitempty"`
+	// Outdated are the tables with an index on text that is slow, and may hold duplicates, until it is rebuilt.
+	Outdated []string `json:"outdated,omitempty"`
 	// Violations count the rows that break a check or a foreign key. They are not corruption.
 	Violations []string `json:"violations,omitempty"`
 	// Problems name what is corrupt.

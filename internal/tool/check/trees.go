@@ -53,7 +53,7 @@ func (c *checker) checkNewest(ctx context.Context, newest ledger.Checkpoint) err
 	}
 	found, err := s.rows.Finish()
 	c.report.Tables, c.report.Rows, c.report.Entries = found.Tables, found.Rows, found.Entries
-	c.report.Unportable, c.report.Violations = found.Unportable, found.Violations
+	c.report.Unportable, c.report.Outdated, c.report.Violations = found.Unportable, found.Outdated, found.Violations
 	c.report.Problems = append(c.report.Problems, found.Problems...)
 	return err
 }
