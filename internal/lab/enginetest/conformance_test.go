@@ -30,6 +30,7 @@ func TestSuite(t *testing.T) {
 		t.Skip("TestConformance runs this")
 	}
 	forgetPlansAndWording()
+	countTextInCharacters()
 	run(t, &harness{t: t})
 }
 

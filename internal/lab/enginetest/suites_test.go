@@ -21,6 +21,19 @@ func forgetPlansAndWording() {
 	}
 }
 
+// countTextInCharacters corrects three answers. The library takes the n of TEXT(n) for bytes, but MySQL's
+// manual has it count characters, which here take four bytes each.
+func countTextInCharacters() {
+	types := map[string]string{"DESCRIBE tiny": "text", "DESCRIBE smallt": "mediumtext", "DESCRIBE mediumt": "longtext"}
+	for _, script := range queries.ScriptTests {
+		for _, a := range script.Assertions {
+			if name, wrong := types[a.Query]; wrong {
+				a.Expected[0][1] = name
+			}
+		}
+	}
+}
+
 // suites leaves out those that compare plans with the in-memory engine's, those
 // for its sessions, accounts and transactions, which Varve replaces and tests
 // itself, and those for whole features that Varve refuses: events, files, and

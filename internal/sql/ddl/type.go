@@ -51,6 +51,10 @@ func (e *edit) declareType(c *catalog.Column, declared sqlparser.ColumnType) {
 	if mode := sql.LoadSqlMode(e.ctx); declared.Type == "real" && (mode.ModeEnabled(sql.RealAsFloat) || mode.ModeEnabled(sql.ANSI)) {
 		declared.Type = "float"
 	}
+	if declared.Type == "text" && length > 0 && int64(length) <= types.LongTextBlobMax { // it counts characters, and the library bytes
+		bytes := int64(length) * must(catalog.ParseCollation(declared.Collate)).CharacterSet().MaxLength()
+		declared.Length = sqlparser.NewIntVal(strconv.AppendInt(nil, min(bytes, types.LongTextBlobMax), 10))
+	}
 	if isFloat && declared.Scale != nil {
 		bounds, declared.Length, declared.Scale = fmt.Sprintf("(%d,%d)", length, scale), nil, nil
 	}
