@@ -12,6 +12,8 @@
 package privilege
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
@@ -209,9 +211,7 @@ func (c *Checker) ActAsTriggerDefiner(ctx *sql.Context, table, madeIn string, ne
 	}
 	of := plan.Definer{Account: c.scope.triggerDefiner, MadeIn: madeIn}
 	if acts, err := c.actAsDefiner(of, c.scope.confinedTo, sql.PrivilegeType_Trigger); !acts {
-		if madeIn != "" || !c.lookUp(of.Account).exists { // otherwise there is no telling which grants were the original's
-			c.scope.limitOfCalls = of
-		}
+		c.scope.limitOfCalls = of
 		return err
 	}
 	for _, privilege := range needed {
@@ -244,13 +244,16 @@ func (c *Checker) unchecked() bool {
 }
 
 func (c *Checker) has(ctx *sql.Context, p plan.Privilege) bool {
-	if limit := c.scope.limit; limit != (plan.Definer{}) {
-		inOriginal := plan.Privilege{Type: p.Type, Database: limit.MadeIn, Table: p.Table}
-		if !holds(c.lookUp(limit.Account).privileges, inOriginal) {
-			return false
-		}
+	return holds(c.Privileges(ctx), p) && (c.scope.limit == plan.Definer{} || c.holdsInOriginal(c.scope.limit, p))
+}
+
+// holdsInOriginal asks about a privilege under the name that the database had. If that was not recorded, any name will do.
+func (c *Checker) holdsInOriginal(of plan.Definer, p plan.Privilege) bool {
+	all := c.lookUp(of.Account).privileges
+	under := func(name string) bool {
+		return holds(all, plan.Privilege{Type: p.Type, Database: name, Table: p.Table})
 	}
-	return holds(c.Privileges(ctx), p)
+	return under(of.MadeIn) || of.MadeIn == "" && slices.ContainsFunc(all.GetDatabases(), func(d sql.PrivilegeSetDatabase) bool { return under(d.Name()) })
 }
 
 func holds(all mysql_db.PrivilegeSet, p plan.Privilege) bool {

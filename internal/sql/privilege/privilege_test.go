@@ -1,0 +1,48 @@
+package privilege
+
+import (
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+type fixedAccounts struct{ tables *mysql_db.MySQLDb }
+
+func (f fixedAccounts) Grants() *mysql_db.MySQLDb { return f.tables }
+func (f fixedAccounts) Accounts() system.Accounts { return system.Accounts{Version: 1} }
+
+// An earlier build did not record the database's name, so its trigger cannot tell a copy from a definer that has been shut out.
+func TestTheProcedureOfAnOlderTriggerDoesNotRunAsRoot(t *testing.T) {
+	tables := mysql_db.CreateEmptyMySQLDb()
+	editor := tables.Editor()
+	tables.AddSuperUser(editor, account.Root, "%", "")
+	for name, table := range map[string]string{"revoked": "", "narrow": "notes", "reader": "secret"} {
+		user := &mysql_db.User{User: name, Host: "%", PrivilegeSet: mysql_db.NewPrivilegeSet()}
+		if table != "" {
+			user.PrivilegeSet.AddTable("original", table, sql.PrivilegeType_Select)
+		}
+		editor.PutUser(user)
+	}
+	editor.Close()
+	client := sql.Client{User: account.Root, Address: "%"}
+	root := account.NewPrincipal(fixedAccounts{tables}, account.Identity{}, client, false)
+	root.Identify()
+
+	for definer, allowed := range map[string]bool{"dropped": false, "revoked": false, "narrow": false, "reader": true} {
+		c := NewChecker(tables, root, client)
+		c.EnterTrigger("shop", catalog.Account{User: definer, Host: "%"})
+		if err := c.ActAsTriggerDefiner(nil, "notes", "", []sql.PrivilegeType{sql.PrivilegeType_Trigger}); err != nil {
+			t.Fatal(err)
+		}
+		c.EnterProcedure("shop")
+		if err := c.Authorize(nil, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: "shop", Table: "secret"}}); (err == nil) != allowed {
+			t.Errorf("with the definer %s: %v", definer, err)
+		}
+	}
+}
