@@ -129,6 +129,8 @@ func TestAReplyWaitsForJustTheCommitsThatItShows(t *testing.T) {
 		{"update stock set spare = 1", "", "update stock set spare = spare + 1", "ok 1", atOnce},
 		{"update stock set code = 2", "", "update stock set spare = spare + 1, code = 2", "ok 1", waits},
 		{"update stock set t = 1", "", "update stock set spare = spare + 1, t = 1", "ok 1", waits},
+		{count, "", "update t set n = n + '1' where id = 1", "ok 1", atOnce},
+		{count, "", "update t set n = n + 1.1 where id = 1", "ok 1", atOnce},
 		{"update capped set n = -9", "", "update capped set n = n + 130", "ok 1", waits},
 
 		{add, "", "select count(*) from t", "[[4]]", waits},
@@ -183,6 +185,8 @@ func TestAReplyWaitsAfterWhatCameBefore(t *testing.T) {
 		before         []string
 		pending, query string
 	}{
+		{[]string{"update capped set n = -1", "begin"}, "update capped set n = 4", "update capped set n = n + 0.5"},
+		{[]string{"update capped set n = 1", "begin"}, "update capped set n = -4", "update capped set n = n - 0.5"},
 		{[]string{"update capped set n = 127", "begin"}, "update capped set n = 0", "update capped set n = n + 1"},
 		{[]string{"set varve_pipeline_hot_rows = on", "begin", "select * from child", "set varve_durable_reads = 1"}, "update capped set n = 1", "select n from capped"},
 	} {

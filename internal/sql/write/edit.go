@@ -22,6 +22,7 @@ type edit struct {
 	seen map[string]bool // the keys that a join has found so far
 
 	defaultless []int // the columns that have been warned of for having no default
+	rounded     bool  // some increment has owed much of its effect to rounding
 }
 
 // show lets expressions read a row.
@@ -41,6 +42,7 @@ func (e *edit) assign(values sql.Row, ordinal int, value expr.Expr, number int) 
 }
 
 func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int) error {
+	exact := v
 	v, misfit, err := e.rows.Convert(ordinal, v, from, number)
 	if v == nil && err == nil && !e.columns[ordinal].Nullable && ordinal != e.auto && !e.fires(false, plan.Insert) && !e.fires(false, plan.Update) {
 		v, err = e.insteadOfNull(ordinal)
@@ -48,6 +50,7 @@ func (e *edit) put(values sql.Row, ordinal int, v any, from sql.Type, number int
 	if err != nil {
 		return err
 	}
+	e.noteRounding(ordinal, values[ordinal], v, exact, from)
 	values[ordinal], e.run.env.Columns[int(e.Row)+ordinal] = v, v
 	return e.run.tolerate(misfit)
 }

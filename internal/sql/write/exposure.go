@@ -81,9 +81,21 @@ func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 		step := expr.Approximate(values[i], t) - from
 		return math.Abs(step) > room || types.IsUnsigned(t) && step <= 0 && moved(i)
 	}
-	if e.counters == nil || slices.ContainsFunc(e.counters, moved) && !slices.ContainsFunc(e.counters, mayFail) {
+	if e.counters == nil || !e.rounded && slices.ContainsFunc(e.counters, moved) && !slices.ContainsFunc(e.counters, mayFail) {
 		return nil
 	}
 	_, err := e.rows.Fetch(old.Key, false, 0)
 	return err
+}
+
+// noteRounding looks out for an increment that might have left another value as it was.
+// Halves are rounded away from zero, so adding 0.5 takes the integer 4 to 5, but leaves -1 at -1.
+func (e *edit) noteRounding(ordinal int, old, stored, sum any, sumType sql.Type) {
+	if old == nil || stored == nil || !slices.Contains(e.counters, ordinal) || sum == nil || !types.IsNumber(sumType) {
+		return
+	}
+	t := e.columns[ordinal].Type
+	to := expr.Approximate(stored, t)
+	step, rounding := to-expr.Approximate(old, t), to-expr.Approximate(sum, sumType)
+	e.rounded = e.rounded || math.Abs(rounding) > math.Abs(step)/4
 }
