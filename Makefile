@@ -3,7 +3,7 @@ TAGS := gms_pure_go
 GO_TEST := go test -tags $(TAGS),invariants
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
 
-.PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills
+.PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills known-bugs
 
 build:
 	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
@@ -75,13 +75,19 @@ verify: build
 drills: build
 	bin/varve verify --drills all
 
+# The reproductions of the README's known issues, each of which must fail. Needs python3-pymysql and mariadb-client.
+# Most of them start a cluster, so each is given four cores.
+known-bugs: build
+	scripts/build-previous
+	$(GO_TEST),knownbugs -count=1 -timeout 1h -parallel $$(($$(nproc) / 4 + 1)) ./test/knownbugs $(FLAGS)
+
 race:
 	$(GO_TEST) -race -short -timeout 30m ./...
 
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -d .; exit 1; }
-	go vet -tags $(TAGS),invariants ./...
-	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 -tags $(TAGS),invariants ./...
+	go vet -tags $(TAGS),invariants,knownbugs ./...
+	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 -tags $(TAGS),invariants,knownbugs ./...
 
 # Needs spin and gcc.
 model:
