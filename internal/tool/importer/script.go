@@ -35,6 +35,8 @@ type script struct {
 	named     string // the database of the dump's USE or CREATE DATABASE
 	commented string // the one in its opening comment
 
+	bulkLoading bulkLoading
+
 	// These have folded names.
 	mayExist map[string]bool // every table, and perhaps other words
 	filled   map[string]bool // the tables that have had rows
@@ -186,12 +188,12 @@ func (sc *script) statement(at Place, text string) (s statement, err error) {
 }
 
 func (sc *script) classify(s *statement, all tokens) (kind, error) {
-	ts := all
+	ts, forRocksDB := all, sc.bulkLoading.ignores(all)
 	if ts.take("create", "alter", "drop", "rename") {
 		return sc.define(s, all[0], ts)
 	}
 	switch {
-	case len(ts) == 0:
+	case len(ts) == 0, forRocksDB:
 		return ignored, nil
 	case ts.has(";"): // several statements, under another delimiter
 	case ts.take("set"):

@@ -226,3 +226,24 @@ func TestAnEmptyDatabaseKeepsItsCollation(t *testing.T) {
 	f.expectTables("")
 	f.expect("select default_collation_name from information_schema.schemata where schema_name = 'shop'", "utf8mb4_bin")
 }
+
+func TestPerconasStatementsForRocksDBAreIgnored(t *testing.T) {
+	f := newFixture(t)
+	run := func(variable, found, absent string) string {
+		return fmt.Sprintf("/*!50717 SET @%s = IF (@rocksdb_is_supported, '%s', '%s') */;\n/*!50717 PREPARE s FROM @%[1]s */;\n"+
+			"/*!50717 EXECUTE s */;\n/*!50717 DEALLOCATE PREPARE s */;\n", variable, found, absent)
+	}
+	const table = "CREATE TABLE t (id int); INSERT INTO t VALUES (1);\n"
+	f.must(f.importText("/*!50717 SELECT COUNT(*) INTO @rocksdb_has_p_s_session_variables FROM INFORMATION_SCHEMA.TABLES " +
+		"WHERE TABLE_SCHEMA = 'performance_schema' AND TABLE_NAME = 'session_variables' */;\n" +
+		run("rocksdb_get_is_supported", `SELECT COUNT(*) INTO @rocksdb_is_supported FROM performance_schema.session_variables WHERE VARIABLE_NAME=\'rocksdb_bulk_load\'`, "SELECT 0") +
+		run("save_old_rocksdb_bulk_load", "SET @old_rocksdb_bulk_load = @@rocksdb_bulk_load", "SET @dummy_old_rocksdb_bulk_load = 0") +
+		run("rocksdb_enable_bulk_load", "SET SESSION rocksdb_bulk_load = 1", "SET @rocksdb_dummy_bulk_load = 0") +
+		table +
+		run("disable_bulk_load", "SET SESSION rocksdb_bulk_load = @old_rocksdb_bulk_load", "SET @dummy_rocksdb_bulk_load = 0")))
+	f.expect("select group_concat(id) from shop.t", "1")
+
+	f.expectRefusal(f.importText(table+run("rocksdb", "SET SESSION rocksdb_bulk_load = 1", "DROP TABLE t")), "shop.sql", 3)
+	f.expectRefusal(f.importText(table+"SET @a = IF (@b, 'SELECT 0', 'SELECT 0'); SET @a = 'DROP TABLE t';\nPREPARE s FROM @a;"), "shop.sql", 3)
+	f.expectRefusal(f.importText(table+"EXECUTE s;"), "shop.sql", 2)
+}
