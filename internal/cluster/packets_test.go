@@ -1,10 +1,13 @@
 package cluster_test
 
 import (
+	"database/sql"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/varvedb/varve/internal/server"
 )
 
 // padded makes a statement so large that it takes all of its database's share of the rig's memory for packets.
@@ -110,4 +113,53 @@ func TestAStatementThatWaitsForTheOwnersMemoryCanBeKilled(t *testing.T) {
 	holder.must("unlock tables")
 	answerOf(t, first)
 	victim.expect("(11 7)", "select v, @kept from t")
+}
+
+// readImages returns how many bytes a query gives, or its error.
+func (c *client) readImages(query string) string {
+	rows, err := c.QueryContext(c.t.Context(), query)
+	if err != nil {
+		return err.Error()
+	}
+	defer rows.Close()
+	var bytes int
+	for rows.Next() {
+		var image sql.RawBytes
+		if err := rows.Scan(&image); err != nil {
+			return err.Error()
+		}
+		bytes += len(image)
+	}
+	if err := rows.Err(); err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(bytes)
+}
+
+// Each row is larger than the last, so readers that kept the room of one while they waited for the next would wait for each other.
+func TestForwardedResultsWaitOnlyForClients(t *testing.T) {
+	r := newRig(t, func(cfg *server.Config) {
+		if cfg.Cluster.Name == "b" {
+			cfg.MemoryBytes = 4 << 30
+		}
+	})
+	r.dial("b", "root@/d").must("insert into t values (2, 30), (3, 50), (4, 100)")
+	// These have most of a's working memory, as statements would that wait for other nodes to take their results.
+	var holders []*client
+	for range 11 {
+		holders = append(holders, r.dial("a", "root@/").must("set @kept = repeat('a', 4e6)"))
+	}
+	answers := make(chan string, 6)
+	for range cap(answers) {
+		c := r.dial("a", "root@/d").must("begin", "insert into t values (null, 0)")
+		go func() { answers <- c.readImages("select repeat('a', v * 1e5) from t where id <= 4") }()
+	}
+	for range cap(answers) {
+		if got := answerOf(t, answers); got != "19000000" {
+			t.Errorf("got %s", got)
+		}
+	}
+	for _, holder := range holders {
+		holder.expect("(4000000)", "select length(@kept)")
+	}
 }

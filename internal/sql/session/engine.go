@@ -55,6 +55,7 @@ type Config struct {
 	// statements for replay. A transaction that gets none cannot be replayed.
 	ReplayBytes int64
 	// WorkBytes bounds, over all sessions, what statements hold and what sessions keep.
+	// Half as much again is for results on their way from other nodes to clients.
 	WorkBytes int64
 	// Spill is where statements put what outgrows their share of that. If it is nil, they fail instead.
 	Spill *spill.Dir
@@ -90,6 +91,7 @@ type Engine struct {
 	memory        *sql.MemoryManager
 	replayBudget  *semaphore.Weighted
 	workMemory    *workmem.Pool
+	replyMemory   *workmem.Pool // see Session.admitReply
 	now           func() time.Time
 	spill         *spill.Dir
 	rehearsing    atomic.Bool
@@ -138,6 +140,7 @@ func NewEngine(cfg Config) *Engine {
 		queueHotRows:    cfg.QueueHotRows,
 		replayBudget:    semaphore.NewWeighted(cfg.ReplayBytes),
 		workMemory:      workmem.NewPool(cfg.WorkBytes),
+		replyMemory:     workmem.NewPool(cfg.WorkBytes / 2),
 	}
 	e.statements = parse.NewCache(cacheBytes(cfg.WorkBytes))
 	e.plans.plans = memo.New[planKey, []*query](cacheBytes(cfg.WorkBytes))
@@ -175,7 +178,7 @@ func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.counts.planned.Load(), WorkBytes: e.workMemory.Used()}
+	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.counts.planned.Load(), WorkBytes: e.workMemory.Used() + e.replyMemory.Used()}
 }
 
 // Close stops the engine's background work. Close its own clients' sessions first.

@@ -12,6 +12,7 @@ import (
 // wherever that can grow, and asks first. What escapes the estimates is left to Engine.Shed.
 type memoryAccount struct {
 	*workmem.Account
+	reply *workmem.Account // for the one frame from another node that the client has yet to be sent
 
 	// The Account has been told that these outlast the statement.
 	writeBytes    int64 // of the open transaction
@@ -59,6 +60,7 @@ func (s *Session) FinishStatement() {
 	}
 	s.memory.keepWrites(writes)
 	s.memory.FinishStatement()
+	s.dropReply()
 }
 
 // Pass implements row.Meter.
@@ -66,12 +68,19 @@ func (s *Session) Pass(ctx context.Context, bytes int64) error { return s.memory
 
 // admitReply waits for room for what another node has answered. An interrupted statement is still
 // answered, so KILL QUERY does not end the wait. A small reply never waits, as it may report a commit.
+//
+// Replies have a budget of their own, and a session has none of it while it waits for more, or for the other node. So those
+// who have it wait only for their clients. Working memory would not do: two nodes may each have filled it with results for the other.
 func (s *Session) admitReply(bytes int) error {
+	s.dropReply()
 	if bytes <= quota.FreePacketBytes {
 		return nil
 	}
-	return s.memory.Pass(s.process.Context(), int64(bytes))
+	return s.memory.reply.Pass(s.process.Context(), int64(bytes))
 }
+
+// dropReply gives back what admitReply took.
+func (s *Session) dropReply() { s.memory.reply.FinishStatement() }
 
 // Sender says whom the session's next large packet is charged to.
 func (s *Session) Sender() quota.Sender {

@@ -40,7 +40,8 @@ func (e *Engine) addClientParts(s *Session, client sql.Client) {
 	s.process = process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Principal: principal, Forwarded: forwarded}, s.conn.Close)
 	s.access = privilege.NewChecker(e.grants, principal, client)
 	s.modes = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
-	s.memory = &memoryAccount{Account: e.workMemory.NewAccount(func(again bool) { s.process.Evict(e.log, again) })}
+	evict := func(again bool) { s.process.Evict(e.log, again) }
+	s.memory = &memoryAccount{Account: e.workMemory.NewAccount(evict), reply: e.replyMemory.NewAccount(evict)}
 	s.template = sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),

@@ -52,7 +52,7 @@ func (e *Engine) Running(request activity.Request) []activity.RunningStatement {
 // Shed is the last resort when the node is running out of memory. It evicts the largest session by the
 // estimates. If they blame nobody, it fails the statement that has run longest without sending a row.
 func (e *Engine) Shed() {
-	if e.workMemory.Shed() {
+	if e.workMemory.Shed() || e.replyMemory.Shed() {
 		return
 	}
 	if suspect := e.processes.LongestSilent(time.Second / 2); suspect != nil {

@@ -18,7 +18,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
 // In a cluster, a session lives on the node that its client is connected to. When
@@ -201,6 +200,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	involved := false           // the client has seen or sent some of it
 	reply, err := r.remote.link.Run(ctx, &message, forward.Client{
 		Stream: func(batch *sqltypes.Result) error {
+			defer s.dropReply()
 			involved = true
 			if stream == nil {
 				rows = append(rows, batch.Rows...)
@@ -222,10 +222,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	} else if err == nil {
 		err = s.adopt(&reply.State, peer)
 	}
-	if errors.Is(err, workmem.ErrExhausted) && !mayCommit && !s.tx.open && s.vars.Autocommit && !r.remote.holdsLocks() {
-		r.remote.close() // which loses nothing but this statement
-		return nil, err
-	} else if err != nil {
+	if err != nil {
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
 	s.prepared.completeFrom(peer, runs)

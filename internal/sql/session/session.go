@@ -119,6 +119,7 @@ func (s *Session) Close() {
 	s.locks.releaseNamed()
 	s.locks.releaseTables()
 	s.memory.Close()
+	s.memory.reply.Close()
 	s.engine.processes.Remove(s.process)
 	s.process.Close()
 }
