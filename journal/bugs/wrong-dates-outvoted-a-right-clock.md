@@ -4,7 +4,7 @@ Three replies from a server that was 30 s ahead outvoted a machine whose clock w
 
 The clock now remembers the machine's time as of when the store last bore it out, and carries that forward on the monotonic clock.
 
-- If the store's time leaves it faster than drift can explain, the store has jumped. The node keeps its own time for as long as that lasts, and warns. That costs nothing. Beyond a minute it stands down, as before.
+- If the store's time leaves it faster than drift can explain, the store has jumped. The node keeps its own time for as long as that lasts, and warns. After a jump ahead, commits wait: see below. Beyond a minute it stands down, as before.
 - After an idle spell, drift can explain the move: 5% of fifteen minutes is 45 s. If the move is over 2 s, commits wait until the dates come back, or have kept to the new time for 20 s.
   So a machine whose clock really drifted that far while it was idle makes its first commit wait 20 s, once.
 
@@ -16,5 +16,9 @@ start, and then it must follow them to keep within 2 s. Refusing commits instead
 The first reproduction kept the dates wrong for ten commits, not for two seconds. On an idle node the first of those now waits, so the dates stay wrong until they have been believed, and that half of it
 still fails. The project's test ends the fault by the clock, after 2 s and after 18 s, and wants every commit's time to be exact.
 
-A virtual machine that is frozen for under a minute, with its monotonic clock stopped, looks like a store that jumped. It now keeps its own time, which is behind, until that is set. It used to take the store's.
-The promises already assume that the monotonic clock counts pauses.
+**A frozen machine.** A virtual machine that is frozen for under a minute, with both of its clocks stopped, sees just what it would if the store had jumped ahead. At first it kept its own time, and so dated its commits
+up to a minute early for good. Either time may be the wrong one, so neither is used: if the machine's may be over 2 s behind, commits wait until the two agree, and after 20 s the node stands down.
+The test is `engine/db` TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock.
+
+The cost is availability. Such a machine used to take the store's time and go on. It now serves again only when its clock has been set or it has been restarted, and a store whose clock jumps ahead stops all commits until it is repaired.
+Commits in the second or two before the node has noticed are still dated early, as they always were.

@@ -23,7 +23,8 @@ const (
 	rivalReplies = 3
 	rivalSpan    = time.Second
 	// After an idle spell, drift can explain a large move as well as a wrong server can. Nothing
-	// that lasts is dated until the store has kept to its new time for trialSpan.
+	// that lasts is dated until the store has kept to its new time for trialSpan. A store that has
+	// jumped ahead has as long to come back before the time is disputed.
 	trialSpan = 20 * time.Second
 
 	// minStep is the least step of the machine's time of day that is doubted. The dates
@@ -44,10 +45,12 @@ const (
 	Corrected
 	// Disputed means that the two are over MaxUnexplained apart, and nothing shows that the
 	// machine's is the wrong one: they have never been closer, or it was the store's that
-	// jumped. The machine's is used, but nothing that lasts may be dated by it.
+	// jumped. It also means that the store's jumped ahead by less, and has stayed there for a
+	// whole trial. The machine's is used, but nothing that lasts may be dated by it.
 	Disputed
 	// Upheld means that the store's time has jumped, by no more than MaxUnexplained, away from a
-	// machine's time that has kept step with the monotonic clock. The machine's is used.
+	// machine's time that has kept step with the monotonic clock. The machine's is used,
+	// but it is on trial if it may be over MaxError behind.
 	Upheld
 )
 
@@ -85,7 +88,8 @@ type belief struct {
 	// storeJumped says that the store's time has left the steady time faster than drift can explain.
 	storeJumped bool
 	// onTrial says that the store's time was far from the steady time after an idle spell, and has
-	// yet to be confirmed by a reply after trialEnd.
+	// yet to be confirmed by a reply after trialEnd. If the store has jumped, no reply can confirm
+	// it, and the trial lasts until one of the clocks is set.
 	onTrial  bool
 	trialEnd Instant
 }
@@ -112,10 +116,19 @@ func (b *belief) judge(machine reading) Status {
 		return Status{Agreed, skew}
 	case !b.corroborated && skew.Abs() > MaxUnexplained:
 		return Status{Disputed, skew}
-	case b.storeJumped && !stepped && skew.Abs() <= MaxUnexplained:
-		return Status{Upheld, skew}
+	case !b.storeJumped || stepped || skew.Abs() > MaxUnexplained:
+		return Status{Corrected, skew}
+	case b.onTrial && b.at >= b.trialEnd:
+		return Status{Disputed, skew}
 	}
-	return Status{Corrected, skew}
+	return Status{Upheld, skew}
+}
+
+// mayHaveStopped reports whether a machine's time that would be upheld may be over MaxError behind. A virtual
+// machine that was frozen with both of its clocks stopped sees just what it would if the store had jumped ahead.
+func (b belief) mayHaveStopped(machine reading) bool {
+	b.onTrial = false
+	return b.judge(machine).State == Upheld && b.latest.Sub(machine.wall) > MaxError
 }
 
 func (b *belief) bearsOutSteady(now Instant) bool {
@@ -171,8 +184,8 @@ func (c *Checked) readMachine() (r reading) {
 	return r
 }
 
-// OnTrial reports whether the time of day rests on dates that may all come from one wrong server
-// of the store. Nothing that lasts may be dated by it until further replies have settled that.
+// OnTrial reports whether a wrong server of the store would explain the dates as well as a wrong
+// machine would. Nothing that lasts may be dated until further replies have settled that.
 func (c *Checked) OnTrial() bool {
 	b := c.belief.Load()
 	return b != nil && b.onTrial
@@ -234,7 +247,10 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	case next.bearsOutSteady(now):
 		next.storeJumped, next.onTrial = false, false
 	case next.storeJumped:
-		next.onTrial = false
+		if !next.onTrial {
+			next.trialEnd = now.Add(trialSpan)
+		}
+		next.onTrial = next.mayHaveStopped(machine)
 	case old.bearsOutSteady(now) && next.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
 		next.onTrial, next.trialEnd = true, now.Add(trialSpan)
 	case sent >= next.trialEnd:

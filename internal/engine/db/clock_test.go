@@ -1,6 +1,7 @@
 package db_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -169,6 +170,37 @@ func TestWrongDatesDoNotOutvoteAClockThatHasKeptStep(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A frozen virtual machine may stop both of its clocks. To it the store's time has then jumped ahead.
+func TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock(t *testing.T) {
+	for _, frozenFor := range []time.Duration{2500 * time.Millisecond, 10 * time.Second, 50 * time.Second} {
+		withClocks(t, func(s timed) {
+			s.commitWithin(0)
+			s.machine.Set(0, -1)
+			time.Sleep(frozenFor)
+			s.machine.Set(-frozenFor, 0)
+			thawed := time.Now()
+			for time.Since(thawed) < time.Minute {
+				ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
+				began := time.Now()
+				commit, err := s.Commit(ctx, kv.Batch{})
+				cancel()
+				noticed := began.Sub(thawed) > 2*time.Second // which takes three replies that span a second
+				if late := began.Sub(commit.Time.Time()); err == nil && noticed && late > clock.MaxError {
+					s.t.Fatalf("%v after a freeze of %v, a commit's time is %v behind", began.Sub(thawed), frozenFor, late)
+				} else if err != nil && !errors.Is(err, base.ErrNotCommitted) {
+					s.t.Fatal(err)
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			if _, err := s.env.CheckClock(); !errors.Is(err, db.ErrClockSkew) {
+				s.t.Errorf("a minute after a freeze of %v, the node has not stood down: %v", frozenFor, err)
+			}
+			s.machine.Set(0, 0)
+			s.commitWithin(0)
+		})
 	}
 }
 
