@@ -105,12 +105,16 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 	return value, nil
 }
 
-// Peek is Get without a lock and without validation. Nothing that is written or
-// shown to a client may depend on its answer alone.
+// Peek is Get without a lock and without validation, so nothing that is written may depend
+// on its answer alone. As after Get, a reply waits until that answer is durable.
 func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
 	if value, ok := t.writes.get(key); ok {
 		return value, nil
 	}
+	if t.opts.ReadOnly {
+		return t.fetchDurable(ctx, key, 0)
+	}
+	t.shown.addKey(key, 0)
 	return t.fetch(ctx, key)
 }
 
@@ -120,9 +124,17 @@ func (t *Txn) Prefetch(ctx context.Context, keys [][]byte) error {
 }
 
 // Estimate guesses the size of span, leaving out the transaction's own writes.
+// A read-only transaction also leaves out commits that are not yet durable.
 func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, err error) {
 	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
-		keys, bytes, err = t.snap.Estimate(ctx, span)
+		snap := t.snap
+		if t.opts.ReadOnly && snap.Seq() > t.m.db.Durable() {
+			if snap, err = t.m.Snapshot(); err != nil {
+				return err
+			}
+			defer snap.Close()
+		}
+		keys, bytes, err = snap.Estimate(ctx, span)
 		return err
 	})
 	return keys, bytes, err

@@ -249,6 +249,33 @@ func TestACommitThatNeverBecomesDurableIsNeverShown(t *testing.T) {
 	})
 }
 
+// A plan that reads no rows reads no table's description either, and another session may have cached it.
+func TestACachedPlanDoesNotShowATableThatNeverBecomesDurable(t *testing.T) {
+	const impatient, probe = "set varve_store_timeout = 1", "select * from added where false"
+	for _, begin := range []string{"set autocommit = 1", "start transaction read only", "begin"} {
+		withSlowLog(t, func(l *slowLog) {
+			reader, eager := l.connect("use d", impatient, begin), l.connect("use d", "set varve_durable_reads = 0", "begin")
+			l.store.SetOutage("node", simstore.Refuse)
+			creation := l.start(l.connect("use d", impatient), "create table added (id int)")
+			l.must(eager, probe)
+			if got := fmt.Sprint(replyTo(reader, probe), ", ", <-creation); got != "error 50004, error 50002" {
+				l.Errorf("after %s: got %s", begin, got)
+			}
+		})
+	}
+}
+
+func TestAnEstimateLeavesOutRowsThatAreNotDurable(t *testing.T) {
+	const estimate = "select table_rows from information_schema.tables where table_schema = 'd' and table_name = 'child'"
+	withSlowLog(t, func(l *slowLog) {
+		reader := l.connect("use d")
+		insertion := l.start(l.connect("use d"), "insert into child values (1, 1), (2, 1)")
+		if got := fmt.Sprint(replyTo(reader, estimate), ", ", <-insertion, ", ", replyTo(reader, estimate)); got != "[[0]], ok 2, [[2]]" {
+			l.Errorf("got %s", got)
+		}
+	})
+}
+
 func TestAStatementThatCannotBeAnsweredLeavesNothingThatItRead(t *testing.T) {
 	withSlowLog(t, func(l *slowLog) {
 		const impatient = "set varve_store_timeout = 1"
