@@ -9,5 +9,9 @@ So is a second read of the current database's catalog that finds another schema.
 
 The tests are `sql/wire` TestWhatATransactionReadsOfTheCatalogIsValidated and TestATransactionSeesOneSchemaOfItsDatabase, and `cluster` TestReadsOfTheCatalogFollowATransactionToItsOwner.
 
-The stamp covers the whole schema, so such a transaction also gets 1213 after a change to a table that it did not ask about. The schemas of other databases, and the list of databases, are current
+The stamp covers the whole schema, so at first such a transaction also got 1213 after a change to a table that it had not asked about, even a `TRUNCATE`. With autocommit off, one `DESCRIBE` was enough.
+The session now keeps the statements behind its stamps, and replays them when a stamp differs. The tests are TestAChangeOfSchemaSparesTransactionsWhoseAnswersItLeavesAlone and TestAReadOfTheCatalogIsNotRepeatedWithOtherVariables.
+The needless 1213 remains if those statements ran on another node, exceed 128 KiB, or were followed by a `SET` with autocommit off.
+
+The schemas of other databases, and the list of databases, are current
 as of each statement, because a transaction covers one database. A node of an earlier build is not sent the stamps.

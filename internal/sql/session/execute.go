@@ -95,6 +95,9 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		return nil, err
 	}
 	if unnoted := s.tx.noteSchemas(err); unnoted != nil {
+		if err == nil {
+			s.memory.Release(int64(out.reserved))
+		}
 		return nil, s.tx.unanswerable(unnoted)
 	}
 	if s.tx.open {

@@ -155,6 +155,9 @@ func (r *replayer) restart(ctx context.Context, cause error) error {
 		if r.losesLocks(cause) {
 			return cause
 		}
+		if errors.Is(sqlerr.Cause(cause), errSchemaMoved) {
+			r.tx.logSchemaReads()
+		}
 		log.restarts++
 		r.counts.restarts.Add(1)
 		r.meter.work.Retries++
@@ -217,11 +220,14 @@ func (r *replayer) replayOne(ctx context.Context, req *request) error {
 	out := output{hashing: true, discard: true, wireOnly: true}
 	err := r.runAgain(ctx, req, &out)
 	r.memory.Release(int64(out.reserved))
-	r.tx.endAuxiliary()
+	defer r.tx.endAuxiliary()
 	switch {
 	case sqlerr.EndsTransaction(err):
 		return err
 	case r.digestOf(&out, err) == req.digest:
+		if unnoted := r.tx.noteSchemas(err); unnoted != nil {
+			return r.tx.unanswerable(unnoted)
+		}
 		return nil
 	}
 	r.tx.replayFailed = true

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -13,6 +15,18 @@ import (
 // meanwhile, from information_schema or from an error such as "no such table", is read in an auxiliary
 // transaction or from a stand-in, and neither outlasts the statement. So the session keeps the stamp of that
 // schema. If the database becomes the main one, its stamp is read again, which puts it in the read set.
+//
+// The stamp covers the whole schema, so most changes to it leave the transaction's answers as they were. The
+// session therefore also keeps the statements that gave them, if it can, and replays those if the stamp differs.
+
+// errSchemaMoved has the statements in transaction.schemaReads replayed.
+var errSchemaMoved = fmt.Errorf("%w: the schema has changed", txn.ErrConflict)
+
+// schemaReads is all the statements that a transaction's stamps stand for, or none if some cannot be run again here.
+type schemaReads struct {
+	requests []*request
+	bytes    int64
+}
 
 // noteSchemas records the schemas that the running statement has shown, with its rows or with its error.
 func (tx *txnManager) noteSchemas(failure error) error {
@@ -30,6 +44,9 @@ func (tx *txnManager) noteSchemas(failure error) error {
 			read[aux.database] = aux.Txn
 		}
 	}
+	if len(read) == 0 {
+		return nil
+	}
 	schemas := map[string]uint64{}
 	maps.Copy(schemas, tx.schemas)
 	for d, t := range read {
@@ -41,14 +58,20 @@ func (tx *txnManager) noteSchemas(failure error) error {
 		if first, seen := schemas[name]; !seen {
 			schemas[name] = stamp
 		} else if stamp != first && system.SameName(name, tx.state.GetCurrentDatabase()) {
-			return errSchemaChanged(d)
+			return tx.schemaChanged(d)
 		}
 	}
-	tx.schemas = schemas
+	if kept := &tx.schemaReads; len(kept.requests) > 0 || len(tx.schemas) == 0 {
+		kept.requests, kept.bytes = append(kept.requests, run.request), kept.bytes+run.request.bytes()
+		if kept.bytes > freeReplayBytes {
+			*kept = schemaReads{}
+		}
+	}
+	tx.schemas, run.touched = schemas, true
 	return nil
 }
 
-// checkSchema ends the transaction if the main database's schema is not the one that it has seen.
+// checkSchema returns a conflict if the main database's schema is not the one that it has seen.
 func (tx *txnManager) checkSchema() error {
 	main := tx.main
 	if len(tx.schemas) == 0 || main.schemaChecked {
@@ -59,23 +82,36 @@ func (tx *txnManager) checkSchema() error {
 		if err != nil {
 			return err
 		} else if stamp != first {
-			return tx.run.fail(errSchemaChanged(main.database))
+			return tx.run.fail(tx.schemaChanged(main.database))
 		}
 	}
 	main.schemaChecked = true
 	return nil
 }
 
-func errSchemaChanged(d *storage.Database) error {
+func (tx *txnManager) schemaChanged(d *storage.Database) error {
+	if len(tx.schemaReads.requests) > 0 {
+		return errSchemaMoved
+	}
 	return sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the schema of '%s')", d.Name())
+}
+
+// logSchemaReads has the coming replay check the statements that read a schema, in place of their stamps.
+func (tx *txnManager) logSchemaReads() {
+	earlier := slices.DeleteFunc(tx.schemaReads.requests, func(req *request) bool { return slices.Contains(tx.log.requests, req) })
+	tx.log.requests = append(earlier, tx.log.requests...)
+	tx.schemas, tx.schemaReads = nil, schemaReads{}
 }
 
 // abortUnbegun follows a statement that has left no transaction begun. If autocommit is off, the
 // schemas that it has read still belong to the transaction that a later statement begins.
 func (tx *txnManager) abortUnbegun() {
-	schemas := tx.schemas
+	schemas, reads := tx.schemas, tx.schemaReads
+	if tx.log.lost || len(tx.log.variables) > 0 { // a replay could not put the session back as it was
+		reads = schemaReads{}
+	}
 	tx.abort()
 	if !tx.vars.Autocommit {
-		tx.schemas = schemas
+		tx.schemas, tx.schemaReads = schemas, reads
 	}
 }

@@ -32,7 +32,8 @@ type transaction struct {
 
 	// schemas has the stamp of each schema that was read before there was a main transaction, by the
 	// database's folded name. It is never changed in place. See schemareads.go.
-	schemas map[string]uint64
+	schemas     map[string]uint64
+	schemaReads schemaReads
 
 	log replayLog
 }

@@ -47,6 +47,41 @@ func TestATransactionSeesOneSchemaOfItsDatabase(t *testing.T) {
 	a.expect("error 1213", countArchives)
 }
 
+func TestAChangeOfSchemaSparesTransactionsWhoseAnswersItLeavesAlone(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	b := r.dial("root@/d")
+	b.must("create table src (id int primary key)")
+	for _, begin := range []string{"begin", "start transaction read only", "set autocommit = 0"} {
+		for _, next := range [][2]string{{"(0)", countArchives}, {"empty", "select * from src"}} {
+			a := r.dial("root@/d").must(begin)
+			a.expect("(0)", countArchives)
+			a.expect("error 1146", "select * from archive")
+			b.must("create table unrelated (id int)")
+			a.expect(next[0], next[1])
+			b.must("drop table unrelated")
+			a.expect("empty", "select * from src")
+
+			b.must("create table archive (id int)") // its first answers still bind it
+			a.expect("error 1146", "select * from archive")
+			a.must("commit")
+			b.must("drop table archive")
+		}
+	}
+}
+
+func TestAReadOfTheCatalogIsNotRepeatedWithOtherVariables(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	b := r.dial("root@/d")
+	for _, begin := range []string{"begin", "set autocommit = 0"} {
+		a := r.dial("root@/d").must(begin, "set @name = 'archive'")
+		a.expect("(0)", "select count(*) from information_schema.tables where table_schema = 'd' and table_name = @name")
+		a.must("set @name = 'other'")
+		b.must("create table archive (id int)")
+		a.expect("error 1213", "select * from archive")
+		b.must("drop table archive")
+	}
+}
+
 func TestAChangeOfSchemaSparesTransactionsThatHaveNotReadIt(t *testing.T) {
 	r := newRig(t, wire.Config{})
 	b := r.dial("root@/d")
