@@ -86,10 +86,12 @@ func TestANodeThatCannotTellTheTimeStandsDown(t *testing.T) {
 	r.dial("a", "root@/").must("call varve.branch('d', 'e')")
 	direct, other := r.dial("timed", "root@/"), r.dial("a", "root@/d")
 	clocks.store.Set(30*24*time.Hour, 0)
-	eventually(t, "d has left the node", func() bool {
+	// On an overloaded machine d may also leave because the node's lease in etcd has lapsed, which proves nothing.
+	eventually(t, "the time is disputed, and d has left the node", func() bool {
 		other.run("update t set v = v + 1")
 		owner := r.owner("a", "d")
-		return owner != "timed" && owner != ""
+		_, metrics := r.fetch("timed", "/metrics")
+		return owner != "timed" && owner != "" && strings.Contains(metrics, "\nvarve_clock_disputed 1\n")
 	})
 	other.must("update t set v = 1")
 	r.expectReady("timed", http.StatusServiceUnavailable, "varve_clock_disputed 1")
