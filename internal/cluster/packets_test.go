@@ -163,3 +163,20 @@ func TestForwardedResultsWaitOnlyForClients(t *testing.T) {
 		holder.expect("(4000000)", "select length(@kept)")
 	}
 }
+
+// The readers' first rows fill working memory, and each second row is larger.
+func TestReadersOfSeveralImagesTakeTurns(t *testing.T) {
+	r := newRig(t, nil)
+	r.dial("b", "root@/d").must("create table photos (id int primary key, image longblob)",
+		"insert into photos values (1, repeat('a', 6e6)), (2, repeat('b', 15e6))")
+	answers := make(chan string, 8)
+	for range cap(answers) {
+		c := r.dial("b", "root@/d")
+		go func() { answers <- c.readImages("select image from photos where sleep(0.2 + 0 * id) = 0") }()
+	}
+	for range cap(answers) {
+		if got := answerOf(t, answers); got != "21000000" {
+			t.Errorf("got %s", got)
+		}
+	}
+}

@@ -194,6 +194,7 @@ func (o *output) makeRoom(ctx *sql.Context) error {
 	}
 	o.batch = &Result{Schema: o.batch.Schema, Wire: sqltypes.Result{Fields: o.batch.Wire.Fields}}
 	o.reserved.release(ctx)
+	sessionOf(ctx).memory.NoteSent()
 	return nil
 }
 

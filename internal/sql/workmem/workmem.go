@@ -107,6 +107,12 @@ type Account struct {
 	kept    int64 // beyond the statement
 	held    int64 // by the statement
 	passing int64 // the largest single value that the statement has handled
+
+	// These let a statement that has sent rows tell how much of charged it still uses.
+	sent         bool
+	passingSince int64 // as passing, since it last sent any
+	afforded     int64 // the most that it has kept and held in an Afford
+
 	// charged covers the most that the statement has needed. Others read it.
 	charged atomic.Int64
 }
@@ -117,8 +123,9 @@ func (p *Pool) NewAccount(evict func(again bool)) *Account { return &Account{poo
 
 // Hold waits until the statement may hold more bytes.
 func (a *Account) Hold(ctx context.Context, bytes int64) error {
+	inUse := a.inUse()
 	a.held += bytes
-	err := a.cover(ctx)
+	err := a.cover(ctx, inUse)
 	if err != nil {
 		a.held -= bytes
 	}
@@ -129,6 +136,7 @@ func (a *Account) Hold(ctx context.Context, bytes int64) error {
 func (a *Account) Afford(ctx context.Context, bytes int64) error {
 	err := a.Hold(ctx, bytes)
 	if err == nil {
+		a.afforded = max(a.afforded, a.kept+a.held)
 		a.Release(bytes)
 	}
 	return err
@@ -154,7 +162,7 @@ func (p *Pool) tryAcquire(bytes int64) error {
 	return nil
 }
 
-// Release undoes a Hold. The pool sees it only at FinishStatement.
+// Release undoes a Hold. The pool sees it only at FinishStatement, or as NoteSent says.
 func (a *Account) Release(bytes int64) { a.held = max(0, a.held-bytes) }
 
 // Pass waits until the statement may handle one value that it will soon drop.
@@ -162,8 +170,21 @@ func (a *Account) Pass(ctx context.Context, bytes int64) error {
 	if bytes > freeBytes && ctx.Err() != nil { // a row of many such values is one step to the executor
 		return ctx.Err()
 	}
-	a.passing = max(a.passing, bytes)
-	return a.cover(ctx)
+	inUse := a.inUse()
+	a.passing, a.passingSince = max(a.passing, bytes), max(a.passingSince, bytes)
+	return a.cover(ctx, inUse)
+}
+
+// NoteSent says that the statement has sent its rows so far, and dropped their values. From then on it gives back
+// what it no longer uses before it waits for more. Otherwise readers of ever larger values would wait for each other.
+func (a *Account) NoteSent() { a.sent, a.passingSince = true, 0 }
+
+// inUse returns how much of the budget the statement cannot give back.
+func (a *Account) inUse() int64 {
+	if !a.sent {
+		return a.pool.bytes
+	}
+	return max(0, max(a.afforded, a.passingSince, a.kept+a.held)-freeBytes)
 }
 
 // Keep changes what outlasts the statement. It never waits: Hold what is to be kept first.
@@ -172,6 +193,7 @@ func (a *Account) Keep(bytes int64) { a.kept += bytes }
 // FinishStatement ends a statement, and gives back all that is not kept.
 func (a *Account) FinishStatement() {
 	a.held, a.passing = 0, 0
+	a.sent, a.passingSince, a.afforded = false, 0, 0
 	charged := a.charged.Load()
 	if charged == 0 {
 		return
@@ -202,8 +224,29 @@ func (a *Account) need() int64 {
 	return min(a.passing, a.pool.bytes/4*3) + max(0, a.kept+a.held-a.passing) - freeBytes
 }
 
-func (a *Account) cover(ctx context.Context) error {
+// cover waits until all that is needed has been charged, and meanwhile keeps only what was in use before.
+func (a *Account) cover(ctx context.Context, inUse int64) error {
+	if spare := a.charged.Load() - inUse; spare > 0 && a.coverIf(a.pool.acquireIfFree) != nil {
+		a.giveBack(spare)
+	}
 	return a.coverIf(func(bytes int64) error { return a.acquire(ctx, bytes) })
+}
+
+func (p *Pool) acquireIfFree(bytes int64) error {
+	if !p.room.TryAcquire(bytes) {
+		return ErrExhausted
+	}
+	return nil
+}
+
+func (a *Account) giveBack(bytes int64) {
+	p := a.pool
+	if a.charged.Add(-bytes) == 0 {
+		p.mu.Lock()
+		delete(p.accounts, a)
+		p.mu.Unlock()
+	}
+	p.room.Release(bytes)
 }
 
 func (a *Account) coverIf(acquire func(bytes int64) error) error {
