@@ -12,4 +12,7 @@ fences an owner grants no lock for that long, plus a tenth. `LOCK TABLES ... WRI
 **Cost.** An idle database with a held lock writes a segment about once a second. A longer outage of the store disconnects holders, and the first locks after a failover wait 5.5 s.
 With no grace period, one request that took a second would have ended a migration.
 
-**Left open.** The wait is not stored. If a successor hands the database over within those 5.5 s, the next owner does not wait out the rest.
+**Handovers.** At first only a failover began a grace period. So a lock still had two holders if the successor handed the database on within it, or if a planned move
+came while the holder's node was out of reach. A closing owner now waits up to a second for every holder's node to answer the hang-up. If one does not, or if the owner's own grace period
+has not ended, its release leaves `unfinished` at 1, which makes the next owner wait as after a failover. The field is not new, and earlier builds only clear it.
+The tests are `TestAHandoverDoesNotCutAGracePeriodShort` and `TestAHandoverLeavesAGracePeriodIfAHolderIsOutOfReach`. Each such move begins the 5.5 s again.

@@ -290,6 +290,7 @@ func (t *muxConn) readPiece(in *bufio.Reader, accept func(*Stream)) error {
 		s.credit += number
 		s.changed.Broadcast()
 	case kind == endPiece:
+		s.gotEnd = true
 		t.removeLocked(s)
 	default:
 		return fmt.Errorf("a piece of kind %d is out of place", kind)

@@ -22,7 +22,7 @@ const (
 var ErrStopped = errors.New("this end has stopped reading")
 
 // Stream carries frames, as a Conn does, over a connection that it shares. Only
-// Close, Closed, Severed, AfterClose and StopReading may be called while it is in use.
+// Close, HangUp, Closed, EndHeard, AfterClose and StopReading may be called while it is in use.
 type Stream struct {
 	Peer ID
 	framer
@@ -40,6 +40,7 @@ type Stream struct {
 	stopped bool
 	sentEnd bool
 	ended   bool
+	gotEnd  bool
 }
 
 // Close hangs up at once. What has been sent is still delivered, unless the connection fails.
@@ -48,6 +49,15 @@ func (s *Stream) Close() {
 	defer s.muxConn.mu.Unlock()
 	s.arrived = bytes.Buffer{}
 	s.muxConn.removeLocked(s)
+}
+
+// HangUp is Close, except that the stream waits for the other end's answer: see EndHeard. Close or Finish must follow.
+func (s *Stream) HangUp() {
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
+	s.sendEndLocked()
+	s.stopped = true
+	s.changed.Broadcast()
 }
 
 // Finish is Close, but first waits, for at most limit, until the other process has
@@ -73,8 +83,12 @@ func (s *Stream) sendEndLocked() {
 // Closed reports whether either end has hung up, as far as this one has heard.
 func (s *Stream) Closed() bool { return s.life.Err() != nil || s.muxConn.conn.closed.Err() != nil }
 
-// Severed reports whether the connection that carries the stream has ended, of which the other end may not know yet.
-func (s *Stream) Severed() bool { return s.muxConn.conn.closed.Err() != nil }
+// EndHeard reports whether the other end is known to know that the stream has ended.
+func (s *Stream) EndHeard() bool {
+	s.muxConn.mu.Lock()
+	defer s.muxConn.mu.Unlock()
+	return s.gotEnd
+}
 
 // AfterClose calls f, in a goroutine of its own, once the stream is Closed.
 func (s *Stream) AfterClose(f func()) (stop func() bool) { return context.AfterFunc(s.life, f) }

@@ -91,8 +91,9 @@ type DB struct {
 	abandoned []base.BlobRef            // uploaded, but in no commit
 
 	// These are for the locks of clients: see Grace.
-	graceEnd    clock.Instant // of earlier owners; zero after a handover
+	graceEnd    clock.Instant // of earlier owners; zero if they left no locks
 	leasedUntil atomic.Int64  // a clock.Instant, as far as holders of locks have looked
+	holders     atomic.Int64  // clients that may still believe that they have a lock here
 
 	holds       *holdSet
 	corruptions *corruptions
@@ -159,7 +160,13 @@ func (d *DB) closeWith(ctx context.Context, release func(*manifest.Manifest)) er
 		return fmt.Errorf("waiting for the last commits: %w", err)
 	}
 	<-d.mover.done // so that no stay is added after the release
-	return d.archiver.merge(release)
+	locksEnded := d.awaitHolders(ctx)
+	return d.archiver.merge(func(m *manifest.Manifest) {
+		release(m)
+		if !locksEnded {
+			m.Unfinished = 1 // so the next owner waits out a grace period, as after a failover
+		}
+	})
 }
 
 // Abort stops the database at once, as a crash would.

@@ -18,6 +18,27 @@ const Grace = 5 * time.Second
 // renewalInterval is how often KeepLease asks for a renewal, if one is due.
 const renewalInterval = 250 * time.Millisecond
 
+// hangUpLimit is how long Close waits for the holders of locks to be disconnected.
+const hangUpLimit = time.Second
+
+// AddHolder follows the grant of a lock. RemoveHolder must follow once the client knows that it has none here.
+func (d *DB) AddHolder() { d.holders.Add(1) }
+
+// RemoveHolder undoes AddHolder.
+func (d *DB) RemoveHolder() { d.holders.Add(-1) }
+
+// awaitHolders is for a database whose log has stopped, which ends every KeepLease. It reports whether
+// all locks have ended, both those that this owner has granted and those of earlier owners.
+func (d *DB) awaitHolders(ctx context.Context) bool {
+	const pause = 2 * time.Millisecond
+	for limit := d.env.Clock.Now().Add(hangUpLimit); d.holders.Load() > 0; {
+		if d.env.Clock.Now() >= limit || clock.Sleep(ctx, pause) != nil {
+			return false
+		}
+	}
+	return d.graceEnd == 0 || d.env.Clock.Now() >= d.graceEnd
+}
+
 // AwaitGrace returns once every lock that an earlier owner granted has ended.
 func (d *DB) AwaitGrace(ctx context.Context) error {
 	if left := d.graceEnd.Sub(d.env.Clock.Now()); d.graceEnd != 0 && left > 0 {

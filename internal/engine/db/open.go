@@ -118,7 +118,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
 	d := start(r, chain, tail, opts)
-	if claim.Unfinished > 0 { // the last owner did not hand the database over, and may still have clients
+	if claim.Unfinished > 0 { // clients of an earlier owner may still rely on their locks
 		d.graceEnd = waitedOut(env.Clock.Now(), Grace)
 	}
 	return d, nil

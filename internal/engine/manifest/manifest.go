@@ -46,7 +46,8 @@ type Manifest struct {
 	// Epoch is the newest epoch, and Owner the address of the node that claimed it.
 	Epoch base.Epoch `json:"epoch"`
 	Owner string     `json:"owner,omitempty"`
-	// Unfinished counts the takeovers begun since one last completed.
+	// Unfinished counts the takeovers begun since one last completed. It is also 1 in a release
+	// that may have left a client relying on a lock, since a takeover includes waiting that out.
 	Unfinished int `json:"unfinished,omitempty"`
 	// LeaseDebt is the longest lease of an earlier epoch that nobody is known to
 	// have waited out. That of a stay in a shared log is owed for as long as it is in Epochs.

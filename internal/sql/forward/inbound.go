@@ -78,13 +78,15 @@ func (in *Inbound) sayGoodbye() {
 }
 
 // Close hangs up. It may be called from any goroutine.
-func (in *Inbound) Close() { in.conn.Close() }
+func (in *Inbound) Close() { in.conn.HangUp() }
 
-// AwaitHangUp follows the end of the link. If the connection under it has failed, the other node may not know yet,
-// and its client still relies on its locks. So this waits until that node must have given up too.
+// AwaitHangUp ends the link. Until the other node knows of that, its client still relies on
+// its locks. So this waits until that node has answered, or must have given the link up too.
 func (in *Inbound) AwaitHangUp() {
-	if in.conn.Severed() {
-		clock.Sleep(in.server.closing, in.server.peers.CutLimit())
+	limit := time.Now().Add(in.server.peers.CutLimit())
+	in.conn.Finish(time.Until(limit))
+	if !in.conn.EndHeard() {
+		clock.Sleep(in.server.closing, time.Until(limit))
 	}
 }
 

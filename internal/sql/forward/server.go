@@ -83,7 +83,7 @@ func (s *Server) serve(ctx context.Context, conn *rpc.Stream) {
 	in.session = s.start(in)
 	defer in.session.Close()
 	defer context.AfterFunc(ctx, in.session.Kill)()
-	defer context.AfterFunc(s.overdue, in.Close)()
+	defer context.AfterFunc(s.overdue, conn.Close)()
 	defer context.AfterFunc(s.closing, conn.StopReading)()
 	s.inbound.Store(in.Connection, in)
 	defer s.inbound.CompareAndDelete(in.Connection, in)

@@ -131,6 +131,7 @@ func (l *lockSet) awaitStore(ctx context.Context, wait func(context.Context) err
 
 // confirmGrant returns once a lock that has been taken here may be shown to the client.
 func (l *lockSet) confirmGrant(ctx context.Context, home *txn.Manager) error {
+	defer home.Begin(txn.Options{ReadOnly: true}).Abort() // closed as idle, it would begin its grace period again
 	l.waits.StallBegan()
 	err := home.DB().AwaitGrace(ctx)
 	l.waits.StallEnded()

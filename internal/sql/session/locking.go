@@ -62,6 +62,7 @@ type lockWatch struct {
 // watch follows the grant of a lock.
 func (l *lockSet) watch(home *txn.Manager) *lockWatch {
 	ctx, cancel := context.WithCancel(l.process.Context())
+	home.DB().AddHolder()
 	go func() {
 		if home.DB().KeepLease(ctx) != nil && ctx.Err() == nil {
 			l.process.Kill()
@@ -73,6 +74,7 @@ func (l *lockSet) watch(home *txn.Manager) *lockWatch {
 func (w *lockWatch) stop() {
 	w.cancel()
 	w.pin.Abort()
+	w.home.DB().RemoveHolder()
 }
 
 // anyHome reports whether f is true of the home of some lock that the session holds on this node.

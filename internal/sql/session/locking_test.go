@@ -8,15 +8,19 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -57,10 +61,20 @@ func TestALockOutlastsIdlenessAndAShortOutage(t *testing.T) {
 	}
 }
 
-// The client's node may take as long as the owner to find that their connection has failed.
-func TestALockOutlastsItsBrokenLink(t *testing.T) {
-	_, host := sqltest.NewEngineOn(t, simstore.NewMemory())
-	names := system.NewCache(system.Local{Opener: host}, clock.System{})
+// lockRig is a node far, which owns every database, and a node near, which reaches it through a wire.
+type lockRig struct {
+	bucket    objstore.Bucket
+	host      *hosting.Node
+	near, far *rpc.Network
+	wire      *rpctest.Wire
+	// holder is a client of near, and rival of far.
+	holder, rival *session.Session
+}
+
+func newLockRig(t *testing.T, failureTimeout time.Duration) *lockRig {
+	r := &lockRig{bucket: simstore.NewMemory()}
+	_, r.host = sqltest.NewEngineOn(t, r.bucket)
+	names := system.NewCache(system.Local{Opener: r.host}, clock.System{})
 	t.Cleanup(names.Close)
 	var lastID uint32
 	connect := func(host tenant.Host, peers *rpc.Network) *session.Session {
@@ -73,15 +87,40 @@ func TestALockOutlastsItsBrokenLink(t *testing.T) {
 		t.Cleanup(s.Close)
 		return s
 	}
-	listen := func() *rpc.Network {
+	listen := func() (*rpc.Network, *rpctest.Wire) {
 		listener := rpctest.Listener(t)
-		n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(listener.Addr().String()), Key: rpctest.Key(), FailureTimeout: 200 * time.Millisecond})
+		wire := rpctest.NewWire(t, listener.Addr().String())
+		n := rpc.Listen(listener, rpc.Config{Self: rpc.NewID(wire.Address), Key: rpctest.Key(), FailureTimeout: failureTimeout})
 		t.Cleanup(n.Close)
-		return n
+		return n, wire
 	}
-	near, far := listen(), listen()
-	rival := connect(host, far)
-	holder := connect(sqltest.Absent{Node: host, Owner: far.Self()}, near)
+	r.near, _ = listen()
+	r.far, r.wire = listen()
+	r.rival = connect(r.host, r.far)
+	r.holder = connect(sqltest.Absent{Node: r.host, Owner: r.far.Self()}, r.near)
+	return r
+}
+
+func TestAHandoverLeavesAGracePeriodIfAHolderIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	r := newLockRig(t, time.Minute)
+	if _, err := r.holder.Query("select get_lock('leader', 0)"); err != nil {
+		t.Fatal(err)
+	}
+	r.wire.Cut()
+	defer r.wire.Repair()
+	r.host.Close()
+	// TestAHandoverDoesNotCutAGracePeriodShort shows what the next owner makes of this.
+	claim, err := db.LastOwner(t.Context(), dbtest.NewEnv(t, r.bucket), base.SystemDatabase)
+	if err != nil || !claim.Released || claim.Unfinished == 0 {
+		t.Errorf("the next owner may grant the lock at once: %+v, %v", claim, err)
+	}
+}
+
+// The client's node may take as long as the owner to find that their connection has failed.
+func TestALockOutlastsItsBrokenLink(t *testing.T) {
+	r := newLockRig(t, 200*time.Millisecond)
+	near, far, holder, rival := r.near, r.far, r.holder, r.rival
 	began := time.Now()
 	for tries := 1; ; tries++ { // a busy machine may break the link too soon
 		if _, err := holder.Query("select get_lock('leader', 60)"); err == nil {
@@ -111,5 +150,28 @@ func TestALockWithNoDatabaseHoldsThroughAnEarlierBuild(t *testing.T) {
 		if got := replyTo(rival, "select is_free_lock('a')"); got != step[1] {
 			t.Errorf("after %s, is_free_lock gave %s", step[0], got)
 		}
+	}
+}
+
+func TestAHandoverDoesNotCutAGracePeriodShort(t *testing.T) {
+	for _, take := range waysToLock {
+		withSlowLog(t, func(l *slowLog) {
+			holder := l.connect("use d", take)
+			l.store.SetOutage("node", simstore.Refuse)
+			defer l.store.SetOutage("node", simstore.NoOutage)
+			root := sql.Client{User: "root", Address: "localhost"}
+			second, node := sqltest.NewEngineOn(l.T, l.store.Bucket("second"))
+			reader := second.NewSession(root, session.Conn{})
+			l.must(reader, "select * from d.t")
+			reader.Close()
+			node.Close()
+			third, _ := sqltest.NewEngineOn(l.T, l.store.Bucket("third"))
+			rival := third.NewSession(root, session.Conn{})
+			defer rival.Close()
+			l.must(rival, "use d", take)
+			if !holder.Ended() {
+				l.Errorf("%s has two holders", take)
+			}
+		})
 	}
 }
