@@ -109,6 +109,22 @@ func TestShutdownAnswersRunningCommits(t *testing.T) {
 	}
 }
 
+// A client that loses its connection in a COMMIT must assume that it may have committed.
+func TestShutdownAnswersTheNextStatementOfAnOpenTransaction(t *testing.T) {
+	r, idle := withTable(t, wire.Config{})
+	c := r.dial("root@/d").must("begin", "insert into t values (3, 30)")
+	closed := make(chan struct{})
+	go func() {
+		r.server.Close()
+		close(closed)
+	}()
+	eventually(t, "the server is stopping", func() bool { return idle.run("select 1") != "(1)" })
+	c.expect("error 50003", "commit")
+	<-closed
+	r.listen(wire.Config{Engine: r.front})
+	r.dial("root@/d").expect("(2)", "select count(*) from t")
+}
+
 // Every acknowledged transfer must be applied exactly once, and no other, however
 // often it was replayed.
 func TestContendedTransfers(t *testing.T) {

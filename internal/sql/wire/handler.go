@@ -38,6 +38,7 @@ type client struct {
 	handshake     *handshake
 	packets       *packets
 	session       atomic.Pointer[session.Session] // nil until it has logged in
+	inTransaction atomic.Bool                     // as of its last reply
 	prepared      map[uint32]*parse.Statement
 	preparedBytes int64
 	cursors       cursors
@@ -304,6 +305,10 @@ func (h handler) ComStmtExecute(_ context.Context, conn *mysql.Conn, data *mysql
 // execute runs a statement and answers it. It returns an error only if the
 // library is to send that, or to hang up.
 func (c *client) execute(st *parse.Statement, args []sqltypes.Value, r *reply) (ok bool, _ error) {
+	if c.server.stopping.Load() {
+		c.socket.released = true
+		return false, errStopping
+	}
 	s := c.session.Load()
 	r.ofCall = s.IsCall(st) && s.TakesSeveralResults()
 	result, err := s.Execute(st, args, func(batch *session.Result) error { return r.sendBatch(batch.Wire) })
@@ -312,7 +317,6 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, r *reply) (
 		c.file = nil
 	}
 	c.updateStatus()
-	c.socket.released = s.Released()
 	if err == nil {
 		if err = r.finish(result); err == nil || r.libraryBegan {
 			return err == nil, err
@@ -338,6 +342,8 @@ func (c *client) updateStatus() {
 		status |= mysql.ServerInTransaction
 	}
 	c.conn.StatusFlags = status
+	c.inTransaction.Store(status&mysql.ServerInTransaction != 0)
+	c.socket.released = s.Released()
 }
 
 func (h handler) WarningCount(conn *mysql.Conn) uint16 {

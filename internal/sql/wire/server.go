@@ -23,12 +23,19 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/setting"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
-// drainLimit is how long running statements get to finish at shutdown.
-const drainLimit = 5 * time.Second
+const (
+	// drainLimit is how long running statements get to finish at shutdown, and open transactions to send another.
+	drainLimit = 5 * time.Second
+	// quietLimit is how long any other client must have been silent before it is disconnected without a word.
+	quietLimit = 250 * time.Millisecond
+)
+
+var errStopping = sqlerr.Replaced.New("Not committed: this node is stopping; reconnect, and run the transaction again")
 
 // Config is what a Server needs.
 type Config struct {
@@ -60,6 +67,7 @@ type Server struct {
 	connected atomic.Int64
 	sockets   sync.WaitGroup
 
+	stopping   atomic.Bool // statements are refused
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -110,13 +118,33 @@ func (s *Server) eachClient(visit func(*client)) {
 	}
 }
 
-// Close stops accepting, lets running statements finish and answer, so that no
-// commit is left in doubt, and returns when every transaction has been ended.
+// Close stops accepting, lets running statements finish and answer, and returns when every transaction has been ended.
+// A client whose connection ends under a statement cannot tell whether that has committed. So one that is
+// busy, or in a transaction, is disconnected only after its next statement, which is refused.
 func (s *Server) Close() {
+	s.stopping.Store(true)
 	s.listener.Close()
 	s.stop()
 	s.background.Wait()
-	s.eachClient(func(c *client) { c.socket.closeRead() })
-	defer time.AfterFunc(drainLimit, func() { s.eachClient((*client).kill) }).Stop()
+	ticker := time.NewTicker(quietLimit / 25)
+	defer ticker.Stop()
+	for began := time.Now(); s.Connections() > 0 && time.Since(began) < drainLimit; <-ticker.C {
+		s.eachClient(func(c *client) {
+			if c.quiet() {
+				c.socket.closeRead()
+			}
+		})
+	}
+	s.eachClient((*client).kill)
 	s.sockets.Wait()
+}
+
+// quiet reports whether a client is unlikely to be about to commit. It is for the watchdog's goroutine, or for after its end.
+func (c *client) quiet() bool {
+	session := c.session.Load()
+	if session == nil {
+		return true
+	}
+	_, running := session.RunningSince() // it may be reading the client's file
+	return c.socket.reads.blockedFor() > quietLimit && !running && !c.inTransaction.Load()
 }
