@@ -66,3 +66,34 @@ func TestAForwardedStatementThatWasKilledDoesNotCommit(t *testing.T) {
 		holder.expect("(10)", "select v from t for update")
 	}
 }
+
+// The lock is on a, the row on b and the client on c. Its write must not land under the lock's next holder.
+func TestAWriteThatIsCutOffDoesNotOutliveItsNamedLock(t *testing.T) {
+	r := newRig(t, nil)
+	blocker := r.dial("b", "root@/d").must("begin", "select * from t for update")
+	holder := r.dial("c", "root@/").must("select get_lock('counter', 0)")
+	ended := holder.start("update d.t set v = 0")
+	eventually(t, "it waits", func() bool {
+		return blocker.run("select count(*) from information_schema.processlist where info like 'update%'") != "(0)"
+	})
+	r.nodes["b"].inbound.Strand()
+	if got := <-ended; got != "error 50002" {
+		t.Errorf("got %s", got)
+	}
+	holder.must("select release_lock('counter')")
+	blocker.must("rollback")
+	r.dial("b", "root@/d").expect("(10)", "select v from t for update")
+}
+
+func TestTheLossOfAReadLockDisconnectsItsHolder(t *testing.T) {
+	r := newRig(t, nil)
+	for _, node := range []string{"a", "b"} {
+		root := r.dial("c", "root@/").must("call varve.move('d', 'b')")
+		holder := r.dial(node, "root@/d").must("lock tables t read", "select * from t")
+		root.must("call varve.move('d', 'c')", "update d.t set v = v + 1")
+		if got := holder.run("select v from t"); !strings.HasPrefix(got, "error 5000") {
+			t.Errorf("got %s", got)
+		}
+		holder.expect("disconnected", "select v from t")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
@@ -127,6 +128,19 @@ func (l *Link) interrupt(which interruption, answered <-chan struct{}) {
 		case <-answered:
 			return
 		case <-time.After(interruptEvery):
+		}
+	}
+}
+
+// Abandon follows a Run that has failed. The other node may not know that the link has ended, and still be running the
+// statement. Abandon returns once that node has interrupted it, or has had time to give the link up, or ctx has ended.
+func (l *Link) Abandon(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, l.peers.CutLimit())
+	defer cancel()
+	for {
+		_, err := interrupt.Call(ctx, l.peers, l.Peer(), interruption{l.connection, l.requests})
+		if err == nil || clock.Sleep(ctx, interruptEvery) != nil {
+			return
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 // Invariant: between statements, a transaction is open only if a statement began it or autocommit
 // is off. Otherwise there is none, so nothing that has been acknowledged waits for a commit.
 type boundaries struct {
-	released bool // the client has said COMMIT RELEASE or ROLLBACK RELEASE
+	released bool // see Session.Released
 
 	state    *sql.BaseSession
 	vars     *variable.Set

@@ -223,6 +223,9 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		err = s.adopt(&reply.State, peer)
 	}
 	if err != nil {
+		if mayCommit && !r.remote.holdsLocks() && (len(s.locks.global) > 0 || s.locks.named.HoldsAny()) {
+			r.remote.link.Abandon(s.process.Context()) // or the write might commit after the client has released its lock
+		}
 		return nil, r.loseLink(err, rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit})
 	}
 	s.prepared.completeFrom(peer, runs)

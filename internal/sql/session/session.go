@@ -135,8 +135,8 @@ func (s *Session) InTransaction() (open, readOnly bool) {
 	return s.tx.open, s.tx.open && s.tx.readOnly && !s.tx.upgradable
 }
 
-// Released reports whether the client has asked, with COMMIT RELEASE, to be
-// disconnected after the reply.
+// Released reports whether the client is to be disconnected after the reply. It has
+// asked for that with COMMIT RELEASE, or has lost the locks of LOCK TABLES ... READ.
 func (s *Session) Released() bool { return s.boundaries.released }
 
 // ParserOptions returns the part of @@sql_mode that affects parsing.
@@ -234,7 +234,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	if err := s.admit(s.GetCurrentDatabase()); err != nil && s.tx.main == nil && !s.router.inRemoteTransaction() {
 		return nil, err
 	}
-	before := s.tx.lastCommit
+	before, lockedForRead := s.tx.lastCommit, s.tx.tableLocks
 	result, err := s.router.route(ctx, req, s.tracker.asWait(stream))
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
@@ -245,6 +245,9 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
 		err = partlyCommitted("was", err)
+	}
+	if lockedForRead && !s.tx.tableLocks && !s.process.Forwarded && sqlerr.EndsTransaction(err) {
+		s.boundaries.released = true // or it would retry the statement, on tables that no longer stand still
 	}
 	if err != nil && !goesOn {
 		s.noteError(err)

@@ -60,6 +60,8 @@ type Wire struct {
 	listener net.Listener
 	whole    context.Context // until Reject
 	reset    context.CancelFunc
+
+	callers sync.Map // the set of near ends that have not been stranded
 }
 
 // NewWire returns a wire to target that lasts until the test ends.
@@ -92,6 +94,14 @@ func (w *Wire) Reject() {
 	w.reset()
 }
 
+// Strand ends every connection for the node that dialled it, and tells the other nothing, as a router that has lost its tables may.
+func (w *Wire) Strand() {
+	for near := range w.callers.Range {
+		w.callers.Delete(near)
+		near.(net.Conn).Close()
+	}
+}
+
 // Repair lets traffic through again.
 func (w *Wire) Repair() {
 	if w.isCut {
@@ -113,12 +123,17 @@ func (w *Wire) connect(near net.Conn, target string) {
 	if err != nil {
 		return
 	}
-	pass := func(to, from net.Conn) {
-		io.Copy(to, gated{from, w})
-		to.Close()
-	}
-	go pass(far, near)
-	pass(near, far)
+	w.callers.Store(near, nil)
+	go func() {
+		io.Copy(far, gated{near, w})
+		if _, connected := w.callers.LoadAndDelete(near); connected {
+			far.Close()
+		}
+	}()
+	io.Copy(near, gated{far, w})
+	near.Close()
+	io.Copy(io.Discard, far)
+	far.Close()
 }
 
 type gated struct {

@@ -1,0 +1,12 @@
+# A write that was cut off committed under the next holder of its named lock
+
+A client held a lock with no current database, and wrote to a database on another node. The link to that node failed, the client got 50002 and released the lock, and the write committed afterwards.
+
+**Cause.** The lock and the write were on different links. The writing node had not yet noticed that its link had ended.
+
+**Fix.** Before such a client gets its error, its node interrupts the statement over a new connection, as `KILL QUERY` does. If the writing node does not answer,
+the error waits four failure timeouts, after which a node that is cut off both ways has ended the statement itself.
+
+**Test.** `TestAWriteThatIsCutOffDoesNotOutliveItsNamedLock`.
+
+**Left open.** If nobody can call the writing node, but it can still call them, it never learns, and the client gets its error all the same. Closing that gap needs every commit to check the lock at its home.
