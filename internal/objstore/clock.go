@@ -47,11 +47,14 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 	return nil
 }
 
-// SettleClock asks the store for the time until the clock is no longer on trial.
+// SettleClock asks the store for the time until the clock is no longer on trial, or a reply has confirmed that it is disputed.
 func (c *Client) SettleClock(ctx context.Context) error {
 	for c.clock.OnTrial() {
 		if err := c.askDuringTrial(ctx); err != nil {
 			return err
+		}
+		if c.clock.Status().State == clock.Disputed && !c.clock.Contested() {
+			break
 		}
 	}
 	return nil

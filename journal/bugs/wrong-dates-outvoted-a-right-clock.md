@@ -18,7 +18,8 @@ still fails. The project's test ends the fault by the clock, after 2 s and after
 
 **A frozen machine.** A virtual machine that is frozen for under a minute, with both of its clocks stopped, sees just what it would if the store had jumped ahead. At first it kept its own time, and so dated its commits
 up to a minute early for good. Either time may be the wrong one, so neither is used: if the machine's may be over 2 s behind, commits wait until the two agree, and after 20 s the node stands down.
-The test is `engine/db` TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock. In the test above, a commit therefore waits out dates that are ahead.
+The test is `engine/db` TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock. The test above once wanted commits to succeed through 15 minutes of dates that are ahead, which a frozen machine cannot do rightly.
+In that one case it now allows a refusal, from 20 s into the fault until its end. Every commit that is made must still have the exact time.
 
 The cost is availability. Such a machine used to take the store's time and go on. It now serves again only when its clock has been set or it has been restarted, and a store whose clock jumps ahead stops all commits until it is repaired.
 Commits in the second or two before the node has noticed are still dated early, as they always were.

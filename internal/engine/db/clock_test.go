@@ -164,12 +164,31 @@ func TestWrongDatesDoNotOutvoteAClockThatHasKeptStep(t *testing.T) {
 				time.Sleep(c.idle)
 				s.store.Set(offset, 0)
 				time.AfterFunc(c.wrongFor, func() { s.store.Set(0, 0) })
+				wrongFrom := time.Now()
 				for range 40 {
-					s.commitWithin(0)
+					// Dates that stay ahead are what a frozen machine sees, so after 20 s commits are refused until they end.
+					if offset > 0 && c.wrongFor > 20*time.Second {
+						s.commitExactlyOrRefuse(wrongFrom.Add(20*time.Second), wrongFrom.Add(c.wrongFor))
+					} else {
+						s.commitWithin(0)
+					}
 					time.Sleep(c.wrongFor / 20)
 				}
 			})
 		}
+	}
+}
+
+// commitExactlyOrRefuse wants a commit to have the true time. It may be refused only between two moments.
+func (s timed) commitExactlyOrRefuse(from, until time.Time) {
+	s.t.Helper()
+	began := time.Now().Truncate(time.Microsecond)
+	commit, err := s.Commit(s.t.Context(), kv.Batch{})
+	if errors.Is(err, db.ErrClockSkew) && errors.Is(err, base.ErrNotCommitted) && time.Now().After(from) && began.Before(until) {
+		return
+	}
+	if at := commit.Time.Time(); err != nil || at.Before(began) || at.After(time.Now()) {
+		s.t.Fatalf("a commit at %v has the time %v, and error %v", began.UTC(), commit.Time, err)
 	}
 }
 
@@ -183,9 +202,12 @@ func TestAMachineThatWasFrozenDoesNotGoOnByItsLateClock(t *testing.T) {
 			s.machine.Set(-frozenFor, 0)
 			thawed := time.Now()
 			for time.Since(thawed) < time.Minute {
-				ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
+				ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
 				began := time.Now()
 				commit, err := s.Commit(ctx, kv.Batch{})
+				if ctx.Err() != nil {
+					s.t.Fatal("a commit was neither made nor refused")
+				}
 				cancel()
 				noticed := began.Sub(thawed) > 2*time.Second // which takes three replies that span a second
 				if late := began.Sub(commit.Time.Time()); err == nil && noticed && late > clock.MaxError {
