@@ -188,6 +188,7 @@ func (d *dumpReader) readInsert() error {
 }
 
 // appendRow puts all strings in single quotes, since the server reads a long INSERT of those fastest.
+// If double quotes may enclose a name, it leaves them for the server to interpret.
 func (d *dumpReader) appendRow(rows []byte) (_ []byte, err error) {
 	at := d.Place
 	if !d.startsWith("(") {
@@ -202,7 +203,11 @@ func (d *dumpReader) appendRow(rows []byte) (_ []byte, err error) {
 		case c == ';':
 			return nil, badInput(at, "this row has no closing parenthesis")
 		case c == '\'' || c == '"':
-			if rows, err = d.appendString(rows, c, '\''); err != nil {
+			quote := byte('\'')
+			if d.script.mayQuoteNames {
+				quote = c
+			}
+			if rows, err = d.appendString(rows, c, quote); err != nil {
 				return nil, err
 			}
 			continue

@@ -247,3 +247,11 @@ func TestPerconasStatementsForRocksDBAreIgnored(t *testing.T) {
 	f.expectRefusal(f.importText(table+"SET @a = IF (@b, 'SELECT 0', 'SELECT 0'); SET @a = 'DROP TABLE t';\nPREPARE s FROM @a;"), "shop.sql", 3)
 	f.expectRefusal(f.importText(table+"EXECUTE s;"), "shop.sql", 2)
 }
+
+func TestDoubleQuotesInARowMeanWhatTheDumpsModeSays(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.importText(`CREATE TABLE t (a text, b text); INSERT INTO t VALUES ('1', "a");
+		SET sql_mode = 'ANSI_QUOTES'; INSERT INTO t VALUES ('2', "a");
+		SET sql_mode = ''; INSERT INTO t VALUES ('3', "it's ""a""");`))
+	f.expect("select group_concat(b order by a) from shop.t", `a,2,it's "a"`)
+}

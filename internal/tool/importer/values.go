@@ -61,6 +61,8 @@ func checkValues(at Place, ts tokens, inRow bool) error {
 
 // set reads the rest of a SET.
 func (sc *script) set(at Place, ts tokens) (kind, error) {
+	mentionsANSI := func(t parse.Token) bool { return strings.Contains(strings.ToLower(t.Text), "ansi") }
+	sc.mayQuoteNames = sc.mayQuoteNames || slices.ContainsFunc(ts, mentionsANSI)
 	var obeys, ignores bool
 	for _, assignment := range splitAtCommas(ts) {
 		global := assignment.take("global", "persist", "persist_only")
