@@ -31,6 +31,9 @@ type cursors struct {
 	open  map[uint32]*cursor // by statement
 	file  *spill.File        // nil until one needs it
 	bytes int64              // of memory, for all
+
+	// The file has so many bytes that are yet to be fetched, and so many that are of no more use.
+	liveBytes, deadBytes int
 }
 
 // addToCursor keeps a batch of rows in a statement's cursor, which the first batch opens.
@@ -70,6 +73,7 @@ func (c *client) spillCursor(cur *cursor) (err error) {
 	}
 	block, err := c.cursors.file.Append(cur.last)
 	cur.spilled, cur.last = append(cur.spilled, block), nil
+	c.cursors.liveBytes += block.Bytes
 	return err
 }
 
@@ -81,10 +85,52 @@ func (c *client) closeCursor(statement uint32) {
 	}
 	delete(c.cursors.open, statement)
 	c.cursors.bytes -= cur.bytes
-	if len(c.cursors.open) == 0 {
-		c.cursors.closeAll()
+	c.cursors.discard(cur.spilled...)
+	if c.cursors.liveBytes == 0 {
+		c.cursors.replaceFile(nil)
+	} else if c.cursors.deadBytes > c.cursors.liveBytes {
+		c.compactCursors()
 	}
 	c.session.Load().KeepFewerPrepared(c.preparedBytes + c.cursors.bytes)
+}
+
+func (all *cursors) discard(blocks ...spill.Block) {
+	for _, block := range blocks {
+		all.liveBytes -= block.Bytes
+		all.deadBytes += block.Bytes
+	}
+}
+
+func (all *cursors) replaceFile(with *spill.File) {
+	all.file.Close()
+	all.file, all.deadBytes = with, 0
+}
+
+// compactCursors copies the rows of the open cursors to a new file, or else one that is never
+// closed would keep the space of all that came after it. If the copy fails, the old file stays.
+func (c *client) compactCursors() {
+	file, err := c.session.Load().CreateSpillFile()
+	if err != nil {
+		return
+	}
+	copies := map[*cursor][]spill.Block{}
+	var data []byte
+	for _, cur := range c.cursors.open {
+		for _, block := range cur.spilled {
+			if data, err = c.cursors.file.Read(block, data); err == nil {
+				block, err = file.Append(data)
+			}
+			if err != nil {
+				file.Close()
+				return
+			}
+			copies[cur] = append(copies[cur], block)
+		}
+	}
+	for cur, blocks := range copies {
+		copy(cur.spilled, blocks)
+	}
+	c.cursors.replaceFile(file)
 }
 
 func (all *cursors) closeAll() {
@@ -131,6 +177,7 @@ func (c *client) sendFromCursor(cur *cursor, rows uint32) (ended bool, err error
 			cur.offset += 4 + size
 		}
 		if len(cur.spilled) > 0 && cur.offset == len(block) {
+			c.cursors.discard(cur.spilled[0])
 			cur.spilled, cur.offset = cur.spilled[1:], 0
 		}
 	}

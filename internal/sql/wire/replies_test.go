@@ -156,3 +156,31 @@ func TestComputedColumnsHaveTheTypesThatDriversExpect(t *testing.T) {
 		rows.Close()
 	}
 }
+
+// A client that stops fetching leaves its cursor open, perhaps for as long as the connection lasts.
+func TestAnOpenCursorKeepsNoDiskForClosedOnes(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	c := r.dialRaw()
+	open := func(statement string) {
+		c.write(0, []byte(comExecute+statement+withCursor))
+		c.readRows()
+	}
+	small, kept := c.prepare("select 1"), c.prepare("select repeat('a', 20000) union all select repeat('b', 20000) union all select 'c'")
+	repeated := c.prepare("select repeat('x', 100000)")
+	open(small)
+	open(kept)
+	for range 10 {
+		open(repeated)
+	}
+	if used, _ := r.front.Spill().Stats(); used > 300_000 {
+		t.Errorf("cursors with 140,000 bytes of rows take %d on disk", used)
+	}
+	c.write(0, []byte("\x1c"+kept+"\x09\x00\x00\x00")) // COM_STMT_FETCH
+	if rows, _ := c.readRows(); len(rows) != 3 || bytes.Count(rows[0], []byte("a")) != 20000 || bytes.Count(rows[1], []byte("b")) != 20000 {
+		t.Errorf("the cursor that stayed open gave %.20q", rows)
+	}
+	c.command("\x1a" + repeated) // COM_STMT_RESET
+	if used, _ := r.front.Spill().Stats(); used != 0 {
+		t.Errorf("a cursor with one short row keeps %d bytes on disk", used)
+	}
+}
