@@ -28,6 +28,17 @@ func (d *database) settings(stored catalog.Collations) (row, error) {
 	return row{connection.CharacterSet().Name(), stored.OfLiterals(connection).Name(), stored.OfVariables(own).Name()}, err
 }
 
+// dumpedCollation returns the database's collation as SHOW CREATE gives it. If that differs from the present one, mariadb-dump
+// looks both up, and ends the dump if it lacks either. It lacks the utf8mb4_0900 collations, so for those it is told the present one.
+func (r *routine) dumpedCollation() string {
+	made := r.settings[2].(string)
+	present, err := r.in.collation()
+	if err == nil && strings.Contains(made+present.Name(), "_0900_") {
+		return present.Name()
+	}
+	return made
+}
+
 // routine is a trigger or a procedure that is being described.
 type routine struct {
 	catalog.Routine

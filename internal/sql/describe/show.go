@@ -291,10 +291,10 @@ func (s *showBuilder) createRoutine(d *database) error {
 	}
 	if r := all[i]; isTrigger {
 		s.set("Trigger sql_mode:text SQL+Original+Statement:text"+settings+" Created:time.2",
-			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.settings[2], r.in.shownTime(r.Created, 10*time.Millisecond)})
+			row{r.Name, r.SQLMode, r.createTrigger(), r.settings[0], r.settings[1], r.dumpedCollation(), r.in.shownTime(r.Created, 10*time.Millisecond)})
 	} else {
 		s.set("Procedure sql_mode:text Create+Procedure:text"+settings,
-			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), r.settings[0], r.settings[1], r.settings[2]})
+			row{r.Name, r.SQLMode, when(r.showsBody(), r.createProcedure()), r.settings[0], r.settings[1], r.dumpedCollation()})
 	}
 	return nil
 }

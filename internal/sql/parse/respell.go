@@ -46,6 +46,8 @@ func (d *draft) respell() (err error) {
 		switch t := d.tokens[i]; {
 		case t.Kind <= Name && !isQuote(t.Text[0]) && strings.ContainsFunc(t.Text, func(c rune) bool { return c > unicode.MaxASCII || c == '$' }):
 			d.replace(i, i, backquote(t.Text))
+		case t.Is("binary") && d.setsEncoding(i):
+			d.replace(i, i, "'binary'") // the parser takes the bare word only for an operator
 		case t.Kind == Word:
 			err = d.respellWord(i)
 		case t.Kind == String && (strings.Contains(t.Text, `\%`) || strings.Contains(t.Text, `\_`)):
@@ -72,6 +74,13 @@ func (d *draft) respell() (err error) {
 		return err
 	}
 	return d.respellRoutine()
+}
+
+// setsEncoding reports whether a token is the whole value of a variable for a character set or a collation, as in a dump.
+func (d *draft) setsEncoding(i int) bool {
+	name := strings.ToLower(d.at(i - 2).Text)
+	return d.at(i).clause == inSet && d.at(i-1).Is("=", ":=") && (i == len(d.tokens)-1 || d.at(i+1).Is(",", ";")) &&
+		(strings.Contains(name, "character_set_") || strings.Contains(name, "collation_"))
 }
 
 // afterRoutine reports whether a token may belong to a later statement than the first.
