@@ -7,3 +7,7 @@ With `EXIT HANDLER FOR SQLEXCEPTION, SQLWARNING ROLLBACK`, a `DROP TABLE IF EXIS
   The last of a statement's warnings that has a handler is raised, with its own level and SQLSTATE.
 - **Cost.** `SHOW WARNINGS` after a `CALL` has only those of its last statement, and a write no longer shows those of its triggers.
 - **Tests.** `sql/wire/testdata/handlers.txt`.
+
+The first fix cleared the conditions before a handler ran, so `SHOW WARNINGS` in it showed nothing, and that is what stands in for `GET DIAGNOSTICS`.
+A handler now begins with its conditions, an error included, and may be just a `SHOW`. That fix also missed the warnings of `IF`, loops, `DEFAULT`,
+`OPEN` and `FETCH`, and lost the SQLSTATE of a warning that a called procedure had signalled. The same file tests these.

@@ -190,8 +190,12 @@ func (d *draft) opensBlock(i int) bool {
 // respellNested parses each definition and SHOW in a routine as a statement of its own, and shows a CALL in
 // its place. It does the same for a statement that begins or ends a transaction with options, which the parser drops.
 func (d *draft) respellNested(first, last int) error {
+	handlerBody := -1
 	for i := first; i <= last; i++ {
-		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat")) && (&grammar{draft: d, next: i}).isShow()
+		if d.at(i).Is("handler") && d.at(i+1).Is("for") {
+			handlerBody = d.afterConditions(i + 2)
+		}
+		shows := (i == first || d.at(i-1).Is(";", "begin", "then", "else", "do", "loop", "repeat") || i == handlerBody) && (&grammar{draft: d, next: i}).isShow()
 		bounds := (&grammar{draft: d, next: i}).isBoundaryWithOptions()
 		defines := d.at(i).Is("create", "alter", "drop", "rename") && !d.at(i-1).Is("grant", "revoke", ",") && !d.at(i+1).Is("prepare")
 		if !shows && !defines && !bounds {
@@ -216,6 +220,20 @@ func (d *draft) respellNested(first, last int) error {
 		i = end
 	}
 	return nil
+}
+
+// afterConditions returns the token that follows the list of a handler's conditions, which begins at i.
+func (d *draft) afterConditions(i int) int {
+	for ; ; i += 2 {
+		if d.at(i).Is("sqlstate") && d.at(i+1).Is("value") {
+			i += 2
+		} else if d.at(i).Is("sqlstate", "not") {
+			i++
+		}
+		if !d.at(i + 1).Is(",") {
+			return i + 1
+		}
+	}
 }
 
 // restoreNested returns the definition that a CALL stands for, or else the CALL.

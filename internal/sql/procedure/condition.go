@@ -2,9 +2,11 @@ package procedure
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -39,6 +41,42 @@ var warningStates = map[int]string{
 	1367: "22007", 1406: "22001", 1441: "22008", 1451: "23000", 1452: "23000", 1642: "01000", 1690: "22003",
 }
 
+// Signalled is the last warning that a SIGNAL gave, with its SQLSTATE, for the handlers of the routine's callers.
+type Signalled struct {
+	warning *sql.Warning
+	state   string
+}
+
+// give adds a condition to the session's, unless it is there already.
+func (c *call) give(raised error) {
+	w, mild := raised.(warning)
+	if w.given {
+		return
+	}
+	condition := sqlerr.Translate(cause(raised))
+	given := &sql.Warning{Level: "Error", Code: condition.Num, Message: condition.Message}
+	if w.isNote {
+		given.Level = "Note"
+	} else if mild {
+		given.Level = "Warning"
+	}
+	c.ctx.Session.Warn(given)
+	*c.host.Signalled() = Signalled{given, condition.State}
+}
+
+// runHandler lets the handler begin with the conditions that it is run for, so that it can show them. It does not leave them.
+func (c *call) runHandler(h *sqlparser.DeclareHandler, block *scope, raised error) error {
+	c.give(raised)
+	handled := c.ctx.Warnings()
+	inner := newScope(block)
+	inner.handling = raised
+	err := c.run(inner, h.Statement)
+	if left := c.ctx.Warnings(); len(left) > 0 && slices.Contains(handled, left[0]) {
+		c.ctx.Session.ClearWarnings()
+	}
+	return err
+}
+
 // raiseWarning returns the last of a statement's warnings and notes that has a handler, or nil.
 func (c *call) raiseWarning(s *scope) error {
 	if c.ctx.WarningCount() == 0 {
@@ -46,12 +84,23 @@ func (c *call) raiseWarning(s *scope) error {
 	}
 	for _, given := range c.ctx.Warnings() { // the last comes first
 		state := cmp.Or(warningStates[given.Code], "HY000")
+		if last := c.host.Signalled(); given == last.warning {
+			state = last.state
+		}
 		w := warning{error: code(given.Code, state).New("%s", given.Message), given: true, isNote: given.Level == "Note"}
 		if h, _ := s.findHandler(w); h != nil {
 			return w
 		}
 	}
 	return nil
+}
+
+// orWarning returns a step's error or, if it has succeeded, a warning of its that has a handler.
+func (c *call) orWarning(s *scope, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.raiseWarning(s)
 }
 
 // unhandled is an error for which handlers have been sought already.
@@ -74,26 +123,17 @@ func (c *call) handle(s *scope, raised error) error {
 		return unhandled{err}
 	}
 	if h, block := s.findHandler(raised); h != nil {
-		run := func() error {
-			c.ctx.Session.ClearWarnings()
-			inner := newScope(block)
-			inner.handling = raised
-			return c.run(inner, h.Statement)
-		}
 		if sqlerr.EndsTransaction(err) {
-			c.host.CleanUp(err, func() { run() })
+			c.host.CleanUp(err, func() { c.runHandler(h, block, raised) })
 			return unhandled{err}
 		}
-		if err := run(); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
+		if err := c.runHandler(h, block, raised); err != nil || h.Action == sqlparser.DeclareHandlerAction_Continue {
 			return err
 		}
 		return jump{block: block}
 	}
-	if w, mild := raised.(warning); mild {
-		if !w.given {
-			condition := sqlerr.Translate(err)
-			c.ctx.Warn(condition.Num, "%s", condition.Message)
-		}
+	if _, mild := raised.(warning); mild {
+		c.give(raised)
 		return nil
 	}
 	return unhandled{err}

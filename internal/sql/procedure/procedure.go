@@ -42,6 +42,8 @@ type Host interface {
 	Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in Variables) error
 	// CleanUp is offered the handler of an error that has ended the transaction. The call fails whatever that does.
 	CleanUp(failure error, handler func())
+	// Signalled returns a place that all the routines of one statement share.
+	Signalled() *Signalled
 }
 
 // Variables are those in scope at one place in a routine.
@@ -60,7 +62,8 @@ type call struct {
 
 // Call runs a procedure with a value for each parameter, and leaves in args those that the
 // parameters end with. It returns its result sets, or else the reply to the last statement.
-func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation sql.CollationID, args []Variable) (Result, error) {
+// It calls enter only once the parameters have their values, which MySQL assigns in the caller's sql_mode.
+func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation sql.CollationID, args []Variable, enter func() (leave func())) (Result, error) {
 	c, parameters := &call{ctx: ctx, host: host, collation: collation}, &scope{}
 	for i, p := range spec.Params {
 		v, err := c.declare(parameters, p.Name, p.Type)
@@ -71,6 +74,7 @@ func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation 
 			return Result{}, err
 		}
 	}
+	defer enter()() // even after a panic, which the session survives
 	if err := c.run(parameters, spec.Body); err != nil {
 		return Result{}, cause(err)
 	}

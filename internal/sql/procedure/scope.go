@@ -103,7 +103,8 @@ func (c *call) declareAny(s *scope, d *sqlparser.Declare) (err error) {
 			}
 		}
 		if initial := &d.Variables.VarType.Default; *initial != nil {
-			return c.assign(s, initial, declared...)
+			c.ctx.Session.ClearWarnings()
+			return c.orWarning(s, c.assign(s, initial, declared...))
 		}
 	}
 	return nil
@@ -142,10 +143,11 @@ func (c *call) open(s *scope, name string) error {
 	if err == nil {
 		found.rest = &r
 	}
-	return err
+	return c.orWarning(s, err)
 }
 
 func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
+	c.ctx.Session.ClearWarnings()
 	found, err := s.openCursor(fetch.Name)
 	switch {
 	case err != nil:
@@ -160,7 +162,7 @@ func (c *call) fetch(s *scope, fetch *sqlparser.FetchCursor) error {
 	for i := 0; i < len(row) && err == nil; i++ {
 		err = Assign(c.ctx, s, fetch.Variables[i], Variable{Value: row[i], Type: found.rest.Schema[i].Type, Padding: found.rest.Paddings[i]})
 	}
-	return err
+	return c.orWarning(s, err)
 }
 
 func (s *scope) close(name string) error {

@@ -221,7 +221,7 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		if req.describe {
 			return nil
 		}
-		_, err := procedure.Call(ctx, s.routines, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil)
+		_, err := procedure.Call(ctx, s.routines, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil, func() func() { return func() {} })
 		return err
 	case *sqlparser.Set:
 		out.begin(nil, nil)

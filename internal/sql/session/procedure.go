@@ -36,6 +36,7 @@ type procedureState struct {
 	crossedBoundary bool  // one began or ended a transaction
 	raised          bool  // one met an error or a warning, which a handler may have acted on
 	fatal           error // ended the transaction, so no handler may swallow it
+	signalled       procedure.Signalled
 }
 
 var (
@@ -99,14 +100,13 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		// Between its statements the procedure has no transaction to keep the database from being closed as idle.
 		defer d.Manager().Begin(txn.Options{ReadOnly: true}).Abort()
 	}
-	leave := h.enterRoutine(d, stored, false)
-	if stored.Definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
-		h.access.ActAs(stored.Definer) // until it leaves
-	}
-	result, err := func() (procedure.Result, error) {
-		defer leave() // even after a panic, which the session survives
-		return procedure.Call(ctx, h, spec, collation, args)
-	}()
+	result, err := procedure.Call(ctx, h, spec, collation, args, func() (leave func()) {
+		leave = h.enterRoutine(d, stored, false)
+		if stored.Definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner}) {
+			h.access.ActAs(stored.Definer) // until it leaves
+		}
+		return leave
+	})
 	for i := 0; i < len(args) && err == nil; i++ {
 		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
 			err = assignArgument(ctx, req.locals, ast.Params[i].(*sqlparser.ColName), args[i])
@@ -279,6 +279,9 @@ func (h *routineHost) CleanUp(failure error, handler func()) {
 		run.fail(failure)
 	}
 }
+
+// Signalled implements procedure.Host.
+func (h *routineHost) Signalled() *procedure.Signalled { return &h.run.procedures.signalled }
 
 // Retain implements procedure.Host.
 func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
