@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -104,18 +105,39 @@ func libraryResultType(d *draft, name string) (t sql.Type) {
 	return t
 }
 
-// SpatialGuard is a session that may refuse spatial functions. go-mysql-server's trust the counts
-// in a geometry, and allocate as they say, so only an account that is trusted anyway may call them.
+// SpatialGuard is a session that may refuse spatial functions. go-mysql-server's bound neither
+// their memory nor their time, so only an account that is trusted anyway may call them.
 type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
 
 func spatial(name string) *Function {
 	f := fromLibrary(name, "[x*", Result{}, ActsAsSession)
-	eval := f.Eval
+	eval, readsWKB := f.Eval, strings.HasSuffix(name, "fromwkb")
 	f.Eval = func(a *Arguments) any {
 		if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {
 			if err := guard.PermitSpatial(a.Env.Ctx); err != nil {
 				return a.Fail(err)
 			}
+		}
+		if readsWKB && a.Len() > 0 {
+			if wkb, ok := asString(a.values[0]); ok {
+				if err := row.CheckWKB(asBytes(wkb)); err != nil {
+					return a.Fail(err)
+				}
+			}
+		}
+		return eval(a)
+	}
+	return f
+}
+
+// gtidSubtract limits its sets, as the library compares each interval with every other, and cannot be interrupted.
+func gtidSubtract() *Function {
+	const maxSetBytes = 16 << 10
+	f := fromLibrary("gtid_subtract", "ss", ReturnsText(unbounded), 0)
+	eval := f.Eval
+	f.Eval = func(a *Arguments) any {
+		if max(a.size(0), a.size(1)) > maxSetBytes {
+			return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to gtid_subtract: a set may have at most %d bytes", maxSetBytes))
 		}
 		return eval(a)
 	}
@@ -127,7 +149,7 @@ var libraryFunctions = sync.OnceValue(func() []*Function {
 		fromLibrary("get_format", "ss", ReturnsText(32), 0),
 		fromLibrary("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
 		fromLibrary("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
-		fromLibrary("gtid_subtract", "ss", ReturnsText(unbounded), 0),
+		gtidSubtract(),
 		fromLibrary("is_binary", "x", toInt64, truthValued|TakesNull),
 		fromLibrary("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
 		fromLibrary("vec_distance_euclidean", "xx", toFloat64, 0),

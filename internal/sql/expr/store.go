@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -100,7 +101,9 @@ func Store(env *Env, v any, from, to sql.Type) (_ any, err error) {
 	case kindJSON:
 		return x.storeDocument(env)
 	case kindOpaque:
-		v, _, err = to.Convert(env.Ctx, v)
+		if err = row.CheckGeometry(env.Ctx, to, v); err == nil {
+			v, _, err = to.Convert(env.Ctx, v)
+		}
 	}
 	if env.refusal != nil {
 		return nil, env.takeRefusal()

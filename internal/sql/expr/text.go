@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
 
@@ -40,6 +41,9 @@ func Encode(env *Env, v any, t sql.Type) (sqltypes.Value, error) {
 	if v == nil {
 		return sqltypes.NULL, nil
 	} else if k == kindOpaque {
+		if err := row.CheckGeometry(env.Ctx, t, v); err != nil {
+			return sqltypes.NULL, err
+		}
 		return t.SQL(env.Ctx, nil, v)
 	}
 	text, err := Text(env, v, t)

@@ -95,6 +95,9 @@ func (f *Format) Conform(ctx context.Context, r sql.Row) (sql.Row, error) {
 		} else if k, _ := toNumber(v); v == nil || k == c.kind {
 			continue
 		}
+		if err := CheckGeometry(ctx, c.Type, v); err != nil {
+			return nil, err
+		}
 		converted, inRange, err := c.Type.Convert(ctx, v)
 		if err != nil {
 			return nil, err

@@ -4,20 +4,56 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-var errMalformedGeometry = errors.New("malformed geometry")
+// maxGeometryDepth bounds the recursion over a client's collections of collections.
+const maxGeometryDepth = 100
 
-// parseGeometry reads an SRID and little-endian WKB. It walks them first,
+var (
+	errMalformedGeometry = errors.New("malformed geometry")
+	errInvalidGeometry   = sqlerr.Code{Number: 3037, State: "22023"}.New("Invalid GIS data: the geometry is malformed, or nested too deeply")
+)
+
+// CheckGeometry must precede go-mysql-server's conversion of v to t. If that
+// would make a geometry from bytes, it checks that they hold all that they claim to.
+func CheckGeometry(ctx context.Context, t sql.Type, v any) error {
+	if t.Type() != sqltypes.Geometry {
+		return nil
+	}
+	v, err := sql.UnwrapAny(ctx, v)
+	if text, ok := v.(string); ok {
+		v = encodings.StringToBytes(text)
+	}
+	if b, ok := v.([]byte); ok && len(b) >= types.EWKBHeaderSize { // the library refuses what is shorter
+		return CheckWKB(b[types.SRIDSize:])
+	}
+	return err
+}
+
+// CheckWKB is CheckGeometry for bytes that have no SRID.
+func CheckWKB(b []byte) error {
+	in := codec.NewReader(b)
+	if skipGeometry(in, 0, maxGeometryDepth); in.Err() != nil {
+		return errInvalidGeometry
+	}
+	return nil
+}
+
+// parseGeometry reads a stored SRID and WKB. It walks them first,
 // because go-mysql-server's parser allocates whatever the counts in them say.
 func parseGeometry(ctx context.Context, b []byte) (any, error) {
 	in := codec.NewReader(b)
 	in.Take(types.SRIDSize)
-	skipGeometry(in, 0)
+	skipGeometry(in, 0, math.MaxInt)
 	if in.Finish() != nil {
 		return nil, errMalformedGeometry
 	}
@@ -26,15 +62,19 @@ func parseGeometry(ctx context.Context, b []byte) (any, error) {
 }
 
 // skipGeometry passes over one geometry, which must be of the given type unless that is 0.
-func skipGeometry(in *codec.Reader, only int) {
+func skipGeometry(in *codec.Reader, only, levelsLeft int) {
+	var order binary.ByteOrder = binary.LittleEndian
+	if in.Byte() == 0 {
+		order = binary.BigEndian
+	}
 	number := func() int {
 		if b := in.Take(4); b != nil {
-			return int(binary.LittleEndian.Uint32(b))
+			return int(order.Uint32(b))
 		}
 		return 0
 	}
-	littleEndian, typ := in.Byte() == 1, number()
-	if !littleEndian || typ < types.WKBPointID || typ > types.WKBGeomCollID || only != 0 && typ != only {
+	typ := number()
+	if levelsLeft == 0 || typ < types.WKBPointID || typ > types.WKBGeomCollID || only != 0 && typ != only {
 		in.Fail(errMalformedGeometry)
 	}
 	if typ == types.WKBPointID {
@@ -48,9 +88,9 @@ func skipGeometry(in *codec.Reader, only int) {
 		case types.WKBPolyID:
 			in.Take(number() * types.PointSize)
 		case types.WKBGeomCollID:
-			skipGeometry(in, 0)
+			skipGeometry(in, 0, levelsLeft-1)
 		default:
-			skipGeometry(in, typ-types.WKBMultiPointID+types.WKBPointID)
+			skipGeometry(in, typ-types.WKBMultiPointID+types.WKBPointID, levelsLeft-1)
 		}
 	}
 }
