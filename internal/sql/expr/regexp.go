@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"iter"
 	"regexp"
 	"regexp/syntax"
 	"strings"
@@ -64,10 +65,11 @@ type searcher struct {
 
 	source, flags string
 	compiled      *regexp.Regexp
-	steps         int64 // for each byte of a text, at most
-	looksBack     bool  // it has ^ or \b
-	asciiOnly     bool  // it has something that Go knows only for ASCII
-	seeksEnd      bool  // it has $, which ICU also finds before a last line break
+	resumed       *regexp.Regexp // if it looksBack: any one character, and then the pattern as a group
+	steps         int64          // for each byte of a text, at most
+	looksBack     bool           // it has ^ or \b
+	asciiOnly     bool           // it has something that Go knows only for ASCII
+	seeksEnd      bool           // it has $, which ICU also finds before a last line break
 }
 
 func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
@@ -97,7 +99,14 @@ func (s *searcher) compile(a *Arguments, source, flags string) (err error) {
 		pattern.WriteString(s.translate(token, inSet))
 		inSet = inSet && token != "]" || !inSet && token[0] == '[' && classes[token] == ""
 	}
-	if s.compiled, err = regexp.Compile(pattern.String()); err != nil {
+	if s.compiled, err = regexp.Compile(pattern.String()); err == nil && s.looksBack && !s.tests {
+		if strings.HasPrefix(previous, `\Q`) && !strings.HasSuffix(previous, `\E`) {
+			pattern.WriteString(`\E`)
+		}
+		s.resumed, err = regexp.Compile("(?s:.)(" + pattern.String() + ")")
+	}
+	if err != nil {
+		s.compiled = nil
 		return errRegexp.New("The regular expression is invalid, or not supported: %.200s", err)
 	}
 	parsed, _ := syntax.Parse(pattern.String(), syntax.Perl)
@@ -164,10 +173,56 @@ func (s *searcher) begin(a *Arguments, position int) (before, rest string, ok bo
 func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
 	if min(n, len(text))*(s.compiled.NumSubexp()+1) > maxOccurrence {
 		a.Fail(sqlerr.Unsupported.New("The occurrence of a regular expression is too large"))
-	} else if all := s.compiled.FindAllStringSubmatchIndex(text, max(n, 1)); len(all) >= max(n, 1) {
-		return all[len(all)-1]
+		return nil
+	}
+	for match := range s.matches(a, text) {
+		if n--; n <= 0 {
+			return match
+		}
 	}
 	return nil
+}
+
+// matches yields what FindAllStringSubmatchIndex returns, but stops if the statement
+// is interrupted. Each search may read all the rest of the text, however early its match is.
+func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		for at, lastEnd := 0, -1; at <= len(text); {
+			if err := a.Env.Ctx.Err(); err != nil {
+				a.Fail(err)
+				return
+			}
+			match := s.find(text, at)
+			if match == nil || match[1] > lastEnd && !yield(match) { // an empty match must not touch the one before
+				return
+			}
+			if lastEnd = match[1]; lastEnd > at {
+				at = lastEnd
+			} else {
+				_, width := utf8.DecodeRuneInString(text[at:])
+				at += max(width, 1)
+			}
+		}
+	}
+}
+
+// find returns the first match that begins at an offset, or later.
+func (s *searcher) find(text string, at int) (match []int) {
+	if at == 0 || !s.looksBack {
+		match = s.compiled.FindStringSubmatchIndex(text[at:])
+	} else {
+		_, width := utf8.DecodeLastRuneInString(text[:at])
+		at -= width
+		if match = s.resumed.FindStringSubmatchIndex(text[at:]); match != nil {
+			match = match[2:]
+		}
+	}
+	for i := range match {
+		if match[i] >= 0 {
+			match[i] += at
+		}
+	}
+	return match
 }
 
 func (s *searcher) like(a *Arguments) any {
@@ -216,15 +271,18 @@ func (s *searcher) replace(a *Arguments) any {
 	// Matches do not overlap, so each mention of a group copies the text at most once in all.
 	n, matches := a.count(4, 0), 1
 	if n == 0 && (len(text)+1)*len(template) > smallBytes {
-		s.compiled.ReplaceAllStringFunc(text, func(string) string {
+		for range s.matches(a, text) {
 			matches++
-			return ""
-		})
+		}
 	}
 	if !a.reserve(int64(len(before) + len(text)*(1+groups) + matches*len(template))) {
 		return nil
 	} else if n == 0 {
-		return before + s.compiled.ReplaceAllString(text, template)
+		out, done := []byte(before), 0
+		for match := range s.matches(a, text) {
+			out, done = s.compiled.ExpandString(append(out, text[done:match[0]]...), template, text, match), match[1]
+		}
+		return string(append(out, text[done:]...))
 	} else if match := s.occurrence(a, text, n); match != nil {
 		return before + text[:match[0]] + string(s.compiled.ExpandString(nil, template, text, match)) + text[match[1]:]
 	}
