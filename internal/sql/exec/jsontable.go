@@ -40,6 +40,11 @@ func (c *compiler) jsonTable(n *plan.JSONTable) operator {
 		if err != nil || v == nil {
 			return err
 		}
+		memory := charge{x: x}
+		defer memory.release()
+		if err := memory.addDocument(v); err != nil {
+			return err
+		}
 		doc, err := documentOf(x, v)
 		if err != nil {
 			return err
@@ -67,6 +72,15 @@ func (c *compiler) jsonRows(def *plan.JSONRows) jsonRows {
 		r.nested = append(r.nested, c.jsonRows(&def.Nested[i]))
 	}
 	return r
+}
+
+// addDocument waits for room to parse v.
+func (c *charge) addDocument(v any) error {
+	bytes, err := expr.DocumentBytes(c.x.Env, v)
+	if err != nil {
+		return err
+	}
+	return c.add(bytes)
 }
 
 func documentOf(x *execution, v any) (any, error) {
@@ -138,6 +152,11 @@ func (c *jsonColumn) fallBack(x *execution, e expr.Expr) (any, error) {
 	}
 	v, err := e.Eval(x.Env)
 	if err != nil || v == nil {
+		return nil, err
+	}
+	memory := charge{x: x}
+	defer memory.release()
+	if err := memory.addDocument(v); err != nil {
 		return nil, err
 	}
 	if doc, err := documentOf(x, v); err == nil {

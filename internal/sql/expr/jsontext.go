@@ -43,6 +43,15 @@ func parsedBytes(text string) int64 {
 	return 3*int64(len(text)) + 4*cellBytes*(count(",")+count("[")+count(":")) + 12*cellBytes*count("{")
 }
 
+// DocumentBytes estimates the memory that v takes once it is parsed as JSON. It is 0 if v has been parsed.
+func DocumentBytes(env *Env, v any) (_ int64, err error) {
+	if stored, ok := v.(types.JSONBytes); ok {
+		v, err = stored.GetBytes(env.Ctx)
+	}
+	text, _ := asString(v)
+	return parsedBytes(text), err
+}
+
 // IsJSONText is json.Valid, but refuses what is not Unicode, for which Go's parser would silently put U+FFFD.
 func IsJSONText(text string) bool {
 	if !json.Valid(asBytes(text)) || !utf8.ValidString(text) {

@@ -1,0 +1,4 @@
+# JSON_TABLE parsed its document without asking for memory
+
+A document of 30 MB took a node to over twice its `--memory`. The JSON functions estimate a document before they parse it, and `JSON_TABLE` did not.
+Now it holds that estimate for as long as it walks the document. The test is `TestJSONTableAsksForRoomForItsDocument`.
