@@ -35,7 +35,7 @@ func (c *Cache) Match(text string, options sqlparser.ParserOptions) (*Statement,
 	var few [48]Token
 	l := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	tokens, err := tokenize(&l, few[:0])
-	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) || len(l.wrappers) > 0 || strings.Trim(text[l.at:], separators) != "" {
+	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) || l.wrapped || strings.Trim(text[l.at:], separators) != "" {
 		return nil, nil
 	}
 	shape, args := template(text, tokens)
@@ -60,6 +60,12 @@ func (c *Cache) Stored(text string, options sqlparser.ParserOptions) (*Statement
 		return s, err
 	}
 	return Prepare(text, options) // for its error
+}
+
+// Has reports whether Stored would need to parse nothing.
+func (c *Cache) Has(text string, options sqlparser.ParserOptions) bool {
+	s, _ := c.known.Get(cacheKey{text, options})
+	return s != nil
 }
 
 func (c *Cache) lookUp(text string, options sqlparser.ParserOptions) (*Statement, error) {

@@ -94,8 +94,9 @@ type lexer struct {
 	ansiQuotes bool
 
 	previous  Token
-	versioned bool     // it is inside a version comment
-	wrappers  [][2]int // the extents of the two ends of each version comment so far
+	versioned bool                 // it is inside a version comment
+	wrapped   bool                 // it has met one
+	onWrapper func(start, end int) // if not nil, is told of each end of a version comment
 }
 
 func newLexer(text string, options sqlparser.ParserOptions) *lexer {
@@ -153,8 +154,10 @@ func (l *lexer) skipSpace() (closed bool) {
 }
 
 func (l *lexer) unwrap(bytes int) {
-	l.wrappers = append(l.wrappers, [2]int{l.at, l.at + bytes})
-	l.at, l.versioned = l.at+bytes, !l.versioned
+	if l.onWrapper != nil {
+		l.onWrapper(l.at, l.at+bytes)
+	}
+	l.at, l.versioned, l.wrapped = l.at+bytes, !l.versioned, true
 }
 
 // versionPrefix returns the length of the start of a comment whose inside is SQL, or else 0.

@@ -1,6 +1,8 @@
 package parse
 
 import (
+	"strings"
+
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -53,16 +55,20 @@ const tokenBytes = 240
 // TreeBytes estimates the memory that parsing and planning the first statement of text
 // takes, beyond a few copies of the text. Only a long text is worth counting the tokens of.
 func TreeBytes(text string, options sqlparser.ParserOptions) (bytes int64) {
-	const worthCounting = 64 << 10
+	const worthCounting = 8 << 10
 	if len(text) < worthCounting {
 		return int64(len(text)) * tokenBytes / 4
 	}
 	var depth depthGauge
 	compound := false // it may have semicolons inside
-	l := newLexer(text, options)
+	// It must see the tokens that tokenize will, and at the same offsets.
+	l := newLexer(strings.TrimLeft(text, separators), options)
 	for t, ok := l.next(); ok; t, ok = l.next() {
+		if t.Is(";") && bytes == 0 {
+			continue
+		}
 		compound = compound || t.Is("create", "alter")
-		if t.Is(";") && !compound && bytes > 0 {
+		if t.Is(";") && !compound {
 			break
 		} else if !depth.add(t) {
 			return bytes / 8 // it will never reach the parser

@@ -35,6 +35,11 @@ type Rows struct {
 // Abridge is Parse for a long INSERT or REPLACE of literals, and returns nil for
 // anything else. The statement's AST has only the first of its Rows.
 func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest string) {
+	return AbridgeIf(text, options, func(string) bool { return true })
+}
+
+// AbridgeIf is Abridge, but first asks whether there is room to parse the beginning of text, which may be of any width.
+func AbridgeIf(text string, options sqlparser.ParserOptions, hasRoom func(beginning string) bool) (s *Statement, rest string) {
 	if len(text) < minAbridgedBytes {
 		return nil, ""
 	}
@@ -53,7 +58,7 @@ func Abridge(text string, options sqlparser.ParserOptions) (s *Statement, rest s
 		}
 	}
 	end := c.at
-	if parsed == 0 || end < len(text) && !c.skip(';') {
+	if parsed == 0 || end < len(text) && !c.skip(';') || !hasRoom(text[:parsed]) {
 		return nil, ""
 	}
 	own := detach(text[:end], wholeBytes)

@@ -104,8 +104,12 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 			end = tokens[taken].Start
 		}
 		d.tokens, d.shown = d.tokens[:taken], d.shown[:taken]
-		if definesRoutine(s.AST) && len(l.wrappers) > 0 && l.wrappers[0][0] < end {
-			s, _, err = parse(withoutWrappers(text[:end], l.wrappers), from)
+		plain := text[:end]
+		if l.wrapped && definesRoutine(s.AST) {
+			plain = withoutWrappers(plain, from.options())
+		}
+		if plain != text[:end] {
+			s, _, err = parse(plain, from)
 		} else {
 			err = s.complete(d)
 		}
@@ -163,18 +167,19 @@ func definesRoutine(ast sqlparser.Statement) bool {
 
 // withoutWrappers unwraps the parts of a trigger, view or procedure that a dump puts in comments
 // for old servers to skip. Their text is stored, and the next dump would wrap it again, which does not parse.
-func withoutWrappers(text string, wrappers [][2]int) string {
+func withoutWrappers(text string, options sqlparser.ParserOptions) string {
 	var out strings.Builder
-	done := 0
-	for _, w := range wrappers {
-		if w[1] <= len(text) {
-			out.WriteString(text[done:w[0]])
-			if strings.HasSuffix(text[done:w[0]], "--") { // which a blank would make the start of a comment
-				out.WriteString("/**/")
-			}
-			out.WriteByte(' ')
-			done = w[1]
+	done, l := 0, newLexer(text, options)
+	l.onWrapper = func(start, end int) {
+		out.WriteString(text[done:start])
+		if strings.HasSuffix(text[done:start], "--") { // which a blank would make the start of a comment
+			out.WriteString("/**/")
 		}
+		out.WriteByte(' ')
+		done = end
+	}
+	for more := true; more; {
+		_, more = l.next()
 	}
 	return out.String() + text[done:]
 }
@@ -186,13 +191,16 @@ func ParseOne(text string, options sqlparser.ParserOptions) (*Statement, error) 
 
 func parseOne(text string, from origin) (*Statement, error) {
 	s, rest, err := parse(text, from)
-	for err == nil && rest != "" { // a comment may follow the semicolon
-		var next *Statement
-		if next, rest, err = parse(rest, from); err == nil && next.AST != nil {
-			return nil, sqlerr.Syntax.New("only one statement is allowed here, but found another: %.80s", next.Text)
+	if err != nil || rest == "" {
+		return s, err
+	}
+	l := newLexer(rest, from.options()) // a comment may follow the semicolon
+	for t, ok := l.next(); ok; t, ok = l.next() {
+		if !t.Is(";") {
+			return nil, sqlerr.Syntax.New("only one statement is allowed here, but found another: %.80s", rest[t.Start:])
 		}
 	}
-	return s, err
+	return s, nil
 }
 
 // Prepare parses a statement that may have placeholders.
