@@ -9,8 +9,8 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// maxCachedKeys bounds memory against a client that asks for names that do not exist.
-const maxCachedKeys = 1 << 14
+// maxCachedBytes bounds memory against a large schema, and a client that asks for names that do not exist.
+const maxCachedBytes = 4 << 20
 
 // CacheSchema has m keep in memory what is read from the span that holds the schema, which every
 // transaction reads and hardly any writes. It replaces any earlier span.
@@ -28,7 +28,7 @@ type schemaCache struct {
 	span   kv.Span
 	since  base.Seq
 	values sync.Map // string to kv.Value, which is nil for an absent key
-	keys   atomic.Int32
+	bytes  atomic.Int64
 }
 
 // schemaCacheOf returns the cache that covers key in t's snapshot, or nil.
@@ -49,8 +49,9 @@ func (s *schemaCache) get(key []byte) (kv.Value, bool) {
 }
 
 func (s *schemaCache) put(key []byte, value kv.Value) {
-	if s != nil && s.keys.Load() < maxCachedKeys {
-		s.keys.Add(1)
+	const entryBytes = 256
+	if size := int64(entryBytes + len(key) + len(value)); s != nil && s.bytes.Load()+size <= maxCachedBytes {
+		s.bytes.Add(size)
 		s.values.Store(string(key), kv.Value(bytes.Clone(value))) // or it would pin a page
 	}
 }

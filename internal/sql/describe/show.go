@@ -83,9 +83,10 @@ func (s *showBuilder) fill() (err error) {
 	case "status":
 		s.set(nameAndValue, status(s.ctx, s.Global)...)
 	case "warnings", "errors":
-		s.set("Level Code:int Message:text", warnings(s.ctx, s.Subject == "errors")...)
+		kept, count := warnings(s.ctx, s.Subject == "errors")
+		s.set("Level Code:int Message:text", kept...)
 		if s.Count {
-			s.set("@@session."+strings.TrimSuffix(s.Subject, "s")+"_count:int", row{len(s.rows)})
+			s.set("@@session."+strings.TrimSuffix(s.Subject, "s")+"_count:int", row{count})
 		}
 	case "grants":
 		user, err := s.grantee(s.Name, s.Host)

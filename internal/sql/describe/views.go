@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -62,7 +63,9 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 
 func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, parse.Parts, error) {
 	st, err := d.session.ParseStored(view.Create, view.SQLMode)
-	if err != nil {
+	if errors.Is(err, workmem.ErrExhausted) || err != nil && d.ctx.Err() != nil { // the view is not to blame
+		return nil, parse.Parts{}, err
+	} else if err != nil {
 		return nil, parse.Parts{}, invalidView{errInvalidView.New("The stored text of view '%s.%s' does not parse; drop it, and create it again (%s)",
 			d.name, view.Name, sqlerr.Translate(err).Message)}
 	}

@@ -36,7 +36,7 @@ type descriptionHost struct {
 	catalog    *tenant.Catalog
 	system     *system.Cache
 	grants     *mysql_db.MySQLDb
-	statements *parse.Cache
+	parser     *parser
 	activity   *activityReader
 	nodeStatus func() map[string]int64
 }
@@ -61,7 +61,7 @@ func (h *descriptionHost) Confinement() (database string, inTrigger bool) {
 }
 
 func (h *descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
-	return h.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
+	return h.parser.stored(h.process.Context(), text, sqlMode)
 }
 
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.

@@ -67,7 +67,7 @@ func (s *Session) prepareToRetry(ctx context.Context, req *request, start checkp
 		return s.replayer.restart(ctx, conflict)
 	}
 	// The transaction is one that the statement began, and it will begin another.
-	s.tx.log.variables = nil
+	s.tx.log.variables, s.tx.log.variableBytes = nil, 0
 	err := s.replayer.restart(ctx, conflict) // so that the scheduler learns of the conflict
 	s.tx.abort()
 	start.restoreTransaction(s.tx)
@@ -240,7 +240,6 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	return s.admin.administer(ctx, req, out)
 }
 
-// go-mysql-server allocates whatever the counts in a geometry's bytes say, so 13
-// bytes can end the process, and there are too many ways to make it convert bytes
-// for each to be guarded. Only an account that is trusted anyway may make geometries.
+// go-mysql-server's spatial functions bound neither their memory nor their time, so they are only for an
+// account that is trusted anyway. Bytes that anybody may write to a spatial column pass row.CheckGeometry.
 var errSpatial = sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for spatial types and functions")

@@ -16,6 +16,7 @@ type memoryAccount struct {
 
 	// The Account has been told that these outlast the statement.
 	writeBytes    int64 // of the open transaction
+	oldValueBytes int64 // of what its variables were before it, which a replay starts from
 	preparedBytes int64 // of statements that were prepared through the protocol
 }
 
@@ -59,6 +60,9 @@ func (s *Session) FinishStatement() {
 		writes = s.tx.main.HeldBytes()
 	}
 	s.memory.keepWrites(writes)
+	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
+	s.memory.oldValueBytes = s.tx.log.variableBytes
+	s.parser.held = nil
 	s.memory.FinishStatement()
 	s.dropReply()
 }

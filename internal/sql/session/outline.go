@@ -7,6 +7,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -16,7 +17,7 @@ func (e *Engine) Outline(ctx context.Context, entry system.Database) (*storage.O
 	if err != nil {
 		return nil, err
 	}
-	return d.Outline(ctx)
+	return d.Outline(ctx, nil)
 }
 
 // reach returns a database or, if it is on another node, a stand-in. Any goroutine may call it.
@@ -46,5 +47,9 @@ func (e *Engine) outlineHere(ctx context.Context, entry system.Database) (*stora
 	if err != nil {
 		return nil, err
 	}
-	return d.Outline(ctx)
+	ctx, evict := context.WithCancelCause(ctx)
+	defer evict(nil)
+	memory := e.workMemory.NewAccount(func(bool) { evict(workmem.ErrExhausted) })
+	defer memory.Close()
+	return d.Outline(ctx, memory.Hold)
 }

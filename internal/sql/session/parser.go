@@ -25,6 +25,13 @@ type parser struct {
 	memory  *memoryAccount
 
 	statements *parse.Cache
+	// held has the definitions that are too large for that cache. The running statement pays for each once.
+	held map[storedText]*parse.Statement
+}
+
+type storedText struct {
+	text    string
+	options sqlparser.ParserOptions
 }
 
 // parse takes a client's text. The rest is as it was sent, since the first statement may change the character set.
@@ -55,7 +62,13 @@ func (p *parser) recode(text string) (recoded string, taken int, err error) {
 }
 
 func (p *parser) parseUTF8(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
-	if st, rest := parse.Abridge(text, p.vars.Parser); st != nil && (several || rest == "") {
+	hasRoom := func(beginning string) bool {
+		err = p.affordParsing(p.process.Context(), beginning)
+		return err == nil
+	}
+	if st, rest := parse.AbridgeIf(text, p.vars.Parser, hasRoom); err != nil {
+		return nil, nil, "", err
+	} else if st != nil && (several || rest == "") {
 		return st, nil, rest, nil
 	}
 	if st, args = p.statements.Match(text, p.vars.Parser); st != nil {
@@ -96,9 +109,34 @@ func (p *parser) refuseOtherEncodings(req *request, origin rpc.ID) error {
 	return nil
 }
 
+// stored parses the statement that made a view, a trigger or a procedure, once there is room.
+func (p *parser) stored(ctx context.Context, text, sqlMode string) (*parse.Statement, error) {
+	key := storedText{text, sql.NewSqlModeFromString(sqlMode).ParserOptions()}
+	if st := p.held[key]; st != nil {
+		return st, nil
+	} else if p.statements.Has(text, key.options) {
+		return p.statements.Stored(text, key.options)
+	}
+	if err := p.memory.Afford(ctx, int64(len(text))+parse.TreeBytes(text, key.options)); err != nil {
+		return nil, err
+	}
+	st, err := p.statements.Stored(text, key.options)
+	if err != nil || p.statements.Has(text, key.options) {
+		return st, err
+	}
+	if err := p.memory.Hold(ctx, st.Bytes()); err != nil {
+		return nil, err
+	}
+	if p.held == nil {
+		p.held = map[storedText]*parse.Statement{}
+	}
+	p.held[key] = st
+	return st, nil
+}
+
 // definition parses the stored statement that made a view or a procedure.
-func (p *parser) definition(text, sqlMode string) (*sqlparser.DDL, error) {
-	st, err := p.statements.Stored(text, sql.NewSqlModeFromString(sqlMode).ParserOptions())
+func (p *parser) definition(ctx context.Context, text, sqlMode string) (*sqlparser.DDL, error) {
+	st, err := p.stored(ctx, text, sqlMode)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +150,7 @@ func (p *parser) view(ctx *sql.Context, d *storage.Database, name string) (bind.
 	} else if stored == nil {
 		return bind.Relation{}, sql.ErrTableNotFound.New(name)
 	}
-	definition, err := p.definition(stored.Create, stored.SQLMode)
+	definition, err := p.definition(ctx, stored.Create, stored.SQLMode)
 	if err != nil {
 		return bind.Relation{}, err
 	}

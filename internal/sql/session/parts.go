@@ -117,7 +117,7 @@ func (e *Engine) addStatementParts(s *Session) {
 	s.descriptions = &descriptionHost{
 		state: s.BaseSession, process: s.process, access: s.access, memory: s.memory, run: s.run, waits: s.waits, tx: s.tx,
 		databases: s.databases, tls: s.conn.TLS,
-		catalog: e.catalog, system: e.system, grants: e.grants, statements: e.statements, activity: e.activity, nodeStatus: e.Status,
+		catalog: e.catalog, system: e.system, grants: e.grants, parser: s.parser, activity: e.activity, nodeStatus: e.Status,
 	}
 	s.admin = &administrator{
 		state: s.BaseSession, process: s.process, access: s.access, modes: s.modes, run: s.run, auditor: s.auditor, tx: s.tx,

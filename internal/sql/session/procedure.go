@@ -159,7 +159,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 	if err != nil || stored == nil {
 		return nil, nil, nil, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
-	definition, err := h.parser.definition(stored.Create, stored.SQLMode)
+	definition, err := h.parser.definition(ctx, stored.Create, stored.SQLMode)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -96,13 +96,16 @@ func (r *request) bytes() int64 {
 // firstValues has the values that variables had before they were first set.
 type firstValues map[variable.Name]variable.Value
 
-func (first *firstValues) keep(x variable.Name, old variable.Value) {
+// keep reports whether old is the first value.
+func (first *firstValues) keep(x variable.Name, old variable.Value) bool {
 	if *first == nil {
 		*first = firstValues{}
 	}
-	if _, kept := (*first)[x]; !kept {
+	_, kept := (*first)[x]
+	if !kept {
 		(*first)[x] = old
 	}
+	return !kept
 }
 
 // replayLog is what it takes to run a transaction again.
@@ -114,6 +117,8 @@ type replayLog struct {
 	restarts  int
 	bytes     int64
 	reserved  int64 // from the engine's budget
+
+	variableBytes int64 // of the values in variables, which the session pays for
 }
 
 func (log *replayLog) forget(budget *semaphore.Weighted) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -14,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -253,6 +256,29 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		s.noteError(err)
 	}
 	return result, err
+}
+
+// maxWarningBytes is MySQL's limit on a message. A session's warnings outlast the statement.
+const maxWarningBytes = 512
+
+// unshownWarning stands in for each warning that is past those that are shown, so that it is still counted.
+var unshownWarning = &sql.Warning{Level: "Warning", Code: sqlerr.Failed.Number, Message: "There are too many warnings to keep"}
+
+// Warn implements sql.Session. A full list still has room for the error that ends the statement.
+func (s *Session) Warn(w *sql.Warning) {
+	kept, isError := int(s.WarningCount()), w.Level == "Error"
+	if kept == 0 { // SHOW WARNINGS resets the count, but keeps the list
+		kept = len(s.Warnings())
+	}
+	switch {
+	case kept >= math.MaxUint16:
+		return
+	case kept >= describe.MaxWarnings && !isError:
+		w = unshownWarning
+	case len(w.Message) > maxWarningBytes:
+		w = &sql.Warning{Level: w.Level, Code: w.Code, Message: strings.Clone(strings.ToValidUTF8(w.Message[:maxWarningBytes], ""))}
+	}
+	s.BaseSession.Warn(w)
 }
 
 // noteError keeps a statement's error for SHOW WARNINGS, unless the node that it was forwarded to has.

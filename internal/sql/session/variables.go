@@ -102,6 +102,8 @@ func (s *Session) assign(x variable.Name, to variable.Value) error {
 	}
 	s.run.changed = true
 	s.run.variables.keep(x, old)
-	s.tx.log.variables.keep(x, old)
+	if s.tx.log.variables.keep(x, old) {
+		s.tx.log.variableBytes += old.Bytes()
+	}
 	return nil
 }

@@ -76,7 +76,7 @@ type Database struct {
 	outline   *Outline
 	elsewhere *base.Elsewhere
 
-	entries   sync.Map // by key, the *entry most recently decoded
+	entries   entryCache
 	counters  sync.Map // by catalog.ID, a *sequence.Counter
 	triggers  atomic.Pointer[triggerList]
 	jobs      jobList

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -41,8 +42,8 @@ func (d *Database) cachedEntry(key []byte, stored kv.Value) (*entry, error) {
 	if !stored.Exists() {
 		return noEntry, nil
 	}
-	if cached, ok := d.entries.Load(string(key)); ok && cached.(*entry).is(stored) {
-		return cached.(*entry), nil
+	if cached := d.entries.get(key); cached != nil && cached.is(stored) {
+		return cached, nil
 	}
 	e, err := decodeEntry(d.name, key, stored)
 	if err != nil {
@@ -51,7 +52,7 @@ func (d *Database) cachedEntry(key []byte, stored kv.Value) (*entry, error) {
 	if e.layout != nil {
 		e.shared = &Table{db: d, entry: e}
 	}
-	d.entries.Store(string(key), e)
+	d.entries.put(string(key), e)
 	return e, nil
 }
 
@@ -67,8 +68,27 @@ func decodeEntry(database string, key []byte, stored kv.Value) (*entry, error) {
 	return e, nil
 }
 
+// decodedPerStoredByte is about how much memory a description takes once it is decoded.
+const decodedPerStoredByte = 4
+
+// listing counts the descriptions that one statement gathers.
+type listing struct{ storedBytes int64 }
+
+// add waits for room for one more, if they have come to more than a database retains anyway.
+func (l *listing) add(ctx *sql.Context, stored kv.Value) error {
+	l.storedBytes += int64(len(stored))
+	if budget, ok := ctx.Session.(expr.Budget); ok && l.storedBytes > maxRetainedBytes {
+		return budget.Afford(ctx, decodedPerStoredByte*(l.storedBytes-maxRetainedBytes))
+	}
+	return nil
+}
+
 func (d *Database) eachEntry(ctx *sql.Context, visit func(*entry)) error {
+	var listed listing
 	return d.scan(ctx, catalog.Entries, func(key []byte, stored kv.Value) error {
+		if err := listed.add(ctx, stored); err != nil {
+			return err
+		}
 		e, err := d.cachedEntry(key, stored)
 		if err == nil {
 			visit(e)
@@ -86,7 +106,7 @@ func (d *Database) editEntry(ctx *sql.Context, name string, edit func(*catalog.E
 	}
 	edit(&e)
 	if e.Table == nil && e.View == nil && len(e.Children) == 0 {
-		d.entries.Delete(string(key))
+		d.entries.put(string(key), nil)
 		return d.write(ctx, key, nil, catalog.EntryVersionKey)
 	}
 	return d.write(ctx, key, e, catalog.EntryVersionKey)

@@ -51,7 +51,11 @@ func (d *Database) FetchCatalog(ctx context.Context) error {
 
 // Procedures returns the procedures, in the order of their names in lower case.
 func (d *Database) Procedures(ctx *sql.Context) (all []catalog.Routine, err error) {
+	var listed listing
 	err = d.scan(ctx, catalog.Procedures, func(_ []byte, stored kv.Value) error {
+		if err := listed.add(ctx, stored); err != nil {
+			return err
+		}
 		all = append(all, catalog.Routine{})
 		return row.Failed(ctx, catalog.Decode(stored, &all[len(all)-1]))
 	})

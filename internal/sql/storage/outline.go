@@ -23,14 +23,19 @@ type Description struct{ Key, Value []byte }
 // TableOutline is what is known of a table beyond its description.
 type TableOutline struct{ Rows, Bytes, LastAutoIncrement uint64 }
 
-// Outline returns the current outline.
-func (d *Database) Outline(ctx context.Context) (o *Outline, err error) {
+// Outline returns the current outline. If hold is not nil, it is asked for the memory of each description.
+func (d *Database) Outline(ctx context.Context, hold func(context.Context, int64) error) (o *Outline, err error) {
 	if d.outline != nil {
 		return d.outline, nil
 	}
 	_, err = d.m.Run(ctx, txn.Options{ReadOnly: true}, func(tx *txn.Txn) error {
 		o = &Outline{Tables: map[string]TableOutline{}}
 		return each(tx.Scan(ctx, catalog.Schema, kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
+			if hold != nil {
+				if err := hold(ctx, decodedPerStoredByte*int64(len(stored))); err != nil {
+					return err
+				}
+			}
 			o.Descriptions = append(o.Descriptions, Description{bytes.Clone(key), bytes.Clone(stored)})
 			if !catalog.Entries.Contains(key) {
 				return nil
@@ -73,9 +78,8 @@ func NewStandIn(name string, o *Outline, where *base.Elsewhere) *Database {
 
 // StandInBytes estimates the memory that a stand-in takes once its descriptions are decoded.
 func (d *Database) StandInBytes() (bytes int64) {
-	const perStoredByte = 4
 	for _, description := range d.outline.Descriptions {
-		bytes += perStoredByte * int64(len(description.Value))
+		bytes += decodedPerStoredByte * int64(len(description.Value))
 	}
 	return bytes
 }

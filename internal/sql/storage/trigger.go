@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -42,6 +43,15 @@ func (d *Database) Triggers(ctx *sql.Context) ([]*Trigger, error) {
 		var routines []catalog.Routine
 		if err := catalog.Decode(stored, &routines); err != nil {
 			return nil, err
+		}
+		if meter, ok := ctx.Session.(row.Meter); ok { // which never refuses outright, so that a trigger can always be dropped
+			var bytes int64
+			for _, r := range routines {
+				bytes += parse.TreeBytes(r.Create, parserOptions(r.SQLMode))
+			}
+			if err := meter.Pass(ctx, bytes); err != nil {
+				return nil, err
+			}
 		}
 		list = &triggerList{stamp: catalog.Stamp(stored), triggers: parseTriggers(routines)}
 		d.triggers.Store(list)

@@ -89,6 +89,9 @@ type Value struct {
 	t sql.Type // of a user variable
 }
 
+// Bytes estimates the memory that the value holds.
+func (v Value) Bytes() int64 { return expr.ValueBytes(v.v) }
+
 // Get returns a variable's value.
 func (s *Set) Get(x Name) (current Value) {
 	if x.system {

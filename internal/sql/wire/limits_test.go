@@ -92,7 +92,8 @@ func TestRunawayStatementsStop(t *testing.T) {
 		"create procedure spin() begin l: loop iterate l; end loop; end",
 		"create procedure stubborn() begin declare continue handler for sqlexception begin end; loop select * from nowhere; end loop; end",
 		"create trigger g before insert on t for each row begin while 1 do set @a = 1; end while; end")
-	for _, query := range []string{thousand + "select count(*) from n a, n b, n c, n d", "select repeat('a', 1e6) like concat('%', repeat('a', 5e5), 'b')", "call spin()", "call stubborn()", "insert into t values (3, 3)"} {
+	for _, query := range []string{thousand + "select count(*) from n a, n b, n c, n d", "select repeat('a', 1e6) like concat('%', repeat('a', 5e5), 'b')", "call spin()", "call stubborn()",
+		"select regexp_replace(repeat('a', 1e5), 'a*b|a', 'x')", "select regexp_instr(repeat('a', 1e5), 'a*b|a|^c', 1, 1e5)", "insert into t values (3, 3)"} {
 		c := r.dial("u@/d")
 		id, ended := strings.Trim(c.run("select connection_id()"), "()"), make(chan string, 1)
 		go func() { ended <- c.run(query) }()
@@ -191,4 +192,11 @@ func TestNobodyCanTakeEveryConnection(t *testing.T) {
 			t.Fatalf("a crowd of strangers was not thinned: %v", err)
 		}
 	}
+}
+
+func TestGTIDSetsAreLimited(t *testing.T) {
+	_, c := withTable(t, wire.Config{})
+	const source = "3e11fa47-71ca-11e1-9e33-c80aa9429562"
+	c.expect("("+source+":1-2)", "select gtid_subtract('"+source+":1-3', '"+source+":3')")
+	c.expect("error 1210", "select gtid_subtract(concat('"+source+"', repeat(':1', 1e4)), '')")
 }

@@ -99,6 +99,12 @@ func TestIdleConnectionsKeepNothingUncounted(t *testing.T) {
 		"a variable that is cut from a long string": func(c *rawClient, _ int) {
 			c.mustRun(fmt.Sprintf("set @a = trim(concat('a', space(%d)))", packetBytes))
 		},
+		"the value that a variable had before the transaction": func(c *rawClient, _ int) {
+			c.mustRun(fmt.Sprintf("set @a = repeat('a', %d)", packetBytes))
+			c.mustRun("begin")
+			c.mustRun("set @a = null")
+		},
+		"an error that quotes a long name": func(c *rawClient, _ int) { c.command("\x03select `" + image + "`") },
 		"the name of a lock that is cut from a long string": func(c *rawClient, n int) {
 			c.mustRun(fmt.Sprintf("set @a = get_lock(trim(concat('%d', space(%d))), 0)", n, packetBytes))
 		},
@@ -143,4 +149,98 @@ func TestForwardedResultsAreCountedUntilTheyAreRead(t *testing.T) {
 	}
 	slow.Close()
 	eventually(t, "both nodes give the memory back", func() bool { return r.front.Stats().WorkBytes+r.engine.Stats().WorkBytes == 0 })
+}
+
+// allocatedBytes returns how much the whole process allocates while do runs.
+func allocatedBytes(do func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	do()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestAGeometrysCountsAreCheckedBeforeItIsMade(t *testing.T) {
+	_, root, c := withTenant(t, wire.Config{})
+	root.must("create table g (g geometry)", "create table w (b blob, n int as (st_dimension(st_geomfromwkb(b))) stored)")
+	points := strings.Repeat("00", 96)
+	for _, wkb := range []string{
+		"01 02000000 00000001" + points, // a line of 16 million points
+		"00 00000002 01000000" + points, // the same, big-endian
+		"01 03000000 01000000 00000001" + points,
+		"01 07000000 01000000 01 04000000 00000001" + points,
+		strings.Repeat("01 07000000 01000000", 200) + "01 07000000 00000000",
+	} {
+		wkb = strings.ReplaceAll(wkb, " ", "")
+		bytes := allocatedBytes(func() {
+			c.expect("error 3037", "insert into g values (x'00000000"+wkb+"')")
+			root.expect("error 3037", "insert into w (b) values (x'"+wkb+"')")
+			root.expect("error 3037", "select st_geomfromwkb(x'"+wkb+"')")
+		})
+		if bytes > 64<<20 {
+			t.Errorf("%.40s took %d MiB", wkb, bytes>>20)
+		}
+	}
+	c.must("insert into g values (x'00000000"+"000000000200000002"+points[:64]+"')", "insert into g select g from g")
+	root.expect("(LINESTRING(0 0,0 0))", "select distinct st_astext(g) from g")
+}
+
+func TestNoPartOfAPacketIsParsedWithoutRoom(t *testing.T) {
+	_, _, c := withTenant(t, wire.Config{})
+	list := "(" + strings.Repeat("1,", 600_000) + "1)" // whose tree is larger than the node's working memory
+	for _, test := range []struct{ query, want string }{
+		{"select 1; select 1 in " + list, "error 1064"},
+		{"/**/;; select 1 in " + list, "error 3170"},
+		{"insert into t values " + list + ", " + list, "error 3170"},
+		{"select 1 " + strings.Repeat("/*!*/", 1_000_000), "(1)"},
+	} {
+		if bytes := allocatedBytes(func() { c.expect(test.want, test.query) }); bytes > 20*uint64(len(test.query)) {
+			t.Errorf("%.40s took %d MiB", test.query, bytes>>20)
+		}
+	}
+}
+
+func TestStoredDefinitionsAreCountedWhileTheyAreUsed(t *testing.T) {
+	r, root := withTable(t, wire.Config{})
+	slow := "sleep(600) in (" + strings.Repeat("1,", 15_000) + "1)"
+	root.must("create view w as select "+slow+" x", "create procedure p() set @a = "+slow,
+		"create trigger g before insert on t for each row set @a = "+slow)
+	for _, query := range []string{"select * from w", "call p()", "insert into t values (9, 9)"} {
+		eventually(t, "no memory is taken", func() bool { return r.engine.Stats().WorkBytes == 0 })
+		c := r.dial("root@/d")
+		id, ended := strings.Trim(c.run("select connection_id()"), "()"), make(chan string, 1)
+		go func() { ended <- c.run(query) }()
+		eventually(t, query+" is counted", func() bool { return r.engine.Stats().WorkBytes > 3<<20 })
+		eventually(t, query+" stops", func() bool {
+			root.run("kill query " + id)
+			return len(ended) > 0
+		})
+	}
+}
+
+func TestJSONTableAsksForRoomForItsDocument(t *testing.T) {
+	_, c := withTable(t, wire.Config{})
+	c.expect("error 3170", "select count(*) from json_table(concat('[', repeat('{},', 1e6), '0]'), '$[0]' columns (a int path '$.a')) j")
+}
+
+func TestASessionKeepsFewWarnings(t *testing.T) {
+	_, c := withTable(t, wire.Config{})
+	c.must("insert ignore into t (id, v) " + thousand + "select 1, 1 from n a, n b where b.i <= 2")
+	c.expect("(2000)", "show count(*) warnings")
+	c.expect("empty", "show warnings limit 1024, 1")
+}
+
+func TestADatabaseKeepsFewDescriptions(t *testing.T) {
+	r, c := withTable(t, wire.Config{})
+	const views, viewBytes = 12, 1 << 20
+	for n := range views {
+		c.must(fmt.Sprintf("create view w%d as select '%s' x", n, strings.Repeat("a", viewBytes)))
+	}
+	c.must("create table last (a int)") // so that no earlier reading is still cached
+	r.expectAccounted(t, views*viewBytes*2/3, func() {
+		c.must("show tables")
+		for n := range views {
+			c.must(fmt.Sprintf("select 1 from w%d", n))
+		}
+	})
 }
