@@ -194,7 +194,8 @@ func warnings(ctx *sql.Context, onlyErrors bool) (rows []row, count int) {
 		if onlyErrors && w.Level != "Error" {
 			continue
 		}
-		if count++; count <= MaxWarnings || w.Level == "Error" {
+		count++
+		if count <= MaxWarnings || w.Level == "Error" {
 			rows = append(rows, row{w.Level, w.Code, w.Message})
 		}
 	}

@@ -176,7 +176,8 @@ func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
 		return nil
 	}
 	for match := range s.matches(a, text) {
-		if n--; n <= 0 {
+		n--
+		if n <= 0 {
 			return match
 		}
 	}

@@ -42,7 +42,8 @@ func CheckGeometry(ctx context.Context, t sql.Type, v any) error {
 // CheckWKB is CheckGeometry for bytes that have no SRID.
 func CheckWKB(b []byte) error {
 	in := codec.NewReader(b)
-	if skipGeometry(in, 0, maxGeometryDepth); in.Err() != nil {
+	skipGeometry(in, 0, maxGeometryDepth)
+	if in.Err() != nil {
 		return errInvalidGeometry
 	}
 	return nil

@@ -66,7 +66,8 @@ func (p *parser) parseUTF8(text string, several bool) (st *parse.Statement, args
 		err = p.affordParsing(p.process.Context(), beginning)
 		return err == nil
 	}
-	if st, rest := parse.AbridgeIf(text, p.vars.Parser, hasRoom); err != nil {
+	st, rest = parse.AbridgeIf(text, p.vars.Parser, hasRoom)
+	if err != nil {
 		return nil, nil, "", err
 	} else if st != nil && (several || rest == "") {
 		return st, nil, rest, nil
@@ -80,6 +81,7 @@ func (p *parser) parseUTF8(text string, several bool) (st *parse.Statement, args
 	if several {
 		st, rest, err = parse.Parse(text, p.vars.Parser)
 	} else {
+		rest = ""
 		st, err = parse.ParseOne(text, p.vars.Parser)
 	}
 	if err == nil {
