@@ -109,7 +109,7 @@ func checkSpellings(t *testing.T, id sql.CollationID, pairs int) {
 			continue
 		}
 		key := old.appendString(nil, b, prefix)
-		stretches, _ := old.Spellings(t.Context(), a, prefix)
+		stretches, _ := old.Spellings(t.Context(), a, prefix, 1)
 		if !slices.ContainsFunc(stretches, func(s Stretch) bool { return bytes.Compare(s.Low, key) <= 0 && bytes.Compare(key, s.High) < 0 }) {
 			t.Fatalf("%v, prefix %d, padded %t: a search for %+q misses %+q", id, prefix, old.pads, a, b)
 		}
@@ -118,7 +118,7 @@ func checkSpellings(t *testing.T, id sql.CollationID, pairs int) {
 
 func TestSearchOfOutdatedIndexIsNarrow(t *testing.T) {
 	old := codecOf(sql.Collation_utf8mb4_0900_ai_ci).ByCharacter()
-	stretches, _ := old.Spellings(t.Context(), "user 1234", 0)
+	stretches, _ := old.Spellings(t.Context(), "user 1234", 0, 1)
 	for _, other := range []string{"", "a", "user", "user 123", "user 1235", "user 12345", "v"} {
 		key := old.appendString(nil, other, 0)
 		if slices.ContainsFunc(stretches, func(s Stretch) bool { return bytes.Compare(s.Low, key) <= 0 && bytes.Compare(key, s.High) < 0 }) {

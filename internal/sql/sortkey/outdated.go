@@ -1,6 +1,7 @@
 package sortkey
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -101,20 +102,26 @@ func (c *Collation) eachNext(r remainder, visit func(unit uint32, rest remainder
 type Stretch struct {
 	Low, High []byte
 	Single    bool // Low is a part, and the only one inside
+	Aside     bool // it holds only other spellings than the one that was given
 }
 
-// maxSearchDepth is how many characters a search follows. It then takes all the keys that begin with those.
-const maxSearchDepth = 128
+// A search follows only so many characters, and then takes all the keys that begin with those.
+// Each character adds several stretches, so the values of a long list share an allowance.
+const maxSearchDepth, maxSearchedCharacters = 128, 8192
 
 // Spellings returns stretches that hold the parts of all the strings that equal v, and of others, for
-// a codec that is Outdated. They are in no order, and may overlap.
-func (c Codec) Spellings(ctx context.Context, v any, prefix int) (found []Stretch, _ error) {
+// a codec that is Outdated. They are in no order, and may overlap. among is how many values the caller searches for at once.
+func (c Codec) Spellings(ctx context.Context, v any, prefix, among int) (found []Stretch, _ error) {
 	s, ok, err := c.text(ctx, v)
 	if !ok {
 		return nil, err
 	}
 	key := []byte{tagList}
-	takeAll := func(start []byte) { found = append(found, Stretch{Low: start, High: kv.PrefixEnd(start)}) }
+	given := c.appendString(nil, s, prefix)
+	take := func(start []byte, single bool) {
+		found = append(found, Stretch{start, kv.PrefixEnd(start), single, !bytes.HasPrefix(given, start)})
+	}
+	takeAll := func(start []byte) { take(start, false) }
 	if c.whole.contracts || strings.ContainsFunc(s, func(r rune) bool { return !isListed(r) }) {
 		takeAll(key)
 		return found, nil
@@ -122,11 +129,10 @@ func (c Codec) Spellings(ctx context.Context, v any, prefix int) (found []Stretc
 	space := uint32(c.weigh(' '))
 	// There may be several remainders, as in some collations a space has the same unit as the characters that are ignored.
 	remainders := []remainder{levelsOf(c.whole.trim(c.whole.weigh(s)))}
-	for range min(cmp.Or(prefix, maxSearchDepth), maxSearchDepth) {
+	for range min(cmp.Or(prefix, maxSearchDepth), maxSearchDepth, maxSearchedCharacters/among) {
 		key = slices.Clip(key)
 		if slices.Contains(remainders, remainder{}) || c.pads && prefix > 0 { // where a prefix may have ended in spaces
-			part := c.endList(key)
-			found = append(found, Stretch{part, kv.PrefixEnd(part), true})
+			take(c.endList(key), true)
 		}
 		var own uint32
 		ended := s == ""

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -222,4 +223,81 @@ func TestAJobIsNotResumedWithOtherKeys(t *testing.T) {
 			t.Errorf("%+v", report)
 		}
 	})
+}
+
+// inTwoTransactions runs a test in virtual time, on outdated indexes, with two clients that have each begun a transaction.
+func inTwoTransactions(t *testing.T, test func(f *fixture, a, b *client)) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newFixtureAt(t, version.WholeStrings-1)
+		f.exec("create table t (k varchar(20) primary key, u varchar(20) collate utf8mb4_unicode_ci unique, n int, s varchar(20), key (s, n))",
+			"insert into t values ('Straße', 'a', 1, 'x'), ('Weg', 'b', 2, 'y')")
+		a, b := f.connect(), f.connect()
+		a.exec("begin")
+		b.exec("begin")
+		test(f, a, b)
+	})
+}
+
+func TestWritersOfDifferentValuesInAnOutdatedIndexDoNotWait(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"insert into t values ('Gasse', 'c', 3, 'z')", "insert into t values ('Platz', 'd', 4, 'z')"},
+		{"update t set n = 5 where k = 'strasse'", "update t set n = 6 where k = 'weg'"},
+		{"select * from t where u = 'a' for update", "select * from t where u = 'b' for update nowait"},
+		{"delete from t where s = 'x'", "delete from t where s = 'y'"},
+	} {
+		inTwoTransactions(t, func(_ *fixture, a, b *client) {
+			a.exec(pair[0])
+			b.exec(pair[1], "commit")
+			a.exec("commit")
+		})
+	}
+}
+
+func TestARowIsLockedByAnySpellingInAnOutdatedIndex(t *testing.T) {
+	for _, spellings := range [][2]string{{"Straße", "strasse"}, {"strasse", "Straße"}, {"strasse", "stra\u0301sse"}} {
+		inTwoTransactions(t, func(_ *fixture, a, b *client) {
+			a.expect("select n from t where k = '"+spellings[0]+"' for update", "1")
+			b.expect("select n from t where k = '"+spellings[1]+"' for update nowait", "error 3572")
+			b.expect("select n from t where k = '"+spellings[1]+"' for update skip locked", "")
+		})
+	}
+}
+
+func TestTwoSpellingsCannotEnterAnOutdatedIndexAtOnce(t *testing.T) {
+	for _, rows := range [][2]string{{"'Œuf', 'c'", "'oeuf', 'd'"}, {"'c', 'ß'", "'d', 'ss'"}} {
+		inTwoTransactions(t, func(f *fixture, a, b *client) {
+			a.exec("insert into t (k, u) values (" + rows[0] + ")")
+			b.exec("insert into t (k, u) values (" + rows[1] + ")")
+			a.exec("commit")
+			b.expect("commit", "error 1213")
+			f.expect("select count(*) from t", "3")
+		})
+	}
+}
+
+func TestAKeyOfTwoLongStringsInAnOutdatedIndexLocksOneRow(t *testing.T) {
+	inTwoTransactions(t, func(f *fixture, a, b *client) {
+		f.exec("create table pairs (tenant varchar(99), name varchar(99), primary key (tenant, name))")
+		a.exec("insert into pairs values (sha2(0, 256), sha2(1, 256))")
+		b.exec("insert into pairs values (sha2(0, 256), sha2(2, 256))", "commit")
+		a.exec("commit")
+	})
+}
+
+func TestALongListIsFoundInAnOutdatedIndexWithLittleMemory(t *testing.T) {
+	f, _ := newFixtureAt(t, version.WholeStrings-1)
+	value := func(i int, end string) string { return fmt.Sprintf("'%d%s%s'", i, strings.Repeat("x", 100), end) }
+	f.exec("create table t (k varchar(200) primary key)", "insert into t values ("+value(7, "ß")+"), ("+value(8, "s")+")")
+	var list []string
+	for i := range 4000 {
+		list = append(list, value(i, "ss"))
+	}
+	f.expect("select count(*) from t where k = "+list[7], "1") // which loads the tables of spellings
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.expect("select count(*) from t where k in ("+strings.Join(list, ", ")+") for update", "1")
+	runtime.ReadMemStats(&after)
+	if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; allocated > 300 {
+		t.Errorf("the query allocated %d MiB", allocated)
+	}
 }

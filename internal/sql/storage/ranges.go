@@ -26,6 +26,7 @@ const maxProductSpans = 4096
 type partRange struct {
 	low, high []byte
 	single    bool // low is a value, and the only one inside
+	aside     bool // it holds only other spellings of a value: see indexSpan
 }
 
 // partSet is a union of ranges, in order and apart.
@@ -34,7 +35,7 @@ type partSet []partRange
 var (
 	belowNull, aboveNull, aboveAll = []byte(sortkey.BelowNull), []byte(sortkey.AboveNull), []byte(sortkey.AboveAll)
 
-	onlyNull = partRange{belowNull, aboveNull, true}
+	onlyNull = partRange{low: belowNull, high: aboveNull, single: true}
 	anyValue = partSet{{low: belowNull, high: aboveAll}}
 	notNull  = partSet{{low: aboveNull, high: aboveAll}}
 )
@@ -71,7 +72,7 @@ func unite(ranges []partRange) partSet {
 			continue
 		}
 		last := &set[len(set)-1]
-		last.single = last.single && r.single
+		last.single, last.aside = last.single && r.single, last.aside && r.aside
 		if bytes.Compare(last.high, r.high) < 0 {
 			last.high = r.high
 		}
@@ -79,12 +80,12 @@ func unite(ranges []partRange) partSet {
 	return set
 }
 
-// equalTo appends the ranges of the keys that may hold a stored value. The caller must unite them.
-func (p *keyPart) equalTo(ctx *sql.Context, set partSet, v any) (partSet, error) {
+// equalTo appends the ranges of the keys that may hold a stored value, which is one among so many. The caller must unite them.
+func (p *keyPart) equalTo(ctx *sql.Context, set partSet, v any, among int) (partSet, error) {
 	if p.stored.Outdated() {
-		stretches, err := p.stored.Spellings(ctx, v, p.prefix)
+		stretches, err := p.stored.Spellings(ctx, v, p.prefix, among)
 		for _, s := range stretches {
-			set = append(set, partRange{s.Low, s.High, s.Single})
+			set = append(set, partRange{s.Low, s.High, s.Single, s.Aside})
 		}
 		return set, err
 	}
@@ -92,7 +93,7 @@ func (p *keyPart) equalTo(ctx *sql.Context, set partSet, v any) (partSet, error)
 	if err != nil || bytes.Equal(below, above) {
 		return set, err
 	}
-	return append(set, partRange{below, above, p.stored.Pinpoints(p.prefix)}), nil
+	return append(set, partRange{low: below, high: above, single: p.stored.Pinpoints(p.prefix)}), nil
 }
 
 // beyond returns the keys of the stored values above v, or below it if it is an upper bound.
@@ -122,7 +123,7 @@ func (p *keyPart) instants(ctx *sql.Context, z *zone.Zone, v any) (first, last t
 	return first, last, shown, ok && reading.Year() >= 1969 && reading.Year() <= 2038
 }
 
-func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point) (partSet, error) {
+func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point, ranges int) (partSet, error) {
 	set := make(partSet, 0, len(points))
 	for _, point := range points {
 		v, err := point.Value.Eval(env)
@@ -131,10 +132,10 @@ func (p *keyPart) points(env *expr.Env, z *zone.Zone, points []plan.Point) (part
 		case v == nil && point.MatchesNull:
 			set = append(set, onlyNull)
 		case !zoned:
-			set, err = p.equalTo(env.Ctx, set, v)
+			set, err = p.equalTo(env.Ctx, set, v, ranges*len(points))
 		case shown:
-			set, _ = p.equalTo(env.Ctx, set, first) // a time cannot fail
-			set, _ = p.equalTo(env.Ctx, set, last)
+			set, _ = p.equalTo(env.Ctx, set, first, 1) // a time cannot fail
+			set, _ = p.equalTo(env.Ctx, set, last, 1)
 		}
 		if err != nil {
 			return nil, err
@@ -198,8 +199,8 @@ func (f keyFilter) passes(parts []byte) bool {
 	return true
 }
 
-// filterOf evaluates a range. It returns false if nothing can be in it.
-func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, err error) {
+// filterOf evaluates a range, which is one among so many. It returns false if nothing can be in it.
+func (ix *index) filterOf(env *expr.Env, r *plan.Range, among int) (f keyFilter, ok bool, err error) {
 	z, wanted := ix.table.zone(env.Ctx), len(r.Equal)
 	if r.IsBounded() {
 		wanted++
@@ -215,7 +216,7 @@ func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, e
 		var set partSet
 		p := &ix.keyParts[len(f)]
 		if given < len(r.Equal) {
-			set, err = p.points(env, z, r.Equal[given])
+			set, err = p.points(env, z, r.Equal[given], among)
 		} else {
 			set, err = p.between(env, z, r)
 		}
@@ -231,6 +232,9 @@ func (ix *index) filterOf(env *expr.Env, r *plan.Range) (f keyFilter, ok bool, e
 type indexSpan struct {
 	kv.Span
 	point bool // only the key at Start can be in it
+	// A span that is aside holds only other spellings of a value in an outdated index. Such spans are
+	// many, are nearly all empty, and are shared by values that have nothing to do with each other.
+	aside bool
 	// Unless it is exact, not all in the span is wanted: only what passes one of the filters.
 	exact   bool
 	filters []keyFilter
@@ -258,13 +262,22 @@ func (ix *index) appendSpans(spans []indexSpan, f keyFilter, key []byte, parts [
 	if product > 1 && len(set) > 1 && product*len(set) > budget {
 		return append(spans, indexSpan{Span: kv.Prefix(key)})
 	}
+	singles := 0 // only these are multiplied by the next part's ranges
 	for _, r := range set {
-		start := slices.Concat(key, r.low)
 		if r.single {
-			spans = ix.appendSpans(spans, f, start, append(parts, r.low), product*len(set), budget)
-			continue
+			singles++
 		}
-		spans = append(spans, indexSpan{Span: kv.Span{Start: start, End: slices.Concat(key, r.high)}, exact: at+1 == len(f)})
+	}
+	for _, r := range set {
+		from, start := len(spans), slices.Concat(key, r.low)
+		if r.single {
+			spans = ix.appendSpans(spans, f, start, append(parts, r.low), product*singles, budget)
+		} else {
+			spans = append(spans, indexSpan{Span: kv.Span{Start: start, End: slices.Concat(key, r.high)}, exact: at+1 == len(f)})
+		}
+		for i := from; i < len(spans) && r.aside; i++ {
+			spans[i].aside = true
+		}
 	}
 	return spans
 }
@@ -273,7 +286,7 @@ func (ix *index) appendSpans(spans []indexSpan, f keyFilter, key []byte, parts [
 func (ix *index) spansOf(env *expr.Env, ranges []plan.Range) (spans []indexSpan, err error) {
 	var parts [8][]byte
 	for i := range ranges {
-		f, ok, err := ix.filterOf(env, &ranges[i])
+		f, ok, err := ix.filterOf(env, &ranges[i], len(ranges))
 		if err != nil {
 			return nil, err
 		}
@@ -301,7 +314,7 @@ func mergeSpans(spans []indexSpan) []indexSpan {
 			continue
 		}
 		last := &merged[len(merged)-1]
-		last.Span, last.point = last.Hull(s.Span), last.point && s.point
+		last.Span, last.point, last.aside = last.Hull(s.Span), last.point && s.point, last.aside && s.aside
 		last.filters, last.exact = append(last.filters, s.filters...), last.exact && s.exact
 	}
 	return merged

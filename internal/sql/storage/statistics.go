@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -168,6 +169,7 @@ func (s statistics) rowsIn(ctx context.Context, env *expr.Env, planned *plan.Ind
 		return s.Rows(env), false
 	}
 	known = true
+	spans = slices.DeleteFunc(spans, func(s indexSpan) bool { return s.aside }) // or a sample would have little else
 	samples := min(len(spans), estimatedSpans)
 	for i := range samples {
 		span := spans[i*len(spans)/samples]

@@ -51,8 +51,12 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	if err := w.readAhead(nil); err != nil {
 		return err
 	}
+	access := w.access
+	if s.aside { // Its gaps are left to validation, or all writers would queue for them. step locks the keys.
+		access = txn.Access{Unused: access.Unused}
+	}
 	if s.point {
-		value, err := w.view.Get(w.ctx, s.Start, w.access)
+		value, err := w.view.Get(w.ctx, s.Start, access)
 		if err != nil || !value.Exists() {
 			return err
 		}
@@ -63,7 +67,7 @@ func (w *indexWalk) readSpan(s *indexSpan, visit func(found) error) error {
 	} else if w.Loose > 0 {
 		return w.readLoosely(s, visit)
 	}
-	it := w.view.Scan(w.ctx, s.Span, w.direction(), w.access)
+	it := w.view.Scan(w.ctx, s.Span, w.direction(), access)
 	defer it.Close()
 	for it.Next() {
 		if err := w.step(found{it.Key(), it.Value()}, visit); err != nil {
@@ -161,6 +165,12 @@ func (w *indexWalk) step(f found, visit func(found) error) (err error) {
 	if !w.index.wants(&w.rest[0], f.key) {
 		return nil
 	}
+	if w.rest[0].aside && w.access.Mode != txn.Plain {
+		f.key = bytes.Clone(f.key)
+		if f.value, err = w.view.Get(w.ctx, f.key, w.access); err != nil || !f.value.Exists() {
+			return err
+		}
+	}
 	if w.needsRows {
 		f, err = w.follow(f)
 		if err != nil || !f.value.Exists() { // which it does not if it was skipped as locked
@@ -225,7 +235,7 @@ func (ix *index) eachMatch(ctx *sql.Context, tx *txn.Txn, values []any, access t
 func (ix *index) eachCandidate(ctx *sql.Context, tx *txn.Txn, values []any, access txn.Access, visit func(found) error) error {
 	f := make(keyFilter, len(values))
 	for i, v := range values {
-		ranges, err := ix.keyParts[i].equalTo(ctx, nil, v)
+		ranges, err := ix.keyParts[i].equalTo(ctx, nil, v, 1)
 		if len(ranges) == 0 {
 			return err
 		}
