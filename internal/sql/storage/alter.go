@@ -92,6 +92,9 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	if err := c.apply(ctx, b); err != nil {
 		return err
 	}
+	if err := b.dropWitnesses(ctx); err != nil {
+		return err
+	}
 	if err := t.db.replaceTable(ctx, t.Table, a.To); err != nil {
 		return err
 	}
@@ -226,7 +229,7 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
 	c.db.chooseWeights(c.To)
-	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
+	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates, witnesses: addWitnesses(c.To, c.from.def)}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
 		return nil, err
 	}

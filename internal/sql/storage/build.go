@@ -31,6 +31,7 @@ type build struct {
 
 	checksRows bool     // against every CHECK
 	targets    []*index // of to
+	witnesses  int      // how many of the last indexes of to are there only to find duplicates: see addWitnesses
 }
 
 // tuning is how builds choose their method. See journal/long-jobs.md for the defaults.

@@ -70,7 +70,7 @@ func (t *Table) openImport(ctx *sql.Context, name string) (*tableImport, error) 
 		def.Indexes[i].ID = 0
 	}
 	t.db.chooseWeights(def)
-	im := &tableImport{build: build{db: t.db, from: t.layout}, tx: tx}
+	im := &tableImport{build: build{db: t.db, from: t.layout, witnesses: addWitnesses(def, nil)}, tx: tx}
 	if im.to, err = t.db.checkTable(ctx, def); err != nil {
 		return nil, err
 	}
@@ -270,6 +270,9 @@ func (im *tableImport) swapIn(ctx *sql.Context, id catalog.ID, tally job.Tally) 
 		}
 	}
 	if err := finishJob(ctx, im.tx, id); err != nil {
+		return err
+	}
+	if err := im.dropWitnesses(ctx); err != nil {
 		return err
 	}
 	if err := im.db.replaceTable(ctx, im.from.def, def); err != nil {

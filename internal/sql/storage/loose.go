@@ -42,6 +42,33 @@ func (d *Database) chooseWeights(t *catalog.Table) {
 	}
 }
 
+// addWitnesses is for a description whose indexes are about to be built. A build finds duplicates by their keys, which
+// an outdated index does not make equal. So each such unique one gets a twin with the current keys, for the length of
+// the build. An index of old, which may be nil, gets none for being built again: it may hold equal values already.
+func addWitnesses(t, old *catalog.Table) (added int) {
+	for _, ix := range t.Indexes {
+		existed := old != nil && slices.ContainsFunc(old.Indexes, func(was catalog.Index) bool {
+			return was.SameKeys(&ix) && !slices.ContainsFunc(ix.Parts, func(p catalog.Part) bool {
+				return old.Columns[old.ColumnWithID(p.Column)].Type.Collation != t.Columns[t.ColumnWithID(p.Column)].Type.Collation
+			})
+		})
+		if ix.ID == 0 && ix.Unique && !ix.WholeStrings && !existed && hasPartOf(t, &ix, sortkey.HasWholeStringKeys) {
+			ix.WholeStrings = true
+			t.Indexes, added = append(t.Indexes, ix), added+1
+		}
+	}
+	return added
+}
+
+// dropWitnesses comes between a build and the storing of its description.
+func (b *build) dropWitnesses(ctx *sql.Context) error {
+	t := b.to.def
+	kept := len(t.Indexes) - b.witnesses
+	witnesses := &catalog.Table{Indexes: t.Indexes[kept:]}
+	t.Indexes = t.Indexes[:kept]
+	return b.db.discard(ctx, witnesses, &catalog.Table{})
+}
+
 func (l *layout) isOutdated() bool {
 	return l.primary.outdated || slices.ContainsFunc(l.secondaries, func(ix *index) bool { return ix.outdated })
 }

@@ -301,3 +301,30 @@ func TestALongListIsFoundInAnOutdatedIndexWithLittleMemory(t *testing.T) {
 		t.Errorf("the query allocated %d MiB", allocated)
 	}
 }
+
+func TestAnOutdatedIndexIsNotBuiltOnEqualValues(t *testing.T) {
+	for _, rows := range []int{2, 1100} { // the second takes a job
+		f, _ := newFixtureAt(t, version.WholeStrings-1)
+		f.exec("create table t (s varchar(20), b varchar(20) collate utf8mb4_bin unique)", "insert into t values ('ß', 'ß'), ('ss', 'ss')")
+		f.load("t", rows, func(i int) string { return fmt.Sprintf("%d, %[1]d", i) })
+		changes := []string{"alter table t add unique (s)", "alter table t add primary key (s)", "alter table t modify b varchar(20) collate utf8mb4_0900_ai_ci"}
+		for _, change := range changes {
+			f.expect(change, "error 1062")
+		}
+		f.exec("delete from t where b = 'ss'")
+		f.exec(changes...)
+		f.expect("select count(*) from information_schema.statistics where table_name = 't'", "3")
+		f.verify()
+	}
+}
+
+func TestAnImportIntoAnOutdatedIndexRefusesEqualValues(t *testing.T) {
+	for second, want := range map[string]string{"ss": "error 1062", "s": "ok 2"} {
+		f, _ := newFixtureAt(t, version.WholeStrings-1)
+		f.exec("create table t (s varchar(20) primary key)", "alter table t start import 'a'",
+			"set varve_import_chunk = 0", "insert into t values ('ß'), ('"+second+"')", "set varve_import_chunk = -1")
+		f.expect("alter table t finish import 'a' after 1 chunks", want)
+		f.expect("select count(*) from information_schema.statistics where table_name = 't'", "1")
+		f.verify()
+	}
+}
