@@ -23,3 +23,7 @@ rebuilt before they can be written. Vitess brings 3 MB of tables under the Apach
 
 **Tests.** `TestUniqueKeysRefuseOtherSpellings`, `TestIndexesOnTextAgreeWithScans`, `TestOutdatedIndexesKeepTheirDuplicatesUntilRebuilt` and `TestAnAccentIsNotTakenForASpace` in `sql/storage`;
 `collation_test.go` in `sql/sortkey`; `TestUpgradeNamesTheRowsThatAreNowEqual`, with real older builds.
+
+**Found afterwards.** A generated `ENUM` or `SET` that is made from text names its member by comparison, so its table is stale too (`TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt`).
+And a stale table with equal values in a unique index could be neither rebuilt nor written once the upgrade was finalised. Its first rebuild now keeps the older keys, and a second replaces them
+(`TestAStaleTableWithEqualValuesCanBePutRight`). See also the pages on [locks](writers-queued-for-an-older-index-on-text.md) and on [builds](a-unique-index-was-built-on-equal-values.md).

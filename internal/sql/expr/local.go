@@ -88,6 +88,14 @@ func Corrected(e Expr, to sql.Type) bool {
 	if PaddingOf(e).Width > 0 && types.IsText(to) {
 		return true // it lacked the zeros of ZEROFILL
 	}
+	readsText := func(e Expr) bool {
+		_, isColumn := e.(*Column)
+		k := kindOf(e.Type())
+		return isColumn && (types.IsText(e.Type()) || k == kindJSON || k.hasMembers())
+	}
+	if kindOf(to).hasMembers() && stringOrderOf(collationOf(to)).whole != nil && Contains(e, readsText) {
+		return true // text names a member by comparison: see comparesWholeStrings
+	}
 	isFloat := func(e Expr) bool { return kindOf(e.Type()) == kindFloat }
 	hasMembers := func(e Expr) bool { return Contains(e, func(e Expr) bool { return kindOf(e.Type()).hasMembers() }) }
 	return kindOf(to) == kindJSON && isFloat(e) || Contains(e, func(e Expr) bool {

@@ -57,6 +57,10 @@ type change struct {
 	from *layout
 
 	checks, rewrites, converts bool // what must be done to every row
+
+	// keepsWeights leaves outdated indexes as they are, in a table that is rewritten only for being stale.
+	// A unique one may hold equal values, and those cannot be removed while the table refuses writes.
+	keepsWeights bool
 }
 
 // Description returns a copy of the table's description, for the caller to edit.
@@ -170,7 +174,7 @@ func (c *change) stamp() {
 	c.To.Semantics = stampFor(c.To, expressions)
 	leavesPrevious := (c.To.Semantics < plannerExpressions) != (old.Semantics < plannerExpressions)
 	if keepsAny(c.To) && keepsAny(old) && (c.from.isStale(expressions) || leavesPrevious) {
-		c.rewrites = true
+		c.rewrites, c.keepsWeights = true, !c.rewrites && c.from.collisions() != nil
 	}
 }
 
@@ -228,7 +232,9 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	for i := 0; i < len(c.To.Columns) && c.rewrites; i++ {
 		c.To.Columns[i].Fill = nil // no row will be older than its column
 	}
-	c.db.chooseWeights(c.To)
+	if !c.keepsWeights {
+		c.db.chooseWeights(c.To)
+	}
 	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates, witnesses: addWitnesses(c.To, c.from.def)}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
 		return nil, err

@@ -328,3 +328,28 @@ func TestAnImportIntoAnOutdatedIndexRefusesEqualValues(t *testing.T) {
 		f.verify()
 	}
 }
+
+// A stale table refuses the writes that would remove its equal values, so those must not keep it stale.
+func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
+	f, gate := newFixtureAt(t, version.WholeStrings-1)
+	f.exec("create table t (k varchar(20) primary key, n int, live int as (k = 'x') stored)", "create table other like t",
+		"insert into t (k, n) values ('ß', 1)", "insert into other (k, n) values ('ss', 2)")
+	f.copyRows("other", "t")
+	f.exec("drop table other")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics = version.OwnPlanner.Expressions() })
+	gate.Raise(version.Latest)
+	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: f.db().ID()})
+	f.must(err)
+	survey, err := outline.Survey(version.Latest.Expressions())
+	f.must(err)
+	f.expect("delete from t where n = 2", "error 1235")
+	f.exec(survey.Stale[0].Rebuild)
+	if len(survey.Outdated) != 1 {
+		t.Fatalf("a survey lists %v", survey.Outdated)
+	}
+	f.expect(survey.Outdated[0].Rebuild, "error 1062")
+	f.exec("delete from t where n = 2", survey.Outdated[0].Rebuild)
+	if got := f.verify().Outdated; got != nil {
+		t.Errorf("a check still names %v", got)
+	}
+}

@@ -66,6 +66,8 @@ func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 		"key ((date_format(d, '%Y'))), key ((d > '2020-01-01'))":         false,
 		"key ((if(s = 'x', 1, null)))":                                   true,
 		"v text as (nullif(s, 'x')) stored":                              true,
+		"v enum('ss') as (s) virtual, key (v)":                           true,
+		"v enum('a', 'b') as (if(d is null, 'a', 'b')) stored":           false,
 		"v text as (greatest(s, 'x')) stored":                            true,
 		"v int as (field(s, 'x')) stored":                                true,
 		"v int as ((s, d) in (('x', d), ('y', d))) stored":               true,

@@ -12,7 +12,7 @@ import (
 // Survey is what an upgrade must know of one database's schema.
 type Survey struct {
 	Stale       []StaleTable
-	Outdated    []StaleTable // those that are not stale, but have an index with a weight for each character
+	Outdated    []StaleTable // those that have an index with a weight for each character, and still will once they are not stale
 	Expressions []StoredExpression
 }
 
@@ -57,10 +57,13 @@ func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
 		l, err := newLayout("", e.Table)
 		if err != nil {
 			return fmt.Errorf("description %q: %w", key, err)
-		} else if l.isStale(expressions) {
+		}
+		stale, collisions := l.isStale(expressions), l.collisions()
+		if stale {
 			survey.Stale = append(survey.Stale, describeStale(l, o.Tables[e.Table.Name].Rows))
-		} else if l.isOutdated() {
-			survey.Outdated = append(survey.Outdated, StaleTable{Name: e.Table.Name, Rows: o.Tables[e.Table.Name].Rows, Rebuild: forceStatement(e.Table), Collisions: l.collisions()})
+		}
+		if l.isOutdated() && (!stale || collisions != nil) { // see change.keepsWeights
+			survey.Outdated = append(survey.Outdated, StaleTable{Name: e.Table.Name, Rows: o.Tables[e.Table.Name].Rows, Rebuild: forceStatement(e.Table), Collisions: collisions})
 		}
 		return nil
 	})
