@@ -13,7 +13,8 @@ import (
 
 // It takes seconds of retries to be sure that a page is corrupt, and half a minute to be
 // sure that a pack is missing. A negative cache makes that a one-time cost: later reads fail
-// at once. An operator may put the object back, so now and then one read tries it once more.
+// at once. An operator may put the object back, so a finding holds only for a few seconds. After that
+// every read tries the store once, until one of them has renewed the finding or removed it.
 
 const (
 	recheckInterval = 5 * time.Second
@@ -76,7 +77,7 @@ func (c *negativeCache) missing(id base.ObjectID) error {
 	return nil
 }
 
-// lookup returns why a page could not be read, or nil, and whether it is the caller's turn to try again.
+// lookup returns why a page could not be read, or nil, and whether that finding is too old to go by.
 func (c *negativeCache) lookup(ptr Pointer) (recheck bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -84,11 +85,16 @@ func (c *negativeCache) lookup(ptr Pointer) (recheck bool, _ error) {
 	if f == nil {
 		return false, nil
 	}
-	if time.Since(f.checkedAt) < recheckInterval {
-		return false, f.err
+	return time.Since(f.checkedAt) >= recheckInterval, f.err
+}
+
+// renew notes that a page has been tried again, and is no better.
+func (c *negativeCache) renew(ptr Pointer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.findLocked(ptr); f != nil {
+		f.checkedAt = time.Now()
 	}
-	f.checkedAt = time.Now()
-	return true, f.err
 }
 
 func (c *negativeCache) forget(ptr Pointer) {
@@ -124,12 +130,14 @@ func (s *Store) fetchOriginal(ctx context.Context, ptr Pointer, part objstore.Ra
 	}
 	block, err := s.client.Peek(ctx, name, part, nil)
 	if errors.Is(err, objstore.ErrNotFound) {
+		s.corrupt.renew(ptr)
 		return nil, known
 	} else if err != nil {
 		return nil, err
 	}
 	s.corrupt.forget(Pointer{Pack: ptr.Pack})
 	if err := ptr.check(block); err != nil {
+		s.corrupt.renew(ptr)
 		return nil, s.Corrupted(ptr, err)
 	}
 	s.corrupt.forget(ptr)
