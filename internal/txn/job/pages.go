@@ -34,10 +34,10 @@ func (j *Job) writePages(ctx context.Context) error {
 	}
 	j.beginPhase("writing pages", written, j.state.Entries)
 	for done := false; !done; {
-		isFirst := after == nil
-		after, done, err = j.ingestSome(ctx, after)
-		if isFirst && base.IsCorruption(err) {
-			after, done, err = j.ingestAroundCorruption(ctx)
+		from := after
+		after, done, err = j.ingestSome(ctx, from)
+		if base.IsCorruption(err) {
+			after, done, err = j.ingestAroundCorruption(ctx, from)
 		}
 		if err != nil {
 			return err
@@ -106,16 +106,62 @@ func (j *Job) ingestSome(ctx context.Context, after []byte) (last []byte, done b
 	return cutter.last, done, in.Finish(ctx)
 }
 
-// ingestAroundCorruption tries the first batch again. A graft fails if a page on the way to its range is
+// ingestAroundCorruption tries the batch after a key again. A graft fails if a page on the way to its range is
 // corrupt, such as a delta page of a neighbouring index. A clear takes the same way, and puts that page in quarantine.
-func (j *Job) ingestAroundCorruption(ctx context.Context) (last []byte, done bool, _ error) {
-	if err := j.commit(ctx, kv.Batch{Clears: j.Targets}); err != nil {
+func (j *Job) ingestAroundCorruption(ctx context.Context, after []byte) (last []byte, done bool, _ error) {
+	unwritten, err := j.unwritten(ctx, after)
+	if err != nil {
+		return nil, false, err
+	}
+	if err := j.commit(ctx, kv.Batch{Clears: unwritten}); err != nil {
 		return nil, false, err
 	}
 	if err := j.db.Checkpoint(ctx); err != nil {
 		return nil, false, err
 	}
-	return j.ingestSome(ctx, nil)
+	return j.ingestSome(ctx, after)
+}
+
+// unwritten returns the parts of the targets that lie around what has been written, up to a key. The part before
+// a target's first entry counts too, since a neighbour's corrupt leaf would otherwise seem to hide keys there.
+func (j *Job) unwritten(ctx context.Context, after []byte) (spans []kv.Span, _ error) {
+	for _, target := range j.Targets {
+		if after == nil || bytes.Compare(after, target.Start) < 0 {
+			spans = append(spans, target)
+			continue
+		}
+		first, err := j.firstEntryFrom(ctx, target.Start)
+		if err != nil {
+			return nil, err
+		}
+		if !target.Contains(first) {
+			spans = append(spans, target)
+			continue
+		}
+		if !bytes.Equal(first, target.Start) {
+			spans = append(spans, kv.Span{Start: target.Start, End: first})
+		}
+		if next := append(slices.Clip(after), 0); target.Contains(next) {
+			spans = append(spans, kv.Span{Start: next, End: target.End})
+		}
+	}
+	return spans, nil
+}
+
+// firstEntryFrom returns the first key in the runs that is not before start, or nil. It reads nothing of the targets.
+func (j *Job) firstEntryFrom(ctx context.Context, start []byte) (first []byte, _ error) {
+	before := start[:max(len(start)-1, 0)]
+	err := j.mergeRuns(int(j.state.NextRun-j.state.FirstRun), before)(ctx, func(e Entry) error {
+		if bytes.Compare(e.Key, start) < 0 {
+			return nil
+		}
+		first = bytes.Clone(e.Key)
+		return errBatchFull
+	})
+	if err == errBatchFull {
+		err = nil
+	}
+	return first, err
 }
 
 func (j *Job) writeGraft(in *db.Ingestion, entries []kv.Write) (err error) {
