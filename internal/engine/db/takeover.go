@@ -117,7 +117,10 @@ func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd c
 	var epochs []wal.Epoch
 	var shared map[wal.Stay]sharedlog.Tail
 	var ownLeaseStart clock.Instant
-	group, groupCtx := errgroup.WithContext(objstore.WithPriority(ctx, objstore.PriorityLog))
+	// Each claim adds an epoch, which every later one must seal again until its end is recorded.
+	// So a log that cannot be ended keeps no other from being sealed, or from being recorded.
+	var group errgroup.Group
+	groupCtx := objstore.WithPriority(ctx, objstore.PriorityLog)
 	group.Go(func() (err error) {
 		epochs, ownLeaseStart, err = t.sealEpochs(groupCtx)
 		return err
@@ -127,6 +130,9 @@ func (t takeover) recoverTail(ctx context.Context) (tail []wal.Group, leaseEnd c
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		if base.IsCorruption(err) {
+			err = cmp.Or(t.recordEnds(ctx, epochs), err)
+		}
 		return nil, 0, err
 	}
 	leaseEnd = waitedOut(ownLeaseStart, t.claim.LeaseDebt)
@@ -166,16 +172,19 @@ func (t takeover) readTail(ctx context.Context, epochs []wal.Epoch, shared map[w
 
 // sealEpochs seals the earlier epochs of the database's own log. It returns the claim's epochs
 // with those ended, and a moment that is after the start of every lease that they can have.
+// After an error the epochs are still true, but some have not been ended.
 func (t takeover) sealEpochs(ctx context.Context) (epochs []wal.Epoch, leaseStart clock.Instant, _ error) {
 	leaseStart = t.env.Clock.Now()
 	epochs = slices.Clone(t.claim.Epochs)
 	seen := make([]clock.Instant, len(epochs))
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for i, e := range epochs {
 		if !e.Ended && !e.Stay.Shared() && e.Number != t.claim.Epoch {
 			group.Go(func() error {
 				sealed, err := t.search.Seal(ctx, e, t.env.Clock)
-				epochs[i], seen[i] = sealed.Epoch, sealed.Seen
+				if err == nil {
+					epochs[i], seen[i] = sealed.Epoch, sealed.Seen
+				}
 				return err
 			})
 		}
