@@ -60,7 +60,7 @@ the load that a database's own does, since many pay for it.
 ## What it costs in coupling
 - **Fencing.** A member cannot be taken from a live node without ending the log. The others pause for about half a second, and each writes two manifests.
 - **Corruption.** A segment that is lost above the floor of a dead node's log keeps every member shut until it is put back, even members that wrote nothing,
-  since nobody can tell whose parts it held. With a log each it would be one database.
+  since nobody can tell whose parts it held. With a log each it would be one database. ([Segments now say](bugs/a-lost-segment-shuts-every-member.md).)
 - **Failover** has the log's manifest in its path. On a rough store the median tenant is back later, at 4.1 s against 3.2, though the last is no later as a rule.
 - **Erasure.** A dropped database's last seconds stay in a dead node's log until every other member has been opened.
 - **One prefix** takes all of a node's log requests. At 100 a second that is far from a store's limit, but throttling there would slow every member.

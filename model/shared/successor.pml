@@ -83,7 +83,8 @@ bit  stale;  /* it read the log manifests before any collector wrote to them */
 
 #define LOOKS_COLLECTED(l) (logs[l].status == Collected && !(stale && logs[l].contested))
 
-/* Follows bases from the end of log k down to its floor, and gathers their parts. */
+/* Follows bases from the end of log k down to its floor, and gathers their parts. If the chain is broken,
+ * it takes the parts of every segment that is left, and the last of them says how far each stay's records go. */
 inline readChain() {
   parts = 0;
   j = logs[k].last;
@@ -92,7 +93,15 @@ inline readChain() {
   :: else -> break
   od;
 #ifndef BUG_MISSING_MEANS_IDLE
-  failed = failed || j > logs[k].floor
+  if
+  :: j > logs[k].floor ->
+     for (j : 1 .. MAX_SLOTS) {
+       if :: j > logs[k].floor && j <= logs[k].last && logs[k].slot[j] == SEGMENT -> parts = parts | logs[k].put[j].carried :: else fi
+     }
+     failed = failed || logs[k].slot[logs[k].last] != SEGMENT ||
+              !WITHIN(THROUGH(k, logs[k].last) & RECORDS_OF(i / STAYS), (recovered | (UNWRAP(parts) & RECORDS_OF(i / STAYS))))
+  :: else
+  fi
 #endif
 }
 

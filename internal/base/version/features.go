@@ -67,6 +67,8 @@ const (
 	MaintenanceCommits
 	// WholeStrings lets an index's keys have the weights of whole strings, with expansions and ignored characters.
 	WholeStrings
+	// StayEnds has each segment of a shared log say how far each member's records go.
+	StayEnds
 
 	end
 )
@@ -104,6 +106,7 @@ var features = [end]Feature{
 
 	MaintenanceCommits: {Release: "0.2.0", Summary: "ANALYZE, OPTIMIZE and FLUSH that commit the open transaction (already in force)"},
 	WholeStrings:       {Release: "0.2.0", Summary: "indexes whose keys follow the Unicode collations in full"},
+	StayEnds:           {Release: "0.2.0", Summary: "shared logs in which a lost segment shuts only the databases that had commits in it"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

@@ -79,6 +79,7 @@ func (m *mover) run() {
 		if !m.act(s) {
 			return
 		}
+		m.useEnds(m.membership) // the upgrade may have been finalised since it joined
 		// These pass with time alone.
 		if now := m.env.Clock.Now(); now < m.meter.busyUntil || s.backingOff || s.retired {
 			recheck = time.After(loadInterval)
@@ -136,6 +137,7 @@ func (m *mover) join() error {
 	if err != nil {
 		return err
 	}
+	m.useEnds(membership)
 	err = m.addStay(membership.Epoch(m.epoch))
 	if err == nil {
 		err = m.writer.MoveTo(membership.Seat)
@@ -147,6 +149,12 @@ func (m *mover) join() error {
 	m.membership = membership
 	m.logger.Debug("moved to a shared log", "log", m.writer.Stay().Log)
 	return nil
+}
+
+func (m *mover) useEnds(in *sharedlog.Membership) {
+	if in != nil && m.mayWrite(clusterversion.StayEnds) {
+		in.WriteEnds()
+	}
 }
 
 // leave moves to the database's own log.

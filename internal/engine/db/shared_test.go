@@ -38,8 +38,22 @@ func (w *world) sharing(bucket objstore.Bucket, n int) *sharingNode {
 	return node
 }
 
+// sharingAt is sharing at an earlier cluster version.
+func (w *world) sharingAt(at version.Cluster, bucket objstore.Bucket, n int) *sharingNode {
+	env := dbtest.NewSharingEnv(w, bucket)
+	env.Version = new(version.Gate)
+	env.Version.Raise(at)
+	node := w.openTenantsIn(env, n)
+	time.Sleep(2 * time.Second)
+	return node
+}
+
 func (w *world) openTenants(bucket objstore.Bucket, n int) *sharingNode {
-	node := &sharingNode{Env: dbtest.NewSharingEnv(w, bucket), dbs: make([]*db.DB, n)}
+	return w.openTenantsIn(dbtest.NewSharingEnv(w, bucket), n)
+}
+
+func (w *world) openTenantsIn(env *db.Env, n int) *sharingNode {
+	node := &sharingNode{Env: env, dbs: make([]*db.DB, n)}
 	var opening sync.WaitGroup
 	for i := range n {
 		opening.Go(func() { node.dbs[i] = dbtest.OpenIn(w, node.Env, tenantID(i), db.Options{}) })
@@ -338,9 +352,10 @@ func TestNothingIsSharedBeforeTheClusterVersionAllowsIt(t *testing.T) {
 	})
 }
 
+// The segments of an earlier cluster version do not say whose parts the lost one held.
 func TestALostSegmentIsNamedToEveryMemberUntilItIsPutBack(t *testing.T) {
 	inWorld(t, func(w *world) {
-		a := w.sharing(w.store.Bucket("a"), 6)
+		a := w.sharingAt(version.StayEnds-1, w.store.Bucket("a"), 6)
 		w.commit(a.dbs[0], set("first", ""))
 		w.commit(a.dbs[0], set("second", ""))
 		a.crash()

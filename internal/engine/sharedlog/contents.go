@@ -25,6 +25,8 @@ type contents struct {
 	slot     base.Slot  // the segment that they end with, or the floor
 	// seen is set if the log is over, to a moment by which its last segment had been sent.
 	seen clock.Instant
+	// loss is set if the log is over, and parts has gaps after all.
+	loss *loss
 }
 
 // read returns the contents as of m, reusing those of an earlier manifest if there are any.
@@ -58,7 +60,8 @@ func (l log) read(ctx context.Context, m *Manifest, earlier contents) (contents,
 	return c, nil
 }
 
-// endAndRead ends the log, and returns all that is in it.
+// endAndRead ends the log, and returns all that is in it. If some is lost it returns
+// that corruption, along with contents that have a loss if the rest can be of any use.
 //
 // The log may be collected meanwhile. Slots that we know to exist are then missing, and
 // each would be waited out as a stale 404. So this also watches for the manifest that says so.
@@ -91,6 +94,9 @@ func (l log) endAndRead(ctx context.Context) (contents, error) {
 	if err != nil && collected != nil {
 		return contents{manifest: collected, slot: collected.Floor, seen: l.clock.Now()}, nil
 	}
+	if base.IsCorruption(err) && m != nil && m.over() {
+		c, err = l.salvage(ctx, m, err)
+	}
 	c.seen = seen
 	return c, err
 }
@@ -112,6 +118,9 @@ type Tail struct {
 	groups      []wal.Group
 	lastAtFloor base.Seq
 	source      string // the manifest that it was read by
+	// If parts of the log are lost, the stay is whole only if its records can be followed up to end.
+	lost error
+	end  base.Seq
 	// Seen is a moment by which the log's last segment had been sent, if the log was ended.
 	// The members' lease is over one lease after that.
 	Seen clock.Instant
@@ -120,6 +129,9 @@ type Tail struct {
 func (c contents) tailOf(member wal.Member) Tail {
 	m := c.manifest
 	t := Tail{lastAtFloor: m.lastAtFloor(member), source: layout.LogManifest(m.Log, m.Number), Seen: c.seen}
+	if c.loss != nil {
+		t.lost, t.end = c.loss.cause, c.loss.endOf(member.Stay)
+	}
 	for _, p := range c.parts {
 		if p.Member == member {
 			t.groups = append(t.groups, p.Group)
@@ -133,6 +145,13 @@ func (c contents) tailOf(member wal.Member) Tail {
 // just as a deleted slot of the database's own log would be.
 func (t Tail) After(have base.Commit) ([]wal.Group, error) {
 	groups, err := wal.Following(t.groups, have)
+	reached := have.Seq
+	if len(groups) > 0 {
+		reached = groups[len(groups)-1].Last().Seq
+	}
+	if t.lost != nil && (err != nil || reached < t.end) {
+		return nil, t.lost
+	}
 	if err == nil && have.Seq < t.lastAtFloor {
 		err = fmt.Errorf("record %d is below the floor, but only %d is known", t.lastAtFloor, have.Seq)
 	}

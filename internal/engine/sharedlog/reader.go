@@ -36,7 +36,7 @@ type reading struct {
 	turn   chan struct{} // held while the rest is used
 	contents
 	readAt     clock.Instant
-	corruption error // what the last reading met, if that kept it from ending the log
+	corruption error // what the last reading met, if that kept it from ending the log or from reading all of it
 }
 
 // NewReader returns a Reader. It does no I/O.
@@ -52,19 +52,18 @@ func (r *Reader) End(ctx context.Context, db base.DatabaseID, stay wal.Stay) (Ta
 		return Tail{}, err
 	}
 	defer func() { <-reading.turn }()
-	if reading.manifest == nil {
-		// It takes half a minute to be sure of corruption, so those who were waiting share the finding.
-		if reading.corruption != nil && asked < reading.readAt {
-			return Tail{}, reading.corruption
-		}
+	// It takes half a minute to be sure of corruption, so those who were waiting share the finding.
+	// Whoever comes later, and may need what is lost, looks whether it has been put back.
+	needsMore := reading.manifest == nil || reading.loss != nil && reading.loss.endOf(stay.Number) > 0
+	if needsMore && (reading.corruption == nil || asked >= reading.readAt) {
 		c, err := r.log(stay.Log).endAndRead(ctx)
-		if base.IsCorruption(err) {
-			reading.corruption, reading.readAt = err, r.clock.Now()
-		}
-		if err != nil {
+		if err != nil && !base.IsCorruption(err) {
 			return Tail{}, err
 		}
-		reading.contents = c
+		reading.contents, reading.corruption, reading.readAt = c, err, r.clock.Now()
+	}
+	if reading.manifest == nil {
+		return Tail{}, reading.corruption
 	}
 	return reading.tailOf(wal.Member{DB: db, Stay: stay.Number}), nil
 }

@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,6 +95,40 @@ func (l Log) readSegments(ctx context.Context, epoch base.Epoch, slots []base.Sl
 		})
 	}
 	return segments, group.Wait()
+}
+
+// salvageReads is how many slots Salvage reads at once.
+const salvageReads = 64
+
+// Salvage returns the last segment of an ended epoch, and in order every group that a readable slot above the
+// floor holds, whether or not the chain of bases passes through that slot. There may be gaps. It tries each slot
+// once, so a group's absence proves nothing. It returns no segment if the last one cannot be read.
+func (l Log) Salvage(ctx context.Context, e Epoch) (last *Segment, _ []Group) {
+	if last = l.peekSegment(ctx, e.Number, e.Last); last == nil {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	byFirst := make(map[base.Seq]Group)
+	keep := func(s *Segment) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, g := range s.Groups {
+			byFirst[g.First] = g
+		}
+	}
+	keep(last)
+	var reads errgroup.Group
+	reads.SetLimit(salvageReads)
+	for slot := e.Floor + 1; slot < e.Last && ctx.Err() == nil; slot++ {
+		reads.Go(func() error {
+			if s := l.peekSegment(ctx, e.Number, slot); s != nil {
+				keep(s)
+			}
+			return nil
+		})
+	}
+	reads.Wait()
+	return last, slices.SortedFunc(maps.Values(byFirst), func(a, b Group) int { return cmp.Compare(a.First, b.First) })
 }
 
 func (l Log) corruptSlot(s *Segment, err error) error {

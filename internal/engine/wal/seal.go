@@ -111,7 +111,13 @@ func LooksSealed(entry objstore.Entry) bool { return entry.Bytes == int64(len(se
 
 // holdsSegment returns true only if it has read a segment in the slot.
 func (l Log) holdsSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) bool {
-	var found *Segment
-	_, err := l.Store.Peek(ctx, l.slotName(epoch, slot), objstore.Range{}, l.slotCheck(epoch, slot, &found))
-	return err == nil && found != nil
+	return l.peekSegment(ctx, epoch, slot) != nil
+}
+
+// peekSegment returns nil unless one try finds a segment in the slot.
+func (l Log) peekSegment(ctx context.Context, epoch base.Epoch, slot base.Slot) (found *Segment) {
+	if _, err := l.Store.Peek(ctx, l.slotName(epoch, slot), objstore.Range{}, l.slotCheck(epoch, slot, &found)); err != nil {
+		return nil
+	}
+	return found
 }

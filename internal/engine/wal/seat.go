@@ -57,6 +57,13 @@ func (s *Seat) Vacate() {
 	signal(s.log.changed)
 }
 
+// WriteEnds has the log's later segments list their Ends, which earlier builds cannot read.
+func (s *Seat) WriteEnds() {
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	s.log.hasEnds = true
+}
+
 // Wait returns how long the member has had parts in the log without archiving any.
 func (s *Seat) Wait() time.Duration {
 	now := s.log.sender.clock.Now()

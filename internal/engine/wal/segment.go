@@ -13,7 +13,9 @@ import (
 
 var (
 	segmentFormat = codec.Format{Magic: "VSEG", Version: 1}
-	sealFormat    = codec.Format{Magic: "VSEL", Version: 1}
+	// endsFormat is for a segment that has Ends. All others stay at the first version.
+	endsFormat = codec.Format{Magic: "VSEG", Version: 2, Oldest: 1}
+	sealFormat = codec.Format{Magic: "VSEL", Version: 1}
 )
 
 // seal is what a successor puts in a slot so that the old writer cannot. Any
@@ -41,6 +43,15 @@ type Segment struct {
 	// It goes on with the base's base, and so on. It is empty if the writer had
 	// won nothing yet.
 	Trail []base.Slot
+	// Ends is nil unless the segment is of a shared log, and was written at version.StayEnds or later. It lists
+	// every stay that has records in this or an earlier segment which its database had not yet archived.
+	Ends []StayEnd
+}
+
+// StayEnd is the last record that a stay has put in a shared log so far.
+type StayEnd struct {
+	Stay uint64
+	Last base.Seq
 }
 
 // Last returns the last record that is durable once this segment is.
@@ -55,8 +66,16 @@ func (s *Segment) Last() base.Seq {
 //
 //	| database id, 16 bytes | epoch uvarint | slot uvarint | nonce u64 | durable seq uvarint |
 //	| trail length uvarint | step down from the slot before, uvarint ... | groups |
+//
+// and, in version 2,
+//
+//	| number of ends uvarint | stay uvarint, last seq uvarint ... |
 func (s *Segment) encode() []byte {
-	out := append(segmentFormat.Begin(64+len(s.Trail)+groupsBytes(s.Groups...)), s.DB[:]...)
+	format := segmentFormat
+	if s.Ends != nil {
+		format = endsFormat
+	}
+	out := append(format.Begin(64+len(s.Trail)+8*len(s.Ends)+groupsBytes(s.Groups...)), s.DB[:]...)
 	out = binary.AppendUvarint(out, uint64(s.Epoch))
 	out = binary.AppendUvarint(out, uint64(s.Slot))
 	out = binary.LittleEndian.AppendUint64(out, s.Nonce)
@@ -67,12 +86,19 @@ func (s *Segment) encode() []byte {
 		out = binary.AppendUvarint(out, uint64(above-slot))
 		above = slot
 	}
-	return codec.End(appendGroups(out, s.Groups))
+	out = appendGroups(out, s.Groups)
+	if s.Ends != nil {
+		out = binary.AppendUvarint(out, uint64(len(s.Ends)))
+	}
+	for _, end := range s.Ends {
+		out = binary.AppendUvarint(binary.AppendUvarint(out, end.Stay), uint64(end.Last))
+	}
+	return codec.End(out)
 }
 
 // DecodeSegment checks and decodes a segment. The result aliases data.
 func DecodeSegment(data []byte) (*Segment, error) {
-	body, err := segmentFormat.Open(data)
+	body, err := endsFormat.Open(data)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +118,12 @@ func DecodeSegment(data []byte) (*Segment, error) {
 		s.Trail = append(s.Trail, above)
 	}
 	s.Groups = readGroups(r)
+	if data[len(endsFormat.Magic)] == endsFormat.Version {
+		s.Ends = make([]StayEnd, r.UvarintUpTo(uint64(len(body))))
+		for i := range s.Ends {
+			s.Ends[i] = StayEnd{Stay: r.Uvarint(), Last: base.Seq(r.UvarintUpTo(math.MaxInt64))}
+		}
+	}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}

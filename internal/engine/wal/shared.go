@@ -46,6 +46,7 @@ type Shared struct {
 	wins     []win    // above the floor, in order
 	floor    win
 	departed map[base.DatabaseID]base.Seq
+	hasEnds  bool // its segments do: see Segment.Ends
 }
 
 // receipt is what a Shared log remembers of a part.
@@ -125,6 +126,7 @@ func (s *Shared) payer() *savings {
 
 // cut makes one group of what the ready members have to send.
 func (s *Shared) cut() {
+	defer s.noteEnds()
 	var parts []Part
 	var senders []*Seat
 	bytes, commits := 0, 0
@@ -151,6 +153,22 @@ func (s *Shared) cut() {
 	s.mu.Unlock()
 	s.sender.pipe.add(groupOfParts(first, parts), false)
 	s.sender.pipe.unpaid += commits - len(parts) // the pace follows commits
+}
+
+// noteEnds gives the next segment its Ends. That segment carries every part that has been cut and is not durable.
+func (s *Shared) noteEnds() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.hasEnds {
+		return
+	}
+	ends := []StayEnd{}
+	for _, seat := range s.seats {
+		if seat.lastArchived < seat.lastSent {
+			ends = append(ends, StayEnd{Stay: seat.Stay, Last: seat.lastSent})
+		}
+	}
+	s.sender.pipe.header.Ends = ends
 }
 
 // nextReady returns nil once every ready member has had a turn.

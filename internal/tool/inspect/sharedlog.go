@@ -26,6 +26,9 @@ func (p printer) indexEntry(object []byte) error {
 func (p printer) sharedSegment(s *wal.Segment) error {
 	p.line("segment in slot %d of shared log %v", s.Slot, s.DB)
 	p.line("builds on part %d, by way of slots %v", s.Durable, s.Trail)
+	for _, end := range s.Ends {
+		p.line("stay %d has unarchived commits up to %d", end.Stay, end.Last)
+	}
 	number := s.Durable
 	for _, g := range s.Groups {
 		parts, err := wal.DecodeParts(g)
