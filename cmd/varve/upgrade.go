@@ -27,7 +27,7 @@ stays as the previous release wrote it, and any node can be rolled back. Afterwa
 It first lists what would be affected: tables whose stored generated columns or expression indexes
 must be computed again, tables whose indexes on text are in an older format, and stored expressions
 that the new build does not accept. If there are any, it goes on only with --yes, and then rebuilds
-those tables one at a time. Each of the first kind refuses writes, and reads of what it had computed,
+those tables one at a time. Each of the first kind refuses new rows, and reads of what it had computed,
 until its turn is over. Run it again to resume.
 
 It refuses while a node of an older build may be running. See docs/upgrading.md.`,

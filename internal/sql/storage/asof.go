@@ -16,7 +16,7 @@ import (
 
 // In returns the database as a view of its past has it, schema and all. It is read-only.
 func (d *Database) In(view *db.View) *Database {
-	past := &Database{name: d.name, m: d.m.In(view)}
+	past := &Database{name: d.name, m: d.m.In(view), isPast: true}
 	past.ctx, past.cancel = context.WithCancel(context.Background())
 	return past
 }

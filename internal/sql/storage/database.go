@@ -67,8 +67,9 @@ type Session interface {
 
 // Database is one database, shared by all sessions.
 type Database struct {
-	name string
-	m    *txn.Manager
+	name   string
+	m      *txn.Manager
+	isPast bool // it is a view for AS OF
 
 	TableLocks tablelock.Manager
 

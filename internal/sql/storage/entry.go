@@ -46,6 +46,9 @@ func (d *Database) cachedEntry(key []byte, stored kv.Value) (*entry, error) {
 		return cached, nil
 	}
 	e, err := decodeEntry(d.name, key, stored)
+	if err == nil && e.layout != nil && d.isPast {
+		e.layout, err = e.layout.withoutForeignIndexes()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -126,7 +126,7 @@ func (r *reader) read(env *expr.Env, yield func() error) error {
 	if err != nil {
 		return err
 	}
-	if r.readsComputed && t.isStale() {
+	if r.readsComputed && !t.db.isPast && t.isStale() {
 		return errStale(t.Table)
 	}
 	if r.paths[0].point {

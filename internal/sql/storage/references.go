@@ -106,6 +106,9 @@ func (d *Database) checkForeignKeys(ctx *sql.Context, table string, names []stri
 	if err != nil {
 		return err
 	}
+	if w.stale {
+		return errStale(w.def)
+	}
 	w.children = nil
 	w.parents = slices.DeleteFunc(w.parents, func(ref *reference) bool { return !slices.Contains(names, ref.Name) })
 	var batch []plan.Change

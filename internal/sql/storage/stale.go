@@ -13,7 +13,9 @@ import (
 
 // A stored generated column, or an index on a virtual one, keeps the answers of the release
 // that computed them. If this release's may differ the table is stale: nothing that was
-// computed is read, and no row is written, until an ALTER TABLE has computed it all again.
+// computed is read, and no row is added, until an ALTER TABLE has computed it all again.
+// That fails if a row cannot be computed, so once there is no way back to the other release
+// rows can be changed or deleted. The past cannot be rebuilt, and is read as it was stored.
 //
 // Until an upgrade is finalised, a table whose expressions are portable has the previous release's
 // stamp, and both releases serve it. Any other table is served only by the release that built it.
@@ -76,6 +78,51 @@ func (l *layout) isStale(expressions int) bool {
 		stamp = latestExpressions
 	}
 	return stamp < expressions || stamp > latestExpressions
+}
+
+// isForeign reports whether this release may compute a table's values differently, whatever the cluster version.
+func (l *layout) isForeign() bool { return l.isStale(plannerExpressions - 1) }
+
+// isOnVirtual reports whether an index has a virtual column.
+func isOnVirtual(t *catalog.Table, ix catalog.Index) bool {
+	return slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return c.Virtual && ix.Has(c.ID) })
+}
+
+// withoutForeignIndexes returns the layout without those indexes whose entries this release cannot derive from the rows.
+func (l *layout) withoutForeignIndexes() (*layout, error) {
+	if !l.indexVirtual || !l.isForeign() {
+		return l, nil
+	}
+	reduced := *l.def
+	reduced.Indexes = slices.DeleteFunc(slices.Clone(l.def.Indexes), func(ix catalog.Index) bool { return isOnVirtual(l.def, ix) })
+	without, err := newLayout(l.database, &reduced)
+	if err != nil {
+		return nil, err
+	}
+	// It is as stale as before.
+	without.def, without.shared = l.def, l.shared
+	without.bound.Store(l.bound.Load())
+	return without, nil
+}
+
+// repairLayout returns the layout by which a stale table's rows are changed or deleted. It neglects the
+// foreign indexes, so nothing may use those again: no query reads them, and the rebuild replaces them.
+func (t *Table) repairLayout() (*layout, error) {
+	l := t.layout
+	// A foreign key may search any index that begins with its columns.
+	searchable := func(ix *index) bool { return isOnVirtual(l.def, *ix.def) && !l.schema[ix.parts[0].ordinal].Virtual }
+	isSearched := len(l.def.ForeignKeys)+len(t.Children) > 0 && l.isForeign() && slices.ContainsFunc(l.secondaries, searchable)
+	if isSearched || t.db.expressionVersion() < latestExpressions || l.def.Semantics > latestExpressions {
+		return nil, errStale(t.Table)
+	}
+	return l.withoutForeignIndexes()
+}
+
+// hasForeignUniqueKey reports whether a stale table has a unique key whose stored values may not be this release's.
+func (l *layout) hasForeignUniqueKey() bool {
+	isComputed := func(p part) bool { return l.schema[p.ordinal].Generated != nil }
+	isUnique := func(ix *index) bool { return ix.planned.Unique && slices.ContainsFunc(ix.parts, isComputed) }
+	return l.isForeign() && (isUnique(l.primary) || slices.ContainsFunc(l.secondaries, isUnique))
 }
 
 // isShared reports whether a table has the previous release's stamp, and may keep it until the upgrade is finalised.

@@ -3,6 +3,8 @@ package storage_test
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -17,7 +19,7 @@ func TestAnswersOfAnotherReleaseAreNotTrusted(t *testing.T) {
 			t.Semantics, t.Columns[2].Generated = 0, strings.Replace(t.Columns[2].Generated, "1", "2", 1)
 		})
 		f.expect("select n from t where id = 1", "1")
-		refused := []string{"select id from t where g = 3", "delete from t where id = 1", "insert into t (id, n) values (3, 3)"}
+		refused := []string{"select id from t where g = 3", "delete from t where g = 3", "insert into t (id, n) values (3, 3)"}
 		if kind == "stored" {
 			refused = append(refused, "select g from t", "select * from t")
 		}
@@ -98,7 +100,7 @@ func TestAnIndexOnATimeOfTodayCanStillBeDropped(t *testing.T) {
 	f.redescribe("t", func(t *catalog.Table) {
 		t.Semantics, t.Columns[2].Generated = version.OwnPlanner.Expressions(), "(`s`)"
 	})
-	f.expect("delete from t", "error 1235")
+	f.expect("insert into t (s) values ('11:00')", "error 1235")
 	f.expect("alter table t comment ''", "error 3102")
 	f.exec("alter table t drop key v", "delete from t")
 	f.verify()
@@ -120,6 +122,61 @@ func TestTablesOnWhichTheReleasesDisagreeAreNotShared(t *testing.T) {
 			if storage.IsPortable(table) != shared {
 				t.Errorf("%s: want shared to be %t", computed, shared)
 			}
+		})
+	}
+}
+
+// computedElsewhere makes a table whose g another release has computed. This one gives other values, and none for row 2.
+func computedElsewhere(t *testing.T, g string) *fixture {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, s varchar(9), key (s), g int as (length(s)) "+g+")",
+		"insert into t (id, s) values (1, '7'), (2, 'xx'), (3, '007')")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = 0, "(`s`)" })
+	return f
+}
+
+func TestARowThatFailsARebuildCanBePutRight(t *testing.T) {
+	for _, g := range []string{"stored", "stored, key (g)", "virtual, key (g)"} {
+		for cure, want := range map[string]string{"update t set s = '8' where s = 'xx'": "22", "delete from t where id = 2": "14"} {
+			f := computedElsewhere(t, g)
+			f.expect("alter table t comment ''", "error 1366")
+			f.exec(cure)
+			f.verify()
+			f.expect("insert into t (id, s) values (4, '4')", "error 1235")
+			f.exec("alter table t comment ''")
+			f.expect("select sum(g) from t where g > 0", want)
+			f.verify()
+		}
+	}
+}
+
+func TestDuplicatesThatFailARebuildCanBeDeleted(t *testing.T) {
+	for _, kind := range []string{"stored", "virtual"} {
+		f := computedElsewhere(t, kind+", unique key (g)")
+		f.expect("update t set s = '07' where id = 2", "error 1235") // nothing could tell that it makes one more
+		f.exec("delete from t where id = 2")
+		f.expect("alter table t comment ''", "error 1062")
+		f.exec("delete from t where id = 3", "alter table t comment ''")
+		f.expect("select id from t where g = 7", "1")
+		f.verify()
+	}
+}
+
+func TestAnIndexThatAnotherReleaseComputedIsNotTakenForDamage(t *testing.T) {
+	if report := computedElsewhere(t, "virtual, key (g)").report(); report.Problems != nil || report.Unportable == nil {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestThePastOfARebuiltTableCanBeRead(t *testing.T) {
+	// A stored value is what it was then. A virtual one is computed now, and its index is not believed.
+	for g, want := range map[string]string{"stored, key (g)": "1", "virtual, key (g)": "2"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := computedElsewhere(t, g)
+			f.exec("delete from t where id = 2")
+			time.Sleep(time.Minute)
+			f.exec("alter table t comment ''")
+			f.expect("select count(*) from t as of now(6) - interval 30 second where g in (1, 7)", want)
 		})
 	}
 }

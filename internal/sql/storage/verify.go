@@ -183,7 +183,7 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 		return nil
 	}
 	v.report.Tables++
-	if e.layout.isStale(plannerExpressions - 1) {
+	if e.layout.isForeign() {
 		v.report.Unportable = append(v.report.Unportable, e.Table.Name)
 	}
 	if e.layout.isOutdated() {
@@ -192,6 +192,9 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 	v.own(e.Table.Counter.ID)
 	for _, ix := range e.Table.Indexes {
 		v.own(ix.ID)
+	}
+	if e.layout, err = e.layout.withoutForeignIndexes(); err != nil {
+		return err
 	}
 	v.tables = append(v.tables, e.layout)
 	v.rules[e.layout] = e.layout.verifiableRules(v.ctx)

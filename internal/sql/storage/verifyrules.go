@@ -24,7 +24,7 @@ type rowRules struct {
 // verifiableRules returns nil if a table has none, or if this release may compute them differently than they were.
 func (l *layout) verifiableRules(ctx *sql.Context) *rowRules {
 	bound, err := l.rules(ctx)
-	if err != nil || l.isStale(plannerExpressions-1) {
+	if err != nil || l.isForeign() {
 		return nil
 	}
 	r := &rowRules{rules: bound}

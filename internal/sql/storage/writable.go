@@ -30,6 +30,7 @@ type tableWriter struct {
 	ctx    *sql.Context
 	zone   *zone.Zone
 	joined bool // the writer has passed the guard, and has its counter
+	stale  bool // it may only repair rows: see stale.go
 
 	foreignKeys
 }
@@ -41,6 +42,9 @@ func (t *Table) Writer(env *expr.Env) (plan.Writer, error) {
 		return nil, err
 	}
 	if chunk := session(env.Ctx).ImportChunk(); chunk >= 0 {
+		if w.stale {
+			return nil, errStale(t.Table)
+		}
 		return newChunkWriter(w, chunk)
 	}
 	return w, nil
@@ -54,10 +58,13 @@ func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.isStale() {
-		return nil, errStale(t.Table)
+	l, stale := t.layout, t.isStale()
+	if stale {
+		if l, err = t.repairLayout(); err != nil {
+			return nil, err
+		}
 	}
-	w := &tableWriter{writer: writer{db: t.db, tx: tx, layout: t.layout}, table: t, env: env, ctx: env.Ctx, zone: t.layout.zone(env.Ctx)}
+	w := &tableWriter{writer: writer{db: t.db, tx: tx, layout: l}, table: t, env: env, ctx: env.Ctx, zone: t.layout.zone(env.Ctx), stale: stale}
 	w.findForeignKeys()
 	return w, nil
 }
@@ -133,6 +140,9 @@ func (w *tableWriter) check(r sql.Row) error {
 }
 
 func (w *tableWriter) Insert(r sql.Row) error {
+	if w.stale {
+		return errStale(w.def)
+	}
 	if err := w.check(r); err != nil {
 		return err
 	}
@@ -155,6 +165,9 @@ func (w *tableWriter) Update(old plan.StoredRow, r sql.Row) error {
 }
 
 func (w *tableWriter) update(old plan.StoredRow, r sql.Row, cause *cascade) error {
+	if w.stale && w.table.layout.hasForeignUniqueKey() {
+		return errStale(w.def)
+	}
 	if err := w.check(r); err != nil {
 		return err
 	}
