@@ -137,6 +137,12 @@ func (o adminOptions) finalise(ctx context.Context, report *upgradeReport, progr
 	}
 	var failed []error
 	err = o.inEachDatabase(ctx, current.Databases, func(conn *sql.Conn, d upgrade.Database) error {
+		if d.Unqualify != "" {
+			fmt.Fprintf(progress, "storing the views, triggers and procedures of %s without its name\n", d.Name)
+			if _, err := conn.ExecContext(ctx, d.Unqualify); err != nil {
+				failed = append(failed, fmt.Errorf("altering %s: %v", d.Name, err))
+			}
+		}
 		for _, t := range slices.Concat(d.Stale, d.Outdated) {
 			fmt.Fprintf(progress, "rebuilding %s.%s\n", d.Name, t.Name)
 			if _, err := conn.ExecContext(ctx, t.Rebuild); err != nil {

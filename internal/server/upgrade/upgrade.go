@@ -40,6 +40,8 @@ type Plan struct {
 type Database struct {
 	Name string
 	storage.Survey
+	// Unqualify is the statement that takes the name out of the stored code, if some has it.
+	Unqualify string
 }
 
 // Upgrader has what an upgrade needs of a node.
@@ -80,6 +82,9 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 			if err == nil {
 				d.Survey, err = outline.Survey(version.Latest.Expressions())
 			}
+			if err == nil {
+				d.Unqualify, err = outline.UnqualifyStatement(entry.Name)
+			}
 			if err != nil {
 				// Not %w: a session would follow a *base.Elsewhere, and run the whole command there.
 				return fmt.Errorf("reading the schema of database %s: %v", entry.Name, err)
@@ -88,7 +93,7 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Outdated)+len(d.Expressions) == 0 }), err
+	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Outdated)+len(d.Expressions)+len(d.Unqualify) == 0 }), err
 }
 
 // olderNodes lists those that are members, or answer although etcd has lost them.
