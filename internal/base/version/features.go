@@ -69,6 +69,8 @@ const (
 	WholeStrings
 	// StayEnds has each segment of a shared log say how far each member's records go.
 	StayEnds
+	// Pings has both ends of a multiplexed connection send pings on it, and expect them. It stores nothing.
+	Pings
 
 	end
 )
@@ -107,6 +109,7 @@ var features = [end]Feature{
 	MaintenanceCommits: {Release: "0.2.0", Summary: "ANALYZE, OPTIMIZE and FLUSH that commit the open transaction (already in force)"},
 	WholeStrings:       {Release: "0.2.0", Summary: "indexes whose keys follow the Unicode collations in full"},
 	StayEnds:           {Release: "0.2.0", Summary: "shared logs in which a lost segment shuts only the databases that had commits in it"},
+	Pings:              {Release: "0.2.0", Summary: "forwarding connections that are closed when they fall silent (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.

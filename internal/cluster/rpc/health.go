@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
 )
 
 // Health is what this node has itself seen of a peer.
@@ -37,6 +39,8 @@ const (
 	// Connections to a silent peer are cut after this many failure timeouts. That can
 	// leave a commit in doubt, so it comes later than suspicion does.
 	failureTimeoutsToCut = 2
+	// A peer whose heartbeats arrive has this many failure timeouts to take a new connection.
+	failureTimeoutsToRedial = 4
 	// watchLinger is how long a watch lasts after its last use.
 	watchLinger = 30 * time.Second
 )
@@ -46,6 +50,7 @@ type watch struct {
 	n        *Network
 	peer     ID
 	decided  chan struct{} // closed once health is not Unknown
+	doubted  chan struct{} // see Doubt
 	detoured time.Time     // when run last tried a relay
 
 	via         ID // the node that relays its heartbeats, if any
@@ -85,6 +90,15 @@ func (n *Network) Health(id ID) Health {
 
 // Watch starts to listen to a peer, or goes on doing so for a while longer.
 func (n *Network) Watch(id ID) { n.watch(id) }
+
+// Doubt has this node test, in the background, whether a peer still takes new connections. Its heartbeats
+// show only that an old one works, as it may behind a stateful firewall, and every call needs a new one.
+func (n *Network) Doubt(id ID) {
+	select {
+	case n.watch(id).doubted <- struct{}{}:
+	default:
+	}
+}
 
 // Check is Watch and Health, but waits for a first verdict. That takes less than
 // FailureTimeout. For a peer that is down, it also returns why it could not be dialled.
@@ -130,7 +144,7 @@ func (n *Network) watch(id ID) *watch {
 	defer n.mu.Unlock()
 	w := n.watches[id]
 	if w == nil {
-		w = &watch{n: n, peer: id, decided: make(chan struct{}), dependents: map[*Conn]struct{}{}}
+		w = &watch{n: n, peer: id, decided: make(chan struct{}), doubted: make(chan struct{}, 1), dependents: map[*Conn]struct{}{}}
 		w.hearing, w.stopHearing = context.WithCancel(n.closed)
 		n.watches[id] = w
 		if n.closed.Err() == nil {
@@ -220,6 +234,7 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 	w.n.mu.Lock()
 	w.via = c.via
 	w.n.mu.Unlock()
+	go w.testDials(c)
 	for missed := 0; !w.idle(); {
 		heartbeat, err := w.nextHeartbeat(c)
 		switch {
@@ -228,7 +243,7 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 			w.set(min(Health(heartbeat[0]), CutOff), nil)
 			c.Send(c.Frame()) // if this fails, so will the next read
 		case !errors.Is(err, os.ErrDeadlineExceeded):
-			return true
+			return c.closed.Err() == nil
 		default:
 			w.set(Silent, errors.New("no heartbeat"))
 			missed++
@@ -239,6 +254,28 @@ func (w *watch) listen(c *Conn) (hungUp bool) {
 		}
 	}
 	return false
+}
+
+// testDials answers each Doubt with a dial, and closes the stream of heartbeats if that fails.
+// The peer is then down until it can be dialled again, directly or through a relay.
+func (w *watch) testDials(heartbeats *Conn) {
+	failureTimeout := w.n.cfg.FailureTimeout
+	for {
+		select {
+		case <-w.doubted:
+		case <-heartbeats.closed.Done():
+			return
+		}
+		ctx, cancel := context.WithTimeout(heartbeats.closed, failureTimeoutsToRedial*failureTimeout)
+		c, err := w.n.dial(ctx, w.peer, heartbeats.via, heartbeatService)
+		cancel()
+		if err == nil {
+			c.Close()
+		} else if !errors.Is(err, syscall.EMFILE) { // which says nothing of the peer
+			heartbeats.Close()
+		}
+		clock.Sleep(heartbeats.closed, failureTimeout)
+	}
 }
 
 // nextHeartbeat waits in two steps. If it is this process that was paused, the first

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base/version"
 )
 
 // A multiplexed connection is one connection that carries many streams, a piece at a time:
@@ -25,6 +27,7 @@ const (
 	dataPiece   // number is its length
 	creditPiece // the other end may send number more bytes; the first answers an open
 	endPiece    // nothing follows; it is answered in kind
+	pingPiece   // it belongs to no stream, and only shows that the connection works
 
 	pieceHeaderBytes = 13
 	maxPieceBytes    = 32 << 10
@@ -32,6 +35,9 @@ const (
 	keptQueueBytes = 1 << 20
 	// muxConnLinger is how long a multiplexed connection outlasts its last stream.
 	muxConnLinger = 30 * time.Second
+	// A connection that brings nothing for this many failure timeouts is closed. It is less than
+	// Network.CutLimit, so the other end has given up too before this one frees its sessions' locks.
+	failureTimeoutsToHangUp = 3
 )
 
 var errHungUp = errors.New("the connection has closed")
@@ -42,6 +48,9 @@ type muxConn struct {
 	// room is for the pieces of large frames in the queue, which have taken largeBytes of it.
 	room       *semaphore.Weighted
 	largeBytes atomic.Int64
+	// pingEvery is zero if either end is too old for pings. quiet counts those sent since a piece last arrived.
+	pingEvery time.Duration
+	quiet     atomic.Int32
 
 	mu      sync.Mutex // also guards the streams' fields
 	streams map[uint64]*Stream
@@ -51,8 +60,12 @@ type muxConn struct {
 	ended   bool
 }
 
-func newMuxConn(conn *Conn) *muxConn {
-	return &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
+func (n *Network) newMuxConn(conn *Conn) *muxConn {
+	t := &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
+	if n.cfg.Self.Supports(version.Pings) && conn.Peer.Supports(version.Pings) {
+		t.pingEvery = n.cfg.FailureTimeout / heartbeatsPerFailureTimeout
+	}
+	return t
 }
 
 // A route names a multiplexed connection that this node has dialled. A dialling is one that is still being set up.
@@ -75,7 +88,7 @@ func (n *Network) HandleStreams(service string, serve func(context.Context, *Str
 		n.CloseOnFailure(c)
 		var serving sync.WaitGroup
 		defer serving.Wait()
-		newMuxConn(c).run(func(s *Stream) {
+		n.newMuxConn(c).run(func(s *Stream) {
 			serving.Go(func() {
 				defer s.Close()
 				serve(s.life, s)
@@ -150,7 +163,7 @@ func (n *Network) keepMuxConn(r route, d *dialling) {
 		return
 	}
 	defer context.AfterFunc(n.closed, c.Close)()
-	d.muxConn = newMuxConn(c)
+	d.muxConn = n.newMuxConn(c)
 	d.muxConn.linger = time.AfterFunc(muxConnLinger, d.muxConn.closeIfUnused)
 	defer d.muxConn.linger.Stop()
 	close(d.done)
@@ -227,6 +240,9 @@ func (t *muxConn) run(accept func(*Stream)) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(t.writeLoop)
+	if t.pingEvery > 0 {
+		writing.Go(t.pingLoop)
+	}
 	for in := bufio.NewReaderSize(t.conn.tls, pieceHeaderBytes+maxPieceBytes); t.readPiece(in, accept) == nil; {
 	}
 	t.conn.Close()
@@ -235,6 +251,26 @@ func (t *muxConn) run(accept func(*Stream)) {
 	t.ended = true
 	for _, s := range t.streams {
 		t.removeLocked(s)
+	}
+}
+
+// pingLoop closes a connection that has fallen silent by itself, while the peer's heartbeats go on.
+// It counts its own turns and not the time, so a pause of this process is not held against the connection.
+func (t *muxConn) pingLoop() {
+	defer t.conn.Close()
+	ticker := time.NewTicker(t.pingEvery)
+	defer ticker.Stop()
+	for t.quiet.Add(1) <= failureTimeoutsToHangUp*heartbeatsPerFailureTimeout {
+		select {
+		case <-ticker.C:
+		case <-t.conn.closed.Done():
+			return
+		}
+		t.mu.Lock()
+		if len(t.queue) == 0 {
+			t.queueLocked(0, pingPiece, 0, nil)
+		}
+		t.mu.Unlock()
 	}
 }
 
@@ -274,6 +310,10 @@ func (t *muxConn) readPiece(in *bufio.Reader, accept func(*Stream)) error {
 		}
 	}
 	defer in.Discard(len(piece))
+	t.quiet.Store(0)
+	if kind == pingPiece {
+		return nil
+	}
 	t.conn.heard.Store(true)
 
 	t.mu.Lock()

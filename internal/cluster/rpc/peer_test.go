@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -142,4 +143,45 @@ func TestSilenceEndsCallsAndIsForgiven(t *testing.T) {
 	if calls.Load() != 0 {
 		t.Error("a call that was not sent has arrived")
 	}
+}
+
+func TestAPeerThatTakesNoNewConnectionsIsDown(t *testing.T) {
+	t.Parallel()
+	near, far := rpctest.Listener(t), rpctest.Listener(t)
+	wire := rpctest.NewWire(t, far.Addr().String())
+	a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, wire.Address, rpctest.Key())
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+	wire.IgnoreNew(true)
+	if _, err := echo.Call(t.Context(), a, b.Self(), ""); !errors.Is(err, rpc.ErrNotSent) {
+		t.Errorf("got %v", err)
+	}
+	awaitHealth(t, a, b.Self(), rpc.Silent)
+	wire.IgnoreNew(false)
+	awaitHealth(t, a, b.Self(), rpc.Alive)
+}
+
+func TestBothEndsCloseAMultiplexedConnectionThatAloneFallsSilent(t *testing.T) {
+	t.Parallel()
+	near, far := rpctest.Listener(t), rpctest.Listener(t)
+	wire := rpctest.NewWire(t, far.Addr().String())
+	a, b := listen(t, near, near.Addr().String(), rpctest.Key()), listen(t, far, wire.Address, rpctest.Key())
+	abandoned, failed := make(chan struct{}), make(chan struct{})
+	abandon := sync.OnceFunc(func() { close(abandoned) })
+	b.HandleStreams("echo", func(ctx context.Context, s *rpc.Stream) {
+		echoFrames(ctx, s)
+		abandon()
+	})
+	var s *rpc.Stream
+	for s == nil { // a busy machine may make the peer seem silent
+		awaitHealth(t, a, b.Self(), rpc.Alive)
+		s, _ = a.Open(t.Context(), b.Self(), "echo")
+	}
+	wire.LoseLarge()
+	go func() {
+		if roundTrip(s, make([]byte, 100<<10)) != nil {
+			close(failed)
+		}
+	}()
+	within(t, "the caller has let go", failed)
+	within(t, "the other end has", abandoned)
 }

@@ -168,8 +168,10 @@ func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error
 		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
 	}
 	defer context.AfterFunc(heard, cancel)()
+	defer time.AfterFunc(n.cfg.FailureTimeout, func() { n.Doubt(to) }).Stop()
 	c, err := n.dial(ctx, to, via, service)
 	if err != nil {
+		n.Doubt(to)
 		return nil, fmt.Errorf("node %s: %w", to, err)
 	}
 	n.CloseOnFailure(c)

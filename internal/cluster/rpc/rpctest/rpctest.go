@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type Wire struct {
 	cut     sync.RWMutex
 	isCut   bool
 
+	ignoresNew, losesLarge atomic.Bool
+
 	listener net.Listener
 	whole    context.Context // until Reject
 	reset    context.CancelFunc
@@ -76,7 +79,11 @@ func NewWire(t testing.TB, target string) *Wire {
 			if err != nil {
 				return
 			}
-			go w.connect(near, target)
+			if w.ignoresNew.Load() {
+				go discard(near)
+			} else {
+				go w.connect(near, target)
+			}
 		}
 	}()
 	return w
@@ -102,6 +109,17 @@ func (w *Wire) Strand() {
 	}
 }
 
+// IgnoreNew leaves new connections unanswered while the old ones work, as a stateful firewall may.
+func (w *Wire) IgnoreNew(ignore bool) { w.ignoresNew.Store(ignore) }
+
+// LoseLarge makes each connection that carries a large write from now on drop all that it is sent, even its closing.
+func (w *Wire) LoseLarge() { w.losesLarge.Store(true) }
+
+func discard(c net.Conn) {
+	defer c.Close()
+	io.Copy(io.Discard, c)
+}
+
 // Repair lets traffic through again.
 func (w *Wire) Repair() {
 	if w.isCut {
@@ -124,13 +142,17 @@ func (w *Wire) connect(near net.Conn, target string) {
 		return
 	}
 	w.callers.Store(near, nil)
+	var lost atomic.Bool
 	go func() {
-		io.Copy(far, gated{near, w})
-		if _, connected := w.callers.LoadAndDelete(near); connected {
+		io.Copy(far, gated{near, w, &lost})
+		if _, connected := w.callers.LoadAndDelete(near); connected && !lost.Load() {
 			far.Close()
 		}
 	}()
-	io.Copy(near, gated{far, w})
+	io.Copy(near, gated{far, w, &lost})
+	if lost.Load() {
+		io.Copy(io.Discard, near)
+	}
 	near.Close()
 	io.Copy(io.Discard, far)
 	far.Close()
@@ -139,9 +161,20 @@ func (w *Wire) connect(near net.Conn, target string) {
 type gated struct {
 	io.Reader
 	wire *Wire
+	lost *atomic.Bool
 }
 
 func (g gated) Read(p []byte) (int, error) {
 	defer g.wire.await()
-	return g.Reader.Read(p)
+	for {
+		n, err := g.Reader.Read(p)
+		if n > 8<<10 && g.wire.losesLarge.Load() {
+			g.lost.Store(true)
+		}
+		if !g.lost.Load() {
+			return n, err
+		} else if err != nil {
+			return 0, err
+		}
+	}
 }

@@ -1,0 +1,11 @@
+# A forwarding connection that alone fell silent left statements unanswered
+
+The multiplexed connection between two nodes stopped passing bytes while their heartbeats went on. Only the opening of a stream had a deadline, so a
+forwarded statement waited for as long as TCP did.
+
+Both ends now send a ping four times in each failure timeout, and close the connection after three timeouts in which nothing arrived. That is less
+than the time for which an owner keeps a severed session's locks, so the client has been disconnected before they are freed.
+
+The ping is a new message, under the cluster version `Pings`. A connection to an older build has none, and keeps the fault.
+
+Test: `TestBothEndsCloseAMultiplexedConnectionThatAloneFallsSilent`.
