@@ -30,6 +30,7 @@ type Client struct {
 	scheduler    *scheduler
 	link         *link
 	silence      *silence
+	writeStall   *silence
 	misses       *missCounts
 	stragglers   *stragglers
 	clock        *clock.Checked
@@ -45,7 +46,7 @@ func NewClient(b Bucket, cfg Config) *Client {
 	root := newTenant()
 	return &Client{
 		bucket: b, scheduler: newScheduler(cfg.Seed, cfg.RacedReads), silence: &silence{start: time.Now()}, tenant: root, root: root,
-		link: newLink(), misses: new(missCounts), stragglers: newStragglers(),
+		link: newLink(), misses: new(missCounts), stragglers: newStragglers(), writeStall: &silence{start: time.Now()},
 		clock: clock.NewChecked(cmp.Or[clock.Clock](cfg.Clock, clock.System{})), syncTurn: make(chan struct{}, 1),
 	}
 }

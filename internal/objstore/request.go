@@ -217,11 +217,15 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 	c.count(counter(r.kind), 1)
 	if r.kind == kindCreate {
 		c.count(countBytesWritten, r.bytes)
+		c.writeStall.asked()
 	}
 	c.silence.asked()
 	got := c.call(ctx, r)
 	if got.answered() {
 		c.silence.answered()
+	}
+	if r.kind == kindCreate && (got.err == nil || errors.Is(got.err, ErrExists)) {
+		c.writeStall.answered()
 	}
 	c.count(countBytesRead, int64(len(got.data)))
 	refused := errors.Is(got.err, ErrThrottled)

@@ -17,9 +17,14 @@ func (s *silence) answered()  { s.since.Store(0) }
 
 // Silence returns for how long the store has been asked without answering
 // anything, for any tenant. A request that was given up counts until the next answer.
-func (c *Client) Silence() time.Duration {
-	if since := c.silence.since.Load(); since != 0 {
-		return time.Duration(c.silence.now() - since)
+func (c *Client) Silence() time.Duration { return c.silence.length() }
+
+// WriteStall is Silence for creates alone, except that a rejection does not end it.
+func (c *Client) WriteStall() time.Duration { return c.writeStall.length() }
+
+func (s *silence) length() time.Duration {
+	if since := s.since.Load(); since != 0 {
+		return time.Duration(s.now() - since)
 	}
 	return 0
 }
