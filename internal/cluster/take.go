@@ -32,6 +32,9 @@ func (c *Cluster) serveTakeovers() {
 	})
 	askWitness.Serve(c.Peers, func(ctx context.Context, _, suspect rpc.ID) (bool, error) {
 		health, _ := c.Peers.Check(ctx, suspect)
+		if !health.Down() {
+			c.Peers.Doubt(suspect) // the caller will ask again
+		}
 		return health.Down(), nil
 	})
 }
@@ -168,7 +171,7 @@ func (c *Cluster) standingOf(ctx context.Context, id rpc.ID) failover.Standing {
 	_, member := c.Directory.Member(id)
 	return failover.Standing{
 		Health: health, Expelled: !member && c.Directory.Current(), TooOld: c.tooOld(id),
-		Bystanders: len(c.sample(directory.MaxNodes, id)),
+		Bystanders: len(c.sample(directory.MaxNodes, id)), NoEtcd: !c.Directory.Current(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"path"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
@@ -89,8 +90,13 @@ func (a *Attempt) judgePeer(in *Incumbent) Step {
 		return Take
 	case !standing.Health.Down():
 		return judgeLivePeer(in)
-	case standing.Health == rpc.Gone, standing.Expelled:
+	case standing.Expelled:
 		return Take
+	case standing.Health == rpc.Gone && a.Retakes(in.Name()) == 0:
+		// A firewall that resets connections looks the same. So a peer that has to be replaced twice needs witnesses.
+		return Take
+	case standing.unwitnessable():
+		return a.takeAfterPause(in)
 	case in.Witnessed == Unasked:
 		return PollWitnesses
 	case in.Witnessed != Yes:
@@ -153,10 +159,22 @@ const (
 
 // Pause returns how long to back off. It doubles with each sign of a duel: a takeover
 // that nobody finished, or one that this node has lately made from the same incumbent.
-func (a *Attempt) Pause() time.Duration {
-	signs := a.Incumbent.Claim.Unfinished + a.Retakes(a.Incumbent.Name())
-	if signs == 0 {
+func (a *Attempt) Pause() (pause time.Duration) {
+	in := a.Incumbent
+	if a.Restarted && a.SucceedsIncumbent() {
 		return 0
 	}
-	return pauseUnit << min(signs-1, maxDoubling)
+	if signs := in.Claim.Unfinished + a.Retakes(in.Name()); signs > 0 {
+		pause = pauseUnit << min(signs-1, maxDoubling)
+	}
+	if in.Standing.unwitnessable() {
+		pause += factLife // so the peer must be found down twice, that far apart
+	}
+	return pause
+}
+
+// SucceedsIncumbent reports whether the incumbent had this node's address, and so seems to be an earlier run of it.
+func (a *Attempt) SucceedsIncumbent() bool {
+	in := a.Incumbent
+	return in != nil && in.Serves == No && path.Dir(in.URL) == path.Dir(a.Self)
 }

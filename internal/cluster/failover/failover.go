@@ -10,7 +10,7 @@
 //     would replace, so it never replaces a successor that it has not asked.
 //  2. Facts expire, so a node that wakes from a pause looks again.
 //  3. That this node cannot hear the incumbent is not enough, as the fault may be its own.
-//     In a cluster it needs witnesses. Alone, it waits longer for each sign of a duel.
+//     In a cluster it needs witnesses. If there can be none, it waits longer for each sign of a duel.
 package failover
 
 import (
@@ -102,7 +102,12 @@ type Standing struct {
 	TooOld bool
 	// Bystanders counts the members other than the peer and this node.
 	Bystanders int
+	// NoEtcd means that this node is not in touch with etcd.
+	NoEtcd bool
 }
+
+// unwitnessable reports whether neither a witness nor etcd could confirm that the peer is down.
+func (s Standing) unwitnessable() bool { return s.Bystanders == 0 && s.NoEtcd }
 
 // Attempt is one node's attempt to open one database.
 type Attempt struct {
@@ -114,6 +119,9 @@ type Attempt struct {
 	FollowsSystem bool
 	// ClockDisputed means that this node could commit nothing.
 	ClockDisputed bool
+	// Restarted means that this process has not yet claimed the database from one that had its address. That one is
+	// dead and cannot duel, unless two machines share an address such as 127.0.0.1. So it is trusted only once.
+	Restarted bool
 	// Retakes returns how often this node has lately taken the database from a node without hearing from it.
 	Retakes func(incumbent string) int
 

@@ -18,7 +18,7 @@ import (
 //
 //	directory NODE, yielded NODE              the directory names an owner, or one has let go
 //	claim|newest NODE EPOCH [released|UNFINISHED]
-//	health HEALTH [expelled] [too-old] [BYSTANDERS]
+//	health HEALTH [expelled] [too-old] [no-etcd] [BYSTANDERS]
 //	yes|no|no-answer                          the reply to the last question
 //	wait DURATION                             time passes, in a back-off or otherwise
 //
@@ -81,6 +81,7 @@ func (s *script) apply(t *testing.T, words []string) {
 	case "health":
 		line := strings.Join(words, " ")
 		in.Standing = Standing{Health: healths[words[1]], Expelled: strings.Contains(line, "expelled"), TooOld: strings.Contains(line, "too-old")}
+		in.Standing.NoEtcd = strings.Contains(line, "no-etcd")
 		in.Standing.Bystanders, _ = strconv.Atoi(last)
 	case "wait":
 		d, _ := time.ParseDuration(last)
@@ -101,6 +102,25 @@ func TestNeitherHalfOfAnEvenSplitHasAMajority(t *testing.T) {
 	for asked, needed := range []int{1, 1, 2, 2, 3, 3} { // with nobody to ask, no number is enough
 		if Majority(needed-1, asked) || !Majority(needed, asked) {
 			t.Errorf("of %d witnesses it should take %d", asked, needed)
+		}
+	}
+}
+
+func TestARestartedNodeDoesNotBackOffFromItsOwnClaims(t *testing.T) {
+	for _, c := range []struct {
+		owner     string
+		restarted bool
+		want      Step
+	}{
+		{"http://here/claims/old", true, Take},
+		{"http://here/claims/old", false, BackOff}, // two machines may have one address
+		{"http://there/claims/old", true, BackOff},
+	} {
+		a := Attempt{Self: "http://here/claims/new", Restarted: c.restarted, Retakes: func(string) int { return 0 }}
+		a.SeeNewestClaim(Claim{Epoch: 11, Owner: c.owner, Unfinished: 10})
+		a.Incumbent.Serves = No
+		if got := a.Next(0); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
 		}
 	}
 }

@@ -212,7 +212,8 @@ func (w *world) ask(p *process, other *node, answer func() bool) Answer {
 
 func (w *world) standing(p *process, other *node) Standing {
 	s := Standing{Health: rpc.Alive, Bystanders: len(w.bystanders(p.node, other))}
-	s.Expelled = w.now >= p.node.noEtcdUntil && !w.isMember(other)
+	s.NoEtcd = w.now < p.node.noEtcdUntil
+	s.Expelled = !s.NoEtcd && !w.isMember(other)
 	if !w.hears(p.node, other) {
 		s.Health = rpc.Silent
 		if other.dead && w.random.IntN(2) == 0 {

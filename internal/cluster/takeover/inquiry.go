@@ -35,12 +35,15 @@ type Arbiter struct {
 
 	mu      sync.Mutex
 	retakes failover.Retakes
+	// resumed holds the databases that this process has claimed from one that had its address.
+	resumed sync.Map
 }
 
 // Inquire starts an inquiry. It is for a hosting.Config.Open, which must make it the guard of its takeover.
 func (a *Arbiter) Inquire(id base.DatabaseID) *Inquiry {
 	q := &Inquiry{arbiter: a, id: id}
-	q.Self = a.Env.Owner
+	_, resumed := a.resumed.Load(id)
+	q.Self, q.Restarted = a.Env.Owner, !resumed
 	q.Retakes = func(incumbent string) int {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -61,6 +64,9 @@ func (q *Inquiry) Guard(ctx context.Context, claim db.Claim) error {
 	q.SeeClaim(failover.Claim(claim))
 	err := q.Judge(ctx)
 	q.setClaiming(err == nil)
+	if err == nil && q.SucceedsIncumbent() {
+		q.arbiter.resumed.Store(q.id, true)
+	}
 	return err
 }
 
