@@ -254,7 +254,7 @@ func (c *Cluster) route(id base.DatabaseID) (at rpc.ID) {
 	if h, ok := c.hint(id); ok {
 		return h.node
 	}
-	c.Directory.Read(func(v *placement.View) {
+	c.Directory.ReadShared(func(v *placement.View) {
 		at = v.Databases[id].Owner
 		left := at == c.self && v.Nodes[c.self].Draining && c.Directory.Current()
 		if at == "" || left || c.Peers.Health(at).Down() || c.tooOld(at) {

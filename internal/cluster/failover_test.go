@@ -1,15 +1,19 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/server"
 )
 
@@ -85,6 +89,33 @@ func TestAnOwnerThatIsCutOffFromTheStore(t *testing.T) {
 	forwarded.expect("error 1105", "call varve.move('d', 'b')")
 }
 
+// readOnly is a bucket that rejects every create while it is told to.
+type readOnly struct {
+	objstore.Bucket
+	rejects *atomic.Bool
+}
+
+func (b readOnly) Create(ctx context.Context, name string, data []byte) error {
+	if b.rejects.Load() {
+		return objstore.ErrRejected
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+func TestAnOwnerThatCanReadTheStoreButNotWriteIsReplaced(t *testing.T) {
+	var rejects atomic.Bool
+	r := newRig(t, func(cfg *server.Config) {
+		cfg.Cluster.FailureTimeout = time.Second
+		if cfg.Cluster.Name == "b" {
+			cfg.Bucket = readOnly{cfg.Bucket, &rejects}
+		}
+	})
+	c := r.dial("a", "root@/d")
+	rejects.Store(true)
+	defer rejects.Store(false)
+	eventually(t, "a commit succeeds", func() bool { return c.run("update t set v = v + 1") == "ok" })
+}
+
 func TestNothingMovesInAnOutageOfTheWholeStore(t *testing.T) {
 	r := newRig(t, nil)
 	c := r.dial("a", "root@/d")
@@ -118,6 +149,25 @@ func TestFailoverNeedsNoEtcd(t *testing.T) {
 	r.nodes["b"].inbound.Cut()
 	c.must("select * from t", "update t set v = 11")
 	r.dial("c", "root@/d").expect("(11)", "select v from t")
+}
+
+func TestClosedDatabasesStillOpenAfterADrainThatEtcdMissed(t *testing.T) {
+	r := newRig(t, nil)
+	admin := r.dial("c", "root@/")
+	// Every node is to place new databases on c.
+	admin.must("call varve.move('mysql', 'c')", "call varve.drain('b')", "call varve.drain('a')")
+	for name := range r.nodes {
+		c := r.dial(name, "root@/")
+		eventually(t, "each has seen the drains", func() bool { return strings.Count(c.run("call varve.nodes()"), " up ") == 1 })
+	}
+	for _, m := range r.nodes {
+		m.toEtcd.Cut()
+	}
+	time.Sleep(4 * time.Second)        // the leases lapse
+	admin.run("call varve.drain('c')") // which finds no successor, but leaves c draining
+	for i := range 12 {                // by its own view, c would send most of these away
+		admin.must(fmt.Sprint("create database e", i), fmt.Sprint("create table e", i, ".t (id int)"))
+	}
 }
 
 func TestDrain(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,7 @@ type Directory struct {
 
 	mu       sync.RWMutex
 	self     placement.Node
+	listed   placement.Node // self as etcd last showed it
 	view     *placement.View
 	numbers  map[uint32]rpc.ID
 	roster   map[string]placement.Node // by name
@@ -78,7 +80,7 @@ type Directory struct {
 // Join returns when self is a member, however long etcd takes to answer. It stays one until Close.
 func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger) (*Directory, error) {
 	d := &Directory{
-		cfg: cfg, log: log, self: self, view: placement.NewView(), advanced: make(chan struct{}),
+		cfg: cfg, log: log, self: self, listed: self, view: placement.NewView(), advanced: make(chan struct{}),
 		changed: make(chan struct{}, 1), announced: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	var running context.Context
@@ -127,6 +129,21 @@ func (d *Directory) Read(look func(*placement.View)) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	look(d.view)
+}
+
+// ReadShared is Read, but while etcd is away it shows this node as the others last saw it. Nodes
+// that placed a database by different views could each send it to the other for as long as that lasted.
+func (d *Directory) ReadShared(look func(*placement.View)) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.Current() || d.listed == d.self {
+		look(d.view)
+		return
+	}
+	shared := *d.view
+	shared.Nodes = maps.Clone(shared.Nodes)
+	shared.Nodes[d.self.ID] = d.listed
+	look(&shared)
 }
 
 // Assignment returns a database's assignment, or the zero one.

@@ -115,6 +115,30 @@ func TestTheCopyOutlastsEtcdAndAWipedEtcdIsRejoined(t *testing.T) {
 	eventually(t, "a has left", func() bool { return members(b) == 1 })
 }
 
+func TestTheCopyFollowsAnEtcdThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	ctx, address, dir, backup := t.Context(), clustertest.FreeAddress(t), t.TempDir(), filepath.Join(t.TempDir(), "etcd")
+	quick := func(cfg *embed.Config) { cfg.TickMs, cfg.ElectionMs = 10, 100 } // so that the lease outlasts a restart
+	server := must(etcd.Start(ctx, address, dir, quick))
+	d := must(join(ctx, t, directory.Config{Endpoints: []string{address}}, "a"))
+	server.Close()
+	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	server = must(etcd.Start(ctx, address, dir, quick))
+	var id base.DatabaseID
+	for range 100 {
+		eventually(t, "a database is assigned", func() bool {
+			id = base.NewDatabaseID()
+			return d.Swap(ctx, id, placement.Assignment{}, placement.Assignment{Owner: "a"}) == nil
+		})
+	}
+	eventually(t, "the copy shows it", func() bool { return d.Assignment(id).Owner == "a" })
+	server.Close()
+	defer must(etcd.Start(ctx, address, backup, quick)).Close()
+	eventually(t, "the copy has lost what etcd has", func() bool { return d.Assignment(id).Owner == "" })
+}
+
 func TestTLSAndLogin(t *testing.T) {
 	t.Parallel()
 	ctx, dir, web := t.Context(), t.TempDir(), httptest.NewTLSServer(nil) // for its certificate

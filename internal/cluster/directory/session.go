@@ -107,9 +107,12 @@ func (d *Directory) follow(ctx context.Context, client *clientv3.Client, lease c
 ) error {
 	for {
 		select {
-		case _, ok := <-beats:
+		case beat, ok := <-beats:
 			if !ok {
 				return errors.New("this node's membership has lapsed")
+			}
+			if d.wentBack(ctx, client, beat.GetRevision()) {
+				return errors.New("etcd has gone back to an older copy of its data")
 			}
 		case batch, ok := <-events:
 			if !ok || batch.Err() != nil {
@@ -125,6 +128,18 @@ func (d *Directory) follow(ctx context.Context, client *clientv3.Client, lease c
 			}
 		}
 	}
+}
+
+// wentBack reports whether etcd is behind the copy, as after a restore that the lease has survived. The watch would
+// then wait for a revision that is yet to come. A keep-alive's revision may merely be stale, so a linearizable read decides.
+func (d *Directory) wentBack(ctx context.Context, client *clientv3.Client, reported int64) bool {
+	if reported >= d.revision { // which only this goroutine changes
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	response, err := client.Get(ctx, d.nodeKey(d.Number()))
+	return err == nil && response.Header.Revision < d.revision
 }
 
 func (d *Directory) entry() string {
@@ -215,6 +230,9 @@ func (d *Directory) setLocked(key string, value []byte) {
 		var n placement.Node
 		if json.Unmarshal(value, &n) == nil {
 			d.view.Nodes[n.ID], d.numbers[number] = n, n.ID
+			if n.ID == d.self.ID {
+				d.listed = n
+			}
 		}
 	}
 }
