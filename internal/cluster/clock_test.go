@@ -104,6 +104,21 @@ func TestANodeThatCannotTellTheTimeStandsDown(t *testing.T) {
 	other.must("update t set v = 2")
 }
 
+func TestANodeThatHasStoodDownGivesItsDatabasesUpOnceAnotherCanTakeThem(t *testing.T) {
+	r, clocks := newTimedRig(t)
+	root, direct := r.dial("a", "root@/"), r.dial("timed", "root@/d")
+	root.must("call varve.move('mysql', 'timed')", "call varve.drain('a')", "call varve.drain('b')", "call varve.drain('c')")
+	clocks.store.Set(30*24*time.Hour, 0)
+	eventually(t, "the node doubts its clock", func() bool {
+		direct.run("update t set v = v + 1")
+		code, _ := r.fetch("timed", "/readyz")
+		return code == http.StatusServiceUnavailable
+	})
+	time.Sleep(time.Second) // in which it finds no successor
+	root.must("call varve.undrain('a')")
+	eventually(t, "a commit succeeds", func() bool { return root.run("update d.t set v = v + 1") == "ok" })
+}
+
 func TestANodeDoesNotStartWithItsClockFarOut(t *testing.T) {
 	c := newClocks()
 	c.machine.Set(-30*24*time.Hour, 0)

@@ -192,10 +192,15 @@ func (c *Cluster) leave(warmLimit time.Duration) {
 // takes none until resume is called, nor afterwards if an operator had drained it.
 func (c *Cluster) StandDown() (resume func()) {
 	self, _ := c.Directory.Member(c.self)
+	c.LeaveAtOnce()
+	return func() { c.setDraining(self.Draining) }
+}
+
+// LeaveAtOnce is Leave for a node that has stood down. It waits for neither caches nor statements.
+func (c *Cluster) LeaveAtOnce() {
 	c.standingDown.Store(true)
 	defer c.standingDown.Store(false)
 	c.leave(time.Millisecond)
-	return func() { c.setDraining(self.Draining) }
 }
 
 func (c *Cluster) setDraining(draining bool) {

@@ -105,6 +105,9 @@ func (p *Process) standDown(ctx context.Context) {
 	}
 	for p.clockDisputed() && clock.Sleep(ctx, clockWatchEvery) == nil {
 		_ = p.store.SyncClock(ctx, syncAheadInDispute) // it may be the store's clock that is repaired
+		if p.cluster != nil && p.cluster.Len() > 0 && p.clockDisputed() {
+			p.cluster.LeaveAtOnce() // no other node could take them before
+		}
 	}
 }
 
