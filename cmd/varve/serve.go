@@ -149,14 +149,18 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 }
 
 func (o serveOptions) newLogger() (*slog.Logger, error) {
-	settings := &slog.HandlerOptions{Level: o.logLevel}
+	settings, out := &slog.HandlerOptions{Level: o.logLevel}, newLogQueue(os.Stderr)
+	var logger *slog.Logger
 	switch o.logFormat {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, settings)), nil
+		logger = slog.New(slog.NewTextHandler(out, settings))
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, settings)), nil
+		logger = slog.New(slog.NewJSONHandler(out, settings))
+	default:
+		return nil, usageError("--log-format: want text or json, not %q", o.logFormat)
 	}
-	return nil, usageError("--log-format: want text or json, not %q", o.logFormat)
+	out.onLoss = func(lines int) { logger.Warn("the log was not being read, so some of it was dropped", "lines", lines) }
+	return logger, nil
 }
 
 func (o serveOptions) loadTLS(pairs *keyPairs) (*tls.Config, error) {
