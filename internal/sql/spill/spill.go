@@ -4,6 +4,7 @@
 //   - A file is unlinked as soon as it is made, so it cannot outlive its process.
 //   - Every block is checked as it is read, against a checksum that stayed in memory. So a disk
 //     that is lost, full or corrupt fails the statement, and never changes its answer.
+//   - No call waits for the disk for longer than hangLimit.
 //   - The files of a node fit its limit, and those of one database fit half of that.
 package spill
 
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/varvedb/varve/internal/base/codec"
 )
@@ -30,6 +32,7 @@ const filePattern = "spill-*"
 type Dir struct {
 	path       string
 	limitBytes int64
+	hung       atomic.Int32 // calls that have been given up, and have not returned
 
 	mu         sync.Mutex
 	usedBytes  int64
@@ -40,12 +43,16 @@ type Dir struct {
 // Open returns a directory, which is made when it is first needed. It removes
 // any file that an earlier process did not live to unlink.
 func Open(path string, limitBytes int64) *Dir {
-	entries, _ := os.ReadDir(path)
-	for _, entry := range entries {
-		if ours, _ := filepath.Match(filePattern, entry.Name()); ours {
-			os.Remove(filepath.Join(path, entry.Name())) // it is empty, so no harm if that fails
+	// The files are empty, so no harm is done if this fails, or goes on after Open has returned.
+	_ = new(Dir).await(openLimit, func() error {
+		entries, err := os.ReadDir(path)
+		for _, entry := range entries {
+			if ours, _ := filepath.Match(filePattern, entry.Name()); ours {
+				os.Remove(filepath.Join(path, entry.Name()))
+			}
 		}
-	}
+		return err
+	})
 	return &Dir{path: path, limitBytes: limitBytes, byDatabase: map[string]int64{}}
 }
 
@@ -95,14 +102,19 @@ type Block struct {
 
 // Create returns an empty file that counts against a database's share.
 func (d *Dir) Create(database string) (*File, error) {
-	if err := os.MkdirAll(d.path, 0o700); err != nil {
-		return nil, failed(err)
-	}
-	file, err := os.CreateTemp(d.path, filePattern)
+	var file *os.File // if it comes too late, the garbage collector closes it
+	err := d.guard(func() (err error) {
+		if err = os.MkdirAll(d.path, 0o700); err != nil {
+			return err
+		}
+		if file, err = os.CreateTemp(d.path, filePattern); err == nil {
+			os.Remove(file.Name()) // or else Open will
+		}
+		return err
+	})
 	if err != nil {
 		return nil, failed(err)
 	}
-	os.Remove(file.Name()) // or else Open will
 	return &File{dir: d, database: database, file: file}, nil
 }
 
@@ -121,7 +133,12 @@ func (f *File) Append(data []byte) (Block, error) {
 	}
 	b := Block{f.bytes, len(data), codec.Sum(data)}
 	f.bytes += int64(len(data))
-	if _, err := f.file.WriteAt(data, b.offset); err != nil {
+	// A write that is given up may go on while the caller reuses data, but nobody will read its block.
+	err := f.dir.guard(func() error {
+		_, err := f.file.WriteAt(data, b.offset)
+		return err
+	})
+	if err != nil {
 		return Block{}, failed(err)
 	}
 	return b, nil
@@ -129,23 +146,28 @@ func (f *File) Append(data []byte) (Block, error) {
 
 // Read returns a block, in buf if that is large enough.
 func (f *File) Read(b Block, buf []byte) ([]byte, error) {
-	if cap(buf) < b.Bytes {
-		buf = make([]byte, b.Bytes)
-	}
-	buf = buf[:b.Bytes]
-	if _, err := f.file.ReadAt(buf, b.offset); err != nil {
+	data := make([]byte, b.Bytes) // not buf, which a read that is given up could overwrite later
+	err := f.dir.guard(func() error {
+		_, err := f.file.ReadAt(data, b.offset)
+		return err
+	})
+	switch {
+	case err != nil:
 		return nil, failed(err)
-	}
-	if codec.Sum(buf) != b.sum {
+	case codec.Sum(data) != b.sum:
 		return nil, failed(errors.New("checksum mismatch"))
+	case cap(buf) < b.Bytes:
+		return data, nil
 	}
-	return buf, nil
+	return append(buf[:0], data...), nil
 }
 
 // Close frees the file's space. It does nothing to a nil File.
 func (f *File) Close() {
 	if f != nil {
-		f.file.Close()
+		if f.dir.guard(f.file.Close) == errHung {
+			go f.file.Close()
+		}
 		f.dir.release(f.database, f.bytes)
 	}
 }
