@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -115,27 +116,34 @@ func TestTheCopyOutlastsEtcdAndAWipedEtcdIsRejoined(t *testing.T) {
 	eventually(t, "a has left", func() bool { return members(b) == 1 })
 }
 
+// A second server, which has the node's lease and a lower revision, stands for the first one after a restore.
 func TestTheCopyFollowsAnEtcdThatHasGoneBack(t *testing.T) {
 	t.Parallel()
-	ctx, address, dir, backup := t.Context(), clustertest.FreeAddress(t), t.TempDir(), filepath.Join(t.TempDir(), "etcd")
-	quick := func(cfg *embed.Config) { cfg.TickMs, cfg.ElectionMs = 10, 100 } // so that the lease outlasts a restart
-	server := must(etcd.Start(ctx, address, dir, quick))
-	d := must(join(ctx, t, directory.Config{Endpoints: []string{address}}, "a"))
-	server.Close()
-	if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
-		t.Fatal(err)
+	ctx := t.Context()
+	start := func() (string, *clientv3.Client) {
+		server := must(etcd.Start(ctx, "127.0.0.1:0", t.TempDir()))
+		t.Cleanup(server.Close)
+		admin := must(clientv3.New(clientv3.Config{Endpoints: []string{server.URL}, Logger: zap.NewNop()}))
+		t.Cleanup(func() { admin.Close() })
+		return strings.TrimPrefix(server.URL, "http://"), admin
 	}
-	server = must(etcd.Start(ctx, address, dir, quick))
-	var id base.DatabaseID
-	for range 100 {
-		eventually(t, "a database is assigned", func() bool {
-			id = base.NewDatabaseID()
-			return d.Swap(ctx, id, placement.Assignment{}, placement.Assignment{Owner: "a"}) == nil
-		})
+	newer, newerAdmin := start()
+	older, olderAdmin := start()
+	toNewer := rpctest.NewWire(t, newer)
+	wire := rpctest.NewWire(t, toNewer.Address)
+	d := must(join(ctx, t, directory.Config{Endpoints: []string{wire.Address}}, "a"))
+	id := base.NewDatabaseID()
+	for range 30 {
+		must(newerAdmin.Put(ctx, "/elsewhere", ""))
 	}
-	eventually(t, "the copy shows it", func() bool { return d.Assignment(id).Owner == "a" })
-	server.Close()
-	defer must(etcd.Start(ctx, address, backup, quick)).Close()
+	must(newerAdmin.Put(ctx, "/varve/databases/"+id.String(), `{"owner": "a"}`))
+	eventually(t, "the copy shows the database", func() bool { return d.Assignment(id).Owner == "a" })
+
+	for _, lease := range must(newerAdmin.Leases(ctx)).Leases {
+		must(clientv3.RetryLeaseClient(olderAdmin).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: int64(lease.ID), TTL: 9}))
+	}
+	wire.Divert(older)
+	toNewer.Reject()
 	eventually(t, "the copy has lost what etcd has", func() bool { return d.Assignment(id).Owner == "" })
 }
 

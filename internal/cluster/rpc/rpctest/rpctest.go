@@ -58,6 +58,7 @@ type Wire struct {
 	cut     sync.RWMutex
 	isCut   bool
 
+	target                 atomic.Pointer[string]
 	ignoresNew, losesLarge atomic.Bool
 
 	listener net.Listener
@@ -72,6 +73,7 @@ func NewWire(t testing.TB, target string) *Wire {
 	listener := Listener(t)
 	w := &Wire{Address: listener.Addr().String(), listener: listener}
 	w.whole, w.reset = context.WithCancel(context.Background())
+	w.Divert(target)
 	t.Cleanup(w.Repair)
 	go func() {
 		for {
@@ -82,7 +84,7 @@ func NewWire(t testing.TB, target string) *Wire {
 			if w.ignoresNew.Load() {
 				go discard(near)
 			} else {
-				go w.connect(near, target)
+				go w.connect(near, *w.target.Load())
 			}
 		}
 	}()
@@ -108,6 +110,9 @@ func (w *Wire) Strand() {
 		near.(net.Conn).Close()
 	}
 }
+
+// Divert passes new connections on to another address.
+func (w *Wire) Divert(target string) { w.target.Store(&target) }
 
 // IgnoreNew leaves new connections unanswered while the old ones work, as a stateful firewall may.
 func (w *Wire) IgnoreNew(ignore bool) { w.ignoresNew.Store(ignore) }
