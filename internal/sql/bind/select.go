@@ -117,8 +117,9 @@ func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []
 	var needed plan.ColumnSet
 	var computedFirst []expr.Expr
 	need := func(e expr.Expr) { needed, computedFirst = needed.Union(plan.Reads(e)), append(computedFirst, e) }
-	for _, key := range order {
-		need(key.Value)
+	for i := range order {
+		order[i].Value = withoutAssignment(order[i].Value, all)
+		need(order[i].Value)
 	}
 	for _, a := range q.assignments(true) {
 		need(a.Value)
@@ -139,6 +140,19 @@ func (q *block) splitAroundSort(order []plan.SortKey) (beforeSort, afterLimit []
 		}
 	}
 	return beforeSort, afterLimit
+}
+
+// withoutAssignment lets a sort by the item @previous := team AS team read the team alone, so that the item can be held back.
+func withoutAssignment(key expr.Expr, items []plan.Assignment) expr.Expr {
+	return expr.Replace(key, func(e expr.Expr) expr.Expr {
+		c, isColumn := e.(*expr.Column)
+		for _, it := range items {
+			if set, assigns := it.Value.(*expr.AssignVariable); isColumn && assigns && it.ID == c.ID && !expr.Volatile(set.Value) {
+				return set.Result()
+			}
+		}
+		return nil
+	})
 }
 
 // usesAssignedVariable takes any volatile subquery for one that does.

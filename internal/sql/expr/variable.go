@@ -135,6 +135,9 @@ func (b *Builder) WidenVariables() bool {
 	return again
 }
 
+// Result returns what the assignment evaluates to, without its effect.
+func (a *AssignVariable) Result() Expr { return coerce(a.Value, a.t) }
+
 func (a *AssignVariable) Eval(env *Env) (any, error) {
 	v, err := a.Value.Eval(env)
 	if err == nil {
