@@ -7,3 +7,7 @@ An increment that changes its row was assumed to change any other value too, and
 
 An increment now counts as reading its column if rounding moved the sum by over a quarter of the step. Other increments still do not wait, even if they are given as strings.
 Two cases of `TestAReplyWaitsAfterWhatCameBefore` show it.
+
+The first fix measured the rounding in doubles, which cannot see a half beside 2^60. It also missed that a sum in doubles, such as `n + 1e0` or `n + '1'`, leaves a large
+DECIMAL as it was. Both now wait, and have a case in that test. The cost is that adding a small string or double to a DECIMAL with 16 or more digits before the point waits for
+earlier commits to it. Adding an integer or a decimal does not.

@@ -187,6 +187,8 @@ func TestAReplyWaitsAfterWhatCameBefore(t *testing.T) {
 	}{
 		{[]string{"update capped set n = -1", "begin"}, "update capped set n = 4", "update capped set n = n + 0.5"},
 		{[]string{"update capped set n = 1", "begin"}, "update capped set n = -4", "update capped set n = n - 0.5"},
+		{[]string{"create table big (n bigint) select -1 n", "begin"}, "update big set n = 1 << 60", "update big set n = n + 0.5"},
+		{[]string{"create table big (n decimal(30)) select 1e20 n", "begin"}, "update big set n = 0", "update big set n = n + 1e0"},
 		{[]string{"update capped set n = 127", "begin"}, "update capped set n = 0", "update capped set n = n + 1"},
 		{[]string{"set varve_pipeline_hot_rows = on", "begin", "select * from child", "set varve_durable_reads = 1"}, "update capped set n = 1", "select n from capped"},
 	} {

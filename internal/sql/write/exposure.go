@@ -91,11 +91,14 @@ func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 // noteRounding looks out for an increment that might have left another value as it was.
 // Halves are rounded away from zero, so adding 0.5 takes the integer 4 to 5, but leaves -1 at -1.
 func (e *edit) noteRounding(ordinal int, old, stored, sum any, sumType sql.Type) {
-	if old == nil || stored == nil || !slices.Contains(e.counters, ordinal) || sum == nil || !types.IsNumber(sumType) {
+	if old == nil || stored == nil || !slices.Contains(e.counters, ordinal) || sum == nil || !types.IsNumber(sumType) || types.IsInteger(sumType) {
 		return
 	}
 	t := e.columns[ordinal].Type
 	to := expr.Approximate(stored, t)
 	step, rounding := to-expr.Approximate(old, t), to-expr.Approximate(sum, sumType)
-	e.rounded = e.rounded || math.Abs(rounding) > math.Abs(step)/4
+	step = math.Abs(step)
+	unmeasured := step <= math.Abs(to)/(1<<48)                            // these doubles are too coarse to show the rounding
+	absorbed := types.IsFloat(sumType) && step < expr.Headroom(t)/(1<<51) // a sum in doubles would lose it beside a larger value
+	e.rounded = e.rounded || math.Abs(rounding) > step/4 || (unmeasured || absorbed) && !row.Same(e.run.ctx, old, stored)
 }
