@@ -43,7 +43,9 @@ func (h *Hints) add(tokens []Token, outermost bool) {
 			h.limitTime(hintValue(tokens[2]))
 		case tokens[0].Is("set_var") && len(tokens) >= len("f(x=y)") && tokens[3].Is("="):
 			v := SetVar{strings.ToLower(tokens[2].Value()), hintValue(tokens[4])}
-			if v.Name == "max_execution_time" {
+			if v.Name == "max_execution_time" && v.Value == int64(0) { // which lifts the session's limit
+				h.limitTime(int64(mostMilliseconds))
+			} else if v.Name == "max_execution_time" {
 				h.limitTime(v.Value)
 			}
 			if !slices.ContainsFunc(h.Variables, func(earlier SetVar) bool { return earlier.Name == v.Name }) {
@@ -53,9 +55,11 @@ func (h *Hints) add(tokens []Token, outermost bool) {
 	}
 }
 
+const mostMilliseconds = 1 << 32
+
 func (h *Hints) limitTime(milliseconds any) {
 	if n, ok := milliseconds.(int64); ok && h.TimeLimit == 0 {
-		h.TimeLimit = time.Duration(min(n, 1<<32)) * time.Millisecond
+		h.TimeLimit = time.Duration(min(n, mostMilliseconds)) * time.Millisecond
 	}
 }
 

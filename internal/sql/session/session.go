@@ -220,7 +220,7 @@ func (s *Session) Use(name string) error {
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
-	ctx := s.process.BeginStatement(req.statement, s.GetCurrentDatabase())
+	ctx := s.process.BeginStatement(s.prepared.named(req.statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
 		s.Interrupt()
