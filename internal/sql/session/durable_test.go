@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -340,4 +341,36 @@ func TestAnInterruptedChangeOfDatabasesOrAccountsDoesNotClaimToBeUndone(t *testi
 			})
 		}
 	}
+}
+
+// Saved one after another, these counters would take longer than a close may wait.
+func TestManyCountersAreSavedBeforeACleanClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tables = 30
+		l := &slowLog{T: t, store: simstore.New(simstore.NewMemory(), 1)}
+		t.Cleanup(l.store.Close)
+		engine, node := sqltest.NewEngineOn(t, l.store.Bucket("node"))
+		l.engine = engine
+		s := l.connect("create database d", "use d")
+		for i := range tables {
+			l.must(s, fmt.Sprintf("create table t%d (id int auto_increment primary key)", i), "begin", fmt.Sprintf("insert into t%d values ()", i), "rollback")
+		}
+		l.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(100 * time.Millisecond)})
+		for _, id := range node.Held() {
+			if id == base.SystemDatabase {
+				continue
+			}
+			node.Release(id)
+			if err := node.Released(t.Context(), id); err != nil {
+				t.Fatal(err)
+			}
+		}
+		l.store.SetFaults(simstore.Faults{})
+		for i := range tables {
+			l.must(s, fmt.Sprintf("insert into t%d values ()", i))
+			if got := replyTo(s, "select last_insert_id()"); got != "[[2]]" {
+				t.Errorf("t%d gave out %s", i, got)
+			}
+		}
+	})
 }

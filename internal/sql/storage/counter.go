@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
@@ -31,15 +32,16 @@ func (d *Database) counter(ctx context.Context, def catalog.Counter) (*sequence.
 }
 
 // saveCounters keeps the next owner from giving out AUTO_INCREMENT numbers again that this one gave to rows which were rolled back.
+// It saves them side by side, so that they share their trips to the store.
 func (d *Database) saveCounters(ctx context.Context) error {
+	var saves errgroup.Group
+	saves.SetLimit(256)
 	for id, c := range d.counters.Range {
-		if id == catalog.ID(0) { // no client sees the IDs of tables
-			continue
-		} else if err := c.(*sequence.Counter).Save(ctx); err != nil {
-			return err
+		if id != catalog.ID(0) { // no client sees the IDs of tables
+			saves.Go(func() error { return c.(*sequence.Counter).Save(ctx) })
 		}
 	}
-	return nil
+	return saves.Wait()
 }
 
 // newID returns an ID that is never returned again if tx commits.
