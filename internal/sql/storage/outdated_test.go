@@ -138,7 +138,7 @@ func TestOutdatedIndexesKeepTheirDuplicatesUntilRebuilt(t *testing.T) {
 	}
 	readsBoth("t")
 	f.expect("update t set n = n + 10 where k = 'x'", "ok 1")
-	f.expect("delete from t where n = 2", "error 1235") // or it would take the other row's child
+	f.expect("insert into t (k, n) values ('y', 3)", "error 1235") // or it would take the other row's child
 
 	gate.Raise(version.Latest)
 	readsBoth("t")
@@ -329,7 +329,7 @@ func TestAnImportIntoAnOutdatedIndexRefusesEqualValues(t *testing.T) {
 	}
 }
 
-// A stale table refuses the writes that would remove its equal values, so those must not keep it stale.
+// A stale table refuses some writes, so its equal values must not keep it stale.
 func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
 	f, gate := newFixtureAt(t, version.WholeStrings-1)
 	f.exec("create table t (k varchar(20) primary key, n int, live int as (k = 'x') stored)", "create table other like t",
@@ -342,7 +342,7 @@ func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
 	f.must(err)
 	survey, err := outline.Survey(version.Latest.Expressions())
 	f.must(err)
-	f.expect("delete from t where n = 2", "error 1235")
+	f.expect("insert into t (k, n) values ('y', 3)", "error 1235")
 	f.exec(survey.Stale[0].Rebuild)
 	if len(survey.Outdated) != 1 {
 		t.Fatalf("a survey lists %v", survey.Outdated)
