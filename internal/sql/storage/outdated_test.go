@@ -138,7 +138,7 @@ func TestOutdatedIndexesKeepTheirDuplicatesUntilRebuilt(t *testing.T) {
 	}
 	readsBoth("t")
 	f.expect("update t set n = n + 10 where k = 'x'", "ok 1")
-	f.expect("insert into t (k, n) values ('y', 3)", "error 1235") // or it would take the other row's child
+	f.expect("delete from t where n = 2", "error 1235") // or it would take the other row's child
 
 	gate.Raise(version.Latest)
 	readsBoth("t")
