@@ -87,13 +87,16 @@ func documentOf(x *execution, v any) (any, error) {
 	if raw, ok := v.([]byte); ok {
 		v = string(raw)
 	}
-	if text, ok := v.(string); ok && !expr.IsJSONText(text) {
+	text, isText := v.(string)
+	if isText && !expr.IsJSONText(text) {
 		return nil, sql.ErrInvalidJSONText.New(1, "json_table", text)
 	}
 	v = row.KeepIntegers(v)
 	doc, err := json.GetJSONFromWrapperOrCoercibleString(x.Ctx, v, "json_table", 1)
 	if text, ok := v.(string); ok && err != nil {
 		err = sql.ErrInvalidJSONText.New(1, "json_table", text)
+	} else if isText && err == nil {
+		err = expr.CheckDepth(doc)
 	}
 	return doc, err
 }

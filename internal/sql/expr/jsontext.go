@@ -94,10 +94,18 @@ func parseDocument(env *Env, text string) (doc any, ok bool, err error) {
 		return nil, false, err
 	}
 	parsed, err := row.ParseJSON(asBytes(text))
-	if err == nil && depthOf(parsed.Val) > maxDepth {
-		err = errTooDeep
+	if err == nil {
+		err = CheckDepth(parsed.Val)
 	}
 	return parsed.Val, err == nil && isFinite(parsed.Val), err
+}
+
+// CheckDepth refuses a document that is deeper than MySQL allows.
+func CheckDepth(doc any) error {
+	if depthOf(doc) > maxDepth {
+		return errTooDeep
+	}
+	return nil
 }
 
 // parts yields the elements of an array, or the members of an object in no order.

@@ -244,3 +244,10 @@ func TestADatabaseKeepsFewDescriptions(t *testing.T) {
 		}
 	})
 }
+
+func TestJSONTableRefusesADocumentThatIsTooDeep(t *testing.T) {
+	_, c := withTable(t, wire.Config{})
+	const query = "select json_depth(j) from json_table(concat(repeat('[', %d), repeat(']', %[1]d)), '$' columns (j json path '$')) d"
+	c.expect("(100)", fmt.Sprintf(query, 100))
+	c.expect("error 3157", fmt.Sprintf(query, 101))
+}
