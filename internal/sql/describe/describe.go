@@ -61,6 +61,8 @@ type Host interface {
 	Status(global bool) map[string]string
 	// ParseStored parses the statement that made a view, a trigger or a procedure.
 	ParseStored(text, sqlMode string) (*parse.Statement, error)
+	// ReleaseStored says that the trees which ParseStored has returned are no longer needed, so that the next can have their room.
+	ReleaseStored()
 }
 
 // row has a string, an int, an int64, a uint64, a float64, a time.Time or nil for each column.

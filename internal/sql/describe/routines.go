@@ -39,7 +39,7 @@ func (r *routine) dumpedCollation() string {
 	return made
 }
 
-// routine is a trigger or a procedure that is being described.
+// routine is a trigger or a procedure that is being described. It keeps no tree of its body, since a listing has many.
 type routine struct {
 	catalog.Routine
 	in       *database
@@ -84,7 +84,13 @@ func (d *database) routines(triggers bool) (all []*routine, err error) {
 			return nil, err
 		}
 		ddl := st.AST.(*sqlparser.DDL)
-		r := &routine{Routine: s, in: d, settings: settings, trigger: ddl.TriggerSpec, table: ddl.Table.Name.String(), procedure: ddl.ProcedureSpec, parts: st.Parts()}
+		r := &routine{Routine: s, in: d, settings: settings, table: ddl.Table.Name.String(), parts: st.Parts()}
+		if spec := ddl.TriggerSpec; spec != nil {
+			r.trigger = &sqlparser.TriggerSpec{Time: spec.Time, Event: spec.Event}
+		} else if spec := ddl.ProcedureSpec; spec != nil {
+			r.procedure = &sqlparser.ProcedureSpec{Params: spec.Params, Characteristics: spec.Characteristics}
+		}
+		d.session.ReleaseStored()
 		if triggers && d.has(d.name, r.table, sql.PrivilegeType_Trigger) || !triggers && (r.showsBody() || r.allows(routinePrivileges...)) {
 			all = append(all, r)
 		}

@@ -56,6 +56,9 @@ func (c *viewCatalog) Relation(ctx *sql.Context, name bind.Name) (bind.Relation,
 	}
 	spec, _, err := c.parseView(found.View)
 	if err != nil {
+		if _, invalid := errors.AsType[invalidView](err); !invalid {
+			c.failure = cmp.Or(c.failure, err)
+		}
 		return bind.Relation{}, err
 	}
 	return bind.Relation{View: bind.ViewOf(spec, found.View.Collations)}, nil
@@ -74,6 +77,7 @@ func (d *database) parseView(view *catalog.View) (*sqlparser.ViewSpec, parse.Par
 
 // bindView binds SELECT * of the view. Nothing is stored of its columns, since they follow those of its tables.
 func (o *object) bindView() (*plan.Statement, error) {
+	defer o.in.session.ReleaseStored()
 	query := &sqlparser.Select{
 		SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}},
 		From:        sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: sqlparser.TableName{Name: sqlparser.NewTableIdent(o.name)}}},
@@ -91,6 +95,7 @@ func (o *object) bindView() (*plan.Statement, error) {
 
 // isUpdatable reports whether a DELETE from the view can be bound.
 func (o *object) isUpdatable() (bool, error) {
+	defer o.in.session.ReleaseStored()
 	names := &viewCatalog{database: o.in}
 	from := sqlparser.TableExprs{&sqlparser.AliasedTableExpr{Expr: sqlparser.TableName{Name: sqlparser.NewTableIdent(o.name)}}}
 	_, err := bind.Statement(o.in.ctx, names, &sqlparser.Delete{TableExprs: from}, bind.Options{Database: o.in.name, Confined: true, Describing: true})
@@ -159,10 +164,13 @@ func viewTableUsage(d *database) (rows []row, _ error) {
 		}
 		spec, _, err := d.parseView(o.View)
 		if err != nil {
-			o.passOverInvalid(err)
+			if err := o.passOverInvalid(err); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		names := tablesNamed(spec.ViewExpr)
+		d.session.ReleaseStored()
 		for _, used := range all {
 			if slices.Contains(names, fold(used.name)) {
 				rows = append(rows, row{theCatalog, d.name, o.name, theCatalog, d.name, used.name})

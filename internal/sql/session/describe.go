@@ -61,8 +61,10 @@ func (h *descriptionHost) Confinement() (database string, inTrigger bool) {
 }
 
 func (h *descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
-	return h.parser.stored(h.process.Context(), text, sqlMode)
+	return h.parser.stored(h.process.Context(), &h.parser.described, text, sqlMode)
 }
+
+func (h *descriptionHost) ReleaseStored() { h.parser.releaseDescribed() }
 
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.
 func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {

@@ -62,7 +62,7 @@ func (s *Session) FinishStatement() {
 	s.memory.keepWrites(writes)
 	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
 	s.memory.oldValueBytes = s.tx.log.variableBytes
-	s.parser.held = nil
+	s.parser.used, s.parser.described = nil, nil
 	s.memory.FinishStatement()
 	s.dropReply()
 }

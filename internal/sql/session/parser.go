@@ -25,9 +25,12 @@ type parser struct {
 	memory  *memoryAccount
 
 	statements *parse.Cache
-	// held has the definitions that are too large for that cache. The running statement pays for each once.
-	held map[storedText]*parse.Statement
+	// The running statement keeps what it has planned or called until it ends, but not what it has only described.
+	used, described heldTrees
 }
+
+// heldTrees has definitions that are too large for the node's cache. A statement pays for each once.
+type heldTrees map[storedText]*parse.Statement
 
 type storedText struct {
 	text    string
@@ -112,9 +115,9 @@ func (p *parser) refuseOtherEncodings(req *request, origin rpc.ID) error {
 }
 
 // stored parses the statement that made a view, a trigger or a procedure, once there is room.
-func (p *parser) stored(ctx context.Context, text, sqlMode string) (*parse.Statement, error) {
+func (p *parser) stored(ctx context.Context, held *heldTrees, text, sqlMode string) (*parse.Statement, error) {
 	key := storedText{text, sql.NewSqlModeFromString(sqlMode).ParserOptions()}
-	if st := p.held[key]; st != nil {
+	if st := (*held)[key]; st != nil {
 		return st, nil
 	} else if p.statements.Has(text, key.options) {
 		return p.statements.Stored(text, key.options)
@@ -129,16 +132,23 @@ func (p *parser) stored(ctx context.Context, text, sqlMode string) (*parse.State
 	if err := p.memory.Hold(ctx, st.Bytes()); err != nil {
 		return nil, err
 	}
-	if p.held == nil {
-		p.held = map[storedText]*parse.Statement{}
+	if *held == nil {
+		*held = heldTrees{}
 	}
-	p.held[key] = st
+	(*held)[key] = st
 	return st, nil
+}
+
+func (p *parser) releaseDescribed() {
+	for _, st := range p.described {
+		p.memory.Release(st.Bytes())
+	}
+	p.described = nil
 }
 
 // definition parses the stored statement that made a view or a procedure.
 func (p *parser) definition(ctx context.Context, text, sqlMode string) (*sqlparser.DDL, error) {
-	st, err := p.stored(ctx, text, sqlMode)
+	st, err := p.stored(ctx, &p.used, text, sqlMode)
 	if err != nil {
 		return nil, err
 	}

@@ -245,6 +245,29 @@ func TestADatabaseKeepsFewDescriptions(t *testing.T) {
 	})
 }
 
+func TestAListingHoldsOneStoredDefinitionAtATime(t *testing.T) {
+	r, root := withTable(t, wire.Config{})
+	const definitions, treeBytes = 10, 1 << 20
+	list := "1 in (" + strings.Repeat("1,", 5_000) + "1)"
+	for n := range definitions {
+		root.must(fmt.Sprintf("create view w%d as select %s x from t", n, list), fmt.Sprintf("create procedure p%d() set @a = %s", n, list))
+	}
+	for _, listing := range []string{"views", "view_table_usage", "columns where table_schema = 'd'", "routines"} {
+		eventually(t, "no memory is taken", func() bool { return r.engine.Stats().WorkBytes == 0 })
+		c := r.dial("root@/d")
+		id, ended := strings.Trim(c.run("select connection_id()"), "()"), make(chan string, 1)
+		go func() {
+			ended <- c.run("select sleep(600 * get_lock(" + id + ", 0 * n)) from (select count(*) n from information_schema." + listing + ") x")
+		}()
+		eventually(t, listing+" has been read", func() bool { return root.run("select is_free_lock("+id+")") == "(0)" })
+		if held := r.engine.Stats().WorkBytes; held > definitions*treeBytes*2/3 {
+			t.Errorf("reading %s took %d MiB", listing, held>>20)
+		}
+		root.must("kill query " + id)
+		<-ended
+	}
+}
+
 func TestJSONTableRefusesADocumentThatIsTooDeep(t *testing.T) {
 	_, c := withTable(t, wire.Config{})
 	const query = "select json_depth(j) from json_table(concat(repeat('[', %d), repeat(']', %[1]d)), '$' columns (j json path '$')) d"
