@@ -4,3 +4,5 @@ A list of 16 MB took a node to 2 GiB as a packet's second statement, or as the f
 for an error message, and abridging parsed two rows of any width before asking. Semicolons before a statement also hid it from the estimate.
 
 Now a second statement is found by its first token, abridging asks for room, and the estimate sees the tokens that the parser will. The test is `TestNoPartOfAPacketIsParsedWithoutRoom`.
+
+The node that an `INSERT` was forwarded to still abridged it without asking. It now asks too. The test is `TestTheFirstRowsOfAForwardedInsertWaitForRoom`.

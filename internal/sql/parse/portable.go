@@ -98,11 +98,13 @@ func (s *Statement) EncodedBytes() int {
 }
 
 // Decode is the inverse of Append.
-func Decode(data []byte) (*Statement, error) { return decode(data, parseOne) }
+func Decode(data []byte) (*Statement, error) {
+	return decode(data, func(int64) error { return nil }, parseOne)
+}
 
 // Decode is the package's Decode. Before it parses anything, it passes the statement's TreeBytes to afford.
 func (c *Cache) Decode(data []byte, afford func(bytes int64) error) (*Statement, error) {
-	return decode(data, func(text string, from origin) (*Statement, error) {
+	return decode(data, afford, func(text string, from origin) (*Statement, error) {
 		cacheable := from&(prepared|forShare) == prepared
 		if cacheable && len(text) <= maxCachedBytes {
 			if s, _ := c.known.Get(cacheKey{text, from.options()}); s != nil {
@@ -118,29 +120,37 @@ func (c *Cache) Decode(data []byte, afford func(bytes int64) error) (*Statement,
 	})
 }
 
-func decode(data []byte, parse func(string, origin) (*Statement, error)) (*Statement, error) {
+func decode(data []byte, afford func(int64) error, parse func(string, origin) (*Statement, error)) (*Statement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("a statement is missing")
 	}
 	from, data := origin(data[0]), data[1:]
 	if from&hasDatabase == 0 {
-		return decodeText(string(data), from, parse)
+		return decodeText(string(data), from, afford, parse)
 	}
 	length, n := binary.Uvarint(data)
 	if n <= 0 || length > uint64(len(data)-n) {
 		return nil, errors.New("a statement's database is cut short")
 	}
 	database, text := data[n:][:length], data[n:][length:]
-	s, err := decodeText(string(text), from&^hasDatabase, parse)
+	s, err := decodeText(string(text), from&^hasDatabase, afford, parse)
 	if err != nil {
 		return nil, err
 	}
 	return s.InDatabase(string(database)), nil
 }
 
-func decodeText(text string, from origin, parse func(string, origin) (*Statement, error)) (*Statement, error) {
+func decodeText(text string, from origin, afford func(int64) error, parse func(string, origin) (*Statement, error)) (*Statement, error) {
 	if from&prepared == 0 {
-		if s, rest := Abridge(text, from.options()); s != nil && rest == "" {
+		var err error
+		hasRoom := func(beginning string) bool {
+			err = afford(TreeBytes(beginning, from.options()))
+			return err == nil
+		}
+		s, rest := AbridgeIf(text, from.options(), hasRoom)
+		if err != nil {
+			return nil, err
+		} else if s != nil && rest == "" {
 			return s, nil
 		}
 	}
