@@ -180,3 +180,14 @@ func TestReadersOfSeveralImagesTakeTurns(t *testing.T) {
 		}
 	}
 }
+
+// A database keeps all its triggers parsed, so they must fit in working memory together.
+func TestADatabasesTriggersMustFitInMemory(t *testing.T) {
+	c := newRig(t, nil).dial("b", "root@/d")
+	create := func(name string) string {
+		return "create trigger " + name + " before delete on t for each row set @a = 1 in (" + strings.Repeat("1,", 80_000) + "1)"
+	}
+	c.must(create("g1"), create("g2"))
+	c.expect("error 3170", create("g3"))
+	c.must("drop trigger g1", "create trigger small before insert on t for each row set @a = 1")
+}

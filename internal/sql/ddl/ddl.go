@@ -48,6 +48,8 @@ type Host interface {
 	Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error)
 	// Insert runs an INSERT that has the placeholders and variables of the running statement.
 	Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error)
+	// WorkBytes returns the size of the node's working memory.
+	WorkBytes() int64
 }
 
 // runner runs one statement. Like the binder's, its methods fail by panicking with a failure,

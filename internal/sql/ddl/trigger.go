@@ -32,6 +32,7 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		r.failUnless(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
 		return
 	}
+	r.checkTriggersFit(all)
 	check(c.db.UseForWrite(r.ctx, table.Name))
 	stored, _ := c.checkedRoutine(named, func(final *sqlparser.DDL) []plan.Privilege { return c.checkTrigger(final.TriggerSpec, t.Schema()) })
 	at := len(all)
@@ -47,6 +48,17 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 		}
 	}
 	check(c.db.SetTriggers(r.ctx, slices.Insert(slices.Clone(all), at, &storage.Trigger{Routine: stored, Table: table.Name})))
+}
+
+// checkTriggersFit bounds what a database keeps parsed for as long as it is open, with the trigger that is being created.
+func (r *runner) checkTriggersFit(existing []*storage.Trigger) {
+	bytes := r.st.Bytes()
+	for _, t := range existing {
+		bytes += t.TreeBytes
+	}
+	if bytes > r.host.WorkBytes() {
+		fail(sqlerr.OutOfMemory.New("Out of memory; this database's triggers would not fit in the node's working memory together. Drop some, or raise --memory"))
+	}
 }
 
 func triggerNamed(all []*storage.Trigger, named string) int {

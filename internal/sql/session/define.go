@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -30,8 +31,11 @@ type definitionHost struct {
 	planner   *planner
 	queries   *queryRunner
 
-	catalog *tenant.Catalog
+	catalog    *tenant.Catalog
+	workMemory *workmem.Pool
 }
+
+func (h *definitionHost) WorkBytes() int64 { return h.workMemory.Bytes() }
 
 // define runs a statement that defines something.
 func (h *definitionHost) define(ctx *sql.Context, req *request, out *output) error {

@@ -112,7 +112,7 @@ func (e *Engine) addStatementParts(s *Session) {
 	s.definitions = &definitionHost{
 		state: s.BaseSession, process: s.process, access: s.access, run: s.run, tx: s.tx, databases: s.databases, planner: s.planner,
 		queries: s.queries,
-		catalog: e.catalog,
+		catalog: e.catalog, workMemory: e.workMemory,
 	}
 	s.descriptions = &descriptionHost{
 		state: s.BaseSession, process: s.process, access: s.access, memory: s.memory, run: s.run, waits: s.waits, tx: s.tx,

@@ -24,6 +24,8 @@ type Trigger struct {
 	// Unparsable is the error for a stored text that does not parse, which earlier builds could leave.
 	// Such a trigger stops writes to its own table until it is dropped, and nothing else.
 	Unparsable error
+	// TreeBytes estimates the memory of TriggerSpec.
+	TreeBytes int64
 }
 
 // triggerList is a database's triggers, decoded. Planning any write asks for them all.
@@ -64,24 +66,24 @@ func parserOptions(sqlMode string) sqlparser.ParserOptions {
 }
 
 // parseDefinition parses the stored text of a view or a trigger.
-func parseDefinition(text, sqlMode string) (*sqlparser.DDL, error) {
+func parseDefinition(text, sqlMode string) (_ *sqlparser.DDL, treeBytes int64, _ error) {
 	st, err := parse.ParseOne(text, parserOptions(sqlMode))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	ddl, ok := st.AST.(*sqlparser.DDL)
 	if !ok || ddl.TriggerSpec == nil && ddl.ViewSpec == nil {
-		return nil, sqlerr.Syntax.New("The text defines no view or trigger")
+		return nil, 0, sqlerr.Syntax.New("The text defines no view or trigger")
 	}
-	return ddl, nil
+	return ddl, st.Bytes(), nil
 }
 
 var errUnparsableTrigger = sqlerr.Code{Number: 1602, State: "HY000"}
 
 func parseTrigger(r catalog.Routine) *Trigger {
-	ddl, err := parseDefinition(r.Create, r.SQLMode)
+	ddl, treeBytes, err := parseDefinition(r.Create, r.SQLMode)
 	if err == nil {
-		return &Trigger{Routine: r, TriggerSpec: ddl.TriggerSpec, Table: ddl.Table.Name.String(), Privileges: TriggerPrivileges(ddl.TriggerSpec)}
+		return &Trigger{Routine: r, TriggerSpec: ddl.TriggerSpec, Table: ddl.Table.Name.String(), Privileges: TriggerPrivileges(ddl.TriggerSpec), TreeBytes: treeBytes}
 	}
 	table := parse.TriggerTable(r.Create, parserOptions(r.SQLMode))
 	return &Trigger{Routine: r, Table: table, Unparsable: errUnparsableTrigger.New(

@@ -175,7 +175,7 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 		v.problem("%v", err)
 	}
 	if err == nil && e.View != nil {
-		if _, err := parseDefinition(e.View.Create, e.View.SQLMode); err != nil {
+		if _, _, err := parseDefinition(e.View.Create, e.View.SQLMode); err != nil {
 			v.problem("The stored text of view %s does not parse; run DROP VIEW %s, and create it again (%v)", e.View.Name, quoteName(e.View.Name), err)
 		}
 	}

@@ -55,6 +55,9 @@ func NewPool(bytes int64) *Pool {
 	return &Pool{bytes: bytes, room: semaphore.NewWeighted(bytes), accounts: map[*Account]time.Time{}}
 }
 
+// Bytes returns the size of the budget.
+func (p *Pool) Bytes() int64 { return p.bytes }
+
 // Used returns how much of the budget is taken.
 func (p *Pool) Used() (bytes int64) {
 	p.mu.Lock()
