@@ -15,3 +15,5 @@ The tests are `sql/session` TestACachedPlanDoesNotShowATableThatNeverBecomesDura
 
 **The cost.** A read of a value that is being committed waits for the rest of that commit's trip to the store. On a row that changes all the time, that is nearly every read of the changing column.
 In an outage such a read waits, and fails with 50004 after `varve_store_timeout`. Other cached reads go on under the lease with no wait, which the first test checks.
+
+In [the main benchmark](../../docs/performance.md#durable-reads), whose reads favour the rows that it writes most, the p99 of reads rose from about 2 ms to 122-135 ms, and their p50 from 0.6 to 0.8 ms.
