@@ -16,4 +16,4 @@ Older pages use [the names that things had then](layout.md#old-names).
 | the code | [its layout and words](layout.md), [reading the documents without it](reading-the-documents.md) |
 | testing | [model checking](model-checking.md), [the simulation](simulation.md), [differential testing](differential-testing.md), [fuzzing the planner](fuzzing-the-planner.md), [sweeping the functions](sweep.md), [other people's tests](other-peoples-tests.md), [checking the promises from outside](outside-check.md), [attacks](attacks.md), [a hostile review of jobs and locks](review-of-jobs.md), [logins, accounts and settings](accounts.md) |
 
-`patches/` keeps code that was measured and not chosen.
+[`bugs/`](bugs/README.md) has a page for each bug that was fixed. `patches/` keeps code that was measured and not chosen.

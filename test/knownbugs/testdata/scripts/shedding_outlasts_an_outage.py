@@ -8,7 +8,7 @@ from lib_cluster import *
 RATE = 600
 store = Store("50ms-200ms")
 node = Node("n1", *(["--queue-hot-rows"] if "queue" in sys.argv else []), memory="2GiB", env={"GOMAXPROCS": "1"}).ready()
-bench = spawn("bench", "bench", "--server", "127.0.0.1:%d" % node.port, "--workload", "one-row", "--rate", str(RATE), "--reads", "100",
+bench = spawn("bench", "bench", "--server", "127.0.0.1:%d" % node.port, "--provisional-reads", "--workload", "one-row", "--rate", str(RATE), "--reads", "100",
               "--photos", "20000", "--accounts", "5000", "--images", "0", "--duration", "90s", "--interval", "3s", log=subprocess.PIPE)
 rates = (int(m[1]) for line in bench.stdout if (m := re.search(rb"(\d+) commits/s", line)))
 

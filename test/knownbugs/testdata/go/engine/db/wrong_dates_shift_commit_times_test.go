@@ -1,43 +1,59 @@
 package db_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
 // docs/history.md: "If the nodes' clocks are right, a restore is exact." Here the node's clock is right throughout.
-// For two seconds its requests reach a server of the store whose Date is 30 s ahead.
-func TestKnownBugARestoreIsExactAfterAFewWrongDates(t *testing.T) {
-	for name, idle := range map[string]time.Duration{"busy": 0, "idle": 15 * time.Minute} {
-		t.Run(name, func(t *testing.T) {
-			withClocks(t, func(s timed) {
-				s.commitWithin(0)
-				time.Sleep(idle)
-				s.store.Set(30*time.Second, 0)
-				for range 10 {
-					s.Commit(s.t.Context(), kv.Batch{}) // which it may refuse
-					time.Sleep(200 * time.Millisecond)
+// The store's dates are ahead for a minute, from the node's start or from the end of an idle spell.
+func TestKnownBugARestoreIsExactThoughTheStoresDatesStayWrong(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		idle, ahead time.Duration
+	}{
+		{"after an idle spell", 15 * time.Minute, 30 * time.Second},
+		{"from the start", 0, 30 * time.Second},
+		{"slightly, from the start", 0, 700 * time.Millisecond},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := timed{source: &source{t: t}, store: clock.NewFaulty(clock.Runtime())}
+				s.bucket = simstore.NewMemory()
+				if c.idle == 0 {
+					s.store.Set(c.ahead, 0)
+				}
+				s = s.takeOver(base.NewDatabaseID())
+				if c.idle > 0 {
+					s.commitWithin(0)
+					time.Sleep(c.idle)
+					s.store.Set(c.ahead, 0)
+				}
+				wrong, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				for wrong.Err() == nil {
+					s.Commit(wrong, kv.Batch{}) // which it may refuse
+					time.Sleep(70 * time.Millisecond)
 				}
 				s.store.Set(0, 0)
-				for range 25 {
-					s.Commit(s.t.Context(), kv.Batch{})
-					time.Sleep(200 * time.Millisecond)
-				}
 
-				commit := s.set(s.DB, "k", kv.NewValue([]byte("acknowledged")))
-				t.Logf("five seconds after the last wrong date, a commit is stamped %v ahead", time.Until(commit.Time.Time()))
-				time.Sleep(5 * time.Second)
+				s.set(s.DB, "k", kv.NewValue([]byte("acknowledged")))
+				time.Sleep(250 * time.Millisecond)
 				at := base.TimestampOf(time.Now())
 				time.Sleep(time.Minute)
 				id, err := s.restore(at)
 				s.ok(err)
-				if got := s.value(dbtest.OpenIn(s.t, s.env, id, db.Options{}).Snapshot, "k"); got == nil || string(got.Data()) != "acknowledged" {
-					s.t.Errorf("a restore to five seconds after the commit was acknowledged lacks it")
+				if got := s.value(dbtest.OpenIn(t, s.env, id, db.Options{}).Snapshot, "k"); string(got.Data()) != "acknowledged" {
+					t.Error("a restore to 250 ms after a commit was acknowledged lacks it")
 				}
 			})
 		})
