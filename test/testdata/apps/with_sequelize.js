@@ -41,7 +41,7 @@ test('models are created, and read back', async () => {
     [['photographerId', 'photographers']]);
 
   const ann = await Photographer.create({ name: 'Ann', photos: [{}, { takenAt: new Date(1234) }] }, { include: Photo });
-  const photos = await ann.getPhotos({ order: ['id'] });
+  const photos = await ann.getPhotos({ order: ['takenAt'] }); // not by id: Sequelize inserts the two at once, on two connections
   assert.deepEqual(photos.map((p) => [p.visible, p.views, p.takenAt]), [[true, 0, null], [true, 0, new Date(1234)]]);
   await assert.rejects(Photographer.create({ name: 'Ann' }), UniqueConstraintError);
   await assert.rejects(Photo.create({ photographerId: 999 }), ForeignKeyConstraintError);
