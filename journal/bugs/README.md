@@ -162,11 +162,13 @@ The bugs that are still open are in [the README](../../README.md#known-issues).
 - [The test of a node that cannot tell the time failed on an overloaded machine](test-of-a-disputed-clock-failed-under-load.md)
 - [The test of a pin that follows a collection failed now and then](test-of-a-late-pin-fails-now-and-then.md)
 - [The test of who is turned away from a hot row failed now and then](test-of-load-shedding-fails-now-and-then.md)
+- [The test with Sequelize failed now and then](test-with-sequelize-failed-now-and-then.md)
 - [The text of a very long decimal literal was wider than its type said](a-long-decimal-was-wider-than-its-type.md)
 - [The Unicode collations gave each character exactly one weight](unicode-collations-weighed-one-character-at-a-time.md)
 - [Two nodes that forwarded large statements to each other deadlocked for ever](nodes-that-forwarded-large-statements-to-each-other-deadlocked.md)
 - [Two releases shared an index on an expression that they compute differently](the-releases-disagreed-on-a-shared-index.md)
 - [Two seconds of wrong `Date` headers made later restores lose acknowledged commits](wrong-dates-outvoted-a-right-clock.md)
+- [Under autocommit, a procedure could read only four past moments](a-procedure-could-read-only-four-past-moments.md)
 - [Unfinished HTTP requests used up a node's memory](unfinished-http-requests-used-up-memory.md)
 - [UUID_SHORT() gave the same numbers on different nodes](uuid-short-repeated-across-nodes.md)
 - [`varve check` called a sound database of release 0.1.0 damaged](check-calls-an-old-index-damaged.md)
