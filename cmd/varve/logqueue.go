@@ -9,6 +9,7 @@ import (
 
 const (
 	logStallLimit = 250 * time.Millisecond
+	logFlushLimit = 2 * time.Second
 	logQueueBytes = 1 << 20
 )
 
@@ -52,6 +53,19 @@ func (q *logQueue) Write(line []byte) (int, error) {
 		q.mu.Unlock()
 	}
 	return len(line), nil
+}
+
+// flush gives a log that has fallen behind a last chance to catch up, before the process exits.
+func (q *logQueue) flush() {
+	q.mu.Lock()
+	drained := q.drained
+	q.mu.Unlock()
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-time.After(logFlushLimit):
+		}
+	}
 }
 
 func (q *logQueue) drain() {

@@ -33,3 +33,22 @@ func TestALogThatIsNotReadHoldsNothingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestALogThatHasFallenBehindGetsItsLastLinesBeforeAnExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := io.Pipe()
+		q, read := newLogQueue(w), make(chan []byte)
+		fmt.Fprintln(q, "stopping")
+		fmt.Fprintln(q, "stopped")
+		q.flush() // which must return though nobody reads
+		time.AfterFunc(logFlushLimit/2, func() {
+			lines, _ := io.ReadAll(r)
+			read <- lines
+		})
+		q.flush()
+		w.Close()
+		if got := string(<-read); got != "stopping\nstopped\n" {
+			t.Errorf("the log has %q", got)
+		}
+	})
+}

@@ -112,7 +112,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	}
 	cfg := options.Config
 	cfg.RootPassword = os.Getenv(rootPasswordVariable)
-	if cfg.Logger, err = options.newLogger(); err != nil {
+	log := newLogQueue(os.Stderr)
+	defer log.flush()
+	if cfg.Logger, err = options.newLogger(log); err != nil {
 		return err
 	}
 	slog.SetDefault(cfg.Logger)
@@ -148,8 +150,8 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	return nil
 }
 
-func (o serveOptions) newLogger() (*slog.Logger, error) {
-	settings, out := &slog.HandlerOptions{Level: o.logLevel}, newLogQueue(os.Stderr)
+func (o serveOptions) newLogger(out *logQueue) (*slog.Logger, error) {
+	settings := &slog.HandlerOptions{Level: o.logLevel}
 	var logger *slog.Logger
 	switch o.logFormat {
 	case "text":

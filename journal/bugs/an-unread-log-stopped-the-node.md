@@ -6,3 +6,6 @@ A writer now waits 250 ms at most for its line, so a crash still loses none from
 up. Up to 1 MiB is queued meanwhile, and the rest is dropped and counted.
 
 Test: `TestALogThatIsNotReadHoldsNothingUp`.
+
+At first a node exited with lines still queued, so a reader that was only a moment late lost the last of them. The node now waits for it for up to 2 s.
+A crash still loses what is queued. Test: `TestALogThatHasFallenBehindGetsItsLastLinesBeforeAnExit`.
