@@ -153,3 +153,22 @@ func (l *watchedLog) Write(line []byte) (int, error) {
 	}
 	return len(line), nil
 }
+
+func TestADrainOutlastsADisputeOfTheClock(t *testing.T) {
+	r, clocks := newTimedRig(t)
+	root, direct := r.dial("a", "root@/"), r.dial("timed", "root@/d")
+	draining := func() bool { return strings.Contains(root.run("call varve.nodes()"), "(timed draining ") }
+	clocks.store.Set(30*24*time.Hour, 0)
+	eventually(t, "the node stands down", func() bool {
+		direct.run("update t set v = v + 1")
+		return draining()
+	})
+	eventually(t, "it is drained", func() bool { return !strings.HasPrefix(root.run("call varve.drain('timed')"), "error") })
+	clocks.store.Set(0, 0)
+	eventually(t, "the dispute is over", func() bool {
+		_, metrics := r.fetch("timed", "/metrics")
+		return strings.Contains(metrics, "\nvarve_clock_disputed 0\n")
+	})
+	time.Sleep(time.Second) // in which it resumes
+	root.expect("error 1105", "call varve.move('d', 'timed')")
+}

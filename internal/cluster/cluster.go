@@ -75,6 +75,7 @@ type Cluster struct {
 	stop    context.CancelFunc // under mu
 	workers sync.WaitGroup
 
+	drained      atomic.Bool // by an operator
 	standingDown atomic.Bool // it cannot commit, so a move does not wait for its statements
 
 	mu       sync.Mutex

@@ -64,6 +64,7 @@ func (c *Cluster) serveMoves() {
 	})
 	release.Serve(c.Peers, c.leaveTo)
 	drain.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, draining bool) (struct{}, error) {
+		c.drained.Store(draining)
 		if !draining {
 			c.setDraining(false)
 			return struct{}{}, nil
@@ -189,11 +190,10 @@ func (c *Cluster) leave(warmLimit time.Duration) {
 }
 
 // StandDown hands this node's databases to others at once, since it cannot commit. The node
-// takes none until resume is called, nor afterwards if an operator had drained it.
+// takes none until resume is called, nor afterwards if an operator has drained it.
 func (c *Cluster) StandDown() (resume func()) {
-	self, _ := c.Directory.Member(c.self)
 	c.LeaveAtOnce()
-	return func() { c.setDraining(self.Draining) }
+	return func() { c.Directory.Announce(func(n *placement.Node) { n.Draining = c.drained.Load() }) }
 }
 
 // LeaveAtOnce is Leave for a node that has stood down. It waits for neither caches nor statements.
