@@ -71,6 +71,10 @@ const (
 	StayEnds
 	// Pings has both ends of a multiplexed connection send pings on it, and expect them. It stores nothing.
 	Pings
+	// HandoverGrace lets a release manifest ask the next owner to wait before it grants locks, in a field that earlier builds only clear.
+	HandoverGrace
+	// ClientCapabilities adds, to the sessions that nodes forward, how the client reads results. Earlier builds ignore that. It stores nothing.
+	ClientCapabilities
 
 	end
 )
@@ -110,6 +114,8 @@ var features = [end]Feature{
 	WholeStrings:       {Release: "0.2.0", Summary: "indexes whose keys follow the Unicode collations in full"},
 	StayEnds:           {Release: "0.2.0", Summary: "shared logs in which a lost segment shuts only the databases that had commits in it"},
 	Pings:              {Release: "0.2.0", Summary: "forwarding connections that are closed when they fall silent (already in force)"},
+	HandoverGrace:      {Release: "0.2.0", Summary: "locks that stay exclusive across a planned move (already in force)"},
+	ClientCapabilities: {Release: "0.2.0", Summary: "forwarded calls that respect how their client reads results (already in force)"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.
