@@ -95,7 +95,8 @@ func (a *Attempt) judgePeer(in *Incumbent) Step {
 	case standing.Health == rpc.Gone && a.Retakes(in.Name()) == 0:
 		// A firewall that resets connections looks the same. So a peer that has to be replaced twice needs witnesses.
 		return Take
-	case standing.unwitnessable():
+	case standing.unwitnessable() && a.Retakes(in.Name()) == 0:
+		// A peer that has taken the database back is alive, so it is this node that is cut off.
 		return a.takeAfterPause(in)
 	case in.Witnessed == Unasked:
 		return PollWitnesses
