@@ -36,6 +36,7 @@ The bugs that are still open are in [the README](../../README.md#known-issues).
 - [A node held the results of forwarded statements outside any budget](a-forwarding-node-held-unread-results-uncounted.md)
 - [A node that could not tell the time tried only once to give its databases up](a-node-with-a-disputed-clock-kept-its-databases.md)
 - [A node that took no new connections stopped every database of the cluster](a-node-that-took-no-new-connections-stopped-the-cluster.md)
+- [A node that was drained while its clock was disputed took databases again once the clock was mended](the-end-of-a-clock-dispute-undid-a-drain.md)
 - [A node whose log was not being read served no database that it was given](an-unread-log-stopped-the-node.md)
 - [A note, or another statement's warning, set off a `SQLWARNING` handler](a-note-set-off-a-warning-handler.md)
 - [A parameter that was sent as a date or a time became a string, and one sent as JSON became bytes](a-date-parameter-became-a-string.md)
