@@ -101,8 +101,16 @@ func (w *tableWriter) resolve(ref *reference, toParent bool) error {
 	}
 	if ref.theirs != nil {
 		ref.other = other
-		ref.index, ref.order = other.layout.indexOn(ref.theirs)
-		if ref.index == nil {
+		searched := other.layout
+		if toParent { // it may have been repaired before it had children, whereas a table that gains a parent is rebuilt
+			if searched, err = other.maintainedLayout(); err != nil {
+				return err
+			}
+		}
+		ref.index, ref.order = searched.indexOn(ref.theirs)
+		if ref.index == nil && searched != other.layout {
+			return errStale(other.Table)
+		} else if ref.index == nil {
 			return sqlerr.MissingIndex.New("Missing index for constraint '%s' in table '%s'", ref.Name, name)
 		}
 	}

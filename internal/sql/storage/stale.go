@@ -118,6 +118,14 @@ func (t *Table) repairLayout() (*layout, error) {
 	return l.withoutForeignIndexes()
 }
 
+// maintainedLayout returns the table's layout without the indexes that a repair may have neglected.
+func (t *Table) maintainedLayout() (*layout, error) {
+	if t.db.expressionVersion() < latestExpressions {
+		return t.layout, nil
+	}
+	return t.layout.withoutForeignIndexes()
+}
+
 // hasForeignUniqueKey reports whether a stale table has a unique key whose stored values may not be this release's.
 func (l *layout) hasForeignUniqueKey() bool {
 	isComputed := func(p part) bool { return l.schema[p.ordinal].Generated != nil }

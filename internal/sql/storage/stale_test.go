@@ -180,3 +180,21 @@ func TestThePastOfARebuiltTableCanBeRead(t *testing.T) {
 		})
 	}
 }
+
+func TestANewForeignKeyDoesNotSearchANeglectedIndex(t *testing.T) {
+	for keys, want := range map[string][2]string{
+		"key (a, g)":          {"error 1235", "error 1235"},
+		"key (a, g), key (a)": {"error 1452", "ok 1"},
+	} {
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, a int, s varchar(9), g int as (length(s)) virtual, "+keys+")",
+			"insert into t (id, a, s) values (1, 10, '7')")
+		f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[3].Generated = 0, "(`s`)" })
+		f.exec("update t set a = 11 where id = 1", "create table child (a int, foreign key (a) references t (a))")
+		f.expect("insert into child values (10)", want[0])
+		f.expect("insert into child values (11)", want[1])
+		f.exec("alter table t comment ''", "insert into child values (11)")
+		f.expect("insert into child values (10)", "error 1452")
+		f.verify()
+	}
+}
