@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -197,4 +199,29 @@ func TestANewForeignKeyDoesNotSearchANeglectedIndex(t *testing.T) {
 		f.expect("insert into child values (10)", "error 1452")
 		f.verify()
 	}
+}
+
+// The other release may yet read an index after a rollback, and a foreign key may search it.
+func TestAStaleTableIsNotRepairedWhileItsIndexesMayBeUsed(t *testing.T) {
+	f, _ := newFixtureAt(t, version.OwnPlanner-1)
+	f.exec("create table t (id int primary key, a int, s varchar(9), g int as (length(s)) virtual, key (a, g))",
+		"insert into t (id, a, s) values (1, 10, '7')")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[3].Generated = 0, "(`a` / 3)" })
+	env := dbtest.NewEnv(t, f.bucket)
+	env.Version = new(version.Gate)
+	env.Version.Raise(version.OwnPlanner - 1)
+	f.engine, _ = sqltest.NewEngineIn(t, env)
+	f.client = f.connect()
+	refused := func() {
+		t.Helper()
+		f.expect("insert into t (id) values (2)", "error 1235")
+		f.expect("update t set s = '8' where id = 1", "error 1235")
+		f.expect("delete from t where id = 1", "error 1235")
+	}
+	refused()
+	f.exec("create table child (a int, foreign key (a) references t (a))")
+	env.Version.Raise(version.Latest)
+	refused()
+	f.exec("drop table child")
+	f.expect("delete from t where id = 1", "ok 1")
 }
