@@ -164,6 +164,7 @@ The bugs that are still open are in [the README](../../README.md#known-issues).
 - [The test of a pin that follows a collection failed now and then](test-of-a-late-pin-fails-now-and-then.md)
 - [The test of who is turned away from a hot row failed now and then](test-of-load-shedding-fails-now-and-then.md)
 - [The test with Sequelize failed now and then](test-with-sequelize-failed-now-and-then.md)
+- [The tests of the cluster starved each other under the race detector](tests-of-the-cluster-starved-each-other.md)
 - [The text of a very long decimal literal was wider than its type said](a-long-decimal-was-wider-than-its-type.md)
 - [The Unicode collations gave each character exactly one weight](unicode-collations-weighed-one-character-at-a-time.md)
 - [Two nodes that forwarded large statements to each other deadlocked for ever](nodes-that-forwarded-large-statements-to-each-other-deadlocked.md)
