@@ -1,7 +1,7 @@
 # Bugs that were fixed
 
 One page for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The bugs that are still open are in [the README](../../README.md#known-issues).
+The bugs that are still open are in [the known issues](../../docs/known-issues.md).
 
 - [`'refunded' IN (state, 'all')` was true of every row](a-constant-was-in-every-list-with-an-enum.md)
 - [@@last_insert_id was always 0](last-insert-id-variable-was-always-zero.md)

@@ -1,4 +1,4 @@
-// Package knownbugs holds a reproduction of each bug in the README's known issues, and requires each to fail.
+// Package knownbugs holds a reproduction of each bug in docs/known-issues.md, and requires each to fail.
 // "make known-bugs" runs them.
 //
 // A reproduction asserts the right behaviour. Its place under testdata marks it as expected to fail, and says how it is run:
@@ -8,5 +8,5 @@
 //	scripts/NAME.py          a script that starts real processes; it exits with 1 if the bug shows, and with 2 if it cannot tell
 //
 // When a bug is fixed, its reproduction passes, and so the test here fails. Then move the case
-// to the tests of its subject, and take the bug out of the README.
+// to the tests of its subject, and take the bug off that page.
 package knownbugs

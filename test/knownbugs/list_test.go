@@ -26,13 +26,13 @@ func reproductions(t *testing.T) (paths []string) {
 
 // The test of the documents' links checks the converse.
 func TestEveryReproductionIsAKnownIssue(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, path := range reproductions(t) {
-		if !strings.Contains(string(readme), "(test/knownbugs/"+path+")") {
-			t.Errorf("the README's known issues do not link to %s", path)
+		if !strings.Contains(string(page), "(../test/knownbugs/"+path+")") {
+			t.Errorf("docs/known-issues.md does not link to %s", path)
 		}
 	}
 }

@@ -121,6 +121,9 @@ const (
 	// StoreContests adds the peer service by which a node that is joining tells the cluster's store from a copy of it. It stores nothing.
 	StoreContests
 
+	// Release030 is every stored format and message that release 0.3.0 adds.
+	Release030
+
 	end
 )
 
@@ -187,6 +190,8 @@ var features = [end]Feature{
 	DecodedLiterals: {Release: "0.2.0", Summary: "computed values that read a literal of bytes in the character set of a column (already in force)", ChangesExpressions: true},
 
 	StoreContests: {Release: "0.2.0", Summary: "refusal of a node whose store is a copy of the cluster's (already in force)"},
+
+	Release030: {Release: "0.3.0", Summary: "the formats and messages of release 0.3.0"},
 }
 
 // This build can serve a store at any cluster version from Oldest to Latest.
