@@ -151,18 +151,6 @@ func TestASessionThatAnEarlierBuildForwardedFindsOnlyItsOwnAccount(t *testing.T)
 	}
 }
 
-func TestWhichAccountsEarlierBuildsMistake(t *testing.T) {
-	s := newStore(t)
-	s.run("create user a@'%', a@'127.0.0.1', a@'10.%', b@localhost, b@'127.0.0.1', c@'127.0.0.1'")
-	for login, want := range map[[2]string]bool{
-		{"a", "127.0.0.1"}: true, {"a", "10.0.0.1"}: false, {"a", "11.0.0.1"}: false, {"b", "127.0.0.1"}: false, {"c", "127.0.0.1"}: false,
-	} {
-		if got := s.logIn(login[0], login[1]).MistakenByEarlierBuilds(); got != want {
-			t.Errorf("%v: got %v", login, got)
-		}
-	}
-}
-
 func TestMatch(t *testing.T) {
 	s := newStore(t)
 	s.run("create user u@'%', u@'10.%', ''@'10.%', ''@'10.1.%', u@'FE80::%', u@'1*', u@'[1]%'")

@@ -110,13 +110,3 @@ func (p *Principal) identifyClient() Identity {
 	}
 	return IdentityOf(user)
 }
-
-// MistakenByEarlierBuilds reports whether a node that knows no identities would run the session as another account.
-// Such a node takes app@'127.0.0.1' for app@'%', if there are both.
-func (p *Principal) MistakenByEarlierBuilds() bool {
-	own, tables := p.Identity(), p.source.Grants()
-	accounts := tables.Reader()
-	defer accounts.Close()
-	taken := tables.GetUser(accounts, p.client.User, p.client.Address, false)
-	return taken != nil && IdentityOf(taken) != own
-}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/codec"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
 )
@@ -22,7 +21,7 @@ import (
 const (
 	service                                      = "session/2"
 	interrupt rpc.Method[interruption, struct{}] = "interrupt/1"
-	// abandon kills the session of a link, and answers whether there was one. It needs version.AbandonedLinks.
+	// abandon kills the session of a link, and answers whether there was one.
 	abandon rpc.Method[linkID, bool] = "abandon/1"
 
 	filePieceBytes = 64 << 10
@@ -36,10 +35,10 @@ const (
 // connected to has checked its password; the other checks its privileges.
 type Identity struct {
 	Client     sql.Client
-	Account    account.Identity `json:",omitzero"` // from version.AccountIdentities on; an earlier build ignores it
+	Account    account.Identity `json:",omitzero"`
 	Connection uint32
 	Address    string
-	Link       linkID `json:",omitempty"` // Dial sets it; an earlier build neither sends nor reads it
+	Link       linkID `json:",omitempty"` // Dial sets it
 }
 
 // linkID tells a link from all others, even those of the same connection. It is random.
@@ -48,7 +47,7 @@ type linkID string
 // interruption names a statement by its place on its link.
 type interruption struct {
 	Connection uint32
-	Request    uint64 `json:"Order"` // the name that release 0.1.0 sends
+	Request    uint64 `json:"Order"`
 }
 
 // Link is a session's connection to its remote session on another node.
@@ -165,10 +164,6 @@ func (l *Link) Abandon(ctx context.Context) (ended bool) {
 }
 
 func (l *Link) abandonOnce(ctx context.Context) (ended bool, err error) {
-	if !l.Peer().Supports(version.AbandonedLinks) { // an interruption is all that it knows, and that stops no commit
-		_, err = interrupt.Call(ctx, l.peers, l.Peer(), interruption{l.connection, l.requests})
-		return false, err
-	}
 	found, err := abandon.Call(ctx, l.peers, l.Peer(), l.id)
 	// A link that the other node does not have may still be on its way there, unless an earlier request has been answered.
 	return err == nil && (found || l.requests > 1), err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/txn"
@@ -31,9 +30,6 @@ func (r *Refusal) Error() string { return r.Why.Error() }
 // AwaitMemory calls wait, which gets memory for the next request and reports any waiting
 // with base.Stall. The other node may end that with txn.ErrHoldingUp.
 func (l *Link) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
-	if !l.Peer().Supports(version.MemoryWaits) {
-		return wait(ctx)
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	return wait(base.WithStallObserver(ctx, &announcedWait{link: l, cancel: cancel}))
@@ -116,7 +112,7 @@ func (in *Inbound) decline(why error, unreadBytes int) error {
 }
 
 func (in *Inbound) sendRefusal(why error, unreadBytes int) error {
-	if !in.Peer().Supports(version.MemoryWaits) || in.server.closing.Err() != nil || in.conn.Discard(unreadBytes) != nil {
+	if in.server.closing.Err() != nil || in.conn.Discard(unreadBytes) != nil {
 		in.sayGoodbye()
 		return why
 	}

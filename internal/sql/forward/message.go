@@ -45,14 +45,13 @@ const (
 	Locking  // the session holds table locks, or named locks in a database, there
 	Released // the client has asked to be disconnected
 
-	// These need version.GlobalLocks.
 	KeepsGlobalLocks // the sender is the node that has the locks of State.GlobalLocks
 	listsGlobalLocks // that list follows the other fields
 
-	hasSchemas // State.Schemas follows that. It needs version.CatalogReads.
+	hasSchemas // State.Schemas follows that.
 
-	LendsLocks // the sender is the client's node, and has named locks in a database. It needs version.LentLocks.
-	JustLeft   // that field of the reply's Elsewhere. It needs version.MovedStatements.
+	LendsLocks // the sender is the client's node, and has named locks in a database.
+	JustLeft   // that field of the reply's Elsewhere.
 )
 
 // Has reports whether flag is set.
@@ -74,7 +73,7 @@ type State struct {
 	LastCommit                    base.Commit
 	Savepoints                    []string
 	// Schemas has, by folded name, the stamp of each database's schema that the transaction has read
-	// while it was not Bound. It needs version.CatalogReads.
+	// while it was not Bound.
 	Schemas map[string]uint64
 	// Variables holds those that have changed since the other node last heard, in
 	// a form that only sessions understand.
@@ -83,7 +82,7 @@ type State struct {
 	GlobalLocks []string
 }
 
-// SetGlobalLocks is only for a node that supports version.GlobalLocks.
+// SetGlobalLocks sets that field, and the flag that says that it is sent.
 func (s *State) SetGlobalLocks(names []string) {
 	s.Flags, s.GlobalLocks = s.Flags.With(listsGlobalLocks, len(names) > 0), names
 }
@@ -94,7 +93,7 @@ type Request struct {
 	Statement *parse.Statement
 	Args      []sqltypes.Value
 	Describe  bool
-	Counts    Counts // must be zero without version.ConditionCounts
+	Counts    Counts
 	Progress
 }
 
@@ -124,7 +123,7 @@ type Reply struct {
 	Err       *mysql.SQLError
 	Elsewhere *base.Elsewhere
 	Result    sqltypes.Result
-	// Earlier has the result sets of a CALL before its last. It needs version.ResultSets.
+	// Earlier has the result sets of a CALL before its last.
 	Earlier []sqltypes.Result
 }
 
@@ -141,7 +140,6 @@ const (
 	noFileTag   // it could not be read
 	resultsTag  // like resultTag, with earlier result sets first
 
-	// These need version.MemoryWaits.
 	waitingTag
 	doneWaitingTag
 	waitEndedTag

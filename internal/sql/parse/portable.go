@@ -63,9 +63,6 @@ func (s *Statement) InDatabase(name string) *Statement {
 	return &bound
 }
 
-// HasDatabase reports whether the statement has a database of its own, from InDatabase.
-func (s *Statement) HasDatabase() bool { return s.database != nil }
-
 // Database returns what InDatabase was given. Any other statement runs in the current database.
 func (s *Statement) Database(current string) string {
 	if s.database == nil {
@@ -74,18 +71,8 @@ func (s *Statement) Database(current string) string {
 	return *s.database
 }
 
-// WithoutDatabase undoes InDatabase, for a node that lacks version.PreparedDatabases.
-func (s *Statement) WithoutDatabase() *Statement {
-	if s.database == nil {
-		return s
-	}
-	plain := *s
-	plain.database = nil
-	return &plain
-}
-
 // InCollation returns a prepared statement whose strings have the given collation, whatever the connection's is when it
-// is executed. Collation_Unspecified undoes that, for a node that lacks version.PreparedCollations.
+// is executed.
 func (s *Statement) InCollation(collation sql.CollationID) *Statement {
 	if s.collation == collation {
 		return s

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/forward"
@@ -41,7 +40,7 @@ const fetchOutline rpc.Method[outlineRequest, *storage.Outline] = "outline/1"
 
 type outlineRequest struct {
 	system.Database
-	// StoreTimeout carries the sender's system.WithStoreTimeout. An older node ignores it.
+	// StoreTimeout carries the sender's system.WithStoreTimeout.
 	StoreTimeout time.Duration `json:"storeTimeout,omitempty"`
 }
 
@@ -90,13 +89,12 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	var result *Result
 	var err error
 	if message.State != nil {
-		err = s.adopt(message.State, s.origin)
+		err = s.adopt(message.State)
 	}
 	if errors.Is(err, workmem.ErrExhausted) {
 		return forward.Reply{Declined: err}
 	}
 	if err == nil {
-		correctArguments(req.args, s.vars, s.origin)
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })
 	}
 	if elsewhere, moved := err.(*base.Elsewhere); moved {
@@ -108,12 +106,9 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	}
 	if s.WarningCount() > 0 {
 		reply.Warnings = s.Warnings()
-		if !s.origin.Supports(version.WarningTallies) {
-			reply.Warnings = withoutTally(reply.Warnings, req.statement.Kind == parse.Write)
-		}
 	}
-	reply.State, reply.Progress = s.export(s.origin), req.Progress
-	if reply.Elsewhere != nil && s.origin.Supports(version.MovedStatements) {
+	reply.State, reply.Progress = s.export(), req.Progress
+	if reply.Elsewhere != nil {
 		reply.State.Flags = reply.State.Flags.With(forward.JustLeft, reply.Elsewhere.JustLeft)
 	}
 	return reply

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
@@ -21,17 +20,11 @@ func (s *Session) beginExecution(run execution) {
 	s.access.Restore(privilege.Scope{})
 }
 
-// A node that does not expect a statement to commit would, if it lost this one, tell its client that nothing was committed.
-var errUnexpectedCommit = sqlerr.Unsupported.New("End the transaction before this statement, as the node that the client is connected to is not yet upgraded")
-
 // transact runs a statement in the open transaction, or in one of its own.
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	st := req.statement
 	if req.describe {
 		st = &parse.Statement{Kind: parse.Read}
-	}
-	if st.Kind == parse.Read && st.Commits() && s.tx.wrote() && s.origin != "" && !s.origin.Supports(version.MaintenanceCommits) {
-		return nil, errUnexpectedCommit
 	}
 	if err := s.boundaries.enlist(ctx, st); err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -133,23 +132,6 @@ func TestALockOutlastsItsBrokenLink(t *testing.T) {
 	got := replyTo(rival, "select get_lock('leader', 600)")
 	if waited := time.Since(began); got != "[[1]]" || waited < far.CutLimit() {
 		t.Errorf("got %s after %v", got, waited)
-	}
-}
-
-// An earlier build is told only that the session has locks there, and sends back no list of them.
-func TestALockWithNoDatabaseHoldsThroughAnEarlierBuild(t *testing.T) {
-	front, owner, _ := sqltest.NewOlderEngines(t, simstore.NewMemory(), version.GlobalLocks)
-	root := sql.Client{User: "root", Address: "localhost"}
-	holder, rival := front.NewSession(root, session.Conn{ID: 1}), owner.NewSession(root, session.Conn{ID: 2})
-	defer holder.Close()
-	defer rival.Close()
-	for _, step := range [][2]string{{"select get_lock('a', 0)", "[[0]]"}, {"set @x = 1", "[[0]]"}, {"select release_lock('a')", "[[1]]"}} {
-		if _, err := holder.Query(step[0]); err != nil {
-			t.Fatal(err)
-		}
-		if got := replyTo(rival, "select is_free_lock('a')"); got != step[1] {
-			t.Errorf("after %s, is_free_lock gave %s", step[0], got)
-		}
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/txn"
@@ -42,7 +41,7 @@ var (
 type pinRequest struct {
 	Connection uint32
 	Locks      [][]byte // a name need not be UTF-8
-	Lent       bool     `json:",omitempty"` // it asks for the connection's loan instead. This needs version.LentLocks.
+	Lent       bool     `json:",omitempty"` // it asks for the connection's loan instead.
 	Statement  string   `json:",omitempty"` // it asks for the locks that the other node has offered: see changepins.go
 }
 
@@ -160,10 +159,9 @@ func (p *pin) take(ctx context.Context, e *Engine, lender rpc.ID, request pinReq
 			at = lender
 		}
 		p.until = clock.System{}.Now().Add(pinUse)
-		switch {
-		case at == peers.Self():
+		if at == peers.Self() {
 			p.unpin, err = e.pinHere(ctx, request)
-		case at.Supports(version.PinnedLocks):
+		} else {
 			p.unpin, err = e.pinAt(ctx, at, request)
 		}
 		if p.lapsed() {

@@ -7,8 +7,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -102,29 +100,22 @@ func (p *parser) affordParsing(ctx context.Context, text string) error {
 	return p.memory.Afford(ctx, parse.TreeBytes(text, p.vars.Parser))
 }
 
-// refuseOtherEncodings refuses text that is not ASCII, unless it is UTF-8 or has been converted. The origin is the
-// node that the client is connected to, if that is another. An older one forwards latin1 as it was sent.
-func (p *parser) refuseOtherEncodings(req *request, origin rpc.ID) error {
-	if origin != "" && !origin.Supports(version.Latin1Statements) && req.mayReadLatin1(p.vars) {
-		return errKeepsLatin1(origin)
-	}
-	if p.vars.Encoding == variable.UTF8 || p.vars.Encoding == variable.Latin1 && (origin == "" || origin.Supports(version.Latin1Statements)) {
-		return nil
-	}
-	if req.dependsOnEncoding(p.vars) {
+// refuseOtherEncodings refuses text that is not ASCII, unless it is UTF-8 or has been converted.
+func (p *parser) refuseOtherEncodings(req *request) error {
+	if p.vars.Encoding != variable.UTF8 && p.vars.Encoding != variable.Latin1 && req.dependsOnEncoding() {
 		return sqlerr.Unsupported.New("Text that is not ASCII must be sent as UTF-8; use SET NAMES utf8mb4")
 	}
 	return nil
 }
 
 // dependsOnEncoding reports whether the statement, or an argument that is not binary, has text that is not ASCII.
-func (req *request) dependsOnEncoding(vars *variable.Set) bool {
+func (req *request) dependsOnEncoding() bool {
 	for _, arg := range req.args {
 		if !arg.IsBinary() && !variable.IsASCII(arg.ToString()) {
 			return true
 		}
 	}
-	return vars.DependsOnEncoding(req.statement.Text)
+	return !variable.IsASCII(req.statement.Text)
 }
 
 // stored parses the statement that made a view, a trigger or a procedure, once there is room.

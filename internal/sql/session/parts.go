@@ -111,8 +111,7 @@ func (e *Engine) addStatementParts(s *Session) {
 	s.routines = &routineHost{
 		vars: s.vars, state: s.BaseSession, process: s.process, access: s.access, memory: s.memory, run: s.run, reads: s.reads, tx: s.tx,
 		parser: s.parser, prepared: s.prepared, databases: s.databases, queries: s.queries, setter: s.setter, boundaries: s.boundaries,
-		origin: s.origin, runStatement: s.runStatement,
-		now: e.now,
+		runStatement: s.runStatement, now: e.now,
 	}
 	s.definitions = &definitionHost{
 		state: s.BaseSession, process: s.process, access: s.access, run: s.run, tx: s.tx, databases: s.databases, planner: s.planner,

@@ -9,8 +9,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -137,56 +135,10 @@ func (p *preparedStatements) enter(st *parse.Statement) (leave func()) {
 	return func() { p.state.SetCurrentDatabase(current) }
 }
 
-// A node that lacks version.PreparedDatabases runs every statement in the current database, and records none
-// at PREPARE. So it is sent only requests for which that is right, and what it prepares is completed here.
-
-// checkRunnableOn refuses a request that would make a node run a prepared statement in the wrong database.
-func (p *preparedStatements) checkRunnableOn(node rpc.ID, req *request) error {
-	if node.Supports(version.PreparedDatabases) {
-		return nil
-	}
-	st, current := p.named(req.statement), p.state.GetCurrentDatabase()
-	if !system.SameName(st.Database(current), current) {
-		return sqlerr.Unsupported.New("This statement was prepared in another database than the current one, and node %s cannot run it until it is upgraded; prepare it again", node.Address())
-	}
-	if _, calls := st.AST.(*sqlparser.Call); !calls || req.describe {
-		return nil
-	}
-	within := p.databaseWithin(st)
-	for name, other := range p.vars.AllPrepared() { // the procedure may execute any of them
-		if !system.SameName(other.Database(within), within) {
-			return sqlerr.Unsupported.New("Statement '%s' was prepared in another database than this procedure's, and node %s cannot tell until it is upgraded; deallocate it first", name, node.Address())
-		}
-	}
-	return nil
-}
-
-// completeFrom gives their database to the statements that a node prepared while it ran st.
-func (p *preparedStatements) completeFrom(node rpc.ID, st *parse.Statement) {
-	if node.Supports(version.PreparedDatabases) {
-		return
-	}
-	within := p.databaseWithin(st)
-	for name, made := range p.vars.AllPrepared() {
-		if !made.HasDatabase() {
-			p.vars.SetPrepared(name, made.InDatabase(within))
-		}
-	}
-}
-
 // named returns the statement that an EXECUTE names, if there is one, and otherwise st.
 func (p *preparedStatements) named(st *parse.Statement) *parse.Statement {
 	if execute, ok := st.AST.(*sqlparser.Execute); ok {
 		return cmp.Or(p.vars.Prepared(strings.ToLower(execute.Name)), st)
 	}
 	return st
-}
-
-// databaseWithin returns the database that is current while a statement, or the procedure that it calls, runs.
-func (p *preparedStatements) databaseWithin(st *parse.Statement) string {
-	database := st.Database(p.state.GetCurrentDatabase())
-	if call, ok := st.AST.(*sqlparser.Call); ok {
-		return cmp.Or(call.ProcName.Qualifier.String(), database)
-	}
-	return database
 }

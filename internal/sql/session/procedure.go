@@ -10,8 +10,6 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/describe"
@@ -66,7 +64,6 @@ type routineHost struct {
 	queries      *queryRunner
 	setter       *setter
 	boundaries   *boundaries
-	origin       rpc.ID
 	runStatement func(*sql.Context, *request, *output) error
 
 	now func() time.Time
@@ -135,9 +132,6 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		out.begin(nil, nil)
 		out.addOK(result.OK)
 		return nil
-	}
-	if len(result.Earlier) > 0 && h.process.Forwarded && !h.origin.Supports(version.ResultSets) {
-		return sqlerr.Unsupported.New("This procedure returns several result sets, which the node that the client is connected to cannot pass on until it is upgraded")
 	}
 	return out.addResultSets(ctx, result)
 }

@@ -3,7 +3,6 @@ package session
 import (
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/forward"
 )
 
@@ -18,10 +17,7 @@ func (r *remoteSession) holdsLocks() bool {
 
 // takeFlags takes in a reply. From then on the session is killed if the link closes while it has locks.
 func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
-	r.flags = flags
-	if r.link.Peer().Supports(version.GlobalLocks) {
-		r.globalLocks = len(s.locks.global)
-	}
+	r.flags, r.globalLocks = flags, len(s.locks.global)
 	switch {
 	case r.holdsLocks() && r.stopKilling == nil:
 		r.stopKilling = r.link.AfterClose(s.Kill)

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -86,7 +83,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		first = r.remote.link.Peer()
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
-		if at != peers.Self() && !r.mayLeaveLocks(req, at) {
+		if at != peers.Self() && !r.mayLeaveLocks(req) {
 			return errHoldsLocks
 		}
 		if err = r.connect(ctx, at); err != nil {
@@ -110,17 +107,16 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 
 // suitsLink reports whether a request should first be tried on the node that ran the last one.
 func (r *router) suitsLink(req *request) bool {
-	s, peer := r.local, r.remote.link.Peer()
-	_, isCommand := s.admin.command(req)
-	return !isCommand && r.mayLeaveLocks(req, peer) && s.prepared.checkRunnableOn(peer, req) == nil && s.checkCommits(peer, req) == nil
+	_, isCommand := r.local.admin.command(req)
+	return !isCommand && r.mayLeaveLocks(req)
 }
 
 var errHoldsLocks = sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
 
 // mayLeaveLocks reports whether the locks that this node keeps for the session let a request run on another.
 // The holder of a database's named lock may take no lock there, since each node looks for deadlocks only
-// among its own. It may write only if that node will pin the locks that it is lent: see lockpins.go.
-func (r *router) mayLeaveLocks(req *request, to rpc.ID) bool {
+// among its own. It may write, as that node pins the locks that it is lent: see lockpins.go.
+func (r *router) mayLeaveLocks(req *request) bool {
 	s := r.local
 	if s.locks.tables != nil || !s.locks.keepsOthers() {
 		return s.locks.tables == nil
@@ -136,7 +132,7 @@ func (r *router) mayLeaveLocks(req *request, to rpc.ID) bool {
 	case locksTables, !st.Commits() && callsLockFunction(st): // DDL only stores its calls
 		return false
 	}
-	return st.Kind == parse.Read || st.Kind == parse.Control || to.Supports(version.LentLocks)
+	return true
 }
 
 // follow notes which database a request is being sent after. One that needs the
@@ -176,9 +172,7 @@ var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databas
 func (r *router) runsLocally(req *request) bool {
 	bound := r.remote.flags.Has(forward.Bound)
 	switch ast := req.statement.AST.(type) {
-	case *sqlparser.Kill:
-		return true
-	case *parse.SetReadOnly: // a node of release 0.1.0 would accept it, and do nothing
+	case *sqlparser.Kill, *parse.SetReadOnly:
 		return true
 	case *parse.Begin:
 		return !bound && !ast.Snapshot && !r.remote.flags.Has(forward.Locking) // it ends LOCK TABLES
@@ -212,19 +206,12 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 		s.vars.ExportAllNext()
 		return nil
 	}
-	link, err := r.dial(ctx, node, r.identity())
+	link, err := forward.Dial(ctx, peers, node, r.identity())
 	if err == nil {
 		r.remote = remoteSession{link: link, stale: true, stopWatching: context.AfterFunc(s.process.Context(), link.Close)}
 		s.vars.ExportAllNext()
 	}
 	return err
-}
-
-func (r *router) dial(ctx context.Context, node rpc.ID, identity forward.Identity) (*forward.Link, error) {
-	if !node.Supports(version.AccountIdentities) && r.local.Principal().MistakenByEarlierBuilds() {
-		return nil, sqlerr.Unsupported.New("Node %s would take this account for another of the same name; upgrade that node", node.Address())
-	}
-	return forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
 }
 
 func (r *router) identity() forward.Identity {
@@ -234,17 +221,8 @@ func (r *router) identity() forward.Identity {
 
 func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s := r.local
-	peer, runs := r.remote.link.Peer(), s.prepared.named(req.statement)
-	if err := cmp.Or(s.prepared.checkRunnableOn(peer, req), checkParses(peer, runs), checkHonours(peer, runs), checkUnderstands(peer, req, s.vars)); err != nil {
+	if err := checkHonours(r.remote.link.Peer(), s.prepared.named(req.statement)); err != nil {
 		return nil, err
-	}
-	if err := s.checkCommits(peer, req); err != nil {
-		return nil, err
-	}
-	if s.Staging() {
-		if err := checkConfines(peer); err != nil {
-			return nil, err
-		}
 	}
 	if err := r.alignRowCount(ctx, req); err != nil {
 		return nil, err
@@ -259,22 +237,13 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
 		return nil, ctx.Err()
 	}
-	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Progress: req.Progress}
-	if !peer.Supports(version.PreparedDatabases) {
-		message.Statement = req.statement.WithoutDatabase()
-	}
-	if !peer.Supports(version.PreparedCollations) {
-		message.Statement = message.Statement.InCollation(sql.Collation_Unspecified)
-	}
-	if peer.Supports(version.ConditionCounts) {
-		message.Counts = req.counts
-	}
-	lends := s.locks.keepsOthers() && peer.Supports(version.LentLocks)
+	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Counts: req.counts, Progress: req.Progress}
+	lends := s.locks.keepsOthers()
 	if lends {
 		defer s.lendLocks()()
 	}
 	if r.remote.stale {
-		message.State = new(s.export(peer))
+		message.State = new(s.export())
 		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
 		message.State.Flags = message.State.Flags.With(forward.LendsLocks, lends)
 	}
@@ -284,7 +253,6 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		Stream: func(batch *sqltypes.Result) error {
 			defer s.dropReply()
 			involved = true
-			correctFields(batch.Fields, peer)
 			if stream == nil {
 				rows = append(rows, batch.Rows...)
 				return nil
@@ -303,7 +271,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		}
 		return nil, refusal.Why
 	} else if err == nil {
-		err = s.adopt(&reply.State, peer)
+		err = s.adopt(&reply.State)
 		if errors.Is(err, workmem.ErrExhausted) { // it has only a part of its variables, so it cannot go on
 			s.process.Evict(s.engine.log, true)
 		}
@@ -315,7 +283,6 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		}
 		return nil, r.loseLink(err, lost)
 	}
-	s.prepared.completeFrom(peer, runs)
 	r.remote.takeFlags(reply.State.Flags, s)
 	r.remote.stale, req.answered, req.Progress = false, true, reply.Progress
 	r.remote.rowCount = reply.State.RowCount
@@ -331,7 +298,6 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	case rows != nil:
 		reply.Result.Rows = append(rows, reply.Result.Rows...)
 	}
-	correctFields(reply.Result.Fields, peer)
 	return &Result{Wire: reply.Result, EarlierWire: reply.Earlier}, nil
 }
 
@@ -422,7 +388,7 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 func (r *router) killElsewhere(ctx context.Context, node rpc.ID, st *parse.Statement) error {
 	identity := r.identity()
 	identity.Connection = r.local.engine.NewConnectionID() // this session may have a link to that node already
-	link, err := r.dial(ctx, node, identity)
+	link, err := forward.Dial(ctx, r.local.engine.cluster.Peers, node, identity)
 	var reply forward.Reply
 	if err == nil {
 		defer link.Close()

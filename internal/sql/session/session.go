@@ -365,7 +365,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 		}
 	}
 	defer s.prepared.enter(req.statement)()
-	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req, s.origin), s.refuseOutsideStaging(req)); err != nil {
+	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.

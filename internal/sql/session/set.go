@@ -120,7 +120,7 @@ func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 	switch words := strings.ToLower(fmt.Sprint(x.value)); x.name {
 	case "names":
 		return []assignment{with("character_set_client", x.value), with("character_set_connection", x.value), with("character_set_results", x.value)}, nil
-	case "time_zone": // an older node that is sent the variable knows only the exact name
+	case "time_zone":
 		if location, _ := zone.Parse(fmt.Sprint(x.value)); location != nil {
 			x.value = location.String()
 		}

@@ -8,8 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -44,23 +42,10 @@ func (s *Session) refuseOutsideStaging(req *request) error {
 	return nil
 }
 
-// checkStagingVariable keeps a session from leaving its staging database, and from naming one that its client's node would forget.
+// checkStagingVariable keeps a session from leaving its staging database.
 func (s *Session) checkStagingVariable(name string) error {
-	switch {
-	case !strings.EqualFold(name, variable.ImportInto):
-		return nil
-	case s.Staging():
+	if s.Staging() && strings.EqualFold(name, variable.ImportInto) {
 		return sqlerr.DatabaseDenied.New("%s cannot be changed once it is set", variable.ImportInto)
-	case s.origin != "":
-		return checkConfines(s.origin)
-	}
-	return nil
-}
-
-// checkConfines refuses a node that would run an import's statements unconfined.
-func checkConfines(node rpc.ID) error {
-	if !node.Supports(version.ConfinedImports) {
-		return sqlerr.Unsupported.New("A dump cannot be imported until node %s has been upgraded", node.Address())
 	}
 	return nil
 }

@@ -1,44 +1,36 @@
 package session
 
 import (
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 )
 
 // export returns what another node needs in order to carry on the session.
-func (s *Session) export(to rpc.ID) forward.State {
+func (s *Session) export() forward.State {
 	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.nextReadOnly
 	state := forward.State{
 		Flags: forward.Flags(0).With(forward.Open, tx.open).With(forward.Explicit, tx.explicit).With(forward.ReadOnly, tx.open && tx.readOnly).
 			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
-			With(forward.Locking, s.locks.keepsOthers()).With(forward.Released, s.boundaries.released),
-		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(to),
+			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
+			With(forward.Released, s.boundaries.released),
+		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
-	if to.Supports(version.GlobalLocks) {
-		state.Flags = state.Flags.With(forward.KeepsGlobalLocks, s.locks.keepsGlobal())
-		state.SetGlobalLocks(s.locks.global)
-	} else { // an earlier build parks no link, but does keep to one that is Locking
-		state.Flags = state.Flags.With(forward.Locking, s.locks.keepsGlobal())
-	}
+	state.SetGlobalLocks(s.locks.global)
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
 		state.Savepoints = append(state.Savepoints, tx.savepoints[i].name)
 	}
-	if tx.main == nil && to.Supports(version.CatalogReads) {
+	if tx.main == nil {
 		state.Schemas = tx.schemas
 	}
 	return state
 }
 
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
-func (s *Session) adopt(state *forward.State, from rpc.ID) error {
+func (s *Session) adopt(state *forward.State) error {
 	s.tx.abort()
-	if from.Supports(version.GlobalLocks) {
-		s.locks.keepOnly(state.GlobalLocks)
-	}
+	s.locks.keepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
 	s.tx.transaction = transaction{
@@ -54,9 +46,5 @@ func (s *Session) adopt(state *forward.State, from rpc.ID) error {
 	}
 	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
-	err := s.vars.Import(s.process.Context(), state.Variables, s.process.Forwarded && !from.Supports(version.Latin1Statements))
-	if !s.tx.explicit && s.vars.Autocommit && !has(forward.Bound) {
-		s.tx.transaction = transaction{} // an earlier build's procedure may have left it open, and nothing would commit it
-	}
-	return err
+	return s.vars.Import(s.process.Context(), state.Variables)
 }

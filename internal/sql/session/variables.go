@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -60,9 +59,6 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 func (s *Session) conditionCount(name string) (any, error) {
 	counts := s.run.procedures.counts
 	if s.run.procedures.depth == 0 && s.run.request != nil {
-		if s.process.Forwarded && !s.origin.Supports(version.ConditionCounts) {
-			return nil, sqlerr.Unsupported.New("@@%s is not known until the node that the client is connected to is upgraded", name)
-		}
 		counts = s.run.request.counts
 	}
 	if name == "error_count" {

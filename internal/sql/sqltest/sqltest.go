@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -62,13 +61,6 @@ func NewForwardingEngine(t testing.TB, bucket objstore.Bucket) (front, owner *se
 func NewWatchedEngines(t testing.TB, bucket objstore.Bucket, wrap func(tenant.Host) tenant.Host) (front, owner *session.Engine, _ *hosting.Node) {
 	t.Helper()
 	return newEnginePair(t, bucket, wrap, rpctest.Listen(t), rpctest.Listen(t))
-}
-
-// NewOlderEngines is NewForwardingEngine for two nodes that each take the other for a build that lacks a cluster version.
-func NewOlderEngines(t testing.TB, bucket objstore.Bucket, lacked version.Cluster) (front, owner *session.Engine, _ *hosting.Node) {
-	t.Helper()
-	build := version.Range{Oldest: version.Oldest, Latest: lacked - 1}
-	return NewEnginesBetween(t, bucket, rpctest.ListenAs(t, build), rpctest.ListenAs(t, build))
 }
 
 // NewEnginesBetween is NewForwardingEngine over the caller's networks.

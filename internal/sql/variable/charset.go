@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -68,41 +67,6 @@ func EncodeLatin1(text string) string {
 // IsASCII reports whether text means the same in every character set that a client may use.
 func IsASCII(text string) bool {
 	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
-}
-
-// DependsOnEncoding reports whether a statement has text that is not ASCII.
-// In latin1 the strings that are never converted, such as _binary'...', do not count.
-func (s *Set) DependsOnEncoding(statement string) bool {
-	depends := !IsASCII(statement)
-	if depends && s.Encoding == Latin1 {
-		depends = false
-		parse.Recode(statement, s.Parser, func(part string) string {
-			depends = depends || !IsASCII(part)
-			return ""
-		})
-	}
-	return depends
-}
-
-// KeepsLatin1 reports whether a user variable, or a statement from PREPARE, has text that is not ASCII and may have come from
-// a latin1 client. Release 0.1.0 keeps such text as it was sent, and later builds as UTF-8, so each would misread the other's.
-func (s *Set) KeepsLatin1() bool { return len(s.inLatin1) > 0 }
-
-// isLatin1 reports whether a user variable is latin1 text that is not ASCII.
-func (v Value) isLatin1() bool {
-	text, _ := v.v.(string)
-	t, ok := v.t.(sql.StringType)
-	return ok && t.CharacterSet() == sql.CharacterSet_latin1 && !IsASCII(text)
-}
-
-func (s *Set) noteLatin1(x Name, has bool) {
-	delete(s.inLatin1, x)
-	if has {
-		if s.inLatin1 == nil {
-			s.inLatin1 = map[Name]struct{}{}
-		}
-		s.inLatin1[x] = struct{}{}
-	}
 }
 
 // CheckCharacterSet refuses a value for a system variable if it names a character set or a collation that Varve lacks.

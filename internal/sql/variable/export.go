@@ -12,10 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/write"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -55,40 +52,6 @@ type portable struct {
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
 }
 
-// newVariables are the system variables that release 0.1.0 lacks, each with the cluster version that added it.
-// A node that is told of one which it does not know fails the statement, so it is not told, and does without.
-var newVariables = map[string]version.Cluster{
-	skipPassesVariable:  version.OwnPlanner,
-	pipelineVariable:    version.PipelinedHotRows,
-	shedVariable:        version.Shedding,
-	importChunkVariable: version.LongJobs,
-	keepLocksVariable:   version.KeptLocks,
-
-	write.RefuseWarningsVariable: version.LongJobs,
-
-	ImportInto:         version.ConfinedImports, // a session that has set it is never forwarded to such a node
-	importFromVariable: version.ConfinedImports,
-	importStepVariable: version.ConfinedImports,
-}
-
-func (x Name) knownTo(node rpc.ID) bool {
-	since, isNew := newVariables[x.name]
-	return !x.system || !isNew || node.Supports(since)
-}
-
-// asKnownTo gives varve_durable_reads to an older node as the Boolean that it is there.
-// Such a node has no AUTO, and ON is the value that promises no less.
-func (p portable) asKnownTo(node rpc.ID) portable {
-	if p.System && p.Name == durableReadsVariable && !node.Supports(version.DurableReads) {
-		on := int8(1)
-		if p.Value == DurableReadsOff {
-			on = 0
-		}
-		p.Value = on
-	}
-	return p
-}
-
 // ExportAllNext makes the next Export complete, for a new remote session.
 func (s *Set) ExportAllNext() {
 	for _, x := range s.nonDefault() {
@@ -109,17 +72,17 @@ func (s *Set) ResetToDefaults() {
 //
 // An earlier build stops at a statement that it cannot parse, and is not sent the rest again. So statements come
 // last, after their names have been freed, and all that it can then lack is a statement, which EXECUTE reports.
-func (s *Set) Export(to rpc.ID) []byte {
+func (s *Set) Export() []byte {
 	c := &s.changes
 	if c.told == c.count {
 		return nil
 	}
 	var all, statements []portable
 	for x, at := range c.at {
-		if at <= c.told || !x.knownTo(to) {
+		if at <= c.told {
 			continue
 		}
-		p := s.portable(x, to).asKnownTo(to)
+		p := s.portable(x)
 		if p.Prepared && p.Value != nil {
 			statements = append(statements, p)
 			p.Value = nil
@@ -134,16 +97,10 @@ func (s *Set) Export(to rpc.ID) []byte {
 	return buffer.Bytes()
 }
 
-func (s *Set) portable(x Name, to rpc.ID) portable {
+func (s *Set) portable(x Name) portable {
 	p := portable{Name: x.name, System: x.system, Prepared: x.prepared}
 	if x.prepared {
-		if st := s.prepared[x.name]; st != nil && (!st.HasLateSyntax || to.Supports(version.LateSyntax)) {
-			if !to.Supports(version.PreparedDatabases) {
-				st = st.WithoutDatabase()
-			}
-			if !to.Supports(version.PreparedCollations) {
-				st = st.InCollation(sql.Collation_Unspecified)
-			}
+		if st := s.prepared[x.name]; st != nil {
 			p.Value = st.Append(nil)
 		}
 		return p
@@ -172,8 +129,7 @@ func (s *Set) portable(x Name, to rpc.ID) portable {
 
 // Import applies what another node has exported, and waits for the memory to keep it.
 // After an error it may have applied a part, and must be given all of it again.
-// If unconverted is set, they come from a client's node that keeps latin1 as it was sent, perhaps before a later SET NAMES.
-func (s *Set) Import(ctx context.Context, data []byte, unconverted bool) error {
+func (s *Set) Import(ctx context.Context, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -186,7 +142,7 @@ func (s *Set) Import(ctx context.Context, data []byte, unconverted bool) error {
 			if p.System != system {
 				continue
 			}
-			if err := s.importOne(ctx, p, unconverted); err != nil {
+			if err := s.importOne(ctx, p); err != nil {
 				return fmt.Errorf("variable %s from another node: %w", p.Name, err)
 			}
 		}
@@ -198,7 +154,7 @@ func (s *Set) Import(ctx context.Context, data []byte, unconverted bool) error {
 	return nil
 }
 
-func (s *Set) importOne(ctx context.Context, p portable, unconverted bool) (err error) {
+func (s *Set) importOne(ctx context.Context, p portable) (err error) {
 	x := Name{name: p.Name, system: p.System, prepared: p.Prepared}
 	if x.prepared {
 		var st *parse.Statement
@@ -220,10 +176,7 @@ func (s *Set) importOne(ctx context.Context, p portable, unconverted bool) (err 
 			return err
 		}
 	}
-	if err = s.Put(x, to); err == nil && unconverted && to.isLatin1() {
-		s.noteLatin1(x, true)
-	}
-	return err
+	return s.Put(x, to)
 }
 
 // fromText neither rounds a DECIMAL nor checks its range, since the result of arithmetic may have more digits than its type.

@@ -53,7 +53,6 @@ type Set struct {
 
 	exported bool
 	changes  changes
-	inLatin1 map[Name]struct{} // see KeepsLatin1
 }
 
 // NewSet returns a set on which Start must be called, once its session can be reached through cfg.Context.
@@ -128,10 +127,9 @@ func (s *Set) Put(x Name, to Value) (err error) {
 	}
 	if !x.system {
 		s.charge(x, expr.ValueBytes(to.v))
-		s.noteLatin1(x, s.Encoding == Latin1 && to.isLatin1())
 		return s.base.SetUserVariable(s.ctx, x.name, to.v, to.t)
 	}
-	if err := CheckCharacterSet(x.name, to.v); err != nil { // an older node may send one
+	if err := CheckCharacterSet(x.name, to.v); err != nil {
 		return err
 	}
 	if s.OfRoutine(x) {
@@ -169,7 +167,6 @@ func (s *Set) SetPrepared(name string, st *parse.Statement) {
 	}
 	s.noteChange(Name{name: name, prepared: true})
 	s.charge(Name{name: name, prepared: true}, st.Bytes())
-	s.noteLatin1(Name{name: name, prepared: true}, st != nil && s.Encoding == Latin1 && s.DependsOnEncoding(st.Text))
 	s.prepared[name] = st
 	if st == nil {
 		delete(s.prepared, name)

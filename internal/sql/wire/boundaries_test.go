@@ -7,10 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
-	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -113,57 +110,4 @@ func TestKillQueryDoesNotFailACallThatEndedWithItsCommit(t *testing.T) {
 		t.Errorf("the CALL got %s", got)
 	}
 	c.expect("(30)", "select v from t where id = 3")
-}
-
-// An older node that lost the owner during such a statement would tell its client that nothing was committed.
-func TestMaintenanceFromAnOlderNodeCommitsNoWrites(t *testing.T) {
-	r := &rig{t: t}
-	front, _, _ := sqltest.NewOlderEngines(t, simstore.NewMemory(), version.MaintenanceCommits)
-	r.listen(wire.Config{Engine: front})
-	c := r.dial("root@/").must("create database d", "use d", "create table t (id int)", "analyze table t", "begin", "insert into t values (1)")
-	c.expect("error 1235", "analyze table t")
-	c.expect("error 1235", "flush tables")
-	c.expect("(1)", "select * from t")
-	c.must("rollback")
-	c.expect("(0)", "select count(*) from t")
-}
-
-// An older owner would answer OK and leave the transaction open, while the client took its writes for committed.
-func TestMaintenanceIsRefusedIfTwoBuildsWouldDisagreeOnItsCommit(t *testing.T) {
-	for _, older := range []string{"front", "owner"} {
-		t.Run(older, func(t *testing.T) {
-			near, far := rpctest.Listen(t), rpctest.ListenAs(t, version.Range{Oldest: version.Oldest, Latest: version.MaintenanceCommits - 1})
-			if older == "front" {
-				near, far = far, near
-			}
-			r := &rig{t: t}
-			front, _, _ := sqltest.NewEnginesBetween(t, simstore.NewMemory(), near, far)
-			r.listen(wire.Config{Engine: front})
-			c := r.dial("root@/").must("create database d", "use d", "create table t (id int)", "analyze table t", "prepare p from 'analyze table t'")
-			c.must("begin", "select * from t")
-			if older == "owner" { // it would leave even this transaction open, for the next write to join
-				c.expect("error 1235", "analyze table t")
-				c.expect("error 1235", "flush tables")
-				c.must("rollback")
-			} else {
-				c.must("analyze table t", "insert into t values (0)", "rollback")
-				c.expect("(1)", "select count(*) from t")
-			}
-			// A transaction that has reached no other node is ended by the client's, whichever ran the last statement.
-			for _, statement := range []string{"analyze table t", "flush tables", "execute p"} {
-				c.must("delete from t", "begin", statement, "insert into t values (0)", "rollback")
-				c.expect("(1)", "select count(*) from t")
-			}
-			c.must("delete from t")
-			c.must("begin", "insert into t values (1)")
-			for _, statement := range []string{"analyze table t", "optimize table t", "flush tables", "execute p"} {
-				c.expect("error 1235", statement)
-			}
-			c.must("rollback")
-			c.expect("(0)", "select count(*) from t")
-			c.must("begin", "insert into t values (2)", "commit", "analyze table t")
-			c.must("set autocommit = 0", "insert into t values (3)", "commit", "analyze table t")
-			c.expect("(2)", "select count(*) from t")
-		})
-	}
 }

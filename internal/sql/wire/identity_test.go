@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -125,16 +124,6 @@ func TestALoginWithoutAPasswordHasItsAccountsHost(t *testing.T) {
 	r := newRig(t, wire.Config{TLS: &tls.Config{Certificates: web.TLS.Certificates}})
 	r.dial("root@/").must("create user u identified with caching_sha2_password")
 	r.dial("u@/?tls=skip-verify").expect("(u@%)", "select current_user()")
-}
-
-func TestAnOlderOwnerIsSentNoSessionThatItWouldMistake(t *testing.T) {
-	r := &rig{t: t}
-	front, _, _ := sqltest.NewOlderEngines(t, simstore.NewMemory(), version.AccountIdentities)
-	r.listen(wire.Config{Engine: front})
-	root := r.dial("root@/").must("create database d", "create table d.t (id int)", "create user u@'127.0.0.1'", "grant select on d.* to u@'127.0.0.1'")
-	r.dial("u@/").expect("empty", "select * from d.t")
-	root.must("create user u@'%' identified by 'unknown'")
-	r.dial("u@/").expect("error 1235", "select * from d.t")
 }
 
 // With no invalidation between them, the owner's copy of the accounts is as stale as it is just before it hears of a change.

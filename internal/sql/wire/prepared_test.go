@@ -3,9 +3,6 @@ package wire_test
 import (
 	"testing"
 
-	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/lab/simstore"
-	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -33,34 +30,6 @@ func TestPrepareRefusesAStatementOf16MiB(t *testing.T) {
 	c := newRig(t, wire.Config{}).dial("root@/d").must("set @s = concat('select 1', repeat(' ', (16 << 20) - 8))")
 	c.expect("error 50005", "prepare p from @s")
 	c.expect("error 1243", "execute p")
-}
-
-// An owner that knows nothing of a statement's database would run it in the current one.
-func TestAnOlderOwnerIsSentNoStatementOfAnotherDatabase(t *testing.T) {
-	r := &rig{t: t}
-	front, _, _ := sqltest.NewOlderEngines(t, simstore.NewMemory(), version.PreparedDatabases)
-	r.listen(wire.Config{Engine: front})
-	c := r.dial("root@/").must("create database d", "create database e", "create table d.t (id int)", "create table e.t (id int)",
-		"create procedure e.executes() execute s", "create procedure e.prepares() prepare s from 'insert into t values (3)'",
-		"use d", "select * from t", "prepare s from 'insert into t values (1)'")
-	insert := c.prepare("insert into t values (?)")
-
-	c.must("use e")
-	c.expect("error 1235", "execute s")
-	c.expect("error 1235", "call executes()")
-	if got := insert(2); got != "error 1235" {
-		t.Errorf("in another database: got %s", got)
-	}
-	c.must("use d", "execute s")
-	if got := insert(2); got != "ok" {
-		t.Errorf("in its own database: got %s", got)
-	}
-
-	c.must("deallocate prepare s", "call e.prepares()")
-	c.expect("error 1235", "execute s")
-	c.must("call e.executes()")
-	c.expect("(1) (2)", "select * from d.t order by id")
-	c.expect("(3)", "select * from e.t")
 }
 
 // prepare uses the binary protocol, and returns a function that executes the statement.
