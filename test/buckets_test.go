@@ -1,7 +1,6 @@
 package test
 
 import (
-	"archive/zip"
 	"database/sql"
 	"flag"
 	"fmt"
@@ -73,13 +72,7 @@ func TestWriteBucket(t *testing.T) {
 		time.Sleep(step.pause)
 	}
 	node.Kill()
-
-	file, err := os.OpenFile(filepath.Join("testdata", "buckets", *writeBucket+".zip"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
-	must(t, err)
-	defer file.Close()
-	archive := zip.NewWriter(file)
-	must(t, archive.AddFS(os.DirFS(dir)))
-	must(t, archive.Close())
+	zipFolder(t, dir, filepath.Join("testdata", "buckets", *writeBucket+".zip"))
 }
 
 func serveBucket(t *testing.T, dir, build string) (*localcluster.Rig, *localcluster.Node) {
@@ -98,26 +91,15 @@ func TestOldBucketsOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			must(t, err)
-			defer archive.Close()
-			dir := t.TempDir()
-			must(t, os.CopyFS(dir, archive))
-
-			r, node := serveBucket(t, dir, "")
-			check := func() {
-				for _, name := range []string{"shop", "staging"} {
-					if out, err := r.Command("check", "check", name, "--deep", "--store", "file://"+dir).CombinedOutput(); err != nil {
-						t.Errorf("%v: %s", err, out)
-					}
-				}
-			}
-			check()
+			t.Parallel()
+			dir := unzipped(t, path)
+			r, node := serveBucket(t, dir, thisBuild)
+			checkDeeply(t, r, dir, "shop", "staging")
 			askOldBucket(t, node.MySQL, slices.Contains(withNotes, filepath.Base(path)))
 			if out, err := r.Command("admin", "upgrade", "--dry-run", "--server", node.MySQL).CombinedOutput(); err != nil || strings.Contains(string(out), "not accepted") {
 				t.Errorf("%v: %s", err, out)
 			}
-			check()
+			checkDeeply(t, r, dir, "shop", "staging")
 		})
 	}
 }
