@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -18,21 +19,63 @@ func reproductions(t *testing.T) (paths []string) {
 		}
 		return err
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return paths
+}
+
+// reproduction is one test, scenario or script.
+type reproduction struct {
+	name, text string
+	marker     *regexp.Regexp // in the output of a run that shows the bug
+}
+
+var (
+	caseBegins = regexp.MustCompile(`(?m)^(?:func (TestKnownBug\w+)|== (.*))`)
+	showsAs    = regexp.MustCompile(`(?m)^\s*(?://|#) Shows as: (.+)`)
+)
+
+func casesIn(t *testing.T, path string) (cases []reproduction) {
+	if filepath.Ext(path) == ".py" {
+		return []reproduction{{marker: regexp.MustCompile(`(?m)^BUG: `)}}
+	}
+	data, err := os.ReadFile(path)
+	must(t, err)
+	starts := append(caseBegins.FindAllIndex(data, -1), []int{len(data)})
+	for i, start := range starts[:len(starts)-1] {
+		text := string(data[start[0]:starts[i+1][0]])
+		name := strings.Join(caseBegins.FindStringSubmatch(text)[1:], "")
+		marker := showsAs.FindStringSubmatch(text)
+		if marker == nil {
+			t.Fatalf("%s: %s lacks a comment \"Shows as:\"; see doc.go", path, name)
+		}
+		pattern := strings.NewReplacer(`\.\.\.`, `.*`, " ", `\s+`).Replace(regexp.QuoteMeta(marker[1]))
+		cases = append(cases, reproduction{name, text, regexp.MustCompile(pattern)})
+	}
+	return cases
+}
+
+func TestEveryReproductionSaysHowItsBugShows(t *testing.T) {
+	for _, path := range reproductions(t) {
+		if len(casesIn(t, path)) == 0 {
+			t.Errorf("%s has no TestKnownBug function and no scenario", path)
+		}
+	}
 }
 
 // The test of the documents' links checks the converse.
 func TestEveryReproductionIsAKnownIssue(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	for _, path := range reproductions(t) {
 		if !strings.Contains(string(page), "(../test/knownbugs/"+path+")") {
 			t.Errorf("docs/known-issues.md does not link to %s", path)
 		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -29,53 +28,43 @@ func TestKnownBugsStillShow(t *testing.T) {
 	paths := reproductions(t)
 	b := &builder{dir: t.TempDir(), paths: paths}
 	for _, path := range paths {
-		t.Run(strings.TrimPrefix(path, "testdata/"), func(t *testing.T) {
-			t.Parallel()
-			var r result
-			for range maxRuns {
-				r = b.reproduce(t, path)
-				if r.shows {
-					return
+		for _, c := range casesIn(t, path) {
+			t.Run(filepath.Join(strings.TrimPrefix(path, "testdata/"), c.name), func(t *testing.T) {
+				t.Parallel()
+				var r result
+				for range maxRuns {
+					r = b.reproduce(t, path, c)
+					if r.status != 0 && c.marker.MatchString(r.output) {
+						return
+					}
+					t.Logf("the bug did not show (exit status %d)", r.status)
 				}
-				t.Logf("the bug did not show (exit status %d)", r.status)
-			}
-			if r.status == 0 {
-				t.Fatalf("this passes, so its bug seems to be fixed:\n%s", r.output)
-			}
-			t.Fatalf("this could not stage its case:\n%s", r.output)
-		})
+				if r.status == 0 {
+					t.Fatalf("this passes, so its bug seems to be fixed:\n%s", r.output)
+				}
+				t.Fatalf("this fails, but not with %q, so it has not shown its bug:\n%s", c.marker, r.output)
+			})
+		}
 	}
 }
 
 type result struct {
 	status int
 	output string
-	shows  bool
 }
 
-func (b *builder) reproduce(t *testing.T, path string) result {
+func (b *builder) reproduce(t *testing.T, path string, c reproduction) result {
 	switch filepath.Ext(path) {
 	case ".py":
-		r := run(t, ".", []string{"VARVE=" + absolute(t, root+"/bin/varve"), "PYTHONDONTWRITEBYTECODE=1"}, "/usr/bin/python3", path)
-		r.shows = r.status == 1 && !strings.Contains(r.output, "Traceback (most recent call last)")
-		return r
+		return run(t, ".", []string{"VARVE=" + absolute(t, root+"/bin/varve"), "PYTHONDONTWRITEBYTECODE=1"}, "/usr/bin/python3", path)
 	case ".txt":
 		dir := t.TempDir()
 		must(t, os.Mkdir(dir+"/testdata", 0o755))
-		must(t, os.Symlink(absolute(t, path), filepath.Join(dir, "testdata", filepath.Base(path))))
-		return b.runTests(t, scenarioPackage, dir, "TestScripts")
+		must(t, os.WriteFile(filepath.Join(dir, "testdata", filepath.Base(path)), []byte(c.text), 0o644))
+		return run(t, dir, nil, b.testBinary(t, scenarioPackage), "-test.run", "^TestScripts$")
 	default:
-		source, err := os.ReadFile(path)
-		must(t, err)
-		names := regexp.MustCompile(`\bTestKnownBug\w+`).FindAllString(string(source), -1)
-		return b.runTests(t, packageOf(path), filepath.Join(root, packageOf(path)), strings.Join(names, "|"))
+		return run(t, filepath.Join(root, packageOf(path)), nil, b.testBinary(t, packageOf(path)), "-test.run", "^"+c.name+"$")
 	}
-}
-
-func (b *builder) runTests(t *testing.T, pkg, dir, names string) result {
-	r := run(t, dir, nil, b.testBinary(t, pkg), "-test.run", "^("+names+")$")
-	r.shows = r.status != 0 && strings.Contains(r.output, "--- FAIL")
-	return r
 }
 
 func packageOf(path string) string {
@@ -143,11 +132,4 @@ func absolute(t *testing.T, path string) string {
 	path, err := filepath.Abs(path)
 	must(t, err)
 	return path
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

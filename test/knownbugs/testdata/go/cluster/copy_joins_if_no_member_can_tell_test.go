@@ -23,9 +23,10 @@ func (b noContests) Create(ctx context.Context, name string, data []byte) error 
 }
 
 func TestKnownBugANodeWithACopyOfTheStoreIsRefusedThoughNoMemberCanTell(t *testing.T) {
+	// Shows as: its start gave <nil>
 	r := newRig(t, func(cfg *server.Config) { cfg.Bucket = noContests{cfg.Bucket} })
 	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backup() }
 	if err := r.start("restored", "secret"); !errors.Is(err, cluster.ErrWrongStore) {
-		t.Errorf("got %v", err)
+		t.Errorf("its start gave %v", err)
 	}
 }

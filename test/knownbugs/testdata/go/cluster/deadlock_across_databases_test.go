@@ -9,6 +9,7 @@ import (
 // In each of two databases, one session has a named lock, and another has a row or a table and waits for that named lock.
 // Each named lock's holder then asks for the other database's row or table. Each database sees only half of the cycle.
 func TestKnownBugADeadlockAcrossTwoDatabasesIsDetected(t *testing.T) {
+	// Shows as: all four sessions are still waiting
 	for name, c := range map[string]struct{ ownerOfE, holds, wants string }{
 		"rows on one node":    {"b", "begin; select * from t for update", "update DB.t set v = 0"},
 		"rows on two nodes":   {"c", "begin; select * from t for update", "update DB.t set v = 0"},

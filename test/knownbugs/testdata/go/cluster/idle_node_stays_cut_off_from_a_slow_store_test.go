@@ -26,6 +26,7 @@ func (b lateCreates) Create(ctx context.Context, name string, data []byte) error
 }
 
 func TestKnownBugAnIdleNodeDoesNotStayCutOffFromASlowStore(t *testing.T) {
+	// Shows as: the nodes are ... no store
 	var delay atomic.Int64
 	r := newRig(t, func(cfg *server.Config) {
 		cfg.Bucket, cfg.Cluster.FailureTimeout = lateCreates{cfg.Bucket, &delay}, 800*time.Millisecond
@@ -37,6 +38,6 @@ func TestKnownBugAnIdleNodeDoesNotStayCutOffFromASlowStore(t *testing.T) {
 	}
 	time.Sleep(30 * time.Second)
 	if nodes := r.dial("a", "root@/").run("call varve.nodes()"); strings.Contains(nodes, "no store") {
-		t.Errorf("got %s", nodes)
+		t.Errorf("the nodes are %s", nodes)
 	}
 }

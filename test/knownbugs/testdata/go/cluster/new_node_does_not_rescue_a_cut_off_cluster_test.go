@@ -8,6 +8,7 @@ import (
 )
 
 func TestKnownBugANewNodeStartsThoughEveryMemberIsCutOff(t *testing.T) {
+	// Shows as: it did not start while the members were cut off
 	r := newRig(t, nil)
 	setOutage := func(outage simstore.Outage) {
 		for _, name := range []string{"a", "b", "c"} {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestKnownBugOlderCodeWorksInACopyWhoseSourceHasLostItsName(t *testing.T) {
+	// Shows as: the copy's procedure gives Error 1044
 	for _, loss := range []string{"drop database shop", "call varve.rename_database('shop', 'former')"} {
 		t.Run(loss, func(t *testing.T) {
 			p, _ := startTenants(t)

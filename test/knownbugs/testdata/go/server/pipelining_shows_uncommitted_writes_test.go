@@ -11,6 +11,7 @@ import (
 
 // Only the operator has asked for pipelining. The first transaction adds 1 to two rows, and never commits.
 func TestKnownBugPipeliningShowsNoUncommittedWrite(t *testing.T) {
+	// Shows as: the second transaction read 1 and 0
 	cfg := config(simstore.NewMemory(), "127.0.0.1:0", "")
 	cfg.PipelineHotRows = true
 	p, err := startWith(t.Context(), t, cfg)

@@ -3,6 +3,7 @@ package server_test
 import "testing"
 
 func TestKnownBugATriggerThatItsDefinerMayNotRunStaysStoppedInACopy(t *testing.T) {
+	// Shows as: in the copy, the trigger has read a table
 	p, _ := startTenants(t)
 	root := logIn(t, p, "root", "shop")
 	root.run(`create table secret (n int); create table notes (n int); create table seen (n int);

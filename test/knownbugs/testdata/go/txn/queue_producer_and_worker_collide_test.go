@@ -7,6 +7,7 @@ import (
 
 // In InnoDB the worker passes over the uncommitted job, and neither transaction waits or fails.
 func TestKnownBugAProducerAndAWorkerWithALongJobBothCommitAtOnce(t *testing.T) {
+	// Shows as: the worker got conflict
 	inWorld(t, func(w *world) {
 		w.set("d", "job")
 		producer, worker := w.Begin(Options{}), w.Begin(Options{})

@@ -10,6 +10,7 @@ import (
 
 // On each of two nodes, v's report has long been running, with memory to spare, when u's statement fills it with what is not counted.
 func TestKnownBugAShortageIsNotBlamedOnABystander(t *testing.T) {
+	// Shows as: held: u select f(?) 40m30s, v select
 	l := ledger{}
 	for i := range 2 {
 		cause := newBench(&verdict{})

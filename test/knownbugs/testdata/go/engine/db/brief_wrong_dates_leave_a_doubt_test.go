@@ -7,6 +7,7 @@ import (
 
 // No machine is frozen, and every commit time is right. The store's dates are ahead until the database has been given up.
 func TestKnownBugEveryMomentCanBeRestoredOnceTheStoresDatesAreRightAgain(t *testing.T) {
+	// Shows as: a restore to a second after the commit gave: commit times ... are in doubt
 	withClocks(t, func(s timed) {
 		s.write("before")
 		time.Sleep(time.Millisecond)

@@ -10,6 +10,7 @@ import (
 
 // The successor was no standby, so the store is all that it has to go by.
 func TestKnownBugADeletedLastSegmentIsNamedByASuccessorThatNeverHeardOfIt(t *testing.T) {
+	// Shows as: keys are first, want first second
 	inWorld(t, func(w *world) {
 		d := w.open("a", db.Options{})
 		w.commit(d, set("first", ""))

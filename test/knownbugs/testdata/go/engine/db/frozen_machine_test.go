@@ -12,6 +12,7 @@ import (
 
 // Nothing of a frozen node runs, so here the store's clock keeps the true time, and moves on in an instant.
 func TestKnownBugTheFirstCommitAfterAFreezeHasTheTrueTime(t *testing.T) {
+	// Shows as: it is dated 30s early
 	withClocks(t, func(s timed) {
 		s.commitWithin(0)
 		s.store.Set(30*time.Second, 0)
@@ -25,6 +26,7 @@ func TestKnownBugTheFirstCommitAfterAFreezeHasTheTrueTime(t *testing.T) {
 
 // The node dies before it has recorded its doubt about the commit's time, and so before it has acknowledged the commit.
 func TestKnownBugARestoreToAFreezeLacksTheLastCommitOfANodeThatThenDied(t *testing.T) {
+	// Shows as: the value is "thawed", and not "before"
 	withClocks(t, func(s timed) {
 		during, _ := s.thawAndAppend()
 		s.Abort()
@@ -37,6 +39,7 @@ func TestKnownBugARestoreToAFreezeLacksTheLastCommitOfANodeThatThenDied(t *testi
 
 // Each reply takes longer than the freeze did, so its date fits the late clock.
 func TestKnownBugASlowStoreHidesNoFreezeFromARestore(t *testing.T) {
+	// Shows as: the value is "thawed", and not "before"
 	withClocks(t, func(s timed) {
 		s, slow := s.withSlowReplies(4 * time.Second)
 		s.write("before")
@@ -54,6 +57,7 @@ func TestKnownBugASlowStoreHidesNoFreezeFromARestore(t *testing.T) {
 
 // No two replies agree, which is also what a node sees of a store whose dates are wild. So it goes on by its own clock.
 func TestKnownBugARestoreToTheLastOfSixFreezesLacksLaterCommits(t *testing.T) {
+	// Shows as: the value is "thawed", and not "before"
 	withClocks(t, func(s timed) {
 		s.write("before")
 		checked := s.env.Store.Clock()
@@ -74,6 +78,7 @@ func TestKnownBugARestoreToTheLastOfSixFreezesLacksLaterCommits(t *testing.T) {
 
 // The node takes a freeze of under 2 s for a jump of the store's clock.
 func TestKnownBugARestoreToAShortFreezeLacksLaterCommits(t *testing.T) {
+	// Shows as: the value is "thawed", and not "before"
 	withClocks(t, func(s timed) {
 		s.write("before")
 		during := s.freeze(1500 * time.Millisecond)
@@ -87,6 +92,7 @@ func TestKnownBugARestoreToAShortFreezeLacksLaterCommits(t *testing.T) {
 
 // Both of the owner's clocks stop, while a successor takes over and commits. The owner then answers a read.
 func TestKnownBugAMachineThatWasFrozenConfirmsNoStaleRead(t *testing.T) {
+	// Shows as: the old owner confirmed a read
 	withClocks(t, func(s timed) {
 		s.set(s.DB, "k", kv.NewValue([]byte("old")))
 		synctest.Wait() // so that the owner has no work left to do while it is frozen

@@ -10,6 +10,7 @@ import (
 
 // A segment lists its members at each of its ends. The neighbour has no commit in this one.
 func TestKnownBugALastSegmentDamagedAtBothEndsShutsNoNeighbour(t *testing.T) {
+	// Shows as: taking over database ... is corrupt
 	inWorld(t, func(w *world) {
 		a := w.sharing(w.store.Bucket("a"), 3)
 		w.commit(a.dbs[1], set("neighbour", ""))

@@ -17,6 +17,7 @@ import (
 // A restore to T has exactly the transactions committed at or before T. Here the store's
 // clock is right, and the node's has been 900 ms ahead since before it started.
 func TestKnownBugARestoreIsExactThoughTheClockWasNeverRight(t *testing.T) {
+	// Shows as: after a commit was acknowledged lacks it
 	synctest.Test(t, func(t *testing.T) {
 		bucket, machine := simstore.NewMemory(), clock.NewFaulty(clock.Runtime())
 		machine.Set(900*time.Millisecond, 0)

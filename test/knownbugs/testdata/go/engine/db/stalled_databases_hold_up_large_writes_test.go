@@ -12,16 +12,20 @@ import (
 
 // The store refuses one database's packs, and its last commit has taken the node well over its budget.
 func TestKnownBugALargeCommitGoesThoughAStalledDatabaseHasAHugeOne(t *testing.T) {
+	// Shows as: the sound database's commit gave: ... deadline exceeded
 	inWorld(t, func(w *world) {
 		env := smallNode(w.T, refusing{w.store.Bucket("a"), func(name string) bool { return strings.HasPrefix(name, w.id.String()+"/pack/") }}, 2<<20)
 		w.commit(w.openIn(env, db.Options{}), set("huge", strings.Repeat("x", 3<<20)))
 		sound := dbtest.OpenIn(w, env, tenantID(1), db.Options{})
-		w.must(w.commitWithin(time.Minute, sound, "key", strings.Repeat("x", 300<<10)))
+		if err := w.commitWithin(time.Minute, sound, "key", strings.Repeat("x", 300<<10)); err != nil {
+			w.Errorf("the sound database's commit gave: %v", err)
+		}
 	})
 }
 
 // The store refuses the blobs of two databases, and each has one as large as the node's budget for uploads.
 func TestKnownBugAnUploadGoesThoughTwoStalledDatabasesHaveHugeOnes(t *testing.T) {
+	// Shows as: the sound database's upload gave: context deadline exceeded
 	inWorld(t, func(w *world) {
 		cfg := dbtest.NewEnv(w, refusing{w.store.Bucket("a"), func(name string) bool {
 			return strings.Contains(name, "/blob/") && !strings.HasPrefix(name, w.id.String())
@@ -35,7 +39,9 @@ func TestKnownBugAnUploadGoesThoughTwoStalledDatabasesHaveHugeOnes(t *testing.T)
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 		defer cancel()
 		u, err := w.openIn(env, db.Options{}).Upload(ctx, make([]byte, 1000))
-		w.must(err)
+		if err != nil {
+			w.Fatalf("the sound database's upload gave: %v", err)
+		}
 		u.Release()
 	})
 }

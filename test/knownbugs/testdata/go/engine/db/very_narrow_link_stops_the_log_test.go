@@ -12,6 +12,7 @@ import (
 
 // The tries of a window share the link, so none gains enough bytes to count as moving, and all are cut off and sent again.
 func TestKnownBugTheLogGoesOnOverALinkOfAFewKilobytes(t *testing.T) {
+	// Shows as: which needs the link for 17 s: ... deadline exceeded
 	inWorld(t, func(w *world) {
 		d := w.open("a", db.Options{})
 		w.store.SetFaults(simstore.Faults{Latency: simstore.Between(50*time.Millisecond, 200*time.Millisecond), TotalBandwidth: 6_000})

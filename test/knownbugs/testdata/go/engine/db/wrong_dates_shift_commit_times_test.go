@@ -17,6 +17,7 @@ import (
 // docs/history.md: "If the nodes' clocks are right, a restore is exact." Here the node's clock is right throughout.
 // The store's dates are ahead for a minute, from the node's start or from the end of an idle spell.
 func TestKnownBugARestoreIsExactThoughTheStoresDatesStayWrong(t *testing.T) {
+	// Shows as: after a commit was acknowledged lacks it
 	for _, c := range []struct {
 		name        string
 		idle, ahead time.Duration

@@ -31,6 +31,7 @@ func (b *rationed) Create(ctx context.Context, name string, data []byte) error {
 
 // Each slot is won over two minutes after it was first sent, so no win vouches for the one before.
 func TestKnownBugCommitsGoOnWhenEveryWinTakesMinutes(t *testing.T) {
+	// Shows as: a record waited for twenty minutes
 	t.Run("rationed", func(t *testing.T) {
 		commitThrough(t, func(b objstore.Bucket) objstore.Bucket { return &rationed{Bucket: b, last: time.Now()} })
 	})

@@ -12,6 +12,7 @@ import (
 
 // The other end reads 40 KiB a second without a pause. Its socket's buffer acknowledges the bytes long before they are read.
 func TestKnownBugAnUploadThatIsReadSlowlyDoesNotTimeOut(t *testing.T) {
+	// Shows as: the upload gave ... did not answer in time
 	const pieces, pieceBytes, gap = 256, 2 << 10, 50 * time.Millisecond
 	b := serve(t, "", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"1"`)

@@ -8,6 +8,7 @@ import (
 
 // Only the operator has asked for provisional reads.
 func TestKnownBugAGlobalSettingShowsNoCommitThatIsNotDurable(t *testing.T) {
+	// Shows as: the reader saw a commit whose writer got error
 	withSlowLog(t, func(l *slowLog) {
 		const impatient = "set varve_store_timeout = 1"
 		defer l.must(l.connect("set global varve_durable_reads = 0"), "set global varve_durable_reads = auto")

@@ -10,6 +10,7 @@ import (
 
 // The transaction has written to e, so its query cannot start over when d, which it has just read, is dropped.
 func TestKnownBugAListingInATransactionOutlastsADrop(t *testing.T) {
+	// Shows as: database is closed
 	l := newListed(t)
 	var once sync.Once
 	l.host.opening = func(id base.DatabaseID) error {
@@ -25,6 +26,7 @@ func TestKnownBugAListingInATransactionOutlastsADrop(t *testing.T) {
 }
 
 func TestKnownBugAListingThatHasSentRowsOutlastsADrop(t *testing.T) {
+	// Shows as: it lists ... database is closed
 	if got, err := newListed(t).stream(t, wideListing, "d"); err != nil || got != "def" {
 		t.Errorf("it lists %q: %v", got, err)
 	}

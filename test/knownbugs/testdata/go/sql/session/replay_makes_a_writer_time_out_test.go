@@ -18,6 +18,7 @@ func (l *slowLog) writeUntil(reply <-chan string) {
 }
 
 func TestKnownBugAProceduresRetryMakesNoWriterTimeOut(t *testing.T) {
+	// Shows as: the writer got error 1205
 	withSlowLog(t, func(l *slowLog) {
 		s := l.connect("use d", `create procedure p() begin declare x int; insert into child values (1, null); start transaction;
 			select n into x from t where id = 1; set @ignored = sleep(2); insert into child values (x + 2, null); commit; end`)
@@ -26,6 +27,7 @@ func TestKnownBugAProceduresRetryMakesNoWriterTimeOut(t *testing.T) {
 }
 
 func TestKnownBugAHugeReplayMakesNoWriterTimeOut(t *testing.T) {
+	// Shows as: the writer got error 1205
 	withSlowLog(t, func(l *slowLog) {
 		s := l.connect("use d", "create table digits (i int primary key)", "insert into digits values (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)",
 			"create table big (id int primary key)", "create table copy (id int primary key, n int)",

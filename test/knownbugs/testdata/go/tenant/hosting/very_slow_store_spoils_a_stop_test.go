@@ -11,6 +11,7 @@ import (
 )
 
 func TestKnownBugAPlannedStopOnAVerySlowStoreIsClean(t *testing.T) {
+	// Shows as: the database was not released
 	synctest.Test(t, func(t *testing.T) {
 		objects := simstore.NewMemory()
 		store := simstore.New(objects, 1)

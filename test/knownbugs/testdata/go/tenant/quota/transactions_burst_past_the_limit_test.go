@@ -9,6 +9,7 @@ import (
 // docs/promises.md: "A database keeps its share of connections, processors, cache and store". Each session
 // begins a transaction with a brief statement, and then they all send a long one.
 func TestKnownBugOpenTransactionsStayNearTheirDatabasesLimit(t *testing.T) {
+	// Shows as: statements are running under a limit of 1
 	synctest.Test(t, func(t *testing.T) {
 		shares := New(Limits{})
 		seats := seatsOf(t, shares, "greedy", 150)

@@ -10,6 +10,7 @@ import (
 
 // Both of a node's clocks stop for longer than any change waits for its cache. Nothing tells it of that after the thaw.
 func TestKnownBugAMachineThatWasFrozenUsesNoOutdatedName(t *testing.T) {
+	// Shows as: it lacks a change
 	run(t, func(t *testing.T, store *flaky, other *system.Cache) {
 		machine := clock.NewFaulty(clock.Runtime())
 		checked := clock.NewChecked(machine)

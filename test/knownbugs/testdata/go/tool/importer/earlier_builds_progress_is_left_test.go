@@ -8,6 +8,7 @@ import (
 
 // docs/import.md: "If the command was interrupted between the two, running it again only drops that table".
 func TestKnownBugAnImportThatAnEarlierBuildRenamedIsFinished(t *testing.T) {
+	// Shows as: the import ended with the database exists
 	f := newFixture(t)
 	path := f.write("shop.sql", "CREATE TABLE t (id int primary key); INSERT INTO t VALUES (1);")
 	first := f.newImport(importer.Config{}, path)
