@@ -64,10 +64,8 @@ faults:
 	$(GO_TEST) -count=1 -timeout 0 ./test -run 'TestRandomFaults|NotBlamedForFailures' -v -faults $(DURATION) $(if $(SEED),-seed $(SEED))
 
 # A cluster of the previous release rolls to this build under load, back, and forward again: see docs/upgrading.md.
-# So does a cluster of EARLIER, a build between the two that stores may have been made with.
-EARLIER = 9286bba88d3b91919345e0878f7ca795c5d34014
 upgrade:
-	$(GO_TEST) -count=1 -timeout 30m ./test -run '^TestUpgrade' -previous $$(scripts/build-previous) -earlier $$(scripts/build-previous $(EARLIER))
+	$(GO_TEST) -count=1 -timeout 30m ./test -run '^TestUpgrade' -previous $$(scripts/build-previous)
 
 # Archives for Linux on amd64 and arm64, in bin/release.
 release:
@@ -88,7 +86,6 @@ promisecheck: build
 # The reproductions of the README's known issues, each of which must fail. Needs python3-pymysql and mariadb-client.
 # Most of them start a cluster, so each is given four cores.
 known-bugs: build
-	scripts/build-previous
 	$(GO_TEST),knownbugs -count=1 -timeout 1h -parallel $$(($$(nproc) / 4 + 1)) ./test/knownbugs $(FLAGS)
 
 race:

@@ -266,3 +266,28 @@ func expectOldSchemaWorks(t *testing.T, db *sql.DB) {
 		expectRows(t, db, step[0], step[1])
 	}
 }
+
+// The first release took 'Straße' and 'Strasse' for different keys. Its bucket has been through testdata/releases/mend.sql.
+func TestAMigrationNamesTheRowsThatAreNowEqual(t *testing.T) {
+	t.Parallel()
+	r, node := serveBucket(t, unzipped(t, "testdata/releases/mend.zip"), thisBuild)
+	db := clustertest.Connect(t, node.MySQL, "equal")
+	expectRows(t, db, "select count(*) from t where name = 'strasse'", "2")
+	expectRows(t, db, "insert into t values (3, 'Œuf')", "")
+	expectRows(t, db, "insert into t values (4, 'oeuf')", "Error 1062")
+
+	upgrade := func() string {
+		out, _ := r.Command("admin", "upgrade", "--yes", "--server", node.MySQL).CombinedOutput()
+		return string(out)
+	}
+	if out := upgrade(); !strings.Contains(out, "equal in name: ") || !strings.Contains(out, "'Straße'") || !strings.Contains(out, "'Strasse'") {
+		t.Fatal(out)
+	}
+	execute(t, db, "delete from t where id = 2")
+	if out := upgrade(); !strings.Contains(out, "rebuilding equal.t") || strings.Contains(out, "equal in") || strings.Contains(out, "equal.p") {
+		t.Fatal(out)
+	}
+	expectRows(t, db, "select id from t where name = 'strasse'", "1")
+	execute(t, db, "replace into p values ('aexq'), ('ae\u0301y')") // only the second has the prefix of the row that is there
+	expectRows(t, db, "select group_concat(right(s, 1) order by s) from p", "q,y")
+}

@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -126,8 +123,8 @@ func (ts *tellers) spread() {
 	}
 }
 
-// expectSharedLog puts all three databases on one node, which is enough for it to share a log if it may.
-func (ts *tellers) expectSharedLog(want bool) {
+// expectSharedLog puts all three databases on one node, which is enough for it to share a log.
+func (ts *tellers) expectSharedLog() {
 	ts.t.Helper()
 	for _, owner := range names {
 		_, err := ts.varve(owner, "move", tellerDatabase(owner), "--to", names[0])
@@ -141,15 +138,8 @@ func (ts *tellers) expectSharedLog(want bool) {
 		ts.must(err)
 		return !strings.Contains(string(metrics), `varve_shared_logs_total{event="started"} 0`)
 	}
-	if want {
-		ts.await("a log is shared", shares)
-	} else {
-		time.Sleep(3 * time.Second) // a database would join after its first
-	}
+	ts.await("a log is shared", shares)
 	ts.awaitProgress()
-	if shares() != want {
-		ts.t.Error("a log was shared before the upgrade was finalised")
-	}
 }
 
 func (ts *tellers) awaitProgress() {
@@ -189,8 +179,7 @@ func (ts *tellers) audit(one *teller) {
 // stored as text or computed. Whichever build made one, every build must go on serving it.
 type keptSchemas struct {
 	*cluster
-	made      int
-	finalised bool
+	made int
 }
 
 // In these, @@ stands for the schema's number.
@@ -258,7 +247,6 @@ func (k *keptSchemas) addAndCheck() {
 }
 
 // writeUnderLentLock takes a named lock of the database that a node has been given, and commits to each database through that node.
-// An owner that cannot pin the lock may be refused the write, which then must not have been made.
 func (k *keptSchemas) writeUnderLentLock(through string) {
 	k.t.Helper()
 	holder := clustertest.Connect(k.t, k.members[through].mysql, tellerDatabase(through))
@@ -272,21 +260,14 @@ func (k *keptSchemas) writeUnderLentLock(through string) {
 	for _, owner := range names {
 		table := tellerDatabase(owner) + ".many1"
 		before := queryText(k.t, reader, "SELECT n FROM "+table+" WHERE id = 3")
-		added := "1"
-		_, err := holder.Exec("UPDATE " + table + " SET n = n + 1 WHERE id = 3")
-		if hasCode(err, sqlerr.Unsupported) && !k.finalised {
-			added = "0"
-		} else if err != nil {
-			k.t.Fatalf("through %s, a write to %s under a named lock: %v", through, table, err)
-		}
-		if got := queryText(k.t, reader, "SELECT n - "+before+" FROM "+table+" WHERE id = 3"); got != added {
-			k.t.Errorf("through %s, a write to %s under a named lock added %s (%v)", through, table, got, err)
+		execute(k.t, holder, "UPDATE "+table+" SET n = n + 1 WHERE id = 3")
+		if got := queryText(k.t, reader, "SELECT n - "+before+" FROM "+table+" WHERE id = 3"); got != "1" {
+			k.t.Errorf("through %s, a write to %s under a named lock added %s", through, table, got)
 		}
 	}
 }
 
-// executeEverywhere takes a session's prepared statements to each owner. Each build encodes them with as much
-// of their database and collation as the other can read.
+// executeEverywhere takes a session's prepared statements to each owner. They keep their database and their collation.
 func (k *keptSchemas) executeEverywhere(through string) {
 	k.t.Helper()
 	root := clustertest.Connect(k.t, k.members[through].mysql, tellerDatabase(through))
@@ -303,7 +284,7 @@ func (k *keptSchemas) executeEverywhere(through string) {
 	}
 }
 
-// writeUnderGlobalLock commits to each database, so that each build asks each to pin a lock, if both know how.
+// writeUnderGlobalLock commits to each database, so that each build asks each to pin a lock.
 func (k *keptSchemas) writeUnderGlobalLock(through string) {
 	k.t.Helper()
 	root := clustertest.Connect(k.t, k.members[through].mysql, "")
@@ -315,8 +296,7 @@ func (k *keptSchemas) writeUnderGlobalLock(through string) {
 	for _, owner := range names {
 		execute(k.t, root, "UPDATE "+tellerDatabase(owner)+".many1 SET n = n + 1 WHERE id = 2")
 	}
-	// Older builds keep such a lock on whichever node ran the statement, and then cannot find it.
-	if got := queryText(k.t, root, "SELECT COALESCE(RELEASE_LOCK(CONCAT('kept', CONNECTION_ID())), 0)"); got != "1" && k.finalised {
+	if got := queryText(k.t, root, "SELECT COALESCE(RELEASE_LOCK(CONCAT('kept', CONNECTION_ID())), 0)"); got != "1" {
 		k.t.Errorf("through %s, RELEASE_LOCK gives %s", through, got)
 	}
 }
@@ -342,13 +322,7 @@ func (k *keptSchemas) exercise(through, database string) error {
 		return err
 	}
 	defer conn.Close()
-	// The previous release lacks this variable. It may refuse it, but the session must go on wherever it is forwarded.
-	const codeUnknownName = 1054
-	_, err = conn.ExecContext(ctx, "SET varve_pipeline_hot_rows = ON")
-	if refusal, ok := errors.AsType[*mysql.MySQLError](err); err != nil && (!ok || refusal.Number != codeUnknownName) {
-		return err
-	}
-	if _, err := conn.ExecContext(ctx, "SET time_zone = '+01:00', @kept = 1.5; "+numbered(keptSchema, k.made)); err != nil {
+	if _, err := conn.ExecContext(ctx, "SET varve_pipeline_hot_rows = ON, time_zone = '+01:00', @kept = 1.5; "+numbered(keptSchema, k.made)); err != nil {
 		return err
 	}
 	for n := 1; n <= k.made; n++ {

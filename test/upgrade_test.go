@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,13 +12,9 @@ import (
 
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 	"github.com/varvedb/varve/internal/server/status"
-	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-var (
-	previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
-	earlier  = flag.String("earlier", "", "the `path` of an earlier build of the coming release, likewise")
-)
+var previous = flag.String("previous", "", "the `path` of the previous release's program, for the tests of upgrades")
 
 // thisBuild stands for the program under test, where *previous might be given.
 const thisBuild = ""
@@ -110,8 +105,7 @@ func (r *rollout) rollBackAndFinalise(older string) {
 	if strings.Contains(string(out), "not accepted") {
 		r.t.Errorf("this build refuses what the older one stored:\n%s", out)
 	}
-	r.schemas.finalised = true
-	r.clients.expectSharedLog(true)
+	r.clients.expectSharedLog()
 	r.settle()
 	r.expectRefused(older)
 	r.settle()
@@ -121,58 +115,30 @@ func TestUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	rollUnderLoad(t, *previous, func(r *rollout) {
 		r.roll(thisBuild, names[:2]...)
 		r.expectFailure(names[2], "upgrade", "--yes")
-		r.expectStatisticsWithout(names[2])
+		r.expectStatisticsOfEveryNode()
 		r.roll(thisBuild, names[2])
-		r.expectNewFeaturesOff()
-		r.clients.expectSharedLog(false)
+		r.clients.expectSharedLog()
 		r.rollBackAndFinalise(*previous)
 	})
 }
 
-func TestUpgradeFromAnEarlierBuildOfThisRelease(t *testing.T) {
-	rollUnderLoad(t, *earlier, func(r *rollout) {
-		r.roll(thisBuild, names[:2]...)
-		r.expectFailure(names[2], "upgrade", "--yes")
-		r.roll(thisBuild, names[2])
-		r.rollBackAndFinalise(*earlier)
-	})
-}
-
-// expectStatisticsWithout is for a cluster in which one node still runs the previous release, which keeps none.
-func (c *cluster) expectStatisticsWithout(older string) {
+func (c *cluster) expectStatisticsOfEveryNode() {
 	c.t.Helper()
 	out, err := c.varve(names[0], "top")
 	c.must(err)
 	var top status.Top
 	c.must(json.Unmarshal(out, &top))
-	if !slices.Contains(top.Missing, older) || len(top.Statements) == 0 {
+	if len(top.Missing) > 0 || len(top.Statements) == 0 {
 		c.t.Errorf("varve top, in a mixed cluster:\n%s", out)
 	}
 }
 
-// expectNewFeaturesOff is for a cluster whose nodes all run this build, but which is not finalised.
-func (c *cluster) expectNewFeaturesOff() {
-	c.t.Helper()
-	_, err := c.varve(names[0], "upgrade", "--dry-run")
-	c.must(err)
-	c.expectFailure("varve upgrade", "retain", "--default", "1h")
-	c.expectFailure("varve upgrade", "pipeline", tellerDatabase(names[0]), "on")
-	for _, statement := range []string{"SET GLOBAL read_only = ON", "ALTER DATABASE " + tellerDatabase(names[0]) + " READ ONLY = 1"} {
-		if _, err := clustertest.Connect(c.t, c.members[names[0]].mysql, "").Exec(statement); !hasCode(err, sqlerr.Unsupported) {
-			c.t.Errorf("%s, before finalising: %v", statement, err)
-		}
-	}
-}
-
-// checkStoreWith runs one build's varve check on each of the tellers' databases. That of release 0.1.0
-// gives up if the writer archives its log meanwhile, so it also checks a branch of each, which holds still.
+// checkStoreWith runs one build's varve check on each of the tellers' databases. It also checks a branch of each, which holds still.
 func (c *cluster) checkStoreWith(build string) {
 	c.rig.UseBuild("check", build)
-	check := func(database string, mayBeOvertaken bool) {
+	check := func(database string) {
 		out, err := c.rig.Command("check", "check", database, "--store", c.rig.StoreURL).CombinedOutput()
-		if mayBeOvertaken && strings.Contains(string(out), "the state being checked was collected") {
-			c.t.Logf("the check of %s was overtaken", database)
-		} else if err != nil {
+		if err != nil {
 			c.t.Errorf("varve check %s, of build %q: %v\n%s", database, build, err, out[max(0, len(out)-2000):])
 		}
 	}
@@ -184,8 +150,8 @@ func (c *cluster) checkStoreWith(build string) {
 		c.must(err)
 		var made struct{ ID string } // a listing may be too stale for the check to find it by name
 		c.must(json.Unmarshal(out, &made))
-		checks.Go(func() { check(source, build != thisBuild) })
-		checks.Go(func() { check(made.ID, false) })
+		checks.Go(func() { check(source) })
+		checks.Go(func() { check(made.ID) })
 	}
 }
 
@@ -251,7 +217,7 @@ func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
 
 	r.UseBuild("old", *previous)
 	_, err := r.StartNode(t.Context(), "old", "--memory", "1GiB")
-	if err == nil || !strings.Contains(err.Error(), "version of Varve") || strings.Contains(err.Error(), "damaged") {
+	if err == nil || !strings.Contains(err.Error(), "needs a newer build") || strings.Contains(err.Error(), "damaged") {
 		t.Errorf("the previous release started on a new store, with %v", err)
 	}
 	if got := queryText(t, clustertest.Connect(t, clustertest.StartNode(t, r, "node").MySQL, ""), "SELECT id FROM shop.t"); got != "1" {

@@ -9,34 +9,27 @@ import (
 	"github.com/varvedb/varve/internal/lab/localcluster/clustertest"
 )
 
-// The builds exchange values in the same messages, but have not always meant the same by their types.
 func TestUpgradeForwardsValuesIntact(t *testing.T) {
-	for name, older := range map[string]string{"previous": *previous, "earlier": *earlier} {
-		t.Run(name, func(t *testing.T) {
-			c := startOlderBuild(t, older)
-			upgraded := names[0]
-			c.members[upgraded].Stop()
-			c.rig.UseBuild(upgraded, thisBuild)
-			c.start(upgraded)
-			for _, route := range [][2]string{{upgraded, names[1]}, {names[1], upgraded}} {
-				through, owner := route[0], route[1]
-				database := "on_" + owner
-				execute(t, clustertest.Connect(t, c.members[through].mysql, ""), "CREATE DATABASE "+database)
-				c.await("the database has moved", func() bool {
-					_, err := c.varve(owner, "move", database, "--to", owner)
-					return err == nil
-				})
-				t.Run("through "+through+" to "+owner, func(t *testing.T) {
-					db := clustertest.Connect(t, c.members[through].mysql, database)
-					expectFloatsIntact(t, db)
-					expectTextParametersIntact(t, db)
-					if name == "previous" {
-						expectBytesIntactOrRefused(t, db, through == upgraded)
-						expectKeptBytesIntactOrRefused(t, db)
-					}
-					expectNoPretendedLock(t, db)
-				})
-			}
+	c := startOlderBuild(t, *previous)
+	upgraded := names[0]
+	c.members[upgraded].Stop()
+	c.rig.UseBuild(upgraded, thisBuild)
+	c.start(upgraded)
+	for _, route := range [][2]string{{upgraded, names[1]}, {names[1], upgraded}} {
+		through, owner := route[0], route[1]
+		database := "on_" + owner
+		execute(t, clustertest.Connect(t, c.members[through].mysql, ""), "CREATE DATABASE "+database)
+		c.await("the database has moved", func() bool {
+			_, err := c.varve(owner, "move", database, "--to", owner)
+			return err == nil
+		})
+		t.Run("through "+through+" to "+owner, func(t *testing.T) {
+			db := clustertest.Connect(t, c.members[through].mysql, database)
+			expectFloatsIntact(t, db)
+			expectTextParametersIntact(t, db)
+			expectBytesIntact(t, db)
+			expectKeptBytesIntact(t, db)
+			expectNoPretendedLock(t, db)
 		})
 	}
 }
@@ -82,16 +75,13 @@ func expectTextParametersIntact(t *testing.T, db *sql.DB) {
 	}
 }
 
-// expectBytesIntactOrRefused stores bytes that happen to be UTF-8, under settings that release 0.1.0 ignores.
-func expectBytesIntactOrRefused(t *testing.T, db *sql.DB, throughUpgraded bool) {
+// expectBytesIntact stores bytes that happen to be UTF-8, under other character sets.
+func expectBytesIntact(t *testing.T, db *sql.DB) {
 	db.SetMaxOpenConns(1)
 	execute(t, db, "CREATE TABLE bytes (b BLOB)")
-	for _, setting := range []string{"SET NAMES utf8", "SET character_set_connection = latin1", "SET NAMES latin1"} {
+	for _, setting := range []string{"SET NAMES utf8", "SET NAMES latin1"} {
 		execute(t, db, "DELETE FROM bytes; "+setting)
 		_, err := db.Exec("INSERT INTO bytes VALUES (?)", []byte("é😀"))
-		if err != nil && throughUpgraded && setting == "SET NAMES latin1" && strings.Contains(err.Error(), "1235") {
-			continue
-		}
 		if got := queryText(t, db, "SELECT COALESCE(MAX(HEX(b)), '') FROM bytes"); got != "C3A9F09F9880" {
 			t.Errorf("after %s: got %q (%v)", setting, got, err)
 		}
@@ -101,16 +91,10 @@ func expectBytesIntactOrRefused(t *testing.T, db *sql.DB, throughUpgraded bool) 
 	if got := queryText(t, db, "SELECT HEX(b) FROM bytes"); got != "FFFE" {
 		t.Errorf("a _binary string in latin1: got %q", got)
 	}
-	execute(t, db, "DELETE FROM bytes; SET NAMES utf8mb4; SET character_set_connection = utf16")
-	_, err := db.Exec("INSERT INTO bytes VALUES (?)", []byte("a"))
-	execute(t, db, "SET NAMES utf8mb4")
-	if got := queryText(t, db, "SELECT COALESCE(MAX(HEX(b)), '') FROM bytes"); got != "61" {
-		t.Errorf("in utf16: got %q (%v)", got, err)
-	}
 }
 
-// expectKeptBytesIntactOrRefused stores bytes that a latin1 client has left on its own node, which runs SET and PREPARE itself.
-func expectKeptBytesIntactOrRefused(t *testing.T, db *sql.DB) {
+// expectKeptBytesIntact stores bytes that a latin1 client has left on its own node, which runs SET and PREPARE itself.
+func expectKeptBytesIntact(t *testing.T, db *sql.DB) {
 	for _, c := range []struct{ keep, use, forget string }{
 		{"SET @v = '\xc3\xa9'", "INSERT INTO bytes VALUES (@v)", "SET @v = NULL"},
 		{"SET @v = '\xc3\xa9'", "SET @w = BINARY @v; INSERT INTO bytes VALUES (@w)", "SET @v = 'a'"},
@@ -124,16 +108,12 @@ func expectKeptBytesIntactOrRefused(t *testing.T, db *sql.DB) {
 		_, err := db.Exec("SET NAMES latin1; " + c.keep + "; " + c.use)
 		db.Exec(c.forget)
 		want := fmt.Sprintf("%X", strings.Split(c.keep, "'")[1])
-		if err != nil && strings.Contains(err.Error(), "1235") {
-			want = ""
-		}
 		if got := queryText(t, db, "SELECT COALESCE(MAX(HEX(b)), '') FROM bytes"); got != want {
 			t.Errorf("%q, then %s: got %q, want %q (%v)", c.keep, c.use, got, want, err)
 		}
 	}
 }
 
-// Release 0.1.0 answers OK to this statement, and locks nothing. One of the two nodes is upgraded, and so must refuse it.
 func expectNoPretendedLock(t *testing.T, db *sql.DB) {
 	for _, flush := range []string{"FLUSH TABLES WITH READ LOCK", "PREPARE f FROM 'FLUSH TABLES WITH READ LOCK'; EXECUTE f"} {
 		// The session stays with the owner once it has read a table there.
