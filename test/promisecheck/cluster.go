@@ -77,6 +77,7 @@ func (c *cluster) start(p *process) {
 	cmd := c.command(p.name, p.args...)
 	cmd.Path, cmd.Stdout, cmd.Stderr = p.program(), out, out
 	must(cmd.Start())
+	save(&Entry{Type: "start", Kind: p.name, Start: now(), Got: cmd.Path})
 	done, expected := make(chan struct{}), new(atomic.Bool)
 	p.mu.Lock()
 	p.cmd, p.done, p.expected = cmd, done, expected

@@ -27,11 +27,12 @@ const (
 
 // An Entry is one line of the record. Times are microseconds by the clients' clock.
 type Entry struct {
-	Type       string // txn, batch, witness, past, hold, probe, ids, observation, fault, outage, kill, final, spares
+	Type       string // txn, batch, witness, past, hold, probe, ids, observation, fault, outage, kill, final, spares, start
 	Kind       string `json:",omitempty"`
 	ID         int64  `json:",omitempty"`
 	DB         string `json:",omitempty"`
 	Node       int    `json:",omitempty"`
+	Session    int64  `json:",omitempty"` // the same for all that one connection sent
 	Connection string `json:",omitempty"` // the id of a long statement's session, or the id that a KILL named
 	Start, End int64
 	Outcome    string   `json:",omitempty"`
@@ -94,6 +95,7 @@ func observe(rule, where, got string, want ...string) {
 type session struct {
 	pool                   *sql.DB
 	conn                   *sql.Conn
+	id                     int64
 	node                   int
 	db                     string
 	dead                   bool
@@ -117,7 +119,7 @@ func dial(node int, user, db string) (*session, error) {
 	cfg.Timeout, cfg.ReadTimeout, cfg.WriteTimeout = 2*time.Second, hangAfter, hangAfter
 	cfg.MultiStatements, cfg.CheckConnLiveness, cfg.Logger = true, false, &mysql.NopLogger{}
 	connector, _ := mysql.NewConnector(cfg)
-	s := &session{pool: sql.OpenDB(connector), node: node, db: db, e: &Entry{}}
+	s := &session{pool: sql.OpenDB(connector), id: lastID.Add(1), node: node, db: db, e: &Entry{}}
 	var err error
 	start := now()
 	if s.conn, err = s.pool.Conn(context.Background()); err != nil {
@@ -139,7 +141,7 @@ func (s *session) close() {
 }
 
 func (s *session) begin(typ, kind string) *Entry {
-	s.e = &Entry{Type: typ, Kind: kind, ID: lastID.Add(1), DB: s.db, Node: s.node + 1, Start: now(), Durable: s.durable, Hasty: s.hasty, Unshed: s.unshed, Timeout: s.timeout.Microseconds()}
+	s.e = &Entry{Type: typ, Kind: kind, ID: lastID.Add(1), DB: s.db, Node: s.node + 1, Session: s.id, Start: now(), Durable: s.durable, Hasty: s.hasty, Unshed: s.unshed, Timeout: s.timeout.Microseconds()}
 	return s.e
 }
 
