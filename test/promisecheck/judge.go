@@ -109,7 +109,7 @@ func (v *verdict) errors(e *Entry) {
 		}
 		v.counts[fmt.Sprint("error ", s.Code)]++
 		switch c := s.Code; {
-		case v.turnedAway(e, s):
+		case v.turnedAway(e, s), repeatsLoss(e, s):
 		case e.Kind == "long statement" && (c > 50000 && c < 50005 || c == -1 && s.End-s.Start > 1e6 || c == 1317 && strings.Contains(s.Reply, "is stopping")) &&
 			v.onlyPlannedMoves(s) && !v.replacedEarlier(e, s):
 			v.fail("a planned move lets a long statement finish", e, "%s, after %d ms: %s", s.SQL, (s.End-s.Start)/1000, s.Reply)

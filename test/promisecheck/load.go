@@ -102,7 +102,9 @@ func spawn(n int, db string, pause time.Duration, turn func(*worker)) {
 					w.introduce()
 				}
 				turn(w)
+				w.acknowledgeLoss()
 			}
+			w.checkUsable()
 			w.close()
 		})
 	}

@@ -37,6 +37,7 @@ type Entry struct {
 	Start, End int64
 	Outcome    string   `json:",omitempty"`
 	Ending     int64    `json:",omitempty"` // when the committing statement was sent
+	Lost       int64    `json:",omitempty"` // when the client was told that its transaction was lost until ROLLBACK or BEGIN
 	At         int64    `json:",omitempty"` // a commit's time, or the moment of a read of the past
 	Durable    bool     `json:",omitempty"` // the session has set varve_durable_reads
 	Hasty      bool     `json:",omitempty"` // the session has turned it off, and so asks for provisional reads
@@ -99,6 +100,7 @@ type session struct {
 	node                   int
 	db                     string
 	dead                   bool
+	lost                   bool // its transaction was lost, and it has not yet said ROLLBACK or BEGIN
 	durable, hasty, unshed bool
 	timeout                time.Duration
 	e                      *Entry
@@ -177,6 +179,7 @@ func (s *session) note(q string, start int64, reply string, err error) {
 	}
 	s.dead = s.dead || code(err) == -1
 	s.e.Steps = append(s.e.Steps, Step{q[:min(len(q), 200)], start, now(), reply[:min(len(reply), 400)], code(err)})
+	s.noteLoss(q, err)
 }
 
 // exec and query use a server-side prepared statement if there are arguments.

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Once a transaction is lost, nothing that uses rows may run, and no commit may succeed, until ROLLBACK or BEGIN.
+// The exception is 1213 from a write, a locking read or a COMMIT, after which MySQL's clients start again at once.
+
+var (
+	mayDeadlock     = regexp.MustCompile(`^(INSERT|UPDATE|DELETE|REPLACE|COMMIT)|FOR (UPDATE|SHARE)`)
+	mayOpen         = regexp.MustCompile(`^(BEGIN|START TRANSACTION|SET autocommit = 0|LOCK TABLES|CALL (settle|toggle|handle|falter))`)
+	acknowledgement = regexp.MustCompile(`^(BEGIN|ROLLBACK)$`)
+)
+
+// noteLoss keeps track of whether the session must say ROLLBACK or BEGIN before it goes on.
+func (s *session) noteLoss(q string, err error) {
+	switch {
+	case err == nil && acknowledgement.MatchString(q):
+		s.lost = false
+	case s.lost, !ended(err), code(err) == 1213 && mayDeadlock.MatchString(q):
+	case slices.ContainsFunc(s.e.Steps, func(step Step) bool { return mayOpen.MatchString(step.SQL) }):
+		s.lost, s.e.Lost = true, s.e.Steps[len(s.e.Steps)-1].End
+	}
+}
+
+// repeatsLoss says whether a statement was refused for a loss that its client had been told of. Such an error comes at once.
+func repeatsLoss(e *Entry, s Step) bool {
+	return e.Lost != 0 && s.Start >= e.Lost && !acknowledgement.MatchString(s.SQL) && (s.Code == 1213 || s.Code >= 50001 && s.Code <= 50004)
+}
+
+// acknowledgeLoss ends a lost transaction in either way. BEGIN would commit whatever was wrongly left of it.
+func (w *worker) acknowledgeLoss() {
+	if w.lost && !w.dead {
+		defer save(w.begin("other", "tidy"))
+		w.dead = w.one(2) && w.exec("BEGIN") != nil || w.exec("ROLLBACK") != nil
+	}
+}
+
+// checkUsable requires a session that has obeyed the rule to be served once the faults are over, unless it was disconnected.
+func (w *worker) checkUsable() {
+	if w.session == nil || w.dead {
+		return
+	}
+	e := w.begin("other", "last")
+	got := "served"
+	for start := time.Now(); ended(w.exec("SELECT k FROM main.reg WHERE k = 0")) && !w.dead; time.Sleep(time.Second) {
+		if time.Since(start) > time.Minute {
+			got = e.Steps[len(e.Steps)-1].Reply
+			break
+		}
+	}
+	observe("a session outlasts its errors", fmt.Sprint("session ", w.id, " on node", e.Node), got, "served")
+}

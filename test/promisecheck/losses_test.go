@@ -1,0 +1,51 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+func TestAClientKnowsWhenItOwesARollback(t *testing.T) {
+	class40 := func(code uint16) error { return &mysql.MySQLError{Number: code, SQLState: [5]byte([]byte("40000"))} }
+	for _, c := range []struct {
+		before, fails string
+		err           error
+		owes          bool
+	}{
+		{"BEGIN", "SELECT 1", class40(50001), true},
+		{"BEGIN", "SELECT k FROM reg", class40(1213), true},
+		{"BEGIN", "COMMIT", class40(50002), true},
+		{"SET autocommit = 0", "UPDATE reg", class40(50001), true},
+		{"BEGIN", "UPDATE reg", class40(1213), false},
+		{"BEGIN", "SELECT k FROM reg FOR UPDATE", class40(1213), false},
+		{"BEGIN", "COMMIT", class40(1213), false},
+		{"BEGIN", "UPDATE reg", &mysql.MySQLError{Number: 1205}, false},
+		{"SELECT 1", "UPDATE reg", class40(50001), false},
+	} {
+		s := &session{e: &Entry{}}
+		s.note(c.before, now(), "", nil)
+		s.note(c.fails, now(), "", c.err)
+		if s.lost != c.owes {
+			t.Errorf("%v: lost is %v", c, s.lost)
+		}
+		s.note("ROLLBACK", now(), "", nil)
+		if s.lost {
+			t.Errorf("%v: still lost after ROLLBACK", c)
+		}
+	}
+}
+
+func TestOnlyARefusalForAKnownLossMayTimeOutAtOnce(t *testing.T) {
+	for _, c := range []struct {
+		q      string
+		lost   int64
+		broken bool
+	}{{"COMMIT", 41e6, false}, {"COMMIT", 0, true}, {"COMMIT", 43e6, true}, {"BEGIN", 41e6, true}, {"ROLLBACK", 41e6, true}} {
+		move := &Entry{Type: "fault", Kind: "move", Start: 40e6, End: 80e6}
+		e := &Entry{Type: "other", Lost: c.lost, Steps: []Step{{c.q, 42e6, 43e6, "Error: context deadline exceeded", 50001}}}
+		if got := judge([]*Entry{move, e}).broken; len(got) > 0 != c.broken {
+			t.Errorf("%v: the broken rules are %v", c, got)
+		}
+	}
+}
