@@ -64,7 +64,8 @@ func loadAdminOptions(editor *mysql_db.Editor, data []byte) {
 
 // change makes durable what edit does to the tables, unless it fails or makes them grow
 // beyond maxBytes. If another change gets in first, edit runs again on a fresh copy.
-func change(ctx context.Context, cache *system.Cache, maxBytes int, edit func(*mysql_db.MySQLDb) error) error {
+// granted is the database that a GRANT names, if any.
+func change(ctx context.Context, cache *system.Cache, maxBytes int, granted string, edit func(*system.State, *mysql_db.MySQLDb) error) error {
 	return cache.Update(ctx, func(state *system.State) (system.Change, error) {
 		scratch, err := copyOf(state.Accounts)
 		if err != nil {
@@ -72,7 +73,7 @@ func change(ctx context.Context, cache *system.Cache, maxBytes int, edit func(*m
 		}
 		next := &system.Accounts{Version: state.Accounts.Version + 1}
 		scratch.SetPersister(saveTo{&next.Data})
-		if err := edit(scratch); err != nil {
+		if err := edit(state, scratch); err != nil {
 			return system.Change{}, err
 		}
 		editor := scratch.Editor()
@@ -85,7 +86,7 @@ func change(ctx context.Context, cache *system.Cache, maxBytes int, edit func(*m
 		if len(next.Data) > max(maxBytes, len(state.Accounts.Data)+paddingBytes) {
 			return system.Change{}, tooLarge(fmt.Sprintf("%d MiB for all accounts and grants", maxBytes>>20))
 		}
-		return system.Change{Accounts: next}, nil
+		return system.Change{Accounts: next, Granted: granted}, nil
 	})
 }
 
@@ -108,7 +109,7 @@ func Bootstrap(ctx context.Context, cache *system.Cache, password string) error 
 	if err != nil || state.Accounts.Version > 0 {
 		return err
 	}
-	return change(ctx, cache, maxBytesByAdmins, func(tables *mysql_db.MySQLDb) error {
+	return change(ctx, cache, maxBytesByAdmins, "", func(_ *system.State, tables *mysql_db.MySQLDb) error {
 		editor := tables.Editor()
 		defer editor.Close()
 		tables.AddSuperUser(editor, Root, "%", password) // unless another node just has

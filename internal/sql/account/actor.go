@@ -16,6 +16,8 @@ type Actor struct {
 	Privileges mysql_db.PrivilegeSet // with those of its roles
 	Roles      []*mysql_db.RoleEdge
 	Database   string // the current one
+	// StoredName, unless it is nil, returns how a table or a view is spelled, or "" if there is none.
+	StoredName func(database, table string) (string, error)
 }
 
 // has reports whether the actor has SUPER, or any of some privileges, on everything.

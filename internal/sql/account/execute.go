@@ -25,7 +25,14 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 	if actor.has(sql.PrivilegeType_CreateUser) {
 		maxBytes = maxBytesByAdmins
 	}
-	err := change(ctx, cache, maxBytes, func(scratch *mysql_db.MySQLDb) error {
+	granted, storedTable, err := actor.grantedBy(ast)
+	if err != nil {
+		return err
+	}
+	err = change(ctx, cache, maxBytes, granted.database, func(state *system.State, scratch *mysql_db.MySQLDb) error {
+		if err := granted.checkSpelling(cache, state, storedTable); err != nil {
+			return err
+		}
 		before := countObjectGrants(scratch)
 		e := &edit{scratch.Editor(), actor}
 		err := e.apply(ast)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -44,6 +45,9 @@ func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.Pr
 	}
 	found.written = true
 	t := &target{Target: &plan.Target{Table: table, Alias: found.alias, Triggers: must(table.Triggers(b.ctx))}, found: found}
+	if schema := table.Schema(); !b.options.Confined || kind == plan.Truncate { // stored code is no script, whatever its caller runs
+		t.Misspelled = spelling.CheckTable(found.database, found.table, schema.Database, schema.Name)
+	}
 	if kind == plan.Delete || kind == plan.Truncate {
 		return t
 	}

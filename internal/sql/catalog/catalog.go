@@ -28,6 +28,17 @@ type Entry struct {
 	Children []ForeignKey `json:"children,omitempty"`
 }
 
+// Name returns that of the table or the view as it was spelled, or "" if there is neither.
+func (e Entry) Name() string {
+	switch {
+	case e.Table != nil:
+		return e.Table.Name
+	case e.View != nil:
+		return e.View.Name
+	}
+	return ""
+}
+
 // Continues reports whether an entry has the table that an earlier one had, or a view of the same text.
 // A table is known by the index that holds its rows, so one that has been truncated or rewritten counts as another.
 func (e Entry) Continues(earlier Entry) bool {

@@ -21,13 +21,16 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Host is the session that runs a statement.
@@ -81,6 +84,7 @@ func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, ar
 
 // Run runs a statement of the kind parse.Define, other than TRUNCATE, in the session's transaction.
 func Run(ctx *sql.Context, host Host, st *parse.Statement) (result types.OkResult, err error) {
+	defer func() { err = spelling.Remember(ctx, err) }()
 	defer sqlerr.Catch(&err)
 	r := &runner{ctx, host, st}
 	switch ast := st.AST.(type) {
@@ -119,10 +123,39 @@ func (r *runner) qualify(n name, privileges ...sql.PrivilegeType) name {
 	return n
 }
 
-func (r *runner) open(n name) *storage.Database { return must(r.host.Open(r.ctx, n.Database)) }
+// open returns the database that the statement changes, which it must spell as it is stored.
+func (r *runner) open(n name) *storage.Database { return must(r.tryOpen(n)) }
 
-// table returns a table that must exist.
+func (r *runner) tryOpen(n name) (*storage.Database, error) {
+	d, err := r.host.Open(r.ctx, n.Database)
+	if err != nil {
+		return nil, err
+	}
+	return d, system.CheckSpelling(n.Database, d.Name())
+}
+
+// entry returns what has a name that the statement defines, which it must spell as it is stored.
+func (r *runner) entry(d *storage.Database, named string) catalog.Entry {
+	e := must(d.Entry(r.ctx, named))
+	if err := spelling.Check(named, e.Name()); err != nil && (e.View == nil || !wasTypedAs(e.View, named)) {
+		fail(err)
+	}
+	return e
+}
+
+// checkGrants refuses to give a table or a view a name, if another spelling of that has been granted.
+func (r *runner) checkGrants(d *storage.Database, named string) {
+	check(account.CheckTableName(must(r.host.Sources(r.ctx)).State.Accounts, d.Name(), named))
+}
+
+// table returns a table that the statement changes, which must exist.
 func (r *runner) table(d *storage.Database, named string) *storage.Table {
+	r.entry(d, named)
+	return r.mentioned(d, named)
+}
+
+// mentioned returns a table that must exist, however it is spelled.
+func (r *runner) mentioned(d *storage.Database, named string) *storage.Table {
 	t := must(d.Table(r.ctx, named))
 	if t == nil && must(d.View(r.ctx, named)) != nil {
 		fail(errWrongObject.New("'%s.%s' is not BASE TABLE", d.Name(), named))
@@ -134,8 +167,7 @@ func (r *runner) table(d *storage.Database, named string) *storage.Table {
 
 // isTaken reports whether a table or a view has a name.
 func (r *runner) isTaken(d *storage.Database, named string) bool {
-	e := must(d.Entry(r.ctx, named))
-	return e.Table != nil || e.View != nil
+	return r.entry(d, named).Name() != ""
 }
 
 // failUnless turns an error into a note if the statement said IF EXISTS or IF NOT EXISTS, and otherwise fails with it.

@@ -1,14 +1,12 @@
 package ddl
 
 import (
-	"context"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -103,28 +101,14 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	if slices.ContainsFunc(final.Tokens, func(t parse.Token) bool { return t.Kind != parse.String && strings.ContainsRune(t.Text, 0) }) {
 		fail(errInvalidText.New("A name in a view, a trigger or a procedure cannot contain a zero byte")) // at which a dump would cut it off
 	}
-	// One trigger that release 0.1.0 could not parse would fail every write to its database.
-	if c.db.Manager().DB().ClusterVersion() < version.OwnPlanner { // and only then, as this parse can take quadratic time
-		if _, err := sqlparser.ParseWithOptions(context.Background(), final.Text, mode.ParserOptions()); err != nil {
-			requireUpgrade(c.db, "syntax that is new in this release, in a view, a trigger or a procedure")
-		}
-	}
-	if final.HasLateSyntax {
-		check(c.db.Manager().DB().ClusterVersion().Require(version.LateSyntax, "BINARY or ASCII in a DECLARE, or INTO just before a locking clause"))
-	}
 	now := c.ctx.QueryTime().UTC()
 	stored := catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}
-	if c.db.Manager().DB().ClusterVersion() >= version.StoredCollations {
-		stored.Collations = catalog.Collations{Connection: c.ctx.GetCollation().Name(), Database: c.db.GetCollation(c.ctx).Name()}
-	}
+	stored.Collations = catalog.Collations{Connection: c.ctx.GetCollation().Name(), Database: c.db.GetCollation(c.ctx).Name()}
 	return stored, final.AST.(*sqlparser.DDL)
 }
 
-// madeIn returns the name to which the definer's grants belong, once that may be stored.
+// madeIn returns the name to which the definer's grants belong.
 func (c *storedCode) madeIn() string {
-	if c.db.Manager().DB().ClusterVersion() < version.DefinersGrants {
-		return ""
-	}
 	return c.host.MadeIn(c.ctx, c.db.Name(), c.definer)
 }
 
@@ -152,14 +136,14 @@ func (c *storedCode) options() bind.Options {
 
 func (r *runner) createView(ast *sqlparser.DDL) {
 	spec := ast.ViewSpec
-	n := r.qualify(nameOf(spec.ViewName), sql.PrivilegeType_CreateView)
+	n := r.qualify(name{Database: nameOf(spec.ViewName).Database, Name: typedName(r.st)}, sql.PrivilegeType_CreateView)
 	if ast.OrReplace {
 		r.qualify(n, sql.PrivilegeType_Drop)
 	}
 	c := r.newStoredCode(n)
 	checkName(errTableName, parse.TableObject, n.Name)
 	c.bindView(spec)
-	switch e := must(c.db.Entry(r.ctx, n.Name)); {
+	switch e := r.entry(c.db, n.Name); {
 	case ast.OrReplace && e.Table != nil:
 		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
 	case r.st.Tokens[0].Is("alter") && e.View == nil:
@@ -167,6 +151,8 @@ func (r *runner) createView(ast *sqlparser.DDL) {
 	case !ast.OrReplace && (e.Table != nil || e.View != nil):
 		r.failUnless(c.ifNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return
+	case e.View == nil:
+		r.checkGrants(c.db, n.Name)
 	}
 	stored, final := c.checkedRoutine(n.Name, func(final *sqlparser.DDL) []plan.Privilege {
 		return must(r.host.Bind(r.ctx, final.ViewSpec.ViewExpr, c.options(), nil)).Privileges
@@ -222,6 +208,18 @@ func (c *storedCode) dropModes() {
 			c.edits[at] = quoteName(t.Value())
 		}
 	}
+}
+
+// typedName returns the name in a CREATE VIEW as it is spelled there. The tree has it in lower case.
+func typedName(st *parse.Statement) string {
+	end := st.Header().Name.End
+	return st.Tokens[slices.IndexFunc(st.Tokens, func(t parse.Token) bool { return t.End() == end })].Value()
+}
+
+// wasTypedAs reports whether a view was made under a spelling. Release 0.2.0 listed every view in lower case.
+func wasTypedAs(view *catalog.View, named string) bool {
+	st, err := parse.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions())
+	return err == nil && typedName(st) == named
 }
 
 // renameView puts the new name in the view's text too, which is what a dump has.

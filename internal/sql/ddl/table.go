@@ -40,9 +40,10 @@ func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 		r.failUnless(ast.IfNotExists, errTableExists.New("Table '%s' already exists", n.Name))
 		return result
 	}
+	r.checkGrants(d, n.Name)
 	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
 	if ast.Like != nil {
-		to = emptyCopy(r.table(must(r.host.Look(r.ctx, original.Database)), original.Name), n.Name)
+		to = emptyCopy(r.mentioned(must(r.host.Look(r.ctx, original.Database)), original.Name), n.Name)
 	}
 	to.Name = n.Name
 	e := r.newEdit(d, &catalog.Table{}, to)
@@ -170,14 +171,17 @@ func sameDatabase(a, b name) {
 
 func (r *runner) checkNewName(d *storage.Database, from, to string) {
 	checkName(errTableName, parse.TableObject, to)
-	if !catalog.SameName(from, to) && r.isTaken(d, to) {
+	if catalog.SameName(from, to) { // it only gets another spelling
+		return
+	} else if r.isTaken(d, to) {
 		fail(errTableExists.New("Table '%s' already exists", to))
 	}
+	r.checkGrants(d, to)
 }
 
 func (r *runner) rename(d *storage.Database, from, to string) {
 	check(r.ctx.Err()) // one statement can rename thousands of times
-	if view := must(d.View(r.ctx, from)); view != nil {
+	if view := r.entry(d, from).View; view != nil {
 		r.checkNewName(d, from, to)
 		r.renameView(d, *view, to)
 		return
@@ -234,12 +238,12 @@ func (r *runner) dropTables(ast *parse.Drop) {
 
 // dropTable reports whether there was anything to drop.
 func (r *runner) dropTable(object parse.Object, n name, alongWith map[string]bool) bool {
-	d, err := r.host.Open(r.ctx, n.Database)
+	d, err := r.tryOpen(n)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return false
 	}
 	check(err)
-	switch e := must(d.Entry(r.ctx, n.Name)); {
+	switch e := r.entry(d, n.Name); {
 	case object == parse.ViewObject && e.Table != nil:
 		fail(errWrongObject.New("'%s.%s' is not VIEW", n.Database, n.Name))
 	case object == parse.ViewObject && e.View != nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -27,8 +28,10 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 	}
 	c := r.newStoredCode(table)
 	checkName(errRoutineName, parse.TriggerObject, named)
-	t, all := r.table(c.db, table.Name), must(c.db.Triggers(r.ctx))
-	if triggerNamed(all, named) >= 0 {
+	t, all := r.mentioned(c.db, table.Name), must(c.db.Triggers(r.ctx))
+	// A dump has the trigger's text as it was typed, so it may spell the table otherwise.
+	check(spelling.IfRefusedBefore(r.ctx, spelling.Check(table.Name, t.Schema().Name)))
+	if triggerSpelled(all, named) >= 0 {
 		r.failUnless(c.ifNotExists, errTriggerExists.New("Trigger '%s' already exists", named))
 		return
 	}
@@ -62,7 +65,16 @@ func (r *runner) checkTriggersFit(existing []*storage.Trigger) {
 }
 
 func triggerNamed(all []*storage.Trigger, named string) int {
-	return slices.IndexFunc(all, func(t *storage.Trigger) bool { return strings.EqualFold(t.Name, named) })
+	return slices.IndexFunc(all, func(t *storage.Trigger) bool { return catalog.SameName(t.Name, named) })
+}
+
+// triggerSpelled is triggerNamed for the trigger that a statement defines, which it must spell as it is stored.
+func triggerSpelled(all []*storage.Trigger, named string) int {
+	i := triggerNamed(all, named)
+	if i >= 0 {
+		check(spelling.Check(named, all[i].Name))
+	}
+	return i
 }
 
 // triggerChecker gathers the privileges that a trigger's body needs when it is created. Each statement is checked again when it runs.
@@ -204,7 +216,7 @@ func (r *runner) dropTrigger(n name, ifExists bool) {
 	n = r.qualify(n)
 	d := r.open(n)
 	all := must(d.Triggers(r.ctx))
-	i := triggerNamed(all, n.Name)
+	i := triggerSpelled(all, n.Name)
 	if i < 0 {
 		r.failUnless(ifExists, errNoTrigger.New("Trigger does not exist"))
 		return

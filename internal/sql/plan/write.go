@@ -56,6 +56,8 @@ type Target struct {
 	Table    Writable
 	Alias    string
 	Triggers Triggers // nil if it has none
+	// Misspelled, unless it is nil, says that the statement names the table or its database in another case.
+	Misspelled error
 
 	// Key reads the RowKey of the scan that finds the rows of an UPDATE or a DELETE.
 	Key expr.Expr

@@ -122,6 +122,8 @@ func (g *Guard) SetDatabase(ctx *sql.Context, name string, on bool) error {
 		var exists bool
 		if entry, exists = state.Lookup(name); !exists {
 			return system.Change{}, sql.ErrDatabaseNotFound.New(name)
+		} else if err := system.CheckSpelling(name, entry.Name); err != nil {
+			return system.Change{}, err
 		}
 		return makeReadOnly(state, entry.ID, on), state.ClusterVersion().Require(version.StoredSettings, "ALTER DATABASE ... READ ONLY")
 	})

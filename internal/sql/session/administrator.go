@@ -22,15 +22,16 @@ import (
 
 // administrator runs the statements that act on the cluster: accounts, KILL, read-only modes and commands.
 type administrator struct {
-	state    *sql.BaseSession
-	process  *process.Process
-	access   *privilege.Checker
-	modes    *readonly.Guard
-	run      *execution
-	auditor  *auditor
-	tx       *txnManager
-	replayer *replayer
-	planner  *planner
+	state     *sql.BaseSession
+	process   *process.Process
+	access    *privilege.Checker
+	modes     *readonly.Guard
+	run       *execution
+	auditor   *auditor
+	tx        *txnManager
+	replayer  *replayer
+	planner   *planner
+	databases *locator
 
 	system    *system.Cache
 	grants    *mysql_db.MySQLDb
@@ -65,8 +66,10 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 		alter = new(*alter) // other sessions may have the same tree
 		alter.User, ast = sqlparser.AccountName{Name: own.User, Host: own.Host}, alter
 	}
-	return account.Execute(ctx, a.system, ast,
-		account.Actor{User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase()})
+	return account.Execute(ctx, a.system, ast, account.Actor{
+		User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase(),
+		StoredName: a.databases.catalog.StoredNames(ctx, a.databases.reach),
+	})
 }
 
 // kill runs KILL QUERY or KILL CONNECTION on a session of this node.

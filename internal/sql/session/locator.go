@@ -104,12 +104,11 @@ func (l *locator) reachAndPrefetch(ctx context.Context, entry system.Database, f
 	return d, err
 }
 
-// canonicalName returns a database's name as its creator spelled it. It does not open
+// canonicalName checks the name of the database that is to be the current one. It does not open
 // the database, so a connection that does nothing costs its owner nothing.
 func (l *locator) canonicalName(ctx *sql.Context, name string) (string, error) {
 	if storedDatabase(name) {
-		entry, err := l.catalog.Find(ctx, name)
-		return entry.Name, err
+		return name, l.catalog.Select(ctx, name)
 	}
 	return strings.ToLower(name), nil
 }

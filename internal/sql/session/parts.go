@@ -125,7 +125,7 @@ func (e *Engine) addStatementParts(s *Session) {
 	}
 	s.admin = &administrator{
 		state: s.BaseSession, process: s.process, access: s.access, modes: s.modes, run: s.run, auditor: s.auditor, tx: s.tx,
-		replayer: s.replayer, planner: s.planner,
+		replayer: s.replayer, planner: s.planner, databases: s.databases,
 		system: e.system, grants: e.grants, commands: e.commands, processes: e.processes,
 	}
 }

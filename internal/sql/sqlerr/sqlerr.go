@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/quota"
+	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -150,6 +151,9 @@ func Translate(err error) *mysql.SQLError {
 	}
 	if doubt, ok := errors.AsType[*history.DoubtError](cause); ok {
 		return WrongArguments.New("%v", doubt)
+	}
+	if twin, ok := errors.AsType[*system.SpellingError](cause); ok {
+		return BadDatabaseName.New("%v", twin)
 	}
 	for _, e := range engineErrors {
 		if errors.Is(cause, e.err) {

@@ -71,6 +71,7 @@ type Catalog struct {
 func NewCatalog(host Host, cache *system.Cache, grants *mysql_db.MySQLDb) *Catalog {
 	grants.SetEnabled(true)
 	grants.SetPersister(&mysql_db.NoopPersister{})
+	cache.ReadGrantsWith(account.GrantedDatabases)
 	c := &Catalog{host: host, system: cache, grants: grants}
 	c.closed, c.close = context.WithCancel(context.Background())
 	c.state.Store(&system.State{})
@@ -287,7 +288,9 @@ func (c *Catalog) Create(ctx context.Context, name string, privileges mysql_db.P
 		return c.host.Create(ctx, entry.ID)
 	})
 	return c.update(ctx, func(state *system.State) (system.Change, error) {
-		if state.Taken(name) {
+		if err := c.system.CheckName(state, name); err != nil {
+			return system.Change{}, err
+		} else if state.Taken(name) {
 			return system.Change{}, sql.ErrDatabaseExists.New(name)
 		}
 		if err := checkRoom(state, name, privileges); err != nil {
@@ -316,6 +319,8 @@ func (c *Catalog) Drop(ctx context.Context, name string) error {
 		entry, ok := state.Lookup(name)
 		if !ok {
 			return system.Change{}, sql.ErrDatabaseNotFound.New(name)
+		} else if err := system.CheckSpelling(name, entry.Name); err != nil {
+			return system.Change{}, err
 		}
 		dead := system.Dropping(entry, c.system.Now())
 		return system.Change{Unlink: []system.Database{entry}, Bury: []system.Tombstone{dead}}, nil

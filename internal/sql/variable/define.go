@@ -155,14 +155,16 @@ var Define = sync.OnceFunc(func() {
 	}
 	define("max_allowed_packet", false, types.NewSystemIntType("max_allowed_packet", 0, MaxPacketBytes, false), int64(MaxPacketBytes))
 	if err := sql.SystemVariables.AssignValues(map[string]any{
-		"collation_connection":  catalog.DefaultCollation.Name(),
-		"collation_server":      catalog.DefaultCollation.Name(),
-		"local_infile":          1,
-		"system_time_zone":      "UTC",
-		"transaction_isolation": "SERIALIZABLE",
-		"tx_isolation":          "SERIALIZABLE",
-		"version":               Version,
-		"version_comment":       "Varve",
+		"collation_connection":   catalog.DefaultCollation.Name(),
+		"collation_server":       catalog.DefaultCollation.Name(),
+		"lower_case_file_system": 1,
+		"lower_case_table_names": 2, // names are stored as they are spelled, and compared without regard to case
+		"local_infile":           1,
+		"system_time_zone":       "UTC",
+		"transaction_isolation":  "SERIALIZABLE",
+		"tx_isolation":           "SERIALIZABLE",
+		"version":                Version,
+		"version_comment":        "Varve",
 	}); err != nil {
 		panic(err)
 	}

@@ -14,12 +14,14 @@
 package write
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/spelling"
 )
 
 // Input runs the input of a plan.Write.
@@ -165,7 +167,7 @@ func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() er
 	r.edits = r.single[:0]
 	for i := range p.targets {
 		t := &p.targets[i]
-		if err := refuseReentry(r.ctx, t.Table); err != nil {
+		if err := cmp.Or(refuseReentry(r.ctx, t.Table), r.checkSpelling(t)); err != nil {
 			return err
 		}
 		writer, err := t.Table.Writer(env)
@@ -191,6 +193,13 @@ func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() er
 	}
 	r.report()
 	return nil
+}
+
+func (r *run) checkSpelling(t *target) error {
+	if r.Kind == plan.Truncate {
+		return spelling.Remember(r.ctx, t.Misspelled)
+	}
+	return spelling.IfRefusedBefore(r.ctx, t.Misspelled)
 }
 
 func (r *run) prepareAll() (err error) {

@@ -89,7 +89,7 @@ func (s *Manager) copy(ctx context.Context, source string, at base.Timestamp, as
 		return Copy{}, err
 	}
 	from, err := find(state, source, at)
-	if err = cmp.Or(err, checkFree(state, as)); err != nil {
+	if err = cmp.Or(err, s.checkFree(state, as)); err != nil {
 		return Copy{}, err
 	}
 	d, release, err := s.hold(ctx, from.ID)
@@ -151,7 +151,7 @@ func (s *Manager) finish(ctx context.Context, unfinished system.Tombstone) error
 			return system.Change{}, fmt.Errorf("the copy was given up for lost after %v", unfinishedLimit)
 		}
 		return system.Change{Exhume: []system.Tombstone{unfinished}, Link: []system.Database{unfinished.Database}},
-			checkFree(state, unfinished.Name)
+			s.checkFree(state, unfinished.Name)
 	})
 }
 

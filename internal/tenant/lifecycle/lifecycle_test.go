@@ -71,7 +71,7 @@ func TestANameMeansWhatItMeantAtTheTime(t *testing.T) {
 		good := r.say("shop", "good")
 		bad := r.say("shop", "bad")
 		r.must(second(r.Restore(r.ctx, "shop", good, "fixed")))
-		r.refused(r.Rename(r.ctx, "fixed", "", "SHOP", false), lifecycle.ErrExists)
+		r.refused(r.Rename(r.ctx, "fixed", "", "shop", false), lifecycle.ErrExists)
 		r.must(r.Rename(r.ctx, "fixed", "", "shop", true))
 		r.says("shop", "good")
 		later := r.say("shop", "better")

@@ -32,7 +32,11 @@ func find(state *system.State, name string, at base.Timestamp) (system.Database,
 		if d, ok := state.Find(name); ok {
 			return d, nil
 		}
-		return holder, fmt.Errorf("%w: %q", ErrNotFound, name)
+		twin, _ := state.Lookup(name)
+		return holder, cmp.Or(system.CheckSpelling(name, twin.Name), fmt.Errorf("%w: %q", ErrNotFound, name))
+	}
+	if err := system.CheckSpelling(name, holder.Name); err != nil {
+		return holder, err
 	}
 	if d, ok := state.WithID(holder.ID.String()); ok {
 		return d, nil
@@ -51,7 +55,10 @@ func checkFound(state *system.State, name string, at base.Timestamp) error {
 	return nil
 }
 
-func checkFree(state *system.State, name string) error {
+func (s *Manager) checkFree(state *system.State, name string) error {
+	if err := s.System.CheckName(state, name); err != nil {
+		return err
+	}
 	if state.Taken(name) {
 		return fmt.Errorf("%w: %q", ErrExists, name)
 	}
@@ -62,20 +69,19 @@ func checkFree(state *system.State, name string) error {
 // under a name. It gets the name as, or if that is empty the one that it had.
 func (s *Manager) Undrop(ctx context.Context, name, as string) (back system.Database, _ error) {
 	err := s.System.Update(ctx, func(state *system.State) (system.Change, error) {
-		dropped := state.DroppedAs(name)
-		if len(dropped) == 0 {
+		last, ok := state.LastDropped(name)
+		if !ok {
 			return system.Change{}, fmt.Errorf("%w: %q has not been dropped, or its retention has ended", ErrNotFound, name)
 		}
-		last := dropped[len(dropped)-1]
 		back = system.Database{Name: cmp.Or(as, last.Name), ID: last.ID}
-		return system.Change{Exhume: []system.Tombstone{last}, Link: []system.Database{back}}, checkFree(state, back.Name)
+		return system.Change{Exhume: []system.Tombstone{last}, Link: []system.Database{back}}, s.checkFree(state, back.Name)
 	})
 	return back, err
 }
 
 // Rename gives a database another name. If replace is set, a database that has
 // that name is dropped in the same step, so the name never stands for nothing.
-// Unless id is empty, the database must have that ID as well as the name from.
+// An import gives an id too, which the database must have as well as the name from.
 func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, ok := state.Lookup(from)
@@ -83,16 +89,29 @@ func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool)
 			return system.Change{}, fmt.Errorf("%w: %q", ErrNotFound, from)
 		} else if id != "" && id != d.ID.String() {
 			return system.Change{}, fmt.Errorf("%w: %q with the ID %s", ErrNotFound, from, id)
+		} else if err := system.CheckSpelling(from, d.Name); err != nil {
+			return system.Change{}, err
 		}
 		change := system.Change{Unlink: []system.Database{d}, Link: []system.Database{{Name: to, ID: d.ID}}}
 		if old, named := state.Lookup(to); old != d {
-			if !named || !replace {
-				return change, checkFree(state, to)
+			if !named || !replace || old.Name != to {
+				return change, s.checkFree(state, to)
 			}
+			change.Expect, change.Configure = s.inheritRetention(state, old.ID, d.ID, id != "")
 			change.Unlink, change.Bury = append(change.Unlink, old), []system.Tombstone{system.Dropping(old, s.Env.Clock.Wall())}
 		}
 		return change, nil
 	})
+}
+
+// inheritRetention gives a database the retention of the one that it replaces, unless it has one of its own.
+// It inherits a shorter one only if it has just been imported, and so has no history to lose.
+func (s *Manager) inheritRetention(state *system.State, old, heir base.DatabaseID, imported bool) (expect, configure map[base.DatabaseID]system.Settings) {
+	settings := state.Settings[heir]
+	if imported || state.Retention(old, s.Retention) > state.Retention(heir, s.Retention) {
+		settings.Retention = cmp.Or(settings.Retention, state.Settings[old].Retention)
+	}
+	return map[base.DatabaseID]system.Settings{old: state.Settings[old], heir: state.Settings[heir]}, map[base.DatabaseID]system.Settings{heir: settings}
 }
 
 // collectSystem collects the system database, and forgets who had a name once no

@@ -33,6 +33,7 @@ type Cache struct {
 	gate    *version.Gate // raised to the cluster version of each reading
 	shutOut atomic.Bool   // see ShutOut
 	pinner  atomic.Pointer[Pinner]
+	granted atomic.Pointer[Granted]
 
 	closed     context.Context
 	close      context.CancelFunc
@@ -151,6 +152,9 @@ func (c *Cache) Update(ctx context.Context, decide func(*State) (Change, error))
 		}
 		if err != nil {
 			return err
+		}
+		if len(change.Link) > 0 {
+			change.AccountsSeen = state.Accounts.Version
 		}
 		change.NamedLocks, _ = ctx.Value(namedLocksKey{}).(*NamedLocks)
 		overlapping, err := c.recordFormers(ctx, state, &change)

@@ -8,19 +8,26 @@ import (
 )
 
 // Find returns the database that has a name, or else the last that was dropped
-// under it. A database's ID serves as a name that is never ambiguous, so it comes first.
+// under it, in that very spelling. A database's ID serves as a name that is never ambiguous, so it comes first.
 func (s *State) Find(name string) (Database, bool) {
 	if d, ok := s.WithID(name); ok {
 		return d, true
 	}
-	if d, ok := s.Lookup(name); ok {
+	if d, ok := s.Lookup(name); ok && d.Name == name {
 		return d, true
 	}
-	dropped := s.DroppedAs(name)
-	if len(dropped) == 0 {
-		return Database{}, false
+	last, ok := s.LastDropped(name)
+	return last.Database, ok
+}
+
+// LastDropped returns the last of DroppedAs, passing over other spellings of a name.
+func (s *State) LastDropped(name string) (Tombstone, bool) {
+	for _, t := range slices.Backward(s.DroppedAs(name)) {
+		if t.Name == name || t.ID.String() == name {
+			return t, true
+		}
 	}
-	return dropped[len(dropped)-1].Database, true
+	return Tombstone{}, false
 }
 
 // WithID returns the database, named or restorable, whose ID has the given text. It never goes by names.

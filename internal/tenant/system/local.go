@@ -116,6 +116,9 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 		if err := h.Format.Require(change.Needs(), "This change"); err != nil {
 			return err
 		}
+		if err := checkSpellings(ctx, t, h, change); err != nil {
+			return err
+		}
 		if err := applyNames(ctx, t, change); err != nil {
 			return err
 		}

@@ -144,6 +144,9 @@ type Change struct {
 	StoreTimeout time.Duration `json:"storeTimeout,omitempty"`
 	// NamedLocks, unless it is nil, must be pinned while the change commits. An older node ignores it.
 	NamedLocks *NamedLocks `json:"namedLocks,omitempty"`
+	// These keep what CheckName has found true until the change commits. An older node ignores them.
+	AccountsSeen Version `json:"accountsSeen,omitempty"` // unless it is zero, the accounts must be at this version
+	Granted      string  `json:"granted,omitempty"`      // no database may have another spelling of this name
 }
 
 // MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.

@@ -133,11 +133,24 @@ func TestAWholeDumpDoesNotVouchForAnother(t *testing.T) {
 
 func TestATableThatIsSpelledInTwoWaysIsOneTable(t *testing.T) {
 	f := newFixture(t)
-	f.must(f.importText("CREATE TABLE Users (id int primary key); DROP TABLE IF EXISTS users; CREATE TABLE USERS (id int primary key, n int);" +
+	f.must(f.importText("CREATE TABLE Users (id int primary key); DROP TABLE IF EXISTS Users; CREATE TABLE USERS (id int primary key, n int);" +
 		"INSERT INTO Users VALUES (1, 1); INSERT INTO users VALUES (2, 2);"))
 	f.expect("select count(*) from shop.users", "2")
 	err := f.importText("CREATE TABLE t (n int); CREATE TRIGGER bump BEFORE INSERT ON t FOR EACH ROW SET @n = 1;\nINSERT INTO T VALUES (1);")
 	f.expectRefusal(err, "shop.sql", 2)
+}
+
+func TestADumpWhoseTablesDifferOnlyInCaseIsRefused(t *testing.T) {
+	f := newFixture(t)
+	const first = "CREATE TABLE Users (id int); INSERT INTO Users VALUES (1);\n"
+	for _, second := range []string{"DROP TABLE IF EXISTS users;", "CREATE TABLE IF NOT EXISTS users (id int);", "TRUNCATE users;"} {
+		f.expectRefusal(f.importText(first+second), "shop.sql", 2)
+	}
+	f.exec("create database Shop; create table Shop.precious (id int)")
+	if err := f.importText(first); err == nil || !strings.Contains(err.Error(), "differs only in case") {
+		t.Errorf("replacing Shop as shop: %v", err)
+	}
+	f.expect("select count(*) from Shop.precious", "0")
 }
 
 func TestAnIDOfZeroIsKept(t *testing.T) {

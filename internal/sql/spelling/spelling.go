@@ -1,0 +1,75 @@
+// Package spelling keeps a statement that was meant for the table users from acting on the table Users.
+//
+// Names of tables, views and triggers are compared without regard to case, but scripts are written for MySQL on Linux,
+// where those are two tables. Package system has the same rule for databases, and journal/names.md the reasons.
+//
+// Invariants:
+//   - Nothing is created, altered, emptied, renamed, dropped or granted under any spelling but its own.
+//   - A session that has been refused for that writes no rows under another spelling either. It is
+//     probably loading a dump and ignoring errors, and would add the rows of one table to the other.
+package spelling
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// errTwin is not the code for a name that exists, which clients take as leave to use it.
+var errTwin = sqlerr.Code{Number: 1103, State: "42000"}
+
+// twinError is what Check returns.
+type twinError struct{ error }
+
+func (e twinError) Unwrap() error { return e.error }
+
+// Check refuses the name of a table, a view or a trigger, if it is the same as a stored one but for its case.
+func Check(given, stored string) error {
+	if given == stored || !catalog.SameName(given, stored) {
+		return nil
+	}
+	return twinError{errTwin.New("Name '%s' differs only in case from '%s'. Spell it so if that is the one you mean, or else choose another name", given, stored)}
+}
+
+// CheckGranted is Check for a name that no table has, but on which there are grants.
+func CheckGranted(given, granted string) error {
+	if Check(given, granted) == nil {
+		return nil
+	}
+	return twinError{errTwin.New("Name '%s' differs only in case from '%s', on which there are grants. Spell it so, choose another name, or revoke those grants", given, granted)}
+}
+
+// CheckTable is Check for a table and its database.
+func CheckTable(givenDatabase, given, storedDatabase, stored string) error {
+	return cmp.Or(system.CheckSpelling(givenDatabase, storedDatabase), Check(given, stored))
+}
+
+// exactVariable is a user variable because those follow a session to every node, of whatever release.
+const exactVariable = "varve_exact_names"
+
+// Remember notes in the session that it has been refused a spelling, if that is what err says. It returns err.
+func Remember(ctx *sql.Context, err error) error {
+	_, table := errors.AsType[twinError](err)
+	_, database := errors.AsType[*system.SpellingError](err)
+	if table || database {
+		return cmp.Or(ctx.SetUserVariable(ctx, exactVariable, int64(1), types.Int64), err)
+	}
+	return err
+}
+
+// IfRefusedBefore returns what a check has found if the session has been refused a spelling before, and otherwise nil.
+func IfRefusedBefore(ctx *sql.Context, found error) error {
+	if found == nil {
+		return nil
+	}
+	if _, refused, err := ctx.GetUserVariable(ctx, exactVariable); err != nil || refused == nil {
+		return err
+	}
+	return found
+}
