@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -29,7 +31,7 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
-// Start runs a store until the test ends. The test fails if a process panics, and
+// Start runs a store until the test ends. The test fails if a process panics or reports a data race, and
 // shows the logs if it fails.
 func Start(t testing.TB, storeFlags ...string) *localcluster.Rig {
 	t.Helper()
@@ -44,7 +46,7 @@ func Start(t testing.TB, storeFlags ...string) *localcluster.Rig {
 	return r
 }
 
-var crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: )`)
+var crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 func reviewLogs(t testing.TB, r *localcluster.Rig) {
 	const tailBytes = 4000
@@ -94,7 +96,7 @@ func Connect(t testing.TB, address, database string) *sql.DB {
 	return db
 }
 
-// build uses the tags of the tests, so that it has little to do but link.
+// build uses the tags of the tests, so that it has little to do but link, and their race detector if they have one.
 var build = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
@@ -114,8 +116,13 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	binary := filepath.Join(root, "bin", "varve-under-test")
-	cmd := exec.Command("go", "build", "-C", root, "-buildvcs=false", "-tags", "gms_pure_go,invariants", "-o", binary, "./cmd/varve")
+	if race {
+		binary += "-race"
+	}
+	cmd := exec.Command("go", "build", "-C", root, "-buildvcs=false", fmt.Sprint("-race=", race), "-tags", "gms_pure_go,invariants", "-o", binary, "./cmd/varve")
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building varve: %w\n%s", err, output)
 	}
