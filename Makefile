@@ -2,13 +2,29 @@
 # Its effect on speed was not measured. A plain "go build" has it off only because Go has no default
 # tags: turn it on in every build. Journal: none; see CONTRIBUTING.md.
 TAGS := gms_pure_go
-GO_TEST := go test -tags $(TAGS),invariants
+GO_TEST := go test -vet=off -tags $(TAGS),invariants
+# Every target compiles in the same way, so that they share compiled packages. Tracebacks need no DWARF, and lint runs vet.
+export CGO_ENABLED := 0
+export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|DumpAndReload|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
 
+.PHONY: prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
 
 build:
-	CGO_ENABLED=0 go build -tags $(TAGS) -o bin/varve ./cmd/varve
+	go build -tags $(TAGS) -o bin/varve ./cmd/varve
+
+# Downloads and compiles what the other targets share. After it they need no network.
+prepare: compile previous bin/versitygw bin/staticcheck
+	go mod download
+	go -C test/testdata/apps/with_gorm mod download
+
+compile: build
+	go list -test -export -tags $(TAGS),invariants ./... >/dev/null
+	CGO_ENABLED=1 go list -race -test -export -tags $(TAGS),invariants ./... >/dev/null
+
+previous: build
+	scripts/build-previous
 
 dev: build
 	bin/varve dev
@@ -17,12 +33,10 @@ dev: build
 bench: build
 	scripts/bench $(FLAGS)
 
-# Two cores must do this in ten minutes, of which compiling takes half. So there is no DWARF, which
-# tracebacks do not need, and no vet, which lint runs. Much of the rest is waiting, which should
+# Two cores must do this in ten minutes, of which compiling takes half. Much of the rest is waiting, which should
 # overlap with work: ./test goes first, and there is one job more than there are cores.
-test: export GOFLAGS += -gcflags=all=-dwarf=false
 test:
-	$(GO_TEST) -vet=off -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)' \
+	$(GO_TEST) -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)' \
 		./test $$(go list -tags $(TAGS) ./... | grep -v lab/enginetest)
 
 # Tests that need real processes or many seconds. Their files have the tag slow, and their names start with TestSlow.
@@ -75,6 +89,12 @@ release:
 verify: build
 	bin/varve verify --duration $(DURATION) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
+verify-pipelined: build
+	bin/varve verify --duration 40s --pipelined
+
+verify-provisional: build
+	bin/varve verify --duration $(DURATION) --provisional-reads
+
 # The same check, in situations that are staged step by step. They mostly wait, so two clusters run side by side.
 drills: build
 	bin/varve verify --drills delicate & bin/varve verify --drills partial; status=$$?; wait $$! && exit $$status
@@ -88,13 +108,17 @@ promisecheck: build
 known-bugs: build
 	$(GO_TEST),knownbugs -count=1 -timeout 1h -parallel $$(($$(nproc) / 4 + 1)) ./test/knownbugs $(FLAGS)
 
+# The processes that the tests start have the detector too.
 race:
-	$(GO_TEST) -race -short -timeout 30m ./...
+	CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 30m ./...
 
-lint:
+lint: bin/staticcheck
 	@test -z "$$(gofmt -l .)" || { gofmt -d .; exit 1; }
 	go vet -tags $(TAGS),invariants,knownbugs,slow ./...
-	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 -tags $(TAGS),invariants,knownbugs,slow ./...
+	bin/staticcheck -tags $(TAGS),invariants,knownbugs,slow ./...
+
+bin/staticcheck:
+	GOBIN=$(CURDIR)/bin go install honnef.co/go/tools/cmd/staticcheck@v0.8.2
 
 # Needs spin and gcc.
 model:
@@ -117,9 +141,15 @@ seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
 
-planted:
-	$(GO_TEST) -count=1 -timeout 1h -v ./internal/lab/sim/planted -planted
+planted: planted-tests planted-drills
+
+planted-tests:
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/planted -planted test
+
+# A drill runs a cluster with real leases, so each is given two cores.
+planted-drills:
+	$(GO_TEST) -count=1 -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) -v ./internal/lab/sim/planted -planted drill
 
 # Those that varve verify catches in a drill, again under its random load. It wants a quiet machine.
 planted-outside:
-	$(GO_TEST) -count=1 -timeout 1h -parallel 4 -v ./internal/lab/sim/planted -planted -outside
+	$(GO_TEST) -count=1 -timeout 1h -parallel 4 -v ./internal/lab/sim/planted -planted verify

@@ -33,11 +33,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/optimize"
 )
 
-var (
-	enabled = flag.Bool("planted", false, "plant each bug in testdata, which takes minutes")
-	// Whether real processes under random load trip over a bug within one short run depends on how they are scheduled.
-	outside = flag.Bool("outside", false, "run the verify lines, and only those")
-)
+// Whether real processes under random load trip over a bug within one short run depends on how they are scheduled.
+// So the verify lines are no part of make planted.
+var kind = flag.String("planted", "", "plant each bug in testdata, and run its lines of this `kind`: drill, verify, or test for all others")
 
 // seeds is far more than any of the bugs needs, since seeds do not repeat
 // exactly. The search stops at the first catch.
@@ -50,23 +48,29 @@ type bug struct {
 
 type edit struct{ file, old, new string }
 
-// catcher is a go command, run in a directory under internal/.
 type catcher struct {
-	dir, verb string
-	args      []string
-	evidence  *regexp.Regexp // in the output; a build that fails is no catch
-	checked   bool           // it wants the expensive checks, which would get to some bugs before the tests under trial
-	byChance  bool           // it is a verify line
+	kind     string
+	program  program
+	args     []string
+	evidence *regexp.Regexp // in the output
 }
+
+// program is varve, or the tests of a package under internal/.
+type program struct {
+	pkg     string
+	checked bool // it has the expensive checks, which would get to some bugs before the tests under trial
+}
+
+var varve = program{pkg: "../cmd/varve"}
 
 func failingTest(pkg, test, evidence string, flags ...string) catcher {
-	args := append([]string{"-vet=off", "-count=1", "-run=^" + test + "$", "."}, flags...)
-	return catcher{dir: pkg, verb: "test", args: args, evidence: regexp.MustCompile(evidence)}
+	args := append([]string{"-test.timeout=10m", "-test.run=^" + test + "$"}, flags...)
+	return catcher{kind: "test", program: program{pkg: pkg}, args: args, evidence: regexp.MustCompile(evidence)}
 }
 
-func brokenRule(t *testing.T, rule string, flags ...string) catcher {
-	args := append([]string{"./cmd/varve", "verify", "--dir", t.TempDir()}, flags...)
-	return catcher{dir: "..", verb: "run", args: args, evidence: regexp.MustCompile(`BROKEN: ` + rule + `.*\n.*`)}
+func brokenRule(t *testing.T, kind, rule string, flags ...string) catcher {
+	args := append([]string{"verify", "--dir", t.TempDir()}, flags...)
+	return catcher{kind: kind, program: varve, args: args, evidence: regexp.MustCompile(`BROKEN: ` + rule + `.*\n.*`)}
 }
 
 // TestPatchesApply is quick, so a change that strands a patch is told at once.
@@ -90,7 +94,7 @@ func TestEachOptimizerPassHasABug(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*enabled {
+	if *kind == "" {
 		t.Skip("run make planted")
 	}
 	files, err := os.ReadDir("testdata")
@@ -102,28 +106,45 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			b := parse(t, filepath.Join("testdata", file.Name()))
 			overlay := plant(t, internal, b.edits)
+			binaries := map[program]string{}
 			for _, c := range b.catchers {
-				if c.byChance == *outside {
-					t.Run(c.verb, func(t *testing.T) { c.catch(t, internal, overlay) })
+				if c.kind != *kind {
+					continue
 				}
+				dir := filepath.Join(internal, c.program.pkg)
+				if binaries[c.program] == "" {
+					binaries[c.program] = c.program.build(t, dir, overlay)
+				}
+				t.Run(c.kind, func(t *testing.T) { c.catch(t, dir, binaries[c.program]) })
 			}
 		})
 	}
 }
 
-func (c catcher) catch(t *testing.T, internal, overlay string) {
-	tags := "-tags=gms_pure_go"
-	if c.checked {
+func (p program) build(t *testing.T, dir, overlay string) string {
+	binary, verb, tags := filepath.Join(t.TempDir(), "planted"), []string{"test", "-c", "-vet=off"}, "gms_pure_go"
+	if p == varve {
+		verb = []string{"build"}
+	}
+	if p.checked {
 		tags += ",invariants"
 	}
-	args := append([]string{c.verb, tags, "-overlay", overlay}, c.args...)
-	cmd := exec.CommandContext(t.Context(), "go", args...)
-	cmd.Dir = filepath.Join(internal, c.dir)
+	cmd := exec.CommandContext(t.Context(), "go", append(verb, "-tags", tags, "-ldflags=-s", "-overlay", overlay, "-o", binary)...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s does not compile with this bug (%v):\n%s", p.pkg, err, out)
+	}
+	return binary
+}
+
+func (c catcher) catch(t *testing.T, dir, binary string) {
+	cmd := exec.CommandContext(t.Context(), binary, c.args...)
+	cmd.Dir = dir
 	out, err := cmd.CombinedOutput()
 	if found := c.evidence.Find(out); err != nil && found != nil {
 		t.Logf("%.200s", strings.Join(strings.Fields(string(found)), " "))
 	} else {
-		t.Errorf("%v in %s did not catch it (%v):\n%.4000s", c.args, c.dir, err, out)
+		t.Errorf("%v in %s did not catch it (%v):\n%.4000s", c.args, c.program.pkg, err, out)
 	}
 }
 
@@ -141,9 +162,9 @@ func parse(t *testing.T, path string) (b bug) {
 			flags := []string{"-first=1", "-seeds=399", "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("lab/sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "jobs":
-			b.catchers = append(b.catchers, failingTest("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-cpu=2"))
+			b.catchers = append(b.catchers, failingTest("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-test.cpu=2"))
 		case verb == "fuzz":
-			flags := []string{"-seeds=100", "-cpu=2", "-shrink=false"}
+			flags := []string{"-seeds=100", "-test.cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, failingTest("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
 		case verb == "test":
 			pkg, test, _ := strings.Cut(rest, " ")
@@ -152,16 +173,14 @@ func parse(t *testing.T, path string) (b bug) {
 		case verb == "invariant":
 			pkg, of, _ := strings.Cut(rest, " ")
 			c := failingTest(pkg, "Test.*", of+`: invariant broken.*`)
-			c.checked = true
+			c.program.checked = true
 			b.catchers = append(b.catchers, c)
 		case verb == "verify":
 			rule, flags, _ := strings.Cut(rest, ": ")
-			c := brokenRule(t, rule, strings.Fields(flags)...)
-			c.byChance = true
-			b.catchers = append(b.catchers, c)
+			b.catchers = append(b.catchers, brokenRule(t, verb, rule, strings.Fields(flags)...))
 		case verb == "drill":
 			rule, name, _ := strings.Cut(rest, ": ")
-			b.catchers = append(b.catchers, brokenRule(t, rule, "--drills", name))
+			b.catchers = append(b.catchers, brokenRule(t, verb, rule, "--drills", name))
 		case verb == "file":
 			b.edits = append(b.edits, edit{file: rest})
 		case line[0] == '-' && len(b.edits) > 0:
