@@ -81,3 +81,18 @@ share of sales inserts an image or reads a cold row, just after updating the pho
   they do not compress, but a server that removed duplicate bytes across rows would be flattered. Varve does not.
 - **MariaDB keeps its default isolation**, except in `read-counter`, where that would lose updates. That
   favours MariaDB: at SERIALIZABLE the plain SELECT would take a shared lock on the hot row.
+
+## The target for the fleet
+
+The figures above were targets for one database. These are for the whole service, and later work is judged against them.
+
+| | |
+|---|---|
+| fleet | 400 busy databases of 2-20 TB beside 100,000 that are mostly idle, on 40-400 machines in three zones. A hundred are at their peak at once, and more machines carry all 400. |
+| one database | p99 of 155 ms at 5,000 commits/s, and 140 where four share a log. On a sale day 20,000 commits/s, of increments or `CALL`s, at 170 ms. |
+| cost | Twice MariaDB's commits per core. $650 a month in log requests for each of those four, always at its peak. |
+| a zone is lost at peak | Commits pause for 5 s at the median and 10 s at worst, and none that was acknowledged is lost. With a hot set of 10 GB, p99 is back in 30 s. |
+| a region is lost | With a backup, at most 30 s of commits are lost. |
+| neighbours | Whatever one tenant does, another's p99 rises by a quarter at most. |
+
+`varve bench` keeps its workloads as they are, so that its figures stay comparable with [the baseline](baseline.md). A new kind of traffic gets a new `--workload`.

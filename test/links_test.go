@@ -21,10 +21,9 @@ var (
 
 // documents returns the pages that say how things are now. The journal is left out,
 // since its pages keep the names that things had when they were written.
-func documents(t *testing.T) []string {
-	pages := []string{"../README.md", "../CONTRIBUTING.md"}
-	for _, root := range []string{"../docs", "../model"} {
-		must(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+func documents(t *testing.T, root string) (pages []string) {
+	for _, name := range []string{"README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs", "model", "internal"} {
+		must(t, filepath.WalkDir(filepath.Join(root, name), func(path string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(path, ".md") {
 				pages = append(pages, path)
 			}
@@ -34,8 +33,10 @@ func documents(t *testing.T) []string {
 	return pages
 }
 
-func TestLinksInDocumentsResolve(t *testing.T) {
-	for _, page := range documents(t) {
+func TestLinksInDocumentsResolve(t *testing.T) { checkLinks(t, "..") }
+
+func checkLinks(t *testing.T, root string) {
+	for _, page := range documents(t, root) {
 		prose := inlineCode.ReplaceAllString(fencedCode.ReplaceAllString(readFile(t, page), ""), "")
 		for _, link := range linkTarget.FindAllStringSubmatch(prose, -1) {
 			if strings.Contains(link[1], "://") {
@@ -65,7 +66,7 @@ func anchors(page string) (names []string) {
 }
 
 func TestPathsInDocumentsExist(t *testing.T) {
-	for _, page := range documents(t) {
+	for _, page := range documents(t, "..") {
 		for _, path := range internalPath.FindAllString(readFile(t, page), -1) {
 			if _, err := os.Stat(filepath.Join("..", path)); err != nil {
 				t.Errorf("%s names %s, which does not exist", page, path)

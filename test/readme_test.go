@@ -36,15 +36,24 @@ func consoleSteps(document string) (steps []step) {
 	return steps
 }
 
+func readmeSection(t *testing.T, heading string) string {
+	_, rest, found := strings.Cut(readFile(t, "../README.md"), "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("the README has no section %q", heading)
+	}
+	section, _, _ := strings.Cut(rest, "\n## ")
+	return section
+}
+
 var devNode = regexp.MustCompile(`(?m)^node\d +pid (\d+) +127\.0\.0\.1:(\d+)`)
 
 // TestReadme types what the README shows into one shell. Only pids and ports differ.
 func TestReadme(t *testing.T) {
 	t.Parallel()
 	need(t, "mysql", "bash")
-	steps := consoleSteps(readFile(t, "../README.md"))
+	steps := consoleSteps(readmeSection(t, "Kill a node, and undo a mistake"))
 	if steps[0].command != "make dev\n" {
-		t.Fatalf("the README begins with %q", steps[0])
+		t.Fatalf("the section begins with %q", steps[0])
 	}
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "bin"), 0o755))

@@ -1,4 +1,4 @@
-"""docs/promise-list.md, l: the store is all that a node needs."""
+"""docs/promises.md, 43: the store is all that a node needs."""
 from lib_promise import *
 
 

@@ -1,4 +1,4 @@
-"""docs/promise-list.md, 44: a sound node takes the databases of those that are cut off from the store, with no etcd too."""
+"""docs/promises.md, 44: a sound node takes the databases of those that are cut off from the store, with no etcd too."""
 from lib_promise import *
 
 

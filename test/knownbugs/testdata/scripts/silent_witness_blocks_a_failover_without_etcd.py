@@ -1,4 +1,4 @@
-"""docs/promise-list.md, 44 and l: failover needs no etcd."""
+"""docs/promises.md, 44: failover needs no etcd."""
 from lib_promise import *
 
 

@@ -1,4 +1,4 @@
-"""docs/promise-list.md, 44: a drained node takes the databases of an owner that cannot write, even while a third node starts."""
+"""docs/promises.md, 44: a drained node takes the databases of an owner that cannot write, even while a third node starts."""
 from lib_promise import *
 
 
