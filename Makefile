@@ -81,9 +81,10 @@ faults:
 upgrade:
 	$(GO_TEST) -count=1 -timeout 30m ./test -run '^TestUpgrade' -previous $$(scripts/build-previous)
 
-# Archives for Linux on amd64 and arm64, in bin/release.
+# Archives for Linux on amd64 and arm64, in bin/release. The README's first commands are then run with one, and with go install.
 release:
 	scripts/release
+	$(GO_TEST) -count=1 ./test -run '^TestInstallAndRun' -archive $(CURDIR)/bin/release/*-$$(go env GOARCH).tar.gz
 
 # Every promise, checked from outside: see docs/promises.md. FLAGS go to varve verify.
 verify: build
