@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -51,8 +50,11 @@ var withNotes = []string{"2027-01-typed-json.zip"}
 
 // TestWriteBucket is run by hand, whenever a stored format gains a version. With -previous, that build writes the bucket.
 func TestWriteBucket(t *testing.T) {
-	if *writeBucket == "" {
-		t.Skip("run with -write-bucket NAME")
+	if *writeRelease != "" {
+		writeReleaseBucket(t)
+		return
+	} else if *writeBucket == "" {
+		t.Skip("run with -write-bucket NAME, or -write-release NAME")
 	}
 	dir := t.TempDir()
 	_, node := serveBucket(t, dir, *previous)
@@ -75,10 +77,10 @@ func TestWriteBucket(t *testing.T) {
 	zipFolder(t, dir, filepath.Join("testdata", "buckets", *writeBucket+".zip"))
 }
 
-func serveBucket(t *testing.T, dir, build string) (*localcluster.Rig, *localcluster.Node) {
+func serveBucket(t *testing.T, dir, build string, flags ...string) (*localcluster.Rig, *localcluster.Node) {
 	r := clustertest.Start(t)
 	r.UseBuild("node", build)
-	return r, clustertest.StartNode(t, r, "node", "--store", "file://"+dir, "--retention", "876000h")
+	return r, clustertest.StartNode(t, r, "node", append(flags, "--store", "file://"+dir, "--retention", "876000h")...)
 }
 
 // TestOldBucketsOpen holds this version to what earlier ones have stored. Never
@@ -93,12 +95,11 @@ func TestOldBucketsOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			dir := unzipped(t, path)
-			r, node := serveBucket(t, dir, thisBuild)
+			r, node := serveBucket(t, dir, thisBuild, "--migrate")
 			checkDeeply(t, r, dir, "shop", "staging")
 			askOldBucket(t, node.MySQL, slices.Contains(withNotes, filepath.Base(path)))
-			if out, err := r.Command("admin", "upgrade", "--dry-run", "--server", node.MySQL).CombinedOutput(); err != nil || strings.Contains(string(out), "not accepted") {
-				t.Errorf("%v: %s", err, out)
-			}
+			upgradeWhole(t, r, node)
+			expectRows(t, clustertest.Connect(t, node.MySQL, "shop"), "SELECT COUNT(*), SUM(price) FROM photos WHERE title LIKE 'fougere%'", "2999|1128875.00")
 			checkDeeply(t, r, dir, "shop", "staging")
 		})
 	}

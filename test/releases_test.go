@@ -85,11 +85,8 @@ func sortedRows(t *testing.T, db *sql.DB, query string) string {
 	return strings.Join(lines, "\n")
 }
 
-// TestWriteRelease is run by hand after each release, with that release's program as -previous.
-func TestWriteRelease(t *testing.T) {
-	if *writeRelease == "" {
-		return
-	}
+// writeReleaseBucket is run by hand after each release, through TestWriteBucket, with that release's program as -previous.
+func writeReleaseBucket(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "store"), 0o755))
 	_, node := serveBucket(t, filepath.Join(dir, "store"), *previous)
@@ -149,7 +146,10 @@ func TestEveryReleasesBucketMigratesWhole(t *testing.T) {
 			must(t, json.Unmarshal(text, &record))
 			store := filepath.Join(dir, "store")
 
-			r, node := serveBucket(t, store, thisBuild)
+			if release != "0a20bc70" {
+				expectMigrationAskedFor(t, store)
+			}
+			r, node := serveBucket(t, store, thisBuild, "--migrate")
 			expectOldAccountsWork(t, node.MySQL)
 			upgradeWhole(t, r, node)
 			node.Stop()
@@ -171,6 +171,14 @@ func TestEveryReleasesBucketMigratesWhole(t *testing.T) {
 			expectOldGrantsWrite(t, node.MySQL)
 			checkDeeply(t, r, store, "garden", "cutting", "restored", "renamed", "Mixed_Case")
 		})
+	}
+}
+
+func expectMigrationAskedFor(t *testing.T, store string) {
+	t.Helper()
+	_, err := clustertest.Start(t).StartNode(t.Context(), "node", "--memory", "1GiB", "--store", "file://"+store)
+	if err == nil || !strings.Contains(err.Error(), "--migrate") {
+		t.Fatalf("a node started on an old store unasked, with %v", err)
 	}
 }
 
@@ -270,7 +278,7 @@ func expectOldSchemaWorks(t *testing.T, db *sql.DB) {
 // The first release took 'Straße' and 'Strasse' for different keys. Its bucket has been through testdata/releases/mend.sql.
 func TestAMigrationNamesTheRowsThatAreNowEqual(t *testing.T) {
 	t.Parallel()
-	r, node := serveBucket(t, unzipped(t, "testdata/releases/mend.zip"), thisBuild)
+	r, node := serveBucket(t, unzipped(t, "testdata/releases/mend.zip"), thisBuild, "--migrate")
 	db := clustertest.Connect(t, node.MySQL, "equal")
 	expectRows(t, db, "select count(*) from t where name = 'strasse'", "2")
 	expectRows(t, db, "insert into t values (3, 'Œuf')", "")

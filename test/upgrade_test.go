@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -19,11 +20,15 @@ var previous = flag.String("previous", "", "the `path` of the previous release's
 // thisBuild stands for the program under test, where *previous might be given.
 const thisBuild = ""
 
-// startOlderBuild starts a cluster of an older program, on a store that it makes.
-func startOlderBuild(t *testing.T, build string) *cluster {
-	if build == "" {
+func needPreviousRelease(t *testing.T) {
+	if *previous == "" {
 		t.Skip("run by make upgrade")
 	}
+}
+
+// startOlderBuild starts a cluster of an older program, on a store that it makes.
+func startOlderBuild(t *testing.T, build string) *cluster {
+	needPreviousRelease(t)
 	c := newCluster(t)
 	c.flags = []string{"--retention", "1m"} // so that both builds collect garbage
 	for _, name := range names {
@@ -206,9 +211,7 @@ func TestUpgradeOutwaitsAPausedOlderNodeAndThenShutsItOut(t *testing.T) {
 }
 
 func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
-	if *previous == "" {
-		t.Skip("run by make upgrade")
-	}
+	needPreviousRelease(t)
 	t.Parallel()
 	r := clustertest.Start(t)
 	node := clustertest.StartNode(t, r, "node")
@@ -223,4 +226,22 @@ func TestUpgradeLeavesAStoreThatThePreviousReleaseRefusesAlone(t *testing.T) {
 	if got := queryText(t, clustertest.Connect(t, clustertest.StartNode(t, r, "node").MySQL, ""), "SELECT id FROM shop.t"); got != "1" {
 		t.Errorf("afterwards the store has %q", got)
 	}
+}
+
+// A cluster of the previous release may still be serving an older store, if it has never been finalised.
+func TestUpgradeJoinsNoClusterThatWasNeverFinalised(t *testing.T) {
+	needPreviousRelease(t)
+	c := newCluster(t)
+	store := "file://" + filepath.Join(unzipped(t, "testdata/releases/9286bba.zip"), "store")
+	c.flags = []string{"--store", store}
+	c.rig.UseBuild(names[0], *previous)
+	c.start(names[0])
+	_, err := c.rig.StartNode(t.Context(), "early", append(c.etcd.Join("early"), "--memory", "1GiB", "--store", store)...)
+	if err == nil || !strings.Contains(err.Error(), `"varve upgrade"`) {
+		t.Errorf("this build joined, with %v", err)
+	}
+	_, err = c.varve(names[0], "upgrade", "--yes")
+	c.must(err)
+	c.start(names[1])
+	expectOldAccountsWork(t, c.members[names[1]].mysql)
 }

@@ -86,6 +86,11 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags.DurationVar(&options.Options.Lease, "lease", 2*time.Second, "how long reads go on without the store, and so how long a failover waits")
 	options.Retention = system.DefaultRetention
 	flags.Var((*retentionFlag)(&options.Retention), "retention", "how far back databases can be restored; a new store records it, and then only \"varve retain\" changes it")
+	// Gain: a store that a build before release 0.2.0 wrote can be served.
+	// Off because it cannot be undone, and tables that store computed values then take no new rows until "varve upgrade".
+	// Turn it on for one start, with every older node stopped. On any other store it does nothing.
+	// Journal: journal/upgrades.md.
+	flags.BoolVar(&options.Migrate, "migrate", false, "migrate a store that a build before release 0.2.0 wrote; stop every older node first, and run \"varve upgrade\" afterwards")
 	// The opt-in is a pace above the default.
 	// Gain: at 5,000 commits/s on a simulated store of 50-200 ms, a pace of 200 had a p99 of 130 ms, against 156 at the
 	// default of 100 (one run each, on two earlier builds).

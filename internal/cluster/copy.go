@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
@@ -33,7 +32,7 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
 			switch {
-			case id == c.self || n.Store != c.cfg.Self.Store || !id.Supports(version.StoreContests):
+			case id == c.self || n.Store != c.cfg.Self.Store:
 			case n.Starting:
 				starting = append(starting, id)
 			default:

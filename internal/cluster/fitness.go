@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
@@ -88,7 +87,7 @@ func (c *Cluster) compareAccess(ctx context.Context) {
 		return // it is only waiting to be trusted again
 	}
 	for _, other := range c.sample(storeWitnesses, "") {
-		if !other.Supports(version.StoreWitness) || c.Peers.Health(other).Down() {
+		if c.Peers.Health(other).Down() {
 			continue
 		}
 		if works, _ := askStoreWorks.Call(ctx, c.Peers, other, struct{}{}); works {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/engine/db"
@@ -135,7 +134,7 @@ func (c *Cluster) askToQuiesce(ctx context.Context, a adoption, owner rpc.ID) er
 		defer cancel()
 		ctx = limited
 	}
-	if owner == c.self || !owner.Supports(version.PatientMoves) {
+	if owner == c.self {
 		return nil
 	}
 	_, err := quiesce.Call(ctx, c.Peers, owner, a.DB)

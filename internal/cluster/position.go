@@ -6,7 +6,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/engine/db"
 )
@@ -36,7 +35,7 @@ func (c *Cluster) sendPositions(ctx context.Context, conn *rpc.Conn) {
 func (c *Cluster) advise(ctx context.Context, id base.DatabaseID, following *db.Standby) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
 		owner := c.Directory.Assignment(id).Owner
-		if owner != "" && owner != c.self && owner.Supports(version.StandbyPositions) {
+		if owner != "" && owner != c.self {
 			c.receivePositions(ctx, id, owner, following)
 		}
 	}

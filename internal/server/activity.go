@@ -3,14 +3,12 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/activity"
@@ -19,11 +17,8 @@ import (
 const askActivity = rpc.Method[activity.Request, activity.Report]("activity")
 
 func (p *Process) askActivity(ctx context.Context, node rpc.ID, request activity.Request) (activity.Report, error) {
-	switch {
-	case p.cluster == nil || node == p.cluster.Peers.Self():
+	if p.cluster == nil || node == p.cluster.Peers.Self() {
 		return p.activity(ctx, request), nil
-	case !node.Supports(version.Activity):
-		return activity.Report{}, fmt.Errorf("node %s runs a build that keeps no statistics", node.Address())
 	}
 	return askActivity.Call(ctx, p.cluster.Peers, node, request)
 }

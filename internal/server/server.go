@@ -66,6 +66,7 @@ type Config struct {
 	RacedReads   uint // extra GETs a second for each database
 	Options      db.Options
 	Retention    time.Duration // the default to record in a new store
+	Migrate      bool          // a store that is too old to serve. Off by default: see --migrate in cmd/varve/serve.go.
 	// SharedLog lets the node's quiet databases write to one log.
 	// The flag is on by default: see db.EnvConfig.Sharing.
 	SharedLog bool
@@ -382,7 +383,7 @@ func (p *Process) awaitSystem(ctx context.Context, clients net.Listener) error {
 }
 
 func (p *Process) openSystem(ctx context.Context) error {
-	state, err := p.system.Refresh(ctx)
+	state, err := p.readSystem(ctx)
 	if err != nil {
 		return err
 	}
@@ -394,7 +395,10 @@ func (p *Process) openSystem(ctx context.Context) error {
 	if err := account.Bootstrap(ctx, p.system, p.cfg.RootPassword); err != nil {
 		return err
 	}
-	return p.recordRetention(ctx)
+	if err := p.recordRetention(ctx); err != nil {
+		return err
+	}
+	return version.Supported.CheckServes(p.system.Last().ClusterVersion()) // a new store starts old if an old node is starting on it too
 }
 
 func (p *Process) checkRootPassword(accounts system.Accounts) error {

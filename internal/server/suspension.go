@@ -3,10 +3,11 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
@@ -30,13 +31,7 @@ func (p *Process) startSuspension() {
 }
 
 func (p *Process) possibleWitnesses() (members []rpc.ID) {
-	p.cluster.Directory.Read(func(v *placement.View) {
-		for id := range v.Nodes {
-			if id.Supports(version.CrashEvidence) {
-				members = append(members, id)
-			}
-		}
-	})
+	p.cluster.Directory.Read(func(v *placement.View) { members = slices.Collect(maps.Keys(v.Nodes)) })
 	return members
 }
 

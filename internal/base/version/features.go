@@ -194,9 +194,13 @@ var features = [end]Feature{
 	Release030: {Release: "0.3.0", Summary: "the formats and messages of release 0.3.0"},
 }
 
-// This build can serve a store at any cluster version from Oldest to Latest.
 const (
+	// Oldest is that of the oldest store that opens, for ever. The system database keeps its formats.
 	Oldest = Initial
+	// OldestServed is the previous release's last. A store below it is migrated first, and a node that lacks it is
+	// no peer. So no client is served below it, and neither SQL nor a message needs a gate for anything older.
+	OldestServed = StoreContests
+	// Latest is this build's.
 	Latest = end - 1
 )
 

@@ -14,7 +14,7 @@ var ErrIncompatible = errors.New("incompatible versions")
 type Range struct{ Oldest, Latest Cluster }
 
 // Supported is the Range of this build.
-var Supported = Range{Oldest, Latest}
+var Supported = Range{OldestServed, Latest}
 
 // A process's name holds its Range, as in "NAME.v1-3@ADDRESS". Names are already in
 // etcd, in every greeting, in claims and in the system database's list of readers, and
@@ -42,23 +42,30 @@ func (r Range) String() string {
 	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Latest)
 }
 
-// CheckStore returns an ErrIncompatible, for the operator of a node with this Range, unless it can serve a store at c.
+// CheckStore returns an ErrIncompatible, for the operator of a node with this Range, if a store at c is too new for it to read.
 func (r Range) CheckStore(c Cluster) error {
-	switch {
-	case c > r.Latest:
+	if c > r.Latest {
 		return fmt.Errorf("%w: the store has been upgraded to cluster version %d, and this build of Varve supports only %v; "+
 			"the store is intact, but needs a newer build", ErrIncompatible, c, r)
-	case c < r.Oldest:
-		return fmt.Errorf("%w: the store is at cluster version %d, and this build of Varve supports only %v; "+
-			`run the release before this one first, and "varve upgrade" with it`, ErrIncompatible, c, r)
 	}
 	return nil
+}
+
+// CheckServes is CheckStore that also refuses a store which has yet to be migrated.
+func (r Range) CheckServes(c Cluster) error {
+	if c < r.Oldest {
+		return fmt.Errorf("%w: the store is at cluster version %d, and this build of Varve serves only %v. The store is intact. "+
+			`To migrate it, stop every node, start this build with the same --retention and with --migrate, and then run "varve upgrade". `+
+			"That cannot be undone: see docs/upgrading.md", ErrIncompatible, c, r)
+	}
+	return r.CheckStore(c)
 }
 
 // CheckPeer returns an ErrIncompatible unless there is a cluster version at which both builds can serve.
 func (r Range) CheckPeer(peer Range) error {
 	if max(r.Oldest, peer.Oldest) > min(r.Latest, peer.Latest) {
-		return fmt.Errorf("%w: its build supports %v, and this one %v; upgrade one release at a time", ErrIncompatible, peer, r)
+		return fmt.Errorf("%w: its build supports %v, and this one %v; "+
+			"a node joins only beside its own release or the one before, so stop the older nodes first: see docs/upgrading.md", ErrIncompatible, peer, r)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func TestRangesInNames(t *testing.T) {
 	}
 	r := Range{2, 4}
 	for c, fits := range map[Cluster]bool{1: false, 2: true, 4: true, 5: false} {
-		if errors.Is(r.CheckStore(c), ErrIncompatible) == fits || errors.Is(r.CheckPeer(Range{c, c}), ErrIncompatible) == fits {
+		if errors.Is(r.CheckServes(c), ErrIncompatible) == fits || errors.Is(r.CheckPeer(Range{c, c}), ErrIncompatible) == fits {
 			t.Errorf("%v with cluster version %d: fits should be %t", r, c, fits)
 		}
 	}

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/varvedb/varve/internal/base/version"
 )
 
 // A multiplexed connection is one connection that carries many streams, a piece at a time:
@@ -48,7 +46,7 @@ type muxConn struct {
 	// room is for the pieces of large frames in the queue, which have taken largeBytes of it.
 	room       *semaphore.Weighted
 	largeBytes atomic.Int64
-	// pingEvery is zero if either end is too old for pings. quiet counts those sent since a piece last arrived.
+	// quiet counts the pings sent since a piece last arrived.
 	pingEvery time.Duration
 	quiet     atomic.Int32
 
@@ -62,9 +60,7 @@ type muxConn struct {
 
 func (n *Network) newMuxConn(conn *Conn) *muxConn {
 	t := &muxConn{conn: conn, queued: make(chan struct{}, 1), room: semaphore.NewWeighted(roomBytes), streams: map[uint64]*Stream{}}
-	if n.cfg.Self.Supports(version.Pings) && conn.Peer.Supports(version.Pings) {
-		t.pingEvery = n.cfg.FailureTimeout / heartbeatsPerFailureTimeout
-	}
+	t.pingEvery = n.cfg.FailureTimeout / heartbeatsPerFailureTimeout
 	return t
 }
 
@@ -250,9 +246,7 @@ func (t *muxConn) run(accept func(*Stream) bool) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(t.writeLoop)
-	if t.pingEvery > 0 {
-		writing.Go(t.pingLoop)
-	}
+	writing.Go(t.pingLoop)
 	for in := bufio.NewReaderSize(t.conn.tls, pieceHeaderBytes+maxPieceBytes); t.readPiece(in, accept) == nil; {
 	}
 	t.conn.Close()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 )
 
 const (
@@ -36,7 +35,7 @@ func (n *Network) StopRelaying(patience time.Duration) {
 	var calls sync.WaitGroup
 	asked := map[ID]bool{}
 	for c := range n.relayed.Range {
-		if peer := c.(*Conn).Peer; !asked[peer] && peer.Supports(version.PatientRelays) {
+		if peer := c.(*Conn).Peer; !asked[peer] {
 			asked[peer] = true
 			calls.Go(func() { finishRelayed.Call(ctx, n, peer, patience) })
 		}

@@ -148,7 +148,7 @@ func (s *Status) warn(format string, args ...any) {
 func (s *Status) addNode(n cluster.NodeStatus, r Report, answered bool) {
 	node := Node{
 		Name: n.Name, State: n.State, MySQL: n.MySQL, Peer: n.ID.Address(), Databases: n.Databases, Load: n.Load,
-		CacheBytes: n.CacheBytes, Version: buildOf(n.ID, r), Connections: r.Connections, Figures: currentFigures(r.Timeline),
+		CacheBytes: n.CacheBytes, Version: r.Version, Connections: r.Connections, Figures: currentFigures(r.Timeline),
 	}
 	for _, bytes := range r.CachedBytes {
 		node.CachedBytes += bytes

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/version"
-	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// Store is what the system database says of the whole store. A node of release 0.1.0 reports none.
+// Store is what the system database says of the whole store.
 type Store struct {
 	ClusterVersion version.Cluster `json:"cluster_version"`
 	// LatestVersion is the highest that the node which answered supports.
@@ -31,14 +30,6 @@ func (s *Status) describeStore(state *system.State) {
 	} else if s.Store.ReadOnly {
 		s.warn("read_only is on, so only accounts with SUPER can write")
 	}
-}
-
-// buildOf names a node's build. Those before 0.2.0 report a commit at best, and are known by their IDs.
-func buildOf(id rpc.ID, r Report) string {
-	if id.Versions().Latest == version.Initial && r.Version != "" {
-		return version.Initial.Feature().Release
-	}
-	return r.Version
 }
 
 func (s Store) write(out io.Writer) {

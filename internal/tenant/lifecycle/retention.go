@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -25,17 +24,17 @@ func (s *Manager) SetClusterRetention(ctx context.Context, retention time.Durati
 				touch(&change, t)
 			}
 		}
-		return change, state.ClusterVersion().Require(version.StoredSettings, "A stored default retention")
+		return change, nil
 	})
 }
 
-// RecordRetention stores this node's Retention as the default, if the store can have
-// one and has none. It returns the default that is in force.
+// RecordRetention stores this node's Retention as the default, if the store has
+// none. It returns the default that is in force.
 func (s *Manager) RecordRetention(ctx context.Context) (time.Duration, error) {
 	defer s.gcScheduler.wake() // until now it has paced itself by the flag
 	errNothingToDo := errors.New("nothing to record")
 	err := s.System.Update(ctx, func(state *system.State) (system.Change, error) {
-		if state.Cluster.Retention != 0 || !state.Active(version.StoredSettings) {
+		if state.Cluster.Retention != 0 {
 			return system.Change{}, errNothingToDo
 		}
 		return retaining(state, s.Retention), nil

@@ -32,21 +32,7 @@ func (s *State) Active(c version.Cluster) bool { return s.ClusterVersion() >= c 
 // Needs returns the cluster version that the store must be at once the change is made. The
 // owner of the system database must support it, or it would ignore the fields that it does
 // not know, and report success.
-func (c Change) Needs() version.Cluster {
-	needs := max(c.Finalise, version.Initial)
-	if c.Cluster.changes() {
-		needs = max(needs, version.StoredSettings)
-	}
-	for _, settings := range c.Configure {
-		if settings.ReadOnly {
-			needs = max(needs, version.StoredSettings)
-		}
-		if settings.PipelineHotRows != "" {
-			needs = max(needs, version.PipelinedHotRows)
-		}
-	}
-	return needs
-}
+func (c Change) Needs() version.Cluster { return max(c.Finalise, version.Initial) }
 
 // Versions returns the cluster versions that a reader's build supports.
 func (r Reader) Versions() version.Range { return version.RangeOf(string(r)) }
@@ -98,7 +84,7 @@ func checkReader(ctx context.Context, t *txn.Txn, reader Reader) error {
 	if err != nil || h.Version == 0 {
 		return err
 	}
-	return reader.Versions().CheckStore(h.Format)
+	return reader.Versions().CheckServes(h.Format)
 }
 
 // removeOlder removes the readers that would hold up a finalisation, if their copies

@@ -26,14 +26,15 @@ func TestANewStoreStartsFinalised(t *testing.T) {
 
 func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 	runSuccession(t, func(t *testing.T, s succession) {
-		older, _ := s.start("a-1")
+		previous := system.Reader("a-1" + version.Range{Oldest: version.Oldest, Latest: version.OldestServed}.Tag())
+		older, _ := s.start(previous)
 		update(t, older, link("d"))
 		cache, store := s.start(current("b-2")) // the older node may only be paused
 		finalise := system.Change{Finalise: version.Latest}
 		if err := cache.Apply(t.Context(), finalise); !errors.Is(err, system.ErrOlderNode) {
 			t.Fatalf("with an older node on the list: %v", err)
 		}
-		if got := cache.Last().ClusterVersion(); got != version.Initial {
+		if got := cache.Last().ClusterVersion(); got != version.OldestServed {
 			t.Fatalf("the store is at cluster version %d", got)
 		}
 
@@ -43,7 +44,7 @@ func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 		if got := cache.Last().ClusterVersion(); got != version.Latest {
 			t.Errorf("the store is at cluster version %d", got)
 		}
-		if _, err := store.Invalidator.Read(t.Context(), "a-1", 0); !errors.Is(err, version.ErrIncompatible) {
+		if _, err := store.Invalidator.Read(t.Context(), previous, 0); !errors.Is(err, version.ErrIncompatible) {
 			t.Errorf("the older node came back, and got %v", err)
 		}
 		if took := update(t, cache, revoke()); took > time.Second {
