@@ -148,6 +148,7 @@ func identify(user *mysql_db.User, auth *sqlparser.Authentication) (err error) {
 		user.AuthString, err = plan.NewCachingSha2PasswordAuthentication(auth.Password).AuthString()
 	default:
 		user.AuthString, err = plan.AuthenticationMysqlNativePassword(auth.Password).AuthString()
+		storeDigest(user, auth.Password)
 	}
 	return err
 }

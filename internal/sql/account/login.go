@@ -2,6 +2,7 @@ package account
 
 import (
 	"crypto/sha1"
+	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
@@ -15,10 +16,12 @@ import (
 // Login is what a client offers: a name, and its password either in plain text or scrambled.
 type Login struct {
 	User, Password string
-	Salt, Scramble []byte // of mysql_native_password
+	Plugin         mysql.AuthMethodDescription // that made the scramble
+	Salt, Scramble []byte
 	Host           string // the client's address
 	Encrypted      bool
 	Cipher         string
+	Known          *Digests // may be nil
 }
 
 // Authenticate returns the account that a login is good for, or nil.
@@ -44,12 +47,19 @@ func (l Login) secureEnoughFor(user *mysql_db.User) bool {
 }
 
 func (l Login) hasPasswordOf(user *mysql_db.User) bool {
-	if len(l.Scramble) == 0 {
+	switch {
+	case len(l.Scramble) == 0:
 		hash, known := hashLike(user, l.Password)
-		return known && subtle.ConstantTimeCompare(hash, []byte(user.AuthString)) == 1
+		if !known || subtle.ConstantTimeCompare(hash, []byte(user.AuthString)) != 1 {
+			return false
+		}
+		l.Known.remember(user, l.Password)
+		return true
+	case l.Plugin == mysql.CachingSha2Password:
+		return len(l.Scramble) == sha256.Size && mysql.VerifyHashedCachingSha2Password(l.Scramble, l.Salt, l.Known.of(user))
 	}
 	hash, err := hex.DecodeString(strings.TrimPrefix(user.AuthString, "*"))
-	return err == nil && user.Plugin == string(mysql.MysqlNativePassword) && len(l.Scramble) >= sha1.Size &&
+	return err == nil && l.Plugin == mysql.MysqlNativePassword && user.Plugin == string(l.Plugin) && len(l.Scramble) >= sha1.Size &&
 		mysql.VerifyHashedMysqlNativePassword(l.Scramble, l.Salt, hash)
 }
 

@@ -1,0 +1,88 @@
+package account
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+	"github.com/dolthub/vitess/go/mysql"
+)
+
+// A digest is SHA-256 of SHA-256 of a password, which is what checks a scramble of caching_sha2_password.
+//
+// An account of mysql_native_password stores its digest beside its hash, which is as quick and as unsalted. So every client
+// can log in to it in one step, with either plugin, and with neither TLS nor an RSA key. The digest is in the field Identity,
+// which release 0.2.0 keeps, and overwrites whenever it sets a password. See journal/logins.md.
+//
+// An account of caching_sha2_password stores only a slow, salted hash. Its digest is remembered after a login, as in MySQL.
+
+const (
+	digestPrefix = "sha256:"
+	maxDigests   = 1 << 14
+)
+
+func digestOf(password string) []byte {
+	once := sha256.Sum256([]byte(password))
+	twice := sha256.Sum256(once[:])
+	return twice[:]
+}
+
+// storeDigest is for an account of mysql_native_password, whose password has just been set.
+func storeDigest(user *mysql_db.User, password string) {
+	if password != "" {
+		user.Identity = digestPrefix + hex.EncodeToString(digestOf(password))
+	}
+}
+
+func storedDigest(user *mysql_db.User) []byte {
+	text, stored := strings.CutPrefix(user.Identity, digestPrefix)
+	digest, err := hex.DecodeString(text)
+	if !stored || err != nil || user.Plugin != string(mysql.MysqlNativePassword) || user.AuthString == "" {
+		return nil
+	}
+	return digest
+}
+
+// NeedsNative reports whether only mysql_native_password can log in to an account.
+// That is so if its password was given as a hash, or was set before release 0.3.0.
+func NeedsNative(user *mysql_db.User) bool {
+	return user.Plugin == string(mysql.MysqlNativePassword) && user.AuthString != "" && !strings.HasPrefix(user.Identity, digestPrefix)
+}
+
+// AnyNeedsNative reports whether NeedsNative is true of some account.
+func AnyNeedsNative(tables *mysql_db.MySQLDb) (found bool) {
+	accounts := tables.Reader()
+	defer accounts.Close()
+	accounts.VisitUsers(func(user *mysql_db.User) { found = found || NeedsNative(user) })
+	return found
+}
+
+// Digests remembers those of the passwords that have been checked against a slow hash. A nil one remembers nothing.
+type Digests struct {
+	mu     sync.Mutex
+	byHash map[string][]byte // so a new password needs no invalidation
+}
+
+func (d *Digests) remember(user *mysql_db.User, password string) {
+	if d == nil || password == "" {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byHash == nil || len(d.byHash) >= maxDigests {
+		d.byHash = map[string][]byte{}
+	}
+	d.byHash[user.AuthString] = digestOf(password)
+}
+
+// of returns nil if the account's digest is not known.
+func (d *Digests) of(user *mysql_db.User) []byte {
+	if d == nil || user.Plugin != string(mysql.CachingSha2Password) {
+		return storedDigest(user)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.byHash[user.AuthString]
+}
