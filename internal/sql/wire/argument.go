@@ -2,35 +2,29 @@ package wire
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
-	"strconv"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
-// This file decodes the parameters of a COM_STMT_EXECUTE. The protocol library would lose their
-// types and a time's leading zeros, and its arithmetic overflows for the largest numbers of them.
+// This file decodes the parameters of a COM_STMT_EXECUTE:
 //
 //	| flags uint8 | 1 uint32 | a bit for each NULL | types follow uint8 | (type uint8, flags uint8)... | values... |
 
 var errMalformedExecute = sqlerr.WrongArguments.New("Incorrect arguments to COM_STMT_EXECUTE")
 
-// preparedStatement is one of the binary protocol.
-type preparedStatement struct {
-	*parse.Statement
-	types []querypb.Type // as the client last declared them, or nil
-}
-
 // arguments decodes what follows the statement's id. The parameters in ahead were sent as long data, and have no value here.
-func (st *preparedStatement) arguments(message []byte, ahead map[string]*querypb.BindVariable, encoding variable.Encoding) ([]sqltypes.Value, error) {
+func (st *preparedStatement) arguments(message []byte, ahead longData, encoding variable.Encoding) ([]sqltypes.Value, error) {
+	if ahead.stray {
+		return nil, errStrayLongData
+	}
 	d := decoder{rest: message}
 	d.take(1)
 	if d.number(4) != 1 {
@@ -40,23 +34,20 @@ func (st *preparedStatement) arguments(message []byte, ahead map[string]*querypb
 	}
 	nulls := d.take(uint64(st.Params+7) / 8)
 	if d.number(1) != 0 {
-		st.types = d.types(st.Params)
+		st.types = d.types(st.types, st.Params)
 	}
 	if d.failed {
 		return nil, errMalformedExecute
 	}
 	args := make([]sqltypes.Value, st.Params)
 	for i := range args {
-		var long *querypb.BindVariable
-		if len(ahead) > 0 {
-			long = ahead["v"+strconv.Itoa(i+1)]
-		}
+		long, isLong := ahead.values[i]
 		switch {
-		case long == nil && nulls[i/8]&(1<<(i%8)) != 0:
+		case !isLong && nulls[i/8]&(1<<(i%8)) != 0:
 		case st.types == nil:
 			return nil, errMalformedExecute
-		case long != nil:
-			args[i] = stringArgument(st.types[i], long.Value, encoding)
+		case isLong:
+			args[i] = stringArgument(st.types[i], long, encoding)
 		default:
 			args[i] = d.value(st.types[i], encoding)
 		}
@@ -67,46 +58,10 @@ func (st *preparedStatement) arguments(message []byte, ahead map[string]*querypb
 	return args, nil
 }
 
-// decoder reads a message. Once that has turned out to be malformed, what it returns means nothing.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
-
-func (d *decoder) take(n uint64) (taken []byte) {
-	if n > uint64(len(d.rest)) {
-		d.failed = true
-		return nil
-	}
-	taken, d.rest = d.rest[:n], d.rest[n:]
-	return taken
-}
-
-// number reads an unsigned integer of so many bytes.
-func (d *decoder) number(width int) uint64 {
-	var whole [8]byte
-	copy(whole[:], d.take(uint64(width)))
-	return binary.LittleEndian.Uint64(whole[:])
-}
-
-// length reads what appendLength writes.
-func (d *decoder) length() uint64 {
-	switch first := d.number(1); first {
-	case 0xfc:
-		return d.number(2)
-	case 0xfd:
-		return d.number(3)
-	case 0xfe:
-		return d.number(8)
-	default:
-		return first
-	}
-}
-
-// types returns nil if they are malformed.
-func (d *decoder) types(count int) []querypb.Type {
+// types overwrites the earlier ones. It returns nil if they are malformed.
+func (d *decoder) types(earlier []querypb.Type, count int) []querypb.Type {
 	const unsigned = 0x80
-	types := make([]querypb.Type, count)
+	types := slices.Grow(earlier[:0], count)[:count]
 	for i := range types {
 		code, flags := d.number(1), int64(0)
 		if d.number(1)&unsigned != 0 {
@@ -122,7 +77,7 @@ func (d *decoder) types(count int) []querypb.Type {
 }
 
 func (d *decoder) value(sent querypb.Type, encoding variable.Encoding) sqltypes.Value {
-	if width := integerBytes[sent]; width > 0 && sqltypes.IsUnsigned(sent) && sent != sqltypes.Year {
+	if width := integerBytes(sent); width > 0 && sqltypes.IsUnsigned(sent) && sent != sqltypes.Year {
 		return sqltypes.NewUint64(d.number(width))
 	} else if width > 0 {
 		spareBits := 64 - 8*width

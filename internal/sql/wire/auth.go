@@ -1,110 +1,167 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha1"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"net"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/mysql"
-	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// authServer has package account check passwords, with every attempt put through a throttle.
-type authServer struct{ methods []mysql.AuthMethod }
+// A client proves that it has a password in up to three steps, and package account judges each:
+//
+//  1. It sends a scramble, by a plugin of its choice. That is enough for most accounts: see account.NeedsNative.
+//  2. It is asked for a scramble by another plugin. Clients allow only one such switch.
+//  3. For an account of caching_sha2_password, it is asked for the password itself, inside TLS or under an RSA key.
+//
+// A stranger is asked the same for a name that has no account as for any account of mysql_native_password.
 
-func newAuthServer(grants *mysql_db.MySQLDb, throttle *account.Throttle) authServer {
-	native, sha2 := passwordCheck{grants, mysql.MysqlNativePassword}, passwordCheck{grants, mysql.CachingSha2Password}
-	return authServer{[]mysql.AuthMethod{
-		authMethod{mysql.NewMysqlNativeAuthMethod(native, native), throttle},
-		authMethod{mysql.NewSha2CachingAuthMethod(sha2, sha2, sha2), throttle},
-	}}
-}
+const (
+	native, sha2 = mysql.MysqlNativePassword, mysql.CachingSha2Password
 
-func (a authServer) AuthMethods() []mysql.AuthMethod { return a.methods }
+	askForPublicKey = "\x02"
+)
 
-func (authServer) DefaultAuthMethodDescription() mysql.AuthMethodDescription {
-	return mysql_db.DefaultAuthMethod
-}
+// passwordKey is made when it is first needed, and lasts as long as the process.
+var passwordKey = sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, 2048) })
 
-type authMethod struct {
-	mysql.AuthMethod
-	throttle *account.Throttle
-}
+// newSalt is printable, since some drivers keep it in a string.
+func newSalt() []byte { return []byte(rand.Text()[:20]) }
 
-func (m authMethod) HandleAuthPluginData(conn *mysql.Conn, user string, salt, answer []byte, from net.Addr) (login mysql.Getter, err error) {
-	user = clientOf(conn).decodeUser(user)
-	err = m.throttle.Attempt(clientOf(conn).socket.closed, user, hostOf(from), func() (err error) {
-		login, err = m.AuthMethod.HandleAuthPluginData(conn, user, salt, answer, from)
+// syncAccounts brings those that logins are checked against up to date.
+func (c *client) syncAccounts() error { return c.server.cfg.Engine.Sync(c.closed) }
+
+// authenticate sets the client's account. If the accounts may be stale, unsynced says why, and no login succeeds.
+func (c *client) authenticate(who claim, unsynced error) error {
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	p := proof{client: c, claim: who, grants: c.server.cfg.Engine.Grants()}
+	p.login = account.Login{User: c.decodeUser(who.user), Host: host, Known: &c.server.digests}
+	if state := c.encryption(); state != nil {
+		p.login.Encrypted, p.login.Cipher = true, tls.CipherSuiteName(state.CipherSuite)
+	}
+	if err := c.server.cfg.Logins.Attempt(c.closed, p.login.User, host, p.demand); err != nil {
 		return err
-	})
-	return login, err
+	}
+	// A client chooses when to send its password, and could hold it back until ALTER USER had returned.
+	if unsynced == nil {
+		unsynced = c.syncAccounts()
+	}
+	if unsynced != nil {
+		return sqlerr.Translate(unsynced)
+	} else if now := account.Match(p.grants, p.login.User, host); now == nil || !account.SameLogin(p.proven, now) {
+		return sqlerr.AccessDenied.New("Access denied for user '%s': the account changed during the login", p.login.User)
+	}
+	c.account = p.proven
+	return nil
 }
 
-// loggedIn is a connection's UserData.
-type loggedIn struct {
-	name    string         // that the client gave, which an anonymous account does not have
-	account *mysql_db.User // as it was when the password was checked
-}
-
-func (l loggedIn) Get() *querypb.VTGateCallerID {
-	return &querypb.VTGateCallerID{Username: l.account.User}
-}
-
-// passwordCheck answers the protocol library for one plugin. It takes the place of go-mysql-server's checks, which
-// choose the first account that matches and not the most specific, and hash a password of any length.
-type passwordCheck struct {
+// proof is one attempt to log in.
+type proof struct {
+	client *client
+	claim  // with the latest scramble
 	grants *mysql_db.MySQLDb
-	plugin mysql.AuthMethodDescription
+	login  account.Login // without a password
+	proven *mysql_db.User
 }
 
-// HandleUser treats a name that has no account like one that has the default plugin, so that a stranger cannot tell them apart.
-func (c passwordCheck) HandleUser(user string, from net.Addr) bool {
-	if found := account.Match(c.grants, user, hostOf(from)); found != nil {
-		return found.Plugin == string(c.plugin)
+func (p *proof) demand() (err error) {
+	if p.salt != nil && p.tryScramble() {
+		return nil
 	}
-	return c.plugin == mysql_db.DefaultAuthMethod
-}
-
-func (c passwordCheck) UserEntryWithHash(conn *mysql.Conn, salt []byte, user string, scramble []byte, from net.Addr) (mysql.Getter, error) {
-	return c.check(conn, from, account.Login{User: user, Salt: salt, Scramble: scramble})
-}
-
-// UserEntryWithCacheHash has no cache, and so asks for the password, unless the client has said that it has none.
-func (c passwordCheck) UserEntryWithCacheHash(conn *mysql.Conn, _ []byte, user string, answer []byte, from net.Addr) (mysql.Getter, mysql.CacheState, error) {
-	if len(answer) > 1 || len(answer) == 1 && answer[0] != 0 {
-		return nil, mysql.AuthNeedMoreData, nil
+	named := cmp.Or(account.Match(p.grants, p.login.User, p.login.Host), &mysql_db.User{})
+	if next := p.nextPlugin(named); next != "" {
+		p.plugin, p.salt = next, newSalt()
+		p.client.endPacket(appendTerminated(appendTerminated(append(p.client.beginPacket(), mysql.AuthSwitchRequestPacket), next), p.salt))
+		if p.scramble, err = p.client.awaitAnswer(); err != nil || p.tryScramble() {
+			return err
+		}
 	}
-	login, err := c.check(conn, from, account.Login{User: user})
+	if named.Plugin == string(sha2) && p.plugin == sha2 && p.hasPassword() {
+		if err := p.tryPassword(); err != nil || p.proven != nil {
+			return err
+		}
+	}
+	return sqlerr.AccessDenied.New("Access denied for user '%s'", p.login.User)
+}
+
+// nextPlugin returns the plugin to switch to, or "" if that could not help.
+func (p *proof) nextPlugin(named *mysql_db.User) mysql.AuthMethodDescription {
+	asked := p.salt != nil
+	switch {
+	case named.Plugin == string(sha2):
+		if asked && p.plugin == sha2 {
+			return ""
+		}
+		return sha2
+	case p.plugin == sha2 && !asked && !account.NeedsNative(named):
+		return sha2
+	case p.plugin == sha2 && asked && (!p.hasPassword() || !account.AnyNeedsNative(p.grants)):
+		return "" // the client may lack the other plugin, and would report that in place of a wrong password
+	case p.plugin == native && asked && (p.hasPassword() || !p.client.can(mysql.CapabilityClientPluginAuth)):
+		return "" // otherwise it may have sent nothing only because the greeting named another plugin
+	}
+	return native
+}
+
+func (p *proof) hasPassword() bool { return len(p.scramble) > 0 && string(p.scramble) != "\x00" }
+
+func (p *proof) tryScramble() bool {
+	login := p.login
+	if p.hasPassword() {
+		login.Plugin, login.Salt, login.Scramble = p.plugin, p.salt, p.scramble
+	}
+	p.proven = account.Authenticate(p.grants, login)
+	if p.proven != nil && login.Plugin == sha2 {
+		p.client.send(mysql.AuthMoreDataPacket, mysql.CachingSha2FastAuth)
+	}
+	return p.proven != nil
+}
+
+func (p *proof) tryPassword() error {
+	p.client.send(mysql.AuthMoreDataPacket, mysql.CachingSha2FullAuth)
+	password, err := p.client.awaitAnswer()
+	if err == nil && !p.login.Encrypted {
+		password, err = p.decrypt(password)
+	}
+	if password, whole := bytes.CutSuffix(password, []byte{0}); err == nil && whole {
+		login := p.login
+		login.Password = string(password)
+		p.proven = account.Authenticate(p.grants, login)
+	}
+	return err
+}
+
+// decrypt returns nothing unless the client asks for the public key, and then sends its password under that.
+func (p *proof) decrypt(answer []byte) ([]byte, error) {
+	if string(answer) != askForPublicKey {
+		return nil, nil
+	}
+	key, err := passwordKey()
 	if err != nil {
-		return nil, mysql.AuthRejected, err
+		return nil, err
 	}
-	return login, mysql.AuthAccepted, nil
-}
-
-func (c passwordCheck) UserEntryWithPassword(conn *mysql.Conn, user, password string, from net.Addr) (mysql.Getter, error) {
-	return c.check(conn, from, account.Login{User: user, Password: password})
-}
-
-func (c passwordCheck) check(conn *mysql.Conn, from net.Addr, login account.Login) (mysql.Getter, error) {
-	login.Host, login.Encrypted = hostOf(from), conn.TLSEnabled()
-	if encrypted, ok := conn.Conn.(*tls.Conn); ok {
-		login.Cipher = tls.CipherSuiteName(encrypted.ConnectionState().CipherSuite)
+	public, err := x509.MarshalPKIXPublicKey(&key.PublicKey)
+	if err != nil {
+		return nil, err
 	}
-	found := account.Authenticate(c.grants, login)
-	if found == nil {
-		return nil, accessDenied(login.User)
+	p.client.send(append([]byte{mysql.AuthMoreDataPacket}, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: public})...)...)
+	if answer, err = p.client.awaitAnswer(); err != nil {
+		return nil, err
 	}
-	return loggedIn{login.User, found}, nil
-}
-
-func accessDenied(user string) error {
-	return sqlerr.AccessDenied.New("Access denied for user '%s'", user)
-}
-
-func hostOf(address net.Addr) string {
-	host, _, _ := net.SplitHostPort(address.String())
-	return host
+	password, _ := rsa.DecryptOAEP(sha1.New(), nil, key, answer, nil) // what cannot be decrypted is a wrong password
+	for i := range password {
+		password[i] ^= p.salt[i%len(p.salt)]
+	}
+	return password, nil
 }

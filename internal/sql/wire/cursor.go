@@ -11,7 +11,6 @@ import (
 )
 
 // A statement that asks for a cursor runs to its end at once, as in MySQL, and its rows are kept for COM_STMT_FETCH.
-// The protocol library's own cursor would use the session from a second goroutine, and lose its errors.
 
 // cursorBlockBytes is how much of a cursor's rows is written to disk, and read back, at a time.
 const cursorBlockBytes = 16 << 10
@@ -48,7 +47,7 @@ func (c *client) addToCursor(statement uint32, batch *sqltypes.Result) (err erro
 	}
 	for _, row := range batch.Rows {
 		start := len(cur.last)
-		if cur.last, err = binaryRow(append(cur.last, 0, 0, 0, 0), row); err != nil {
+		if cur.last, err = appendBinaryRow(append(cur.last, 0, 0, 0, 0), row); err != nil {
 			return err
 		}
 		binary.LittleEndian.PutUint32(cur.last[start:], uint32(len(cur.last)-start-4))
@@ -62,7 +61,7 @@ func (c *client) addToCursor(statement uint32, batch *sqltypes.Result) (err erro
 	bytes := int64(cap(cur.last) + perBlock*cap(cur.spilled))
 	c.cursors.bytes += bytes - cur.bytes
 	cur.bytes = bytes
-	return c.session.Load().KeepPrepared(c.preparedBytes + c.cursors.bytes)
+	return c.session.Load().KeepPrepared(c.keptBytes())
 }
 
 func (c *client) spillCursor(cur *cursor) (err error) {
@@ -91,7 +90,7 @@ func (c *client) closeCursor(statement uint32) {
 	} else if c.cursors.deadBytes > c.cursors.liveBytes {
 		c.compactCursors()
 	}
-	c.session.Load().KeepFewerPrepared(c.preparedBytes + c.cursors.bytes)
+	c.session.Load().KeepFewerPrepared(c.keptBytes())
 }
 
 func (all *cursors) discard(blocks ...spill.Block) {
@@ -138,26 +137,26 @@ func (all *cursors) closeAll() {
 	*all = cursors{}
 }
 
-// fetch answers a COM_STMT_FETCH, of which the library knows nothing.
-func (c *client) fetch(statement, rows uint32) {
-	sequence := unexported[uint8](c.conn, "sequence")
-	*sequence = 1
-	defer func() { *sequence = 0 }()
+// fetch sends some rows of a cursor:
+//
+//	| statement uint32 | rows uint32 |
+func (c *client) fetch(arguments []byte) error {
+	statement, rows := binary.LittleEndian.Uint32(arguments), binary.LittleEndian.Uint32(arguments[statementIDBytes:])
 	cur := c.cursors.open[statement]
 	if cur == nil {
-		c.sendPacket(errorBody(errNoCursor.New("The statement (%d) has no open cursor.", statement)))
-		return
+		return errNoCursor.New("The statement (%d) has no open cursor.", statement)
 	}
-	switch ended, err := c.sendFromCursor(cur, rows); {
+	ended, err := c.sendFromCursor(cur, rows)
+	switch {
 	case err != nil:
 		c.closeCursor(statement)
-		c.sendPacket(errorBody(sqlerr.Translate(err)))
 	case ended:
 		c.closeCursor(statement)
-		c.sendPacket(c.endOfRows(mysql.ServerCursorLastRowSent, 0))
+		c.endRows(mysql.ServerCursorLastRowSent, 0)
 	default:
-		c.sendPacket(c.endOfRows(mysql.ServerCursorExists, 0))
+		c.endRows(mysql.ServerCursorExists, 0)
 	}
+	return err
 }
 
 // sendFromCursor reports the end only when it is asked for a row beyond that, as MySQL does.
@@ -173,7 +172,7 @@ func (c *client) sendFromCursor(cur *cursor, rows uint32) (ended bool, err error
 		}
 		for ; rows > 0 && cur.offset < len(block); rows-- {
 			size := int(binary.LittleEndian.Uint32(block[cur.offset:]))
-			c.sendPacket(block[cur.offset+4:][:size])
+			c.send(block[cur.offset+4:][:size]...)
 			cur.offset += 4 + size
 		}
 		if len(cur.spilled) > 0 && cur.offset == len(block) {

@@ -26,6 +26,7 @@ func TestForwarded(t *testing.T) {
 		"BinaryStatementKeepsItsDatabase":  TestABinaryStatementKeepsItsDatabase,
 		"BinaryStatementKeepsItsCollation": TestABinaryStatementKeepsItsCollation,
 		"LoadDataLocal":                    TestLoadDataLocal,
+		"ClientThatOffersNoFiles":          TestAClientThatOffersNoFilesIsAskedForNone,
 		"HalfAFileIsNotLoaded":             TestHalfAFileIsNotLoaded,
 		"RunawayStatementsStop":            TestRunawayStatementsStop,
 		"Timeouts":                         TestTimeouts,

@@ -2,14 +2,13 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
-	"reflect"
+	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -18,288 +17,227 @@ import (
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
+// A message is one packet, or several of which all but the last have the greatest length:
+//
+//	| length uint24 | sequence number uint8 | body |
+//
+// The sequence number counts the packets of one exchange, in both directions.
+
 const (
-	bufferBytes = 4 << 10
-	headerBytes = 4 // | length uint24 | sequence number |
+	headerBytes = 4
+	inputBytes  = 4 << 10  // of a connection's own buffer. A message that fits is not copied.
+	outputBytes = 32 << 10 // a reply is written to the socket whenever so much of it has gathered
 
 	// A client that holds some of the budget may fall stallLimit behind slowestByte, so none can sit on it.
 	stallLimit  = time.Minute
 	slowestByte = 4 * time.Microsecond
 )
 
-// prepareStandIn is what the protocol library gets in place of every
-// COM_STMT_PREPARE. It would parse the real one, with no limit on its depth and no
-// FOR SHARE, and take the string ':v' for a placeholder.
-var prepareStandIn = []byte{9, 0, 0, 0, mysql.ComPrepare, 'S', 'E', 'L', 'E', 'C', 'T', ' ', '1'}
+var (
+	errMalformed  = sqlerr.Code{Number: 1835, State: "HY000"}.New("Malformed communication packet")
+	errOutOfOrder = sqlerr.Code{Number: 1156, State: "08S01"}.New("Got packets out of order")
+)
 
-// packets sits between the protocol library and a client that has logged in, and
-// does what the library has no hook for. It makes a large packet wait for memory
-// before it is read, enforces max_allowed_packet, and can end a result with an
-// error rather than by hanging up.
+// outputs are lent for the time of a reply, so that a connection that waits has none.
+var outputs = sync.Pool{New: func() any { return new(make([]byte, 0, outputBytes+outputBytes/4)) }}
+
+// payer is the session that a connection's traffic and memory are charged to.
+type payer interface {
+	CountTraffic(received, sent int)
+	Sender() quota.Sender
+	AwaitMemory(context.Context, func(context.Context) error) error
+}
+
+// packets frames a connection's messages. It is for one goroutine at a time.
 type packets struct {
-	net.Conn
-	in     *bufio.Reader
-	out    *bufio.Writer
-	closed context.Context
-	// statement returns the library's record of a prepared statement, or nil.
-	statement func(id uint32) *mysql.PrepareData
-	// sender and awaitMemory are the session's: see Session.Sender and Session.AwaitMemory.
-	sender      func() quota.Sender
-	awaitMemory func(context.Context, func(context.Context) error) error
-	// count, if it is set, is told of all traffic.
-	count func(received, sent int)
-	// statistics returns the reply to COM_STATISTICS.
-	statistics func() string
-	// fetch answers a COM_STMT_FETCH, and closeCursor ends a statement's cursor.
-	fetch       func(statement, rows uint32)
-	closeCursor func(statement uint32)
+	conn     net.Conn // the socket, or TLS over it
+	closed   context.Context
+	payer    payer // nil until the client has logged in
+	in       *bufio.Reader
+	out      []byte  // whole packets that have yet to be written, and the one that is being built
+	lent     *[]byte // what out came from, or nil
+	sequence byte    // of the next packet
+	// failed is why the connection cannot go on. An error may still be sent, unless it is a write that failed.
+	failed      error
+	writeFailed bool
 
-	pending     []byte // to be read before anything else
-	left        int    // of the current packet, header included
-	more        bool   // the current packet's message goes on in the next
-	inFile      bool   // the client is sending a file, not commands
-	bytes       int    // of the current message and all long data
-	ahead       longData
 	reservation *quota.Reservation
-	fileSender  quota.Sender
 	due         time.Time // when the client must have sent what the reservation is for
-
-	executing   execution // if the current command is one
-	textBytes   int       // of the string that the current COM_QUERY's remaining statements are part of
-	listsFields bool      // the current command is COM_FIELD_LIST, which the library turns into a query
-	prepareText string    // of the last COM_STMT_PREPARE
-	changeUser  []byte    // the COM_CHANGE_USER that the library has been told is a reset
-	denied      bool      // it failed, so no command may follow
-	unseen      byte      // packets of this exchange that the library has not counted
-	instead     []byte    // a body to send in place of the next packet, which must end a reply
-	muted       bool      // what the library writes is dropped
 }
 
-// interpose puts a packets below c. The library reads through a buffer that it
-// does not export, and which would read ahead of any budget, so that is taken over.
-func interpose(c *mysql.Conn, budget *quota.Packets, closed context.Context) *packets {
-	buffer := unexported[*bufio.Reader](c, "bufferedReader")
-	p := &packets{Conn: c.Conn, in: *buffer, out: bufio.NewWriterSize(c.Conn, bufferBytes), closed: closed, reservation: budget.NewReservation()}
-	p.statement = func(id uint32) *mysql.PrepareData { return c.PrepareData[id] }
-	c.Conn, *buffer = p, nil
-	return p
+func newPackets(conn net.Conn, closed context.Context, budget *quota.Packets) packets {
+	return packets{conn: conn, closed: closed, in: bufio.NewReaderSize(conn, inputBytes), reservation: budget.NewReservation()}
 }
 
-// unexported returns a field of the library's connection. It panics if an upgrade has changed that field.
-func unexported[T any](c *mysql.Conn, name string) *T {
-	field := reflect.ValueOf(c).Elem().FieldByName(name)
-	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T)
+// fail returns err. Unless that is nil, nothing more will be read.
+func (p *packets) fail(err error) error {
+	if p.failed == nil {
+		p.failed = err
+	}
+	return err
 }
 
-func (p *packets) Read(b []byte) (n int, err error) {
-	for len(p.pending) == 0 && p.left == 0 {
-		if err := p.nextPacket(); err != nil {
-			return 0, err
-		}
-	}
-	if len(p.pending) > 0 {
-		n = copy(b, p.pending)
-		p.pending = p.pending[n:]
-		return n, nil
-	}
-	n, err = p.in.Read(b[:min(len(b), p.left)])
-	p.left -= n
-	return n, err
-}
-
-func (p *packets) nextPacket() error {
-	first := !p.more
-	if first {
-		p.endMessage()
-	}
-	if err := p.out.Flush(); err != nil {
-		return err
-	} else if p.denied {
-		return io.EOF
-	}
-	size, sequence, err := p.peekHeader()
-	if err != nil {
-		return err
-	}
-	p.left, p.more = headerBytes+size, size == mysql.MaxPacketSize
-	if p.count != nil {
-		p.count(p.left, 0)
-	}
-	if err := p.admit(size); err != nil {
-		return p.refuse(err, sequence)
-	}
-	switch {
-	case !first:
-		return nil
-	case p.inFile:
-		p.inFile = size > 0
-		return nil
-	case size == 0 || sequence != 0:
-		return errors.New("malformed command")
-	}
-	return p.inspectCommand(size)
-}
-
-func (p *packets) peekHeader() (size int, sequence byte, err error) {
+// readHeader returns the length of the next packet.
+func (p *packets) readHeader() (int, error) {
 	header, err := p.in.Peek(headerBytes)
 	if err != nil {
-		return 0, 0, err
+		return 0, p.fail(err)
 	}
-	return int(binary.LittleEndian.Uint32(header) & mysql.MaxPacketSize), header[3], nil
+	size, expected := int(binary.LittleEndian.Uint32(header)&mysql.MaxPacketSize), p.sequence
+	p.sequence = header[3] + 1
+	if header[3] != expected {
+		return 0, p.fail(errOutOfOrder)
+	}
+	p.in.Discard(headerBytes)
+	if p.payer != nil {
+		p.payer.CountTraffic(headerBytes+size, 0)
+	}
+	return size, nil
 }
 
-// endMessage gives back the memory of a command that has been answered.
-func (p *packets) endMessage() {
-	if p.executing.data != nil {
-		p.executing.end()
-	}
-	p.ahead.endMessage(p.bytes)
-	p.bytes, p.muted, p.changeUser, p.unseen = p.ahead.bytes, false, nil, 0
-	p.executing, p.textBytes, p.prepareText = execution{}, 0, ""
-	if p.bytes == 0 && p.reservation.Held() {
-		p.reservation.Release()
-		p.SetReadDeadline(time.Time{})
+// readMessage returns the message whose first header has just been read. It is good until the next read.
+// The connection already keeps so many bytes of earlier messages, and these count towards every limit.
+func (p *packets) readMessage(size, kept int) ([]byte, error) {
+	var pieces [][]byte
+	for {
+		kept += size
+		if refusal := p.admit(size, kept); refusal != nil {
+			return nil, p.refuse(refusal, size)
+		}
+		piece, err := p.readBody(size)
+		switch {
+		case err != nil:
+			return nil, p.fail(err)
+		case size == mysql.MaxPacketSize:
+			pieces = append(pieces, piece)
+		case pieces == nil:
+			return piece, nil
+		default:
+			return bytes.Join(append(pieces, piece), nil), nil
+		}
+		if size, err = p.readHeader(); err != nil {
+			return nil, err
+		}
 	}
 }
 
-func (p *packets) admit(size int) *mysql.SQLError {
-	p.bytes += size
-	if p.bytes > variable.MaxPacketBytes {
+func (p *packets) readBody(size int) ([]byte, error) {
+	if size <= inputBytes {
+		body, err := p.in.Peek(size)
+		p.in.Discard(len(body))
+		return body, err
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(p.in, body)
+	return body, err
+}
+
+// admit waits until there is memory for a packet, which brings what the connection keeps to total.
+func (p *packets) admit(size, total int) error {
+	if total > variable.MaxPacketBytes {
 		return sqlerr.PacketTooLarge.New("Got a packet bigger than 'max_allowed_packet' bytes (%d)", variable.MaxPacketBytes)
-	}
-	if p.bytes <= quota.FreePacketBytes || size == 0 {
+	} else if total <= quota.FreePacketBytes || size == 0 {
 		return nil
 	}
 	left := time.Until(p.due)
 	if !p.reservation.Held() {
 		left = stallLimit
 	}
-	if err := p.reserve(int64(size)); err != nil {
-		return sqlerr.Translate(err)
-	}
-	p.due = time.Now().Add(left + time.Duration(size)*slowestByte)
-	p.SetReadDeadline(p.due)
-	return nil
-}
-
-func (p *packets) reserve(bytes int64) error {
-	if p.inFile { // a file is read in the middle of a statement, by another goroutine than the session's
-		return p.reservation.Grow(p.closed, p.fileSender, bytes)
-	}
-	return p.awaitMemory(p.closed, func(ctx context.Context) error { return p.reservation.Grow(ctx, p.sender(), bytes) })
-}
-
-// beginFile says that the next packets are a file, for a statement that may lock rows as it reads them.
-func (p *packets) beginFile() {
-	p.inFile, p.fileSender = true, p.sender()
-	p.fileSender.Holding = max(p.fileSender.Holding, quota.HoldsTransaction)
-}
-
-// refuse ends the connection with an error. It first skips the rest of the
-// message, as the client reads nothing until it has sent that.
-func (p *packets) refuse(refusal *mysql.SQLError, sequence byte) error {
-	p.reservation.Release()
-	p.SetReadDeadline(time.Now().Add(stallLimit))
-	for {
-		if _, err := p.in.Discard(p.left); err != nil {
-			return err
-		}
-		if !p.more {
-			p.left = 0
-			return errors.Join(refusal, p.send(errorBody(refusal), sequence+1))
-		}
-		size, next, err := p.peekHeader()
-		if err != nil {
-			return err
-		}
-		p.left, p.more, sequence = headerBytes+size, size == mysql.MaxPacketSize, next
-	}
-}
-
-func (p *packets) inspectCommand(size int) error {
-	head, err := p.in.Peek(headerBytes + 1)
+	err := p.payer.AwaitMemory(p.closed, func(ctx context.Context) error { return p.reservation.Grow(ctx, p.payer.Sender(), int64(size)) })
 	if err != nil {
 		return err
 	}
-	p.listsFields = head[headerBytes] == mysql.ComFieldList
-	switch head[headerBytes] {
-	case mysql.ComStmtExecute, mysql.ComStmtSendLongData, mysql.ComStmtReset, mysql.ComStmtClose:
-		return p.inspectStatementCommand(head[headerBytes])
-	case mysql.ComStmtFetch:
-		if size != 1+4+4 {
-			return errors.New("malformed command")
-		}
-		arguments, err := p.replaceCommand(nil)
-		if err == nil {
-			p.fetch(binary.LittleEndian.Uint32(arguments), binary.LittleEndian.Uint32(arguments[4:]))
-		}
-		return err
-	case mysql.ComInitDB:
-		if size > loginBytes { // the library keeps the name, even if there is no such database
-			return p.refuse(sqlerr.PacketTooLarge.New("COM_INIT_DB is too large"), 0)
-		}
-	case mysql.ComPrepare:
-		if p.more {
-			return p.refuse(sqlerr.PacketTooLarge.New("A prepared statement must be under 16 MiB; send large values as parameters"), 0)
-		}
-		text, err := p.replaceCommand(prepareStandIn)
-		p.prepareText = string(text)
-		return err
-	case mysql.ComResetConnection:
-		p.ahead = longData{} // the library drops every prepared statement
-	case comChangeUser:
-		if size > loginBytes {
-			return p.refuse(sqlerr.PacketTooLarge.New("COM_CHANGE_USER is too large"), 0)
-		}
-		p.ahead = longData{}
-		p.changeUser, err = p.replaceCommand(resetStandIn)
-	case comStatistics, comProcessInfo, comProcessKill:
-		return p.translateLegacy(head[headerBytes], size)
+	p.due = time.Now().Add(left + time.Duration(size)*slowestByte)
+	p.conn.SetReadDeadline(p.due)
+	return nil
+}
+
+// release gives back the memory of every message that has been read.
+func (p *packets) release() {
+	if p.reservation.Held() {
+		p.reservation.Release()
+		p.conn.SetReadDeadline(time.Time{})
 	}
-	return err
 }
 
-// replaceCommand gives the library another packet than the current one, and returns the arguments of that.
-func (p *packets) replaceCommand(standIn []byte) ([]byte, error) {
-	packet := make([]byte, p.left)
-	_, err := io.ReadFull(p.in, packet)
-	p.pending, p.left = standIn, 0
-	return packet[headerBytes+1:], err
-}
-
-// Write holds small packets back until the next Read, so that a reply is one segment.
-func (p *packets) Write(b []byte) (int, error) {
-	if p.count != nil && !p.muted {
-		p.count(0, len(b))
+// refuse is fail for a message of which a packet's header has just been read. It
+// first skips the rest of the message, as the client reads nothing until it has sent that.
+func (p *packets) refuse(refusal error, size int) error {
+	p.release()
+	p.conn.SetReadDeadline(time.Now().Add(stallLimit))
+	for {
+		_, err := p.in.Discard(size)
+		if err != nil || size < mysql.MaxPacketSize {
+			return p.fail(sqlerr.Translate(refusal))
+		}
+		if size, err = p.readHeader(); err != nil {
+			return err
+		}
 	}
-	switch {
-	case p.muted:
-		return len(b), nil
-	case p.instead != nil:
-		body := p.instead
-		p.instead, p.muted = nil, true
-		return len(b), p.send(body, b[headerBytes-1]+p.unseen)
+}
+
+// beginPacket returns the output with room for a header. Append a body to that, and give it to endPacket.
+// Until then the output is unchanged, so a body that cannot be finished is just dropped.
+func (p *packets) beginPacket() []byte {
+	if p.lent == nil {
+		p.lent = outputs.Get().(*[]byte)
+		p.out = *p.lent
 	}
-	return p.out.Write(b)
+	return append(p.out, 0, 0, 0, 0)
 }
 
-func errorBody(e *mysql.SQLError) []byte {
-	body := binary.LittleEndian.AppendUint16([]byte{mysql.ErrPacket}, uint16(e.Num))
-	return append(body, "#"+e.State+e.Message...)
+// endPacket leaves any error for flush to return.
+func (p *packets) endPacket(out []byte) {
+	start := len(p.out)
+	for ; len(out)-start-headerBytes >= mysql.MaxPacketSize; start = 0 {
+		end := start + headerBytes + mysql.MaxPacketSize
+		p.putHeader(out[start:end])
+		p.write(out[:end])
+		out = out[end-headerBytes:] // the next header overwrites what has been sent
+	}
+	p.putHeader(out[start:])
+	if p.out = out; len(out) >= outputBytes {
+		p.flush()
+	}
 }
 
-func okBody(status uint16) []byte {
-	return []byte{mysql.OKPacket, 0, 0, byte(status), byte(status >> 8), 0, 0}
+func (p *packets) putHeader(packet []byte) {
+	binary.LittleEndian.PutUint32(packet, uint32(len(packet)-headerBytes)|uint32(p.sequence)<<24)
+	p.sequence++
 }
 
-func (p *packets) send(body []byte, sequence byte) error {
-	header := binary.LittleEndian.AppendUint32(nil, uint32(len(body))|uint32(sequence)<<24)
-	p.out.Write(append(header, body...))
-	return p.out.Flush()
+func (p *packets) send(body ...byte) { p.endPacket(append(p.beginPacket(), body...)) }
+
+func (p *packets) sendError(err error) {
+	e := sqlerr.Translate(err)
+	out := binary.LittleEndian.AppendUint16(append(p.beginPacket(), mysql.ErrPacket), uint16(e.Num))
+	p.endPacket(append(append(append(out, '#'), e.State...), e.Message...))
 }
 
-// finish sends what is left, and gives back all memory.
-func (p *packets) finish() {
-	p.reservation.Release()
-	p.out.Flush()
+// flush writes all that has gathered. It returns an error if any write has ever failed.
+func (p *packets) flush() error {
+	if p.lent != nil {
+		p.write(p.out)
+		outputs.Put(p.lent) // as it was lent, even if out has outgrown it
+		p.out, p.lent = nil, nil
+	}
+	return p.writeError()
+}
+
+func (p *packets) writeError() error {
+	if p.writeFailed {
+		return p.failed
+	}
+	return nil
+}
+
+func (p *packets) write(data []byte) {
+	if p.writeFailed {
+		return
+	}
+	if p.payer != nil {
+		p.payer.CountTraffic(0, len(data))
+	}
+	_, err := p.conn.Write(data)
+	p.writeFailed = p.fail(err) != nil
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,6 +15,15 @@ import (
 
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
+
+// nobody is a payer that has no session.
+type nobody struct{}
+
+func (nobody) CountTraffic(_, _ int) {}
+func (nobody) Sender() quota.Sender  { return quota.Sender{} }
+func (nobody) AwaitMemory(ctx context.Context, wait func(context.Context) error) error {
+	return wait(ctx)
+}
 
 // sendSlowly has a client send a command of a megabyte, pausing before each sixteenth.
 // It returns the server's end, and how reading that command went.
@@ -33,10 +41,12 @@ func sendSlowly(t *testing.T, pause time.Duration) (*packets, error) {
 			_, err = far.Write(make([]byte, size/16))
 		}
 	}()
-	p := &packets{Conn: near, in: bufio.NewReader(near), out: bufio.NewWriter(near), closed: t.Context(), reservation: quota.NewPackets(2 * size).NewReservation()}
-	p.sender = func() quota.Sender { return quota.Sender{} }
-	p.awaitMemory = func(ctx context.Context, wait func(context.Context) error) error { return wait(ctx) }
-	_, err := io.ReadFull(p, make([]byte, headerBytes+size+2))
+	p := new(newPackets(near, t.Context(), quota.NewPackets(2*size)))
+	p.payer = nobody{}
+	n, err := p.readHeader()
+	if err == nil {
+		_, err = p.readMessage(n, 0)
+	}
 	return p, err
 }
 
@@ -54,8 +64,9 @@ func TestASlowClientMayFinishItsPacketAndThenIdle(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		time.AfterFunc(time.Hour, func() { p.Close() })
-		if _, err := p.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) || p.reservation.Held() {
+		time.AfterFunc(time.Hour, func() { p.conn.Close() })
+		p.release()
+		if _, err := p.readHeader(); !errors.Is(err, io.ErrClosedPipe) || p.reservation.Held() {
 			t.Errorf("got %v; holding memory: %v", err, p.reservation.Held())
 		}
 	})

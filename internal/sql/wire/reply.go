@@ -1,130 +1,137 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// reply is the answer to one statement. The protocol library sends an ordinary result set. Varve sends all else,
-// since the library has only one result for a statement, and writes an OK's summary wrongly or not at all.
+// form is how a command wants a statement answered.
+type form struct {
+	binary bool   // rows are in the form of COM_STMT_EXECUTE, and not text
+	more   bool   // the query has another statement
+	cursor uint32 // the prepared statement, if its rows are to be kept for fetching
+}
+
+// reply is the state of the answer to the running statement.
 type reply struct {
-	*client
-	in      protocol
-	library func(*sqltypes.Result) error
-	more    bool   // the query has another statement
-	cursor  uint32 // the prepared statement, if its rows are to be kept for fetching
+	form
+	ofCall bool // it may have several result sets, and an OK follows them
+	inSet  bool // the columns of a result set have been sent, and not its end
 
-	ofCall       bool // an OK follows its result sets
-	inSet        bool // the columns of one of those have been sent, and not its end
-	libraryBegan bool
+	stream func(*session.Result) error // client.streamBatch, which is bound once
 }
 
-// sendBatch sends some rows of a result set. It takes a copy, since the next batch has its fields from this one.
-func (r *reply) sendBatch(batch sqltypes.Result) error {
-	r.show(r.in, &batch)
-	switch {
-	case r.ofCall:
-		return r.sendRows(&batch)
-	case r.cursor != 0:
-		return r.addToCursor(r.cursor, &batch)
+// execute runs a statement and answers it. An error ends the reply, even in the middle of a result set.
+func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) error {
+	c.answering.Store(true)
+	if c.server.stopping.Load() {
+		c.turnedAway = true
+		return errStopping
 	}
-	r.libraryBegan = true
-	if r.more { // the library would say so only after the rows
-		r.conn.StatusFlags |= mysql.ServerMoreResultsExists
-		defer func() { r.conn.StatusFlags &^= mysql.ServerMoreResultsExists }()
+	s, r := c.session.Load(), &c.reply
+	r.form, r.inSet, r.ofCall = as, false, s.IsCall(st) && s.TakesSeveralResults()
+	if r.ofCall {
+		r.cursor = 0
 	}
-	return r.library(&batch)
+	result, err := s.Execute(st, args, r.stream)
+	err = c.endFile(err)
+	c.updateStatus()
+	if err != nil {
+		return sqlerr.Translate(err)
+	}
+	return c.sendResult(result, s.ReportedWarnings())
 }
 
-func (r *reply) sendRows(batch *sqltypes.Result) error {
-	if !r.inSet {
-		if err := r.sendColumns(batch.Fields); err != nil {
-			return err
-		}
-		if r.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0 {
-			r.sendPacket(r.endOfRows(mysql.ServerMoreResultsExists, 0))
-		}
+func (c *client) streamBatch(batch *session.Result) error {
+	if err := c.sendBatch(&batch.Wire); err != nil {
+		return err
+	}
+	return c.flush()
+}
+
+// sendBatch sends some rows of a result set, or keeps them in a cursor.
+func (c *client) sendBatch(batch *sqltypes.Result) error {
+	r := &c.reply
+	if r.cursor != 0 {
+		return c.addToCursor(r.cursor, batch)
+	} else if !r.inSet {
+		c.beginSet(batch)
+		c.endColumns(moreIf(r.more || r.ofCall))
 		r.inSet = true
 	}
+	appendRow := appendBinaryRow
+	if !r.binary {
+		appendRow = appendTextRow
+		session.ShowFloats(batch)
+	}
 	for _, row := range batch.Rows {
-		body, err := r.in.appendRow(nil, row)
+		out, err := appendRow(c.beginPacket(), row)
 		if err != nil {
 			return err
 		}
-		r.sendPacket(body)
+		c.endPacket(out)
 	}
-	return r.packets.out.Flush()
+	return c.writeError()
 }
 
-// finish sends what a statement returned, after any batches.
-func (r *reply) finish(result *session.Result) error {
-	if len(result.Wire.Fields) == 0 {
-		return r.endWith(r.ok(&result.Wire))
-	} else if len(result.EarlierWire) > 0 && !r.ofCall { // an older node has run it
+// sendResult sends what a statement returned, after any batches.
+func (c *client) sendResult(result *session.Result, warnings uint16) error {
+	r := &c.reply
+	switch {
+	case len(result.Wire.Fields) == 0:
+		c.sendOK(&result.Wire, warnings)
+		return nil
+	case len(result.EarlierWire) > 0 && !r.ofCall: // an older node has run it
 		return sqlerr.SeveralResults.New("The procedure has run, but this client cannot take its result sets, as it lacks CLIENT_MULTI_RESULTS")
 	}
-	warnings := r.session.Load().ReportedWarnings()
-	for _, set := range append(result.EarlierWire, result.Wire) {
-		if err := r.sendBatch(set); err != nil {
+	for i := range result.EarlierWire {
+		if err := c.endSet(&result.EarlierWire[i], warnings); err != nil {
 			return err
 		}
-		if r.ofCall {
-			r.sendPacket(r.endOfRows(mysql.ServerMoreResultsExists, warnings))
-			r.inSet = false
-		}
 	}
-	switch {
-	case r.ofCall:
-		return r.endWith(r.ok(&sqltypes.Result{}))
-	case r.cursor != 0:
-		if err := r.sendColumns(r.encodeFields(result.Wire.Fields)); err != nil {
-			return err
-		}
-		return r.endWith(r.endOfRows(mysql.ServerCursorExists, warnings))
+	err := c.endSet(&result.Wire, warnings)
+	if err == nil && r.ofCall {
+		c.sendOK(&sqltypes.Result{}, warnings)
 	}
-	return nil
-}
-
-func (r *reply) ok(result *sqltypes.Result) []byte {
-	status := r.conn.StatusFlags
-	if r.more {
-		status |= mysql.ServerMoreResultsExists
-	}
-	body := appendLength(appendLength([]byte{mysql.OKPacket}, result.RowsAffected), result.InsertID)
-	body = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(body, status), r.session.Load().ReportedWarnings())
-	if result.Info != "" {
-		body = appendString(body, result.Info)
-	}
-	return body
-}
-
-// endWith sends the reply's last packet. The library insists on sending a result, so it is given an OK that goes nowhere.
-func (r *reply) endWith(body []byte) error {
-	if err := r.conn.FlushBuffer(); err != nil {
-		return err
-	}
-	r.packets.muted = true
-	err := r.library(&sqltypes.Result{})
-	if err == nil {
-		err = r.conn.FlushBuffer()
-	}
-	r.packets.muted = false
-	*unexported[uint8](r.conn, "sequence")--
-	r.sendPacket(body)
 	return err
 }
 
-// resultCapabilities returns the flags, which the library drops, that say whether a statement may have several results.
-// Protocol41 is always set, so that a node can tell them from those that an older one forwards.
-func (c *client) resultCapabilities() uint32 {
-	const several = mysql.CapabilityClientMultiResults | mysql.CapabilityClientMultiStatements
-	if opening := c.socket.opening; len(opening) == openingBytes && binary.LittleEndian.Uint32(opening[headerBytes:])&several == 0 {
-		return mysql.CapabilityClientProtocol41
+func (c *client) beginSet(batch *sqltypes.Result) {
+	c.endPacket(appendLength(c.beginPacket(), uint64(len(batch.Fields))))
+	c.sendColumns(batch.Fields...)
+}
+
+// endSet sends the last batch of a result set.
+func (c *client) endSet(batch *sqltypes.Result, warnings uint16) error {
+	if err := c.sendBatch(batch); err != nil {
+		return err
 	}
-	return mysql.CapabilityClientProtocol41 | mysql.CapabilityClientMultiResults
+	r := &c.reply
+	if r.cursor != 0 {
+		c.beginSet(batch)
+		c.endRows(mysql.ServerCursorExists, warnings)
+		return nil
+	}
+	c.endRows(moreIf(r.more || r.ofCall), warnings)
+	r.inSet = false
+	return nil
+}
+
+func (c *client) sendOK(result *sqltypes.Result, warnings uint16) {
+	out := appendOK(c.beginPacket(), mysql.OKPacket, result.RowsAffected, result.InsertID, c.status|moreIf(c.reply.more), warnings)
+	if result.Info != "" {
+		out = appendString(out, result.Info)
+	}
+	c.endPacket(out)
+}
+
+func moreIf(more bool) (flag uint16) {
+	if more {
+		return mysql.ServerMoreResultsExists
+	}
+	return 0
 }

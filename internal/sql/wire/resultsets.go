@@ -2,212 +2,194 @@ package wire
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
-
-	"github.com/varvedb/varve/internal/sql/session"
 )
 
-// This file encodes the result sets that the protocol library does not send: see reply.
+// This file encodes the parts of a result. Nothing here allocates.
 
-// protocol is the form of a result's rows: text for COM_QUERY, and binary for COM_STMT_EXECUTE.
-type protocol struct {
-	appendRow func(body []byte, row []sqltypes.Value) ([]byte, error)
-	isText    bool
-}
-
-var textProtocol, binaryProtocol = protocol{textRow, true}, protocol{binaryRow, false}
-
-// show changes a result's values to those that the protocol sends, and its names to the client's character set.
-func (c *client) show(in protocol, result *sqltypes.Result) {
-	result.Fields = c.encodeFields(result.Fields)
-	if in.isText {
-		session.ShowFloats(result)
-	} else {
-		shortenTimes(result)
-	}
-}
-
-// shortenTimes leaves out a fraction that is zero, and the whole of the zero date. In the binary protocol, drivers tell those by a value's length.
-func shortenTimes(result *sqltypes.Result) {
-	for i, field := range result.Fields {
-		if field.Type != sqltypes.Date && field.Type != sqltypes.Datetime && field.Type != sqltypes.Timestamp && field.Type != sqltypes.Time {
-			continue
-		}
-		for _, row := range result.Rows {
-			whole, fraction, _ := bytes.Cut(row[i].Raw(), []byte("."))
-			switch {
-			case row[i].IsNull() || len(bytes.TrimLeft(fraction, "0")) > 0:
-			case field.Type != sqltypes.Time && len(bytes.TrimLeft(whole, "0-: ")) == 0:
-				row[i] = sqltypes.MakeTrusted(field.Type, []byte{})
-			default:
-				row[i] = sqltypes.MakeTrusted(field.Type, whole)
-			}
-		}
-	}
-}
-
-// sendColumns begins a result set, after whatever the library has written.
-func (c *client) sendColumns(fields []*querypb.Field) error {
-	if err := c.conn.FlushBuffer(); err != nil {
-		return err
-	}
-	c.sendPacket(appendLength(nil, uint64(len(fields))))
+// sendColumns leaves the fields alone, since sessions share a plan's.
+func (c *client) sendColumns(fields ...*querypb.Field) {
 	for _, field := range fields {
-		c.sendPacket(columnDefinition(field))
-	}
-	return nil
-}
-
-// endOfRows returns an EOF, or the OK that stands for one, with some flags added to the status.
-func (c *client) endOfRows(flags, warnings uint16) []byte {
-	le, status := binary.LittleEndian, c.conn.StatusFlags|flags
-	if c.conn.Capabilities&mysql.CapabilityClientDeprecateEOF == 0 {
-		return le.AppendUint16(le.AppendUint16([]byte{mysql.EOFPacket}, warnings), status)
-	}
-	return le.AppendUint16(le.AppendUint16([]byte{mysql.EOFPacket, 0, 0}, status), warnings)
-}
-
-// sendPacket leaves any error for the next flush.
-func (c *client) sendPacket(body []byte) {
-	sequence := unexported[uint8](c.conn, "sequence")
-	for {
-		n := min(len(body), mysql.MaxPacketSize)
-		c.packets.out.Write(binary.LittleEndian.AppendUint32(nil, uint32(n)|uint32(*sequence)<<24))
-		c.packets.out.Write(body[:n])
-		c.packets.count(0, headerBytes+n)
-		*sequence++
-		if n < mysql.MaxPacketSize {
-			return
-		}
-		body = body[n:]
+		c.endPacket(c.appendColumn(c.beginPacket(), field))
 	}
 }
 
-func appendLength(body []byte, n uint64) []byte {
-	if n < 0xfb {
-		return append(body, byte(n))
-	}
-	if n <= math.MaxUint16 {
-		return binary.LittleEndian.AppendUint16(append(body, 0xfc), uint16(n))
-	}
-	if n < 1<<24 {
-		return append(body, 0xfd, byte(n), byte(n>>8), byte(n>>16))
-	}
-	return binary.LittleEndian.AppendUint64(append(body, 0xfe), n)
-}
-
-func appendString[T string | []byte](body []byte, s T) []byte {
-	return append(appendLength(body, uint64(len(s))), s...)
-}
-
-func columnDefinition(f *querypb.Field) (body []byte) {
-	for _, name := range []string{"def", f.Database, f.Table, f.OrgTable, f.Name, f.OrgName} {
-		body = appendString(body, name)
+func (c *client) appendColumn(out []byte, f *querypb.Field) []byte {
+	for _, name := range [...]string{"def", f.Database, f.Table, f.OrgTable, f.Name, f.OrgName} {
+		out = appendString(out, c.encodeName(name))
 	}
 	const fixedBytes = 12
 	code, flags := sqltypes.TypeToMySQL(f.Type)
 	if f.Flags != 0 {
 		flags = int64(f.Flags)
 	}
-	body = binary.LittleEndian.AppendUint16(append(body, fixedBytes), uint16(f.Charset))
-	body = binary.LittleEndian.AppendUint32(body, f.ColumnLength)
-	body = binary.LittleEndian.AppendUint16(append(body, byte(code)), uint16(flags))
-	return append(body, byte(f.Decimals), 0, 0)
+	out = binary.LittleEndian.AppendUint16(append(out, fixedBytes), uint16(f.Charset))
+	out = binary.LittleEndian.AppendUint32(out, f.ColumnLength)
+	out = binary.LittleEndian.AppendUint16(append(out, byte(code)), uint16(flags))
+	return append(out, byte(f.Decimals), 0, 0)
 }
 
-func textRow(body []byte, row []sqltypes.Value) ([]byte, error) {
+// endColumns sends an EOF to a client that expects one there.
+func (c *client) endColumns(flags uint16) {
+	if !c.can(mysql.CapabilityClientDeprecateEOF) {
+		c.endRows(flags, 0)
+	}
+}
+
+// endRows sends an EOF, or the OK that stands for one, with some flags added to the status.
+func (c *client) endRows(flags, warnings uint16) {
+	le, out := binary.LittleEndian, c.beginPacket()
+	if c.can(mysql.CapabilityClientDeprecateEOF) {
+		c.endPacket(appendOK(out, mysql.EOFPacket, 0, 0, c.status|flags, warnings))
+	} else {
+		c.endPacket(le.AppendUint16(le.AppendUint16(append(out, mysql.EOFPacket), warnings), c.status|flags))
+	}
+}
+
+func appendOK(out []byte, kind byte, affected, insertID uint64, status, warnings uint16) []byte {
+	out = appendLength(appendLength(append(out, kind), affected), insertID)
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(out, status), warnings)
+}
+
+func appendLength(out []byte, n uint64) []byte {
+	switch {
+	case n < 0xfb:
+		return append(out, byte(n))
+	case n <= math.MaxUint16:
+		return binary.LittleEndian.AppendUint16(append(out, 0xfc), uint16(n))
+	case n < 1<<24:
+		return append(out, 0xfd, byte(n), byte(n>>8), byte(n>>16))
+	}
+	return binary.LittleEndian.AppendUint64(append(out, 0xfe), n)
+}
+
+func appendString[T string | []byte](out []byte, s T) []byte {
+	return append(appendLength(out, uint64(len(s))), s...)
+}
+
+// makeRoom grows out at most once for a row, since appending large values one by one would copy the first many times.
+func makeRoom(out []byte, row []sqltypes.Value) []byte {
+	const mostExtra = 13 // that a value takes beyond its text
+	size := len(out) + 2
+	for _, v := range row {
+		size += v.Len() + mostExtra
+	}
+	if size <= cap(out) || size <= outputBytes {
+		return out
+	}
+	return append(make([]byte, 0, size), out...)
+}
+
+func appendTextRow(out []byte, row []sqltypes.Value) ([]byte, error) {
+	out = makeRoom(out, row)
 	for _, v := range row {
 		if v.IsNull() {
-			body = append(body, mysql.NullValue)
+			out = append(out, mysql.NullValue)
 		} else {
-			body = appendString(body, v.Raw())
+			out = appendString(out, v.Raw())
 		}
 	}
-	return body, nil
+	return out, nil
 }
 
-// binaryRow has a zero, a bitmap of NULLs whose first two bits are unused, and the other values.
-func binaryRow(body []byte, row []sqltypes.Value) (_ []byte, err error) {
+// appendBinaryRow adds a zero, a bitmap of NULLs whose first two bits are unused, and the other values.
+func appendBinaryRow(out []byte, row []sqltypes.Value) (_ []byte, err error) {
 	const unusedBits = 2
-	bitmap := len(body) + 1
-	body = append(body, make([]byte, 1+(len(row)+unusedBits+7)/8)...)
+	bitmap := len(out) + 1
+	out = append(makeRoom(out, row), make([]byte, 1+(len(row)+unusedBits+7)/8)...)
 	for i, v := range row {
 		if v.IsNull() {
-			body[bitmap+(i+unusedBits)/8] |= 1 << ((i + unusedBits) % 8)
-		} else if body, err = appendBinary(body, v); err != nil {
+			out[bitmap+(i+unusedBits)/8] |= 1 << ((i + unusedBits) % 8)
+		} else if out, err = appendBinary(out, v); err != nil {
 			return nil, fmt.Errorf("encoding %v: %w", v, err)
 		}
 	}
-	return body, nil
+	return out, nil
 }
 
-var integerBytes = map[querypb.Type]int{
-	sqltypes.Int8: 1, sqltypes.Uint8: 1, sqltypes.Int16: 2, sqltypes.Uint16: 2, sqltypes.Year: 2,
-	sqltypes.Int24: 4, sqltypes.Uint24: 4, sqltypes.Int32: 4, sqltypes.Uint32: 4, sqltypes.Int64: 8, sqltypes.Uint64: 8,
+// integerBytes returns zero for any other type.
+func integerBytes(t querypb.Type) int {
+	switch t {
+	case sqltypes.Int8, sqltypes.Uint8:
+		return 1
+	case sqltypes.Int16, sqltypes.Uint16, sqltypes.Year:
+		return 2
+	case sqltypes.Int24, sqltypes.Uint24, sqltypes.Int32, sqltypes.Uint32:
+		return 4
+	case sqltypes.Int64, sqltypes.Uint64:
+		return 8
+	}
+	return 0
 }
 
-func appendBinary(body []byte, v sqltypes.Value) ([]byte, error) {
-	le, text := binary.LittleEndian, v.ToString()
-	if width := integerBytes[v.Type()]; width > 0 {
-		digits, negative := strings.CutPrefix(text, "-")
-		n, err := strconv.ParseUint(digits, 10, 64)
+func appendBinary(out []byte, v sqltypes.Value) ([]byte, error) {
+	le, text := binary.LittleEndian, v.Raw()
+	if width := integerBytes(v.Type()); width > 0 {
+		digits, negative := bytes.CutPrefix(text, []byte("-"))
+		n, err := strconv.ParseUint(string(digits), 10, 64)
 		if negative {
 			n = -n
 		}
-		return append(body, le.AppendUint64(nil, n)[:width]...), err
-	}
-	if text == "" { // an empty string, or the zero date
-		return append(body, 0), nil
+		return le.AppendUint64(out, n)[:len(out)+width], err
 	}
 	switch v.Type() {
 	case sqltypes.Float32:
-		f, err := strconv.ParseFloat(text, 32)
-		return le.AppendUint32(body, math.Float32bits(float32(f))), err
+		f, err := strconv.ParseFloat(string(text), 32)
+		return le.AppendUint32(out, math.Float32bits(float32(f))), err
 	case sqltypes.Float64:
-		f, err := strconv.ParseFloat(text, 64)
-		return le.AppendUint64(body, math.Float64bits(f)), err
-	case sqltypes.Date: // each of these three begins with its length
-		part, _, err := timeParts(text)
-		return append(le.AppendUint16(append(body, 4), uint16(part[0])), byte(part[1]), byte(part[2])), err
-	case sqltypes.Datetime, sqltypes.Timestamp:
-		part, micros, err := timeParts(text)
-		whole := append(le.AppendUint16(nil, uint16(part[0])), byte(part[1]), byte(part[2]), byte(part[3]), byte(part[4]), byte(part[5]))
-		return appendTime(body, whole, micros), err
-	case sqltypes.Time:
-		part, micros, err := timeParts(text)
-		sign := byte(0)
-		if strings.HasPrefix(text, "-") {
-			sign = 1
+		f, err := strconv.ParseFloat(string(text), 64)
+		return le.AppendUint64(out, math.Float64bits(f)), err
+	case sqltypes.Date, sqltypes.Datetime, sqltypes.Timestamp: // see decoder.date
+		part, micros := timeParts(text)
+		whole := le.AppendUint16(make([]byte, 0, 11), uint16(part[0]))
+		whole = append(whole, byte(part[1]), byte(part[2]), byte(part[3]), byte(part[4]), byte(part[5]))
+		return appendShortest(out, le.AppendUint32(whole, micros), 7, 4, 0), nil
+	case sqltypes.Time: // see decoder.time
+		part, micros := timeParts(text)
+		whole := make([]byte, 1, 12)
+		if bytes.HasPrefix(text, []byte("-")) {
+			whole[0] = 1
 		}
-		whole := append(le.AppendUint32([]byte{sign}, uint32(part[0]/24)), byte(part[0]%24), byte(part[1]), byte(part[2]))
-		return appendTime(body, whole, micros), err
+		whole = append(le.AppendUint32(whole, part[0]/24), byte(part[0]%24), byte(part[1]), byte(part[2]))
+		return appendShortest(out, le.AppendUint32(whole, micros), 8, 0), nil
 	}
-	return appendString(body, v.Raw()), nil
+	return appendString(out, text), nil
 }
 
-func appendTime(body, whole []byte, micros uint32) []byte {
-	if micros > 0 {
-		whole = binary.LittleEndian.AppendUint32(whole, micros)
+// appendShortest cuts a date or a time to the least of some falling lengths that leaves out only zeros.
+// Drivers tell the zero date, and that there is no fraction, by a value's length.
+func appendShortest(out, whole []byte, lengths ...int) []byte {
+	needed := len(bytes.TrimRight(whole, "\x00"))
+	for _, length := range lengths {
+		if length >= needed {
+			whole = whole[:length]
+		}
 	}
-	return appendString(body, whole)
+	return appendString(out, whole)
 }
 
 // timeParts returns the numbers in a date or a time, without a sign.
-func timeParts(text string) (parts [6]int, micros uint32, err error) {
-	whole, fraction, _ := strings.Cut(text, ".")
-	numbers := strings.FieldsFunc(whole, func(r rune) bool { return r < '0' || r > '9' })
-	for i := 0; i < min(len(numbers), len(parts)) && err == nil; i++ {
-		parts[i], err = strconv.Atoi(numbers[i])
+func timeParts(text []byte) (parts [6]uint32, micros uint32) {
+	whole, fraction, _ := bytes.Cut(bytes.TrimPrefix(text, []byte("-")), []byte("."))
+	i := 0
+	for _, b := range whole {
+		if '0' <= b && b <= '9' {
+			parts[i] = 10*parts[i] + uint32(b-'0')
+		} else {
+			i = min(i+1, len(parts)-1)
+		}
 	}
-	n, fractionErr := strconv.ParseUint((fraction + "000000")[:6], 10, 32)
-	return parts, uint32(n), cmp.Or(err, fractionErr)
+	for i := range 6 {
+		if micros *= 10; i < len(fraction) {
+			micros += uint32(fraction[i] - '0')
+		}
+	}
+	return parts, micros
 }

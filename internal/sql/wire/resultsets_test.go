@@ -9,7 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
-// The last result set is encoded by the protocol library and the others by Varve, so the same rows must come out alike.
+// The same rows must come out alike from the last result set, which may be streamed, and from an earlier one.
 func TestSeveralResultSets(t *testing.T) {
 	c := newRig(t, wire.Config{}).dial("root@/d?multiStatements=true")
 	c.must(`create table kinds (a tinyint, b smallint unsigned, c mediumint, d int(5) zerofill, e bigint unsigned, f float, g double, h decimal(6,2),

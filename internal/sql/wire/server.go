@@ -1,6 +1,6 @@
 // Package wire speaks the MySQL client/server protocol, with a goroutine and a session for each connection.
-// The framing and the handshake are Vitess's. Around them this package adds admission control, and one
-// watchdog that enforces every client's timeouts, so that a statement needs no timer of its own.
+// The goroutine logs the client in, and then runs its commands, each through one table. One watchdog
+// enforces every client's timeouts, so that a statement needs no timer of its own.
 //
 // Invariants:
 //   - A client that has not logged in gets a bounded time and number of bytes, and does not count against MaxConnections.
@@ -10,21 +10,17 @@ package wire
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/dolthub/vitess/go/mysql"
-	vitesslog "github.com/dolthub/vitess/go/vt/log"
-
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/setting"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
@@ -56,8 +52,8 @@ type Config struct {
 // Server serves the clients of one listener.
 type Server struct {
 	cfg      Config
-	listener *mysql.Listener
-	auth     authServer
+	listener net.Listener
+	digests  account.Digests
 	budget   *quota.Packets
 	// places are for clients that have logged in. Others take none, or anybody
 	// who can reach the port could lock everybody out.
@@ -73,41 +69,49 @@ type Server struct {
 	background sync.WaitGroup
 }
 
-// quietProtocolLog keeps the protocol library from logging every client's mistakes as errors.
-var quietProtocolLog = sync.OnceFunc(func() {
-	print := func(args ...any) { slog.Debug(fmt.Sprint(args...)) }
-	printf := func(format string, args ...any) { slog.Debug(fmt.Sprintf(format, args...)) }
-	vitesslog.Info, vitesslog.Warning, vitesslog.Error = print, print, print
-	vitesslog.Infof, vitesslog.Warningf, vitesslog.Errorf = printf, printf, printf
-})
-
 // Start serves clients until Close.
-func Start(listener net.Listener, cfg Config) (_ *Server, err error) {
-	quietProtocolLog()
-	s := &Server{cfg: cfg, budget: quota.NewPackets(cfg.PacketBytes), places: quota.NewPlaces(cfg.MaxConnections)}
+func Start(listener net.Listener, cfg Config) (*Server, error) {
 	if cfg.Logins == nil {
 		cfg.Logins = account.NewThrottle(cfg.Logger)
 	}
-	s.auth = newAuthServer(cfg.Engine.Grants(), cfg.Logins)
-	s.listener, err = mysql.NewListenerWithConfig(mysql.ListenerConfig{
-		Listener:           acceptor{listener, s},
-		AuthServer:         s.auth,
-		Handler:            handler{s},
-		ConnReadBufferSize: bufferBytes,
-	})
-	if err != nil {
-		return nil, err
-	}
+	s := &Server{cfg: cfg, listener: listener, budget: quota.NewPackets(cfg.PacketBytes), places: quota.NewPlaces(cfg.MaxConnections)}
 	setting.Report("max_connections", int64(cfg.MaxConnections))
 	setting.Report("slow_query_log", true)
 	setting.Report("require_secure_transport", cfg.RequireTLS)
-	s.listener.ServerVersion, s.listener.TLSConfig = variable.Version, cfg.TLS
 
 	var running context.Context
 	running, s.stop = context.WithCancel(context.Background())
-	s.background.Go(s.listener.Accept)
+	s.background.Go(s.accept)
 	s.background.Go(func() { s.watchdog(running) })
 	return s, nil
+}
+
+// accept outlasts errors such as running out of files.
+func (s *Server) accept() {
+	for {
+		conn, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err == nil {
+			s.sockets.Go(s.admit(conn).serve)
+			continue
+		}
+		s.cfg.Logger.Warn("cannot accept connections", "err", err)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (s *Server) admit(conn net.Conn) *client {
+	conn.SetDeadline(time.Now().Add(loginLimit))
+	sock := &socket{Conn: conn, allowance: loginBytes, accepted: time.Now()}
+	sock.closed, sock.close = context.WithCancel(context.Background())
+	sock.leaveLobby = s.lobby.Enter(sock)
+	s.lobby.SpareFiles(quota.FilesInUse(conn), quota.FileLimit())
+	c := &client{packets: newPackets(sock, sock.closed, s.budget), server: s, socket: sock}
+	c.reply.stream = c.streamBatch
+	s.clients.Store(c, nil)
+	s.connected.Add(1)
+	return c
 }
 
 // Connections returns how many clients are connected.

@@ -3,61 +3,16 @@ package wire
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"syscall"
 	"time"
-
-	"github.com/varvedb/varve/internal/tenant/quota"
 )
-
-// A client gets this long, and this many bytes, to log in.
-const (
-	loginLimit = 45 * time.Second
-	loginBytes = 64 << 10
-)
-
-// acceptor outlasts errors such as running out of files, at which the protocol
-// library would stop accepting for good.
-type acceptor struct {
-	net.Listener
-	server *Server
-}
-
-func (a acceptor) Accept() (net.Conn, error) {
-	for {
-		conn, err := a.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
-		} else if err == nil {
-			return a.server.admit(conn), nil
-		}
-		a.server.cfg.Logger.Warn("cannot accept connections", "err", err)
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func (s *Server) admit(conn net.Conn) *socket {
-	conn.SetDeadline(time.Now().Add(loginLimit))
-	c := &client{server: s}
-	c.socket = &socket{Conn: conn, client: c, allowance: loginBytes, accepted: time.Now()}
-	c.socket.closed, c.socket.close = context.WithCancel(context.Background())
-	c.socket.leaveLobby = s.lobby.Enter(c.socket)
-	s.lobby.SpareFiles(quota.FilesInUse(conn), quota.FileLimit())
-	s.clients.Store(c, nil)
-	s.connected.Add(1)
-	s.sockets.Add(1)
-	return c.socket
-}
 
 // socket is a client's connection, below any TLS.
 type socket struct {
 	net.Conn
-	client     *client
-	allowance  int    // bytes that it may still send before it has logged in
-	opening    []byte // the first that it sent, up to openingBytes
+	allowance  int // bytes that it may still send before it has logged in
 	trusted    bool
-	released   bool // nothing more is to be read; closeRead alone would let in what has arrived by then
 	accepted   time.Time
 	leaveLobby func()
 
@@ -68,9 +23,7 @@ type socket struct {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.released {
-		return 0, io.EOF
-	} else if s.trusted {
+	if s.trusted {
 		s.reads.count.Add(1)
 		defer s.reads.count.Add(1)
 		return s.Conn.Read(p)
@@ -80,7 +33,6 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(p[:min(len(p), s.allowance)])
 	s.allowance -= n
-	s.opening = append(s.opening, p[:min(n, openingBytes-len(s.opening))]...)
 	return n, err
 }
 

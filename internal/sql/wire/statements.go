@@ -2,155 +2,188 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
-	"io"
-	"slices"
+	"math"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// This file has what packets does with the commands that name a prepared statement.
+// This file has the commands on prepared statements. All but the first begin with a statement's id.
 
-const (
-	statementIDBytes = 4
-	// longDataHeadBytes come before the data of a COM_STMT_SEND_LONG_DATA: | command uint8 | statement uint32 | parameter uint16 |
-	longDataHeadBytes = 1 + statementIDBytes + 2
-)
+const statementIDBytes = 4
 
 var (
 	errUnknownStatement = sqlerr.Code{Number: 1243, State: "HY000"}
 	errStrayLongData    = sqlerr.WrongArguments.New("Incorrect arguments to COM_STMT_SEND_LONG_DATA")
+
+	// placeholder describes every parameter.
+	placeholder = &querypb.Field{Name: "?", Type: sqltypes.VarBinary, Charset: uint32(sql.Collation_binary)}
 )
 
-// execution is a COM_STMT_EXECUTE. The library is shown one of the same statement that has no parameters and asks for no cursor.
-type execution struct {
-	data    *mysql.PrepareData
-	params  uint16 // its ParamsCount, which is zero meanwhile
-	message []byte // what follows the statement's id
-	stray   bool   // see sentAhead
+// statements are those that a connection has prepared.
+type statements struct {
+	byID      map[uint32]*preparedStatement
+	lastID    uint32
+	bytes     int64 // of memory
+	longBytes int   // of long data, which the reservation covers
 }
 
-func (e execution) wantsCursor() bool { return e.message[0]&mysql.ReadOnly != 0 }
-
-// end drops the statement's long data, whether or not it could be used.
-func (e execution) end() {
-	e.data.ParamsCount = e.params
-	clear(e.data.BindVars)
+// preparedStatement is one of the binary protocol.
+type preparedStatement struct {
+	*parse.Statement
+	id    uint32
+	types []querypb.Type // as the client last declared them, or nil
+	ahead longData
 }
 
-// longData keeps count of the parameters that the library holds, which were sent ahead of their executions.
+// longData is the parameters that were sent ahead of a statement's next execution.
 type longData struct {
-	bytes      int
-	statements map[uint32]*sentAhead
-	receiving  *sentAhead // if the current message adds to one
+	values map[int][]byte // by parameter
+	stray  bool           // some was for a parameter that does not exist
 }
 
-// sentAhead is the long data of one statement.
-type sentAhead struct {
-	bytes int
-	stray bool // some was for a parameter that does not exist
+func (all *statements) add(st *parse.Statement) *preparedStatement {
+	if all.byID == nil {
+		all.byID = map[uint32]*preparedStatement{}
+	}
+	all.lastID++
+	for all.lastID == 0 || all.byID[all.lastID] != nil { // the ids have wrapped round
+		all.lastID++
+	}
+	added := &preparedStatement{Statement: st, id: all.lastID}
+	all.byID[added.id] = added
+	all.bytes += st.Bytes()
+	return added
 }
 
-func (l *longData) of(id uint32) *sentAhead {
-	if l.statements == nil {
-		l.statements = map[uint32]*sentAhead{}
+func (all *statements) find(arguments []byte) (*preparedStatement, error) {
+	id := binary.LittleEndian.Uint32(arguments)
+	if st := all.byID[id]; st != nil {
+		return st, nil
 	}
-	if l.statements[id] == nil {
-		l.statements[id] = &sentAhead{}
-	}
-	return l.statements[id]
+	return nil, errUnknownStatement.New("Unknown prepared statement handler (%d)", id)
 }
 
-// endMessage is told the size of a message together with all earlier long data.
-func (l *longData) endMessage(bytes int) {
-	if l.receiving != nil {
-		added := bytes - l.bytes - longDataHeadBytes
-		l.receiving.bytes += added
-		l.bytes += added
-		l.receiving = nil
-	}
-}
+// keptBytes is the memory of the connection's prepared statements and their cursors.
+func (c *client) keptBytes() int64 { return c.statements.bytes + c.cursors.bytes }
 
-func (l *longData) drop(id uint32) (stray bool) {
-	sent := l.statements[id]
-	if sent == nil {
-		return false
-	}
-	delete(l.statements, id)
-	l.bytes -= sent.bytes
-	return sent.stray
-}
-
-// inspectStatementCommand takes a COM_STMT_EXECUTE, SEND_LONG_DATA, RESET or CLOSE.
-func (p *packets) inspectStatementCommand(command byte) error {
-	head, err := p.in.Peek(min(p.left, headerBytes+1+statementIDBytes))
-	if err != nil {
-		return err
-	} else if len(head) < headerBytes+1+statementIDBytes {
-		return errors.New("malformed command")
-	}
-	id := binary.LittleEndian.Uint32(head[headerBytes+1:])
-	data := p.statement(id)
-	if data == nil {
-		return p.skipUnknownStatement(command, id)
-	} else if command == mysql.ComStmtSendLongData {
-		return p.inspectLongData(id, data)
-	}
-	p.closeCursor(id)
-	stray := p.ahead.drop(id)
-	if command != mysql.ComStmtExecute {
-		clear(data.BindVars) // a reset would leave entries that the next long data trips over
-		return nil
-	}
-	message, err := p.readMessage()
+func (c *client) prepare(text []byte) error {
+	s := c.session.Load()
+	defer s.FinishStatement()
+	st, fields, err := c.describe(string(text))
+	c.updateStatus()
 	if err != nil {
 		return err
 	}
-	const noCursorAndOnce = "\x00\x01\x00\x00\x00"
-	p.executing = execution{data, data.ParamsCount, message[1+statementIDBytes:], stray}
-	p.pending = commandPacket(command, string(message[1:1+statementIDBytes])+noCursorAndOnce)
-	data.ParamsCount = 0
+	// | 0 | statement uint32 | columns uint16 | parameters uint16 | 0 | warnings uint16 |
+	le := binary.LittleEndian
+	out := le.AppendUint32(append(c.beginPacket(), mysql.OKPacket), c.statements.add(st).id)
+	c.endPacket(append(le.AppendUint16(le.AppendUint16(out, uint16(len(fields))), uint16(st.Params)), 0, 0, 0))
+	if st.Params > 0 {
+		for range st.Params {
+			c.sendColumns(placeholder)
+		}
+		c.endColumns(0)
+	}
+	if len(fields) > 0 {
+		c.sendColumns(fields...)
+		c.endColumns(0)
+	}
 	return nil
 }
 
-// inspectLongData keeps from the library any for a parameter that does not exist, as it would hang up.
-// The command has no reply, so the statement's next execution gets the error.
-func (p *packets) inspectLongData(id uint32, data *mysql.PrepareData) error {
-	head, err := p.in.Peek(min(p.left, headerBytes+longDataHeadBytes))
+// describe parses a statement, finds its columns, and makes room to keep it.
+func (c *client) describe(text string) (*parse.Statement, []*querypb.Field, error) {
+	if len(c.statements.byID) >= session.MaxPrepared {
+		return nil, nil, sqlerr.TooManyPrepared.New("Can't create more than %d prepared statements in a session", session.MaxPrepared)
+	}
+	s := c.session.Load()
+	st, err := s.Prepare(text)
+	if err != nil {
+		return nil, nil, err
+	} else if st.Params > math.MaxUint16 {
+		return nil, nil, sqlerr.TooManyParams.New("Prepared statement contains too many placeholders")
+	}
+	fields, err := s.Describe(st)
+	if err != nil {
+		return nil, nil, err
+	}
+	return st, fields, s.KeepPrepared(c.keptBytes() + st.Bytes())
+}
+
+func (c *client) executePrepared(arguments []byte) error {
+	st, err := c.statements.find(arguments)
 	if err != nil {
 		return err
 	}
-	if parameter := head[headerBytes+1+statementIDBytes:]; len(parameter) == 2 && binary.LittleEndian.Uint16(parameter) < data.ParamsCount {
-		p.ahead.receiving = p.ahead.of(id)
-		return nil
+	s, message := c.session.Load(), arguments[statementIDBytes:]
+	defer s.FinishStatement()
+	args, err := st.arguments(message, c.rewind(st), s.Encoding())
+	if err != nil {
+		return err
 	}
-	p.ahead.of(id).stray = true
-	_, err = p.readMessage()
+	as := form{binary: true}
+	if message[0]&mysql.ReadOnly != 0 {
+		as.cursor = st.id
+	}
+	if err = c.execute(st.Statement, args, as); err != nil {
+		c.closeCursor(st.id)
+	}
 	return err
 }
 
-// skipUnknownStatement answers as MySQL does. The library would hang up.
-func (p *packets) skipUnknownStatement(command byte, id uint32) error {
-	if _, err := p.readMessage(); err != nil || command == mysql.ComStmtSendLongData || command == mysql.ComStmtClose {
-		return err
+// rewind closes a statement's cursor, and takes its long data from it.
+func (c *client) rewind(st *preparedStatement) (ahead longData) {
+	c.closeCursor(st.id)
+	ahead, st.ahead = st.ahead, longData{}
+	for _, value := range ahead.values {
+		c.statements.longBytes -= len(value)
 	}
-	return p.send(errorBody(errUnknownStatement.New("Unknown prepared statement handler (%d)", id)), 1+p.unseen)
+	return ahead
 }
 
-// readMessage takes the current packet from the library, with any that continue it, and returns their bodies as one.
-func (p *packets) readMessage() (message []byte, err error) {
-	for {
-		start, size := len(message), p.left-headerBytes
-		message, p.left = slices.Grow(message, size)[:start+size], 0
-		p.in.Discard(headerBytes) // which has been peeked at
-		if _, err := io.ReadFull(p.in, message[start:]); err != nil || !p.more {
-			return message, err
-		}
-		p.unseen++
-		if err := p.nextPacket(); err != nil {
-			return nil, err
-		}
+// addLongData has no reply, so any error is left for the statement's next execution.
+//
+//	| statement uint32 | parameter uint16 | data |
+func (c *client) addLongData(arguments []byte) error {
+	st, unknown := c.statements.find(arguments)
+	if unknown != nil {
+		return nil
 	}
+	d := decoder{rest: arguments[statementIDBytes:]}
+	parameter := int(d.number(2))
+	if d.failed || parameter >= st.Params {
+		st.ahead.stray = true
+		return nil
+	} else if st.ahead.values == nil {
+		st.ahead.values = map[int][]byte{}
+	}
+	st.ahead.values[parameter] = append(st.ahead.values[parameter], d.rest...)
+	c.statements.longBytes += len(d.rest)
+	return nil
+}
+
+func (c *client) resetPrepared(arguments []byte) error {
+	st, err := c.statements.find(arguments)
+	if err == nil {
+		c.rewind(st)
+	}
+	return c.acknowledge(err)
+}
+
+// closePrepared has no reply.
+func (c *client) closePrepared(arguments []byte) error {
+	if st, unknown := c.statements.find(arguments); unknown == nil {
+		c.rewind(st)
+		delete(c.statements.byID, st.id)
+		c.statements.bytes -= st.Bytes()
+		c.session.Load().KeepFewerPrepared(c.keptBytes())
+	}
+	return nil
 }

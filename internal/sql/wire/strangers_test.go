@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,6 +30,7 @@ type stranger struct {
 	*rawClient
 	sequence byte   // of its next packet
 	head     string // the part of its answer to the greeting that precedes the user's name
+	salt     []byte
 }
 
 func (r *rig) greet(encrypted bool) stranger {
@@ -38,18 +41,19 @@ func (r *rig) greet(encrypted bool) stranger {
 	r.t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(waitLimit))
 	c := &rawClient{r.t, conn, bufio.NewReader(conn)}
-	c.read()
+	_, greeting, _ := bytes.Cut(c.read(), []byte{0}) // after the version
+	salt := slices.Concat(greeting[4:12], greeting[31:43])
 	const protocol41, withTLS, secure, withPlugin, utf8mb4 = 1 << 9, 1 << 11, 1 << 15, 1 << 19, 45
 	head := make([]byte, 32)
 	head[8] = utf8mb4
 	if !encrypted {
 		binary.LittleEndian.PutUint32(head, protocol41|secure|withPlugin)
-		return stranger{c, 1, string(head)}
+		return stranger{c, 1, string(head), salt}
 	}
 	binary.LittleEndian.PutUint32(head, protocol41|secure|withPlugin|withTLS)
 	c.write(1, head)
 	inner := tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
-	return stranger{&rawClient{r.t, inner, bufio.NewReader(inner)}, 2, string(head)}
+	return stranger{&rawClient{r.t, inner, bufio.NewReader(inner)}, 2, string(head), salt}
 }
 
 // answer answers the greeting, and returns the server's next packet.
@@ -99,7 +103,7 @@ func (s stranger) expectHangUp() {
 
 func TestAStrangerCannotAnnounceALargePacket(t *testing.T) {
 	r := newEncryptingRig(t)
-	r.dial("root@/").must("create user native identified by 'p'", "create user sha identified with caching_sha2_password by 'p'")
+	r.dial("root@/").must("create user native "+byNativeHash, "create user sha identified with caching_sha2_password by 'p'")
 	for _, test := range []struct {
 		name      string
 		encrypted bool
