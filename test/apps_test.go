@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"net"
 	"os/exec"
@@ -34,17 +35,19 @@ type tenant struct{ address, name string }
 const tenantPassword = "a long secret"
 
 // TestApplications runs each driver as a tenant of a cluster: once at the node that
-// owns its database, and once at a node that forwards.
+// owns its database, and once at a node that forwards. There its account has only the hash that release 0.2.0 stored.
 func TestApplications(t *testing.T) {
 	t.Parallel()
 	r, nodes := startQuickCluster(t)
 	root := clustertest.Connect(t, nodes[0].MySQL, "")
+	once := sha1.Sum([]byte(tenantPassword))
+	identified := []string{"BY '" + tenantPassword + "'", fmt.Sprintf("WITH mysql_native_password AS '*%X'", sha1.Sum(once[:]))}
 	asTenants := func(name string, run func(*testing.T, tenant)) {
 		for i, route := range []string{"direct", "forwarded"} {
 			t.Run(name+"/"+route, func(t *testing.T) {
 				t.Parallel()
 				db := name + "_" + route
-				execute(t, root, fmt.Sprintf("CREATE DATABASE %[1]s; CREATE USER %[1]s IDENTIFIED BY '%s'; GRANT ALL ON %[1]s.* TO %[1]s", db, tenantPassword))
+				execute(t, root, fmt.Sprintf("CREATE DATABASE %[1]s; CREATE USER %[1]s IDENTIFIED %s; GRANT ALL ON %[1]s.* TO %[1]s", db, identified[i]))
 				if out, err := r.Command("admin", "move", db, "--to", nodes[0].Name, "--server", nodes[0].MySQL).CombinedOutput(); err != nil {
 					t.Fatalf("%v: %s", err, out)
 				}
