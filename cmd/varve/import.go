@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,22 +39,24 @@ resumes it.`,
 	// Off because those values are changed, so the copy differs from its source.
 	// Turn it on after an import has failed on such values, if clipping them is acceptable.
 	// Journal: journal/importing.md, under "Finding the line".
-	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept values that the dump's sql_mode lets the server change to make them fit")
+	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept values that are rounded, or that the dump's sql_mode lets the server change, to make them fit")
 	flags.StringVar(&csv.Table, "table", "", "the files are CSV, for the `table` of this name")
 	flags.BoolVar(&csv.Header, "header", true, "each CSV file's first line names its columns")
 	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
-	separator := flags.String("separator", ",", "the `character` between CSV fields; \\t is a tab")
+	flags.StringVar(&csv.Encoding, "encoding", "utf-8", "the `name` of the encoding of CSV files that have no byte order mark, such as windows-1252")
+	flags.StringVar(&csv.DateOrder, "date-order", "", "the `order` of a CSV date that does not begin with its year: dmy or mdy")
+	separator := flags.String("separator", "", "the `character` between CSV fields; \\t is a tab (default: whichever of , ; \\t | fits the table)")
+	decimal := flags.String("decimal", "", "the decimal `mark` of CSV numbers, . or , (needed only for those such as 1.234 that could be read in two ways)")
 	return adminCommand(cmd, func(admin adminOptions, args []string) (any, string, error) {
-		between := strings.ReplaceAll(*separator, `\t`, "\t")
-		switch {
-		case len(between) != 1 || strings.Contains("\"\r\n", between):
-			return nil, "", usageError("--separator: %q is not one character that can separate fields", *separator)
+		switch err := setMarks(&csv, *separator, *decimal); {
+		case err != nil:
+			return nil, "", err
 		case cfg.Connections < 1 || cfg.Connections > 32:
 			return nil, "", usageError("--connections must be from 1 to 32")
 		case csv.Table != "" && cfg.Replace:
 			return nil, "", usageError("--replace is for a dump; empty a table with TRUNCATE")
 		case csv.Table != "":
-			csv.Separator, cfg.CSV = between[0], &csv
+			cfg.CSV = &csv
 		case strings.Contains(args[1], ".csv"):
 			return nil, "", usageError("name the table for CSV files with --table")
 		}
@@ -61,6 +64,21 @@ resumes it.`,
 		cfg.Retrying = func(err error) { cmd.PrintErrln("resuming after:", err) }
 		return runImport(cmd, admin, cfg)
 	})
+}
+
+// setMarks completes a CSV format, and checks it.
+func setMarks(csv *importer.CSV, separator, decimal string) error {
+	between := strings.ReplaceAll(separator, `\t`, "\t")
+	switch {
+	case len(between) > 1 || strings.ContainsAny(between, "\"\r\n"):
+		return usageError("--separator: %q is not one character that can separate fields", separator)
+	case !slices.Contains([]string{"", ".", ","}, decimal):
+		return usageError("--decimal must be a point or a comma")
+	case !slices.Contains([]string{"", "dmy", "mdy"}, csv.DateOrder):
+		return usageError("--date-order must be dmy or mdy")
+	}
+	csv.Separator, csv.Decimal = (between + "\x00")[0], (decimal + "\x00")[0]
+	return nil
 }
 
 func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any, string, error) {
@@ -89,7 +107,12 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 		result["already_imported"] = true
 		return result, fmt.Sprintf("an earlier run had already imported these files into %s, so this one has changed no rows", cfg.Database), nil
 	}
-	return result, fmt.Sprintf("imported %d rows into %s in %v", rows, cfg.Database, took), nil
+	summary := fmt.Sprintf("imported %d rows into %s in %v", rows, cfg.Database, took)
+	if empty := im.Progress().EmptyRows; empty > 0 {
+		result["empty_rows"] = empty
+		summary += fmt.Sprintf(", and passed over %d empty ones", empty)
+	}
+	return result, summary, nil
 }
 
 func adviseOnImport(im *importer.Import, err error) error {

@@ -1,116 +1,163 @@
 package importer
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 )
 
-// CSV describes files of delimited text, as in RFC 4180.
+// CSV describes files of delimited text: RFC 4180, and what spreadsheets make of it.
 type CSV struct {
-	Table     string
+	Table string
+	// Separator, if it is zero, is the one with which each file's first line fits the table.
 	Separator byte
 	// Null is the text that stands for NULL, unless it is in quotes.
 	Null string
 	// Header says that each file's first line names its columns. Otherwise it has all the table's, in order.
 	Header bool
+	// Encoding is the name of that of the files that have no byte order mark. It is UTF-8 if it is empty.
+	Encoding string
+	// Decimal is the decimal mark, and DateOrder is "dmy" or "mdy". Without them, values that could be read in two ways are refused.
+	Decimal   byte
+	DateOrder string
 }
 
-// csvReader is not encoding/csv, which cannot tell a quoted field from a bare one, and changes line breaks within fields.
+// csvReader turns one file's records into the rows of an INSERT.
 type csvReader struct {
-	*lineReader
-	*CSV
-	field []byte
+	recordReader
+	values
+	columns []*column // of each field, or nil for one that has no name
+	header  []string
 }
 
-func readCSV(r *lineReader, format *CSV, k chunker) error {
-	c := &csvReader{lineReader: r, CSV: format}
-	head := "INSERT INTO " + quoteName(c.Table)
-	if c.Header && !c.atEnd() {
-		var names []string
-		if err := c.eachField(func(bool) { names = append(names, quoteName(string(c.field))) }); err != nil {
-			return err
-		}
-		head += " (" + strings.Join(names, ",") + ")"
+// readCSV returns how many empty records it has passed over.
+func readCSV(r *lineReader, v values, table []*column, k chunker) (empty int64, _ error) {
+	c := &csvReader{recordReader: recordReader{lineReader: r}, values: v}
+	head, err := c.begin(table)
+	if err != nil {
+		return 0, err
 	}
-	head += " VALUES "
-	for !c.atEnd() {
-		if err := k.addRow(c.Table, head, c.Place, c.appendRow); err != nil {
-			return err
+	for !c.onlyBlankLinesLeft() {
+		at := c.Place
+		if err := c.read(); err != nil {
+			return 0, err
+		}
+		if c.isEmpty() {
+			empty++
+		} else if err := k.addRow(c.Table, head, at, func(rows []byte) ([]byte, error) { return c.appendRow(rows, at) }); err != nil {
+			return 0, err
 		}
 	}
-	return k.flush()
+	return empty, k.flush()
 }
 
-func (c *csvReader) appendRow(rows []byte) ([]byte, error) {
+// isEmpty reports whether the record is a blank line, or the empty row of a spreadsheet. In a file
+// of one column, or in one that writes NULL as nothing, that is how a row of empty values looks.
+func (c *csvReader) isEmpty() bool {
+	return c.isBlank() && len(c.columns) > 1 && (c.Null != "" || len(c.fields) == 1)
+}
+
+func (c *csvReader) appendRow(rows []byte, at Place) (_ []byte, err error) {
+	if len(c.fields) < len(c.columns) {
+		return nil, c.errCount(at)
+	} else if slices.EqualFunc(c.fields, c.header, func(f field, name string) bool { return string(c.text(f)) == name }) && len(c.header) > 1 {
+		return nil, badInput(at, "this line repeats the header; remove it, or give the parts as files of their own")
+	}
 	separator := byte('(')
-	err := c.eachField(func(quoted bool) {
+	for i, f := range c.fields {
+		if i >= len(c.columns) || c.columns[i] == nil {
+			if len(c.text(f)) > 0 {
+				return nil, c.errCount(at)
+			}
+			continue
+		}
 		rows, separator = append(rows, separator), ','
-		if !quoted && string(c.field) == c.Null {
-			rows = append(rows, "NULL"...)
-			return
+		if rows, err = c.appendValue(rows, c.columns[i], c.text(f), f.quoted); err != nil {
+			return nil, badInput(at, "%.60q in column %s %v", c.text(f), c.columns[i].name, err)
 		}
-		rows = append(rows, '\'')
-		for _, b := range c.field {
-			if b == '\'' || b == '\\' {
-				rows = append(rows, '\\')
-			}
-			rows = append(rows, b)
-		}
-		rows = append(rows, '\'')
-	})
-	return append(rows, ')'), err
-}
-
-// eachField reads one record, and calls visit with each of its fields in c.field.
-func (c *csvReader) eachField(visit func(quoted bool)) error {
-	for more := true; more; {
-		c.field = c.field[:0]
-		quoted := c.skip(`"`)
-		if quoted {
-			if err := c.readQuoted(); err != nil {
-				return err
-			}
-		}
-		length := len(c.field)
-		more = c.readBare()
-		if quoted && len(c.field) > length {
-			return badInput(c.lastPlace(more), "a closing quote is followed by %q; write a quote within a field twice", c.field[length:])
-		}
-		visit(quoted)
 	}
-	return nil
+	return append(rows, ')'), nil
 }
 
-// lastPlace returns where the last field ended.
-func (c *csvReader) lastPlace(lineGoesOn bool) Place {
-	if lineGoesOn {
-		return c.Place
+func (c *csvReader) errCount(at Place) error {
+	named := len(slices.DeleteFunc(slices.Clone(c.columns), func(c *column) bool { return c == nil }))
+	return badInput(at, "Column count is %d, and this line has %d fields; put a field that contains %q in double quotes, or give another --separator", named, len(c.fields), c.separator)
+}
+
+// begin reads up to the first row, and returns the INSERT up to its rows.
+func (c *csvReader) begin(table []*column) (head string, _ error) {
+	for c.Header && (c.skip("\r\n") || c.skip("\n") || c.skip("\r")) {
 	}
-	return Place{c.File, max(c.Line-1, 1)}
-}
-
-func (c *csvReader) readQuoted() error {
-	for at := c.Place; ; {
-		b, ok := c.next()
-		if !ok {
-			return badInput(at, "the file ends inside this quoted field")
-		}
-		if b == '"' && !c.skip(`"`) {
-			return nil
-		}
-		c.field = append(c.field, b)
+	if c.onlyBlankLinesLeft() {
+		return "", badInput(c.Place, "the file is empty, so the program that was to write it has probably failed")
 	}
+	c.endsLinesWithCR = firstLineEndsWithCR(c.peek(lookAhead))
+	separator := c.Separator
+	if hint := c.peek(6); len(hint) == 6 && bytes.HasPrefix(hint, []byte("sep=")) && (hint[5] == '\r' || hint[5] == '\n') { // which Excel obeys
+		separator = hint[4]
+		c.in.Discard(5)
+		c.endOfLine()
+	}
+	if c.separator = separator; separator == 0 {
+		c.separator = c.chooseSeparator(table)
+	}
+	c.mayUseComma = c.separator == ';'
+	head = "INSERT INTO " + quoteName(c.Table)
+	if !c.Header {
+		c.columns = visible(table)
+		return head + " VALUES ", nil
+	}
+	names, err := c.readHeader(table)
+	return fmt.Sprintf("%s (%s) VALUES ", head, strings.Join(names, ",")), err
 }
 
-// readBare reads to the end of a field, and reports whether the record goes on.
-func (c *csvReader) readBare() (more bool) {
-	for {
-		b, ok := c.next()
+// chooseSeparator tries each of the usual ones on the first line, against the table. It takes a comma unless another fits better.
+func (c *csvReader) chooseSeparator(table []*column) (best byte) {
+	most := -1
+	for _, separator := range []byte(",;\t|") {
+		first := recordReader{lineReader: newLineReader(bytes.NewReader(c.peek(lookAhead)), c.File), separator: separator}
+		first.endsLinesWithCR = c.endsLinesWithCR
+		fits := 0
 		switch {
-		case !ok, b == '\n', b == '\r' && c.skip("\n"):
-			return false
-		case b == c.Separator:
-			return true
+		case first.read() != nil:
+		case c.Header:
+			for _, f := range first.fields {
+				if columnNamed(table, string(first.text(f))) != nil {
+					fits++
+				}
+			}
+		case len(first.fields) == len(visible(table)):
+			fits = 1
 		}
-		c.field = append(c.field, b)
+		if fits > most {
+			best, most = separator, fits
+		}
 	}
+	return best
+}
+
+// readHeader checks the header against the table at once, since a file that is something else may have no other line.
+func (c *csvReader) readHeader(table []*column) (quotedNames []string, _ error) {
+	at := c.Place
+	c.padded = isPadded(c.peek(lookAhead), c.separator)
+	if err := c.read(); err != nil {
+		return nil, err
+	}
+	for _, f := range c.fields {
+		name := string(c.text(f))
+		found := columnNamed(table, name)
+		switch {
+		case found == nil && strings.TrimSpace(name) == "" && !c.isBlank(): // a spreadsheet's unused column
+		case found == nil:
+			return nil, badInput(at, "the header has %.60q, and table %s has only the columns %.400s; the first line must name columns, unless you give --header=false",
+				name, c.Table, namesOf(table))
+		case slices.Contains(c.columns, found):
+			return nil, badInput(at, "the header has the column %s twice", found.name)
+		default:
+			quotedNames = append(quotedNames, quoteName(found.name))
+		}
+		c.columns, c.header = append(c.columns, found), append(c.header, name)
+	}
+	return quotedNames, nil
 }

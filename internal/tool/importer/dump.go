@@ -19,6 +19,9 @@ func readDump(r *lineReader, f file, k chunker, sc *script) error {
 	if f.fromMydumper {
 		d.delimiter, sc.fromMydumper = ";\n", true
 		sc.modes = modes{} // each file has its own settings
+		sc.keys.off = true // as under its own loader
+	} else if d.startsWith("\xff\xfe") || d.startsWith("\xfe\xff") {
+		return badInput(d.Place, "the file is in UTF-16, as PowerShell's > writes it, which also garbles accents and bytes; dump it again with --result-file")
 	} else if d.atEnd() {
 		return badInput(d.Place, "the file is empty, so the program that was to write it has probably failed")
 	}

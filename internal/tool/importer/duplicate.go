@@ -35,7 +35,7 @@ func (im *Import) locateDuplicate(err error) error {
 		finder.wanted[i].row, _ = strconv.Atoi(match[2+2*i])
 		finder.wanted[i].chunk, _ = strconv.Atoi(match[3+2*i])
 	}
-	if err := im.readAll(&finder, new(atomic.Int64)); err != errFound {
+	if _, err := im.readAll(&finder, new(atomic.Int64)); err != errFound {
 		return errors.Join(answer, err)
 	}
 	return badInput(finder.found[1], "%s, which the row at %v has too (error %d)", match[1], finder.found[0], answer.Number)

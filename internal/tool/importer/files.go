@@ -15,6 +15,10 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // file is one of the input's files. They are read in order, as one stream.
@@ -98,8 +102,23 @@ func fingerprint(files []file, how ...any) string {
 	return fmt.Sprintf("%x", h.Sum(nil)[:6])
 }
 
-// read opens the file, and adds to progress the bytes that it takes from the disk.
-func (f file) read(progress *atomic.Int64, use func(*lineReader) error) error {
+// decoder turns a file's bytes into UTF-8.
+type decoder func(io.Reader) io.Reader
+
+// decoderOf returns one that obeys a byte order mark, and otherwise takes the named encoding.
+// It leaves invalid UTF-8 as it is, since that may be meant for a binary column, and must be refused for any other.
+func decoderOf(name string) (decoder, error) {
+	named, err := htmlindex.Get(cmp.Or(name, "utf-8"))
+	if err != nil {
+		return nil, fmt.Errorf("%q is no encoding such as windows-1252 or utf-16le", name)
+	} else if named == unicode.UTF8 {
+		named = encoding.Nop
+	}
+	return func(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(named.NewDecoder())) }, nil
+}
+
+// read opens the file, and adds to progress the bytes that it takes from the disk. decode may be nil.
+func (f file) read(progress *atomic.Int64, decode decoder, use func(*lineReader) error) error {
 	opened, err := os.Open(f.path)
 	if err != nil {
 		return err
@@ -119,7 +138,10 @@ func (f file) read(progress *atomic.Int64, use func(*lineReader) error) error {
 		defer decoder.Close()
 		text = decoder
 	}
-	r := &lineReader{in: bufio.NewReaderSize(text, 256<<10), Place: Place{f.path, 1}}
+	if decode != nil {
+		text = decode(text)
+	}
+	r := newLineReader(text, f.path)
 	r.skip("\xef\xbb\xbf") // a byte order mark
 	err = use(r)
 	if r.err != nil {
@@ -154,6 +176,12 @@ type lineReader struct {
 	Place
 	in  *bufio.Reader
 	err error
+
+	endsLinesWithCR bool // alone, as well as with LF
+}
+
+func newLineReader(text io.Reader, path string) *lineReader {
+	return &lineReader{in: bufio.NewReaderSize(text, 256<<10), Place: Place{path, 1}}
 }
 
 func (r *lineReader) note(err error) {
@@ -169,7 +197,7 @@ func (r *lineReader) next() (byte, bool) {
 		r.note(err)
 		return 0, false
 	}
-	if c == '\n' {
+	if c == '\n' || c == '\r' && r.endsLinesWithCR && !r.startsWith("\n") && !r.startsWith("\r\n") {
 		r.Line++
 	}
 	return c, true

@@ -58,8 +58,9 @@ type Import struct {
 	name  string // tells it from other imports
 	// into is the database that is written: a dump's staging database, or else Database.
 	into string
-	// superseded is the staging database that builds without a numbering made for the same dump.
-	superseded string
+	// These are for CSV.
+	decode  decoder
+	columns []*column
 
 	// tableID is the one that a CSV import's table will have if this import's FINISH commits, or zero. Only the reading goroutine uses it.
 	tableID int64
@@ -68,6 +69,7 @@ type Import struct {
 
 	readBytes atomic.Int64
 	rows      atomic.Int64
+	empty     atomic.Int64
 	table     atomic.Pointer[string]
 }
 
@@ -81,9 +83,9 @@ func New(cfg Config) (*Import, error) {
 	}
 	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
 	if cfg.CSV == nil {
-		prefix := fmt.Sprintf("%.40s_import_", cfg.Database)
-		im.into = prefix + im.name
-		im.superseded = prefix + fingerprint(files, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)
+		im.into = fmt.Sprintf("%.40s_import_%s", cfg.Database, im.name)
+	} else if im.decode, err = decoderOf(cfg.CSV.Encoding); err != nil {
+		return nil, err
 	}
 	im.table.Store(new(""))
 	return im, nil
@@ -93,12 +95,13 @@ func New(cfg Config) (*Import, error) {
 type Progress struct {
 	ReadBytes, TotalBytes int64
 	Rows                  int64
+	EmptyRows             int64  // of CSV files, which are passed over
 	Table                 string // whose rows are being read
 }
 
 // Progress may be called at any time. It goes back to zero when the import is resumed.
 func (im *Import) Progress() Progress {
-	p := Progress{ReadBytes: im.readBytes.Load(), Rows: im.rows.Load(), Table: *im.table.Load()}
+	p := Progress{ReadBytes: im.readBytes.Load(), Rows: im.rows.Load(), EmptyRows: im.empty.Load(), Table: *im.table.Load()}
 	for _, f := range im.files {
 		p.TotalBytes += f.info.Size()
 	}
@@ -127,10 +130,7 @@ func (im *Import) Run(ctx context.Context) error {
 // attempt goes on from wherever the last attempt, or an earlier Import of the same files, has stopped.
 func (im *Import) attempt(ctx context.Context, pool *sql.DB) error {
 	if im.CSV != nil {
-		if err := im.checkTarget(ctx, pool); err != nil {
-			return err
-		}
-		return im.load(ctx, pool, nil)
+		return im.loadCSV(ctx, pool)
 	}
 	if !im.renamed {
 		err := im.stageAndRename(ctx, pool)
@@ -143,6 +143,20 @@ func (im *Import) attempt(ctx context.Context, pool *sql.DB) error {
 		im.renamed = true
 	}
 	return im.removeSteps(ctx, pool)
+}
+
+func (im *Import) loadCSV(ctx context.Context, pool *sql.DB) error {
+	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.Database))
+	if err == nil {
+		_, err = pool.ExecContext(ctx, fmt.Sprintf("SELECT 1 FROM %s.%s LIMIT 0", quoteName(im.Database), quoteName(im.CSV.Table)))
+	}
+	if err == nil {
+		im.columns, err = im.readColumns(ctx, pool)
+	}
+	if err != nil {
+		return err
+	}
+	return im.load(ctx, pool, nil)
 }
 
 func (im *Import) stageAndRename(ctx context.Context, pool *sql.DB) error {
@@ -170,9 +184,6 @@ func (im *Import) rename(ctx context.Context, pool *sql.DB, id string) error {
 	}
 	im.renaming = true
 	_, err := pool.ExecContext(ctx, "CALL varve."+procedure+"(?, ?, ?)", im.into, im.Database, id)
-	if codeOf(err) == wrongArguments { // a node of an earlier build takes no ID
-		_, err = pool.ExecContext(ctx, "CALL varve."+procedure+"(?, ?)", im.into, im.Database)
-	}
 	return err
 }
 
@@ -187,10 +198,6 @@ func (im *Import) FoundInPlace() bool { return im.renamed && !im.renaming }
 var ErrExists = errors.New("the database exists")
 
 func (im *Import) checkTarget(ctx context.Context, pool *sql.DB) error {
-	if im.CSV != nil {
-		_, err := pool.ExecContext(ctx, fmt.Sprintf("SELECT 1 FROM %s.%s LIMIT 0", quoteName(im.Database), quoteName(im.CSV.Table)))
-		return err
-	}
 	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.Database))
 	switch {
 	case codeOf(err) == unknownDatabase, err == nil && im.Replace:
@@ -237,24 +244,27 @@ func (im *Import) importStatement(verb, table string) string {
 	return fmt.Sprintf("ALTER TABLE %s.%s %s IMPORT '%s'", quoteName(im.into), quoteName(table), verb, im.name)
 }
 
-// readAll gives the whole input to a consumer.
-func (im *Import) readAll(to consumer, progress *atomic.Int64) error {
+// readAll gives the whole input to a consumer. It returns what it has learnt of a dump.
+func (im *Import) readAll(to consumer, progress *atomic.Int64) (*script, error) {
 	whole := newScript(im.Database)
+	im.empty.Store(0)
 	for _, f := range im.files {
 		to.beginFile(f)
-		err := f.read(progress, func(r *lineReader) error {
+		err := f.read(progress, im.decode, func(r *lineReader) error {
 			k := chunker{to: to, maxBytes: im.ChunkBytes}
-			if im.CSV != nil {
-				return readCSV(r, im.CSV, k)
+			if im.CSV == nil {
+				return readDump(r, f, k, whole)
 			}
-			return readDump(r, f, k, whole)
+			empty, err := readCSV(r, values{CSV: im.CSV, mayRound: im.AllowWarnings}, im.columns, k)
+			im.empty.Add(empty)
+			return err
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if im.CSV != nil {
-		return nil
+		return whole, nil
 	}
-	return whole.end(Place{im.Paths[0], 1})
+	return whole, whole.end(Place{im.Paths[0], 1})
 }

@@ -248,7 +248,7 @@ func TestCSV(t *testing.T) {
 		fmt.Fprintf(&second, "\n%d,x", n)
 	}
 	for text, want := range map[string]string{
-		first + "x,y\n":          "a.csv:8: Incorrect integer value",
+		first + "x,y\n":          `a.csv:8: "y" in column n is not a number`,
 		first + "x,1999\n":       "b.csv:2001: Duplicate entry '1999' for key 't.n', which the row at ",
 		first + "x\n":            "a.csv:8: Column count",
 		first + "\"x\"y,-6\n":    "a.csv:8: a closing quote",

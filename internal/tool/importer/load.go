@@ -44,13 +44,17 @@ func (im *Import) load(ctx context.Context, pool *sql.DB, steps *steps) error {
 	im.readBytes.Store(0)
 	im.rows.Store(0)
 	p.group, p.ctx = errgroup.WithContext(ctx)
-	p.group.Go(func() error {
-		if err := im.readAll(p, &im.readBytes); err != nil {
+	var read *script
+	p.group.Go(func() (err error) {
+		if read, err = im.readAll(p, &im.readBytes); err != nil {
 			return err
 		}
 		return p.endTable()
 	})
-	return im.locateDuplicate(p.group.Wait())
+	if err := p.group.Wait(); err != nil {
+		return im.locateDuplicate(err)
+	}
+	return im.checkForeignKeys(ctx, pool, read.keys.due)
 }
 
 func (p *pass) disconnect() {
@@ -203,11 +207,11 @@ type tableLoad struct {
 
 // isOwnWork reports whether START was refused because an earlier pass's FINISH has committed.
 // It is not enough that the table has rows, which may have come another way.
-func (t *tableLoad) isOwnWork(refusal error) (bool, error) {
+func (t *tableLoad) isOwnWork(s *session, refusal error) (bool, error) {
 	if t.CSV != nil {
 		return strings.Contains(refusal.Error(), fmt.Sprintf("has rows (table ID %d)", t.tableID)), nil
 	}
-	return t.steps.isRecorded(t.ctx, t.schema, t.step)
+	return t.steps.isRecorded(t.ctx, s, t.step)
 }
 
 func (t *tableLoad) add(c *chunk) error {
@@ -218,7 +222,7 @@ func (t *tableLoad) add(c *chunk) error {
 	if !t.started && t.CSV == nil && t.heldBytes <= t.SmallTableBytes {
 		return nil
 	}
-	if err := t.startImport(); err != nil || t.done {
+	if err := t.startImport(t.schema); err != nil || t.done {
 		return err
 	}
 	for _, c := range t.held {
@@ -230,14 +234,14 @@ func (t *tableLoad) add(c *chunk) error {
 	return nil
 }
 
-func (t *tableLoad) startImport() error {
+func (t *tableLoad) startImport(s *session) error {
 	if t.started {
 		return nil
 	}
-	result, refusal := t.schema.ExecContext(t.ctx, t.importStatement("START", t.table))
+	result, refusal := s.ExecContext(t.ctx, t.importStatement("START", t.table))
 	if refusal != nil {
 		var err error
-		if t.done, err = t.isOwnWork(refusal); t.done || err != nil {
+		if t.done, err = t.isOwnWork(s, refusal); t.done || err != nil {
 			return err
 		} else if t.CSV != nil {
 			return refusal
@@ -245,8 +249,10 @@ func (t *tableLoad) startImport() error {
 		return blame(t.at, refusal)
 	}
 	t.started = true
-	t.tableID, _ = result.LastInsertId() // the driver always has both numbers
-	t.received, _ = result.RowsAffected()
+	t.received, _ = result.RowsAffected() // the driver always has both numbers
+	if t.CSV != nil {
+		t.tableID, _ = result.LastInsertId()
+	}
 	return nil
 }
 
@@ -292,7 +298,7 @@ func (t *tableLoad) await(answers []chan struct{}) error {
 // generate a dump's AUTO_INCREMENT values for it. That one is sent again when the earlier ones have been answered.
 func (t *tableLoad) sendOn(s *session, c *chunk, number int64, earlier []chan struct{}) error {
 	err := t.patiently(t.ctx, func() error {
-		if err := s.adopt(t.ctx, c.settings); err != nil {
+		if err := s.adoptForRows(t.ctx, c.settings); err != nil {
 			return err
 		}
 		return s.exec(t.ctx, fmt.Sprint("SET varve_import_chunk = ", number))
@@ -342,25 +348,28 @@ func (t *tableLoad) end() error {
 	if err := t.awaitAnswers(0); err != nil {
 		return err
 	}
-	t.start(func() error {
-		s, err := t.connect(t.ctx, t.pool)
-		if err != nil {
-			return err
-		}
-		defer s.Close()
-		finish := fmt.Sprintf("%s AFTER %d CHUNKS", t.importStatement("FINISH", t.table), t.next)
-		err = t.patiently(t.ctx, func() error {
-			if t.CSV != nil {
-				return s.exec(t.ctx, finish)
-			}
-			return t.steps.run(t.ctx, s, t.step, statement{text: finish})
-		})
-		if codeOf(err) == duplicateKey {
-			return &duplicate{t.table, err}
-		}
-		return err
-	})
+	t.start(t.finish)
 	return nil
+}
+
+// finish commits the chunks that the server has answered.
+func (t *tableLoad) finish() error {
+	s, err := t.connect(t.ctx, t.pool)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	finish := fmt.Sprintf("%s AFTER %d CHUNKS", t.importStatement("FINISH", t.table), t.next)
+	err = t.patiently(t.ctx, func() error {
+		if t.CSV != nil {
+			return s.exec(t.ctx, finish)
+		}
+		return t.steps.run(t.ctx, s, t.step, statement{text: finish})
+	})
+	if codeOf(err) == duplicateKey {
+		return &duplicate{t.table, err}
+	}
+	return err
 }
 
 // insertHeld loads a small table. The COMMIT of an earlier pass may still be under way,
@@ -368,14 +377,31 @@ func (t *tableLoad) end() error {
 func (t *tableLoad) insertHeld(s *session) error {
 	err := t.insertInTransaction(s)
 	if err == nil {
-		return s.exec(t.ctx, "COMMIT")
-	} else if isTransient(err) {
+		err = s.exec(t.ctx, "COMMIT")
+	}
+	if err == nil || isTransient(err) {
 		return err
 	}
 	if err := s.exec(t.ctx, "ROLLBACK"); err != nil {
 		return err
 	}
+	if codeOf(err) == outOfWorkMemory {
+		return t.importHeld(s)
+	}
 	return t.steps.unlessRecorded(t.ctx, s, t.step, err)
+}
+
+// importHeld loads a small table as a large one is. How much memory its transaction takes depends on its indexes, and the node may have little.
+func (t *tableLoad) importHeld(s *session) error {
+	if err := t.startImport(s); err != nil || t.done {
+		return err
+	}
+	for t.next = t.received; t.next < int64(len(t.held)); t.next++ {
+		if err := t.sendOn(s, t.held[t.next], t.next, nil); err != nil {
+			return err
+		}
+	}
+	return t.finish()
 }
 
 func (t *tableLoad) insertInTransaction(s *session) error {
@@ -391,7 +417,7 @@ func (t *tableLoad) insertInTransaction(s *session) error {
 		return badInput(t.at, "table %s has rows already", t.table)
 	}
 	for _, c := range t.held {
-		if err := s.adopt(t.ctx, c.settings); err != nil {
+		if err := s.adoptForRows(t.ctx, c.settings); err != nil {
 			return err
 		}
 		if err := s.exec(t.ctx, savepoint); err != nil {

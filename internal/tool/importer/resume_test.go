@@ -226,15 +226,6 @@ func TestACopyOfAnUnfinishedImportIsNotTakenForAFinishedOne(t *testing.T) {
 	f.expectDatabases("shop")
 }
 
-func TestAnImportDropsWhatAnEarlierBuildHadStagedOfTheSameFiles(t *testing.T) {
-	f := newFixture(t)
-	path := f.write("shop.sql", "CREATE TABLE t (id int primary key); INSERT INTO t VALUES (1);")
-	f.must(os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
-	f.exec("create database shop_import_b91987533a83") // as builds without a numbering named it
-	f.must(f.newImport(importer.Config{}, path).Run(t.Context()))
-	f.expectDatabases("shop")
-}
-
 // A killed run's request to rename may wait for any length of time, such as in a node that is paused.
 func TestALateRenameFindsNoNewStagingDatabase(t *testing.T) {
 	for _, before := range []string{"WHERE step = 0", "varve.database_id(?, ?)", "DROP DATABASE"} {

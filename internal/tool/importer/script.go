@@ -32,6 +32,7 @@ const (
 // script follows a dump's statements through all its files, and says what each means for the import.
 type script struct {
 	modes modes
+	keys  keyChecks
 
 	target    string // the name that the import will have
 	named     string // the database of the dump's USE or CREATE DATABASE
@@ -54,7 +55,8 @@ type script struct {
 }
 
 func newScript(target string) *script {
-	return &script{target: target, mayExist: map[string]bool{}, filled: map[string]bool{}}
+	keys := keyChecks{saved: map[string]bool{}, due: map[string]Place{}}
+	return &script{target: target, keys: keys, mayExist: map[string]bool{}, filled: map[string]bool{}}
 }
 
 // original returns the name by which the dump may refer to its own database.
@@ -165,6 +167,7 @@ func (sc *script) insert(at Place, text string) (table, head string, _ error) {
 		return "", "", badInput(at, "the rows of table %s must all be together, and these come after other statements", table)
 	}
 	sc.filled[folded], sc.filling = true, folded
+	sc.keys.note(folded, at)
 	if sc.autocommitOff {
 		sc.uncommitted = cmp.Or(sc.uncommitted, at)
 	}
@@ -276,6 +279,9 @@ func (sc *script) defineTable(s *statement, verb parse.Token, ts tokens) (kind, 
 		for _, t := range ts {
 			sc.mayExist[catalog.Fold(t.Value())] = true
 		}
+		sc.keys.rename(ts)
+	case verb.Is("alter") && rest.has("references"):
+		sc.keys.note(table, s.Place)
 	}
 	return definition, nil
 }

@@ -24,7 +24,6 @@ const (
 	unknownDatabase = 1049
 	duplicateKey    = 1062
 	lockTimeout     = 1205
-	wrongArguments  = 1210
 	outOfWorkMemory = 3170
 	notCommitted    = 50001
 	unknownOutcome  = 50002
@@ -159,6 +158,14 @@ func (s *session) adopt(ctx context.Context, wanted settings) error {
 		}
 	}
 	return nil
+}
+
+// adoptForRows leaves foreign keys unchecked whatever the settings say, since a parent's rows may still be on their way.
+func (s *session) adoptForRows(ctx context.Context, wanted settings) error {
+	if err := s.adopt(ctx, wanted); err != nil || len(wanted.sets) == 0 {
+		return err
+	}
+	return s.exec(ctx, "SET foreign_key_checks = 0")
 }
 
 // insert sends the first few rows of a chunk.

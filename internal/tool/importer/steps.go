@@ -5,8 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // steps is a dump's progress. Each definition, and the rows of each table, is a step. Steps are numbered from 1 in the order
@@ -60,13 +58,10 @@ func (im *Import) stage(ctx context.Context, pool *sql.DB) (*steps, error) {
 	return st, rows.Err()
 }
 
-// stagingID returns "" if the node is of an earlier build, which renames by name alone.
 func (im *Import) stagingID(ctx context.Context, pool *sql.DB) (id string, _ error) {
 	err := pool.QueryRowContext(ctx, "CALL varve.database_id(?)", im.into).Scan(&id)
 	if errors.Is(err, sql.ErrNoRows) {
 		return "", fmt.Errorf("the staging database %s has been dropped or renamed", im.into)
-	} else if codeOf(err) == unknownDatabase { // it takes varve for the name of one
-		return "", nil
 	}
 	return id, err
 }
@@ -119,36 +114,15 @@ func (im *Import) checkNotRepeated(ctx context.Context, pool *sql.DB) error {
 		return fmt.Errorf("%s: %w", im.Database, ErrRepeated)
 	case errors.Is(err, sql.ErrNoRows):
 		return nil
-	case codeOf(err) != unknownDatabase:
+	default:
 		return err
 	}
-	// A node of an earlier build has only the history, which fails if a dropped database in it is damaged.
-	rows, err := pool.QueryContext(ctx, "CALL varve.history(?)", im.into)
-	if codeOf(err) == unknownDatabase {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for rows.Next() {
-		var name, state string
-		var other any
-		if err := rows.Scan(&name, &other, &state, &other, &other, &other); err != nil {
-			return err
-		}
-		if state == "live" && system.SameName(name, im.Database) {
-			return fmt.Errorf("%s: %w", im.Database, ErrRepeated)
-		}
-	}
-	return rows.Err()
 }
 
 // removeSteps ends an import whose database is in place. A pass that did not know of the rename may have made another staging database.
 func (im *Import) removeSteps(ctx context.Context, pool *sql.DB) error {
-	for _, staging := range []string{im.into, im.superseded} {
-		if _, err := pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(staging)); err != nil {
-			return err
-		}
+	if _, err := pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into)); err != nil {
+		return err
 	}
 	_, err := pool.ExecContext(ctx, "DROP TABLE IF EXISTS "+im.stepsIn(im.Database))
 	return err

@@ -64,6 +64,7 @@ func checkValues(at Place, ts tokens, inRow bool) error {
 func (sc *script) set(at Place, ts tokens) (kind, error) {
 	var obeys, ignores bool
 	before := modes{sc.modes.quoting, maps.Clone(sc.modes.saved)} // a SET computes all its values before it assigns any
+	keysBefore := keyChecks{off: sc.keys.off, saved: maps.Clone(sc.keys.saved)}
 	for _, assignment := range splitAtCommas(ts) {
 		global := assignment.take("global", "persist", "persist_only")
 		assignment.take("session", "local")
@@ -91,6 +92,7 @@ func (sc *script) set(at Place, ts tokens) (kind, error) {
 		default:
 			obeys = true
 			sc.modes.assign(target, name, before.quotingOf(value))
+			sc.keys.assign(target, name, keysBefore.turnsOff(value))
 			if err := checkValues(at, value, false); err != nil {
 				return 0, err
 			}
@@ -105,8 +107,12 @@ func (sc *script) set(at Place, ts tokens) (kind, error) {
 	return ignored, nil
 }
 
+func isOff(value tokens) bool {
+	return slices.Contains([]string{"0", "off", "false"}, strings.ToLower(strings.Trim(value.String(), `'"`)))
+}
+
 func (sc *script) setAutocommit(value tokens) {
-	sc.autocommitOff = slices.Contains([]string{"0", "off", "false"}, strings.ToLower(strings.Trim(value.String(), `'"`)))
+	sc.autocommitOff = isOff(value)
 	if !sc.autocommitOff {
 		sc.uncommitted = Place{}
 	}
