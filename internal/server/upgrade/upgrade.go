@@ -19,6 +19,7 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -117,6 +118,11 @@ func (u Upgrader) Finalise(ctx context.Context) error {
 	}
 	return u.System.Update(ctx, func(state *system.State) (change system.Change, err error) {
 		change.Finalise = version.Latest
+		if !state.Active(version.Release030) {
+			if change.Accounts, err = account.Redated(state.Accounts, u.System.Now()); err != nil {
+				return change, err
+			}
+		}
 		if state.Cluster.Retention == 0 {
 			change.Cluster = &system.ClusterChange{Old: state.Cluster, New: state.Cluster}
 			change.Cluster.New.Retention, err = u.longestRetentionFlag(ctx)

@@ -9,6 +9,7 @@ package account
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
@@ -20,8 +21,8 @@ import (
 // Root is the account that a new store begins with. It may log in from any host.
 const Root = "root"
 
-// Load replaces the contents of tables.
-func Load(tables *mysql_db.MySQLDb, accounts system.Accounts) error {
+// Load replaces the contents of tables. A grant that an earlier build made has no date, and counts from now.
+func Load(tables *mysql_db.MySQLDb, accounts system.Accounts, now time.Time) error {
 	if len(accounts.Data) == 0 {
 		return nil
 	}
@@ -32,6 +33,7 @@ func Load(tables *mysql_db.MySQLDb, accounts system.Accounts) error {
 	}
 	editor.VisitUsers(func(user *mysql_db.User) { user.PrivilegeSet = folded(user.PrivilegeSet) })
 	loadAdminOptions(editor, accounts.Data)
+	dateGrants(editor, now)
 	return nil
 }
 
@@ -67,18 +69,8 @@ func loadAdminOptions(editor *mysql_db.Editor, data []byte) {
 // granted is the database that a GRANT names, if any.
 func change(ctx context.Context, cache *system.Cache, maxBytes int, granted string, edit func(*system.State, *mysql_db.MySQLDb) error) error {
 	return cache.Update(ctx, func(state *system.State) (system.Change, error) {
-		scratch, err := copyOf(state.Accounts)
+		next, err := edited(state.Accounts, cache.Now(), func(scratch *mysql_db.MySQLDb) error { return edit(state, scratch) })
 		if err != nil {
-			return system.Change{}, err
-		}
-		next := &system.Accounts{Version: state.Accounts.Version + 1}
-		scratch.SetPersister(saveTo{&next.Data})
-		if err := edit(state, scratch); err != nil {
-			return system.Change{}, err
-		}
-		editor := scratch.Editor()
-		defer editor.Close()
-		if err := scratch.Persist(nil, editor); err != nil {
 			return system.Change{}, err
 		}
 		// The encoding's padding varies, so a change that adds nothing may still add a few bytes.
@@ -90,6 +82,23 @@ func change(ctx context.Context, cache *system.Cache, maxBytes int, granted stri
 	})
 }
 
+// edited returns the next version of the accounts. What edit grants dates from now.
+func edited(accounts system.Accounts, now time.Time, edit func(*mysql_db.MySQLDb) error) (*system.Accounts, error) {
+	scratch, err := copyOf(accounts, now)
+	if err == nil {
+		err = edit(scratch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	next := &system.Accounts{Version: accounts.Version + 1}
+	scratch.SetPersister(saveTo{&next.Data})
+	editor := scratch.Editor()
+	defer editor.Close()
+	dateGrants(editor, now)
+	return next, scratch.Persist(nil, editor)
+}
+
 type saveTo struct{ data *[]byte }
 
 func (s saveTo) Persist(_ *sql.Context, data []byte) error {
@@ -97,10 +106,10 @@ func (s saveTo) Persist(_ *sql.Context, data []byte) error {
 	return nil
 }
 
-func copyOf(accounts system.Accounts) (*mysql_db.MySQLDb, error) {
+func copyOf(accounts system.Accounts, now time.Time) (*mysql_db.MySQLDb, error) {
 	tables := mysql_db.CreateEmptyMySQLDb()
 	tables.SetEnabled(true)
-	return tables, Load(tables, accounts)
+	return tables, Load(tables, accounts, now)
 }
 
 // Bootstrap gives a new store its root account. It does nothing to any other.
@@ -119,7 +128,7 @@ func Bootstrap(ctx context.Context, cache *system.Cache, password string) error 
 
 // RootIsOpen reports whether root could log in from another machine without a password.
 func RootIsOpen(accounts system.Accounts) (open bool, err error) {
-	tables, err := copyOf(accounts)
+	tables, err := copyOf(accounts, time.Time{})
 	reader := tables.Reader()
 	defer reader.Close()
 	for _, user := range reader.GetUsersByUsername(Root) {

@@ -35,7 +35,7 @@ func (s *store) save(scratch *mysql_db.MySQLDb, editor *mysql_db.Editor) {
 	s.must(scratch.Persist(nil, editor))
 	editor.Close()
 	s.stored.Version++
-	s.must(Load(s.tables, s.stored))
+	s.must(Load(s.tables, s.stored, time.Now()))
 }
 
 // editAsEarlierBuild loads and saves the accounts with the library alone.
@@ -53,7 +53,7 @@ func (s *store) run(statement string) {
 	s.t.Helper()
 	ast, err := sqlparser.Parse(statement)
 	s.must(err)
-	scratch, err := copyOf(s.stored)
+	scratch, err := copyOf(s.stored, time.Now())
 	s.must(err)
 	e := &edit{scratch.Editor(), Actor{Privileges: mysql_db.NewPrivilegeSetWithAllPrivileges()}}
 	s.must(e.apply(ast))

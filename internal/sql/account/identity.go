@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/base"
 )
 
 // Identity tells an account from every other, including those that had its name before it, or will have.
@@ -17,7 +19,20 @@ type Identity struct {
 
 // attributes is the JSON in mysql.user.User_attributes. Earlier builds store that column without looking into it.
 type attributes struct {
-	ID string `json:"id"`
+	ID    string                    `json:"id,omitempty"`
+	Since map[string]base.Timestamp `json:"since,omitempty"` // see dateGrants
+}
+
+func attributesOf(user *mysql_db.User) (stored attributes) {
+	if user.Attributes == nil || json.Unmarshal([]byte(*user.Attributes), &stored) != nil {
+		return attributes{}
+	}
+	return stored
+}
+
+func (a attributes) storeIn(user *mysql_db.User) {
+	encoded, _ := json.Marshal(a)
+	user.Attributes = new(string(encoded))
 }
 
 // IdentityOf returns an account's identity.
@@ -25,8 +40,8 @@ type attributes struct {
 // An account that an earlier build created has no stored ID. Its ID is a hash of its password and of when that was set,
 // so an account that such a build drops and creates again has another. ALTER USER stores the ID before it changes those.
 func IdentityOf(user *mysql_db.User) Identity {
-	var stored attributes
-	if user.Attributes == nil || json.Unmarshal([]byte(*user.Attributes), &stored) != nil || stored.ID == "" {
+	stored := attributesOf(user)
+	if stored.ID == "" {
 		sum := sha256.Sum256(fmt.Append(nil, user.PasswordLastChanged.Unix(), " ", user.AuthString))
 		stored.ID = fmt.Sprintf("%x", sum[:idBytes])
 	}
@@ -42,8 +57,7 @@ func newID() string {
 }
 
 func storeID(user *mysql_db.User, id string) {
-	encoded, _ := json.Marshal(attributes{ID: id})
-	user.Attributes = new(string(encoded))
+	attributes{ID: id, Since: attributesOf(user).Since}.storeIn(user)
 }
 
 // find returns nil if the account has been dropped.

@@ -91,7 +91,7 @@ func (c *Catalog) Sync(ctx context.Context) error {
 		return nil
 	}
 	if state.Accounts.Version != old.Accounts.Version {
-		if err := account.Load(c.grants, state.Accounts); err != nil {
+		if err := account.Load(c.grants, state.Accounts, c.system.Now()); err != nil {
 			return err
 		}
 	}

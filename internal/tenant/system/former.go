@@ -19,7 +19,7 @@ type Former struct {
 	Database
 	Turn uint64 `json:"turn"` // rises with each holder of the name
 	// Until is at or after every commit that it made under the name. It is only a
-	// generous bound until the name has another holder, and everyone has heard.
+	// generous bound until the name has another holder or the database another name, and everyone has heard.
 	Until base.Timestamp `json:"until"`
 	// Succeeded is before every commit that the next holder made under the name.
 	Succeeded base.Timestamp `json:"succeeded,omitempty"`
@@ -46,6 +46,16 @@ func (s *State) formersOf(name string) (formers []Former) {
 // Had reports whether a database is known to have had a name, and lost it.
 func (s *State) Had(id base.DatabaseID, name string) bool {
 	return slices.ContainsFunc(s.Formers, func(f Former) bool { return f.ID == id && Fold(f.Name) == Fold(name) })
+}
+
+// NamesLostAfter returns the names that a database may still have had at a time, and has lost since.
+func (s *State) NamesLostAfter(id base.DatabaseID, at base.Timestamp) (names []string) {
+	for _, f := range s.Formers {
+		if f.ID == id && at < f.Until {
+			names = append(names, f.Name)
+		}
+	}
+	return names
 }
 
 // WasCalled reports whether a database has a name, or is still known to have had it.
@@ -146,6 +156,12 @@ func (c *Cache) recordFormers(ctx context.Context, state *State, change *Change)
 			overlapping, change.Await = append(overlapping, last), true
 		}
 	}
+	for _, f := range slices.Concat(state.Formers, change.Record) {
+		renamed := slices.ContainsFunc(change.Link, func(d Database) bool { return d.ID == f.ID })
+		if renamed && f.Until > base.TimestampOf(c.clock.Wall()) && !slices.Contains(change.Forget, f) && !slices.Contains(overlapping, f) {
+			overlapping, change.Await = append(overlapping, f), true // see NamesLostAfter
+		}
+	}
 	return overlapping, nil
 }
 
@@ -181,7 +197,7 @@ func (c *Cache) narrow(ctx context.Context, f Former) {
 	defer cancel()
 	if barrier, err := c.store.Barrier(ctx, f.ID); err == nil {
 		exact := f
-		exact.Until = barrier.Last
+		exact.Until = min(f.Until, barrier.Last) // it may have been narrowed before
 		c.Apply(ctx, Change{Forget: []Former{f}, Record: []Former{exact}})
 	}
 }

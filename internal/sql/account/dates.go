@@ -1,0 +1,115 @@
+package account
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// A grant that opens a database's history has a date, and opens nothing earlier: see journal/dated-grants.md.
+// No statement writes a date. After each one, dateGrants makes the dates match the grants.
+
+// datedPrivileges are those that open history.
+var datedPrivileges = []sql.PrivilegeType{sql.PrivilegeType_Select, sql.PrivilegeType_ReplicationSlave}
+
+// Never is later than every time. It is since when an account has held what it does not hold.
+const Never = base.Timestamp(math.MaxInt64)
+
+// privilegeKey and roleKey name a grant among an account's dates. They are stored.
+func privilegeKey(privilege sql.PrivilegeType, database, table string) string {
+	return fmt.Sprintf("%s %q %q", privilege, system.Fold(database), system.Fold(table))
+}
+
+func roleKey(edge *mysql_db.RoleEdge) string {
+	return fmt.Sprintf("ROLE %q %q", edge.FromUser, edge.FromHost)
+}
+
+// datedGrants returns the keys of an account's own grants that need a date.
+func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
+	for _, edge := range tables.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}) {
+		keys = append(keys, roleKey(edge))
+	}
+	add := func(held []sql.PrivilegeType, database, table string) {
+		for _, privilege := range held {
+			if slices.Contains(datedPrivileges, privilege) {
+				keys = append(keys, privilegeKey(privilege, database, table))
+			}
+		}
+	}
+	add(user.PrivilegeSet.ToSlice(), "", "")
+	for _, database := range user.PrivilegeSet.GetDatabases() {
+		add(database.ToSlice(), database.Name(), "")
+		for _, table := range database.GetTables() {
+			add(table.ToSlice(), database.Name(), table.Name())
+		}
+	}
+	return keys
+}
+
+// dateGrants gives a date to each grant that has none, and forgets the dates of those that have been revoked.
+func dateGrants(tables *mysql_db.Editor, now time.Time) {
+	tables.VisitUsers(func(user *mysql_db.User) {
+		stored, dates := attributesOf(user), map[string]base.Timestamp{}
+		for _, key := range datedGrants(tables, user) {
+			dates[key] = cmp.Or(stored.Since[key], base.TimestampOf(now))
+		}
+		if !maps.Equal(dates, stored.Since) {
+			stored.Since = dates
+			stored.storeIn(user)
+		}
+	})
+}
+
+// Redated returns the next version of the accounts, in which every grant dates from now. An earlier build
+// may have revoked a grant and made it again without touching its date, so none is kept past the last such node.
+func Redated(accounts system.Accounts, now time.Time) (*system.Accounts, error) {
+	return edited(accounts, now, func(tables *mysql_db.MySQLDb) error {
+		editor := tables.Editor()
+		defer editor.Close()
+		editor.VisitUsers(func(user *mysql_db.User) { attributes{ID: attributesOf(user).ID}.storeIn(user) })
+		return nil
+	})
+}
+
+// HeldSince returns the earliest time from which an account has held a dated privilege on a table, or on a whole
+// database if that is empty. Through a role, that is from when the role and its grant were both there.
+// It returns zero for an account that has SUPER, and Never for one that lacks the privilege.
+func HeldSince(accounts *mysql_db.Reader, user *mysql_db.User, privilege sql.PrivilegeType, database, table string) base.Timestamp {
+	earliest := Never
+	for holder, since := range rolesSince(accounts, user) {
+		if holder.PrivilegeSet.Has(sql.PrivilegeType_Super) {
+			return 0
+		}
+		dates := attributesOf(holder).Since
+		for _, key := range []string{privilegeKey(privilege, "", ""), privilegeKey(privilege, database, ""), privilegeKey(privilege, database, table)} {
+			earliest = min(earliest, max(since, cmp.Or(dates[key], Never)))
+		}
+	}
+	return earliest
+}
+
+// rolesSince returns an account and its roles, each with the earliest time at which a whole chain of grants led to it.
+func rolesSince(accounts *mysql_db.Reader, user *mysql_db.User) map[*mysql_db.User]base.Timestamp {
+	reached := map[*mysql_db.User]base.Timestamp{user: 0}
+	for queue := []*mysql_db.User{user}; len(queue) > 0; queue = queue[1:] {
+		grantee := queue[0]
+		dates := attributesOf(grantee).Since
+		for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: grantee.User, ToHost: grantee.Host}) {
+			role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost})
+			since := max(reached[grantee], cmp.Or(dates[roleKey(edge)], Never))
+			if known, seen := reached[role]; exists && (!seen || since < known) {
+				reached[role], queue = since, append(queue, role)
+			}
+		}
+	}
+	return reached
+}

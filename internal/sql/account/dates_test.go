@@ -1,0 +1,48 @@
+package account
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
+	s := &store{t: t, tables: mysql_db.CreateEmptyMySQLDb()}
+	s.editAsEarlierBuild(func(tables *mysql_db.Editor) {
+		user := &mysql_db.User{User: "ann", Host: "%", PrivilegeSet: mysql_db.NewPrivilegeSet()}
+		user.PrivilegeSet.AddDatabase("Shop", sql.PrivilegeType_Select)
+		tables.PutUser(user)
+	})
+	hour := func(n int) time.Time { return time.Date(2027, 1, 4, n, 0, 0, 0, time.UTC) }
+	expect := func(accounts system.Accounts, loaded, want time.Time) Identity {
+		t.Helper()
+		tables, err := copyOf(accounts, loaded)
+		s.must(err)
+		reader := tables.Reader()
+		defer reader.Close()
+		ann := Find(reader, "ann", "%")
+		if since := HeldSince(reader, ann, sql.PrivilegeType_Select, "shop", "items"); since != base.TimestampOf(want) {
+			t.Errorf("the grant dates from %v, want %v", since, want)
+		}
+		if since := HeldSince(reader, ann, sql.PrivilegeType_ReplicationSlave, "shop", ""); since != Never {
+			t.Errorf("a privilege that is not held dates from %v", since)
+		}
+		return IdentityOf(ann)
+	}
+	identity := expect(s.stored, hour(1), hour(1))
+
+	changed, err := edited(s.stored, hour(2), func(*mysql_db.MySQLDb) error { return nil })
+	s.must(err)
+	expect(*changed, hour(3), hour(2))
+
+	upgraded, err := Redated(*changed, hour(4))
+	s.must(err)
+	if expect(*upgraded, hour(5), hour(4)) != identity {
+		t.Error("the account has a new identity, which would end its sessions")
+	}
+}
