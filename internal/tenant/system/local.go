@@ -21,6 +21,7 @@ import (
 //	'a' | piece uint32   a piece of Accounts.Data
 //	'c'                  ClusterSettings, as JSON
 //	'f' | folded name | 0 | turn uint64   Former, as JSON
+//	'g' | name           a global variable's value, as text
 //	'h'                  header, as JSON
 //	'n' | folded name    Database, as JSON
 //	'r' | Reader         empty
@@ -30,6 +31,7 @@ const (
 	accountsTag  = 'a'
 	clusterTag   = 'c'
 	formerTag    = 'f'
+	globalTag    = 'g'
 	headerTag    = 'h'
 	nameTag      = 'n'
 	readerTag    = 'r'
@@ -128,6 +130,9 @@ func (l Local) apply(ctx context.Context, change Change, permit txn.Permit) erro
 		if err := applyCluster(ctx, t, change.Cluster); err != nil {
 			return err
 		}
+		if err := change.Globals.apply(ctx, t); err != nil {
+			return err
+		}
 		if change.Accounts != nil {
 			h.Accounts++
 			if h.Accounts != change.Accounts.Version {
@@ -186,7 +191,7 @@ func readHeader(ctx context.Context, t *txn.Txn, access txn.Access) (header, err
 
 // Decode returns the state in a scan of the whole system database, which it closes.
 func Decode(it kv.Iterator) (*State, error) {
-	state := &State{Databases: map[string]Database{}, Settings: map[base.DatabaseID]Settings{}}
+	state := &State{Databases: map[string]Database{}, Settings: map[base.DatabaseID]Settings{}, Globals: map[string]string{}}
 	defer it.Close()
 	for it.Next() {
 		var err error
@@ -199,6 +204,8 @@ func Decode(it kv.Iterator) (*State, error) {
 			var f Former
 			err = json.Unmarshal(data, &f)
 			state.Formers = append(state.Formers, f)
+		case globalTag:
+			state.Globals[string(it.Key()[1:])] = string(data)
 		case headerTag:
 			var h header
 			err = json.Unmarshal(data, &h)

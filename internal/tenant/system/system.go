@@ -93,6 +93,7 @@ type State struct {
 	Formers    []Former                     `json:"formers"` // by Fold(name), then by Turn
 	Settings   map[base.DatabaseID]Settings `json:"settings"`
 	Cluster    ClusterSettings              `json:"cluster,omitzero"`
+	Globals    map[string]string            `json:"globals,omitempty"` // the variables that SET GLOBAL has set
 	Accounts   Accounts                     `json:"accounts"`
 	Finalised  version.Cluster              `json:"finalised,omitempty"` // read it with ClusterVersion: release 0.1.0 sends none
 	// Forgotten is the latest time for which a record has been dropped from Formers, or zero.
@@ -134,6 +135,7 @@ type Change struct {
 	Expect    map[base.DatabaseID]Settings `json:"expect"` // each must have just those settings
 	Configure map[base.DatabaseID]Settings `json:"configure"`
 	Cluster   *ClusterChange               `json:"cluster,omitempty"`
+	Globals   GlobalsChange                `json:"globals,omitempty"`
 	Accounts  *Accounts                    `json:"accounts"` // its Version must be the next one
 	Await     bool                         `json:"await"`    // see MustBeHeard
 	// Forgotten raises State.Forgotten.
@@ -151,7 +153,7 @@ type Change struct {
 
 // MustBeHeard reports whether Apply has to wait until no node will act on an earlier state.
 func (c Change) MustBeHeard() bool {
-	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes()
+	return c.Await || c.Accounts != nil || len(c.Unlink) > 0 || c.Finalise != 0 || c.Cluster.changes() || len(c.Globals) > 0
 }
 
 // ErrStale means that a condition of a Change did not hold, so nothing changed.
