@@ -49,6 +49,8 @@ type Relation struct {
 	View  *View
 	// Superseded says that it is from the past, and its name is now another table's, another query's or nothing's.
 	Superseded bool
+	// Past is nil unless it is from the past.
+	Past *plan.Past
 }
 
 // View is a stored query.
@@ -178,7 +180,7 @@ func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 	}
 	for _, source := range b.sources {
 		if source.read || !source.written {
-			b.need(sql.PrivilegeType_Select, source.database, source.table)
+			b.needs(plan.Privilege{Type: sql.PrivilegeType_Select, Database: source.database, Table: source.table, Past: source.moment})
 		}
 	}
 }
@@ -284,10 +286,10 @@ func (b *binder) need(privilege sql.PrivilegeType, database, table string) {
 	b.needs(plan.Privilege{Type: privilege, Database: database, Table: table})
 }
 
-// needSelect records that a table, or a database if that is empty, is read by a query in a namespace.
-func (b *binder) needSelect(in *namespace, database, table string) {
-	if !in.trusted || in.definer != (plan.Definer{}) { // release 0.1.0 recorded nobody to check
-		b.needs(plan.Privilege{Type: sql.PrivilegeType_Select, Database: database, Table: table, Definer: in.definer})
+// needIn records a privilege that a query in a namespace needs.
+func (b *binder) needIn(in *namespace, p plan.Privilege) {
+	if p.Definer = in.definer; !in.trusted || in.definer != (plan.Definer{}) { // release 0.1.0 recorded nobody to check
+		b.needs(p)
 	}
 }
 

@@ -174,8 +174,11 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 	}
 	b.stopIfKilled()
 	relation := must(b.catalog.Relation(b.ctx, name))
+	if relation.Past != nil {
+		relation.Past.ChosenByView = len(asOfFrom.views) > 0
+	}
 	if relation.Superseded { // a grant on the name was not meant for what had the name earlier
-		b.needSelect(asOfFrom, name.Database, "")
+		b.needIn(asOfFrom, plan.Privilege{Type: sql.PrivilegeType_Select, Database: name.Database, Past: relation.Past})
 	}
 	var found *source
 	if relation.View != nil {
@@ -184,9 +187,9 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 	} else {
 		found = b.scan(relation.Table, alias)
 	}
-	found.database, found.table, found.past = name.Database, name.Table, name.AsOf != nil
+	found.database, found.table, found.past, found.moment = name.Database, name.Table, name.AsOf != nil, relation.Past
 	if s.trusted {
-		b.needSelect(s.namespace, name.Database, name.Table)
+		b.needIn(s.namespace, plan.Privilege{Type: sql.PrivilegeType_Select, Database: name.Database, Table: name.Table, Past: relation.Past})
 		b.needToExplain(sql.PrivilegeType_Select, name)
 	} else {
 		b.sources = append(b.sources, found)
@@ -320,7 +323,7 @@ func (b *binder) values(s *scope, ast *sqlparser.ValuesStatement) relation {
 }
 
 // lock applies FOR UPDATE or FOR SHARE to a query's own tables and views, but not to its subqueries.
-func lock(clause *sqlparser.Lock, sources []*source) {
+func (b *binder) lock(in *namespace, clause *sqlparser.Lock, sources []*source) {
 	if clause == nil || clause.Type == "" {
 		return
 	}
@@ -342,6 +345,9 @@ func lock(clause *sqlparser.Lock, sources []*source) {
 	for _, s := range sources {
 		if s.table != "" && !s.past && (len(clause.Tables) == 0 || slices.ContainsFunc(clause.Tables, s.names)) {
 			lockScans(s.node, access)
+			if access.Mode == txn.Update {
+				b.needIn(in, plan.Privilege{Type: sql.PrivilegeType_Update, Database: s.database, Table: s.table, ToLock: true})
+			}
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (b *binder) setOp(s *scope, ast *sqlparser.SetOp) relation {
 		branches[i] = b.query(s, query)
 	}
 	if last := branches[len(branches)-1].from; last != nil { // which the parser has taken the clause from
-		lock(ast.Lock, last.visible.sources)
+		b.lock(s.namespace, ast.Lock, last.visible.sources)
 	}
 	return b.combine(kind, branches, distinct)
 }

@@ -34,9 +34,10 @@ type source struct {
 	scan    *plan.Scan // nil unless it is a table, or a view that is written
 	under   *source    // the table that a write to this view goes to, if there is one
 	node    plan.Node
-	past    bool // it is read AS OF a time
-	read    bool // a name has been resolved to one of its columns
-	written bool // it is a write's target, and so needs SELECT only if it is read
+	past    bool       // it is read AS OF a time
+	moment  *plan.Past // that time, unless the statement is only being described
+	read    bool       // a name has been resolved to one of its columns
+	written bool       // it is a write's target, and so needs SELECT only if it is read
 }
 
 // tables is what a FROM, or a part of one, makes visible.

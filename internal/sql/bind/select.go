@@ -63,7 +63,7 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 	q := outer.block
 	q.ast, q.straight = ast, ast.QueryOpts.StraightJoinHint
 	node, visible := b.from(outer, ast.From, tables{})
-	lock(ast.Lock, visible.sources)
+	b.lock(outer.namespace, ast.Lock, visible.sources)
 	s := outer.inner(visible)
 	node = b.where(s, node, ast.Where)
 	q.scope = s

@@ -21,6 +21,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 )
@@ -100,6 +101,19 @@ type Privilege struct {
 	Definer Definer
 	// OnlyExists asks only that the Definer has not been dropped. Even a view that reads no table needs that.
 	OnlyExists bool
+	// ToLock is for SELECT ... FOR UPDATE. DELETE or LOCK TABLES will do in place of its Type, UPDATE.
+	ToLock bool
+	// Past, unless it is nil, is the time that is read. The privilege must have been held by then.
+	Past *Past
+}
+
+// Past is a time at which a statement reads a database.
+type Past struct {
+	At base.Timestamp
+	// OtherNames are those that the database has lost since then.
+	OtherNames []string
+	// ChosenByView says that the AS OF is in a view, and not in the statement.
+	ChosenByView bool
 }
 
 // Definer is the account whose privileges a view or a trigger has. It is zero for those of release 0.1.0.

@@ -37,7 +37,7 @@ func TestTheProcedureOfAnOlderTriggerDoesNotRunAsRoot(t *testing.T) {
 	for definer, allowed := range map[string]bool{"dropped": false, "revoked": false, "narrow": false, "reader": true} {
 		c := NewChecker(tables, root, client)
 		c.EnterTrigger("shop", catalog.Account{User: definer, Host: "%"})
-		if err := c.ActAsTriggerDefiner(nil, "notes", "", func(name string) bool { return name == "original" }, []sql.PrivilegeType{sql.PrivilegeType_Trigger}); err != nil {
+		if err := c.ActAsTriggerDefiner(nil, "notes", "", func(name string) bool { return name == "original" }, nil); err != nil {
 			t.Fatal(err)
 		}
 		c.EnterProcedure("shop")
