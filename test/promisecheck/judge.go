@@ -463,18 +463,18 @@ func before(sorted []int64, t int64) int64 {
 }
 
 // excusable ends the names of the rules that -excuse-provisional excuses.
-const excusable = " (provisional, in a transaction that then failed)"
+const excusable = ", in a transaction that then failed)"
 
 func (h *history) reads(e *Entry) {
-	// One that had provisional reads or pipelining, and then failed, is judged under rules of its own. Only the first
-	// may be excused, since no session asks for pipelining: its database has that on.
+	// One that may write, and then failed, is judged under rules of its own if its session asked for provisional reads,
+	// or if the operator chose pipelining for its database and the session did not ask for durable reads.
 	suffix := ""
 	vouched := e.Outcome == committed || e.Outcome == rolledBack || e.Durable ||
 		slices.Contains([]string{"read: ", "read: START TRANSACTION READ ONLY", "read image", "read bulk", "read under a lock", "read: LOCK TABLES", "branch", "CALL"}, e.Kind)
 	if !vouched && e.Hasty {
-		suffix = excusable
+		suffix = " (provisional" + excusable
 	} else if !vouched && e.DB == "piped" {
-		suffix = " (pipelined, in a transaction that then failed)"
+		suffix = " (pipelined" + excusable
 	}
 	for _, r := range e.Reads {
 		h.counts["rows read"]++

@@ -37,7 +37,7 @@ var (
 	review     = flag.String("review", "", "only judge this record")
 	doctor     = flag.Bool("doctor", false, "with -review: falsify the record in several ways, and require the judge to notice each")
 	examples   = flag.Int("examples", 4, "how many cases of each broken rule to print")
-	excuse     = flag.Bool("excuse-provisional", false, "leave out of the exit status what a failed transaction read, if it asked for provisional reads")
+	excuse     = flag.Bool("excuse-provisional", false, "leave out of the exit status what a failed transaction read, if it asked for provisional reads or its database is pipelined")
 
 	the       *cluster
 	databases = []string{"main", "piped"}
