@@ -26,8 +26,7 @@ type draft struct {
 	options sqlparser.ParserOptions
 	nested  []*Statement // the definitions inside a routine
 
-	encodings     map[int]sqlparser.ColumnType // the character sets and collations of a procedure's parameters, by position
-	hasLateSyntax bool                         // see Statement.HasLateSyntax
+	encodings map[int]sqlparser.ColumnType // the character sets and collations of a procedure's parameters, by position
 }
 
 type shownToken struct {

@@ -16,7 +16,7 @@ type origin byte
 const (
 	ansiQuotes origin = 1 << iota
 	pipesAsConcat
-	forShare // release 0.1.0 sent it, with FOR UPDATE written for FOR SHARE
+	_ // release 0.1.0 used it
 	prepared
 	hasDatabase  // only in an encoded statement, where the name, after its length, then precedes the text
 	hasCollation // likewise, and its number then comes first, as a uint16
@@ -121,7 +121,7 @@ func DecodeWithin(data []byte, afford func(bytes int64) error) (*Statement, erro
 // Decode is DecodeWithin, but shares the trees of prepared statements.
 func (c *Cache) Decode(data []byte, afford func(bytes int64) error) (*Statement, error) {
 	return decode(data, afford, func(text string, from origin) (*Statement, error) {
-		cacheable := from&(prepared|forShare) == prepared
+		cacheable := from&prepared != 0
 		if cacheable && len(text) <= maxCachedBytes {
 			if s, _ := c.known.Get(cacheKey{text, from.options()}); s != nil {
 				return s, nil

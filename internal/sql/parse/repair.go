@@ -312,7 +312,6 @@ func (d *draft) repairVariableType(at int) bool {
 	if t.Collate != "" || t.BinaryCollate {
 		shown += " collate " + quote(cmp.Or(t.Collate, binaryStandIn))
 	}
-	d.hasLateSyntax = true
 	return d.replace(first, g.next-1, shown)
 }
 
@@ -336,7 +335,6 @@ func (d *draft) repairInto(at int) bool {
 		clause.WriteString(" " + s.text)
 	}
 	d.shown[last].after = clause.String() + d.shown[last].after // which may end a trigger's block
-	d.hasLateSyntax = true
 	return d.replace(into, at-1, "")
 }
 

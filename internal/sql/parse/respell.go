@@ -141,7 +141,6 @@ func (d *draft) respellWord(i int) error {
 		}
 	case t.Is("privileges") && before.Is("all") && next.Is("on") && d.tokens[0].Is("revoke"):
 		d.replace(i, i, "") // the parser has that optional word only in GRANT
-		d.hasLateSyntax = true
 	case t.Is("distinctrow"):
 		d.replace(i, i, "distinct")
 	case t.Is("high_priority", "sql_big_result", "sql_small_result", "sql_buffer_result"),

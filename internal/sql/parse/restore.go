@@ -17,7 +17,6 @@ import (
 type restorer struct {
 	*draft
 	statement *Statement
-	allShare  bool // every FOR UPDATE stands for FOR SHARE
 	locks     bool
 	err       error
 
@@ -177,7 +176,7 @@ func (r *restorer) restoreLock(lock *sqlparser.Lock) {
 	if standsIn {
 		lock.Tables = lock.Tables[1:]
 	}
-	if standsIn || r.allShare {
+	if standsIn {
 		lock.Type = strings.Replace(strings.Replace(lock.Type, sqlparser.ForUpdateStr, ForShare, 1), " of "+shareStandIn, "", 1)
 	}
 }

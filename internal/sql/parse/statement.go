@@ -51,10 +51,6 @@ type Statement struct {
 	Spatial bool // it names a spatial type
 	Hints   Hints
 
-	// HasLateSyntax marks ALTER USER USER(), REVOKE ALL PRIVILEGES ON, DECLARE ... BINARY and INTO just
-	// before a locking clause, which a build before version.LateSyntax cannot parse.
-	HasLateSyntax bool
-
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
 	Stars  map[*sqlparser.StarExpr]Extent
@@ -148,10 +144,8 @@ func detach(part string, wholeBytes int) string {
 func (s *Statement) complete(d *draft) error {
 	if kind := kindOf(s.AST); kind == Define || kind == Account {
 		s.Tokens, s.Stars = d.tokens, map[*sqlparser.StarExpr]Extent{}
-		s.HasLateSyntax = s.AltersOwnAccount()
 	}
-	s.HasLateSyntax = s.HasLateSyntax || d.hasLateSyntax
-	r := restorer{draft: d, statement: s, allShare: s.origin&forShare != 0}
+	r := restorer{draft: d, statement: s}
 	r.walk(reflect.ValueOf(&s.AST).Elem(), 0)
 	if r.locks {
 		s.Kind = Write

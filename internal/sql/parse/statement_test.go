@@ -32,10 +32,6 @@ func TestLocks(t *testing.T) {
 			t.Errorf("%s: got %+v of kind %v, want %q", text, lock, s.Kind, want)
 		}
 	}
-	s, err := Decode(append([]byte{byte(forShare)}, "select * from a for update"...))
-	if err != nil || s.AST.(*sqlparser.Select).Lock.Type != ForShare {
-		t.Errorf("FOR SHARE from release 0.1.0: %v, %v", s, err)
-	}
 }
 
 func TestBoundaries(t *testing.T) {
