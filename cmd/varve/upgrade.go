@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/varvedb/varve/internal/server/upgrade"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
@@ -29,14 +30,15 @@ func newUpgradeCommand() *cobra.Command {
 		Long: `Turn on the stored formats and features of the build that the nodes now run. Until then the store
 stays as the previous release wrote it, and any node can be rolled back. Afterwards none can.
 
-It first lists what would be affected: tables whose stored generated columns or expression indexes
-must be computed again, tables whose indexes on text are in an older format, and stored expressions
-that the new build does not accept. If there are any, it goes on only with --yes, and then rebuilds
-those tables one at a time. Each of the first kind refuses new rows, and reads of what it had computed,
-until its turn is over. Run it again to resume.
+It first lists what would be affected: tables with stored generated columns or indexes on expressions,
+tables whose indexes on text are in an older format, and stored expressions that the new build does
+not accept. If there are any, it goes on only with --yes. Then it checks or rebuilds those tables,
+one at a time, and they stay in use. Run it again to resume, and after a restore to an earlier time.
 
-It refuses while a node of an older build may be running, or a read-only mode covers a table of the
-first kind. See docs/upgrading.md.`,
+After "varve serve --migrate", a table whose values an older release computed refuses new rows,
+and reads of those values, until its turn is over.
+
+It refuses while a node of an older build may be running. See docs/upgrading.md.`,
 		Example: `  varve upgrade --dry-run
   varve upgrade`,
 		Args: cobra.NoArgs,
@@ -74,7 +76,7 @@ type upgradeReport struct {
 
 func (r upgradeReport) staleTables() (count int) {
 	for _, d := range r.Databases {
-		count += len(d.Stale) + len(d.Outdated)
+		count += len(d.Stale) + len(d.Outdated) + len(d.Unconfirmed)
 	}
 	return count
 }
@@ -106,10 +108,13 @@ func (r upgradeReport) String() string {
 	fmt.Fprintf(&text, "The store is at cluster version %d, and this node's build supports up to %d.\n", r.From, r.To)
 	list("Finalising turns on", r.Changes)
 	list("These nodes run an older build, and must be replaced first", r.OlderNodes)
-	var stale, outdated []string
+	var stale, outdated, unconfirmed []string
 	for _, d := range r.Databases {
 		for _, t := range d.Stale {
 			stale = append(stale, fmt.Sprintf("%s.%s, about %d rows: %s", d.Name, t.Name, t.Rows, strings.Join(t.Expressions, ", ")))
+		}
+		for _, t := range d.Unconfirmed {
+			unconfirmed = append(unconfirmed, fmt.Sprintf("%s.%s, about %d rows", d.Name, t.Name, t.Rows))
 		}
 		for _, t := range d.Outdated {
 			outdated = append(outdated, fmt.Sprintf("%s.%s, about %d rows", d.Name, t.Name, t.Rows))
@@ -118,6 +123,7 @@ func (r upgradeReport) String() string {
 	list("These tables store the results of expressions, and must be rebuilt", stale)
 	list("Read-only modes keep some of those from being rebuilt, so first run", r.waysPastReadOnly())
 	list("These tables have indexes on text in an older format, and stay in use while they are rebuilt", outdated)
+	list("These tables store the results of expressions, and stay in use while those are checked, and corrected if need be", unconfirmed)
 	list("These stored expressions are not accepted", r.Refused)
 	if !r.affectsAnything() {
 		text.WriteString("No table or stored expression is affected.")
@@ -203,12 +209,11 @@ func (o adminOptions) rebuild(ctx context.Context, progress io.Writer) error {
 				failed = append(failed, fmt.Errorf("altering %s: %v", d.Name, err))
 			}
 		}
-		for _, t := range slices.Concat(d.Stale, d.Outdated) {
-			fmt.Fprintf(progress, "rebuilding %s.%s\n", d.Name, t.Name)
-			if _, err := conn.ExecContext(ctx, t.Rebuild); isUnknownDatabase(err) {
+		for _, t := range slices.Concat(d.Stale, d.Outdated, d.Unconfirmed) {
+			if err := bringUpToDate(ctx, conn, d.Name, t, progress); isUnknownDatabase(err) {
 				return err
 			} else if err != nil {
-				failed = append(failed, fmt.Errorf("rebuilding %s.%s: %v%s%s", d.Name, t.Name, err, listCollisions(ctx, conn, t, err), wayPastConstraint(t, err)))
+				failed = append(failed, fmt.Errorf("rebuilding %s.%s: %v%s", d.Name, t.Name, err, waysToMend(ctx, conn, t, err)))
 			}
 		}
 		return ctx.Err()
@@ -216,24 +221,45 @@ func (o adminOptions) rebuild(ctx context.Context, progress io.Writer) error {
 	return errors.Join(append(failed, err)...)
 }
 
-// wayPastConstraint returns a line that says how to rebuild a table all the same, if its new values break a constraint.
-func wayPastConstraint(t storage.StaleTable, failure error) string {
-	const noParent, checkFailed = 1452, 3819
-	switch answer, ok := errors.AsType[*mysql.MySQLError](failure); {
-	case ok && answer.Number == noParent:
+// bringUpToDate rebuilds a table, unless its values can be confirmed as they are.
+func bringUpToDate(ctx context.Context, conn *sql.Conn, database string, t storage.StaleTable, progress io.Writer) error {
+	if t.Confirm != "" {
+		fmt.Fprintf(progress, "checking the computed values of %s.%s\n", database, t.Name)
+		_, err := conn.ExecContext(ctx, t.Confirm)
+		if answer, ok := errors.AsType[*mysql.MySQLError](err); !ok || int(answer.Number) != sqlerr.Unsupported.Number {
+			return err
+		}
+	}
+	fmt.Fprintf(progress, "rebuilding %s.%s\n", database, t.Name)
+	_, err := conn.ExecContext(ctx, t.Rebuild)
+	return err
+}
+
+// waysToMend returns lines that say how to get past the failure of a rebuild.
+func waysToMend(ctx context.Context, conn *sql.Conn, t storage.StaleTable, failure error) string {
+	const duplicateEntry, outOfRange, tooLong, noParent, checkFailed, keyTooLong = 1062, 1264, 1406, 1452, 3819, 50005
+	answer, ok := errors.AsType[*mysql.MySQLError](failure)
+	if !ok {
+		return ""
+	}
+	switch answer.Number {
+	case duplicateEntry:
+		return listCollisions(ctx, conn, t) + "\n  change or delete all but one of the equal rows, picking them by a column that is not generated, or with = BINARY; " +
+			"if they have children, change those yourself, with foreign_key_checks off"
+	case outOfRange, tooLong:
+		return "\n  widen the column, or UPDATE or DELETE the row, picking it by a column that is not generated"
+	case noParent:
 		return "\n  to rebuild it all the same, and mend the rows afterwards: SET foreign_key_checks = 0; " + t.Rebuild
-	case ok && answer.Number == checkFailed:
-		return "\n  to rebuild it all the same, and mend the rows afterwards, alter the table with ALTER CHECK ... NOT ENFORCED"
+	case checkFailed:
+		return "\n  to rebuild it all the same, and mend the rows afterwards, alter the table with ALTER CHECK ... NOT ENFORCED, and then FORCE"
+	case keyTooLong:
+		return "\n  shorten the value, or index a prefix of it"
 	}
 	return ""
 }
 
-// listCollisions returns a line for each group of equal values, if it is for duplicates that a rebuild has failed.
-func listCollisions(ctx context.Context, conn *sql.Conn, t storage.StaleTable, failure error) string {
-	const duplicateEntry = 1062
-	if answer, ok := errors.AsType[*mysql.MySQLError](failure); !ok || answer.Number != duplicateEntry {
-		return ""
-	}
+// listCollisions returns a line for each group of equal values.
+func listCollisions(ctx context.Context, conn *sql.Conn, t storage.StaleTable) string {
 	var text strings.Builder
 	for _, c := range t.Collisions {
 		rows, err := conn.QueryContext(ctx, c.Query)

@@ -191,7 +191,7 @@ var features = [end]Feature{
 
 	StoreContests: {Release: "0.2.0", Summary: "refusal of a node whose store is a copy of the cluster's (already in force)"},
 
-	Release030: {Release: "0.3.0", Summary: "the formats and messages of release 0.3.0"},
+	Release030: {Release: "0.3.0", Summary: "the formats and messages of release 0.3.0", ChangesExpressions: true},
 }
 
 const (

@@ -161,9 +161,7 @@ func (e *edit) addSelected(result plan.Result) {
 func (e *edit) checkColumns() {
 	t, visible, stored, auto := e.To, 0, 0, 0
 	for _, c := range t.Columns {
-		if c.Hidden {
-			requireUpgrade(e.db, "an INVISIBLE column")
-		} else if !c.ForIndex {
+		if !c.Hidden && !c.ForIndex {
 			visible++
 		}
 		if !c.ForIndex {

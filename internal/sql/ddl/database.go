@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -26,9 +25,7 @@ func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 		if given.namesCollation() {
 			check(d.SetCollation(r.ctx, collation))
 		}
-		if d.Manager().DB().Active(version.OwnPlanner) { // or else release 0.1.0 may yet have to parse the result
-			check(d.Unqualify(r.ctx, must(r.host.Sources(r.ctx))))
-		}
+		check(d.Unqualify(r.ctx, must(r.host.Sources(r.ctx))))
 		return
 	}
 	if ast.Name != "" { // or else the host refuses it

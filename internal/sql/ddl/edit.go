@@ -9,7 +9,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -100,7 +99,7 @@ func (e *edit) setOptions(given options) {
 		}
 	}
 	e.To.Options = mergeOptions(e.To.Options, given)
-	e.Rebuild, e.Allow = given.has("force"), limitOf(given.word("algorithm"), given.word("lock"))
+	e.Rebuild, e.Validate, e.Allow = given.has("force"), given.has("validation"), limitOf(given.word("algorithm"), given.word("lock"))
 }
 
 func mergeOptions(old string, given options) string {
@@ -241,9 +240,4 @@ func nextNumbered(stem string, taken []string) string {
 		}
 	}
 	return numbered(stem, highest+1)
-}
-
-// requireUpgrade refuses what release 0.1.0 would misread, for as long as the cluster may go back to it.
-func requireUpgrade(d *storage.Database, what string) {
-	check(d.Manager().DB().ClusterVersion().Require(version.OwnPlanner, what))
 }

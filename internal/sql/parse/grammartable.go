@@ -281,7 +281,9 @@ func (g *grammar) conversion() {
 
 func (g *grammar) alterOptions() {
 	switch {
-	case g.takeOne("disable keys", "enable keys", "with validation", "without validation") != "", g.valueOption("algorithm", "lock"):
+	case g.takeOne("with validation") != "":
+		g.add(&OptionClause{Name: "validation"})
+	case g.takeOne("disable keys", "enable keys", "without validation") != "", g.valueOption("algorithm", "lock"):
 	case g.take("order by"): // rows are in the order of their primary key, as in InnoDB
 		g.list(func() {
 			g.name()

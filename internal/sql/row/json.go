@@ -76,8 +76,8 @@ func textOf(stored []byte) []byte {
 	return text
 }
 
-// WithoutTypes returns a value as it would be read back if documents were stored as plain text, as they are
-// before version.TypedJSON. Until then a zero has no sign either, as an earlier build would drop that from
+// WithoutTypes returns a value as it would be read back if documents were stored as plain text, as they were
+// in release 0.1.0. Then a zero has no sign either, as that release would drop it from
 // the entry of an index. It returns false if that is the value itself.
 func WithoutTypes(ctx context.Context, v any) (_ any, changed bool, err error) {
 	doc, ok := v.(types.JSONDocument)

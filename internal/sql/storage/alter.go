@@ -27,6 +27,7 @@ type Alteration struct {
 	Changed map[row.ColumnID]bool
 
 	Rebuild       bool   // every row is to be stored anew in any case
+	Validate      bool   // the computed values are to be confirmed, if they have not been: see confirm.go
 	NextAutoValue uint64 // 0 to leave the counter alone
 
 	// Allow, unless it is nil, may refuse the work before any of it is done.
@@ -63,7 +64,7 @@ type change struct {
 	tx   *txn.Txn
 	from *layout
 
-	checks, rewrites, converts bool // what must be done to every row
+	checks, confirms, rewrites, converts bool // what must be done to every row
 
 	// refreshes says that the table is stale, so its computed values may change although no expression has.
 	// So do those of a virtual column that loses its index, though no row is rewritten.
@@ -98,7 +99,8 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 	if err := t.checkStaysComputed(ctx, a.To); err != nil {
 		return err
 	}
-	if t.isStale() && checksForeignKeys(ctx) { // even if it is to keep no computed value, as another's rebuild may have left a key to it
+	c.stamp()
+	if c.refreshes && checksForeignKeys(ctx) { // even if it is to keep no computed value, as another's rebuild may have left a key to it
 		if c.doubtful, err = t.keysOnComputedValues(ctx); err != nil {
 			return err
 		}
@@ -117,9 +119,6 @@ func (t *Table) Alter(ctx *sql.Context, a Alteration) error {
 		return err
 	}
 	c.reportCopied(b)
-	if err := b.dropWitnesses(ctx); err != nil {
-		return err
-	}
 	if err := t.db.replaceTable(ctx, t.Table, a.To); err != nil {
 		return err
 	}
@@ -201,19 +200,20 @@ func (c *change) compareColumns(ctx *sql.Context) error {
 	}
 	c.checks = c.checks || c.Regenerates
 	c.rewrites = c.rewrites || c.converts || keepsAny(c.To) && c.Regenerates
-	c.stamp()
+	c.rewrites = c.rewrites || !c.from.def.Indexes[0].SameKeys(&c.To.Indexes[0])
 	return nil
 }
 
-// stamp gives the table the expression version of its computed values, and has them all computed again if
-// that changes. It reads the cluster version once, since an upgrade may be finalised at any moment.
+// stamp gives the table the expression version of its computed values, and has them all computed again, or
+// confirmed, if that changes. It reads the cluster version once, since an upgrade may be finalised at any moment.
 func (c *change) stamp() {
-	old := c.from.def
-	expressions := max(c.db.expressionVersion(), min(old.Semantics, latestExpressions))
-	c.To.Semantics = stampFor(c.To, expressions)
-	leavesPrevious := (c.To.Semantics < plannerExpressions) != (old.Semantics < plannerExpressions)
-	c.refreshes = c.from.isStale(expressions)
-	if keepsAny(c.To) && (c.refreshes || keepsAny(old) && leavesPrevious) {
+	finalised := c.db.isFinalised() || c.from.def.Semantics == latestExpressions // another node may have heard first
+	unconfirmed := finalised && c.from.isUnconfirmed()
+	c.refreshes = c.from.isStale() || unconfirmed && c.rewrites
+	c.confirms = unconfirmed && c.Validate && !c.rewrites
+	c.To.Semantics = stampFor(c.To, finalised && (!unconfirmed || c.refreshes || c.confirms))
+	c.checks = c.checks || c.confirms
+	if keepsAny(c.To) && c.refreshes {
 		c.rewrites, c.keepsWeights = true, !c.rewrites && c.from.collisions() != nil
 	}
 }
@@ -232,9 +232,6 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 		_, err := to.initialize(&expr.Env{Ctx: ctx}, r, ordinal, 1)
 		if err == nil {
 			r, err = to.conform(ctx, r)
-		}
-		if err == nil {
-			r, err = c.db.inActiveFormat(ctx, r)
 		}
 		if err != nil {
 			return err
@@ -256,10 +253,9 @@ func variesByRow(e expr.Expr) bool {
 // compareIndexes takes its ID from each index that has to be built.
 func (c *change) compareIndexes() {
 	had := c.from.def.Indexes
-	c.rewrites = c.rewrites || !had[0].SameKeys(&c.To.Indexes[0])
 	for i := range c.To.Indexes {
 		ix := &c.To.Indexes[i]
-		if c.rewrites || !slices.ContainsFunc(had, func(old catalog.Index) bool { return old.ID == ix.ID && old.SameKeys(ix) }) {
+		if c.rewrites || c.confirms && isOnVirtual(c.To, *ix) || !slices.ContainsFunc(had, func(old catalog.Index) bool { return old.ID == ix.ID && old.SameKeys(ix) }) {
 			ix.ID = 0
 		}
 	}
@@ -277,7 +273,7 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	} else {
 		c.db.chooseWeights(c.To)
 	}
-	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates, witnesses: addWitnesses(c.To, c.from.def)}
+	b = &build{db: c.db, from: c.from, checksRows: c.NewChecks || c.Regenerates}
 	if b.to, err = c.db.checkTable(ctx, c.To); err != nil {
 		return nil, err
 	}
@@ -287,10 +283,16 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 			return nil, err
 		}
 	}
-	if !b.checksRows && c.refreshes && slices.ContainsFunc(b.to.bound.Load().violations, b.to.readsGenerated) {
+	if c.confirms {
+		if b.confirmer, err = newConfirmer(c.from); err != nil {
+			return nil, err
+		}
+	}
+	recomputes := c.refreshes || c.confirms
+	if !b.checksRows && recomputes && slices.ContainsFunc(b.to.bound.Load().violations, b.to.readsGenerated) {
 		b.checksRows, b.onlyComputed, c.checks = true, true, true
 	}
-	if c.refreshes && slices.ContainsFunc(c.To.Columns, func(c catalog.Column) bool { return c.Virtual && !c.Nullable }) {
+	if recomputes && slices.ContainsFunc(c.To.Columns, func(c catalog.Column) bool { return c.Virtual && !c.Nullable }) {
 		c.checks = true
 	}
 	return b, nil

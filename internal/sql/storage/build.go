@@ -13,7 +13,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -30,12 +29,13 @@ type build struct {
 	from, to *layout
 	reshaper *reshaper // nil unless it is a rewrite
 
+	confirmer *reshaper // nil unless it confirms the stored generated values
+
 	checksRows bool // against every CHECK
 
 	// onlyComputed narrows checksRows to the checks that read a generated column, and lets them warn: see reshaper.computesAnew.
 	onlyComputed bool
 	targets      []*index // of to
-	witnesses    int      // how many of the last indexes of to are there only to find duplicates: see addWitnesses
 
 	rows int // how many the table had when the work began
 }
@@ -126,7 +126,7 @@ func (b *build) chooseMethod(ctx context.Context) (inline, sorted bool, _ error)
 		return inline, false, err
 	}
 	rows, size, err = view.Estimate(ctx, span)
-	return false, (rows >= t.sortedRows || size >= t.sortedBytes) && b.db.m.DB().Active(version.LongJobs), err
+	return false, rows >= t.sortedRows || size >= t.sortedBytes, err
 }
 
 func (b *build) kind() string {
@@ -141,7 +141,7 @@ func (b *build) kind() string {
 
 // settings returns all of the session that the build's result depends on.
 func (b *build) settings(ctx *sql.Context) any {
-	if b.reshaper == nil && !b.evaluatesChecks() {
+	if b.reshaper == nil && b.confirmer == nil && !b.evaluatesChecks() {
 		return nil
 	} else if b.reshaper != nil && b.reshaper.mayKeepValues() {
 		return []any{conversionSettingsOf(ctx), "corrected for local values"}

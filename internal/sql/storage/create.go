@@ -30,7 +30,7 @@ func (d *Database) CreateTable(ctx *sql.Context, t *catalog.Table, nextAutoValue
 	if err != nil {
 		return err
 	}
-	t.Semantics = stampFor(t, d.expressionVersion())
+	t.Semantics = stampFor(t, d.isFinalised())
 	d.chooseWeights(t)
 	if _, err := d.allocateIndexes(ctx, tx, t); err != nil {
 		return err

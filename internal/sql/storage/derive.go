@@ -36,6 +36,9 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 		if err == nil {
 			err = b.admitUnchanged(d, stored.Value, r)
 		}
+		if err == nil && b.confirmer != nil {
+			err = b.confirmer.confirm(d.asWriter, stored.Value, rowNumber, d.blobs)
+		}
 		if err != nil {
 			return err
 		}
@@ -44,9 +47,6 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 	r, err := b.reshaper.reshape(d.ctx, stored.Value, rowNumber, d.blobs)
 	if err == nil {
 		err = b.admit(d.ctx, r)
-	}
-	if err == nil {
-		r, err = b.db.inActiveFormat(d.ctx, r)
 	}
 	if err != nil {
 		return err

@@ -20,8 +20,6 @@ func LimitEarlyChunks(bytes int64) (undo func()) {
 	return func() { defaultTuning = saved }
 }
 
-var IsPortable = isPortable
-
 // LimitJobOutput sets after how many bytes of entries a batch is cut short, in the databases that are opened until it is undone.
 func LimitJobOutput(bytes int64) (undo func()) {
 	saved := defaultTuning

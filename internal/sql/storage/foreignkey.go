@@ -110,7 +110,7 @@ func (w *tableWriter) resolve(ref *reference, toParent bool) error {
 	}
 	if ref.theirs != nil {
 		ref.other = other
-		searched, err := other.maintainedLayout()
+		searched, err := other.layout.withoutForeignIndexes()
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -57,20 +56,17 @@ type tableImport struct {
 }
 
 func (t *Table) openImport(ctx *sql.Context, name string) (*tableImport, error) {
-	if err := t.db.m.DB().ClusterVersion().Require(version.LongJobs, "An import"); err != nil {
-		return nil, err
-	}
 	tx, err := t.open(ctx, tablelock.Write)
 	if err != nil {
 		return nil, err
 	}
 	def := t.Description()
-	def.Semantics = stampFor(def, t.db.expressionVersion())
+	def.Semantics = stampFor(def, def.Semantics == latestExpressions)
 	for i := range def.Indexes {
 		def.Indexes[i].ID = 0
 	}
 	t.db.chooseWeights(def)
-	im := &tableImport{build: build{db: t.db, from: t.layout, witnesses: addWitnesses(def, nil)}, tx: tx}
+	im := &tableImport{build: build{db: t.db, from: t.layout}, tx: tx}
 	if im.to, err = t.db.checkTable(ctx, def); err != nil {
 		return nil, err
 	}
@@ -282,9 +278,6 @@ func (im *tableImport) swapIn(ctx *sql.Context, id catalog.ID, tally job.Tally) 
 		}
 	}
 	if err := finishJob(ctx, im.tx, id); err != nil {
-		return err
-	}
-	if err := im.dropWitnesses(ctx); err != nil {
 		return err
 	}
 	if err := im.db.replaceTable(ctx, im.from.def, def); err != nil {

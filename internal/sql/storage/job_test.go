@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/session"
-	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -397,21 +395,6 @@ func TestWritersDoNotWaitWhileARewriteWaitsItsTurn(t *testing.T) {
 		}
 		f.expectNoJob()
 	})
-}
-
-func TestARewriteKeepsToTheActiveFormat(t *testing.T) {
-	for _, rows := range []int{1, 1100} {
-		env := dbtest.NewEnv(t, simstore.NewMemory())
-		env.Version = new(version.Gate)
-		env.Version.Raise(version.TypedJSON - 1)
-		f := &fixture{client: &client{t: t}}
-		f.engine, _ = sqltest.NewEngineIn(t, env)
-		f.client = f.connect()
-		f.exec("create database d", "create table t (id int primary key, d date)")
-		f.load("t", rows, func(i int) string { return fmt.Sprint(i, ", '2020-01-01'") })
-		f.exec("alter table t add j json as (json_array(d)) stored", "insert into t (id, d) values (0, '2020-01-01')")
-		f.expect("select distinct json_type(j->'$[0]') from t", "STRING")
-	}
 }
 
 // The job reads rows that were written after its description of the table was replaced.

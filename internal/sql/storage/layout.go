@@ -33,7 +33,6 @@ type layout struct {
 	byRank                           []*index // the secondaries, in the order in which a write looks for a duplicate
 	guardKey                         []byte
 	bounds                           map[int]bounds // by column, for those that have any
-	shared                           bool           // with the previous release: see portable.go
 	hasTimestamp                     bool
 	generatedColumns, virtualColumns []int
 	auto                             int // the ordinal of the AUTO_INCREMENT column, or -1
@@ -48,7 +47,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 	if len(def.Indexes) == 0 {
 		return nil, errors.New("table has no index to hold its rows")
 	}
-	l = &layout{def: def, database: database, auto: def.AutoColumn(), shared: isShared(def), guardKey: def.Indexes[0].ID.GuardKey()}
+	l = &layout{def: def, database: database, auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
 	if l.collation, err = catalog.ParseCollation(def.Collation); err != nil {
 		return nil, err
 	}

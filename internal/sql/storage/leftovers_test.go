@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/page"
@@ -313,30 +312,6 @@ func TestStrippingWaitsWhileAReadOnlyModeIsSet(t *testing.T) {
 			f.expectStripped("row ")
 		})
 	}
-}
-
-func TestStrippingWaitsForTheUpgradeToBeFinalised(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, gate := newFixtureAt(t, version.StrippedRows-1)
-		f.exec("create table p (id int primary key, s text)", "insert into p values (1, 'hush')", "alter table p drop s",
-			"create table rewritten (id int primary key, s text)", "alter table rewritten drop s, force")
-		time.Sleep(2 * time.Minute)
-		if rows, _ := f.rowsWith("hush"); rows != 1 {
-			t.Error("the row has been stripped")
-		}
-		state, err := f.db().Latest()
-		f.must(err)
-		defer state.Close()
-		progress := state.Scan(t.Context(), kv.Prefix([]byte("x")), kv.Ascending)
-		defer progress.Close()
-		if progress.Next() {
-			t.Errorf("the key %q has been stored", progress.Key())
-		}
-		gate.Raise(version.StrippedRows)
-		f.must(f.database().Clean())
-		time.Sleep(time.Second)
-		f.expectStripped("hush")
-	})
 }
 
 func TestAUserVariableThatATriggerSetsOutlivesItsBlob(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 // An index is loose if it was made under an older rule, by which equal values may have different keys.
 // An unpadded index holds 'a' and 'a ' apart, and an outdated one 'ß' and 'ss'. A loose index keeps its keys,
 // and is read like an index of prefixes: more widely than is wanted, in no useful order, checking each row.
-// Until an upgrade is finalised, new indexes are outdated too, so that the previous release can use them.
 
 func hasPartOf(t *catalog.Table, ix *catalog.Index, wanted func(sql.Type) bool) bool {
 	return slices.ContainsFunc(ix.Parts, func(p catalog.Part) bool {
@@ -32,7 +31,8 @@ func hasPartOf(t *catalog.Table, ix *catalog.Index, wanted func(sql.Type) bool) 
 func choosePadding(t *catalog.Table, ix *catalog.Index) { ix.Padded = hasPartOf(t, ix, sortkey.Pads) }
 
 // chooseWeights is for the indexes that are about to be built. It must come before a job is described,
-// so that one which was begun before an upgrade was finalised is not resumed with other keys.
+// so that one which an older build began is not resumed with other keys. Only tests run at the cluster
+// versions that choose an older format, which is how they come by such indexes.
 func (d *Database) chooseWeights(t *catalog.Table) {
 	counts := d.m != nil && d.m.DB().Active(version.CountedPrefixes) // first, as it implies the other
 	active := d.m != nil && d.m.DB().Active(version.WholeStrings)
@@ -50,33 +50,6 @@ func keepWeights(t *catalog.Table) {
 		ix := &t.Indexes[i]
 		ix.Counted, ix.Twin = ix.Counted && needsTwin(t, ix), 0
 	}
-}
-
-// addWitnesses is for a description whose indexes are about to be built. A build finds duplicates by their keys, which
-// an outdated index does not make equal. So each such unique one gets a copy with the current keys, for the length of
-// the build. An index of old, which may be nil, gets none for being built again: it may hold equal values already.
-func addWitnesses(t, old *catalog.Table) (added int) {
-	for _, ix := range t.Indexes {
-		existed := old != nil && slices.ContainsFunc(old.Indexes, func(was catalog.Index) bool {
-			return was.SameKeys(&ix) && !slices.ContainsFunc(ix.Parts, func(p catalog.Part) bool {
-				return old.Columns[old.ColumnWithID(p.Column)].Type.Collation != t.Columns[t.ColumnWithID(p.Column)].Type.Collation
-			})
-		})
-		if ix.ID == 0 && ix.Unique && !ix.WholeStrings && !existed && hasPartOf(t, &ix, sortkey.HasWholeStringKeys) {
-			ix.WholeStrings, ix.Counted = true, needsTwin(t, &ix)
-			t.Indexes, added = append(t.Indexes, ix), added+1
-		}
-	}
-	return added
-}
-
-// dropWitnesses comes between a build and the storing of its description.
-func (b *build) dropWitnesses(ctx *sql.Context) error {
-	t := b.to.def
-	kept := len(t.Indexes) - b.witnesses
-	witnesses := &catalog.Table{Indexes: t.Indexes[kept:]}
-	t.Indexes = t.Indexes[:kept]
-	return b.db.discard(ctx, witnesses, &catalog.Table{})
 }
 
 func (l *layout) isOutdated() bool {

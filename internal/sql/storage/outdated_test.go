@@ -18,7 +18,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // newFixtureAt returns a fixture at a cluster version, which the gate can raise.
@@ -145,10 +144,7 @@ func TestOutdatedIndexesKeepTheirDuplicatesUntilRebuilt(t *testing.T) {
 	if got := f.verify().Outdated; !slices.Equal(got, []string{"c", "t"}) {
 		t.Errorf("a check names %v", got)
 	}
-	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: f.db().ID()})
-	f.must(err)
-	survey, err := outline.Survey(version.Latest.Expressions())
-	f.must(err)
+	survey := f.survey()
 	if len(survey.Outdated) != 2 {
 		t.Fatalf("a survey lists %v", survey.Outdated)
 	}
@@ -302,33 +298,6 @@ func TestALongListIsFoundInAnOutdatedIndexWithLittleMemory(t *testing.T) {
 	}
 }
 
-func TestAnOutdatedIndexIsNotBuiltOnEqualValues(t *testing.T) {
-	for _, rows := range []int{2, 1100} { // the second takes a job
-		f, _ := newFixtureAt(t, version.WholeStrings-1)
-		f.exec("create table t (s varchar(20), b varchar(20) collate utf8mb4_bin unique)", "insert into t values ('ß', 'ß'), ('ss', 'ss')")
-		f.load("t", rows, func(i int) string { return fmt.Sprintf("%d, %[1]d", i) })
-		changes := []string{"alter table t add unique (s)", "alter table t add primary key (s)", "alter table t modify b varchar(20) collate utf8mb4_0900_ai_ci"}
-		for _, change := range changes {
-			f.expect(change, "error 1062")
-		}
-		f.exec("delete from t where b = 'ss'")
-		f.exec(changes...)
-		f.expect("select count(*) from information_schema.statistics where table_name = 't'", "3")
-		f.verify()
-	}
-}
-
-func TestAnImportIntoAnOutdatedIndexRefusesEqualValues(t *testing.T) {
-	for second, want := range map[string]string{"ss": "error 1062", "s": "ok 2"} {
-		f, _ := newFixtureAt(t, version.WholeStrings-1)
-		f.exec("create table t (s varchar(20) primary key)", "alter table t start import 'a'",
-			"set varve_import_chunk = 0", "insert into t values ('ß'), ('"+second+"')", "set varve_import_chunk = -1")
-		f.expect("alter table t finish import 'a' after 1 chunks", want)
-		f.expect("select count(*) from information_schema.statistics where table_name = 't'", "1")
-		f.verify()
-	}
-}
-
 // A stale table refuses some writes, so its equal values must not keep it stale.
 func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
 	f, gate := newFixtureAt(t, version.WholeStrings-1)
@@ -338,10 +307,7 @@ func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
 	f.exec("drop table other")
 	f.redescribe("t", func(t *catalog.Table) { t.Semantics = version.OwnPlanner.Expressions() })
 	gate.Raise(version.Latest)
-	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: f.db().ID()})
-	f.must(err)
-	survey, err := outline.Survey(version.Latest.Expressions())
-	f.must(err)
+	survey := f.survey()
 	f.expect("insert into t (k, n) values ('y', 3)", "error 1235")
 	f.exec(survey.Stale[0].Rebuild)
 	if len(survey.Outdated) != 1 {

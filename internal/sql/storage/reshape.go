@@ -35,7 +35,6 @@ type reshaper struct {
 }
 
 func newReshaper(from, to *layout, lastAuto uint64) *reshaper {
-	from = from.unshared() // its computed values will not be kept
 	s := &reshaper{from: from, to: to, numbers: to.auto >= 0 && to.def.Counter.ID == 0, lastAuto: lastAuto}
 	for i := range from.def.Columns {
 		s.paddings = append(s.paddings, paddingOf(&from.def.Columns[i], from.schema[i].Type))

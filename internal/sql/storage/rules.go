@@ -28,8 +28,6 @@ type rules struct {
 
 	constrained txn.Parts // the columns of checks, of foreign keys, and of unique keys other than the primary one
 
-	sharedMembers map[int][]expr.Expr // see bindSharedMembers
-
 	rederived map[expr.Expr]version.Cluster // the latest version that changed its collations, if any did
 
 	parenthesised map[int]expr.Expr // by ordinal: the defaults in parentheses, before a constant is given its column's type
@@ -85,9 +83,6 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 			condition, failure = violation(condition)
 		}
 		bound.violations = append(bound.violations, condition)
-	}
-	if failure == nil {
-		bound.sharedMembers, failure = l.bindSharedMembers(neutral)
 	}
 	if failure != nil {
 		return nil, failure
@@ -257,9 +252,6 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 		// A stale table is read as it was, so that an index which is now refused can be dropped.
 		env.ForIndex = bound.forIndex[i] && !(bound.correctedAt > 0 && l.def.Semantics < correctedExpressions)
 		env.InUTC = env.ForIndex && (forKeys || !bound.isUnkeyed(i))
-		if err := l.checkSharedMembers(env, bound.sharedMembers[i]); err != nil {
-			return nil, err
-		}
 		v, err := bound.generated[i].Eval(env)
 		if err != nil {
 			return nil, err

@@ -17,24 +17,12 @@ import (
 )
 
 // A stored generated column, or an index on a virtual one, keeps the answers of the release
-// that computed them. If this release's may differ the table is stale: nothing that was
-// computed is read, and no row is added, until an ALTER TABLE has computed it all again.
-// That fails if a row cannot be computed, so once there is no way back to the other release
-// rows can be changed or deleted. The past cannot be rebuilt, and is read as it was stored.
+// that computed them, and the table is stamped with that release's expression version. If a release before 0.2.0 gave
+// other answers the table is stale: nothing that was computed is read, and no row is added, until an ALTER TABLE
+// has computed it all again. That fails if a row cannot be computed, so rows can be changed or deleted meanwhile.
+// The past cannot be rebuilt, and is read as it was stored.
 //
-// Until an upgrade is finalised, a table whose expressions are portable has the previous release's
-// stamp, and both releases serve it. Any other table is served only by the release that built it.
-//
-// The expression versions after version.OwnPlanner changed so few answers that only the tables which
-// one may affect are given its stamp. All others keep an earlier stamp, and need no rebuilding.
-
-// expressionVersion returns the stamp for values that are computed in d now.
-func (d *Database) expressionVersion() int {
-	if d.m == nil { // a stand-in, which has no rows
-		return version.Oldest.Expressions()
-	}
-	return d.m.DB().ClusterVersion().Expressions()
-}
+// neededStamp tells the stale tables by their expressions. No later change of answers is to be found so: see confirm.go.
 
 // keeps reports whether the values of a column are computed and then stored.
 func keeps(t *catalog.Table, c catalog.Column) bool {
@@ -45,13 +33,14 @@ func keepsAny(t *catalog.Table) bool {
 	return slices.ContainsFunc(t.Columns, func(c catalog.Column) bool { return keeps(t, c) })
 }
 
-// stampFor returns the stamp of a table whose computed values this release makes at an expression version.
-func stampFor(t *catalog.Table, expressions int) int {
+// stampFor returns the stamp of a table whose computed values are all made by this build.
+// The previous release refuses a table whose stamp it does not know, so that waits until the upgrade is finalised.
+func stampFor(t *catalog.Table, finalised bool) int {
 	switch {
 	case !keepsAny(t):
 		return 0
-	case expressions < plannerExpressions && isPortable(t):
-		return expressions
+	case finalised:
+		return latestExpressions
 	}
 	if l, err := newLayout("", t); err == nil { // or else the description is about to be refused
 		return l.neededStamp()
@@ -59,7 +48,10 @@ func stampFor(t *catalog.Table, expressions int) int {
 	return plannerExpressions
 }
 
-// neededStamp returns the earliest expression version that computes what a table keeps as this build does.
+// isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
+func (d *Database) isFinalised() bool { return d.m != nil && d.m.DB().Active(version.Release030) }
+
+// neededStamp returns the earliest expression version at which a table is not stale.
 func (l *layout) neededStamp() int {
 	bound := l.bound.Load()
 	if bound == nil {
@@ -71,25 +63,12 @@ func (l *layout) neededStamp() int {
 	return max(plannerExpressions, bound.correctedAt)
 }
 
-// isStale reports whether the table is stale now.
-func (t *Table) isStale() bool { return t.layout.isStale(t.db.expressionVersion()) }
+func (t *Table) isStale() bool { return t.layout.isStale() }
 
-// isStale accepts a later stamp that this build knows, as another node may have heard of a finalisation first.
-func (l *layout) isStale(expressions int) bool {
-	if !keepsAny(l.def) {
-		return false
-	} else if !l.shared {
-		expressions = max(expressions, latestExpressions)
-	}
+func (l *layout) isStale() bool {
 	stamp := l.def.Semantics
-	if stamp >= plannerExpressions && stamp < latestExpressions && stamp >= l.neededStamp() {
-		stamp = latestExpressions
-	}
-	return stamp < expressions || stamp > latestExpressions
+	return keepsAny(l.def) && stamp != latestExpressions && (stamp > latestExpressions || stamp < l.neededStamp())
 }
-
-// isForeign reports whether this release may compute a table's values differently, whatever the cluster version.
-func (l *layout) isForeign() bool { return l.isStale(plannerExpressions - 1) }
 
 // isOnVirtual reports whether an index has a virtual column.
 func isOnVirtual(t *catalog.Table, ix catalog.Index) bool {
@@ -98,7 +77,7 @@ func isOnVirtual(t *catalog.Table, ix catalog.Index) bool {
 
 // withoutForeignIndexes returns the layout without those indexes whose entries this release cannot derive from the rows.
 func (l *layout) withoutForeignIndexes() (*layout, error) {
-	if !l.indexVirtual || !l.isForeign() {
+	if !l.indexVirtual || !l.isStale() {
 		return l, nil
 	}
 	reduced := *l.def
@@ -108,7 +87,7 @@ func (l *layout) withoutForeignIndexes() (*layout, error) {
 		return nil, err
 	}
 	// It is as stale as before.
-	without.def, without.shared = l.def, l.shared
+	without.def = l.def
 	without.bound.Store(l.bound.Load())
 	return without, nil
 }
@@ -117,25 +96,18 @@ func (l *layout) withoutForeignIndexes() (*layout, error) {
 // foreign indexes, so nothing may use those again: no query or foreign key reads them, and the rebuild replaces them.
 func (t *Table) repairLayout() (*layout, error) {
 	l := t.layout
-	if t.db.expressionVersion() < max(correctedExpressions, l.neededStamp()) || l.def.Semantics > latestExpressions {
+	// The previous release trusts those indexes in some tables of release 0.1.0, so until it is gone none may be neglected.
+	if l.def.Semantics > latestExpressions || l.def.Semantics < plannerExpressions && l.indexVirtual && !t.db.isFinalised() {
 		return nil, errStale(t.Table)
 	}
 	return l.withoutForeignIndexes()
-}
-
-// maintainedLayout returns the table's layout without the indexes that a repair may have neglected.
-func (t *Table) maintainedLayout() (*layout, error) {
-	if t.db.expressionVersion() < correctedExpressions {
-		return t.layout, nil
-	}
-	return t.layout.withoutForeignIndexes()
 }
 
 // claimComputedKeys fails if a repair of old would give it, in a unique key that has a computed column,
 // the values that a rebuild will give another row. No index has those yet, so it reads the table.
 func (w *tableWriter) claimComputedKeys(old storedRow, r sql.Row) error {
 	l := w.table.layout
-	if !l.isForeign() {
+	if !l.isStale() {
 		return nil
 	}
 	r, err := w.conform(w.ctx, r)
@@ -282,11 +254,6 @@ func (w *tableWriter) hidesNewKey(ref *reference, r, other sql.Row) bool {
 		changed[i] = slices.ContainsFunc(ordinalsReadBy(bound.generated[i]), hasChanged)
 	}
 	return slices.ContainsFunc(ref.own, hasChanged)
-}
-
-// isShared reports whether a table has the previous release's stamp, and may keep it until the upgrade is finalised.
-func isShared(t *catalog.Table) bool {
-	return t.Semantics == plannerExpressions-1 && keepsAny(t) && isPortable(t)
 }
 
 var (

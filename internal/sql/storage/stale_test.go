@@ -15,7 +15,6 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqltest"
-	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 func TestAnswersOfAnotherReleaseAreNotTrusted(t *testing.T) {
@@ -94,7 +93,7 @@ func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (s varchar(40), e enum('a'), d datetime, " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
 				if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
@@ -161,7 +160,7 @@ func TestATableThatWasStampedForOneCorrectionIsRebuiltForTheNext(t *testing.T) {
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (s text, m int as (month(s)) stored, l char(9) charset latin1, u char(9) charset utf8mb3, j json, d date, n int, f double, b bit(8), " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
 				if (table.Semantics != before) != corrected { // or an earlier build would use it, or refuse it for nothing
@@ -209,7 +208,7 @@ func TestOnlyATableWhoseValuesDependOnACorrectedCollationIsRebuilt(t *testing.T)
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (s varchar(9), l char(9) charset latin1, j json, n int, " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
 				if (table.Semantics > before) != corrected {
@@ -226,7 +225,7 @@ func TestOnlyATableWhoseValuesDependOnACorrectedCollationIsRebuilt(t *testing.T)
 }
 
 func TestATableThatOnlyTheEarlierCollationsAllowCanStillBeUsed(t *testing.T) {
-	f := newFixture(t)
+	f, _ := newFixtureAt(t, version.OldestServed)
 	f.exec("create table t (l char(9) charset latin1, j json, v text as (l))")
 	f.redescribe("t", func(t *catalog.Table) {
 		t.Columns[2].Generated = "(concat(`l`, json_extract(`j`, '$')) collate latin1_bin)"
@@ -278,7 +277,7 @@ func TestOnlyATableWhoseValuesDependOnACorrectedConversionIsRebuilt(t *testing.T
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (n int, fine datetime(6), coarse datetime, span time(3), d double, z float zerofill, fixed float(5, 2) zerofill, " +
 				"b varbinary(4), e enum('a', 'é') collate latin1_bin, " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
@@ -312,7 +311,7 @@ func TestOnlyATableThatKeepsTheZerosOfANumberIsRebuilt(t *testing.T) {
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (n int(5) zerofill, z float zerofill, f float, d double(7, 2), " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
 				table.Semantics = min(table.Semantics, version.CorrectedConversions.Expressions())
@@ -360,7 +359,7 @@ func TestOnlyATableThatTookALiteralForBytesIsRebuilt(t *testing.T) {
 	} {
 		t.Run(computed, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (n int, c char(2) charset cp1257, x char(2) charset utf16, l char(2) charset latin1, u char(2), b binary(2), " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
 				table.Semantics = min(table.Semantics, version.PlainNumbers.Expressions())
@@ -383,26 +382,6 @@ func TestAnIndexOnATimeOfTodayCanStillBeDropped(t *testing.T) {
 	f.expect("alter table t comment ''", "error 3102")
 	f.exec("alter table t drop key v", "delete from t")
 	f.verify()
-}
-
-// Release 0.1.0 keeps the trailing spaces of a generated CHAR, and may print a computed zero with a minus sign.
-func TestTablesOnWhichTheReleasesDisagreeAreNotShared(t *testing.T) {
-	for computed, shared := range map[string]bool{
-		"v char(41) as (concat(s, ' '))":               false,
-		"v varchar(30) as (price * n)":                 false,
-		"v varchar(30) as (concat(ifnull(-price, 0)))": false,
-		"v varchar(30) as (nullif(s, other))":          false,
-		"v varchar(41) as (concat(s, ' ', price))":     true,
-		"v decimal(9, 2) as (ifnull(price * n, 0))":    true,
-	} {
-		f := newFixture(t)
-		f.exec("create table t (s varchar(20), other varchar(20) collate utf8mb4_bin, price decimal(9, 2), n int, " + computed + " virtual, key (v))")
-		f.redescribe("t", func(table *catalog.Table) {
-			if storage.IsPortable(table) != shared {
-				t.Errorf("%s: want shared to be %t", computed, shared)
-			}
-		})
-	}
 }
 
 // computedElsewhere makes a table whose g another release has computed. This one gives other values, and none for row 2.
@@ -492,7 +471,7 @@ func (b *beforeGet) Get(ctx context.Context, name string, part objstore.Range) (
 func TestAnAlterThatRacesFinalisationDoesNotStampOldValuesAsNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := &beforeGet{Bucket: simstore.NewMemory()}
-		f, _ := newFixtureAtOn(t, version.OwnPlanner-1, bucket)
+		f, _ := newFixtureAtOn(t, version.OldestServed, bucket)
 		f.exec("create table t (id int primary key, n int, pad text, g int as (n + 1) stored)")
 		f.load("t (id, n, pad)", 500, func(i int) string { return fmt.Sprintf("%d, 1, repeat(md5(%[1]d), 30)", i) })
 		f.redescribe("t", func(t *catalog.Table) { t.Columns[3].Generated = strings.Replace(t.Columns[3].Generated, "1", "2", 1) })
@@ -501,6 +480,7 @@ func TestAnAlterThatRacesFinalisationDoesNotStampOldValuesAsNew(t *testing.T) {
 
 		env := dbtest.NewEnv(t, bucket)
 		env.Version = new(version.Gate)
+		env.Version.Raise(version.OldestServed)
 		f.engine, _ = sqltest.NewEngineIn(t, env)
 		f.client = f.connect()
 		f.exec("create table other (id int)", "alter table other add key (id)", "show create table t")
@@ -510,21 +490,21 @@ func TestAnAlterThatRacesFinalisationDoesNotStampOldValuesAsNew(t *testing.T) {
 		if !env.Version.Active(version.Latest) {
 			t.Fatal("the statement fetched nothing")
 		}
-		f.expect("select max(g) from t", "error 1235")
-		f.exec("alter table t comment ''")
+		f.expect("alter table t with validation", "error 1235")
+		f.exec("alter table t force")
 		f.expect("select min(g) from t", "3")
 	})
 }
 
 // The other release may yet read an index after a rollback.
 func TestAStaleTableIsNotRepairedWhileItsIndexesMayBeUsed(t *testing.T) {
-	f, _ := newFixtureAt(t, version.OwnPlanner-1)
+	f, _ := newFixtureAt(t, version.OldestServed)
 	f.exec("create table t (id int primary key, a int, s varchar(9), g int as (length(s)) virtual, key (a, g))",
 		"insert into t (id, a, s) values (1, 10, '7')")
 	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[3].Generated = 0, "(`a` / 3)" })
 	env := dbtest.NewEnv(t, f.bucket)
 	env.Version = new(version.Gate)
-	env.Version.Raise(version.OwnPlanner - 1)
+	env.Version.Raise(version.OldestServed)
 	f.engine, _ = sqltest.NewEngineIn(t, env)
 	f.client = f.connect()
 	f.expect("insert into t (id) values (2)", "error 1235")

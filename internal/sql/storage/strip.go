@@ -10,7 +10,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/objstore"
@@ -129,7 +128,7 @@ func strippedOf(ctx context.Context, state db.Reader, t *catalog.Table) (progres
 
 // noteFreshRows spares the stripper a table whose rows have all been written under its new description.
 func (d *Database) noteFreshRows(ctx context.Context, tx *txn.Txn, old, now *catalog.Table) error {
-	if now.DroppedColumns() == 0 || !d.m.DB().Active(version.StrippedRows) || len(old.Indexes) > 0 && old.Indexes[0].ID == now.Indexes[0].ID {
+	if now.DroppedColumns() == 0 || len(old.Indexes) > 0 && old.Indexes[0].ID == now.Indexes[0].ID {
 		return nil
 	}
 	return tx.Put(ctx, now.Indexes[0].ID.StrippedKey(), catalog.Encode(catalog.Stripped{Columns: now.DroppedColumns(), Done: true}))
@@ -161,11 +160,8 @@ type stripBatch struct {
 	after catalog.Stripped // the progress once they have been
 }
 
-// mayStrip reports false until the upgrade is finalised, and while a read-only mode is set. The work then waits for a later Clean.
+// mayStrip reports false while a read-only mode is set. The work then waits for a later Clean.
 func (d *Database) mayStrip(ctx context.Context) (bool, error) {
-	if !d.m.DB().Active(version.StrippedRows) {
-		return false, nil
-	}
 	readOnly, err := d.isReadOnly(ctx)
 	return !readOnly, err
 }

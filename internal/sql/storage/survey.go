@@ -14,6 +14,7 @@ import (
 type Survey struct {
 	Stale       []StaleTable
 	Outdated    []StaleTable // those that have an index on text in an older format, and still will once they are not stale
+	Unconfirmed []StaleTable // those that are not stale, but keep values that an earlier release computed
 	Expressions []StoredExpression
 }
 
@@ -23,6 +24,8 @@ type StaleTable struct {
 	Rows        uint64   // an estimate
 	Expressions []string // whose results it stores
 	Rebuild     string   // the statement that does it, in the table's database
+	// Confirm, if it is set, makes Rebuild needless if it succeeds.
+	Confirm string
 	// Collisions list the rows for which that statement would fail.
 	Collisions []Collisions
 }
@@ -39,8 +42,9 @@ type StoredExpression struct {
 	Query string // can be prepared, in its database, if and only if the text is understood
 }
 
-// Survey lists the stored expressions that may be refused, and the tables that are stale at an expression version.
-func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
+// Survey lists the stored expressions that may be refused, and the tables that await work.
+// This build decides what is stale, so it takes no account of the cluster version.
+func (o *Outline) Survey(_ int) (survey Survey, _ error) {
 	neutral := NeutralContext(sql.NewEmptyContext())
 	err := o.scan(catalog.Entries, func(key []byte, stored kv.Value) error {
 		var e catalog.Entry
@@ -58,9 +62,14 @@ func (o *Outline) Survey(expressions int) (survey Survey, _ error) {
 			return fmt.Errorf("description %q: %w", key, err)
 		}
 		survey.Expressions = append(survey.Expressions, l.refusedExpressions(neutral)...)
-		stale, collisions := l.isStale(expressions), l.collisions()
+		stale, collisions := l.isStale(), l.collisions()
 		if stale {
 			survey.Stale = append(survey.Stale, describeStale(l, o.Tables[e.Table.Name].Rows))
+		}
+		if l.isUnconfirmed() && !l.isOutdated() { // or else it is to be rewritten anyway
+			t := describeStale(l, o.Tables[e.Table.Name].Rows)
+			t.Confirm, t.Rebuild = validateStatement(e.Table), forceStatement(e.Table)
+			survey.Unconfirmed = append(survey.Unconfirmed, t)
 		}
 		if l.isOutdated() && (!stale || collisions != nil) { // see change.keepsWeights
 			survey.Outdated = append(survey.Outdated, StaleTable{Name: e.Table.Name, Rows: o.Tables[e.Table.Name].Rows, Rebuild: forceStatement(e.Table), Collisions: collisions})

@@ -6,32 +6,36 @@ import (
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-func TestASurveyListsWhatANewExpressionVersionWouldAffect(t *testing.T) {
-	f := newFixture(t)
+func TestASurveyListsTheTablesThatThePreviousReleaseComputed(t *testing.T) {
+	f, gate := newFixtureAt(t, version.OldestServed)
 	f.exec("create table plain (id int primary key, n int default (1 + 1), v int as (n + 1) virtual, check (n > 0))",
 		"create table `a``b` (id int primary key, n int, g int as (n + 2) stored) comment 'it''s'",
 		"create table indexed (id int primary key, n int, v int as (n + 3) virtual, key (v))",
 		"create view w as select n from plain")
-	id := f.db().ID()
-	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: id})
-	if err != nil {
-		t.Fatal(err)
+	gate.Raise(version.Latest)
+	var names []string
+	for _, table := range f.survey().Unconfirmed {
+		names = append(names, table.Name)
+		f.exec(table.Confirm)
 	}
-	if now, err := outline.Survey(version.Latest.Expressions()); err != nil || len(now.Stale) > 0 {
-		t.Errorf("stale already: %v, %v", now.Stale, err)
+	if got := strings.Join(names, " "); got != "a`b indexed" {
+		t.Errorf("to be confirmed: %s", got)
 	}
-	next, err := outline.Survey(version.Latest.Expressions() + 1)
-	var stale []string
-	for _, table := range next.Stale {
-		stale = append(stale, table.Name)
-		f.exec(table.Rebuild)
+	if left := f.survey(); len(left.Unconfirmed)+len(left.Stale) > 0 {
+		t.Errorf("afterwards: %+v", left)
 	}
-	if got := strings.Join(stale, " "); err != nil || got != "a`b indexed" {
-		t.Errorf("stale after an upgrade: %s, %v", got, err)
-	}
+}
+
+func (f *fixture) survey() storage.Survey {
+	outline, err := f.engine.Outline(f.t.Context(), system.Database{Name: "d", ID: f.db().ID()})
+	f.must(err)
+	survey, err := outline.Survey(0)
+	f.must(err)
+	return survey
 }
 
 func TestASurveyFindsJustTheExpressionsThatAreRefused(t *testing.T) {
@@ -44,11 +48,7 @@ func TestASurveyFindsJustTheExpressionsThatAreRefused(t *testing.T) {
 		const unknown = "(no_such_function(1))"
 		t.Columns[0].Default, t.Columns[1].Generated, t.Columns[2].Generated, t.Checks[0].Expression = unknown, unknown, unknown, unknown
 	})
-	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: f.db().ID()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	survey, err := outline.Survey(version.Latest.Expressions())
+	survey := f.survey()
 	var refused []string
 	for _, e := range survey.Expressions {
 		if _, err := f.Query(e.Query); err != nil {
@@ -59,7 +59,7 @@ func TestASurveyFindsJustTheExpressionsThatAreRefused(t *testing.T) {
 		}
 	}
 	const want = "default of column n of table a`b, generated column v of table a`b, generated column s of table a`b, CHECK c of table a`b, view broken"
-	if got := strings.Join(refused, ", "); err != nil || got != want {
-		t.Errorf("refused: %s, %v", got, err)
+	if got := strings.Join(refused, ", "); got != want {
+		t.Errorf("refused: %s", got)
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 var prefixSeeds = flag.Uint64("prefix-seeds", 1, "how many seeds TestUniquePrefixesAgreeWithIndexesOnLeft runs")
@@ -139,10 +138,7 @@ func TestAnIndexWithoutATwinLosesNoRowAndIsRebuilt(t *testing.T) {
 	if got := f.verify().Outdated; !slices.Equal(got, []string{"p", "t"}) {
 		t.Errorf("a check names %v", got)
 	}
-	outline, err := f.engine.Outline(t.Context(), system.Database{Name: "d", ID: f.db().ID()})
-	f.must(err)
-	survey, err := outline.Survey(version.Latest.Expressions())
-	f.must(err)
+	survey := f.survey()
 	if len(survey.Outdated) != 2 {
 		t.Fatalf("a survey lists %v", survey.Outdated)
 	}

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -130,18 +129,6 @@ func TestAStoredProcedureThatDoesNotParseHidesNoOther(t *testing.T) {
 	f.expect("show create procedure p", "error 1457")
 	f.exec("show procedure status", "show create procedure sound", "drop procedure p")
 	f.verify()
-}
-
-func TestARoutineThatAnEarlierBuildCannotParseAwaitsTheUpgrade(t *testing.T) {
-	for at, want := range map[version.Cluster]string{version.LateSyntax - 1: "error 1235", version.LateSyntax: "ok 0"} {
-		f, _ := newFixtureAt(t, at)
-		f.exec("create table t (a int)", "create procedure plain() begin declare ascii binary(1) default binary 'a'; end")
-		for _, header := range []string{"create trigger g before insert on t for each row", "create procedure p()"} {
-			if got := f.answer(header + " begin declare x char(1) binary; end"); got != want {
-				t.Errorf("%s, at version %d: %s", header, at, got)
-			}
-		}
-	}
 }
 
 // Release 0.1.0 made such views. What SHOW CREATE gives is loaded under the default sql_mode.

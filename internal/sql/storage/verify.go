@@ -37,7 +37,7 @@ func (read BlobSource) BlobReader(ref base.BlobRef) func(context.Context) ([]byt
 type Report struct {
 	Tables, Rows, Entries int64
 	Jobs                  int      // of DDL, running or waiting to be reaped
-	Unportable            []string // tables that the previous release computed, and that this one refuses until they are rebuilt
+	Unportable            []string // tables that a release before 0.2.0 computed, and that this one refuses until they are rebuilt
 	Outdated              []string // tables with an index on text in an older format, which is slow or inexact until it is rebuilt
 	Problems              []string // the first maxProblems
 	// Violations count the rows that break a constraint. They are no corruption: foreign_key_checks = 0 lets a client write such rows.
@@ -197,7 +197,7 @@ func (v *Verifier) checkEntry(key []byte, stored kv.Value) error {
 		return nil
 	}
 	v.report.Tables++
-	if e.layout.isForeign() {
+	if e.layout.isStale() {
 		v.report.Unportable = append(v.report.Unportable, e.Table.Name)
 	}
 	if e.layout.isOutdated() {
@@ -242,7 +242,10 @@ func (v *Verifier) checkIndex(l *layout, i int, rows int64) error {
 	if found == v.sum.Wanted[ix.def.ID] || v.sum.hides(ix.span()) || v.sum.hides(l.primary.span()) {
 		return nil
 	}
-	if found.Entries != rows {
+	if found.Entries == rows && l.isUnconfirmed() && isOnVirtual(l.def, *ix.def) {
+		noteUnconfirmed(v.sum.Violations, l, "index "+ix.def.Name)
+		return nil
+	} else if found.Entries != rows {
 		v.problem("table %s, index %s: %d entries for %d rows", ix.table.def.Name, ix.def.Name, found.Entries, rows)
 	} else {
 		v.problem("table %s, index %s: its entries are not those of the rows", ix.table.def.Name, ix.def.Name)

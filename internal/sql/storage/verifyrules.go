@@ -24,7 +24,7 @@ type rowRules struct {
 // verifiableRules returns nil if a table has none, or if this release may compute them differently than they were.
 func (l *layout) verifiableRules(ctx *sql.Context) *rowRules {
 	bound, err := l.rules(ctx)
-	if err != nil || l.isForeign() {
+	if err != nil || l.isStale() {
 		return nil
 	}
 	r := &rowRules{rules: bound}
@@ -61,7 +61,11 @@ func (p *VerifierPart) checkRules(l *layout, key []byte, value kv.Value) {
 		if err == nil {
 			again, err = l.format.Conform(p.ctx, again)
 		}
-		if err == nil && differ(p.ctx, r[i], again[i]) && len(p.Problems) < maxProblems {
+		switch {
+		case err != nil || !differ(p.ctx, r[i], again[i]):
+		case l.isUnconfirmed():
+			noteUnconfirmed(p.Violations, l, "column "+l.schema[i].Name)
+		case len(p.Problems) < maxProblems:
 			p.Problems = append(p.Problems, fmt.Sprintf("table %s, row %x: generated column %s is not what its expression gives", l.def.Name, key, l.schema[i].Name))
 		}
 	}

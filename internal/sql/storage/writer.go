@@ -7,10 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
@@ -48,30 +46,10 @@ func (l *layout) prepare(ctx *sql.Context, r sql.Row) (sql.Row, error) {
 	return r, l.checkNulls(r, false)
 }
 
-// inActiveFormat returns r without what the previous release could not read, until the upgrade is finalised.
-func (d *Database) inActiveFormat(ctx *sql.Context, r sql.Row) (sql.Row, error) {
-	if d.m == nil || d.m.DB().Active(version.TypedJSON) {
-		return r, nil
-	}
-	for i, v := range r {
-		plain, changed, err := row.WithoutTypes(ctx, v)
-		if err != nil {
-			return nil, err
-		} else if changed {
-			r = r.Copy()
-			r[i] = plain
-		}
-	}
-	return r, nil
-}
-
 // put writes r in place of old, if that exists. Its large values may stay in the blobs held.
 // The columns in kept are the same in both rows.
 func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.BlobRef, kept txn.Parts) error {
 	r, err := w.conform(ctx, r)
-	if err == nil {
-		r, err = w.db.inActiveFormat(ctx, r)
-	}
 	if err == nil {
 		r, err = w.prepare(ctx, r)
 	}
@@ -192,7 +170,7 @@ func (w *writer) indexWrites(ctx *sql.Context, writes []kv.Write, old storedRow,
 		}
 		var gone, added indexEntry
 		if before != nil {
-			gone, err = ix.entry(ctx, before, old.key)
+			gone, err = w.entryOf(ctx, ix, before, old)
 		}
 		if r != nil && err == nil {
 			added, err = ix.entry(ctx, r, key)

@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// A release may correct the answers of expressions, and nothing predicts which tables that affects. Every table that keeps
+// an earlier release's answers is unconfirmed, and stays in use. Once the upgrade is finalised, so that every
+// writer computes alike, ALTER TABLE ... WITH VALIDATION reads it while writers go on. That compares each stored generated
+// value with this build's, builds the indexes on virtual columns anew, and stamps the table. If a value differs it
+// fails, and the table must be rewritten. Any rewrite stamps it too, and any other alteration leaves it unconfirmed.
+
+func (l *layout) isUnconfirmed() bool {
+	return keepsAny(l.def) && l.def.Semantics < latestExpressions && !l.isStale()
+}
+
+func validateStatement(t *catalog.Table) string {
+	return "ALTER TABLE " + quoteName(t.Name) + " WITH VALIDATION"
+}
+
+// newConfirmer returns the reshaper that would rewrite a table for nothing but its computed values.
+func newConfirmer(l *layout) (*reshaper, error) {
+	s := newReshaper(l, l, 0)
+	return s, s.preserve(nil, true)
+}
+
+// confirm fails if a rewrite would change a stored generated value of the row.
+func (s *reshaper) confirm(ctx *sql.Context, stored kv.Value, rowNumber int, blobs row.Blobs) error {
+	l := s.from
+	was, err := l.decodeWhole(ctx, l.zone(ctx), stored, blobs)
+	if err != nil {
+		return err
+	}
+	now, err := s.reshape(ctx, stored, rowNumber, blobs)
+	if err == nil {
+		now, err = l.format.Conform(ctx, now)
+	}
+	if err != nil {
+		return err
+	}
+	for _, i := range l.generatedColumns {
+		if isStored(l.schema[i]) && differ(ctx, was[i], now[i]) {
+			return errUnsupported("confirming column %s of table %s, as this release computes another value for row %d; rebuild it with %s",
+				l.schema[i].Name, l.def.Name, rowNumber, forceStatement(l.def))
+		}
+	}
+	return nil
+}
+
+// entryOf returns the entry of a stored row, which is about to be changed. In an unconfirmed table another release
+// may have given it another key. The change is then refused, as it would leave that entry behind.
+func (w *writer) entryOf(ctx *sql.Context, ix *index, r sql.Row, old storedRow) (indexEntry, error) {
+	e, err := ix.entry(ctx, r, old.key)
+	if err != nil || !w.indexVirtual || w.def.Semantics == latestExpressions || !isOnVirtual(w.def, *ix.def) {
+		return e, err
+	}
+	if stored, err := w.tx.Get(ctx, e.Key, forWrite); err != nil || stored.Exists() {
+		return e, err
+	}
+	if now, err := w.tx.Get(ctx, old.key, forWrite); err != nil {
+		return e, err
+	} else if !bytes.Equal(now, old.value) {
+		return e, txn.ErrConflict // the row has been changed since it was read
+	}
+	return e, errUnsupported("changing a row whose entry in index %s of table %s another release computed differently; rebuild it with %s",
+		ix.def.Name, w.def.Name, forceStatement(w.def))
+}
+
+// noteUnconfirmed counts, for a Verifier, what would be corruption in a table that this release had computed.
+func noteUnconfirmed(violations map[string]int64, l *layout, what string) {
+	violations[fmt.Sprintf("table %s, %s: values that this release computes differently, and that varve upgrade will correct", l.def.Name, what)]++
+}
