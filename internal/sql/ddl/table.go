@@ -164,6 +164,7 @@ func (r *runner) mayRename(from, to name) (_, _ name) {
 }
 
 func sameDatabase(a, b name) {
+	check(system.CheckSpelling(b.Database, a.Database))
 	if !system.SameName(a.Database, b.Database) {
 		fail(sqlerr.TwoDatabases.New("Tables cannot be renamed from one database to another, or changed in two at once"))
 	}

@@ -114,6 +114,8 @@ func TestAValueIsKeptOrElseRefusedWithItsCure(t *testing.T) {
 		{"decimal(8,3)", "1.234", plain, "1.234"},
 		{"decimal(8,2)", "1.234,5", plain, "1234.50"},
 		{"decimal(8,2)", "-.500", plain, "-0.50"},
+		{"decimal(8,2)", "1.900E+01", plain, "19.00"},
+		{"double(8,2)", "1.2345", plain, "!--allow-warnings"},
 		{"double", "1.5E-3", plain, "0.0015"},
 		{"bit(8)", "1", plain, "\x01"},
 		{"bit(8)", "00000101", plain, "!decimal number"},

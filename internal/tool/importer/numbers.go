@@ -28,7 +28,7 @@ func isDigits(text string) bool { return text != "" && strings.TrimLeftFunc(text
 // readNumber returns a number as MySQL writes it, or "" if the text is none under that decimal mark.
 func readNumber(text string, mark byte) string {
 	parts := numberForms[mark].FindStringSubmatch(text)
-	if parts == nil || parts[2]+parts[3] == "" {
+	if parts == nil || parts[2]+parts[3] == "" || parts[4] != "" && strings.TrimLeftFunc(parts[2], isDigit) != "" {
 		return ""
 	}
 	whole := strings.Join(strings.FieldsFunc(parts[2], func(r rune) bool { return !isDigit(r) }), "")
@@ -37,15 +37,17 @@ func readNumber(text string, mark byte) string {
 
 // number reads a number under whichever decimal mark it makes sense with. It never guesses that a mark groups thousands.
 func (v *values) number(text string, hasFraction bool) (string, error) {
-	whole, fraction, _ := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+	whole, fraction, pointed := strings.Cut(strings.TrimPrefix(text, "-"), ".")
 	switch {
-	case isDigits(whole) && !strings.Contains(text, "."): // these two cases only save time
-		return text, nil
-	case isDigits(whole) && isDigits(fraction) && hasFraction && v.shownMark == '.':
+	case isDigits(whole) && (!pointed || isDigits(fraction) && hasFraction && v.shownMark == '.'): // this only saves time
 		return text, nil
 	case v.Decimal != 0:
 		return v.shown(readNumber(text, v.Decimal), v.Decimal)
 	}
+	return v.numberByEitherMark(text, hasFraction)
+}
+
+func (v *values) numberByEitherMark(text string, hasFraction bool) (string, error) {
 	byPoint, byComma := readNumber(text, '.'), readNumber(text, ',')
 	switch {
 	case byPoint == byComma:
@@ -56,7 +58,7 @@ func (v *values) number(text string, hasFraction bool) (string, error) {
 		return v.shown(byComma, ',')
 	case hasFraction && strings.Contains(text, ",") && v.shownMark == ',':
 		return byComma, nil
-	case hasFraction && strings.Contains(text, ".") && v.shownMark == 0 && !v.mayUseComma:
+	case hasFraction && strings.Contains(text, ".") && (v.shownMark == '.' || v.shownMark == 0 && !v.mayUseComma):
 		return v.shown(byPoint, '.')
 	}
 	return "", fmt.Errorf("could be %s or %s; give --decimal . for the first, or --decimal , for the second", byPoint, byComma)
@@ -76,7 +78,12 @@ func (v *values) shown(number string, mark byte) (string, error) {
 	return number, nil
 }
 
-func (v *values) float(_ *column, text string) (string, error) { return v.number(text, true) }
+func (v *values) float(c *column, text string) (string, error) {
+	if c.digits > 0 { // as in DOUBLE(8,2)
+		return v.decimal(c, text)
+	}
+	return v.number(text, true)
+}
 
 func (v *values) integer(c *column, text string) (string, error) {
 	if truth, ok := truths[strings.ToLower(text)]; ok {

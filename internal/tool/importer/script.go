@@ -66,6 +66,8 @@ var databaseComment = regexp.MustCompile("^-- (?:Host: .* )?Database: `?(.*?)`?\
 
 func (sc *script) comment(at Place, text string) error {
 	switch {
+	case !strings.HasPrefix(text, "/*") && strings.Contains(strings.TrimRight(text, "\r\n"), "\r"):
+		return badInput(at, "this comment runs on past a carriage return, and would hide what follows; save the file with LF or CR LF line ends")
 	case strings.HasPrefix(text, "-- MySQL dump "), strings.HasPrefix(text, "-- MariaDB dump "):
 		if err := sc.checkMatched(); err != nil {
 			return err
@@ -308,7 +310,7 @@ func (sc *script) nameDatabase(at Place, name string) error {
 	switch {
 	case name == "":
 		return badInput(at, "this statement lacks the name of a database")
-	case sc.named != "" && !system.SameName(sc.named, name):
+	case sc.named != "" && sc.named != name:
 		return badInput(at, "the dump has the databases %s and %s, and an import takes one", sc.named, name)
 	}
 	sc.named = name

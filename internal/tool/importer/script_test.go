@@ -146,11 +146,17 @@ func TestADumpWhoseTablesDifferOnlyInCaseIsRefused(t *testing.T) {
 	for _, second := range []string{"DROP TABLE IF EXISTS users;", "CREATE TABLE IF NOT EXISTS users (id int);", "TRUNCATE users;"} {
 		f.expectRefusal(f.importText(first+second), "shop.sql", 2)
 	}
+	f.expectRefusal(f.importText("USE Acme;"+first+"USE acme; DROP TABLE IF EXISTS Users;"), "shop.sql", 2)
 	f.exec("create database Shop; create table Shop.precious (id int)")
 	if err := f.importText(first); err == nil || !strings.Contains(err.Error(), "differs only in case") {
 		t.Errorf("replacing Shop as shop: %v", err)
 	}
 	f.expect("select count(*) from Shop.precious", "0")
+}
+
+func TestACommentDoesNotHideTheRestOfADumpWhoseLinesEndInCR(t *testing.T) {
+	f := newFixture(t)
+	f.expectRefusal(f.importText("CREATE TABLE t (id int);\r-- its rows\rINSERT INTO t VALUES (1);\r"), "shop.sql", 1)
 }
 
 func TestAnIDOfZeroIsKept(t *testing.T) {
