@@ -96,6 +96,8 @@ func (d *DB) settle(ctx context.Context, at base.Timestamp) error {
 	}
 	if err := d.commitPast(ctx, at); err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		return ctx.Err() // an interruption is no reason to retry
+	} else if errors.Is(err, base.ErrFenced) {
+		return notCommitted(base.ErrFenced) // so that the caller turns to the new owner
 	} else if err != nil {
 		// It changes nothing, so its own outcome is of no interest to the caller.
 		return fmt.Errorf("%w: closing the log up to %v: %v", base.ErrNotCommitted, at, err)

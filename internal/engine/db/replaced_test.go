@@ -131,3 +131,17 @@ func TestAReplacedWriterDoesNotTakeCollectedHistoryForCorruption(t *testing.T) {
 		}
 	}
 }
+
+// A view of the present moment makes an empty commit first. It is that commit which meets the successor's seal.
+func TestAViewThatFindsItsWriterReplacedSaysSo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		replaced := w.open("a", db.Options{})
+		w.commit(replaced, set("k", "1"))
+		time.Sleep(5 * time.Minute) // until it is idle, and so learns nothing
+		w.open("b", db.Options{}).Abort()
+		_, err := replaced.ViewAt(w.Context(), base.TimestampOf(time.Now()), time.Hour)
+		if !errors.Is(err, base.ErrFenced) || !errors.Is(err, base.ErrNotCommitted) || errors.Is(err, base.ErrUnknownOutcome) {
+			w.Errorf("got %v", err)
+		}
+	})
+}
