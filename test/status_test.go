@@ -52,8 +52,11 @@ func browse(t *testing.T, node, login string) (page string, polls int64) {
 	cmd.Stderr = &console
 	dom, err := cmd.Output()
 	must(t, err)
-	if complaint := regexp.MustCompile(`.*:CONSOLE.*`).FindString(console.String()); complaint != "" {
-		t.Error(complaint)
+	for line := range strings.Lines(console.String()) {
+		// The browser's own pages complain if the machine has no network.
+		if strings.Contains(line, ":CONSOLE") && !strings.Contains(line, ", source: chrome://") {
+			t.Error(line)
+		}
 	}
 	return string(dom), asked.Load()
 }
