@@ -1,11 +1,9 @@
 package wire_test
 
 import (
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/wire"
-	"github.com/varvedb/varve/internal/txn"
 )
 
 // PANICS(x) stands for a bug in a function.
@@ -29,7 +26,7 @@ func init() {
 //	session: statement => outcome        rows, "empty", "error N", "blocks", "queues" (for a row's lock) or "queues for a table"
 //	session: ... => outcome              of the statement that blocked
 //
-// A statement that "blocks" may not have got as far as its wait. If the next lines depend on that, say that it "queues".
+// A statement that "blocks" may not have got as far as its wait. So use that only for a wait that is in neither of those queues.
 //
 // A session called user@db logs in as that user, with the password p.
 func TestScripts(t *testing.T) {
@@ -128,9 +125,11 @@ func (a *actor) step(r *rig, root *client, query, want string) string {
 		eventually(a.t, "a blocked statement ends", func() bool { return len(a.blocked) > 0 })
 		return <-a.blocked
 	case want == "queues": // unlike "blocks", this proves that it has got as far as the lock
+		before, _ := r.lockWaits()
 		go func() { a.blocked <- a.run(query) }()
 		eventually(a.t, query+" queues", func() bool {
-			return slices.ContainsFunc(slices.Collect(maps.Values(r.node.All())), func(m *txn.Manager) bool { return m.Stats().Locks.Waiting > 0 })
+			ever, now := r.lockWaits()
+			return ever > before && now > 0
 		})
 		return want
 	case want == "queues for a table":
@@ -151,6 +150,14 @@ func (a *actor) step(r *rig, root *client, query, want string) string {
 	case <-time.After(100 * time.Millisecond):
 		return "blocks"
 	}
+}
+
+func (r *rig) lockWaits() (ever uint64, now int) {
+	for _, m := range r.node.All() {
+		locks := m.Stats().Locks
+		ever, now = ever+locks.Waits, now+locks.Waiting
+	}
+	return ever, now
 }
 
 func TestDigitsOfATimeAreDumped(t *testing.T) {
