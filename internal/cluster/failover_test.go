@@ -116,12 +116,18 @@ func TestAnOwnerThatCanReadTheStoreButNotWriteIsReplaced(t *testing.T) {
 	eventually(t, "a commit succeeds", func() bool { return c.run("update t set v = v + 1") == "ok" })
 }
 
+// longFailureTimeout is for a test that nothing moves, which any heartbeat that a busy machine delays would fail.
+// Its fault lasts as many of these as it would of the usual ones.
+const longFailureTimeout = 3 * failureTimeout
+
+func withLongFailureTimeout(cfg *server.Config) { cfg.Cluster.FailureTimeout = longFailureTimeout }
+
 func TestNothingMovesInAnOutageOfTheWholeStore(t *testing.T) {
-	r := newRig(t, nil)
+	r := newRig(t, withLongFailureTimeout)
 	c := r.dial("a", "root@/d")
 	r.store.SetFaults(simstore.Faults{Outage: simstore.Refuse})
 	outcome := c.start("update t set v = 11")
-	time.Sleep(2 * failureTimeout)
+	time.Sleep(2 * longFailureTimeout)
 	r.store.SetFaults(simstore.Faults{})
 	if got := <-outcome; got != "ok" || r.owner("a", "d") != "b" {
 		t.Errorf("%s, on %s", got, r.owner("a", "d"))
@@ -129,11 +135,11 @@ func TestNothingMovesInAnOutageOfTheWholeStore(t *testing.T) {
 }
 
 func TestAnOwnerThatIsCutOffFromEtcdKeepsItsDatabase(t *testing.T) {
-	r := newRig(t, nil)
+	r := newRig(t, withLongFailureTimeout)
 	admin, c := r.dial("a", "root@/"), r.dial("c", "root@/d").must("begin", "update t set v = 11")
 	r.nodes["b"].toEtcd.Cut()
 	eventually(t, "etcd has lost b", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "no etcd") })
-	time.Sleep(failureTimeout)
+	time.Sleep(longFailureTimeout)
 	admin.expect("(10)", "select v from d.t")
 	r.nodes["b"].toEtcd.Repair()
 	eventually(t, "b is back", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "(b up ") })

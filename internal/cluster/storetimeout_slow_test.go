@@ -83,15 +83,16 @@ func TestSlowOpeningADatabaseObeysTheStoreTimeout(t *testing.T) {
 	}
 }
 
-// lastCommit is a bucket that calls a function after each write to the system database's log.
+// lastCommit is a bucket that calls a function after each commit is written to the system database's log.
 type lastCommit struct {
 	objstore.Bucket
 	written func()
 }
 
 func (b lastCommit) Create(ctx context.Context, name string, data []byte) error {
+	const leaseBytes = 100 // more than a segment that only renews the lease
 	err := b.Bucket.Create(ctx, name, data)
-	if err == nil && strings.Contains(name, base.SystemDatabase.String()+"/log/") {
+	if err == nil && len(data) > leaseBytes && strings.Contains(name, base.SystemDatabase.String()+"/log/") {
 		b.written()
 	}
 	return err
@@ -122,11 +123,14 @@ func dropUserAsTheStoreFails(t *testing.T, outage simstore.Outage) {
 	armed.Store(r.store)
 	select {
 	case answer := <-c.start("drop user u"):
-		t.Log(answer)
-		if strings.HasPrefix(answer, "error 50002") {
+		if armed.Load() != nil || answer != "ok" && answer != "error 50002" {
+			t.Fatalf("the store was to fail just after it had taken the commit, and the statement got %s", answer)
+		} else if answer != "ok" { // which promises nothing until the store is back
+			r.store.SetFaults(simstore.Faults{})
+			for _, u := range dropped {
+				eventually(t, "the account is gone", func() bool { return u.run("select 1") == "disconnected" })
+			}
 			return
-		} else if strings.HasPrefix(answer, "error") {
-			t.Skipf("the store failed before the commit: %s", answer)
 		}
 	case <-time.After(18 * time.Second):
 		t.Fatal("with a timeout of 3 s, there is no answer after 18 s")
