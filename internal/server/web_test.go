@@ -189,10 +189,16 @@ func TestPaceReachesTheLog(t *testing.T) {
 	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "")
 	must(t, err)
 	must(t, exec(p, "root", "create database d; create table d.t (id int); call varve.set_pace('d', '2')"))
-	eventually(t, "three commits take two intervals", func() bool {
+	// A stall of the machine can make one round slow, but only the pace makes them all so.
+	slowRounds := 0
+	eventually(t, "three commits take two intervals, four times running", func() bool {
 		began := time.Now()
 		must(t, exec(p, "root", strings.Repeat("insert into d.t values (1);", 3)))
-		return time.Since(began) >= time.Second
+		slowRounds++
+		if time.Since(began) < time.Second {
+			slowRounds = 0
+		}
+		return slowRounds == 4
 	})
 }
 
