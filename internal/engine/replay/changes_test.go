@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,25 +60,42 @@ func TestMergedPiecesEqualCommitsAppliedInTurn(t *testing.T) {
 	}
 }
 
-// Every commit clears a range, as emptying a small table does. Comparing each clear with each write would take minutes.
+// Every commit clears a range, as emptying a small table does. That about doubles the work.
+// Comparing each clear with each write would multiply it by thousands, on any machine.
 func TestManyClearsAreNotQuadratic(t *testing.T) {
 	const commits = 100_000
-	began := time.Now()
-	var pieces stack
-	for half := range 2 {
-		var g gatherer
-		for i := half * commits / 2; i < (half+1)*commits/2; i++ {
-			key := fmt.Appendf(nil, "%06d", i)
-			g.add(base.Commit{Seq: base.Seq(i + 1)}, kv.Batch{Clears: []kv.Span{kv.Point(key)}, Writes: []kv.Write{{Key: key, Value: kv.NewValue(key)}}})
-			if time.Since(began) > 20*time.Second {
-				t.Fatalf("only %d commits were gathered in 20 s", i)
+	cost := func(clears bool) time.Duration {
+		began := processorTime(t)
+		var pieces stack
+		for half := range 2 {
+			var g gatherer
+			for i := half * commits / 2; i < (half+1)*commits/2; i++ {
+				key := fmt.Appendf(nil, "%06d", i)
+				batch := kv.Batch{Writes: []kv.Write{{Key: key, Value: kv.NewValue(key)}}}
+				if clears {
+					batch.Clears = []kv.Span{kv.Point(key)}
+				}
+				g.add(base.Commit{Seq: base.Seq(i + 1)}, batch)
 			}
+			pieces.push(g.finish())
 		}
-		pieces.push(g.finish())
+		if all := pieces.mergeAll(); len(all.Writes) != commits {
+			t.Errorf("%d of %d writes are left", len(all.Writes), commits)
+		}
+		return processorTime(t) - began
 	}
-	if all := pieces.mergeAll(); len(all.Writes) != commits || time.Since(began) > 20*time.Second {
-		t.Errorf("%d of %d writes are left, after %v", len(all.Writes), commits, time.Since(began))
+	if without, with := cost(false), cost(true); with > 50*without {
+		t.Errorf("the commits cost %v, and %v without their clears", with, without)
 	}
+}
+
+// processorTime does not count the time that the process has waited for a busy machine.
+func processorTime(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func TestGatheredClearsTakeOnlyEarlierWrites(t *testing.T) {
