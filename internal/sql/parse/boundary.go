@@ -47,7 +47,7 @@ func parseBoundary(text string) (s *Statement, rest string) {
 	default:
 		return nil, ""
 	}
-	return &Statement{Text: first, AST: ast, Kind: Control}, strings.TrimLeft(text[len(first):], separators)
+	return (&Statement{Text: first, AST: ast}).classified(), strings.TrimLeft(text[len(first):], separators)
 }
 
 const startTransaction = "start transaction"

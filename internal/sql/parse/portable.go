@@ -40,7 +40,7 @@ func (o origin) options() sqlparser.ParserOptions {
 // Use returns the statement that makes a database the current one.
 func Use(name string) *Statement {
 	table := sqlparser.NewTableIdent(name)
-	return &Statement{Text: "use " + backquote(name), AST: &sqlparser.Use{DBName: table}, Kind: Control}
+	return (&Statement{Text: "use " + backquote(name), AST: &sqlparser.Use{DBName: table}}).classified()
 }
 
 // Reusable reports whether the statement was made to be run many times.

@@ -32,7 +32,7 @@ const (
 	// Write changes or locks rows.
 	Write
 	// Define changes a schema, or the list of databases. It commits the open
-	// transaction first, and then itself, unless Statement.Commits says otherwise.
+	// transaction first, and then itself, unless it lacks StandsAlone.
 	Define
 	// Account changes accounts or grants, and commits like Define.
 	Account
@@ -54,6 +54,9 @@ type Statement struct {
 	// These are kept for a statement that defines something, as its tree leaves much out.
 	Tokens []Token
 	Stars  map[*sqlparser.StarExpr]Extent
+
+	traits  Traits
+	clauses *atomic.Uint32 // the traits of its clauses, once they are asked for; shared with its copies, or nil
 
 	tokens int // how many it has
 	origin origin
@@ -97,7 +100,7 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 		s, rest, err = parse(strings.Clone(text[:own]), from) // so that the tree too refers only to the copy
 		return s, strings.TrimLeft(text[own-len(rest):], separators), err
 	}
-	s = &Statement{Hints: hintsOf(text, tokens), origin: from, shape: new(atomic.Pointer[string])}
+	s = &Statement{Hints: hintsOf(text, tokens), origin: from, shape: new(atomic.Pointer[string]), clauses: new(atomic.Uint32)}
 	if alter, ok := alterReadOnlyFrom(tokens); ok {
 		s.AST = alter
 	} else if err = s.parseDefinition(text, tokens); err == nil && s.AST == nil && len(tokens) > 0 {
@@ -122,11 +125,10 @@ func parse(text string, from origin) (s *Statement, rest string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	s.Kind = max(s.Kind, kindOf(s.AST))
 	if s.Text == "" {
 		s.Text = strings.TrimRight(text[:end], separators)
 	}
-	return s, strings.TrimLeft(text[end:], separators), nil
+	return s.classified(), strings.TrimLeft(text[end:], separators), nil
 }
 
 // isSliver reports whether keeping a part of a text would keep far more memory than the part's length accounts for.
@@ -213,15 +215,14 @@ func Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
 	return parseOne(text, originOf(options)|prepared)
 }
 
-// FromAST returns a statement that is part of a routine. It has no text of its own.
+// FromAST returns a statement that is part of a routine. It has no text of its own, and its Kind overlooks locking clauses.
 func FromAST(ast sqlparser.Statement) *Statement {
 	if nested, ok := ast.(*Nested); ok {
 		return nested.Inner
 	} else if hinted, ok := ast.(*Hinted); ok {
-		return &Statement{AST: hinted.Inner, Kind: kindOf(hinted.Inner), Hints: Hints{Variables: hinted.Variables}}
+		return (&Statement{AST: hinted.Inner, Hints: Hints{Variables: hinted.Variables}}).classified()
 	}
-	ast = withOptions(ast, nil)
-	return &Statement{AST: ast, Kind: kindOf(ast)}
+	return (&Statement{AST: withOptions(ast, nil)}).classified()
 }
 
 // Commits reports whether the statement commits the open transaction before it runs, and then itself, as in MySQL.
@@ -275,3 +276,6 @@ func kindOf(ast sqlparser.Statement) Kind {
 func SetsNextTransaction(assignment *sqlparser.SetVarExpr) bool {
 	return assignment.Scope == sqlparser.SetScope_None && assignment.Name.EqualString(sqlparser.TransactionStr)
 }
+
+// Evaluating returns a statement that stands for the evaluation of the expressions in ast, and does nothing else.
+func Evaluating(ast sqlparser.Statement) *Statement { return &Statement{AST: ast, Kind: Read} }
