@@ -55,6 +55,8 @@ type Host interface {
 	LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error)
 	// OpenToShow returns a database for SHOW. If that is on another node, the statement may go there.
 	OpenToShow(ctx *sql.Context, name string) (*storage.Database, error)
+	// OpenPast returns a database as it was, if the session may read that table then, or the whole database if the table is empty.
+	OpenPast(ctx *sql.Context, d *storage.Database, asOf any, table string) (*storage.Database, error)
 	// Databases returns every database, by folded name and with their IDs. The caller must not change it.
 	Databases() map[string]system.Database
 	// Activity asks every node what it is doing. Within one statement, a topic always gets the same answer.

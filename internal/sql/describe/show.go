@@ -199,8 +199,8 @@ func (r *reader) deniedTable(command, name string) error {
 	return sqlerr.TableDenied.New("%s command denied to user '%s' for table '%s'", command, r.ctx.Client().User, name)
 }
 
-// open returns the database that the statement names, or the current one.
-func (s *showBuilder) open() (d *database, err error) {
+// open returns the database that the statement names, or the current one. The table is empty if the statement is about all of it.
+func (s *showBuilder) open(table string) (d *database, err error) {
 	d = &database{reader: s.reader, name: cmp.Or(s.Database, s.ctx.GetCurrentDatabase())}
 	if isSystem(strings.ToLower(d.name)) {
 		d.name = strings.ToLower(d.name)
@@ -218,13 +218,13 @@ func (s *showBuilder) open() (d *database, err error) {
 	}
 	d.name = d.stored.Name()
 	if s.asOf != nil {
-		d.stored, err = d.stored.AsOf(s.ctx, s.asOf)
+		d.stored, err = s.session.OpenPast(s.ctx, d.stored, s.asOf, table)
 	}
 	return d, err
 }
 
 func (s *showBuilder) aboutDatabase() error {
-	d, err := s.open()
+	d, err := s.open("")
 	if err != nil {
 		return err
 	}
@@ -305,7 +305,7 @@ func (s *showBuilder) createRoutine(d *database) error {
 
 // object returns the table or view that the statement names. It checks privileges first, so that its error reveals nothing.
 func (s *showBuilder) object() (*object, error) {
-	d, err := s.open()
+	d, err := s.open(s.Name)
 	if err != nil {
 		return nil, err
 	}

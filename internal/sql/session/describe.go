@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -132,6 +133,15 @@ func isRenamed(named map[string]system.Database, key string, id base.DatabaseID)
 func (h *descriptionHost) outdated(name string) error {
 	h.run.outdated = true
 	return fmt.Errorf("%w: database '%s' has been moved, dropped, renamed or replaced", base.ErrNotCommitted, name)
+}
+
+// OpenPast implements describe.Host.
+func (h *descriptionHost) OpenPast(ctx *sql.Context, d *storage.Database, asOf any, table string) (*storage.Database, error) {
+	then, moment, err := h.databases.openPast(ctx, d, asOf)
+	if err != nil {
+		return nil, err
+	}
+	return then, h.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: d.Name(), Table: table, Past: moment}})
 }
 
 // Databases implements describe.Host.

@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -128,6 +129,15 @@ func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
 		return 0, err
 	}
 	return d.GetCollation(ctx), nil
+}
+
+// openPast returns a database as it was at the time after AS OF, and what privileges on it are checked against.
+func (l *locator) openPast(ctx *sql.Context, d *storage.Database, asOf any) (*storage.Database, *plan.Past, error) {
+	then, at, err := d.AsOf(ctx, asOf)
+	if err != nil {
+		return nil, nil, err
+	}
+	return then, &plan.Past{At: at, OtherNames: l.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}, nil
 }
 
 // asOf returns a database as it was at a time. The past never changes, so reading it is no

@@ -60,7 +60,7 @@ func (c *resolver) lookUp(ctx *sql.Context, d *storage.Database, name string) (b
 
 // pastRelation returns what had a name at an earlier time, and says whether it has the name still.
 func (c *resolver) pastRelation(ctx *sql.Context, d *storage.Database, name bind.Name) (bind.Relation, error) {
-	past, err := d.AsOf(ctx, name.AsOf)
+	past, moment, err := c.planner.databases.openPast(ctx, d, name.AsOf)
 	if err != nil {
 		return bind.Relation{}, err
 	}
@@ -73,7 +73,7 @@ func (c *resolver) pastRelation(ctx *sql.Context, d *storage.Database, name bind
 		return bind.Relation{}, err
 	}
 	now, err := d.Entry(ctx, name.Table)
-	found.Superseded = !now.Continues(then)
+	found.Past, found.Superseded = moment, !now.Continues(then)
 	return found, err
 }
 
