@@ -92,6 +92,7 @@ type Engine struct {
 	system        *system.Cache
 	catalog       *tenant.Catalog
 	grants        *mysql_db.MySQLDb
+	globals       *variable.Globals
 	statements    *parse.Cache
 	plans         planCache
 	commands      map[string]Command
@@ -146,6 +147,7 @@ func NewEngine(cfg Config) *Engine {
 		now:             cfg.Now,
 		log:             cfg.Logger,
 		system:          cfg.System,
+		globals:         variable.NewGlobals(cfg.System, cfg.Logger),
 		cluster:         cfg.Cluster,
 		shares:          cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
 		memory:          sql.NewMemoryManager(sql.ProcessMemory),
@@ -217,11 +219,12 @@ func (e *Engine) Close() {
 // Processes lists the sessions on this node, forwarded ones included.
 func (e *Engine) Processes() *process.List { return e.processes }
 
-// Sync makes names and accounts less than system.MaxAge old, or fails.
+// Sync makes names, accounts and global variables less than system.MaxAge old, or fails.
 //
 // It disconnects the clients of accounts that have been dropped. They would keep their locks.
 func (e *Engine) Sync(ctx context.Context) error {
 	err := e.catalog.Sync(ctx)
+	e.globals.Adopt()
 	if version := uint64(e.catalog.Version()); e.swept.Load() != version && e.swept.Swap(version) != version {
 		for p := range e.processes.All {
 			if p.Connected() && p.Principal.Dropped() {

@@ -14,14 +14,16 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/zone"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // assignment is one part of a SET, with its value worked out.
 type assignment struct {
-	name  string
-	scope sqlparser.SetScope
-	value any
-	t     sql.Type
+	name      string
+	scope     sqlparser.SetScope
+	value     any
+	t         sql.Type
+	toDefault bool
 }
 
 // setter runs SET.
@@ -65,14 +67,14 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 // applyAll first does what can be undone from before. It then commits, if it has turned autocommit on,
 // or waits for the transaction's leaders, if it has turned pipelining off. Lastly it sets global variables.
 func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValues) error {
-	var globals []assignment
+	globals := system.GlobalsChange{}
 	commits, wasPipelined := false, st.tx.main != nil && st.tx.pipelined()
 	for _, x := range all {
 		settings, err := withCounterpart(x)
 		for i := 0; i < len(settings) && err == nil; i++ {
 			wasOff := !st.vars.Autocommit
 			if x.scope == sqlparser.SetScope_Global {
-				globals, err = append(globals, settings[i]), checkGlobal(ctx, settings[i])
+				err = variable.Global{Name: settings[i].name, Value: settings[i].value, ToDefault: x.toDefault}.AddTo(ctx, globals)
 			} else {
 				err = st.apply(ctx, settings[i], before)
 			}
@@ -91,14 +93,12 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 			return err
 		}
 	}
-	for _, x := range globals {
-		if err := st.tx.forbidReplay(); err != nil {
-			return err
-		} else if err := sql.SystemVariables.SetGlobal(ctx, x.name, x.value); err != nil {
-			return err
-		}
+	if len(globals) == 0 {
+		return nil
+	} else if err := st.tx.forbidReplay(); err != nil {
+		return err
 	}
-	return nil
+	return sessionOf(ctx).engine.globals.Store(ctx, globals)
 }
 
 func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.SetVarExpr) (_ []assignment, err error) {
@@ -113,6 +113,10 @@ func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 	if x.scope != sqlparser.SetScope_None && x.scope != sqlparser.SetScope_Session && !st.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to set a global variable, and a trigger or procedure never has it")
 	}
+	if x.scope == sqlparser.SetScope_Persist { // every global variable is stored
+		x.scope = sqlparser.SetScope_Global
+	}
+	_, x.toDefault = ast.Expr.(*sqlparser.Default)
 	if x.value, err = st.settingValue(ctx, req, x, &ast.Expr); err != nil {
 		return nil, err
 	}
@@ -125,8 +129,7 @@ func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.S
 			x.value = location.String()
 		}
 	case "timestamp": // DEFAULT and 0 ask for the real time, which is all that a session ever has
-		_, byDefault := ast.Expr.(*sqlparser.Default)
-		if (byDefault || words == "0") && (x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session) {
+		if (x.toDefault || words == "0") && (x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session) {
 			return nil, nil
 		}
 	case "charset":
@@ -177,8 +180,8 @@ func withCounterpart(x assignment) ([]assignment, error) {
 	switch x.scope {
 	case sqlparser.SetScope_User:
 		return []assignment{x}, nil
-	case sqlparser.SetScope_Persist, sqlparser.SetScope_PersistOnly:
-		return nil, sqlerr.Unsupported.New("SET PERSIST is not supported; SET GLOBAL lasts until the node stops")
+	case sqlparser.SetScope_PersistOnly:
+		return nil, sqlerr.Unsupported.New("SET PERSIST_ONLY is not supported; SET GLOBAL is stored for the whole cluster")
 	}
 	if _, _, known := sql.SystemVariables.GetGlobal(x.name); !known {
 		return nil, sql.ErrUnknownSystemVariable.New(x.name)
@@ -188,16 +191,6 @@ func withCounterpart(x assignment) ([]assignment, error) {
 		return []assignment{x}, err
 	}
 	return []assignment{x, counterpart}, err
-}
-
-// checkGlobal returns the error that setting a global variable would.
-func checkGlobal(ctx *sql.Context, x assignment) error {
-	v, _, _ := sql.SystemVariables.GetGlobal(x.name)
-	if v.IsReadOnly() { // which MySQL says before it looks at the scope
-		return sql.ErrSystemVariableReadOnly.New(x.name)
-	}
-	_, err := v.SetValue(ctx, x.value, true) // which only converts it
-	return err
 }
 
 // apply sets a variable of the session.
@@ -221,18 +214,16 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 	return err
 }
 
-// defaultOf returns a session's default, which is the global value, or the global default.
+// defaultOf returns a session's default, which is the global value.
 func defaultOf(x assignment) (any, error) {
 	if x.name == "names" || x.name == "charset" {
 		x.name = "character_set_server"
 	}
-	v, global, ok := sql.SystemVariables.GetGlobal(x.name)
+	_, global, ok := sql.SystemVariables.GetGlobal(x.name)
 	if !ok {
 		return nil, sql.ErrUnknownSystemVariable.New(x.name)
-	} else if x.scope == sqlparser.SetScope_None || x.scope == sqlparser.SetScope_Session {
-		return global, nil
 	}
-	return v.GetDefault(), nil
+	return global, nil
 }
 
 // counterpartOf returns the collation that goes with a character set, or the other way round.
