@@ -5,6 +5,13 @@ import (
 	"testing"
 )
 
+func (c client) refused(text, code string) {
+	c.t.Helper()
+	if err := c.try(text); err == nil || !strings.Contains(err.Error(), code) {
+		c.t.Errorf("%s: want error %s, got %v", text, code, err)
+	}
+}
+
 // Grants belong to a database's name, so the definer of a view or a trigger has none in a branch.
 func TestInACopyAViewOrATriggerHasItsUsersPrivileges(t *testing.T) {
 	p, _ := startTenants(t)
@@ -78,8 +85,11 @@ func TestInACopyATriggerReachesNoMoreOfThePast(t *testing.T) {
 	if err := root.try("insert into renamed.notes values (@then)"); err == nil || !strings.Contains(err.Error(), "1142") {
 		t.Errorf("the trigger ended with: %v", err)
 	}
-	root.run("grant select on shop.* to eve; insert into renamed.notes values (@then)")
-	root.expect("select n from renamed.report", "42")
+	root.run("grant select on shop.* to eve")
+	root.refused("insert into renamed.notes values (@then)", "1142")
+	root.run(`use renamed; insert into report values (7); set @granted = last_commit_time();
+		drop table report; create table report (n int); insert into notes values (@granted)`)
+	root.expect("select n from report", "7")
 }
 
 func TestProcedureInACopyOutlivesItsDefiner(t *testing.T) {
@@ -118,7 +128,7 @@ func TestInACopyATriggerWritesThroughAView(t *testing.T) {
 func TestATenantCannotChooseTheNameUnderWhichItsTriggerWasMade(t *testing.T) {
 	p, _ := startTenants(t)
 	root := logIn(t, p, "root", "shop")
-	root.run(`create table secret (n int); create table notes (n int); create procedure pry() select count(*) into @n from secret;
+	root.run(`create table secret (n int); create table notes (n int); create procedure pry() sql security invoker select count(*) into @n from secret;
 		create user eve; grant all on own.* to eve; grant select, trigger on shop.notes to eve; grant execute on shop.* to eve`)
 	logIn(t, p, "eve", "shop").run(`set varve_import_into = 'shop', varve_import_from = 'own';
 		create trigger pries after insert on notes for each row call pry()`)
@@ -143,5 +153,54 @@ func TestARefusedDatabaseNamesTheDefinerToo(t *testing.T) {
 	root.run("create user eve; create definer = eve procedure counts() sql security definer select count(*) into @n from items")
 	if err := root.try("call counts()"); err == nil || !strings.Contains(err.Error(), "user 'eve'") {
 		t.Errorf("the statement ended with: %v", err)
+	}
+}
+
+func TestATriggerThatItsDefinerMayNotRunStaysStoppedInACopy(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	root.run(`create table secret (n int); create table notes (n int); create table seen (n int);
+		create user eve; grant trigger, insert on shop.* to eve; grant select on shop.secret to eve;
+		create definer = eve trigger pries after insert on notes for each row insert into seen select n from secret`)
+	root.run("call varve.branch('shop', 'copy'); insert into copy.notes values (1)")
+	for _, change := range []string{"revoke select on shop.secret from eve", "grant select on shop.secret to eve; revoke trigger on shop.* from eve", "drop user eve"} {
+		root.run(change)
+		root.refused("insert into copy.notes values (1)", "1142")
+	}
+	root.run("create user eve; grant all on copy.* to eve; insert into copy.notes values (1)")
+}
+
+func TestInACopyAProcedureMayDoWhatBothItsCallerAndItsDefinerMay(t *testing.T) {
+	p, _ := startTenants(t)
+	root := logIn(t, p, "root", "shop")
+	root.run(`create table secret (n int); create user eve; grant select on shop.items to eve; grant create routine, execute on shop.* to eve;
+		grant create view on shop.* to eve; create user guest; grant execute on copy.* to guest`)
+	logIn(t, p, "eve", "shop").run(`create procedure counts() select count(*) into @n from items;
+		create procedure pries() select count(*) into @n from secret;
+		create procedure plants() begin prepare s from 'create view planted as select 1'; execute s; end`)
+	root.run("call varve.branch('shop', 'copy'); call copy.counts(); call copy.plants()")
+	root.refused("call copy.pries()", "1142")
+	logIn(t, p, "guest", "copy").refused("call counts()", "1142")
+	root.expect("select definer from information_schema.views where table_name = 'planted'", "eve@%")
+}
+
+func TestAGrantOnANameDoesNotOpenWhatADatabaseHeldBeforeItGotThatName(t *testing.T) {
+	for way, rename := range map[string]string{
+		"rename":  "call varve.rename_database('masked', 'staging')",
+		"undrop":  "drop database masked; call varve.undrop('masked', 'staging')",
+		"replace": "create database staging; call varve.replace_database('masked', 'staging')",
+	} {
+		t.Run(way, func(t *testing.T) {
+			p, _ := startTenants(t)
+			root := logIn(t, p, "root", "")
+			root.run("create user dev; grant select on staging.* to dev; call varve.branch('shop', 'masked'); update masked.items set n = 42")
+			dev := logIn(t, p, "dev", "")
+			dev.run("set @unmasked = now(6)")
+			root.run("update masked.items set n = 0; " + rename)
+			dev.run("set @renamed = now(6)")
+			root.run("update staging.items set n = 1")
+			dev.refused("select n from staging.items as of @unmasked", map[bool]string{false: "1142", true: "1210"}[way == "replace"])
+			dev.expect("select max(n) from staging.items as of @renamed", "0")
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -21,10 +22,11 @@ import (
 // its statement, with the sql_mode to parse that in.
 type storedCode struct {
 	*runner
-	db          *storage.Database
-	edits       parse.Edits // of the statement's text
-	definer     catalog.Account
-	ifNotExists bool
+	db            *storage.Database
+	edits         parse.Edits // of the statement's text
+	definer       catalog.Account
+	awaitsDefiner bool // which does not exist yet
+	ifNotExists   bool
 }
 
 func (r *runner) createStoredCode(ast *sqlparser.DDL) {
@@ -40,8 +42,8 @@ func (r *runner) createStoredCode(ast *sqlparser.DDL) {
 	}
 }
 
-// newStoredCode settles the definer. A dump names accounts that the maker may have no right to speak for, or that
-// do not exist here. The maker then becomes the definer, which never gives the code more than the maker has.
+// newStoredCode settles the definer. Nobody else may stand in for one that is named, since that would lend the code more
+// privileges than its author had. But most dumps name root, or their own loader, at a host that means nothing here.
 func (r *runner) newStoredCode(n name) *storedCode {
 	header := r.st.Header()
 	named := catalog.Account{User: header.User, Host: header.Host}
@@ -49,12 +51,16 @@ func (r *runner) newStoredCode(n name) *storedCode {
 	c := &storedCode{runner: r, db: r.open(n), edits: r.st.Normalize(), definer: own, ifNotExists: header.IfNotExists.End > 0}
 	switch {
 	case header.User == "" || named == own:
-	case !c.makerIsSuper():
-		c.takeOver("you need the SUPER privilege to name another")
-	case !exists && header.Object != parse.ProcedureObject: // whose definer is looked up when it runs
-		c.takeOver("the account that was named does not exist")
-	default:
+	case exists && c.makerIsSuper():
 		c.definer = named
+	case named.User == own.User || named.User == account.Root:
+		c.edits[header.Definer] = ""
+		c.ctx.Warn(errNoDefiner.Number, "The definer is '%s'@'%s', in place of '%s'@'%s'", own.User, own.Host, named.User, named.Host)
+	case c.makerIsSuper():
+		c.definer, c.awaitsDefiner = named, true
+		c.ctx.Warn(errNoDefiner.Number, "The user specified as a definer ('%s'@'%s') does not exist", named.User, named.Host)
+	default:
+		fail(sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to name another account as DEFINER. Leave the clause out to be the definer yourself"))
 	}
 	return c
 }
@@ -63,18 +69,14 @@ func (c *storedCode) makerIsSuper() bool {
 	return c.host.Authorize(c.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) == nil
 }
 
-// takeOver makes the maker the definer.
-func (c *storedCode) takeOver(why string) {
-	c.definer, _ = c.host.Account(catalog.Account{})
-	c.edits[c.st.Header().Definer] = ""
-	c.ctx.Warn(errNoDefiner.Number, "The definer is '%s'@'%s', since %s", c.definer.User, c.definer.Host, why)
-}
-
 // authorize checks the privileges of a view or a trigger, which both its maker and its definer must hold.
 // A dump, which turns foreign_key_checks off, may be loaded before its definers are granted anything, or under another
 // name. They stay the definers, and are checked at each use. In their place the maker would lend the code its own privileges.
 func (c *storedCode) authorize(needed []plan.Privilege) {
 	c.authorizeMaker(needed)
+	if c.awaitsDefiner {
+		return
+	}
 	if err := c.host.Authorize(c.ctx, c.definer, needed...); err != nil && c.checksForeignKeys() {
 		fail(err)
 	} else if err != nil {
@@ -104,19 +106,14 @@ func (c *storedCode) routine(named string) (catalog.Routine, *sqlparser.DDL) {
 	now := c.ctx.QueryTime().UTC()
 	stored := catalog.Routine{Name: named, Create: final.Text, SQLMode: mode.String(), Created: now, Modified: now, Definer: c.definer}
 	stored.Collations = catalog.Collations{Connection: c.ctx.GetCollation().Name(), Database: c.db.GetCollation(c.ctx).Name()}
+	stored.MadeIn = c.host.MadeIn(c.ctx, c.db.Name(), c.definer)
 	return stored, final.AST.(*sqlparser.DDL)
-}
-
-// madeIn returns the name to which the definer's grants belong.
-func (c *storedCode) madeIn() string {
-	return c.host.MadeIn(c.ctx, c.db.Name(), c.definer)
 }
 
 // checkedRoutine is routine for a view or a trigger. It checks the privileges of the very text that
 // is to be stored, so that no edit of the statement can change what they are needed for.
 func (c *storedCode) checkedRoutine(named string, needs func(*sqlparser.DDL) []plan.Privilege) (catalog.Routine, *sqlparser.DDL) {
 	stored, final := c.routine(named)
-	stored.MadeIn = c.madeIn()
 	c.authorize(needs(final))
 	return stored, final
 }
@@ -241,11 +238,15 @@ func (r *runner) createProcedure(spec *sqlparser.ProcedureSpec) {
 		return
 	}
 	check(procedure.WalkProcedure(r.ctx, spec, c.db.GetCollation(r.ctx), procedureChecker{}))
-	stored, _ := c.routine(named)
-	if _, exists := r.host.Account(c.definer); exists { // one that a dump names need never exist here
-		stored.MadeIn = c.madeIn()
+	if !slices.ContainsFunc(spec.Characteristics, saysSecurity) { // stored text that says nothing means INVOKER, as it did in release 0.2.0
+		c.edits[r.st.Header().AfterParameters()] += " SQL SECURITY DEFINER "
 	}
+	stored, _ := c.routine(named)
 	check(c.db.SetProcedure(r.ctx, named, &stored))
+}
+
+func saysSecurity(c sqlparser.Characteristic) bool {
+	return c.Type == sqlparser.CharacteristicValue_SqlSecurityDefiner || c.Type == sqlparser.CharacteristicValue_SqlSecurityInvoker
 }
 
 // procedureChecker binds nothing, since each statement of a procedure is checked when it runs.

@@ -197,13 +197,13 @@ func (r *routine) occasion() string {
 type characteristics struct {
 	access, comment string
 	deterministic   bool
-	security        string // as it was said, since without it a procedure has its caller's privileges
+	security        string // INVOKER or DEFINER. Stored text that says neither is from an earlier release, and means INVOKER.
 }
 
 const containsSQL = "CONTAINS SQL"
 
 func (r *routine) characteristics() characteristics {
-	c := characteristics{access: containsSQL}
+	c := characteristics{access: containsSQL, security: "INVOKER"}
 	for _, said := range r.procedure.Characteristics {
 		switch said.Type {
 		case sqlparser.CharacteristicValue_Comment:
@@ -211,7 +211,7 @@ func (r *routine) characteristics() characteristics {
 		case sqlparser.CharacteristicValue_Deterministic, sqlparser.CharacteristicValue_NotDeterministic:
 			c.deterministic = said.Type == sqlparser.CharacteristicValue_Deterministic
 		case sqlparser.CharacteristicValue_SqlSecurityInvoker, sqlparser.CharacteristicValue_SqlSecurityDefiner:
-			c.security = strings.ToUpper(string(said.Type))
+			c.security = strings.TrimPrefix(strings.ToUpper(string(said.Type)), "SQL SECURITY ")
 		case sqlparser.CharacteristicValue_LanguageSql:
 		default:
 			c.access = strings.ToUpper(string(said.Type))
@@ -225,7 +225,7 @@ func (r *routine) createProcedure() string {
 	return words("CREATE", definerClause(r.Definer), "PROCEDURE", quoteName(r.Name)+"("+r.parts.Parameters+")\n") +
 		choose(c.access != containsSQL, "    "+c.access+"\n", "") +
 		choose(c.deterministic, "    DETERMINISTIC\n", "") +
-		choose(c.security != "", "    "+c.security+"\n", "") +
+		choose(c.security == "INVOKER", "    SQL SECURITY INVOKER\n", "") +
 		choose(c.comment != "", "    COMMENT "+quoteString(c.comment)+"\n", "") + r.parts.Body
 }
 
@@ -241,7 +241,7 @@ var procedures = &listing{
 		for _, r := range all {
 			c := r.characteristics()
 			rows = append(rows, slices.Concat(row{r.Name, theCatalog, d.name, r.Name, "PROCEDURE", ""}, make(row, 8), row{"SQL", when(r.showsBody(), r.parts.Body),
-				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, choose(c.security == "SQL SECURITY INVOKER", "INVOKER", "DEFINER"),
+				nil, "SQL", "SQL", yesOrNo(c.deterministic), c.access, nil, c.security,
 				r.in.shownTime(r.Created, time.Second), r.in.shownTime(cmp.Or(r.Modified, r.Created), time.Second),
 				r.SQLMode, c.comment, listedDefiner(r.Definer), r.settings[0], r.settings[1], r.settings[2]}))
 		}

@@ -78,6 +78,11 @@ func (d *draft) header() (h Header) {
 	return h
 }
 
+// AfterParameters is the empty extent at which a procedure's characteristics begin.
+func (h Header) AfterParameters() Extent {
+	return Extent{h.parameters.End + len(")"), h.parameters.End + len(")")}
+}
+
 func (g *grammar) skipCharacteristics() {
 	for {
 		if g.take("comment") {

@@ -110,7 +110,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	result, err := procedure.Call(ctx, h, spec, collation, args, func() (leave func()) {
 		leave = h.enterRoutine(d, stored, false)
 		if runsAsDefiner(stored, spec) {
-			h.access.ActAs(stored.Definer) // until it leaves
+			h.access.ActAsProcedureDefiner(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, h.wasCalled(d)) // until it leaves
 		}
 		return leave
 	})
@@ -136,6 +136,11 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	return out.addResultSets(ctx, result)
 }
 
+func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {
+	return func(name string) bool { return h.databases.catalog.WasCalled(d, name) }
+}
+
+// runsAsDefiner is false for text that says neither, which an earlier release stored.
 func runsAsDefiner(stored *catalog.Routine, spec *sqlparser.ProcedureSpec) bool {
 	return stored.Definer != (catalog.Account{}) && slices.Contains(spec.Characteristics, sqlparser.Characteristic{Type: sqlparser.CharacteristicValue_SqlSecurityDefiner})
 }
@@ -196,8 +201,7 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 	info := h.state.GetLastQueryInfo()
 	defer info.LastInsertId.Store(info.LastInsertId.Load())
 	defer h.enterRoutine(d, &t.Routine, true)()
-	wasCalled := func(name string) bool { return h.databases.catalog.WasCalled(d, name) }
-	if err := h.access.ActAsTriggerDefiner(ctx, t.Table, t.MadeIn, wasCalled, t.Privileges); err != nil {
+	if err := h.access.ActAsTriggerDefiner(ctx, t.Table, t.MadeIn, h.wasCalled(d), t.Privileges); err != nil {
 		return err
 	}
 	// A trigger has savepoints of its own, as in MySQL.
