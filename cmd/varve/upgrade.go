@@ -20,7 +20,7 @@ import (
 
 func newUpgradeCommand() *cobra.Command {
 	// A new cluster version is off in an existing store until this command turns it on.
-	// Gain: the formats and features in internal/base/version/features.go. They were not measured as a whole.
+	// Gain: the formats and features that CHANGELOG.md lists. They were not measured as a whole.
 	// Off because until then any node can be rolled back to the previous release, and afterwards none can.
 	// Turn it on once every node runs the new build, and there is no more need to go back.
 	// Journal: journal/upgrades.md.

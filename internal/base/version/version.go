@@ -2,7 +2,7 @@
 // messages between nodes a cluster may use.
 //
 // The technique is a cluster version with explicit finalisation, as in CockroachDB
-// and etcd. Each change of a format or protocol has a number, a Cluster. The store
+// and etcd. Each release's formats and messages have a number, a Cluster. The store
 // records the highest that has been finalised, and until a change is finalised every
 // node behaves as the previous release does, so that nodes can be replaced one at a
 // time and put back.

@@ -5,17 +5,6 @@ import (
 	"testing"
 )
 
-func TestEveryClusterVersionIsDescribed(t *testing.T) {
-	for c := Initial; c <= Latest; c++ {
-		if f := c.Feature(); f.Release == "" || f.Summary == "" {
-			t.Errorf("cluster version %d has no entry in features", c)
-		}
-	}
-	if got := Initial.Expressions(); got != 1 {
-		t.Errorf("release 0.1.0 stamps tables with expression version 1, not %d", got)
-	}
-}
-
 func TestAGateOnlyRises(t *testing.T) {
 	var g Gate
 	if g.Current() != Oldest || g.Active(Latest) {

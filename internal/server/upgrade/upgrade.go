@@ -65,8 +65,8 @@ func (u Upgrader) Plan(ctx context.Context) (Plan, error) {
 		return Plan{}, err
 	}
 	plan := Plan{From: state.ClusterVersion(), To: version.Latest, SuperReadOnly: state.Cluster.SuperReadOnly}
-	for c := plan.From + 1; c <= plan.To; c++ {
-		plan.Changes = append(plan.Changes, c.Feature().Summary)
+	if plan.From < plan.To {
+		plan.Changes = []string{version.Changes}
 	}
 	plan.Databases, err = u.survey(ctx, state)
 	plan.OlderNodes = u.olderNodes()
@@ -84,7 +84,7 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 		group.Go(func() error {
 			outline, err := u.Outline(ctx, entry)
 			if err == nil {
-				d.Survey, err = outline.Survey(version.Latest.Expressions())
+				d.Survey, err = outline.Survey()
 			}
 			if err == nil {
 				d.Unqualify, err = outline.UnqualifyStatement(ctx, entry.Name, storage.Sources{State: state, Outline: u.Outline})
@@ -97,7 +97,9 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(surveyed, func(d Database) bool { return len(d.Stale)+len(d.Outdated)+len(d.Expressions)+len(d.Unqualify) == 0 }), err
+	return slices.DeleteFunc(surveyed, func(d Database) bool {
+		return len(d.Stale)+len(d.Outdated)+len(d.Unconfirmed)+len(d.Expressions)+len(d.Unqualify) == 0
+	}), err
 }
 
 // olderNodes lists those that are members, or answer although etcd has lost them.

@@ -241,16 +241,16 @@ func TableSyntax(ctx *sql.Context, schema *plan.Schema, ast sqlparser.Expr) (exp
 	return inTable(&expr.Builder{Ctx: ctx, InTable: true}, schema, ast)
 }
 
-// StoredTableExpression is TableExpression for a table that exists. It also returns the latest version before which
+// StoredTableExpression is TableExpression for a table that exists. It also returns the latest expression version before which
 // builds may have derived other collations for it, or 0. What only they could bind keeps their meaning.
-func StoredTableExpression(ctx *sql.Context, schema *plan.Schema, text string) (e expr.Expr, correctedAt version.Cluster, err error) {
+func StoredTableExpression(ctx *sql.Context, schema *plan.Schema, text string) (e expr.Expr, correctedAt int, err error) {
 	ast, err := ParseExpression(text)
 	if err != nil {
 		return nil, 0, err
 	}
 	e, err = TableSyntax(ctx, schema, ast)
 	for _, earlier := range []struct {
-		until version.Cluster
+		until int
 		build expr.Builder
 	}{
 		{version.DecodedLiterals, expr.Builder{Ctx: ctx, InTable: true, KeepsBytes: true}},

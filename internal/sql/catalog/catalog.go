@@ -131,7 +131,6 @@ type Resumable struct {
 }
 
 // Stripped is under a table's StrippedKey, and says which of its rows are rid of the fields of dropped columns.
-// It needs version.StrippedRows: an earlier build would keep it, with a row's key in it, after dropping the table.
 type Stripped struct {
 	Columns int    `json:"columns"`        // the rest holds only while this is the table's DroppedColumns
 	Next    []byte `json:"next,omitempty"` // the rows before this key are

@@ -23,7 +23,7 @@ type Table struct {
 	Counter     Counter      `json:"counter,omitzero"`
 	LastColumn  row.ColumnID `json:"lastColumn"`
 
-	// Semantics is the version.Cluster.Expressions that computed its stored generated columns, and its
+	// Semantics is the expression version that computed its stored generated columns, and its
 	// indexes on virtual ones. It is 0 if it has none, or is from before version 3.
 	Semantics int `json:"semantics,omitempty"`
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -125,7 +124,7 @@ func (g *Guard) SetDatabase(ctx *sql.Context, name string, on bool) error {
 		} else if err := system.CheckSpelling(name, entry.Name); err != nil {
 			return system.Change{}, err
 		}
-		return makeReadOnly(state, entry.ID, on), state.ClusterVersion().Require(version.StoredSettings, "ALTER DATABASE ... READ ONLY")
+		return makeReadOnly(state, entry.ID, on), nil
 	})
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
@@ -207,7 +208,7 @@ func (c *change) compareColumns(ctx *sql.Context) error {
 // stamp gives the table the expression version of its computed values, and has them all computed again, or
 // confirmed, if that changes. It reads the cluster version once, since an upgrade may be finalised at any moment.
 func (c *change) stamp() {
-	finalised := c.db.isFinalised() || c.from.def.Semantics == latestExpressions // another node may have heard first
+	finalised := c.db.isFinalised() || c.from.def.Semantics == version.LatestExpressions // another node may have heard first
 	unconfirmed := finalised && c.from.isUnconfirmed()
 	c.refreshes = c.from.isStale() || unconfirmed && c.rewrites
 	c.confirms = unconfirmed && c.Validate && !c.rewrites

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -157,7 +158,7 @@ func (b *build) settings(ctx *sql.Context) any {
 func (b *build) describe(kind string, settings any) *catalog.Resumable {
 	return &catalog.Resumable{
 		Database: b.db.m.DB().ID(), Kind: kind, Table: b.from.def.Name, Version: digestOf(b.from.def),
-		Digest: digestOf([]any{kind, b.to.def, b.checksRows, max(b.to.def.Semantics, plannerExpressions), settings}), Started: time.Now().UTC(),
+		Digest: digestOf([]any{kind, b.to.def, b.checksRows, max(b.to.def.Semantics, version.OwnPlanner), settings}), Started: time.Now().UTC(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/row"
@@ -19,7 +20,7 @@ import (
 // fails, and the table must be rewritten. Any rewrite stamps it too, and any other alteration leaves it unconfirmed.
 
 func (l *layout) isUnconfirmed() bool {
-	return keepsAny(l.def) && l.def.Semantics < latestExpressions && !l.isStale()
+	return keepsAny(l.def) && l.def.Semantics < version.LatestExpressions && !l.isStale()
 }
 
 func validateStatement(t *catalog.Table) string {
@@ -59,7 +60,7 @@ func (s *reshaper) confirm(ctx *sql.Context, stored kv.Value, rowNumber int, blo
 // may have given it another key. The change is then refused, as it would leave that entry behind.
 func (w *writer) entryOf(ctx *sql.Context, ix *index, r sql.Row, old storedRow) (indexEntry, error) {
 	e, err := ix.entry(ctx, r, old.key)
-	if err != nil || !w.indexVirtual || w.def.Semantics == latestExpressions || !isOnVirtual(w.def, *ix.def) {
+	if err != nil || !w.indexVirtual || w.def.Semantics == version.LatestExpressions || !isOnVirtual(w.def, *ix.def) {
 		return e, err
 	}
 	if stored, err := w.tx.Get(ctx, e.Key, forWrite); err != nil || stored.Exists() {

@@ -9,14 +9,12 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 )
 
-const previousExpressions = 7
-
 // computedByPreviousRelease makes a table in which that release gave g another value in row 1, and in no other.
 func computedByPreviousRelease(t *testing.T, kind string, rows int) *fixture {
 	f := newFixture(t)
 	f.exec("create table t (id int primary key, n int, g int as (if(n = 1, -1, n)) " + kind + ", key (g))")
 	f.load("t (id, n)", rows, func(i int) string { return fmt.Sprint(i, ", ", i) })
-	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = previousExpressions, "(`n`)" })
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, "(`n`)" })
 	return f
 }
 
@@ -73,7 +71,7 @@ func TestNoTableIsStampedBeyondThePreviousReleaseUntilThatIsGone(t *testing.T) {
 	f, _ := newFixtureAt(t, version.OldestServed)
 	f.exec("create table t (n int, g int as (n + 1) stored)", "alter table t with validation", "alter table t force")
 	f.redescribe("t", func(table *catalog.Table) {
-		if table.Semantics > previousExpressions {
+		if table.Semantics > version.DecodedLiterals {
 			t.Errorf("its stamp is %d", table.Semantics)
 		}
 	})

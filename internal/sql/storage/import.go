@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -61,7 +62,7 @@ func (t *Table) openImport(ctx *sql.Context, name string) (*tableImport, error) 
 		return nil, err
 	}
 	def := t.Description()
-	def.Semantics = stampFor(def, def.Semantics == latestExpressions)
+	def.Semantics = stampFor(def, def.Semantics == version.LatestExpressions)
 	for i := range def.Indexes {
 		def.Indexes[i].ID = 0
 	}

@@ -35,16 +35,16 @@ func (l *layout) classify(r *rules) {
 			}
 		}
 		if at := r.rederived[e]; kept[i] && at != 0 {
-			r.correctedAt = max(r.correctedAt, at.Expressions())
+			r.correctedAt = max(r.correctedAt, at)
 		}
 		if kept[i] && expr.SpellsAnew(e, t) {
-			r.correctedAt = max(r.correctedAt, version.PlainNumbers.Expressions())
+			r.correctedAt = max(r.correctedAt, version.PlainNumbers)
 		} else if kept[i] && expr.ConvertsAnew(e, t) {
-			r.correctedAt = max(r.correctedAt, version.CorrectedConversions.Expressions())
+			r.correctedAt = max(r.correctedAt, version.CorrectedConversions)
 		} else if kept[i] && expr.CorrectedAgain(e, t) {
-			r.correctedAt = max(r.correctedAt, version.CorrectedBytes.Expressions())
+			r.correctedAt = max(r.correctedAt, version.CorrectedBytes)
 		} else if kept[i] && expr.Corrected(e, t) || r.forIndex[i] && (expr.ReadsZone(e, t) || expr.ReadsToday(e, t)) {
-			r.correctedAt = max(r.correctedAt, correctedExpressions)
+			r.correctedAt = max(r.correctedAt, version.CorrectedValues)
 		}
 	}
 	for _, i := range l.generatedColumns {

@@ -305,7 +305,7 @@ func TestAStaleTableWithEqualValuesCanBePutRight(t *testing.T) {
 		"insert into t (k, n) values ('ß', 1)", "insert into other (k, n) values ('ss', 2)")
 	f.copyRows("other", "t")
 	f.exec("drop table other")
-	f.redescribe("t", func(t *catalog.Table) { t.Semantics = version.OwnPlanner.Expressions() })
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics = version.OwnPlanner })
 	gate.Raise(version.Latest)
 	survey := f.survey()
 	f.expect("insert into t (k, n) values ('y', 3)", "error 1235")

@@ -28,7 +28,7 @@ type rules struct {
 
 	constrained txn.Parts // the columns of checks, of foreign keys, and of unique keys other than the primary one
 
-	rederived map[expr.Expr]version.Cluster // the latest version that changed its collations, if any did
+	rederived map[expr.Expr]int // the latest version that changed its collations, if any did
 
 	parenthesised map[int]expr.Expr // by ordinal: the defaults in parentheses, before a constant is given its column's type
 
@@ -52,7 +52,7 @@ func (l *layout) rules(ctx *sql.Context) (*rules, error) {
 	}
 	var failure error
 	var neutral *sql.Context
-	bound := &rules{rederived: map[expr.Expr]version.Cluster{}, parenthesised: map[int]expr.Expr{}}
+	bound := &rules{rederived: map[expr.Expr]int{}, parenthesised: map[int]expr.Expr{}}
 	bindText := func(text string) expr.Expr {
 		if text == "" || failure != nil {
 			return nil
@@ -250,7 +250,7 @@ func (l *layout) generateNoting(env *expr.Env, r sql.Row, ordinals []int, rowNum
 	}()
 	for _, i := range ordinals {
 		// A stale table is read as it was, so that an index which is now refused can be dropped.
-		env.ForIndex = bound.forIndex[i] && !(bound.correctedAt > 0 && l.def.Semantics < correctedExpressions)
+		env.ForIndex = bound.forIndex[i] && !(bound.correctedAt > 0 && l.def.Semantics < version.CorrectedValues)
 		env.InUTC = env.ForIndex && (forKeys || !bound.isUnkeyed(i))
 		v, err := bound.generated[i].Eval(env)
 		if err != nil {

@@ -40,12 +40,12 @@ func stampFor(t *catalog.Table, finalised bool) int {
 	case !keepsAny(t):
 		return 0
 	case finalised:
-		return latestExpressions
+		return version.LatestExpressions
 	}
 	if l, err := newLayout("", t); err == nil { // or else the description is about to be refused
 		return l.neededStamp()
 	}
-	return plannerExpressions
+	return version.OwnPlanner
 }
 
 // isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
@@ -58,16 +58,16 @@ func (l *layout) neededStamp() int {
 		bound, _ = l.rules(sql.NewEmptyContext()) // whatever uses the table reports why it cannot be bound
 	}
 	if bound == nil {
-		return plannerExpressions
+		return version.OwnPlanner
 	}
-	return max(plannerExpressions, bound.correctedAt)
+	return max(version.OwnPlanner, bound.correctedAt)
 }
 
 func (t *Table) isStale() bool { return t.layout.isStale() }
 
 func (l *layout) isStale() bool {
 	stamp := l.def.Semantics
-	return keepsAny(l.def) && stamp != latestExpressions && (stamp > latestExpressions || stamp < l.neededStamp())
+	return keepsAny(l.def) && stamp != version.LatestExpressions && (stamp > version.LatestExpressions || stamp < l.neededStamp())
 }
 
 // isOnVirtual reports whether an index has a virtual column.
@@ -97,7 +97,7 @@ func (l *layout) withoutForeignIndexes() (*layout, error) {
 func (t *Table) repairLayout() (*layout, error) {
 	l := t.layout
 	// The previous release trusts those indexes in some tables of release 0.1.0, so until it is gone none may be neglected.
-	if l.def.Semantics > latestExpressions || l.def.Semantics < plannerExpressions && l.indexVirtual && !t.db.isFinalised() {
+	if l.def.Semantics > version.LatestExpressions || l.def.Semantics < version.OwnPlanner && l.indexVirtual && !t.db.isFinalised() {
 		return nil, errStale(t.Table)
 	}
 	return l.withoutForeignIndexes()
@@ -255,12 +255,6 @@ func (w *tableWriter) hidesNewKey(ref *reference, r, other sql.Row) bool {
 	}
 	return slices.ContainsFunc(ref.own, hasChanged)
 }
-
-var (
-	plannerExpressions   = version.OwnPlanner.Expressions()
-	correctedExpressions = version.CorrectedValues.Expressions() // the first at which stale tables are repaired
-	latestExpressions    = version.Latest.Expressions()
-)
 
 // rebuildStatement returns an ALTER TABLE that changes nothing but what is stale.
 func rebuildStatement(t *catalog.Table) string {

@@ -52,7 +52,7 @@ func TestATableThatCannotBeBoundIsStillShown(t *testing.T) {
 }
 
 func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
-	before := version.OwnPlanner.Expressions()
+	before := version.OwnPlanner
 	for computed, corrected := range map[string]bool{
 		"z int(5) zerofill, v char(5) as (z) stored":                     true,
 		"v datetime as (s) virtual, key (v)":                             true,
@@ -110,7 +110,7 @@ func TestOnlyTablesWhoseAnswersWereCorrectedMustBeRebuilt(t *testing.T) {
 }
 
 func TestATableThatWasStampedForOneCorrectionIsRebuiltForTheNext(t *testing.T) {
-	before := version.CorrectedValues.Expressions()
+	before := version.CorrectedValues
 	for computed, corrected := range map[string]bool{
 		"key ((l = x'C3A9'))":                 true,
 		"v bit(16) as (l) stored":             true,
@@ -177,7 +177,7 @@ func TestATableThatWasStampedForOneCorrectionIsRebuiltForTheNext(t *testing.T) {
 }
 
 func TestOnlyATableWhoseValuesDependOnACorrectedCollationIsRebuilt(t *testing.T) {
-	before := version.CorrectedBytes.Expressions()
+	before := version.CorrectedBytes
 	for computed, corrected := range map[string]bool{
 		"v int as (j->'$.a' like s) stored":                   true,
 		"v int as (j->'$.a' like s), w int as (v + 1) stored": true,
@@ -281,7 +281,7 @@ func TestOnlyATableWhoseValuesDependOnACorrectedConversionIsRebuilt(t *testing.T
 			f.exec("create table t (n int, fine datetime(6), coarse datetime, span time(3), d double, z float zerofill, fixed float(5, 2) zerofill, " +
 				"b varbinary(4), e enum('a', 'é') collate latin1_bin, " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
-				table.Semantics = min(table.Semantics, version.CorrectedBytes.Expressions())
+				table.Semantics = min(table.Semantics, version.CorrectedBytes)
 			})
 			if refused := f.answer("insert into t (n) values (1)") == "error 1235"; refused != corrected {
 				t.Errorf("refused %t", refused)
@@ -314,7 +314,7 @@ func TestOnlyATableThatKeepsTheZerosOfANumberIsRebuilt(t *testing.T) {
 			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (n int(5) zerofill, z float zerofill, f float, d double(7, 2), " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
-				table.Semantics = min(table.Semantics, version.CorrectedConversions.Expressions())
+				table.Semantics = min(table.Semantics, version.CorrectedConversions)
 			})
 			if refused := f.answer("insert into t (n) values (1)") == "error 1235"; refused != corrected {
 				t.Errorf("refused %t", refused)
@@ -362,7 +362,7 @@ func TestOnlyATableThatTookALiteralForBytesIsRebuilt(t *testing.T) {
 			f, _ := newFixtureAt(t, version.OldestServed)
 			f.exec("create table t (n int, c char(2) charset cp1257, x char(2) charset utf16, l char(2) charset latin1, u char(2), b binary(2), " + computed + ")")
 			f.redescribe("t", func(table *catalog.Table) {
-				table.Semantics = min(table.Semantics, version.PlainNumbers.Expressions())
+				table.Semantics = min(table.Semantics, version.PlainNumbers)
 			})
 			if refused := f.answer("insert into t (n) values (1)") == "error 1235"; refused != corrected {
 				t.Errorf("refused %t", refused)
@@ -376,7 +376,7 @@ func TestAnIndexOnATimeOfTodayCanStillBeDropped(t *testing.T) {
 	f := newFixture(t)
 	f.exec("create table t (s time, n int as (hour(s)) stored, v datetime as (timestamp('2020-01-01', s)) virtual, key (v))", "insert into t (s) values ('10:00')")
 	f.redescribe("t", func(t *catalog.Table) {
-		t.Semantics, t.Columns[2].Generated = version.OwnPlanner.Expressions(), "(`s`)"
+		t.Semantics, t.Columns[2].Generated = version.OwnPlanner, "(`s`)"
 	})
 	f.expect("insert into t (s) values ('11:00')", "error 1235")
 	f.expect("alter table t comment ''", "error 3102")

@@ -44,7 +44,7 @@ type StoredExpression struct {
 
 // Survey lists the stored expressions that may be refused, and the tables that await work.
 // This build decides what is stale, so it takes no account of the cluster version.
-func (o *Outline) Survey(_ int) (survey Survey, _ error) {
+func (o *Outline) Survey() (survey Survey, _ error) {
 	neutral := NeutralContext(sql.NewEmptyContext())
 	err := o.scan(catalog.Entries, func(key []byte, stored kv.Value) error {
 		var e catalog.Entry

@@ -33,7 +33,7 @@ func TestASurveyListsTheTablesThatThePreviousReleaseComputed(t *testing.T) {
 func (f *fixture) survey() storage.Survey {
 	outline, err := f.engine.Outline(f.t.Context(), system.Database{Name: "d", ID: f.db().ID()})
 	f.must(err)
-	survey, err := outline.Survey(0)
+	survey, err := outline.Survey()
 	f.must(err)
 	return survey
 }

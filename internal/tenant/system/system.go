@@ -65,10 +65,10 @@ const (
 // For Pace, see --pace in cmd/varve/serve.go.
 type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
-	Pace      int           `json:"pace,omitempty"`     // the most log requests a second
-	ReadOnly  bool          `json:"readOnly,omitempty"` // needs version.StoredSettings
+	Pace      int           `json:"pace,omitempty"` // the most log requests a second
+	ReadOnly  bool          `json:"readOnly,omitempty"`
 
-	PipelineHotRows Switch `json:"pipelineHotRows,omitempty"` // needs version.PipelinedHotRows
+	PipelineHotRows Switch `json:"pipelineHotRows,omitempty"`
 }
 
 // Switch is a setting that is On, Off, or if it is empty left to the node.

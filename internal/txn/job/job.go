@@ -98,7 +98,7 @@ type Spec struct {
 	Map     Mapper
 	// Serial has Map called from one goroutine at a time, and with the baseline's rows in order.
 	Serial bool
-	// Sorted has the job sort and write pages, and be resumable. It needs version.LongJobs.
+	// Sorted has the job sort and write pages, and be resumable.
 	// The caller must db.ReleaseBaseline(ID) in the end, whatever the outcome.
 	Sorted bool
 	// MemoryBytes is about how much a job that does not sort may use. One that sorts is told by the node.
