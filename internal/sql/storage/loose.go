@@ -85,7 +85,9 @@ func (w *writer) equalsStored(ctx *sql.Context, ix *index, r sql.Row, stored kv.
 
 // claimLoosely fails if a row other than the one at ownKey has r's values in a unique index, under another key.
 func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) (err error) {
-	if !ix.loose {
+	if ix.twinless {
+		return w.claimAmongAllRows(ctx, ix, r, ownKey)
+	} else if !ix.loose {
 		return nil
 	}
 	values := make([]any, len(ix.parts))
@@ -110,7 +112,7 @@ func (w *writer) claimLoosely(ctx *sql.Context, ix *index, r sql.Row, ownKey []b
 
 // claimIfRespelled is for a row that keeps its key in a unique index.
 func (w *writer) claimIfRespelled(ctx *sql.Context, ix *index, old storedRow, r sql.Row) error {
-	if !ix.outdated {
+	if !ix.needsRebuild() {
 		return nil
 	}
 	if equal, err := w.equalsStored(ctx, ix, r, old.value); err != nil || equal {

@@ -36,23 +36,25 @@ func newFixtureAtOn(t *testing.T, at version.Cluster, bucket objstore.Bucket) (*
 	return f, env.Version
 }
 
-// copyRows copies the rows of a table without secondary indexes into another, unchecked, as an earlier release would have taken them.
+// copyRows copies the rows of a table, and their entries, into another like it, unchecked, as an earlier release would have taken them.
 func (f *fixture) copyRows(from, to string) {
 	snapshot, err := f.db().Latest()
 	f.must(err)
 	defer snapshot.Close()
-	prefixOf := func(table string) []byte {
+	indexesOf := func(table string) []catalog.Index {
 		var e catalog.Entry
 		stored, err := snapshot.Get(f.t.Context(), catalog.EntryKey(table))
 		f.must(cmp.Or(err, catalog.Decode(stored, &e)))
-		return e.Table.Indexes[0].ID.DataPrefix()
+		return e.Table.Indexes
 	}
 	var batch kv.Batch
-	rows := snapshot.Scan(f.t.Context(), kv.Prefix(prefixOf(from)), kv.Ascending)
-	defer rows.Close()
-	for rows.Next() {
-		key := slices.Concat(prefixOf(to), rows.Key()[len(prefixOf(from)):])
-		batch.Writes = append(batch.Writes, kv.Write{Key: key, Value: slices.Clone(rows.Value())})
+	for i, ix := range indexesOf(from) {
+		rows := snapshot.Scan(f.t.Context(), kv.Prefix(ix.ID.DataPrefix()), kv.Ascending)
+		defer rows.Close()
+		for rows.Next() {
+			key := slices.Concat(indexesOf(to)[i].ID.DataPrefix(), rows.Key()[len(ix.ID.DataPrefix()):])
+			batch.Writes = append(batch.Writes, kv.Write{Key: key, Value: slices.Clone(rows.Value())})
+		}
 	}
 	_, err = f.db().Commit(f.t.Context(), batch)
 	f.must(err)

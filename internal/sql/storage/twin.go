@@ -6,8 +6,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/sortkey"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // In a collation that weighs whole strings, no one key serves both uses of a unique index on a prefix. Searches need
@@ -62,4 +64,18 @@ func (ix *index) distinguish(ctx *sql.Context, key []byte, r sql.Row) ([]byte, e
 		return key, err
 	}
 	return append(key, counted...), nil
+}
+
+// claimAmongAllRows is for a twinless index, in which a duplicate may have almost any key. So it reads the table.
+// No release has made such an index, only builds between two, and varve upgrade rebuilds it.
+func (w *writer) claimAmongAllRows(ctx *sql.Context, ix *index, r sql.Row, ownKey []byte) error {
+	return each(w.tx.Scan(ctx, w.primary.span(), kv.Ascending, txn.Access{}), func(key []byte, stored kv.Value) error {
+		if bytes.Equal(key, ownKey) {
+			return nil
+		}
+		if equal, err := w.equalsStored(ctx, ix, r, stored); err != nil || !equal {
+			return err
+		}
+		return w.duplicate(ctx, ix, r, slices.Clone(key))
+	})
 }

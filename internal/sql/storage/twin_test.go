@@ -122,7 +122,9 @@ func TestAnIndexWithoutATwinLosesNoRowAndIsRebuilt(t *testing.T) {
 	f, gate := newFixtureAt(t, version.CountedPrefixes-1)
 	f.exec("create table t (id int primary key, s varchar(20), unique k (s(3)))", "create table p (s varchar(20), primary key (s(3)))",
 		"create table unaffected (s varchar(20) unique, b varchar(20) collate utf8mb4_bin, key (s(3)), unique (b(3), s))",
-		"insert into t values (1, 'ae\u0301xq'), (2, 'ae\u0301y')", "insert into p values ('ae\u0301xq')")
+		"create table other like t", "insert into t values (1, 'ae\u0301xq')", "insert into other values (2, 'ae\u0301y')", "insert into p values ('ae\u0301xq')")
+	f.copyRows("other", "t")
+	f.exec("drop table other")
 	gate.Raise(version.Latest)
 	for _, s := range []string{"aexq", "aexz"} {
 		f.expect("replace into t values (3, '"+s+"')", "error 1235")
@@ -149,6 +151,20 @@ func TestAnIndexWithoutATwinLosesNoRowAndIsRebuilt(t *testing.T) {
 	f.expect("replace into p values ('aexq')", "ok 1")
 	if got := f.verify().Outdated; got != nil {
 		t.Errorf("a check still names %v", got)
+	}
+}
+
+func TestAnIndexWithoutATwinAcceptsNoEqualPrefixes(t *testing.T) {
+	for _, key := range []string{"unique", "primary key"} {
+		f, _ := newFixtureAt(t, version.CountedPrefixes-1)
+		f.exec("create table t (id int, s varchar(20), "+key+" (s(3)))", "insert into t values (1, 'ae\u0301x'), (2, 'aez')")
+		f.expect("insert into t values (3, 'ae\u0301y')", "error 1062")
+		f.expect("insert into t values (3, 'ae')", "error 1062")
+		f.expect("update t set s = 'ae\u0301z' where id = 2", "error 1062") // which keeps its key
+		f.expect("update t set s = 'ae\u0301q' where id = 1", "ok 1")
+		f.expect("replace into t values (4, 'ae\u0301y')", "ok 2")
+		f.expect("select id from t order by id", "2\n4")
+		f.verify()
 	}
 }
 
