@@ -16,6 +16,7 @@ import (
 // Nothing records the zone or the clock of a row's writer, so a stored generated value that depends on them is kept when
 // its table is rewritten. In a stale table it may also be one that this release would not give, and that no new row
 // would match. It is then kept only if some zone gives it, and replaced only if the zone makes no difference.
+// Where that cannot tell a right value from a wrong one, the rebuild stops and asks.
 
 // regeneration computes the generated columns of a stored row again, in their order.
 type regeneration struct {
@@ -24,6 +25,7 @@ type regeneration struct {
 	row       sql.Row // as the session sees it
 	rowNumber int
 	stale     bool
+	ofFirst   bool   // release 0.1.0 computed the values
 	local     []bool // by ordinal: the column is virtual, and its value has depended on the time zone or on the date
 }
 
@@ -59,10 +61,55 @@ func (g *regeneration) keep(ordinal int, stored any) (kept bool, _ error) {
 	stored, err := respell(g.env.Ctx, stored, bound.generated[ordinal].Type(), column.Type)
 	if err != nil {
 		return false, err
+	} else if g.ofFirst && stored != nil && g.mayHaveOtherDigits(ordinal) {
+		return false, errUnsupported("rebuilding column %s of table %s, as release 0.1.0 may have given row %d other digits than a new row would get, "+
+			"and it cannot be computed again; MODIFY it to be an ordinary column, which keeps its values", column.Name, g.def.Name, g.rowNumber)
 	} else if bound.unrepeatable[ordinal] || bound.ofToday[ordinal] {
 		g.row[ordinal] = stored
 		return true, nil
+	} else if g.ofFirst && g.mayHaveIgnoredZone(ordinal, stored) {
+		return false, g.requireStatedZone(ordinal)
 	}
+	return g.keepIfSomeZoneGives(ordinal, stored)
+}
+
+// mayHaveOtherDigits reports whether a value that reads the clock is made from a fraction, or from a DATE on its way to
+// becoming text. Release 0.1.0 rounded and spelled those otherwise. A random value equals no other however it is spelled.
+func (g *regeneration) mayHaveOtherDigits(ordinal int) bool {
+	bound := g.bound.Load()
+	whole, asText := bound.generated[ordinal], types.IsText(g.schema[ordinal].Type)
+	return bound.unrepeatable[ordinal] && slices.ContainsFunc(bound.steps[ordinal], func(i int) bool {
+		return !expr.Volatile(bound.generated[i]) && expr.Contains(bound.generated[i], func(e expr.Expr) bool {
+			return types.IsDecimal(e.Type()) || types.IsFloat(e.Type()) || asText && types.IsDateType(e.Type()) && !types.IsDateType(whole.Type())
+		})
+	})
+}
+
+// mayHaveIgnoredZone reports whether a value is what text with an offset gives in UTC, and not in every zone.
+// Release 0.1.0 read some such text in UTC whatever its writer's zone, so that value says nothing of the writer.
+func (g *regeneration) mayHaveIgnoredZone(ordinal int, stored any) bool {
+	inUTC, readText, ok := g.valueIn(nil, ordinal)
+	if !ok || !readText || differ(g.env.Ctx, stored, inUTC) {
+		return false
+	}
+	locations, offsets := writersLocations()
+	return slices.ContainsFunc(locations[:offsets], func(l *time.Location) bool {
+		v, _, ok := g.valueIn(zone.New(l, time.Time{}), ordinal)
+		return !ok || differ(g.env.Ctx, stored, v)
+	})
+}
+
+// requireStatedZone fails unless somebody has chosen the session's zone, in which the value is then computed again.
+func (g *regeneration) requireStatedZone(ordinal int) error {
+	if name, err := g.env.Ctx.GetSessionVariable(g.env.Ctx, "time_zone"); err != nil || name != "SYSTEM" {
+		return err
+	}
+	return errUnsupported("rebuilding column %s of table %s, as row %d has a value that release 0.1.0 may have computed in UTC, and its writer's time zone is unknown; "+
+		"SET time_zone as the writers do, which is '+00:00' if they set none, and run %s", g.schema[ordinal].Name, g.def.Name, g.rowNumber, rebuildStatement(g.def))
+}
+
+func (g *regeneration) keepIfSomeZoneGives(ordinal int, stored any) (kept bool, _ error) {
+	bound, column := g.bound.Load(), g.schema[ordinal]
 	own, instants := zone.Of(g.env.Ctx), len(bound.instants[ordinal])
 	locations, offsets := writersLocations()
 	alike := instants > 0

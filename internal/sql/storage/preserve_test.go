@@ -142,6 +142,29 @@ func TestARebuildDoesNotGuessTheZoneOfAValueThatItMustCorrect(t *testing.T) {
 	}
 }
 
+// Release 0.1.0 read text that ends in Z in UTC, in any session.
+func TestARebuildAsksForTheZoneOfAValueThatMayHaveIgnoredIt(t *testing.T) {
+	for zone, want := range map[string]string{"+09:00": "3", "+00:00": "18"} {
+		f := newStaleFixture(t, zone, "int", "18", "hour(`s`)")
+		if _, err := f.Query("alter table t comment ''"); err == nil || !strings.Contains(err.Error(), "row 1 has a value that release 0.1.0 may have computed in UTC") {
+			t.Errorf("in the default zone: %v", err)
+		}
+		f.exec("set time_zone = '"+zone+"'", "alter table t comment ''")
+		f.expect("select g from t", want)
+		f.expect("insert into t (id) values (2)", "error 1062")
+	}
+}
+
+func TestARebuildKeepsNoDigitsThatANewRowMayNotGet(t *testing.T) {
+	for _, expression := range []string{"unix_timestamp(from_unixtime(`n`)) / 7", "concat(curdate(), 'x')"} {
+		f := newStaleFixture(t, "+00:00", "varchar(40)", "round(n / 7, 4)", expression)
+		f.expect("alter table t comment ''", "error 1235")
+		f.expect("insert into t (id) values (2)", "error 1235")
+		f.exec("alter table t modify g varchar(40)")
+		f.expect("select g from t", "0.1429")
+	}
+}
+
 func TestARepairClaimsKeysAsTheRebuildWillSpellThem(t *testing.T) {
 	f := newFixture(t)
 	f.exec("create table t (id int primary key, at timestamp, g char(20) as (concat(date(at), ' 00:00:00')) stored, unique (g))",
