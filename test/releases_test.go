@@ -299,3 +299,22 @@ func TestAMigrationNamesTheRowsThatAreNowEqual(t *testing.T) {
 	execute(t, db, "replace into p values ('aexq'), ('ae\u0301y')") // only the second has the prefix of the row that is there
 	expectRows(t, db, "select group_concat(right(s, 1) order by s) from p", "q,y")
 }
+
+// The first release recorded no definer. The rest of mend.sql has a trigger that names one, and a view that does not.
+func TestAMigrationGivesOldCodeADefiner(t *testing.T) {
+	t.Parallel()
+	r, node := serveBucket(t, unzipped(t, "testdata/releases/mend.zip"), thisBuild, "--migrate")
+	root, eve := clustertest.Connect(t, node.MySQL, "code"), logInAs(t, node.MySQL, "eve:")
+	execute(t, root, "DROP DATABASE equal; GRANT ALTER ON code.* TO eve")
+	execute(t, eve, "ALTER DATABASE code COLLATE utf8mb4_bin") // which must not make her the definer of everything
+	if out, err := r.Command("admin", "upgrade", "--server", node.MySQL).CombinedOutput(); err == nil || !strings.Contains(string(out), "code: trigger leak") {
+		t.Errorf("unasked, varve upgrade gave %v: %s", err, out)
+	}
+	upgradeWhole(t, r, node)
+	expectRows(t, root, "SELECT definer FROM information_schema.views WHERE table_schema = 'code'", "root@%")
+	expectRows(t, eve, "SELECT * FROM code.shown", "1")
+	expectRows(t, eve, "INSERT INTO code.notes VALUES (0)", "Error 1142")
+	execute(t, root, "GRANT SELECT ON code.secrets TO eve")
+	expectRows(t, eve, "INSERT INTO code.notes VALUES (0)", "")
+	expectRows(t, root, "SELECT n FROM notes", "42")
+}

@@ -74,14 +74,14 @@ type upgradeReport struct {
 	Finalised bool     `json:"finalised"`
 }
 
-func (r upgradeReport) staleTables() (count int) {
+func (r upgradeReport) affected() (count int) {
 	for _, d := range r.Databases {
-		count += len(d.Stale) + len(d.Outdated) + len(d.Unconfirmed)
+		count += len(d.Stale) + len(d.Outdated) + len(d.Unconfirmed) + len(d.NoDefiner)
 	}
 	return count
 }
 
-func (r upgradeReport) affectsAnything() bool { return r.staleTables()+len(r.Refused) > 0 }
+func (r upgradeReport) affectsAnything() bool { return r.affected()+len(r.Refused) > 0 }
 
 // waysPastReadOnly returns the statements that lift the modes which would leave tables stale, and so unreadable.
 func (r upgradeReport) waysPastReadOnly() (statements []string) {
@@ -108,10 +108,13 @@ func (r upgradeReport) String() string {
 	fmt.Fprintf(&text, "The store is at cluster version %d, and this node's build supports up to %d.\n", r.From, r.To)
 	list("Finalising turns on", r.Changes)
 	list("These nodes run an older build, and must be replaced first", r.OlderNodes)
-	var stale, outdated, unconfirmed []string
+	var stale, outdated, unconfirmed, noDefiner []string
 	for _, d := range r.Databases {
 		for _, t := range d.Stale {
 			stale = append(stale, fmt.Sprintf("%s.%s, about %d rows: %s", d.Name, t.Name, t.Rows, strings.Join(t.Expressions, ", ")))
+		}
+		for _, code := range d.NoDefiner {
+			noDefiner = append(noDefiner, d.Name+": "+code)
 		}
 		for _, t := range d.Unconfirmed {
 			unconfirmed = append(unconfirmed, fmt.Sprintf("%s.%s, about %d rows", d.Name, t.Name, t.Rows))
@@ -124,6 +127,7 @@ func (r upgradeReport) String() string {
 	list("Read-only modes keep some of those from being rebuilt, so first run", r.waysPastReadOnly())
 	list("These tables have indexes on text in an older format, and stay in use while they are rebuilt", outdated)
 	list("These tables store the results of expressions, and stay in use while those are checked, and corrected if need be", unconfirmed)
+	list("These have no definer, and so every privilege in their database. Each is given the account that it names, or else yours; drop any that you do not trust", noDefiner)
 	list("These stored expressions are not accepted", r.Refused)
 	if !r.affectsAnything() {
 		text.WriteString("No table or stored expression is affected.")
@@ -202,7 +206,7 @@ func (o adminOptions) rebuild(ctx context.Context, progress io.Writer) error {
 	var failed []error
 	err = o.inEachDatabase(ctx, current.Databases, func(conn *sql.Conn, d upgrade.Database) error {
 		if d.Unqualify != "" {
-			fmt.Fprintf(progress, "storing the views, triggers and procedures of %s without its name\n", d.Name)
+			fmt.Fprintf(progress, "updating the views, triggers and procedures of %s\n", d.Name)
 			if _, err := conn.ExecContext(ctx, d.Unqualify); isUnknownDatabase(err) {
 				return err
 			} else if err != nil {

@@ -44,7 +44,7 @@ type Database struct {
 	Name     string
 	ReadOnly bool
 	storage.Survey
-	// Unqualify is the statement that takes the name out of the stored code, if some has it.
+	// Unqualify is the statement that takes the name out of the stored code, and gives it a definer, if some needs either.
 	Unqualify string
 }
 
@@ -86,8 +86,12 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 			if err == nil {
 				d.Survey, err = outline.Survey()
 			}
+			qualified := false
 			if err == nil {
-				d.Unqualify, err = outline.UnqualifyStatement(ctx, entry.Name, storage.Sources{State: state, Outline: u.Outline})
+				qualified, err = outline.NeedsUnqualifying(ctx, entry.Name, storage.Sources{State: state, Outline: u.Outline})
+			}
+			if qualified || len(d.NoDefiner) > 0 {
+				d.Unqualify = storage.UpdateCodeStatement(entry.Name)
 			}
 			if err != nil {
 				// Not %w: a session would follow a *base.Elsewhere, and run the whole command there.

@@ -11,6 +11,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/storage"
 )
 
 func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
@@ -25,7 +27,7 @@ func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 		if given.namesCollation() {
 			check(d.SetCollation(r.ctx, collation))
 		}
-		check(d.Unqualify(r.ctx, must(r.host.Sources(r.ctx))))
+		r.updateOldCode(d)
 		return
 	}
 	if ast.Name != "" { // or else the host refuses it
@@ -36,6 +38,21 @@ func (r *runner) defineDatabase(ast *parse.DefineDatabase) {
 	} else if collation != catalog.DefaultCollation {
 		check(r.open(n).SetCollation(r.ctx, collation))
 	}
+}
+
+// updateOldCode brings what release 0.1.0 stored up to date. Only an administrator gives it a definer: the account
+// that its text names, if there is one, and otherwise the administrator. Neither adds to what it could do.
+func (r *runner) updateOldCode(d *storage.Database) {
+	check(d.Unqualify(r.ctx, must(r.host.Sources(r.ctx))))
+	if r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Super}) != nil {
+		return
+	}
+	check(d.Adopt(r.ctx, func(named catalog.Account) catalog.Account {
+		if own, exists := r.host.Account(named); !exists || named.User == "" {
+			return own
+		}
+		return named
+	}))
 }
 
 func (r *runner) dropDatabase(n name, ifExists bool) types.OkResult {

@@ -16,6 +16,7 @@ type Survey struct {
 	Outdated    []StaleTable // those that have an index on text in an older format, and still will once they are not stale
 	Unconfirmed []StaleTable // those that are not stale, but keep values that an earlier release computed
 	Expressions []StoredExpression
+	NoDefiner   []string // views and triggers: see adopt.go
 }
 
 // StaleTable is a table whose computed values, or whose keys, must be computed again.
@@ -76,6 +77,9 @@ func (o *Outline) Survey() (survey Survey, _ error) {
 		}
 		return nil
 	})
+	if err == nil {
+		survey.NoDefiner, err = o.withoutDefiner(neutral)
+	}
 	return survey, err
 }
 

@@ -177,11 +177,13 @@ func (d *Database) Unqualify(ctx *sql.Context, sources Sources) error {
 	return err
 }
 
-// UnqualifyStatement returns an ALTER DATABASE that does nothing but Unqualify, or nothing if there is no need.
-func (o *Outline) UnqualifyStatement(ctx context.Context, database string, sources Sources) (string, error) {
+// NeedsUnqualifying reports whether Unqualify would change anything.
+func (o *Outline) NeedsUnqualifying(ctx context.Context, database string, sources Sources) (bool, error) {
 	writes, err := (&Database{name: database, outline: o}).unqualifying(sql.NewContext(ctx), o.Ancestors, sources)
-	if len(writes) == 0 {
-		return "", err
-	}
-	return "ALTER DATABASE " + quoteName(database) + " ENCRYPTION 'N'", err
+	return len(writes) > 0, err
+}
+
+// UpdateCodeStatement returns an ALTER DATABASE that does nothing but Unqualify, and Adopt.
+func UpdateCodeStatement(database string) string {
+	return "ALTER DATABASE " + quoteName(database) + " ENCRYPTION 'N'"
 }

@@ -30,20 +30,23 @@ func TestAnUpgradeTakesTheDatabasesNameOutOfStoredCode(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.crash()
-	needed := func() string {
+	needed := func() bool {
 		outline, err := f.engine.Outline(t.Context(), system.Database{Name: name, ID: f.db().ID()})
 		if err != nil {
 			t.Fatal(err)
 		}
-		statement, err := outline.UnqualifyStatement(t.Context(), name, storage.Sources{})
+		needs, err := outline.NeedsUnqualifying(t.Context(), name, storage.Sources{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		return statement
+		return needs
 	}
-	f.exec(needed())
-	if again := needed(); again != "" {
-		t.Errorf("it still needs %s", again)
+	if !needed() {
+		t.Error("it is not listed")
+	}
+	f.exec(storage.UpdateCodeStatement(name))
+	if needed() {
+		t.Error("it is still listed")
 	}
 	for _, object := range []string{"view v", "trigger note", "procedure p"} {
 		if shown := f.answer("show create " + object); strings.Contains(shown, " "+name+".") || strings.HasPrefix(shown, "error") {
