@@ -404,7 +404,7 @@ Of the other broken rules, these had cases in which the client's node and the ow
 - The [documented refusals](../docs/upgrading.md) with 1235, until the upgrade was finalised and its tables rebuilt.
 
 Apart from those restores and refusals, no rule was broken by anything that began after the last node of 0.1.0 had stopped, and every panic in the logs was of 0.1.0. The cases in which a node of 0.1.0 took part were not all followed up.
-[The upgrade guide](../docs/upgrading.md#transactions-and-locks-in-a-mixed-cluster) says what an operator should do.
+[The upgrade guide](../docs/upgrading.md) says what an operator should do.
 
 In seed 923, while all three nodes were still of 0.1.0, a gateway answered 200 to writes that it had not passed on. Two databases then named archives that were missing, and neither build could open them: they gave 50007 or 50001. The run was stopped after 11 minutes, and not judged.
 Both archives were of the first epoch, so 0.1.0 wrote them, and a node of 0.1.0 was the first to miss one. [That release takes any 2xx for a stored object](bugs/any-2xx-counted-as-stored.md), which an upgrade cannot undo.

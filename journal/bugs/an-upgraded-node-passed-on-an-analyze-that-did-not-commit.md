@@ -17,4 +17,4 @@ from an older node, but an upgraded node sent it to an older owner.
 **Wrong at first.** The fix spared a transaction that had only read. A tester who was attacking it found that this one too stayed open, so the next write joined it and was lost when the client left.
 
 **Left.** The same tester lost rows by `CALL` of a procedure that runs `ANALYZE`, on an owner of 0.1.0. Only that owner sees the statement, which may even be text that the procedure prepares,
-so no change to this build can find it. [The guide to upgrading](../../docs/upgrading.md#transactions-and-locks-in-a-mixed-cluster) says so.
+so no change to this build can find it. [The guide to upgrading](../../docs/upgrading.md) says so.
