@@ -207,10 +207,6 @@ type readyExpr struct {
 
 func ready(e expr.Expr) sqlparser.Expr { return readyExpr{bound: e} }
 
-func (b *binder) arithmetic(operator string, left, right expr.Expr) expr.Expr {
-	return b.scalar(&scope{}, &sqlparser.BinaryExpr{Left: ready(left), Operator: operator, Right: ready(right)})
-}
-
 // variableName is that of @name, or of @@name if it has a system scope: "session", "global" or "default".
 type variableName struct{ name, system string }
 

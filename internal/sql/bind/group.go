@@ -240,7 +240,7 @@ func (b *binder) groupingFunction(s *scope, args sqlparser.SelectExprs) expr.Exp
 		if bits == nil {
 			bits = bit
 		} else {
-			bits = b.arithmetic(sqlparser.PlusStr, b.arithmetic(sqlparser.MultStr, bits, integer(2)), bit)
+			bits = b.build.Arithmetic(expr.Plus, b.build.Arithmetic(expr.Times, bits, integer(2)), bit)
 		}
 	}
 	return bits

@@ -86,9 +86,6 @@ func (b *binder) operand(s *scope, ast sqlparser.Expr, rows *[]*plan.Subquery) (
 		b.enter()
 		for _, field := range ast {
 			o.fields = append(o.fields, b.operand(s, field, rows))
-			if last := &o.fields[len(o.fields)-1]; last.value != nil {
-				last.value = expr.AsComputed(last.value)
-			}
 		}
 		b.depth--
 		return o

@@ -158,7 +158,7 @@ func evalAll(x *execution, exprs []expr.Expr, dst []any) ([]any, error) {
 
 func allHold(x *execution, conditions []expr.Expr) (bool, error) {
 	for _, condition := range conditions {
-		if holds, err := expr.Holds(x.Env, condition); err != nil || !holds {
+		if holds, err := expr.Selects(x.Env, condition); err != nil || !holds {
 			return false, err
 		}
 	}

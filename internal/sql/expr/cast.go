@@ -115,7 +115,7 @@ func (x value) convert(env *Env, to sql.Type) any {
 	case kindBytes:
 		return asBytes(x.raw(env))
 	case kindDate, kindMoment:
-		if t, ok := x.anyDate(env); ok && roundMoment(t, to).Year() <= 9999 {
+		if t, ok := x.permittedDate(env); ok && roundMoment(t, to).Year() <= 9999 {
 			return roundMoment(t, to)
 		}
 		return nil

@@ -3,12 +3,14 @@ package expr
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/varvedb/varve/internal/sql/timespan"
 )
@@ -53,6 +55,9 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 	c := b.choose(results)
 	results, c.operands = c.operands, nil
 	for i, test := range tests {
+		if kindOf(test.Type()) == kindJSON { // which is read as a number only here
+			test = numeric(test)
+		}
 		condition, err := Condition(test)
 		if err != nil {
 			return nil, err
@@ -207,6 +212,8 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 		return types.Int64
 	case every(known, kind.isExact):
 		return decimalType(whole, scale, hidden)
+	case every(known, kind.isNumber) && !slices.ContainsFunc(known, b.exceedsFloat):
+		return types.Float32
 	case every(known, kind.isNumber):
 		return types.Float64
 	case every(known, kindSpan.is):
@@ -221,6 +228,22 @@ func (b *Builder) commonType(candidates []Expr) sql.Type {
 		width = max(width, widthIn(collation, e))
 	}
 	return stringType(collation, width)
+}
+
+// exceedsFloat reports whether a number may have more digits than a FLOAT. The 0 of COALESCE(f, 0) has not.
+// MySQL makes a FLOAT beside any BIGINT too, and then shows only six of its digits.
+func (b *Builder) exceedsFloat(e Expr) bool {
+	const bitsOfFloat = 24
+	t := e.Type()
+	if !kindOf(t).isInteger() {
+		return t.Type() != sqltypes.Float32
+	} else if integerBits(t) <= bitsOfFloat || IsCondition(e) {
+		return false
+	} else if column, ok := e.(*Column); ok && column.Of != nil {
+		return b.exceedsFloat(column.Of)
+	}
+	x, known := b.fold(e)
+	return !known || math.Abs(x.float(nil)) > 1<<bitsOfFloat
 }
 
 // NotBoolean returns TINYINT for TINYINT(1), which drivers take for a boolean, and any other type as it is.

@@ -151,7 +151,10 @@ func datePart(names string, inZeroDate bool) *Function {
 	ofOthers := ofDate(func(t time.Time) any { return int64(part(t)) })
 	return &Function{names, "d", toInt64, MayBeNull, nil, func(a *Arguments) any {
 		if r := a.at(0).moment(a.Env); inZeroDate && r.ok && isZeroDate(r.Time) {
-			return int64(0)
+			if _, permitted := a.anyDate(0); permitted {
+				return int64(0)
+			}
+			return nil
 		} else if inZeroDate && r.zeroPart {
 			if d, ok := a.incompleteDate(0); ok {
 				return int64(d.part(a.call.name()))
@@ -172,7 +175,7 @@ func spanPart(name string) *Function {
 }
 
 func (a *Arguments) date(i int) (time.Time, bool)     { return a.at(i).date(a.Env) }
-func (a *Arguments) anyDate(i int) (time.Time, bool)  { return a.at(i).anyDate(a.Env) }
+func (a *Arguments) anyDate(i int) (time.Time, bool)  { return a.at(i).permittedDate(a.Env) }
 func (a *Arguments) span(i int) (time.Duration, bool) { return a.at(i).span(a.Env) }
 func (a *Arguments) hasDate(i int) bool               { return a.at(i).hasDate(a.Env) }
 

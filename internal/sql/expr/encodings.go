@@ -24,7 +24,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/google/uuid"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -72,7 +71,7 @@ var encodingFunctions = []*Function{
 	{"uncompress", "s", returnsBytes(unbounded), MayBeNull, nil, uncompress},
 	{"uncompressed_length", "s", toInt64, 0, nil, func(a *Arguments) any { return uncompressedLength(a.raw(0)) }},
 	{"random_bytes", "i", returnsBytes(1024), Varies, nil, randomBytes},
-	{"uuid", "", ReturnsText(36), Varies, nil, func(a *Arguments) any { return uuid.Must(uuid.NewRandomFromReader(a.Env.random())).String() }},
+	{"uuid", "", ReturnsText(36), Varies, nil, timedUUID},
 	{"uuid_short", "", Returns(types.Uint64), Varies, nil, shortUUID},
 	{"is_uuid", "s", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(uuidSpelling.MatchString(a.Text(0))) }},
 	{"inet_aton", "s", Returns(types.Uint64), MayBeNull, nil, inetAton},
@@ -111,11 +110,7 @@ func toHex(a *Arguments) any {
 		}
 		return encodings.BytesToString(spelled)
 	}
-	n, _ := wholeOf(x.decimal(a.Env))
-	if _, fits := n.clamp(64, !n.negative); !fits {
-		return strings.Repeat("F", 16)
-	}
-	return fmt.Sprintf("%X", n.bits())
+	return fmt.Sprintf("%X", a.bits(0))
 }
 
 func fromHex(a *Arguments) any {

@@ -64,6 +64,9 @@ type Env struct {
 	// Text that exceeds its character set must then give what it always has: see value.raw, stringOrder.in and Recheck.
 	InTable bool
 
+	// Joins says that a write reads more than one table: see Selects.
+	Joins bool
+
 	// OK is the reply to a write, once it has run.
 	OK types.OkResult
 	// SetInsertID says that LAST_INSERT_ID(x) has been called, so that the reply is to carry x.

@@ -81,7 +81,7 @@ func (s shift) resultOf(b *Builder, start, amount Expr) sql.Type {
 			digits = timespan.MaxDigits
 		}
 	}
-	if k == kindSpan && s.last().size <= day.Microseconds() && !s.last().months {
+	if k == kindSpan && (!s.units[0].isOfDays() || s.last().name == "MICROSECOND") { // otherwise it is a time of today
 		return timespan.Of(digits)
 	} else if k == kindDate && s.last().isOfDays() {
 		return types.Date

@@ -50,7 +50,7 @@ var jsonFunctions = []*Function{
 	{"json_contains", "jj[s", toInt64, truthValued | MayBeNull, nil, contains},
 	{"json_contains_path", "jss*", toInt64, truthValued | TakesNull | MayBeNull, nil, containsPath},
 	{"json_overlaps", "jj", toInt64, truthValued, nil, func(a *Arguments) any { return truthOf(document.Overlaps(a.document(0), a.document(1))) }},
-	{"json_search", "Sss[ss*", toJSON, TakesNull | MayBeNull, nil, search},
+	{"json_search", "jss[ss*", Result{"JSON", settleSearch}, TakesNull | MayBeNull, nil, search},
 	{"json_set", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Set)},
 	{"json_insert", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Insert)},
 	{"json_replace", "jsx**", toJSON, TakesNull | MayBeNull, nil, changing(document.Replace)},

@@ -3,6 +3,9 @@ package expr
 import (
 	"unicode/utf8"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -33,6 +36,15 @@ func containsPath(a *Arguments) any {
 		}
 	}
 	return truthOf(all)
+}
+
+// settleSearch tells upper from lower case, even in a document that is given as text, unless the pattern has a COLLATE.
+func settleSearch(d *draft) sql.Type {
+	d.collation = sql.Collation_utf8mb4_bin
+	if pattern := d.args[2]; levelOf(pattern) == explicit {
+		d.collation = collationOf(pattern.Type())
+	}
+	return types.JSON
 }
 
 // search is JSON_SEARCH(document, 'one' or 'all', pattern, escape, path...).

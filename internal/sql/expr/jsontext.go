@@ -155,6 +155,8 @@ func (x value) member() any {
 			return row.WholeDouble(f) // a decimal would lose the sign
 		}
 		return rescale(x.decimal(nil), 1, halfAway)
+	case k == kindDecimal && hasHiddenPlaces(x.t) && int(-x.decimal(nil).Exponent) > scaleOf(x.t): // a document shows them
+		return document.Typed{Type: document.Decimal, Value: x.decimal(nil)}
 	case k == kindDecimal:
 		return document.Typed{Type: document.Decimal, Value: rescale(x.decimal(nil), scaleOf(x.t), halfAway)}
 	case k == kindSigned && int64(x.bits(nil)) > math.MaxUint32:

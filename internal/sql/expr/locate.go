@@ -33,13 +33,28 @@ func (a *Arguments) areAlike(x, y string) bool {
 	return ok && rest == ""
 }
 
+// beginsWith is the test that LOCATE makes at each position. As in MySQL, it compares part with as many bytes of text as
+// part has. So in UTF-8, é is found by É and by è but not by e, and ß is found by ss.
+func (a *Arguments) beginsWith(text, part string) bool {
+	if a.isBinary() || !isHeldAsBytes(a.call.collation.CharacterSet()) {
+		_, found := a.cutAlike(text, part)
+		return found
+	} else if part == "" || len(text) < len(part) {
+		return part == ""
+	}
+	first, _ := utf8.DecodeRuneInString(text)
+	wanted, _ := utf8.DecodeRuneInString(part)
+	endsWhole := len(text) == len(part) || utf8.RuneStart(text[len(part)])
+	return endsWhole && a.order().diverge(first, wanted) == 0 && a.areAlike(text[:len(part)], part)
+}
+
 func locate(a *Arguments, text, part string, position int) any {
 	if position < 1 || position > a.length(text)+1 {
 		return int64(0)
 	}
 	text = text[offsetOf(text, position-1, a.isBinary()):]
 	for work := 0; ; position++ {
-		if _, found := a.cutAlike(text, part); found {
+		if a.beginsWith(text, part) {
 			return int64(position)
 		} else if text == "" {
 			return int64(0)

@@ -47,11 +47,13 @@ func IsCondition(e Expr) bool {
 	return false
 }
 
-// Condition returns e as a condition.
+// Condition returns e as a condition. As in MySQL, every document but the number 0 is true, even false.
 func Condition(e Expr) (Expr, error) {
 	k := kindOf(e.Type())
 	if IsCondition(e) || k == kindNull {
 		return e, nil
+	} else if k == kindJSON {
+		return &Comparison{NotEqual, e, steady(asMember(&Literal{int64(0), types.Int64})), documentOrder{}}, nil
 	} else if !k.isNumber() {
 		e = numeric(e)
 	}

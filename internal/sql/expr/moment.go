@@ -214,6 +214,21 @@ func (x value) anyDate(env *Env) (time.Time, bool) {
 	return r.Time, r.ok
 }
 
+// permittedDate is anyDate, but makes no zero date of text or a number if the sql_mode refuses those. What a table keeps must not depend on the mode.
+func (x value) permittedDate(env *Env) (time.Time, bool) {
+	t, ok := x.anyDate(env)
+	if ok && isZeroDate(t) && !kindOf(x.t).isTemporal() && env != nil && !env.InTable && env.refusesZeroDate() {
+		x.warnOfDate(env)
+		return t, false
+	}
+	return t, ok
+}
+
+func (env *Env) refusesZeroDate() bool {
+	mode := sql.LoadSqlMode(env.Ctx)
+	return mode.ModeEnabled("NO_ZERO_DATE") || mode.ModeEnabled(sql.Traditional)
+}
+
 // date is anyDate, but does not take the zero date for one.
 func (x value) date(env *Env) (time.Time, bool) {
 	t, ok := x.anyDate(env)

@@ -80,8 +80,7 @@ func logarithm(log func(float64) float64) func(*Arguments) any {
 			divisor = log(a.Float(0))
 		}
 		if x <= 0 || divisor == 0 || math.IsNaN(divisor) || math.IsInf(divisor, 0) {
-			const invalidArgument = 3020
-			a.Env.warn(invalidArgument, "Invalid argument for logarithm")
+			a.Env.warn(errBadLogarithm.Number, "Invalid argument for logarithm")
 			return nil
 		}
 		return log(x) / divisor

@@ -192,22 +192,20 @@ func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
 	return nil
 }
 
-// matches yields what FindAllStringSubmatchIndex returns, but stops if the statement
-// is interrupted. Each search may read all the rest of the text, however early its match is.
+// matches yields each match in turn, and stops if the statement is interrupted. Unlike Go, MySQL lets an empty match
+// touch the one before, so .* matches twice. Each search may read all the rest of the text, however early its match is.
 func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
-		for at, lastEnd := 0, -1; at <= len(text); {
+		for at := 0; at <= len(text); {
 			if err := a.Env.Ctx.Err(); err != nil {
 				a.Fail(err)
 				return
 			}
 			match := s.find(a, text, at)
-			if match == nil || match[1] > lastEnd && !yield(match) { // an empty match must not touch the one before
+			if match == nil || !yield(match) {
 				return
 			}
-			if lastEnd = match[1]; lastEnd > at {
-				at = lastEnd
-			} else {
+			if at = match[1]; at == match[0] {
 				_, width := utf8.DecodeRuneInString(text[at:])
 				at += max(width, 1)
 			}

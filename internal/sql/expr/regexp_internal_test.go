@@ -3,8 +3,8 @@ package expr
 import (
 	"context"
 	"errors"
+	"iter"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +13,16 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
+
+// asInGo leaves out each empty match that touches the one before.
+func asInGo(matches iter.Seq[[]int]) (kept [][]int) {
+	for match := range matches {
+		if len(kept) == 0 || match[1] > kept[len(kept)-1][1] {
+			kept = append(kept, match)
+		}
+	}
+	return kept
+}
 
 func TestMatchesAreThoseOfOneWholeSearch(t *testing.T) {
 	a := &Arguments{Env: &Env{Ctx: sql.NewEmptyContext()}}
@@ -23,10 +33,10 @@ func TestMatchesAreThoseOfOneWholeSearch(t *testing.T) {
 				t.Fatal(pattern, err)
 			}
 			for _, text := range []string{"", "a", "aaa", "baab aa b", "a\naa\n\nb\n", "éaé\néb"} {
-				got, want := slices.Collect(s.matches(a, text)), s.compiled.FindAllStringSubmatchIndex(text, -1)
+				got, want := asInGo(s.matches(a, text)), s.compiled.FindAllStringSubmatchIndex(text, -1)
 				long := s
 				long.steps = briefRegexpSteps + 1
-				if gotLong := slices.Collect(long.matches(a, text)); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotLong, want) {
+				if gotLong := asInGo(long.matches(a, text)); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotLong, want) {
 					t.Errorf("%q with flags %q in %q: got %v, and %v as a long search; want %v", pattern, flags, text, got, gotLong, want)
 				}
 			}

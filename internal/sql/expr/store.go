@@ -405,8 +405,7 @@ func (x value) storeMoment(env *Env, to sql.Type) (any, *Misfit) {
 	case !r.ok, t.Year() > 9999:
 		t, fits = types.ZeroTime, false
 	case isZeroDate(t):
-		mode := sql.LoadSqlMode(env.Ctx)
-		fits = fits && !mode.ModeEnabled("NO_ZERO_DATE") && !mode.ModeEnabled(sql.Traditional)
+		fits = fits && !env.refusesZeroDate()
 	case to.Type() == sqltypes.Timestamp:
 		if seconds := zone.Of(env.Ctx).Instant(t).Unix(); seconds < 1 || seconds > math.MaxInt32 {
 			t, fits = types.ZeroTime, false

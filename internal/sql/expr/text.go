@@ -225,7 +225,7 @@ func integerText(n integer, t sql.Type) (text string) {
 func floatText(f float64, bitSize int) string {
 	if abs := math.Abs(f); abs == 0 {
 		return "0"
-	} else if abs >= 1e-15 && abs < 1e15 {
+	} else if abs >= 1e-15 && (abs < 1e15 || f != math.Trunc(f)) {
 		return strconv.FormatFloat(f, 'f', -1, bitSize)
 	}
 	return strings.Replace(strconv.FormatFloat(f, 'e', -1, bitSize), "+", "", 1)

@@ -41,9 +41,10 @@ var (
 	errWrongForFunction = sqlerr.Code{Number: 1411, State: "HY000"}
 	errTimeOverflow     = sqlerr.Code{Number: 1441, State: "22008"}
 	errCutByGroupConcat = sqlerr.Code{Number: 1260, State: "HY000"}
+	errBadLogarithm     = sqlerr.Code{Number: 3020, State: "2201E"}
 
 	// strictCodes are the warnings that fail a write in strict mode.
-	strictCodes = []sqlerr.Code{sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations}
+	strictCodes = []sqlerr.Code{sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations, errBadLogarithm}
 )
 
 // warn does nothing in a nil Env, which is how to read a value in silence.
@@ -78,6 +79,26 @@ func StrictError(env *Env) error {
 		return nil
 	}
 	return err
+}
+
+// TakeBadLogarithm reports whether StrictError would be about a logarithm, and if so forgets that.
+func TakeBadLogarithm(env *Env) bool {
+	taken := env.badValue != nil && sqlerr.Translate(env.badValue).Num == errBadLogarithm.Number
+	if taken {
+		env.badValue = nil
+	}
+	return taken
+}
+
+// Selects is Holds for a condition by which a plan selects rows. Under a join it may be given a row that the join would not have
+// selected, and that must not fail a write. So there a row that it rejects is forgiven its bad values.
+func Selects(env *Env, condition Expr) (bool, error) {
+	before := env.badValue
+	holds, err := Holds(env, condition)
+	if !holds && env.Joins {
+		env.badValue = before
+	}
+	return holds, err
 }
 
 func errOverflow(t sql.Type, e Expr) error {

@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -83,7 +84,11 @@ func (e *edit) assignAll(old sql.Row, number int) (values sql.Row, err error) {
 		if err != nil {
 			return nil, err
 		}
-		e.run.env.Columns[int(e.Row)+set.Ordinal] = values[set.Ordinal]
+		seen := values[set.Ordinal]
+		if c := &e.columns[set.Ordinal]; seen == nil && !c.Nullable && !e.fires(false, plan.Update) { // as fillNulls will have it, unless that fails
+			seen = expr.ImplicitDefault(e.run.ctx, c.Type)
+		}
+		e.run.env.Columns[int(e.Row)+set.Ordinal] = seen
 	}
 	return values, nil
 }
@@ -119,6 +124,20 @@ func (e *edit) applyUpdate(p *pending) error {
 		}
 	}
 	return e.update(p.old, p.row)
+}
+
+// regenerate completes a changed row. One that already held the NULL of a bad logarithm may keep it, or it could not be changed at all.
+func (e *edit) regenerate(old, values sql.Row) error {
+	if err := e.run.judgeWarnings(); err != nil {
+		return err
+	}
+	misfit, err := e.rows.Generate(values, e.run.applying, false)
+	if err == nil && !e.run.lenient() && expr.TakeBadLogarithm(e.run.env) {
+		if _, err = e.rows.Generate(slices.Clone(old), e.run.applying, false); err == nil && !expr.TakeBadLogarithm(e.run.env) {
+			return e.generate(values, false) // which meets it again
+		}
+	}
+	return cmp.Or(err, e.run.judgeWarnings(), e.run.tolerate(misfit))
 }
 
 // update replaces old with values, which it completes.
@@ -157,7 +176,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	if !stamped {
 		e.rows.Stamp(old.Values, values, e.Set)
 	}
-	if err := e.generate(values, false); err != nil {
+	if err := e.regenerate(old.Values, values); err != nil {
 		return err
 	}
 	if err := e.rows.Update(old, values); err != nil {

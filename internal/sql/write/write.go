@@ -40,6 +40,7 @@ type Program struct {
 	input   Input
 	targets []target
 
+	joins       bool
 	readsFirst  bool // every row is prepared before any is applied
 	readsAhead  bool // preparing a row early changes nothing
 	repeatsRows bool // a join may find one row many times
@@ -69,6 +70,7 @@ func Compile(n *plan.Write, input Input) *Program {
 		p.targets = append(p.targets, made)
 	}
 	scans, scansTarget := p.countScans()
+	p.joins = scans > 1
 	first := p.targets[0]
 	switch n.Kind {
 	case plan.Insert, plan.Replace:
@@ -164,7 +166,7 @@ type run struct {
 // Run writes, and calls yield for each row of RETURNING. limit is the count of the Write's Limit, if it has one.
 func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() error) error {
 	r := &run{Program: p, env: env, ctx: env.Ctx, memory: memory, left: limit, yield: yield}
-	r.edits = r.single[:0]
+	r.edits, env.Joins = r.single[:0], p.joins
 	for i := range p.targets {
 		t := &p.targets[i]
 		if err := cmp.Or(refuseReentry(r.ctx, t.Table), r.checkSpelling(t)); err != nil {

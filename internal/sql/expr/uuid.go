@@ -1,0 +1,76 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// MySQL keeps the values of UUID_SHORT() apart by each server's server_id, which all of Varve's nodes share.
+// So each process draws a tag at random instead, and a value is
+//
+//	| milliseconds since 2020: 42 bits | tag: 22 bits |
+//
+// A process that is asked more than once in a millisecond counts on ahead of its clock. Two
+// processes can give the same value only if they drew the same tag, as one pair in four million does.
+type shortUUIDs struct {
+	tag  uint64
+	last ticker
+}
+
+const tagBits = 22
+
+func newShortUUIDs() *shortUUIDs { return &shortUUIDs{tag: rand.Uint64N(1 << tagBits)} }
+
+func (u *shortUUIDs) next(now time.Time) uint64 {
+	return u.last.advance(now.Sub(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)).Milliseconds())<<tagBits | u.tag
+}
+
+// ticker follows a clock, but never gives a reading twice.
+type ticker struct{ atomic.Int64 }
+
+func (t *ticker) advance(reading int64) uint64 {
+	for {
+		last := t.Load()
+		if tick := max(last+1, reading); t.CompareAndSwap(last, tick) {
+			return uint64(tick)
+		}
+	}
+}
+
+var processUUIDs = newShortUUIDs()
+
+// Drawer is a session that gives a replayed statement the numbers that it drew from a counter the first time.
+type Drawer interface {
+	Draw(counter uint64, next func() (uint64, error)) (uint64, error)
+}
+
+// draw returns the next number, or in a replay the one that was drawn before.
+func (a *Arguments) draw(next func() uint64) uint64 {
+	session, ok := a.Env.Ctx.Session.(Drawer)
+	if !ok {
+		return next()
+	}
+	const counter = math.MaxUint64 // which no table has
+	n, err := session.Draw(counter, func() (uint64, error) { return next(), nil })
+	a.Fail(err)
+	return n
+}
+
+func shortUUID(a *Arguments) any {
+	return a.draw(func() uint64 { return processUUIDs.next(time.Now()) })
+}
+
+var uuidClock ticker
+
+// timedUUID is of version 1: a time, which rises with each call, and then bits that keep nodes apart. Those
+// are random, with the one set by which RFC 9562 marks that they hold no network address.
+func timedUUID(a *Arguments) any {
+	const ticksBefore1970 = 122_192_928_000_000_000 // of 100 ns, since 15 October 1582
+	const variant, noAddress = 1 << 63, 1 << 40
+	ticks := a.draw(func() uint64 { return uuidClock.advance(ticksBefore1970 + time.Now().UnixNano()/100) })
+	rest := a.Env.random().Uint64()>>2 | variant | noAddress
+	return fmt.Sprintf("%08x-%04x-1%03x-%04x-%012x", uint32(ticks), uint16(ticks>>32), ticks>>48, rest>>48, rest&(1<<48-1))
+}
