@@ -45,9 +45,10 @@ We claim to be MySQL 8.0, and ORMs choose how to read a default by the version t
 a test compares 5,600 fields with it, and [lists](../internal/lab/differential/testdata/described-differences.txt) each
 difference with its reason. What that list says of MySQL comes from its manual and from what the ORMs expect, not from running it.
 
-We depart from MySQL on purpose in one place. It marks a computed default with `DEFAULT_GENERATED` in `EXTRA`. Debian's mydumper 0.10
+MySQL marks a computed default with `DEFAULT_GENERATED` in `EXTRA`. Debian's mydumper 0.10
 leaves out of a backup every column whose `EXTRA` in `information_schema` is `LIKE '%GENERATED%'`. With MySQL's answer, its test
-reloaded every `created_at` as the time of the reload, with no error. So only `SHOW COLUMNS` has the mark, which is where Rails looks.
+reloaded every `created_at` as the time of the reload, with no error. So at first only `SHOW COLUMNS` had the mark, which is where Rails looks.
+But drizzle-kit looks in `information_schema`, and altered such a column at every run. Now the mark is left out only for mydumper's own two queries, which are known by their text.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package describe
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -314,11 +315,13 @@ func (c column) listedDefault(ctx *sql.Context) (any, error) {
 	return nil, nil
 }
 
-// extra returns the value of EXTRA. Only SHOW COLUMNS marks a computed default, which Rails needs.
-// mydumper 0.10 leaves out of a backup, in silence, any column that information_schema calls %GENERATED%.
-func (c column) extra(inShow bool) string {
+// mydumperQuery is how mydumper 0.10 asks for the columns that it will leave out of a backup, and for the others.
+var mydumperQuery = regexp.MustCompile(`^select COLUMN_NAME from information_schema\.COLUMNS where .* and extra (not )?like '%GENERATED%'$`)
+
+// extra returns the value of EXTRA. It does not mark a computed default for mydumper, which would lose that column in silence.
+func (c column) extra(query string) string {
 	return words(
-		choose(inShow && c.defaultKind() >= clockDefault, "DEFAULT_GENERATED", ""),
+		choose(c.defaultKind() >= clockDefault && !mydumperQuery.MatchString(query), "DEFAULT_GENERATED", ""),
 		choose(c.OnUpdate != "", "on update "+c.clock(), ""),
 		choose(c.AutoIncrement, "auto_increment", ""),
 		choose(c.Generated != "", choose(c.Virtual, "VIRTUAL", "STORED")+" GENERATED", ""),

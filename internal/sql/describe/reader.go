@@ -27,7 +27,6 @@ type reader struct {
 	privileges sql.PrivilegeSet
 	within     string // the only database that it may see, if it is stored code that reads
 	inTrigger  bool
-	inShow     bool // it is for a SHOW, and not for a query of information_schema
 
 	// wants reports whether a column is read. One that costs a trip to the store is otherwise left NULL.
 	wants func(column string) bool

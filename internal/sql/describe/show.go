@@ -38,7 +38,6 @@ type showBuilder struct {
 // Show returns the table that a SHOW's query reads. It has all its rows, so it serves one execution.
 func Show(ctx *sql.Context, show *parse.Show, asOf any) (plan.Table, error) {
 	s := &showBuilder{reader: newReader(ctx, ""), Show: show, asOf: asOf}
-	s.inShow = true
 	err := s.fill()
 	if invalid, ok := err.(invalidView); ok {
 		return nil, invalid.error

@@ -74,7 +74,7 @@ var tableColumns = &listing{
 			}
 			rows = append(rows, slices.Concat(
 				row{theCatalog, o.in.name, o.name, c.Name, i + 1, value, yesOrNo(c.Nullable)}, c.typeValues(),
-				row{choose(o.Table != nil, c.key(), ""), c.extra(o.in.inShow), strings.Join(privileges, ","), c.Comment, unenclosed(c.Generated), srid}))
+				row{choose(o.Table != nil, c.key(), ""), c.extra(o.in.ctx.Query()), strings.Join(privileges, ","), c.Comment, unenclosed(c.Generated), srid}))
 		}
 		return rows, o.passOverInvalid(err)
 	},
