@@ -62,15 +62,16 @@ plans:
 enginetest:
 	cd internal/lab/enginetest && $(GO_TEST)
 
-# The relational part of MariaDB's own tests, played to MariaDB and to Varve. Needs mariadb-server and mariadb-test-data.
+# The relational part of MariaDB's own tests, played to MySQL, MariaDB and Varve. Needs VARVE_TEST_MYSQL, mariadb-server and mariadb-test-data.
 MARIADB_TESTS ?= /usr/share/mysql/mysql-test
 corpus:
 	cd internal/lab/corpus && $(GO_TEST) -timeout 1h -suite $(MARIADB_TESTS) $(FLAGS)
 
-# Random statements, 600 to a seed, against the unoptimised plan and MariaDB: see docs/testing.md.
+# Random statements, 600 to a seed, against the unoptimised plan and MySQL, and then every function with awkward arguments: see docs/testing.md.
 fuzz: SEEDS = 120
 fuzz:
-	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/differential/fuzz -mariadb -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/differential/fuzz -controls -first $(FIRST) -seeds $(SEEDS)
+	$(GO_TEST) -count=1 -v ./internal/lab/differential -run TestSweep -stride 1
 
 # A cluster of real processes under load, and faults drawn at random for DURATION. SEED repeats the draw.
 DURATION ?= 3m

@@ -34,7 +34,7 @@ Of 9,632 writes, 9,350 leave the same tables, 199 are left open, 5 are listed an
 views that we cannot write. Of 11,462 definitions, 77 are refused. Most of the refused reads are in MariaDB's own
 dialect: about 130 have `VALUES` without `ROW`, and others `PERCENTILE_CONT`, `MEDIAN`, `LIMIT` in `GROUP_CONCAT`, or mutual recursion.
 
-Not all of [the 35](../internal/lab/corpus/testdata/dialect.txt) are MariaDB's dialect alone. In 13, `STR_TO_DATE` meets a zero
+Not all of the 35 are MariaDB's dialect alone. In 13, `STR_TO_DATE` meets a zero
 month or day, which MySQL would also keep outside its default `sql_mode`. In one, a recursive query outgrows its seed's `INT`,
 and Varve keeps the value where MariaDB clamps it. [They were all gone through later](accepted-differences.md), and four more turned out to be ours.
 

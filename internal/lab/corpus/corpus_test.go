@@ -4,12 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 
 var (
@@ -19,7 +20,7 @@ var (
 )
 
 const (
-	dialectFile        = "testdata/dialect.txt"
+	differencesFile    = "testdata/differences.txt"
 	mostRefusedPercent = 5
 )
 
@@ -31,32 +32,54 @@ var files = strings.Fields(`
 	alias key_diff negation_elimination
 	insert insert_select insert_update replace update update_innodb delete multi_update single_delete_update`)
 
-// TestCorpus plays each file to servers of its own. To look into one:
+// TestCorpus plays each file to MySQL and then to MariaDB, each time beside a new Varve. To look into one:
 //
 //	make corpus FLAGS='-run /^having$$ -report /tmp/report'
 func TestCorpus(t *testing.T) {
 	if *suiteDir == "" {
 		t.Skip("make corpus runs this")
 	}
-	daemon, err := exec.LookPath("mariadbd")
-	if err != nil {
-		daemon = "/usr/sbin/mariadbd"
-	}
-	names, listed := fileNames(t), readDialect(t)
+	names, differences := fileNames(t), readDifferences(t)
+	mySQL, mariaDB := newControls(t, sqltest.StartMySQL), newControls(t, sqltest.StartMariaDB, "--max-statement-time=10")
 	results := &results{outcomes: map[string][]outcome{}}
 	t.Cleanup(func() { results.check(t, len(results.outcomes) == len(names)) })
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			maria := startMariaDB(t, daemon)
-			p := &pair{maria: connect(t, maria), shuffler: connect(t, maria), varve: connect(t, startVarve(t, *binary))}
-			defer func() { results.add(t, name, p.outcomes, listed) }()
-			p.begin()
-			for _, s := range readScript(*suiteDir, name) {
-				p.play(s)
-			}
+			script := readScript(*suiteDir, name)
+			judged, second := play(t, mySQL.borrow(t), script), play(t, mariaDB.borrow(t), script)
+			results.add(t, name, withSecondOpinions(judged, second), differences)
 		})
 	}
+}
+
+func play(t *testing.T, control *sqltest.Control, script []statement) []outcome {
+	p := &pair{name: control.Name, control: connect(t, control.Address), shuffler: connect(t, control.Address), varve: connect(t, startVarve(t, *binary))}
+	p.begin()
+	for _, s := range script {
+		p.play(s)
+	}
+	p.both("rollback") // or the next file would wait for its locks
+	return p.outcomes
+}
+
+// withSecondOpinions lets MariaDB judge what MySQL cannot, such as MariaDB's own syntax. Elsewhere it only comments.
+func withSecondOpinions(judged, second []outcome) []outcome {
+	opinions := map[int]outcome{}
+	for _, o := range second {
+		opinions[o.position] = o
+	}
+	for i, o := range judged {
+		switch opinion, given := opinions[o.position]; {
+		case !given:
+		case o.verdict == unset, o.verdict == accepted && opinion.verdict != unset, opinion.verdict == crashed:
+			judged[i] = opinion
+			judged[i].byMariaDB = true
+		case o.verdict == wrong:
+			judged[i].detail += "\n\tby MariaDB's answer, Varve's is: " + string(opinion.verdict)
+		}
+	}
+	return judged
 }
 
 func fileNames(t *testing.T) (names []string) {
@@ -75,21 +98,21 @@ func fileNames(t *testing.T) (names []string) {
 	return names
 }
 
-// readDialect returns the set of each listed statement's file and id.
-func readDialect(t *testing.T) map[[2]string]bool {
-	text, err := os.ReadFile(dialectFile)
+// readDifferences returns the set of each listed statement's file and id.
+func readDifferences(t *testing.T) map[[2]string]bool {
+	text, err := os.ReadFile(differencesFile)
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := map[[2]string]bool{}
+	differences := map[[2]string]bool{}
 	for line := range strings.Lines(string(text)) {
 		if fields := strings.Fields(line); len(fields) > 0 && fields[0] != "#" {
 			for _, id := range fields[1:] {
-				listed[[2]string{fields[0], id}] = true
+				differences[[2]string{fields[0], id}] = true
 			}
 		}
 	}
-	return listed
+	return differences
 }
 
 type results struct {
@@ -97,10 +120,10 @@ type results struct {
 	outcomes map[string][]outcome // by file
 }
 
-func (r *results) add(t *testing.T, file string, outcomes []outcome, listed map[[2]string]bool) {
+func (r *results) add(t *testing.T, file string, outcomes []outcome, differences map[[2]string]bool) {
 	for i, o := range outcomes {
-		if o.verdict == wrong && listed[[2]string{file, o.id()}] {
-			outcomes[i].verdict = dialect
+		if o.verdict == wrong && differences[[2]string{file, o.id()}] {
+			outcomes[i].verdict = listed
 		} else if o.verdict == wrong || o.verdict == crashed {
 			t.Error(o.describe(file))
 		}
@@ -118,9 +141,13 @@ func (o outcome) describe(file string) string {
 func (r *results) check(t *testing.T, whole bool) {
 	counts := map[kind]map[verdict]int{read: {}, write: {}, define: {}}
 	var details []string
+	byMariaDB := map[kind]int{}
 	for file, outcomes := range r.outcomes {
 		for _, o := range outcomes {
 			counts[o.kind][o.verdict]++
+			if o.byMariaDB && o.verdict != unset && o.verdict != accepted {
+				byMariaDB[o.kind]++
+			}
 			if o.detail != "" {
 				details = append(details, o.describe(file))
 			}
@@ -128,10 +155,10 @@ func (r *results) check(t *testing.T, whole bool) {
 	}
 	for _, k := range []kind{read, write, define} {
 		n := counts[k]
-		total := n[same] + n[open] + n[dialect] + n[wrong] + n[refused] + n[crashed]
+		total := n[same] + n[open] + n[listed] + n[wrong] + n[refused] + n[crashed]
 		percent := 100 * float64(n[refused]) / float64(max(total, 1))
-		fmt.Printf("corpus: %d %ss: %d the same, %d left open by SQL, %d of MariaDB's dialect, %d wrong, %d crashed, %d refused (%.2f%%); not counted: %d\n",
-			total, k, n[same], n[open], n[dialect], n[wrong], n[crashed], n[refused], percent, n[unset]+n[accepted])
+		fmt.Printf("corpus: %d %ss (%d judged by MariaDB): %d the same, %d left open by SQL, %d listed, %d wrong, %d crashed, %d refused (%.2f%%); not counted: %d\n",
+			total, k, byMariaDB[k], n[same], n[open], n[listed], n[wrong], n[crashed], n[refused], percent, n[unset]+n[accepted])
 		if whole && k == read && percent >= mostRefusedPercent {
 			t.Errorf("%d%% or more of the reads are refused", mostRefusedPercent)
 		}

@@ -26,7 +26,7 @@ func isOrdered(text string) bool {
 }
 
 // isOpen reports whether a difference lies within what SQL leaves open: the order of ties, the rows
-// that a LIMIT takes of them, or the row that stands for a group. It asks MariaDB again, of copies
+// that a LIMIT takes of them, or the row that stands for a group. It asks the control again, of copies
 // of the tables that have no indexes and whose rows are shuffled. Varve's answer must be one of
 // those, or else agree with them in everything that they all agree in.
 func (p *pair) isOpen(text string, names []string, want, got reply) bool {
@@ -62,9 +62,10 @@ func (p *pair) isOpen(text string, names []string, want, got reply) bool {
 }
 
 func (p *pair) shuffle(names []string, seed int) {
-	p.shuffler.run("create or replace database shuffled collate " + collation)
+	p.shuffler.run("drop database if exists shuffled")
+	p.shuffler.run("create database shuffled collate " + collation)
 	p.shuffler.run("use shuffled")
-	p.shuffler.run("set optimizer_switch = 'derived_with_keys=off', group_concat_max_len = 1024")
+	p.shuffler.run("set group_concat_max_len = 1024 /*M! , optimizer_switch = 'derived_with_keys=off' */")
 	for _, name := range names {
 		if view := p.known[name].view; view != "" {
 			p.shuffler.run(viewStart.ReplaceAllString(inShuffled(view), "create view "))
@@ -89,6 +90,6 @@ func (p *pair) takesRowsInOrder(text string) bool {
 	if target == nil || isOrdered(text) {
 		return false
 	}
-	numbered := p.maria.run("show columns from `" + target[1] + "` where extra = 'auto_increment'")
+	numbered := p.control.run("show columns from `" + target[1] + "` where extra = 'auto_increment'")
 	return len(numbered.rows) > 0 || takesSome.MatchString(text)
 }

@@ -12,18 +12,18 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// verdict is how Varve's reply to a statement compares with MariaDB's.
+// verdict is how Varve's reply to a statement compares with a control's.
 type verdict string
 
 const (
 	same     verdict = "same"
-	open     verdict = "open"    // it differs only where SQL allows several answers
-	dialect  verdict = "dialect" // it differs, for a reason that is listed
+	open     verdict = "open"   // it differs only where SQL allows several answers
+	listed   verdict = "listed" // it differs, for a reason that is listed
 	wrong    verdict = "wrong"
 	refused  verdict = "refused"
 	crashed  verdict = "crashed"
 	unset    verdict = "unset"    // a table that it names is not alike in both, so it does not count
-	accepted verdict = "accepted" // MariaDB refuses it and Varve does not, so it does not count
+	accepted verdict = "accepted" // the control refuses it and Varve does not, so it does not count
 )
 
 // kind is what a statement does.
@@ -38,15 +38,17 @@ const (
 // outcome is the verdict on one statement.
 type outcome struct {
 	statement
-	kind    kind
-	verdict verdict
-	detail  string
+	kind      kind
+	verdict   verdict
+	detail    string
+	byMariaDB bool
 }
 
-// pair keeps a MariaDB and a Varve in step.
+// pair keeps a control and a Varve in step.
 type pair struct {
-	maria, varve *client
-	shuffler     *client // a second session of MariaDB
+	name           string // the control's
+	control, varve *client
+	shuffler       *client // a second session of the control
 
 	known    map[string]*table // by name; it is emptied by whatever may change the tables
 	unlike   map[string]bool   // tables and views whose definitions may differ
@@ -54,7 +56,7 @@ type pair struct {
 	outcomes []outcome
 }
 
-// table is what is known of a name. It is nil if MariaDB has no such table or view.
+// table is what is known of a name. It is nil if the control has no such table or view.
 type table struct {
 	view  string // its CREATE VIEW, if it is one
 	alike bool
@@ -89,14 +91,15 @@ var (
 	sequence = pattern(`\bseq_(\d+)_to_(\d+)\b`)
 )
 
-func (p *pair) both(text string) (want, got reply) { return p.maria.run(text), p.varve.run(text) }
+func (p *pair) both(text string) (want, got reply) { return p.control.run(text), p.varve.run(text) }
 
 func (p *pair) begin() {
 	p.prepared, p.unlike = map[string]string{}, map[string]bool{}
 	p.both("set names utf8mb4 collate " + collation)
 	p.both("set time_zone = '+00:00', group_concat_max_len = 1024")
 	p.setMode(defaultMode)
-	p.varve.run("set max_execution_time = 20000")
+	p.both("set max_execution_time = 20000")
+	p.shuffler.run("set max_execution_time = 20000")
 	p.shuffler.run("set names utf8mb4 collate " + collation + ", sql_mode = '', time_zone = '+00:00'")
 	p.emptyDatabase()
 }
@@ -146,14 +149,14 @@ func (p *pair) setMode(mode string) {
 		mode = defaultMode
 	}
 	p.both("set sql_mode = " + mode)
-	p.maria.run("set sql_mode = concat(@@sql_mode, ',TIME_ROUND_FRACTIONAL')") // as MySQL does
+	p.control.run("/*M! set sql_mode = concat(@@sql_mode, ',TIME_ROUND_FRACTIONAL') */") // MariaDB then does as MySQL does
 }
 
 func (p *pair) record(s statement, k kind, v verdict, want, got reply) {
 	o := outcome{statement: s, kind: k, verdict: v}
 	if v != same && v != unset {
 		ordered := k == read && isOrdered(s.text)
-		o.detail = fmt.Sprintf("MariaDB: %s\n\tVarve:   %s", want.describe(ordered), got.describe(ordered))
+		o.detail = fmt.Sprintf("%-8s %s\n\tVarve:   %s", p.name+":", want.describe(ordered), got.describe(ordered))
 	}
 	p.outcomes = append(p.outcomes, o)
 }
@@ -243,12 +246,12 @@ func (p *pair) change(s statement) (v verdict, want, got reply) {
 	return same, want, got
 }
 
-// resynchronize copies MariaDB's rows to each of a statement's tables that differs.
+// resynchronize copies the control's rows to each of a statement's tables that differs.
 func (p *pair) resynchronize(text string) {
 	for _, name := range p.tablesOf(text) {
 		if t := p.known[name]; !t.alike && t.view == "" && p.varve.run("delete from `"+name+"`").err == nil {
 			var rows []string
-			for _, row := range p.maria.run("select * from `" + name + "`").raw {
+			for _, row := range p.control.run("select * from `" + name + "`").raw {
 				rows = append(rows, literals(row))
 			}
 			p.varve.run("insert ignore into `" + name + "` values " + strings.Join(rows, ","))
@@ -277,7 +280,7 @@ func (p *pair) tablesOf(text string) (names []string) {
 	p.makeSequences(text)
 	if p.known == nil {
 		p.known = map[string]*table{}
-		for _, row := range p.maria.run("show tables").rows {
+		for _, row := range p.control.run("show tables").rows {
 			p.known[row[0]] = nil
 		}
 	}
@@ -301,14 +304,14 @@ func (p *pair) tablesOf(text string) (names []string) {
 
 // inspect compares a table's rows. A view need only exist, since what it returns is under test.
 func (p *pair) inspect(name string) *table {
-	if created := p.maria.run("show create view `" + name + "`"); created.err == nil {
+	if created := p.control.run("show create view `" + name + "`"); created.err == nil {
 		return &table{view: created.rows[0][1], alike: p.varve.run("show create view `"+name+"`").err == nil}
 	}
 	want, got := p.both("select * from `" + name + "`")
 	return &table{alike: want.same(got, false)}
 }
 
-// makeSequences gives Varve a real table for each of MariaDB's virtual tables of numbers that a statement names.
+// makeSequences gives the others a real table for each of MariaDB's virtual tables of numbers that a statement names.
 func (p *pair) makeSequences(text string) {
 	const maxRows = 20_000
 	for _, parts := range sequence.FindAllStringSubmatch(text, -1) {
@@ -318,8 +321,11 @@ func (p *pair) makeSequences(text string) {
 		for n := first; n <= last && len(rows) <= maxRows; n++ {
 			rows = append(rows, fmt.Sprintf("(%d)", n))
 		}
-		if len(rows) > 0 && len(rows) <= maxRows && p.varve.run("create table "+parts[0]+" (seq bigint unsigned primary key)").err == nil {
-			p.varve.run("insert into " + parts[0] + " values " + strings.Join(rows, ","))
+		for _, c := range []*client{p.control, p.varve} {
+			if len(rows) > 0 && len(rows) <= maxRows && c.run("select 1 from "+parts[0]+" limit 0").err != nil {
+				c.run("create table " + parts[0] + " (seq bigint unsigned primary key)")
+				c.run("insert into " + parts[0] + " values " + strings.Join(rows, ","))
+			}
 		}
 	}
 }

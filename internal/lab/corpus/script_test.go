@@ -14,6 +14,7 @@ import (
 type statement struct {
 	text     string
 	line     int
+	position int  // among the statements of its file
 	repeated bool // it comes from a loop, and not from its first round
 }
 
@@ -87,7 +88,7 @@ func (s *script) run(text string, at, depth int, live bool) int {
 				command, length = s.untilDelimiter(rest)
 			}
 			at += length
-			s.command(statement{strings.TrimSpace(command), line, s.repeating}, depth, live)
+			s.command(statement{text: strings.TrimSpace(command), line: line, repeated: s.repeating}, depth, live)
 		}
 	}
 	return len(text)
@@ -133,8 +134,10 @@ func (s *script) command(st statement, depth int, live bool) {
 	case word == "source" && !strings.HasSuffix(argument, ".test"): // another test runs by itself
 		s.include(strings.TrimSuffix(argument, ";"), depth+1)
 	case word == "eval":
-		s.statements = append(s.statements, statement{s.expand(argument), st.line, st.repeated})
+		st.text = s.expand(argument)
+		fallthrough
 	default:
+		st.position = len(s.statements)
 		s.statements = append(s.statements, st)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,15 +20,29 @@ import (
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
-func startMariaDB(t *testing.T, daemon string) (address string) {
-	dir := t.TempDir() // with no grant tables to read, it starts on an empty directory
-	socket := filepath.Join(dir, "s")
-	start(t, "unix", socket, daemon, "--no-defaults", "--user=root", "--datadir="+dir, "--tmpdir="+dir, "--socket="+socket,
-		"--skip-networking", "--skip-grant-tables", "--debug-no-sync", "--lower-case-table-names=1", "--max-statement-time=10",
-		"--innodb-flush-log-at-trx-commit=0", "--innodb-log-file-size=16M", "--innodb-stats-persistent=0",
-		"--max-allowed-packet=64M", "--innodb-strict-mode=0",
-		"--innodb-file-per-table=0", "--innodb-use-native-aio=0", "--innodb-flush-method=nosync")
-	return "unix(" + socket + ")"
+// controls lends servers to the files, since one takes seconds to start.
+type controls struct {
+	t     *testing.T
+	start func(testing.TB, ...string) *sqltest.Control
+	extra []string
+	idle  chan *sqltest.Control
+}
+
+func newControls(t *testing.T, start func(testing.TB, ...string) *sqltest.Control, extra ...string) *controls {
+	return &controls{t, start, extra, make(chan *sqltest.Control, len(files)*8)}
+}
+
+func (c *controls) borrow(t *testing.T) (server *sqltest.Control) {
+	select {
+	case server = <-c.idle:
+	default:
+		server = c.start(c.t, append(c.extra, "--lower-case-table-names=1", "--max-allowed-packet=64M", "--innodb-strict-mode=0", "--innodb-file-per-table=0")...)
+	}
+	if server == nil {
+		t.Fatal("the corpus needs MySQL, in VARVE_TEST_MYSQL, and mariadbd")
+	}
+	t.Cleanup(func() { c.idle <- server })
+	return server
 }
 
 // startVarve runs a binary, or else the code of this tree.

@@ -19,8 +19,9 @@ import (
 
 // client is one way to have the statements run.
 type client struct {
-	name      string // also that of its database, unless it is MariaDB
-	bare      bool   // it avoids indexes
+	name      string // also that of its database, unless it is a control
+	unindexed bool   // it creates no index
+	bare      bool   // it avoids even those of constraints
 	prepares  bool
 	unrounded bool // it does not round numbers
 
@@ -84,7 +85,7 @@ type answer struct {
 }
 
 func (c *client) run(ctx context.Context, s statement) answer {
-	if c.bare && s.isIndex {
+	if c.unindexed && s.isIndex {
 		return answer{text: "ok"}
 	}
 	text, err := c.send(ctx, s)
@@ -164,7 +165,7 @@ func canonical(v sql.NullString, typeName string) string {
 		}
 	case typeName == "DATETIME", typeName == "TIME":
 		return strings.TrimSuffix(v.String, ".000000")
-	case strings.HasSuffix(typeName, "INT"):
+	case strings.HasSuffix(typeName, "INT"), typeName == "YEAR":
 		return v.String
 	}
 	return strconv.Quote(v.String)

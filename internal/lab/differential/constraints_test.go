@@ -13,17 +13,14 @@ import (
 	"github.com/varvedb/varve/internal/lab/simstore"
 )
 
-// TestSameWrites sends Varve and MariaDB random writes to tables that have foreign keys, unique keys, checks,
+// TestSameWrites sends Varve and MySQL random writes to tables that have foreign keys, unique keys, checks,
 // generated columns and triggers. It compares each reply, and then every table.
 func TestSameWrites(t *testing.T) {
-	mariaDB := startMariaDB(t)
-	if mariaDB == "" {
-		t.Skip()
-	}
+	judge := needMySQL(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			compareWrites(t, seed, mariaDB)
+			compareWrites(t, seed, judge)
 		})
 	}
 }
@@ -32,7 +29,7 @@ func TestSameWrites(t *testing.T) {
 var (
 	writeSchema = []string{
 		"set sql_mode = '{STRICT_TRANS_TABLES|STRICT_TRANS_TABLES|NO_ENGINE_SUBSTITUTION}', auto_increment_increment = {1|1|2}",
-		"create table p (id int auto_increment primary key, u int unique, n tinyint not null default 7, s varchar(4) default 'd', g int as (n * 2) {stored|virtual})",
+		"create table p (id int auto_increment primary key, u int unique, n tinyint not null default 7, s varchar(4) default 'd', g int as (ifnull(n, 0) * 2) {stored|virtual})", // MySQL computes g before a lenient NULL becomes 0
 		"create table c (id int primary key, p int, n int not null, check (n <> 3), constraint a foreign key (p) references p (id) on delete @ on update @)",
 		"create table d (id int primary key, c int, u int, constraint b foreign key (c) references c (id) on delete @ on update @, " +
 			"constraint c foreign key (u) references p (u) on delete @ on update @)",
@@ -51,7 +48,7 @@ var (
 		"insert into p (id, u) values ({#|null}, #){|, (#, null)} on duplicate key update n = {n + 1|values(u)|default|n}{|, s = n|, u = #}",
 		"replace into p (id, u) values (#, {#|null})",
 		"insert into c values (#, {#|null}, #){|, (#, #, #)}",
-		"insert ignore into c values (#, {#|null}, #), (#, #, #)", // for one row, MariaDB does not ignore a check
+		"insert ignore into c values (#, {#|null}, #){|, (#, #, #)}",
 		"insert ignore into c select id, id, # from p where id < 9 order by id",
 		"insert into c set id = #{|, n = #}",
 		"insert into c (id, n) select id, # from p where id < # order by id on duplicate key update c.n = c.n + p.n",
@@ -61,14 +58,14 @@ var (
 		"insert into bag {values (#, default), (null, null)|(a) values (#), (#)|values ()|select b, a from bag where a = #}",
 		"update {ignore|} p set {id = id + 1|u = u + 1|id = #|u = null|u = #} where id {=|<|>} # order by id {|desc} {|limit 2}",
 		"update {ignore|} p set n = {n + 60|null|default|#}, s = {n|concat(s, 'x')|s} where id {=|<} # order by id",
-		"update c set {p = #|n = n + 1|id = #|p = null|n = (select count(*) from c x where x.n < c.n)} where id {=|<} # order by id",
+		"update c set {p = #|n = n + 1|id = #|p = null|n = (select count(*) from (select n from c limit 99) x where x.n < c.n)} where id {=|<} # order by id",
 		"update c {|left} join p on p.id = c.p set c.n = c.n + 4{|, p.s = 'j'} where c.id < #",
 		"update bag join p on bag.a = p.id set bag.b = bag.b + p.n",
 		"update bag set a = b, b = a where a {=|>} #",
 		"update tree set {id = #|up = #|up = null} where id = #",
 		"delete from {p|c|d|tree} where id {=|>} # order by id {|desc} {|limit 1}",
 		"delete ignore from {p|c|tree} where id {=|>} # order by id",
-		"delete from bag where {a = #|a is null|b in (select id from p)|a = (select max(a) from bag)}",
+		"delete from bag where {a = #|a is null|b in (select id from p)|a = (select max(a) from (select a from bag limit 999) x)}",
 		"delete {d|d, bag|bag} from d {|left} join bag on bag.a = d.id where d.id > #",
 		"{delete from|truncate} {d|bag|log}",
 	}
@@ -87,11 +84,11 @@ func expand(random *rand.Rand, template string) string {
 	})
 }
 
-func compareWrites(t *testing.T, seed uint64, mariaDB string) {
+func compareWrites(t *testing.T, seed uint64, judge string) {
 	random, name := rand.New(rand.NewPCG(seed, 3)), fmt.Sprint("writes", seed)
-	ours, theirs := &client{name: "varve"}, &client{name: "mariadb"}
+	ours, theirs := &client{name: "varve"}, &client{name: "mysql"}
 	ours.connect(t, startVarve(t, simstore.NewMemory()).address, "create database d", "use d")
-	theirs.connect(t, mariaDB, "create database "+name, "use "+name)
+	theirs.connect(t, judge, "create database "+name, "use "+name)
 	defer ours.close()
 	defer theirs.close()
 	var sent []string
@@ -99,7 +96,9 @@ func compareWrites(t *testing.T, seed uint64, mariaDB string) {
 		text := expand(random, template)
 		sent = append(sent, text)
 		if got, want := ours.write(t, text), theirs.write(t, text); got != want {
-			t.Fatalf("%s;\n\n  varve: %s\nmariadb: %s", strings.Join(sent, ";\n"), got, want)
+			t.Fatalf("%s;\n\n  varve: %s\nmysql: %s", strings.Join(sent, ";\n"), got, want)
+		} else if strings.HasPrefix(want, "error 1048") { // or MySQL may remember the NULL, and refuse the next write
+			theirs.run(t.Context(), statement{text: "flush tables p"})
 		}
 	}
 	for _, template := range writeSchema {
@@ -110,9 +109,8 @@ func compareWrites(t *testing.T, seed uint64, mariaDB string) {
 	}
 }
 
-// sameErrors makes one of the codes that MariaDB and MySQL give differently. A row that breaks
-// several constraints may be refused for any of them.
-var sameErrors = map[uint16]uint16{4025: 3819, 1761: 1062, 1451: 1062, 1452: 1062, 1366: 1265}
+// sameErrors makes one of several codes, since a row that breaks several constraints may be refused for any of them.
+var sameErrors = map[uint16]uint16{1761: 1062, 1451: 1062, 1452: 1062}
 
 // write returns the reply to a statement, and the tables after it.
 func (c *client) write(t *testing.T, text string) string {

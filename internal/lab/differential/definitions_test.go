@@ -44,14 +44,11 @@ func errorNumber(err error) uint16 {
 // TestSameDefinitions alters a table at random. Both servers must take or refuse each statement, and
 // then have the same rows, and take the same new ones.
 func TestSameDefinitions(t *testing.T) {
-	mariaDB := startMariaDB(t)
-	if mariaDB == "" {
-		t.Skip()
-	}
+	judge := needMySQL(t)
 	ours, theirs := &client{}, &client{}
 	setup := []string{"create database d collate utf8mb4_general_ci", "use d", "set sql_mode = 'STRICT_ALL_TABLES'"}
 	ours.connect(t, startVarve(t, simstore.NewMemory()).address, setup...)
-	theirs.connect(t, mariaDB, setup...)
+	theirs.connect(t, judge, setup...)
 	defer ours.close()
 	defer theirs.close()
 	var taken, refused, excused int
@@ -72,7 +69,7 @@ func TestSameDefinitions(t *testing.T) {
 				continue
 			}
 			if !slices.Contains(dialects, [2]uint16{errorNumber(got.err), errorNumber(want.err)}) {
-				t.Errorf("seed %d:\n%s%s\n  varve: %s %v\nmariadb: %s %v", seed, history, s.text, got.text, got.err, want.text, want.err)
+				t.Errorf("seed %d:\n%s%s\n  varve: %s %v\n  mysql: %s %v", seed, history, s.text, got.text, got.err, want.text, want.err)
 			}
 			excused++
 			break
@@ -93,13 +90,9 @@ func definitionTrial(r *rand.Rand) []statement {
 	return all
 }
 
-// dialects has our error number and MariaDB's, where its rules are not MySQL's or we allow more than either.
+// dialects has our error number and MySQL's, where only one of the two refuses an alteration.
 var dialects = [][2]uint16{
-	{1091, 0}, {1054, 0}, {1067, 0}, // MariaDB drops and changes what the same statement adds
-	{1221, 0}, {3105, 0}, // and takes a default, or NULL, for a generated column
-	{0, 1176}, {0, 1302}, // it refuses a clause that is repeated
-	{0, 1054},            // it sets no default of a column that the statement renames
-	{3773, 0}, {0, 1089}, // and takes a column for another that had its name before the statement
-	{0, 1364},                                  // after DROP DEFAULT, even a nullable column has none
-	{0, 1901}, {0, 1903}, {0, 1907}, {0, 4029}, // it has more limits on expressions
+	{0, 1364},            // after DROP DEFAULT, MySQL gives no default even to a nullable column
+	{0, 1054},            // it sets no default of a column that the statement adds or changes
+	{0, 3766}, {0, 3106}, // it renames no column that an expression reads, and makes no virtual column an ordinary one
 }

@@ -18,14 +18,14 @@ var (
 )
 
 func TestSameAnswers(t *testing.T) {
-	mariaDB, count := startMariaDB(t), *seeds
+	judge, count := startMySQL(t), *seeds
 	if testing.Short() {
 		count = min(count, 3)
 	}
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			newTrial(t, seed, mariaDB).run()
+			newTrial(t, seed, judge).run()
 		})
 	}
 }
@@ -41,18 +41,15 @@ type trial struct {
 	changes []string // all but the queries so far
 }
 
-func newTrial(t *testing.T, seed uint64, mariaDB string) *trial {
+func newTrial(t *testing.T, seed uint64, judge string) *trial {
 	r := &trial{t: t, bucket: simstore.NewMemory()}
 	r.shape, r.constants = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
-	r.ours = []*client{{name: "indexed"}, {name: "prepared", prepares: true}, {name: "bare", bare: true}}
+	r.ours = []*client{{name: "indexed"}, {name: "prepared", prepares: true}, {name: "bare", unindexed: true, bare: true}}
 	r.all = slices.Clone(r.ours)
 	r.start()
-	if mariaDB != "" {
-		reference, name := &client{name: "mariadb", bare: true}, fmt.Sprint("seed", seed)
-		// That collation is the nearest to Varve's default, utf8mb4_0900_bin.
-		reference.connect(t, mariaDB, "create database "+name+" collate utf8mb4_nopad_bin", "use "+name,
-			// With these, MariaDB 10.11 itself errs on NULLs in subqueries and joins.
-			"set optimizer_switch = 'materialization=off,derived_with_keys=off'")
+	if judge != "" {
+		reference, name := &client{name: "mysql", unindexed: true}, fmt.Sprint("seed", seed)
+		reference.connect(t, judge, "create database "+name+" collate utf8mb4_0900_bin", "use "+name)
 		r.all = append(r.all, reference)
 	}
 	t.Cleanup(func() {
@@ -123,9 +120,6 @@ func (r *trial) check(statements ...statement) {
 	for _, s := range statements {
 		text := unmark.Replace(s.text)
 		clients := r.all
-		if s.varveOnly {
-			clients = r.ours
-		}
 		answers, same := make([]answer, len(clients)), true
 		for i, c := range clients {
 			answers[i] = c.run(r.t.Context(), s)

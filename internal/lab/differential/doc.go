@@ -5,7 +5,7 @@
 //   - one with many indexes, which is checkpointed and restarted cold on the way;
 //   - the same, through prepared statements that run again with new arguments;
 //   - one with no index but its constraints, and whose queries cannot use even those;
-//   - MariaDB, if mariadbd is installed.
+//   - MySQL 8.4, if VARVE_TEST_MYSQL names the directory that it is installed in.
 //
 // A failure prints its seed and the statements that led to it. To run more seeds:
 //

@@ -5,78 +5,82 @@ import (
 	"slices"
 )
 
+// excuse is one reason why a call's answer differs from MySQL 8.4's. Each of its expressions must match: the
+// call's pattern, the constant and its column's type, and the two answers, as in ("1") but (NULL).
+type excuse struct{ pattern, value, answers string }
+
 const (
-	huge     = `\d{10}|e30|e400|as datetime`
-	readsDay = `^(cast\(\$d|date|day|month|quarter|year|last_day|timestamp|extract)`
+	huge        = `^(-?\d{19}|1e30)`
+	temporal    = `as (date|time)`
+	bytes       = `^(binary|unhex|b')`
+	onlyWeTake  = `but refused$`
+	weGiveNull  = `^\(NULL\) but`
+	mySQLIsNull = `but \(NULL\)$`
 )
 
-// excuses say where MariaDB 10.11 is no guide to MySQL 8.0. Each matches a pattern, and then a constant and its column's type.
-var excuses = [][2]string{
-	// MariaDB rounds a date or a TIME as one, but cuts a TIME's fraction to make an integer of it.
-	{`^(ceil|floor|round|truncate)`, `as (datetime|time)`},
-	{`\$i|as (un)?signed`, `as time\(1\)`},
-	// It keeps 32 bits of some counts, and has its own ideas of integers that are none, or are out of range.
-	{`^(format|substring_index|export_set|1 << |date_sub|hex|rand)`, huge},
-	{`^bit_count|^\$i (\||\^|<<|>>)`, `\d{21}|e30|5e0|2\.7x|'-1e1'`},
-	{`as unsigned`, `^(cast\(')?-`},
-	{`^1 - `, `bit|year`},
-	// It has no operations on the bits of binary strings, and converts them to text by other rules.
-	{`^(bit_count|soundex|cast\(\$s as (char|binary\(4)|date_format\('|regexp_substr)`, `binary|unhex|Ünï`},
-	{`^\$i (<<|>>)`, `binary|unhex`},
-	{`^(bin|oct|conv)\(`, `^b'`},
-	// It takes a number that is no date for the zero date, when it compares it with one.
-	{`>= c37`, `^\d{19}|e30`},
-	// It sends the digits of a BIT's number in place of its bytes.
-	{`^(min|max)\(`, `bit\(`},
-	// It compares a string with a number as a number.
-	{`^(greatest|least)`, `'`},
-	{`^greatest\(\$s`, ``},
-	// It answers 0 or '' where MySQL says NULL, and the reverse.
-	{`^is_ipv[46]\(|^sha2`, `^null`},
-	{`^is_ipv4_|^regexp_substr`, ``},
-	{`^lpad|^unix_timestamp`, `^''`},
-	{`^unix_timestamp`, `^[^c']|^'[^12]|^'(\d\d?'|2021-02-29|2020-13|2020-01-01 24|1000|1969)|time\)|^cast\('-`},
-	// It lets a date have a zero month or day, and does not put a TIME on today's date.
-	{readsDay, `^(200|2021 year|0\.049|0\.25e0)\b|as time`},
-	{`^\$d - interval 1 quarter|^timestampadd|^str_to_date\(date_format`, `as time`},
-	{`^str_to_date`, `^[^c']|^'( ?|2| 2\.7x|2021-02-29|0000-00-00)'`},
-	{`^extract\((day|week|hour|minute)`, `^[^c']|^'(2|-1e1| 2\.7x|20200229|2021-02-29|2020-13-01|2020-01-01 24.*|0000-00-00|1 02.*|\d\d+:.*|b|a,c)'|as time`},
-	// Its TIME goes up to 838:59:59.999999, which is what it makes of a huge number, and TIME_TO_SEC has a fraction.
-	{`\$t|time`, huge + `|'-1e1'|^2021 year|'900:|'838:|'20200229'|1e-20|'2020-12-31'`},
-	{`^time_to_sec`, `\.`},
-	{`^maketime|^timediff\(\$d`, `\d{3}|1e6|as (date|time)`},
-	// It takes fewer things for a TIME where a date would do too, ends its dates at the year 1, and rounds a SET as an integer.
-	{`^(subtime|extract)`, `^20200229 |'2020/|24:00`},
-	{`^subdate`, `'0001`},
-	{`^round`, `set\(`},
-	// Its FROM_UNIXTIME ends in 2038, and its JSON is text.
-	{`^from_unixtime`, `4294967296`},
-	{`^json_valid`, `^[^c']`},
-	{`^json_(array|quote|object)`, `\de|\\0|as datetime|^b'`},
+var excuses = []excuse{
+	// MySQL refuses these, and Varve does the obvious thing: bytes or a number where text is wanted, and an unsigned result below 0.
+	{``, bytes, onlyWeTake},
+	{`^json_(quote|unquote|object)`, `^[\d.]+e-?\d+ `, onlyWeTake},
+	{`^json_(length|depth)`, `^null int`, onlyWeTake},
+	{`^strcmp`, temporal, onlyWeTake},
+	{`^1 - `, `year`, onlyWeTake},
+	{`^round\(1250`, huge, onlyWeTake},
+
+	// MySQL's own bugs, where a number wraps round or loses its upper bits. Varve gives NULL with a warning, or the nearest value.
+	{`\$t|\$d|interval`, `^18446744073709551615`, weGiveNull},
+	{`^c41 \+ interval`, huge, weGiveNull},
+	{`^format\(\$n, \$i`, huge + `|^4294967296|as datetime`, `^\("7\.250{28}"\) but \("7"\)`},
+	{`^conv`, `^-9223372036854775808`, `but \("0"\)`},
+	{`^cast\(\$n as unsigned`, `^1e30`, `but \("9223372036854775807"\)`},
+	{`^extract\(week`, ``, `but \("61356675\d"\)`},
+	{`^json_array`, `^cast\('-100:`, `-04:02:03`},
+	{`^subdate`, `^'0001-01-01`, `0000-00-00`},
+
+	// MySQL's own bugs, where it contradicts itself. A constant and a column that hold one value get different answers,
+	{`^(is_ipv[46]|json_valid)\(`, `^null int`, weGiveNull},
+	{`^strcmp`, `^\d{19,} bigint`, `but \("1"\)`},
+	{`^(timestamp\('|addtime|subtime)`, `as date`, weGiveNull},
+	{`^extract\(day_second`, `as date.*\) $`, ``},
+	// or IF sends the bytes of a BIT where COALESCE sends its number, or INSERT counts bytes to see whether a position is past the end,
+	{`^(if|nullif)\(`, `bit\(8\)`, `but \("A"\)`},
+	{`^insert`, `^'ß'`, `ßabcab`},
+	// or the start of a date is read as minutes and seconds, if it has no time or a T before that.
+	{`^extract\((day_second|minute_micro)|^(subtime|timediff)\(\$d`, `^'(\d+-\d\d-\d\d( junk)?|2020-02-09T10:11|2020-01-01 24:00:00)'|^20200229 `, ``},
+
+	// Nothing defines what is made of a value that is no date or no time. Each server gives NULL for some, and a guess for others.
+	{`\$d`, `^(0\.049|1e-20|0\.25e0|200) `, weGiveNull},
+	{`^(day|dayofmonth|month|quarter|year|extract)\(|^date_format`, `^(0|\(1 = 0\)) `, weGiveNull},
+	{`\$t|^(subtime|extract)`, `^'-1e1'`, mySQLIsNull},
+	{`>= c37`, `^'256\.1\.1\.1'`, ``},
+	{`^timediff\(\$t`, `as date\)`, weGiveNull},
+	{`^soundex`, `^unhex`, ``},
+	// Nor does anything define how a date, a TIME or a literal of bits rounds, or how a TIME or a date compares with something else.
+	{`^(round|format)\(`, `^b'|\.(5|250)' as `, `^\("(70|102031|19\.991.*)"\)`},
+	{`^least\(\$n|^\$s < c27`, `\.(5|250)' as `, ``},
+
+	// The same value is spelled otherwise: MySQL shows the sign of a zero, and an exponent in a document from 1e15.
+	{``, ``, `^\("0"\) but \("-0"\)`},
+	{`^json_array`, `^4503599627370497e0`, `e15`},
+
+	// The same value has another type. MySQL makes a DOUBLE of a date, a time or bits that are used as a number,
+	{`^(abs|ceil|ceiling|floor|round|truncate)\(|^-\$n`, temporal + `|^b'`, `^(INT|DECIMAL) but DOUBLE`},
+	// a DECIMAL wherever an integer might not do, a YEAR of YEAR(), text of what NULLIF is given, and bytes of NULL.
+	{`^-\$n`, `^-\d+ $`, `^INT but DECIMAL`},
+	{`^(ifnull|greatest)`, `bit\(8\)`, `^INT but DECIMAL`},
+	{`^unix_timestamp`, `^('|binary|unhex).* $`, `^INT but DECIMAL`},
+	{`^year\(`, ``, `^INT but YEAR`},
+	{`^nullif`, temporal + `|year`, `but TEXT`},
+	{``, `^null $`, `^TEXT but BINARY`},
+	{`^group_concat\(distinct`, `bit\(8\)`, `^TEXT but BINARY`},
+	// It keeps text, and so refuses what is not UTF-8, if bytes are quoted, put in a string or used as a format.
+	{`^(insert|lpad|replace|quote|date_format)\(`, bytes, `^BINARY but TEXT`},
 }
 
-// typeExcuses say where the types of results are known to differ from MariaDB's.
-var typeExcuses = [][2]string{
-	// NULL by itself, an ENUM or a SET as a number, and a hexadecimal literal.
-	{``, `^null $`},
-	{`\$n`, `enum|set\(|^b'`},
-	// It rounds a date or a TIME as one, and makes a decimal of an integer wherever that might overflow.
-	{`^(abs|ceil|floor|round|truncate)`, `as (date|time)`},
-	{`^round\(\$n, -1|^-\$n`, ``},
-	{`^(ifnull|if|greatest)\(`, `unsigned|18446744073709551615|year`},
-	// It compares a string with a number as a number, has no JSON, and gives TIME_TO_SEC a fraction.
-	{`^(greatest|least|json_|time_to_sec)`, ``},
-	// A delimiter has a say in its collation, an unknown length makes SHA2 binary, and a constant string may have a fraction.
-	{`^(trim\(both|substring_index\(')|^\$i (<<|>>)`, `binary|unhex|^b'`},
-	{`^(nullif|group_concat|date_format\(')`, `binary|unhex|^b'`},
-	{`^sha2\('a'|^unix_timestamp`, ``},
-}
-
-func excused(pattern string, v awkward) bool     { return matchesAny(excuses, pattern, v) }
-func excusedType(pattern string, v awkward) bool { return matchesAny(typeExcuses, pattern, v) }
-
-func matchesAny(all [][2]string, pattern string, v awkward) bool {
-	return slices.ContainsFunc(all, func(e [2]string) bool {
-		return regexp.MustCompile(e[0]).MatchString(pattern) && regexp.MustCompile(e[1]).MatchString(v.constant+" "+v.column)
+// excuseFor returns the position of an excuse, or -1.
+func excuseFor(pattern string, v awkward, ours, theirs string) int {
+	matches := func(expression, text string) bool { return regexp.MustCompile(expression).MatchString(text) }
+	return slices.IndexFunc(excuses, func(e excuse) bool {
+		return matches(e.pattern, pattern) && matches(e.value, v.constant+" "+v.column) && matches(e.answers, ours+" but "+theirs)
 	})
 }

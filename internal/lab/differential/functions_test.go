@@ -2,8 +2,7 @@ package differential
 
 import "strings"
 
-// These are the functions that applications commonly use, and on which MariaDB
-// agrees with MySQL. In each, @ stands for a column and # for a small number.
+// These are the functions that applications commonly use. In each, @ stands for a column and # for a small number.
 var (
 	numberFunctions = list("sign(@)|floor(@)|ceil(@)|round(@)|round(@, 1)|truncate(@, 1)|coalesce(@, 0.5)|ifnull(@, #)|nullif(@, 1.499)|nullif(@, #)|" +
 		"greatest(@, #)|least(@, 1.5)|if(id > 9, @, 2.5)|case when id > 9 then @ else # end|concat(@, 'x')|cast(@ as char)|lpad(@, 5, '0')")

@@ -10,12 +10,11 @@ import (
 // statement marks each constant that could be an argument as «literal», and each
 // table that a query reads as ‹name›.
 type statement struct {
-	text      string
-	isQuery   bool
-	ordered   bool // the order of its rows is defined
-	isIndex   bool // it makes an index that only speeds things up
-	isWrite   bool // it may be refused
-	varveOnly bool // MariaDB gets it wrong
+	text    string
+	isQuery bool
+	ordered bool // the order of its rows is defined
+	isIndex bool // it makes an index that only speeds things up
+	isWrite bool // it may be refused
 }
 
 // generator draws a statement's shape and its constants from separate sources,

@@ -60,7 +60,7 @@ func frameQueries() (queries []string) {
 	return append(queries, "select id, first_value(s) over w, last_value(k) over w, nth_value(id, 3) over w from a window w as (partition by g order by id rows between 2 preceding and 1 following)")
 }
 
-// Each query must give the same rows in memory, with every operator spilling, and on MariaDB.
+// Each query must give the same rows in memory, with every operator spilling, and on MySQL.
 func TestOperatorsInMemoryAndOnDisk(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	orNull := func(v any) string { return []string{"null", fmt.Sprint(v)}[min(r.IntN(12), 1)] }
@@ -77,8 +77,8 @@ func TestOperatorsInMemoryAndOnDisk(t *testing.T) {
 	server, ours, reference := startVarve(t, simstore.NewMemory()), &client{}, &client{}
 	ours.connect(t, server.address, setup...)
 	defer ours.close()
-	if address := startMariaDB(t); address != "" {
-		reference.connect(t, address, append(setup, "set optimizer_switch = 'materialization=off'")...)
+	if address := startMySQL(t); address != "" {
+		reference.connect(t, address, setup...)
 		defer reference.close()
 	} else {
 		reference = ours

@@ -2,7 +2,6 @@ package differential
 
 import (
 	"fmt"
-	"strings"
 )
 
 func query(ordered bool, format string, args ...any) statement {
@@ -35,10 +34,7 @@ func (g *generator) query() statement {
 	case 5:
 		return query(false, "select count(*) from (select distinct %s %s) d", c.name, from)
 	case 6, 7, 8:
-		s := g.join(t, c)
-		// MariaDB 10.11 loses rows in a join on years if it also compares one side with a constant.
-		s.varveOnly = strings.Contains(s.text, "b.year_")
-		return s
+		return g.join(t, c)
 	case 10:
 		return query(false, "select id from (select * from ‹%s›) a where %s", t.name, g.condition(t, "a.", 1))
 	case 11:

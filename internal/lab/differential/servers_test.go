@@ -13,14 +13,24 @@ import (
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
-// startMariaDB returns the address of a new server, or "" if none is installed.
-func startMariaDB(t *testing.T) string {
-	m := sqltest.StartMariaDB(t)
-	if m == nil {
-		t.Log("mariadbd is not installed, so Varve is compared only with itself")
+// addressOf returns where a control listens, or "" if it is not installed.
+func addressOf(c *sqltest.Control) string {
+	if c == nil {
 		return ""
 	}
-	return m.Address
+	return c.Address
+}
+
+func startMariaDB(t *testing.T) string { return addressOf(sqltest.StartMariaDB(t)) }
+func startMySQL(t *testing.T) string   { return addressOf(sqltest.StartMySQL(t)) }
+
+// needMySQL is for a test that has nothing else to compare with.
+func needMySQL(t *testing.T) string {
+	address := startMySQL(t)
+	if address == "" {
+		t.Skip("VARVE_TEST_MYSQL is not set")
+	}
+	return address
 }
 
 // varve is a node that starts with empty caches.

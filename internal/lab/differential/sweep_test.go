@@ -17,19 +17,17 @@ import (
 var (
 	stride   = flag.Int("stride", 23, "make one call in this many of the sweep; 1 makes them all")
 	only     = flag.String("only", "", "sweep only the calls that match this expression")
-	refusals = flag.Bool("refusals", false, "also fail for a call that Varve refuses and MariaDB answers")
+	refusals = flag.Bool("refusals", false, "also fail for a call that Varve refuses and MySQL answers")
 )
 
 var parameter = regexp.MustCompile(`\$[a-z]`)
 
-// TestSweep gives each parameter of each function every awkward value. Varve may refuse, but not answer differently.
+// TestSweep gives each parameter of each function every awkward value. Varve may refuse, but needs an excuse to answer differently.
 func TestSweep(t *testing.T) {
-	mariaDB := startMariaDB(t)
-	if mariaDB == "" {
-		t.Skip("there is nothing to compare with")
-	}
+	judge := needMySQL(t)
 	ours, theirs := &client{unrounded: true}, &client{unrounded: true}
-	setup := []string{"create database d collate utf8mb4_bin", "use d", "set names utf8mb4 collate utf8mb4_bin", "set time_zone = '+00:00'"}
+	setup := []string{"create database d collate utf8mb4_bin", "use d", "set names utf8mb4 collate utf8mb4_bin", "set time_zone = '+00:00'",
+		"set sql_mode = 'STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO'"}
 	var columns, values []string
 	for i, v := range anywhere {
 		if v.column != "" {
@@ -38,11 +36,11 @@ func TestSweep(t *testing.T) {
 	}
 	setup = append(setup, "create table a ("+strings.Join(columns, ", ")+")", "insert into a values ("+strings.Join(values, ", ")+")")
 	ours.connect(t, startVarve(t, simstore.NewMemory()).address, setup...)
-	theirs.connect(t, mariaDB, append(setup, "set sql_mode = 'time_round_fractional'")...)
+	theirs.connect(t, judge, setup...)
 	defer ours.close()
 	defer theirs.close()
 
-	n, wanted := 0, regexp.MustCompile(*only)
+	n, wanted, excused := 0, regexp.MustCompile(*only), map[int]int{}
 	for _, pattern := range strings.FieldsFunc(swept, func(r rune) bool { return r == ';' || r == '\n' }) {
 		pattern = strings.TrimSpace(pattern)
 		for _, call := range callsOf(pattern) {
@@ -50,17 +48,36 @@ func TestSweep(t *testing.T) {
 			if n%*stride != 0 || !wanted.MatchString(pattern) {
 				continue
 			}
-			query := statement{text: "select " + call.text + " from a", isQuery: true}
-			got, want := ours.run(t.Context(), query), theirs.run(t.Context(), query)
-			if got.text == "crashed" || !agree(got.text, want.text) && (got.err == nil || *refusals) && !excused(pattern, call.value) {
-				t.Errorf("%s\t%d\t%s\t%s\t%.150s\t%.150s\t%v", pattern, call.varied, call.value.constant, call.value.column, got.text, want.text, got.err)
-			} else if got.err == nil && want.err == nil && !excusedType(pattern, call.value) {
-				if ourType, theirType := typeOf(t, ours, query.text), typeOf(t, theirs, query.text); ourType != theirType {
-					t.Errorf("%s\t%d\t%s\t%s\tis %s, not %s", pattern, call.varied, call.value.constant, call.value.column, ourType, theirType)
-				}
+			got, want := compareCall(t, ours, theirs, call)
+			if got == want {
+				continue
+			}
+			i := excuseFor(pattern, call.value, got, want)
+			excused[i]++
+			if i < 0 || got == "crashed" {
+				t.Errorf("%s\t%d\t%s\t%s\t%.150s\t%.150s", pattern, call.varied, call.value.constant, call.value.column, got, want)
 			}
 		}
 	}
+	for i, e := range excuses {
+		if excused[i] == 0 && *stride == 1 && *only == "" {
+			t.Errorf("nothing needs the excuse %q", e)
+		}
+	}
+	t.Logf("%d calls; by excuse, these many differ: %v", n / *stride, excused)
+}
+
+// compareCall returns the two answers if they differ, and otherwise their types. It returns nothing for a call that only Varve refuses.
+func compareCall(t *testing.T, ours, theirs *client, call sweptCall) (_, _ string) {
+	query := statement{text: "select " + call.text + " from a", isQuery: true}
+	got, want := ours.run(t.Context(), query), theirs.run(t.Context(), query)
+	switch {
+	case got.text == "refused" && !*refusals:
+		return "", ""
+	case got.err != nil, !agree(got.text, want.text):
+		return got.text, want.text
+	}
+	return typeOf(t, ours, query.text), typeOf(t, theirs, query.text)
 }
 
 var typeClass = regexp.MustCompile(`INT|DECIMAL|DOUBLE|FLOAT|DATETIME|DATE|TIME|YEAR|BIT|BINARY|BLOB`)

@@ -16,7 +16,7 @@ func TestTimes(t *testing.T) {
 		t.Fatal(err)
 	}
 	var reference, ours client
-	reference.connect(t, startMariaDB(t), "create database d", "use d", "set sql_mode = 'STRICT_ALL_TABLES,TIME_ROUND_FRACTIONAL'")
+	reference.connect(t, needMySQL(t), "create database d", "use d", "set sql_mode = 'STRICT_ALL_TABLES'")
 	defer reference.close()
 	ours.connect(t, startVarve(t, simstore.NewMemory()).address, "create database d", "use d")
 	defer ours.close()

@@ -36,7 +36,7 @@ var (
 
 func number(tag, definition, values, refused string) *columnType {
 	t := &columnType{tag: tag, definition: definition, family: numbers, values: list(values), probes: numberProbes, refused: refused}
-	if !strings.HasPrefix(definition, "bigint") { // which MariaDB would round to compare with these
+	if !strings.HasPrefix(definition, "bigint") { // which a control would round to compare with these
 		t.probes = append(list("1e0|2.5e0"), t.probes...)
 	}
 	return t

@@ -12,29 +12,32 @@ import (
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 
 // client is one session on one server.
 type client struct {
-	ctx       context.Context
-	pool      *sql.DB
-	conn      *sql.Conn
-	isMariaDB bool
-	prepares  bool
-	reword    func(string) string // if not nil, it changes what MariaDB is sent
+	pool     *sql.DB
+	conn     *sql.Conn
+	control  string // the server's name, unless it is Varve
+	prepares bool
 }
 
-func connect(ctx context.Context, address string, isMariaDB bool) (*client, error) {
+// endless is a context that cannot end, which spares the driver a goroutine for each query.
+var endless = context.Background()
+
+func connect(address, control string) (*client, error) {
 	name := "root@" + address + "/"
-	if isMariaDB {
-		name += "?readTimeout=4s" // some statements hang it beyond the reach of max_statement_time
+	if control != "" {
+		name += "?readTimeout=20s" // some statements hang it beyond the reach of its own limit
 	}
 	pool, err := sql.Open("mysql", name)
 	if err != nil {
 		return nil, err
 	}
-	c := &client{ctx: ctx, pool: pool, isMariaDB: isMariaDB}
-	if c.conn, err = pool.Conn(ctx); err != nil {
+	c := &client{pool: pool, control: control}
+	if c.conn, err = pool.Conn(endless); err != nil {
 		return nil, err
 	}
 	return c, c.exec("set names utf8mb4 collate "+collations[0][0], "set time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES,NO_ZERO_IN_DATE'")
@@ -47,16 +50,15 @@ func (c *client) close() {
 
 var indexHint = regexp.MustCompile(` (force|use|ignore) index \(\w+\)`)
 
-// dialect respells a statement for MariaDB, whose tables have no indexes but their constraints.
+// dialect respells a statement for a control, whose tables have no indexes but their constraints.
 func (c *client) dialect(text string) string {
-	if !c.isMariaDB {
+	switch c.control {
+	case "":
 		return text
-	}
-	if c.reword != nil {
-		text = c.reword(text)
-	}
-	for _, pair := range collations {
-		text = strings.ReplaceAll(text, pair[0], pair[1])
+	case sqltest.MariaDB:
+		for _, pair := range collations {
+			text = strings.ReplaceAll(text, pair[0], pair[1])
+		}
 	}
 	if strings.Contains(text, " index (") {
 		text = indexHint.ReplaceAllString(text, "")
@@ -66,7 +68,7 @@ func (c *client) dialect(text string) string {
 
 func (c *client) exec(statements ...string) error {
 	for _, text := range statements {
-		if _, err := c.conn.ExecContext(c.ctx, c.dialect(text)); err != nil {
+		if _, err := c.conn.ExecContext(endless, c.dialect(text)); err != nil {
 			return fmt.Errorf("%.2000s: %w", text, err)
 		}
 	}
@@ -113,7 +115,7 @@ func (c *client) ask(s statement) (a answer) {
 		return a
 	}
 	defer c.exec("rollback")
-	if _, a.err = c.conn.ExecContext(c.ctx, text, args...); a.err != nil {
+	if _, a.err = c.conn.ExecContext(endless, text, args...); a.err != nil {
 		return a
 	}
 	for _, name := range s.written() {
@@ -135,7 +137,7 @@ func (c *client) query(ordered bool, text string, args ...any) answer {
 
 // fields returns a query's values as literals.
 func (c *client) fields(text string, args ...any) (all [][]string, _ error) {
-	rows, err := c.conn.QueryContext(c.ctx, text, args...)
+	rows, err := c.conn.QueryContext(endless, text, args...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,14 @@ package fuzz
 
 const comparators = "=|=|=|=|<>|<|<=|>|>=|<=>"
 
+// byDefinition knows nodes by these texts.
+const (
+	betweenText = "($ $between $ and $)"
+	inText      = "($ $in ($))"
+	rowInText   = "(($) $in ($))"
+	rowsText    = "(($) $ $)"
+)
+
 // condition returns a test in parentheses.
 func (g *generator) condition(s *scope, depth int) *node {
 	return g.test(s, depth).or(sqlf("true"), sqlf("false"))
@@ -64,14 +72,14 @@ func (g *generator) comparison(s *scope, v value) *node {
 	case 0, 1:
 		return sqlf("($ is $null)", v.copy(), g.word("|not "))
 	case 2:
-		return sqlf("($ $between $ and $)", v.copy(), not, operand(), operand())
+		return sqlf(betweenText, v.copy(), not, operand(), operand())
 	case 3, 4:
-		return sqlf("($ $in ($))", v.copy(), not, listOf(", ", times(pick(g.dice, []int{1, 2, 2, 3, 4, 9}), operand)))
+		return sqlf(inText, v.copy(), not, listOf(", ", times(pick(g.dice, []int{1, 2, 2, 3, 4, 9}), operand)))
 	case 5:
 		if v.kind == text || v.kind == binary || v.kind == folded && v.stored {
 			return sqlf("($ $like $)", v.copy(), not, g.oneOf("'a%'|'A%'|'ab%'|'a_'|'%b'|'a'|'%'|''|'a %'|'b%'"))
 		}
-		return sqlf("($ $between $ and $)", g.probe(k), not, v.copy(), g.leaf(s, v.kind))
+		return sqlf(betweenText, g.probe(k), not, v.copy(), g.leaf(s, v.kind))
 	case 6:
 		return sqlf("($ $ $)", operand(), g.word(comparators), v.copy())
 	case 7, 8:
@@ -95,9 +103,9 @@ func (g *generator) rowComparison(s *scope) *node {
 		})))
 	}
 	if g.oneIn(3) {
-		return sqlf("(($) $in ($))", tuple(each(left, value.copy)), g.word("|not "), listOf(", ", times(g.between(1, 3), row)))
+		return sqlf(rowInText, tuple(each(left, value.copy)), g.word("|not "), listOf(", ", times(g.between(1, 3), row)))
 	}
-	return sqlf("(($) $ $)", tuple(each(left, value.copy)), g.word(comparators+"|>|>=|<"), row())
+	return sqlf(rowsText, tuple(each(left, value.copy)), g.word(comparators+"|>|>=|<"), row())
 }
 
 // tie relates one of some values to one of some others, as a join or a correlation does.

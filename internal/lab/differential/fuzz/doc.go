@@ -6,7 +6,7 @@
 //   - the optimised plan, as text and prepared, which after the first set of constants comes from the plan cache;
 //   - the plan made without a random subset of the optimiser's passes;
 //   - the optimised plan with so little memory that its operators spill;
-//   - MariaDB, if -mariadb is set. When that differs, MariaDB without its optimisations and then SQLite have a vote.
+//   - MySQL, if -controls is set. When that differs, MySQL without its optimisations has a vote, and then MariaDB and SQLite.
 //
 // Invariant: SQL leaves a generated statement only one answer. So a LIMIT follows an order in which only
 // equal rows tie, floats are multiples of a power of two, and text that is known only up to its collation
@@ -14,5 +14,5 @@
 //
 // A failure is shrunk, and printed as a script. To search further:
 //
-//	go test -tags gms_pure_go ./internal/lab/differential/fuzz -run TestRandomStatements -v -mariadb -first 1000 -seeds 500
+//	go test -tags gms_pure_go ./internal/lab/differential/fuzz -run TestRandomStatements -v -controls -first 1000 -seeds 500
 package fuzz

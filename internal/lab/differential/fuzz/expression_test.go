@@ -177,7 +177,7 @@ var functions = func() (all []*expr.Function) {
 	return all
 }()
 
-// call draws from the whole table of functions, to test what the optimiser believes of them. It is for other tests to compare their values with MariaDB's.
+// call draws from the whole table of functions, to test what the optimiser believes of them.
 func (g *generator) call(s *scope) *node {
 	f := pick(g.dice, functions)
 	letters, required, repeating := f.Signature()

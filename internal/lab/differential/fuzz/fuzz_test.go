@@ -14,16 +14,15 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/optimize"
-	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 
 var (
-	firstSeed   = flag.Uint64("first", 1, "the first seed to run")
-	seeds       = flag.Uint64("seeds", 4, "how many seeds to run, each of 600 statements")
-	withMariaDB = flag.Bool("mariadb", false, "compare with MariaDB too")
-	maxFailures = flag.Int64("failures", 1, "stop after so many failures")
-	showExcused = flag.Bool("excused", false, "print each shrunken case that a known fault of MariaDB's excuses")
-	shrinks     = flag.Bool("shrink", true, "shrink each failure")
+	firstSeed    = flag.Uint64("first", 1, "the first seed to run")
+	seeds        = flag.Uint64("seeds", 4, "how many seeds to run, each of 600 statements")
+	withControls = flag.Bool("controls", false, "compare with MySQL too, with MariaDB and SQLite for second opinions")
+	maxFailures  = flag.Int64("failures", 1, "stop after so many failures")
+	showExcused  = flag.Bool("excused", false, "print each shrunken case that a known fault of MySQL's excuses")
+	shrinks      = flag.Bool("shrink", true, "shrink each failure")
 )
 
 const (
@@ -57,17 +56,12 @@ func TestRandomStatements(t *testing.T) {
 	var started atomic.Uint64
 	var workers sync.WaitGroup
 	for range min(uint64(runtime.GOMAXPROCS(0)), *seeds) {
-		var mariaDB *sqltest.MariaDB
-		if *withMariaDB {
-			if mariaDB = sqltest.StartMariaDB(t); mariaDB == nil {
-				t.Fatal("mariadbd is not installed")
-			}
-		}
+		others := startControls(t)
 		workers.Go(func() {
 			for n := started.Add(1); n <= *seeds && !total.enough(); n = started.Add(1) {
 				seed := *firstSeed + n - 1
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-					r := &trial{servers: startServers(t, mariaDB, seed%coldSeeds == 0), tally: total, dice: dice{rand.New(rand.NewPCG(seed, 0))}}
+					r := &trial{servers: startServers(t, others, seed%coldSeeds == 0), tally: total, dice: dice{rand.New(rand.NewPCG(seed, 0))}}
 					r.run()
 				})
 			}
@@ -87,7 +81,7 @@ type trial struct {
 
 func (r *trial) run() {
 	r.db = newSchema(r.dice)
-	r.must(r.load(r.db, r.mariaDB != nil))
+	r.must(r.load(r.db, r.mySQL != nil))
 	for shape := 0; shape < shapesPerSeed && !r.enough(); shape++ {
 		st := r.fruitfulStatement()
 		ways := []way{{"optimized", "", r.plain.ask}, {"prepared", "", r.prepared.ask}, r.skipping(r.somePasses()), r.spilling(int64(100 << r.IntN(7)))}
@@ -133,8 +127,8 @@ func (r *trial) commit(st statement) {
 	r.must(r.plain.exec("commit"))
 	r.add("writes kept")
 	t.rows = rows
-	if r.mariaDB != nil {
-		r.must(r.theirs.exec("delete from "+t.name, t.insert()))
+	if r.mySQL != nil {
+		r.must(r.mySQL.usual.exec("delete from "+t.name, t.insert()))
 	}
 }
 
@@ -174,7 +168,7 @@ func (r *trial) check(st statement, ways []way) bool {
 			})
 		}
 	}
-	return r.mariaDB == nil || r.checkWithMariaDB(st, want)
+	return r.mySQL == nil || r.checkWithMySQL(st, want)
 }
 
 func isFault(a answer) bool {
@@ -193,7 +187,7 @@ func dependsOnPlan(a, b answer) bool {
 func (r *trial) fail(st statement, w way, fails func(statement) bool) bool {
 	db := r.shrink(st, false, fails)
 	r.report(db, st, w)
-	r.must(r.load(r.db, r.mariaDB != nil))
+	r.must(r.load(r.db, r.mySQL != nil))
 	return false
 }
 

@@ -17,7 +17,7 @@ func (g *generator) aggregate(s *scope, k kind, direct bool) value {
 	if g.oneIn(6) {
 		operand = sqlf("coalesce($, $)", operand, g.expression(s.local(), k, 1)).or(operand)
 	} else if g.oneIn(12) && k != text { // the first argument keeps it in its own query
-		operand = sqlf("coalesce(nullif($, $), $)", operand, g.literal(k), g.expression(&scope{own: s.own, outer: columnsOf(s.outer), flat: !direct}, k, 2)).or(operand)
+		operand = sqlf("coalesce($, $)", sqlf("nullif($, $)", operand, g.literal(k)), g.expression(&scope{own: s.own, outer: columnsOf(s.outer), flat: !direct}, k, 2)).or(operand)
 	}
 	if k.isNumber() {
 		names += "|min($)|max($)|sum($)|sum($)|sum(distinct $)"

@@ -1,7 +1,6 @@
 package fuzz
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,7 +13,7 @@ import (
 	host "github.com/varvedb/varve/internal/tenant/hosting"
 )
 
-// servers are a Varve node and perhaps a MariaDB, with the same database on each.
+// servers are a Varve node and perhaps the controls, with the same database on each.
 type servers struct {
 	t      *testing.T
 	engine *session.Engine
@@ -22,14 +21,11 @@ type servers struct {
 	// plain runs statements as an application would.
 	plain, prepared, unoptimized, partial *client
 
-	mariaDB *sqltest.MariaDB
-	// naive is a session on MariaDB with its optimisations off.
-	theirs, naive *client
-	loaded        *schema
+	controls
 }
 
-func startServers(t *testing.T, mariaDB *sqltest.MariaDB, cold bool) *servers {
-	s := &servers{t: t, mariaDB: mariaDB}
+func startServers(t *testing.T, others controls, cold bool) *servers {
+	s := &servers{t: t, controls: others}
 	if cold {
 		s.engine, s.cold = sqltest.NewColdEngine(t)
 	} else {
@@ -41,13 +37,12 @@ func startServers(t *testing.T, mariaDB *sqltest.MariaDB, cold bool) *servers {
 	s.must(err)
 	t.Cleanup(front.Close)
 	for _, c := range []**client{&s.plain, &s.prepared, &s.unoptimized, &s.partial} {
-		*c = s.connect("tcp("+listener.Addr().String()+")", false)
+		*c, err = connect("tcp("+listener.Addr().String()+")", "")
+		s.must(err)
+		t.Cleanup((*c).close)
 	}
 	s.prepared.prepares = true
 	s.must(s.unoptimized.exec("set varve_skip_optimizer_passes = 'all'"))
-	if mariaDB != nil {
-		s.connectToMariaDB()
-	}
 	return s
 }
 
@@ -58,36 +53,18 @@ func (s *servers) must(err error) {
 	}
 }
 
-func (s *servers) connect(address string, isMariaDB bool) *client {
-	// A context that cannot end spares the driver a goroutine for each query.
-	c, err := connect(context.Background(), address, isMariaDB)
-	s.must(err)
-	s.t.Cleanup(c.close)
-	return c
-}
-
-func (s *servers) connectToMariaDB() {
-	s.theirs, s.naive = s.connect(s.mariaDB.Address, true), s.connect(s.mariaDB.Address, true)
-	switches, err := s.naive.fields("select @@optimizer_switch")
-	s.must(err)
-	off := strings.Replace(strings.ReplaceAll(switches[0][0], "=on", "=off"), "in_to_exists=off", "in_to_exists=on", 1)
-	s.must(s.naive.exec("set max_statement_time = 3, join_cache_level = 0, optimizer_switch = " + off))
-	s.must(s.theirs.exec("set max_statement_time = 3"))
-}
-
-// load replaces the database. MariaDB is spared that unless it is going to be asked.
-func (s *servers) load(db *schema, inMariaDB bool) error {
-	s.loaded = db
+// load replaces the database. MySQL is spared that unless it is going to be asked.
+func (s *servers) load(db *schema, inMySQL bool) error {
 	err := loadInto(db, s.plain, s.prepared, s.unoptimized, s.partial)
 	if s.cold != nil {
 		for _, manager := range s.cold.All() {
 			manager.DB().Checkpoint(s.t.Context()) // which fails only for a database that has been dropped
 		}
 	}
-	if err != nil || !inMariaDB {
+	if err != nil || !inMySQL {
 		return err
 	}
-	return loadInto(db, s.theirs, s.naive)
+	return s.mySQL.load(db)
 }
 
 func loadInto(db *schema, clients ...*client) error {
@@ -101,24 +78,13 @@ func loadInto(db *schema, clients ...*client) error {
 		return err
 	}
 	c := clients[0]
-	for _, text := range db.script(!c.isMariaDB) {
-		// If MariaDB refuses a view, it just has no answer to the statements that read it.
-		if err := c.exec(text); err != nil && !(c.isMariaDB && strings.HasPrefix(text, "create view")) {
+	for _, text := range db.script(c.control == "") {
+		// If a control refuses a view, it just has no answer to the statements that read it.
+		if err := c.exec(text); err != nil && !(c.control != "" && strings.HasPrefix(text, "create view")) {
 			return err
 		}
 	}
 	return nil
-}
-
-// askMariaDB starts it again if the statement has crashed it.
-func (s *servers) askMariaDB(c *client, st statement) answer {
-	a := c.ask(st)
-	if a.code() < 0 {
-		s.mariaDB.Restart()
-		s.connectToMariaDB()
-		s.must(loadInto(s.loaded, s.theirs, s.naive))
-	}
-	return a
 }
 
 // way is one way to have a statement answered.

@@ -7,7 +7,7 @@ import (
 )
 
 // shrink makes a failing statement smaller in place, and returns a smaller database on which it still fails. That is left loaded.
-func (r *trial) shrink(st statement, inMariaDB bool, fails func(statement) bool) *schema {
+func (r *trial) shrink(st statement, inMySQL bool, fails func(statement) bool) *schema {
 	if !*shrinks {
 		return r.db
 	}
@@ -16,7 +16,7 @@ func (r *trial) shrink(st statement, inMariaDB bool, fails func(statement) bool)
 		db.tables = append(db.tables, new(*t))
 	}
 	stillFails := func() bool { return fails(st) }
-	failsAfresh := func() bool { return r.load(db, inMariaDB) == nil && fails(st) }
+	failsAfresh := func() bool { return r.load(db, inMySQL) == nil && fails(st) }
 	shrinkTree(st.node, stillFails)
 	if !failsAfresh() {
 		r.t.Log("the failure depends on an earlier statement, most likely through the plan cache")
@@ -36,14 +36,14 @@ func (r *trial) shrink(st statement, inMariaDB bool, fails func(statement) bool)
 		shrinkList(&t.before, failsAfresh)
 		t.trimValues(failsAfresh)
 	}
-	r.must(r.load(db, inMariaDB))
+	r.must(r.load(db, inMySQL))
 	shrinkTree(st.node, stillFails)
 	for _, t := range db.tables {
 		if st.targets == nil {
 			t.dropUnread(st.String()+" "+views, failsAfresh)
 		}
 	}
-	r.must(r.load(db, inMariaDB))
+	r.must(r.load(db, inMySQL))
 	return db
 }
 

@@ -13,7 +13,7 @@ import (
 // This file says in SQLite's dialect what SQLite lacks. The translation is imperfect, above all for types and
 // collations. That is safe: a bad one loses us a vote, and is most unlikely to give the very rows that we do.
 
-// askSQLite turns off its optimisations, which share some of MariaDB's faults. It has an error for its answer if sqlite3 is not installed.
+// askSQLite turns off its optimisations, which share some of the controls' faults. It has an error for its answer if sqlite3 is not installed.
 func askSQLite(db *schema, st statement) (a answer) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()

@@ -63,7 +63,7 @@ func (n *node) walk(visit func(*node)) {
 	}
 }
 
-// whyForeign says why MariaDB cannot be asked about a statement. It is empty if it can.
+// whyForeign says why MariaDB cannot be asked about a query, which then does not become a view. It is empty if it can.
 func (n *node) whyForeign() (why string) {
 	n.walk(func(n *node) { why = max(why, n.foreign) })
 	return why

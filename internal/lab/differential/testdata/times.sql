@@ -8,11 +8,11 @@ insert into s (id, a, b) values (5, '10:70:00', null)
 select * from s order by id
 select column_type, data_type, datetime_precision from information_schema.columns where table_name = 's' and column_name in ('a', 'b', 'c') order by column_name
 select id from s where a = '10:00:01'
-select id from s where a in ('10:00:00.6', '12:13:14')
-select id from s where a > '10:00:00.6' order by id
-select id from s where a < '10:00:01.4' order by id
+select id from s where a in (time '10:00:00.6', time '12:13:14')
+select id from s where a > time '10:00:00.6' order by id
+select id from s where a < time '10:00:01.4' order by id
 select id from s where a between '9:00:00' and '10:00:01' order by id
-select id from s where a = v order by id
+select id from s where a = cast(v as time) order by id
 select id from s where a > b order by id
 select id from s where a = 100001
 select id from s where c = '1 10:00:00'
@@ -35,7 +35,7 @@ select a * 2, -a, a - a from s order by id
 select sum(a) from s
 select cast(c as time), cast(c as time(2)), cast('10:00:00.6' as time), time(b), time(dt), cast(dt as time), time('10:00:00.50') from s order by id
 select hour(b), minute(b), second(b), microsecond(b), time_to_sec(a), timediff(a, b), timediff(a, a) from s order by id
-select a + interval 1 hour, interval 90 minute + b, b - interval 1 day, a + interval 1 microsecond, date_add(a, interval 1 minute) from s order by id
+select a + interval 1 hour, interval 90 minute + b, b - interval 24 hour, a + interval 1 microsecond, date_add(a, interval 1 minute) from s order by id
 select x from (select a + interval 20 hour as x from s) q order by x
 select id, concat(a + interval 1 hour), if(id = 1, a - interval 1 hour, a) from s where a + interval 1 hour > '11:00:00' order by id
 select max(a + interval 20 hour), max(dt + interval 1 day) from s
