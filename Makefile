@@ -8,7 +8,7 @@ export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
 
-.PHONY: prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional
+.PHONY: prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
 
 build:
@@ -111,8 +111,15 @@ known-bugs: build
 	$(GO_TEST),knownbugs -count=1 -timeout 1h -parallel $$(($$(nproc) / 4 + 1)) ./test/knownbugs $(FLAGS)
 
 # The processes that the tests start have the detector too.
-race:
-	CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 30m ./...
+race: race-leases race-others
+RACE = CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 1h
+
+# These run clusters with real leases, and the detector slows them tenfold. So they do not share their cores.
+race-leases:
+	$(RACE) -p 1 ./test ./internal/cluster ./internal/server
+
+race-others:
+	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server)$$')
 
 lint: bin/staticcheck
 	@test -z "$$(gofmt -l .)" || { gofmt -d .; exit 1; }
@@ -142,6 +149,12 @@ seasons:
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -first $(FIRST) -seeds 200 -retentions 48
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/seasons -run Seasons -first $(FIRST) -seeds 100 -shared
 	$(GO_TEST) -count=1 -timeout 6h -v ./internal/lab/sim/jobs -first $(FIRST) -seeds 2000
+
+# Measurements in virtual time, at their smallest sizes. They print tables, and fail on an error or a broken invariant.
+surveys:
+	$(GO_TEST) -count=1 -timeout 1h -v ./internal/txn -run '^TestSurvey' -survey 1
+	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/db -run '^TestScale$$' -scale.mb 100
+	$(GO_TEST) -count=1 -timeout 1h -v ./internal/engine/gc -run '^Test(Scale|Peak)$$' -scale.gb 100 -peak.retentions 1
 
 planted: planted-tests planted-drills
 
