@@ -225,27 +225,6 @@ func FromAST(ast sqlparser.Statement) *Statement {
 	return (&Statement{AST: withOptions(ast, nil)}).classified()
 }
 
-// Commits reports whether the statement commits the open transaction before it runs, and then itself, as in MySQL.
-func (s *Statement) Commits() bool {
-	switch ast := s.AST.(type) {
-	case *Maintain, *sqlparser.Flush:
-		return true
-	case *Drop:
-		return !ast.Temporary
-	}
-	return s.Kind == Define || s.Kind == Account
-}
-
-// WritesOrLocks reports whether a statement of a routine, whose Kind overlooks locking reads, needs more than a snapshot.
-func WritesOrLocks(s *Statement) bool {
-	found := s.Kind == Write
-	Inspect(s.AST, func(node any) {
-		lock, ok := node.(sqlparser.Lock)
-		found = found || ok && lock.Type != ""
-	})
-	return found
-}
-
 func kindOf(ast sqlparser.Statement) Kind {
 	switch ast := ast.(type) {
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.Call:

@@ -124,7 +124,7 @@ func traitsOfSet(set *sqlparser.Set) (t Traits) {
 		}
 		name := assignment.Name.Name.Lowered()
 		t |= MayCommit.when(strings.Contains(name, "autocommit")) | Vouches.when(strings.Contains(name, "varve_"))
-		t |= Administers.when(assignment.Scope == sqlparser.SetScope_Global)
+		t |= (Administers | CommitsItself).when(assignment.Scope == sqlparser.SetScope_Global || assignment.Scope == sqlparser.SetScope_Persist)
 	}
 	return t
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -94,7 +95,7 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 	if err := a.access.AuthorizeDatabase(ctx, name, sql.PrivilegeType_Alter); err != nil {
 		return err
 	}
-	if a.tx.tableLocks {
+	if a.tx.mode == txnmode.ReadLocks {
 		return txn.ErrReadOnly
 	}
 	if err := a.replayer.commitImplicitly(ctx); err != nil {

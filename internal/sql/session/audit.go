@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
@@ -39,7 +38,7 @@ type auditor struct {
 // record logs a statement that has changed who may do what, or has destroyed something. One that
 // failed has changed nothing, and any client can send those as fast as it likes, so it is left out.
 func (a *auditor) record(st *parse.Statement, err error) {
-	if !isAudited(st) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
+	if !st.Is(parse.ChangesSystem|parse.Destroys) || err != nil && !sqlerr.UnknownOutcome.Is(err) {
 		return
 	}
 	caller := a.caller()
@@ -57,14 +56,4 @@ func (a *auditor) caller() Caller {
 		account = user.User + "@" + user.Host
 	}
 	return Caller{account, a.process.Address}
-}
-
-func isAudited(st *parse.Statement) bool {
-	switch ast := st.AST.(type) {
-	case *parse.DefineDatabase, *parse.Drop, *parse.SetReadOnly, *parse.AlterReadOnly:
-		return true
-	case *sqlparser.DDL:
-		return ast.Action == sqlparser.TruncateStr || ast.Action == sqlparser.DropStr || st.Kind == parse.Account
-	}
-	return st.Kind == parse.Account
 }

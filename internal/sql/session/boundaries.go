@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -36,56 +37,81 @@ type boundaries struct {
 // check asserts the invariant.
 func (b *boundaries) check() {
 	tx := b.tx
-	if tx.open && !tx.explicit && b.vars.Autocommit || !tx.open && tx.main != nil || tx.pending != (txn.Pending{}) {
-		panic(fmt.Sprintf("session: a statement left work uncommitted: autocommit %t, open %t, explicit %t, bound %t, %d commits pending",
-			b.vars.Autocommit, tx.open, tx.explicit, tx.main != nil, tx.pending.Commits()))
+	if tx.mode.Open() && !tx.mode.Explicit() && b.vars.Autocommit || !tx.mode.Open() && tx.main != nil || tx.pending != (txn.Pending{}) {
+		panic(fmt.Sprintf("session: a statement left work uncommitted: autocommit %t, mode %d, bound %t, %d commits pending",
+			b.vars.Autocommit, tx.mode, tx.main != nil, tx.pending.Commits()))
 	}
 }
 
 // enlist puts a statement in the open transaction, or in a new one. If that is not
 // open, it is the statement's own. DDL and the like first commit the open one.
 func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
-	forbidden := b.tx.readOnly && !b.tx.upgradable || !b.tx.open && b.tx.defaultReadOnly()
-	if forbidden && st.Kind != parse.Read && mustWrite(st.AST) {
-		return txn.ErrReadOnly
-	}
-	standsAlone := st.Commits()
-	if standsAlone {
-		if err := b.commit(ctx); err != nil {
+	next, action := b.transition(st)
+	if action != txnmode.RefuseWrite && st.Is(parse.StandsAlone) {
+		if err := b.finish(ctx, txnmode.ImplicitCommit); err != nil {
 			return err
 		}
+		next, action = b.transition(st)
 	}
-	if !b.tx.open {
-		b.tx.open = !b.vars.Autocommit && !standsAlone
-		// A read-only transaction sees only what is durable, which a procedure's last statement need not be.
-		b.tx.readOnly = b.tx.defaultReadOnly() || !b.tx.open && st.Kind == parse.Read && !b.run.running
-	}
-	_, calls := st.AST.(*sqlparser.Call)
 	switch {
-	case !b.tx.upgradable:
-	case b.run.running && parse.WritesOrLocks(st):
+	case action == txnmode.RefuseWrite:
+		return txn.ErrReadOnly
+	case action == txnmode.Upgrade && b.run.running:
 		return errMustUpgrade
-	case !b.run.running && st.Kind == parse.Write && !calls:
+	case action == txnmode.Upgrade:
 		return b.replayer.upgrade(ctx)
 	}
+	b.tx.mode = next
 	return nil
 }
 
+// transition looks up what follows from a statement that is about to run in a transaction.
+func (b *boundaries) transition(st *parse.Statement) (txnmode.Mode, txnmode.Action) {
+	mode := b.tx.mode
+	if !mode.Open() {
+		mode = txnmode.Default(b.vars.Autocommit || st.Is(parse.StandsAlone), b.tx.defaultReadOnly())
+	}
+	switch {
+	case st.Is(parse.Writes):
+		return mode.On(txnmode.Write)
+	case st.Kind == parse.Read && !b.run.running:
+		return mode.On(txnmode.Read)
+	case !mode.OnSnapshot() || st.Is(parse.Calls) || !st.Is(parse.Locks): // elsewhere locks make no difference, so the clauses are spared a walk
+		return mode.On(txnmode.Step)
+	}
+	if _, explains := st.AST.(*sqlparser.Explain); !explains && st.Is(parse.LocksForUpdate) && st.Is(parse.UsesRows) {
+		return mode.On(txnmode.Write)
+	}
+	return mode.On(txnmode.Share)
+}
+
+// finish ends the open transaction, if there is one and the event ends it.
+func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
+	_, action := b.tx.mode.On(event)
+	switch {
+	case action == txnmode.DropSavepoints: // its every reply has been confirmed
+		b.tx.savepoints = nil
+		return nil
+	case b.run.running:
+		b.run.irreversible = b.run.irreversible || b.tx.mode == txnmode.ReadLocks
+		return b.cross(ctx, action == txnmode.CommitOpen)
+	case action == txnmode.RollBackOpen:
+		return b.replayer.rollback(ctx)
+	case event == txnmode.Commit:
+		return b.replayer.commit(ctx)
+	}
+	return b.replayer.commitImplicitly(ctx)
+}
+
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
-	b.run.irreversible = b.run.irreversible || b.run.running && b.tx.tableLocks
-	b.tx.tableLocks = false
-	if err := b.commit(ctx); err != nil {
+	if err := b.finish(ctx, txnmode.Begin); err != nil {
 		return err
 	}
 	b.releaseTables()
-	readOnly := begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly()
-	b.tx.transaction = transaction{open: true, explicit: true, readOnly: readOnly}
+	// An upgrade is a replay, which a procedure's own transaction cannot have.
+	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.running)
 	if !begin.Snapshot {
 		return nil
-	}
-	if !b.run.running { // an upgrade is a replay, which a procedure's own transaction cannot have
-		// Dump tools say this, not READ ONLY. A snapshot spares them a read set.
-		b.tx.readOnly, b.tx.upgradable = true, !readOnly
 	}
 	if err := b.takeSnapshot(ctx); err != nil {
 		b.tx.abort()
@@ -116,49 +142,28 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	return err
 }
 
-func (b *boundaries) end(ctx *sql.Context, end *parse.End) (err error) {
-	next := transaction{open: true, explicit: true, readOnly: b.tx.readOnly && !b.tx.upgradable}
-	if !b.tx.begun() || b.tx.tableLocks { // the client has no transaction whose access mode could carry on
-		next.readOnly = b.tx.defaultReadOnly()
+func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
+	readOnly, event := b.tx.mode.ReadOnly(), txnmode.Rollback
+	if !b.tx.begun() || b.tx.mode == txnmode.ReadLocks { // the client has no transaction whose access mode could carry on
+		readOnly = b.tx.defaultReadOnly()
 	}
-	if b.tx.tableLocks && end.Chain { // it begins a transaction, and so unlocks the tables
-		b.run.irreversible = b.run.irreversible || b.run.running
-		b.tx.tableLocks = false
-	}
-	if b.tx.tableLocks {
-		b.keepReadLocks()
-	} else if b.run.running {
-		err = b.cross(ctx, end.Keep)
+	if end.Chain && b.tx.mode == txnmode.ReadLocks {
+		event = txnmode.Begin
 	} else if end.Keep {
-		err = b.replayer.commit(ctx)
-	} else {
-		err = b.replayer.rollback(ctx)
+		event = txnmode.Commit
 	}
-	if err == nil && end.Chain {
+	if err := b.finish(ctx, event); err != nil {
+		return err
+	}
+	if end.Chain {
 		b.releaseTables()
-		b.tx.transaction = next
-	} else if err == nil {
+		b.tx.mode = txnmode.Begun(readOnly, false)
+	} else {
 		b.tx.nextReadOnly = nil // even if the transaction that it was for has done nothing
 	}
-	b.released = b.released || err == nil && end.Release
-	return err
+	b.released = b.released || end.Release
+	return nil
 }
-
-// commit ends the open transaction, if there is one, for a statement other than COMMIT.
-func (b *boundaries) commit(ctx context.Context) error {
-	if b.tx.tableLocks {
-		b.keepReadLocks()
-		return nil
-	}
-	if b.run.running {
-		return b.cross(ctx, true)
-	}
-	return b.replayer.commitImplicitly(ctx)
-}
-
-// keepReadLocks stands for a commit or a rollback under LOCK TABLES ... READ, which outlasts both. Those
-// locks are a read-only transaction, whose every reply has been confirmed, so only its savepoints end.
-func (b *boundaries) keepReadLocks() { b.tx.savepoints = nil }
 
 // cross ends the transaction in the middle of a statement, which is a CALL or a SET.
 // After a conflict it leaves the transaction as it is, for the whole statement to be run again.
@@ -194,7 +199,7 @@ func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, work func() error) error {
 	if err := b.enlist(ctx, st); err != nil {
 		return err
-	} else if b.tx.open {
+	} else if b.tx.mode.Open() {
 		return work()
 	}
 	run := b.run
@@ -244,7 +249,7 @@ func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work
 	if err == nil {
 		err = b.tx.submit()
 	}
-	if err == nil && st.Commits() { // the schema is also read outside transactions, from what is durable
+	if err == nil && st.Is(parse.StandsAlone) { // the schema is also read outside transactions, from what is durable
 		err = b.tx.awaitPending()
 	}
 	return err
@@ -271,13 +276,4 @@ func endingTransaction(err error) error {
 	}
 	refusal := sqlerr.Translate(err)
 	return sqlerr.NotCommitted.New("Not committed; the transaction was rolled back, as its commit failed with error %d: %s", refusal.Num, refusal.Message)
-}
-
-// mustWrite tells a write from a statement that only may write, or only locks.
-func mustWrite(ast sqlparser.Statement) bool {
-	switch ast.(type) {
-	case *sqlparser.Call, *sqlparser.Set, *sqlparser.Explain, sqlparser.SelectStatement:
-		return false
-	}
-	return true
 }

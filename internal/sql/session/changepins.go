@@ -26,7 +26,7 @@ type statementLocks struct {
 // offerLocks lets the owner of the system database pin the session's named locks until end is called, if the request may need that.
 func (s *Session) offerLocks(ctx context.Context, req *request) (_ context.Context, end func()) {
 	l, e := s.locks, s.engine
-	if !l.clustered || !l.holdsNamed() || !s.mayChangeSystem(req) {
+	if !l.clustered || !l.holdsNamed() || !req.statement.Is(parse.CommitsItself) {
 		return ctx, func() {}
 	}
 	locks := &statementLocks{here: l.newLoan(), origin: s.origin, holder: s.process.ID, ended: s.Ended}
@@ -39,15 +39,6 @@ func (s *Session) offerLocks(ctx context.Context, req *request) (_ context.Conte
 	offer := &system.NamedLocks{Node: string(e.cluster.Peers.Self()), Statement: rand.Text()}
 	e.offers.Store(offer.Statement, locks)
 	return system.WithNamedLocks(ctx, offer), func() { e.offers.Delete(offer.Statement) }
-}
-
-func (s *Session) mayChangeSystem(req *request) bool {
-	switch req.statement.AST.(type) {
-	case *parse.AlterReadOnly, *parse.SetReadOnly:
-		return true
-	}
-	_, isCommand := s.admin.command(req)
-	return isCommand || req.statement.Kind == parse.Define || req.statement.Kind == parse.Account
 }
 
 // pinForChange is the system.Pinner.

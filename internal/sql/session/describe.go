@@ -166,7 +166,7 @@ func (h *descriptionHost) ReleaseStored() { h.parser.releaseDescribed() }
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.
 func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
 	d, err := h.databases.open(ctx, name)
-	if err == nil && h.tx.open && h.tx.readOnly && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
+	if err == nil && h.tx.mode.Open() && h.tx.mode.OnSnapshot() && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
 		_, err = h.tx.on(d, true)
 	}
 	return d, err

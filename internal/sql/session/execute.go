@@ -24,7 +24,7 @@ func (s *Session) beginExecution(run execution) {
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	st := req.statement
 	if req.describe {
-		st = &parse.Statement{Kind: parse.Read}
+		st = parse.Evaluating(nil)
 	}
 	if err := s.boundaries.enlist(ctx, st); err != nil {
 		return nil, err
@@ -70,8 +70,8 @@ func (s *Session) prepareToRetry(ctx context.Context, req *request, start checkp
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(execution{request: req, statement: req.statement, running: true})
-	out := output{sender: s.sender, stream: stream, wireOnly: stream != nil, hashing: s.tx.open && !s.tx.log.lost}
-	holdsLocks := s.tx.main != nil && !s.tx.readOnly || s.locks.holdsUpOthers()
+	out := output{sender: s.sender, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
+	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.holdsUpOthers()
 	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		}
 		return nil, s.tx.unanswerable(unnoted)
 	}
-	if s.tx.open {
+	if s.tx.mode.Open() {
 		s.replayer.record(req, &out, err)
 		if s.tx.main != nil {
 			s.tx.main.Idle()
@@ -103,14 +103,14 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	if err != nil && isTransient(err) && !s.leftTraces(req) {
 		return nil, err // it says nothing about the data
 	}
-	if err == nil && !s.tx.open {
+	if err == nil && !s.tx.mode.Open() {
 		s.run.touched = false // the commit confirms the main database
 	}
 	// The statement has had its effect, so it is too late for KILL QUERY.
 	if unconfirmed := s.tx.confirm(s.process.Context(), err != nil); unconfirmed != nil {
 		return nil, s.tx.unanswerable(unconfirmed)
 	}
-	if err == nil && !s.tx.open {
+	if err == nil && !s.tx.mode.Open() {
 		err = s.tx.tryCommit()
 	}
 	return out.batch, err

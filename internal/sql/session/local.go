@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/dolthub/vitess/go/vt/sqlparser"
-
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -40,7 +37,7 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 		s.tx.abort()
 		facts := s.run.facts(s.tx.failureOf(err))
 		facts.Tries, facts.InTransaction = tries, inTransaction
-		facts.CommittedFirst = commitsFirst(req.statement) && s.tx.committedImplicitly
+		facts.CommittedFirst = s.tx.committedImplicitly
 		req.statement, req.using = sent, nil
 		elsewhere, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
 		if moved && s.locks.heldIn(elsewhere.DB) {
@@ -57,7 +54,7 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 		switch action := rerun.Decide(facts); action {
 		case rerun.StartOver, rerun.CarryOn:
 			s.rewind(req, before)
-			if action == rerun.StartOver || !before.tx.open { // or else SET TRANSACTION was for the one that has ended
+			if action == rerun.StartOver || !before.tx.mode.Open() { // or else SET TRANSACTION was for the one that has ended
 				before.restoreTransaction(s.tx)
 			}
 			if moved {
@@ -86,15 +83,6 @@ func (s *Session) runUntilAnswered(ctx context.Context, req *request, stream fun
 			return nil, err
 		}
 	}
-}
-
-// commitsFirst reports whether a statement ends the open transaction before it looks for a database.
-func commitsFirst(st *parse.Statement) bool {
-	switch st.AST.(type) {
-	case *parse.Begin, *sqlparser.LockTables:
-		return true
-	}
-	return st.Commits() && st.Kind != parse.Account
 }
 
 // A statement that runs again must start from the same session. All that a statement can change there is

@@ -8,12 +8,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/namedlock"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -75,15 +73,6 @@ func (f lockFunction) call(a *expr.Arguments) any {
 		return a.Fail(err)
 	}
 	return v
-}
-
-// callsLockFunction looks only at a statement's text. No view may call one, but a procedure or a trigger may.
-func callsLockFunction(st *parse.Statement) (found bool) {
-	parse.Inspect(st.AST, func(node any) {
-		call, ok := node.(sqlparser.FuncExpr)
-		found = found || ok && slices.ContainsFunc(lockFunctions, func(f lockFunction) bool { return call.Name.EqualString(f.name) })
-	})
-	return found
 }
 
 // findHome returns the home of a named lock, or has the statement sent to the node that owns it. Outside a cluster

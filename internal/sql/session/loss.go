@@ -1,89 +1,116 @@
 package session
 
 import (
-	"cmp"
-	"strings"
+	"context"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 )
 
-// Any request may be the one to find that the transaction is lost. But in MySQL only a statement that uses rows or takes locks can lose a transaction,
-// so drivers and frameworks ignore the errors of others. The application would carry on, and commit the second half alone.
-//
-// Invariant: the client's transaction ends only in the reply to a statement that could have ended it in MySQL.
-// Until then the session says that it is open, and runs nothing that could write, commit or read a table's rows.
+// Any request may be the one to find that the transaction is lost. But in MySQL only a write, a locking read or a COMMIT can
+// lose a transaction and keep its connection, so applications and drivers carry on after the errors of others. They
+// would commit the second half alone. The client's own node therefore remembers a loss: see txnmode.Lost.
 
-// incidental reports whether a request neither needs the transaction nor could end it in MySQL. It may run after a loss.
-func (s *Session) incidental(req *request) bool {
-	if req.describe {
-		return true
-	}
-	st := s.prepared.named(req.statement)
-	switch st.AST.(type) {
-	case nil, *parse.Show, *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate:
-		return true
-	case sqlparser.SelectStatement, *sqlparser.Set:
-		return !st.Commits() && !s.involvesTransaction(st)
-	}
-	return false
+// loss is what ended a transaction.
+type loss struct {
+	cause *mysql.SQLError
+	// misleading says that it may have shown what was not durable, and that the application may not have heard
+	// of the loss. A ROLLBACK that succeeded would then vouch for what it read.
+	misleading bool
 }
 
-// involvesTransaction reports whether a SELECT or a SET uses a stored table, takes a named lock, or sets a variable that may commit or vouch for what was read.
-func (s *Session) involvesTransaction(st *parse.Statement) (found bool) {
-	parse.Inspect(st.AST, func(node any) {
-		switch node := node.(type) {
-		case sqlparser.AliasedTableExpr:
-			if table, ok := node.Expr.(sqlparser.TableName); ok && table.Name.String() != "dual" {
-				database := cmp.Or(table.DbQualifier.String(), s.GetCurrentDatabase())
-				found = found || storedDatabase(database) && !strings.EqualFold(database, "performance_schema") // which drivers probe
-			}
-		case sqlparser.FuncExpr:
-			found = found || node.Name.EqualString("get_lock")
-		case sqlparser.SetVarExpr:
-			name := strings.ToLower(node.Name.String())
-			found = found || strings.Contains(name, "autocommit") || strings.Contains(name, "varve_")
+func (l loss) repeated() error {
+	return sqlerr.Code{Number: l.cause.Num, State: l.cause.State}.New(
+		"Not run: an earlier error ended this transaction, so send ROLLBACK or BEGIN first (%s)", l.cause.Message)
+}
+
+// runUnlessLost runs a request, if the mode of the transaction lets it, and follows the transaction into a failed mode or out of one.
+func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	before := s.tx.mode
+	if !before.Failed() {
+		result, err := s.runAnywhere(ctx, req, stream)
+		if sqlerr.EndsTransaction(err) && !s.process.Forwarded {
+			s.noteLoss(before, req, err)
 		}
-	})
-	return found
-}
-
-// leavesLoss reports whether a loss must be reported again after a request.
-func (s *Session) leavesLoss(req *request) bool {
-	switch s.prepared.named(req.statement).AST.(type) {
-	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint: // they need the transaction, and so fail
-		return true
-	case *sqlparser.UnlockTables: // it commits only if tables are locked, which the client's node may not know
-		return true
+		return result, err
 	}
-	return s.incidental(req)
-}
-
-// noteLoss follows a request that began in a transaction.
-func (s *Session) noteLoss(req *request, err error) {
-	if !s.process.Forwarded && s.loss == nil && sqlerr.EndsTransaction(err) && s.leavesLoss(req) {
-		s.loss = sqlerr.Translate(err)
-	}
-}
-
-// reportLoss comes before a request. It returns the error to answer with instead, if the transaction has been lost.
-func (s *Session) reportLoss(req *request) error {
-	loss := s.loss
-	if loss == nil || s.incidental(req) {
-		return nil
-	} else if s.leavesLoss(req) {
-		return loss
-	}
-	s.loss = nil
-	s.tx.abort() // with autocommit off, the requests in between may have opened another, and read schemas in it
+	event := s.eventOf(req)
+	after, action := before.On(event)
+	s.tx.mode = txnmode.Idle
 	s.router.noteLocalChange()
-	// A ROLLBACK gets what it asks for, unless its success would vouch for what was read.
-	if end, ok := s.prepared.named(req.statement).AST.(*parse.End); ok && !end.Keep && !end.Chain && !s.hotRows.mayReadProvisionally() {
-		return nil
+	var result *Result
+	var err error
+	if action != txnmode.RepeatLoss {
+		result, err = s.runAnywhere(ctx, req, stream)
 	}
-	return loss
+	switch {
+	case action == txnmode.RepeatLoss, action == txnmode.UnlockAndRepeatLoss:
+		result, err = nil, s.loss.repeated()
+		s.loss.misleading = s.loss.misleading && !s.reachesApplication(req)
+	case action == txnmode.RunAside:
+	case event == txnmode.Begin && err != nil:
+		after = before
+	case event == txnmode.Rollback && before == txnmode.Lost && s.loss.misleading:
+		return nil, s.loss.cause
+	default:
+		return result, err
+	}
+	s.tx.abort() // with autocommit off, the request may have opened another
+	s.tx.mode = after
+	s.router.noteLocalChange()
+	return result, err
+}
+
+// eventOf tells a request only as finely as a failed mode needs.
+func (s *Session) eventOf(req *request) txnmode.Event {
+	st := s.prepared.named(req.statement)
+	if req.describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) {
+		return txnmode.Aside
+	}
+	switch ast := st.AST.(type) {
+	case *parse.Begin:
+		return txnmode.Begin
+	case *sqlparser.UnlockTables:
+		return txnmode.Unlock
+	case *parse.End:
+		if ast.Keep && ast.Chain { // its client goes on as if a transaction were open
+			return txnmode.ImplicitCommit
+		} else if ast.Keep {
+			return txnmode.Commit
+		}
+		return txnmode.Rollback
+	}
+	return txnmode.Step
+}
+
+// reachesApplication reports whether a request is a query of rows or a write, whose errors no driver or framework keeps to itself.
+func (s *Session) reachesApplication(req *request) bool {
+	st := s.prepared.named(req.statement)
+	_, selects := st.AST.(sqlparser.SelectStatement)
+	return !req.describe && (st.Is(parse.Writes|parse.Calls) || selects && st.Is(parse.UsesRows))
+}
+
+// noteLoss follows a request whose error has ended the transaction.
+func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
+	st, conflict := s.prepared.named(req.statement), sqlerr.Conflict.Is(err)
+	end, _ := st.AST.(*parse.End)
+	failure := txnmode.Unexpected
+	switch {
+	case req.describe, end != nil && end.Chain:
+	case conflict && (st.Kind == parse.Write || end != nil), end != nil && !end.Keep:
+		failure = txnmode.Expected
+	case end != nil:
+		failure = txnmode.FailedCommit
+	}
+	after, action := before.On(failure)
+	if after.Failed() {
+		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), s.hotRows.mayReadProvisionally() && !s.reachesApplication(req)}
+	}
+	s.boundaries.released = s.boundaries.released || action == txnmode.Disconnect || !conflict && listsTablesForTool(req)
 }
 
 // listsTablesForTool reports whether a request is spelled as by mysql_list_tables, of MariaDB's C library or of MySQL's. Their dump

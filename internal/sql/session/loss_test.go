@@ -14,7 +14,7 @@ func TestALossOutlastsTheIncidentalStatementThatFoundIt(t *testing.T) {
 			fails         bool
 		}{
 			{"auto", "commit", true},
-			{"auto", "begin", true},
+			{"auto", "begin", false},
 			{"auto", "set autocommit = 1", true},
 			{"auto", "rollback", false},
 			{"off", "rollback", true}, // or it would vouch for provisional reads
@@ -36,7 +36,7 @@ func TestALossOutlastsTheIncidentalStatementThatFoundIt(t *testing.T) {
 			if _, err := s.Query(c.next); sqlerr.NotCommitted.Is(err) != c.fails || !c.fails && err != nil {
 				t.Errorf("after %q, %q gives %v", incidental, c.next, err)
 			}
-			if rows := run("insert into t values (2)", "commit", "select * from t").Wire.Rows; len(rows) != 1 {
+			if rows := run("rollback", "insert into t values (2)", "commit", "select * from t").Wire.Rows; len(rows) != 1 {
 				t.Errorf("after %q and %q, there are %v", incidental, c.next, rows)
 			}
 		}
@@ -61,8 +61,28 @@ func TestALossOutlastsAStatementAboutASavepoint(t *testing.T) {
 				t.Errorf("after %q, %q gives %v", statement, next, err)
 			}
 		}
-		if rows := run("savepoint a", "insert into t values (3)", "commit", "select * from t").Wire.Rows; len(rows) != 1 {
+		if rows := run("rollback", "savepoint a", "insert into t values (3)", "commit", "select * from t").Wire.Rows; len(rows) != 1 {
 			t.Errorf("after %q, there are %v", statement, rows)
+		}
+	}
+}
+
+// An application may catch the error of a statement that cannot end its transaction in MySQL, and carry on.
+func TestTheSecondHalfOfALostTransactionDoesNotCommit(t *testing.T) {
+	for _, begin := range []string{"begin", "set autocommit = 0"} {
+		for _, optional := range []string{"select * from t", "set @a = (select max(id) from t)", "analyze table t", "insert into t values (3)"} {
+			s, _, _ := forwardedSession(t)
+			run := runnerOn(t, s)
+			run("create database d", "use d", "create table t (id int)", begin, "insert into t values (1)")
+			s.CutLink()
+			for _, query := range []string{optional, "insert into t values (2)", "insert into t values (2)", "commit", "commit"} {
+				if _, err := s.Query(query); !sqlerr.NotCommitted.Is(err) {
+					t.Errorf("%s, %s: %s gives %v", begin, optional, query, err)
+				}
+			}
+			if rows := run("select * from t").Wire.Rows; len(rows) > 0 {
+				t.Errorf("%s, %s: there are %v", begin, optional, rows)
+			}
 		}
 	}
 }

@@ -79,7 +79,10 @@ func TestAFollowerWaitsOnceForAnIdleLeader(t *testing.T) {
 			if got, waited := replyTo(follower, "call p()"), time.Since(began); got != "error 50001" || waited.Round(time.Second) != 5*time.Second {
 				l.Errorf("got %s after %v", got, waited)
 			}
-			l.must(follower, "select @@autocommit", "commit")
+			l.must(follower, "select @@autocommit")
+			if got := replyTo(follower, "commit"); got != "error 50001" {
+				l.Errorf("its commit gives %s", got)
+			}
 			l.must(leader, "commit")
 			if got := replyTo(leader, "select n from t where id = 1"); got != "[[1]]" {
 				l.Errorf("the row has %s", got)

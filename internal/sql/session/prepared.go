@@ -93,7 +93,7 @@ func (p *preparedStatements) textOf(ctx *sql.Context, prepare *sqlparser.Prepare
 // transaction set the variable, a replay could leave it with another value.
 func (p *preparedStatements) readUnreplayed(name string) any {
 	x := variable.User(name)
-	if _, set := p.tx.log.variables[x]; set && p.tx.open {
+	if _, set := p.tx.log.variables[x]; set && p.tx.mode.Open() {
 		p.tx.log.forget(p.replayBudget)
 	}
 	return p.vars.Get(x).Raw()

@@ -22,6 +22,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -83,7 +84,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		args      []procedure.Variable
 		collation sql.CollationID
 	)
-	err := h.transact(ctx, reading(ast), func() (err error) {
+	err := h.transact(ctx, parse.Evaluating(ast), func() (err error) {
 		h.run.executing = false
 		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil && runsAsDefiner(stored, spec) {
 			err = h.access.CheckDefinerExists(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, d.Name())
@@ -244,7 +245,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	}
 	if !calls.insideWrite { // each statement of a procedure has its own NOW()
 		ctx = ctx.WithContext(ctx.Context)
-		ctx.SetQueryTime(h.run.stepTime(h.now(), h.tx.open && !h.tx.log.lost && !calls.crossedBoundary))
+		ctx.SetQueryTime(h.run.stepTime(h.now(), h.tx.mode.Open() && !h.tx.log.lost && !calls.crossedBoundary))
 	}
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
 	provisional := h.tx.provisional()
@@ -260,15 +261,10 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 // transact does the work of one statement of a routine, in the transaction that it belongs to.
 // For a trigger, and for a procedure that one has called, that is the transaction of the write.
 func (h *routineHost) transact(ctx *sql.Context, st *parse.Statement, work func() error) error {
-	if h.run.procedures.insideWrite && !st.Commits() {
+	if h.run.procedures.insideWrite && !st.Is(parse.StandsAlone) {
 		return work()
 	}
 	return h.boundaries.runInProcedure(ctx, st, work)
-}
-
-// reading returns a statement that stands for the evaluation of the expressions in ast.
-func reading(ast sqlparser.Statement) *parse.Statement {
-	return &parse.Statement{AST: ast, Kind: parse.Read}
 }
 
 // Run implements procedure.Host.
@@ -286,7 +282,7 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 	defer out.reserved.release(ctx)
 	req := &request{statement: h.run.statement, locals: in}
 	err := h.nested(ctx, func(ctx *sql.Context) error { return h.runInProcedure(ctx, req, &out) })
-	if _, calls := req.statement.AST.(*sqlparser.Call); err != nil && !calls {
+	if err != nil && !req.statement.Is(parse.Calls) {
 		return procedure.Result{}, err
 	}
 	result := procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier, Bytes: int64(out.reserved)}
@@ -348,7 +344,7 @@ func (h *routineHost) Release(bytes int64) { h.memory.Release(bytes) }
 // Evaluate implements procedure.Host.
 func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v procedure.Variable, err error) {
 	err = h.nested(ctx, func(ctx *sql.Context) error {
-		return h.transact(ctx, reading(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
+		return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
 			v, err = h.queries.evaluateVariable(ctx, &request{locals: in}, e, toStore)
 			return err
 		})
@@ -363,7 +359,7 @@ func (h *routineHost) Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in
 		if parse.SetsNextTransaction(assignment) {
 			return h.boundaries.setNextInProcedure(ctx, set)
 		}
-		return h.transact(ctx, reading(set), func() error { return h.setter.runSet(ctx, &request{locals: in}, set.Exprs) })
+		return h.transact(ctx, parse.Evaluating(set), func() error { return h.setter.runSet(ctx, &request{locals: in}, set.Exprs) })
 	})
 }
 
@@ -376,7 +372,7 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 			return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
 		}
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
-		if _, executes := st.AST.(*sqlparser.Execute); executes && !h.run.replaying && !h.tx.upgradable {
+		if _, executes := st.AST.(*sqlparser.Execute); executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot {
 			h.run.unrepeatable = true
 		} else if retry := h.run.procedures.retry; retry.current() { // the CALL is past replaying already
 			retry.keepPrepared()
@@ -405,7 +401,7 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	if _, flushes := st.AST.(*sqlparser.Flush); flushes || st.Kind == parse.Control || st.Kind == parse.Account {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
 	}
-	if _, calls := st.AST.(*sqlparser.Call); calls {
+	if st.Is(parse.Calls) {
 		return h.runStatement(ctx, req, out) // each of its statements finds its own transaction, and is undone by itself
 	}
 	return h.transact(ctx, st, func() error {
@@ -447,8 +443,7 @@ func (s *Session) Fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger
 
 // IsCall reports whether a statement is a CALL, or an EXECUTE of one.
 func (s *Session) IsCall(st *parse.Statement) bool {
-	_, calls := s.prepared.named(st).AST.(*sqlparser.Call)
-	return calls
+	return s.prepared.named(st).Is(parse.Calls)
 }
 
 // TakesSeveralResults is false if the client is known to read only one result for a statement.

@@ -30,7 +30,7 @@ type procedureRetry struct {
 // NewTransaction implements procedure.Host.
 func (h *routineHost) NewTransaction(ctx *sql.Context) procedure.Transaction {
 	calls, tx := &h.run.procedures, h.tx
-	own := calls.crossedBoundary && !calls.insideWrite && (tx.open || !h.vars.Autocommit)
+	own := calls.crossedBoundary && !calls.insideWrite && (tx.mode.Open() || !h.vars.Autocommit)
 	if !own || !h.run.irreversible || calls.retry.current() {
 		return nil
 	}

@@ -242,7 +242,10 @@ func TestATransactionWhoseDatabaseLosesItsNameCanBeRetried(t *testing.T) {
 			if _, err := s.Query(first); !sqlerr.NotCommitted.Is(err) {
 				t.Fatalf("the transaction's next read gives %v", err)
 			}
-			if rows := run("commit", read).Wire.Rows; len(rows) != 0 {
+			if _, err := s.Query("commit"); !sqlerr.NotCommitted.Is(err) {
+				t.Fatalf("its commit gives %v", err)
+			}
+			if rows := run(read).Wire.Rows; len(rows) != 0 {
 				t.Errorf("there are %v", rows)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -198,7 +199,7 @@ func (r *replayer) upgrade(ctx context.Context) error {
 	if r.tx.main != nil {
 		r.tx.main.Abort()
 	}
-	r.tx.main, r.tx.readOnly, r.tx.upgradable = nil, false, false
+	r.tx.main, r.tx.mode = nil, txnmode.Explicit
 	return r.restart(ctx, r.replay(ctx))
 }
 

@@ -177,7 +177,7 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 	}
 	value, err := next()
 	s.run.drew = true
-	if err == nil && !s.run.replaying && s.tx.open {
+	if err == nil && !s.run.replaying && s.tx.mode.Open() {
 		req.draws = append(req.draws, draw{counter, value})
 	}
 	return value, err

@@ -252,7 +252,7 @@ type rowSender struct {
 }
 
 // maySend is false for an autocommit statement that has written, whose rows are not true until it commits.
-func (r *rowSender) maySend() bool { return r.tx.open || !r.tx.wrote() }
+func (r *rowSender) maySend() bool { return r.tx.mode.Open() || !r.tx.wrote() }
 
 func (r *rowSender) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
 	if err := r.tx.holdDatabase(r.tx.databaseInUse()); err != nil {

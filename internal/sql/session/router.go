@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -73,7 +72,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		r.noteLocalChange()
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
 			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
-		} else if bound && !s.tx.open { // with autocommit off, it seemed from here not to have begun
+		} else if bound && !s.tx.mode.Open() { // with autocommit off, it seemed from here not to have begun
 			s.tx.transaction = away
 		}
 		return result, err
@@ -97,7 +96,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return r.follow(ctx, req, err)
 	})
 	r.remote.missedStatement = !req.answered
-	if sqlerr.EndsTransaction(err) && s.tx.open { // no node would have it
+	if sqlerr.EndsTransaction(err) && s.tx.mode.Open() { // no node would have it
 		s.tx.abort()
 		r.leaveLink()
 	}
@@ -129,7 +128,7 @@ func (r *router) mayLeaveLocks(req *request) bool {
 		return true
 	case drop != nil && drop.Object == parse.DatabaseObject && s.locks.endsWith(drop.Names[0].Database): // only this node knows to refuse it
 		return false
-	case locksTables, !st.Commits() && callsLockFunction(st): // DDL only stores its calls
+	case locksTables, !st.Is(parse.StandsAlone) && st.Is(parse.UsesNamedLocks): // DDL only stores its calls
 		return false
 	}
 	return true
@@ -342,25 +341,14 @@ func (r *router) abandonWrite() {
 
 // mayCommit reports whether running a request could make anything durable.
 func (r *router) mayCommit(req *request) bool {
-	s := r.local
-	st, wrote := s.prepared.named(req.statement), r.remote.flags.Has(forward.Wrote)
-	if req.describe {
-		return false
+	s, traits := r.local, parse.CommitsItself
+	if r.remote.flags.Has(forward.Wrote) {
+		traits |= parse.MayCommit
 	}
-	switch ast := st.AST.(type) {
-	case *sqlparser.Call, *parse.AlterReadOnly:
-		return true
-	case *parse.End:
-		return ast.Keep && wrote
-	case *parse.Begin, *sqlparser.LockTables, *sqlparser.UnlockTables, *parse.Maintain, *sqlparser.Flush:
-		return wrote
-	case *sqlparser.Set:
-		return wrote && strings.Contains(strings.ToLower(st.Text), "autocommit")
-	case sqlparser.SelectStatement:
-		return false
+	if !s.tx.mode.Open() && s.vars.Autocommit {
+		traits |= parse.Writes
 	}
-	alone := !s.tx.open && s.vars.Autocommit
-	return st.Commits() || st.Kind == parse.Write && alone
+	return !req.describe && s.prepared.named(req.statement).Is(traits)
 }
 
 // loseLink returns what to do about a request that will never be answered. The caller

@@ -25,6 +25,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -98,7 +99,7 @@ type Session struct {
 	admin        *administrator
 
 	router router
-	loss   error // what ended the transaction, if the application may not have been told: see loss.go
+	loss   loss // what ended the transaction, if its mode is a failed one
 
 	tally *sql.Warning // the entry that counts the warnings for which the list has no room
 }
@@ -147,7 +148,7 @@ func (s *Session) Autocommit() bool { return s.vars.Autocommit }
 // InTransaction reports whether a transaction is open, and if it is read-only. One that has only
 // read a schema counts, since a driver sends no COMMIT otherwise, and the next transaction would inherit the read.
 func (s *Session) InTransaction() (open, readOnly bool) {
-	return s.tx.open || len(s.tx.schemas) > 0 || s.loss != nil, s.tx.open && s.tx.readOnly && !s.tx.upgradable
+	return s.tx.mode.Open() || len(s.tx.schemas) > 0 || s.tx.mode == txnmode.Lost, s.tx.mode.Open() && s.tx.mode.ReadOnly()
 }
 
 // Released reports whether the client is to be disconnected after the reply. It has
@@ -256,20 +257,22 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
-	if err := s.reportLoss(req); err != nil {
-		if _, unlocks := s.prepared.named(req.statement).AST.(*sqlparser.UnlockTables); unlocks {
-			s.router.route(ctx, req, nil) // it frees the tables even if its commit fails, and nothing is left to commit
-		}
+	result, err := s.runUnlessLost(ctx, req, s.tracker.asWait(stream))
+	if _, goesOn := err.(*base.Elsewhere); err != nil && !goesOn {
 		s.noteError(err)
-		return nil, err
 	}
+	return result, err
+}
+
+// runAnywhere runs a request wherever its database is, and sees to it that its error is true of all that it did.
+func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	if err := s.admit(s.GetCurrentDatabase()); err != nil && s.tx.main == nil && !s.router.inRemoteTransaction() {
 		return nil, err
 	}
-	before, lockedForRead, wasOpen := s.tx.lastCommit, s.tx.tableLocks, s.tx.open
-	result, err := s.router.route(ctx, req, s.tracker.asWait(stream))
+	before := s.tx.lastCommit
+	result, err := s.router.route(ctx, req, stream)
 	if req.Created && ctx.Err() != nil && sqlerr.Interrupted.Is(err) { // too late, so the new database still gets its collation
-		result, err = s.router.route(s.process.Context(), req, s.tracker.asWait(stream))
+		result, err = s.router.route(s.process.Context(), req, stream)
 	}
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
@@ -280,18 +283,6 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
 		err = partlyCommitted("was", err)
-	}
-	if lockedForRead && !s.tx.tableLocks && !s.process.Forwarded && sqlerr.EndsTransaction(err) {
-		s.boundaries.released = true // or it would retry the statement, on tables that no longer stand still
-	}
-	if !s.process.Forwarded && sqlerr.EndsTransaction(err) && !sqlerr.Conflict.Is(err) && listsTablesForTool(req) {
-		s.boundaries.released = true
-	}
-	if wasOpen {
-		s.noteLoss(req, err)
-	}
-	if err != nil && !goesOn {
-		s.noteError(err)
 	}
 	return result, err
 }

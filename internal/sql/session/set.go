@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -85,7 +86,7 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 		}
 	}
 	if commits {
-		if err := st.boundaries.commit(ctx); err != nil {
+		if err := st.boundaries.finish(ctx, txnmode.ImplicitCommit); err != nil {
 			return err
 		}
 	} else if wasPipelined && st.run.procedures.depth == 0 { // a routine may turn it on again before its statement ends

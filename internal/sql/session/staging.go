@@ -2,7 +2,6 @@ package session
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -25,18 +24,7 @@ func (s *Session) refuseOutsideStaging(req *request) error {
 	if !s.Staging() {
 		return nil
 	}
-	_, outside := s.admin.command(req)
-	switch ast := req.statement.AST.(type) {
-	case *parse.SetReadOnly, *parse.AlterReadOnly, *sqlparser.Kill:
-		outside = true
-	case *parse.DefineDatabase:
-		outside = !ast.Alter
-	case *parse.Drop:
-		outside = ast.Object == parse.DatabaseObject
-	case *sqlparser.Set:
-		outside = slices.ContainsFunc(ast.Exprs, func(e *sqlparser.SetVarExpr) bool { return e.Scope == sqlparser.SetScope_Global })
-	}
-	if outside || req.statement.Kind == parse.Account {
+	if _, isCommand := s.admin.command(req); isCommand || req.statement.Is(parse.Administers) {
 		return sqlerr.DatabaseDenied.New("An import can change nothing outside its own database: %.80s", req.statement.Text)
 	}
 	return nil

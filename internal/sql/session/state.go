@@ -1,15 +1,17 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 )
 
 // export returns what another node needs in order to carry on the session.
 func (s *Session) export() forward.State {
 	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.nextReadOnly
 	state := forward.State{
-		Flags: forward.Flags(0).With(forward.Open, tx.open).With(forward.Explicit, tx.explicit).With(forward.ReadOnly, tx.open && tx.readOnly).
-			With(forward.Upgradable, tx.upgradable).With(forward.TableLocks, tx.tableLocks).
+		Flags: modeFlags[tx.mode].
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
 			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
@@ -33,10 +35,7 @@ func (s *Session) adopt(state *forward.State) error {
 	s.locks.keepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
-	s.tx.transaction = transaction{
-		open: has(forward.Open), explicit: has(forward.Explicit), readOnly: has(forward.ReadOnly),
-		upgradable: has(forward.Upgradable), tableLocks: has(forward.TableLocks), schemas: state.Schemas,
-	}
+	s.tx.transaction = transaction{mode: modeOf(state.Flags), schemas: state.Schemas}
 	for _, name := range state.Savepoints {
 		s.tx.addBareSavepoint(name)
 	}
@@ -47,4 +46,19 @@ func (s *Session) adopt(state *forward.State) error {
 	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(s.process.Context(), state.Variables)
+}
+
+// modeFlags has the modes that travel. Only the client's node knows of a failed one, and it sends nothing that this would stop.
+var modeFlags = [txnmode.Uncommitted + 1]forward.Flags{
+	txnmode.Implicit:         forward.Open,
+	txnmode.ImplicitReadOnly: forward.Open | forward.ReadOnly,
+	txnmode.Explicit:         forward.Open | forward.Explicit,
+	txnmode.ExplicitReadOnly: forward.Open | forward.Explicit | forward.ReadOnly,
+	txnmode.Snapshot:         forward.Open | forward.Explicit | forward.ReadOnly | forward.Upgradable,
+	txnmode.ReadLocks:        forward.Open | forward.Explicit | forward.ReadOnly | forward.TableLocks,
+}
+
+func modeOf(flags forward.Flags) txnmode.Mode {
+	flags &= modeFlags[txnmode.Snapshot] | modeFlags[txnmode.ReadLocks]
+	return txnmode.Mode(max(0, slices.Index(modeFlags[:], flags)))
 }

@@ -47,7 +47,7 @@ func (t *workTracker) beginWork(st *parse.Statement) error {
 	if t.Tracker == nil {
 		return nil
 	}
-	if changesSystemDatabase(st) {
+	if st.Is(parse.ChangesSystem) { // it does little but wait for other nodes, longest when one has died
 		t.StallBegan()
 	}
 	if hold := t.Begin(st.Fingerprint()); hold != nil {
@@ -63,7 +63,7 @@ func (t *workTracker) endWork(st *parse.Statement, err error) {
 }
 
 func (t *workTracker) endWait(st *parse.Statement) {
-	if changesSystemDatabase(st) {
+	if st.Is(parse.ChangesSystem) {
 		t.StallEnded()
 	}
 }
@@ -82,17 +82,6 @@ func (t *workTracker) asWait(stream func(*Result) error) func(*Result) error {
 
 func suspended(hold *suspension.Hold) error {
 	return sqlerr.Suspended.New("Not run: %v. An administrator can release it sooner with varve suspensions --release", hold)
-}
-
-// changesSystemDatabase tells the statements that do little but wait for other nodes, longest when one has died.
-func changesSystemDatabase(st *parse.Statement) bool {
-	switch ast := st.AST.(type) {
-	case *parse.DefineDatabase:
-		return true
-	case *parse.Drop:
-		return ast.Object == parse.DatabaseObject
-	}
-	return st.Kind == parse.Account
 }
 
 // BeginRoutineWork implements storage.Session. To the tracker, such work is as harmless as waiting.

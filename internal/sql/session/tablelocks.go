@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -41,7 +42,7 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 	if slices.ContainsFunc(lock.Tables, locksForWrite) {
 		return l.lockForWrite(ctx, d, claims)
 	}
-	l.tx.transaction = transaction{open: true, explicit: true, readOnly: true, tableLocks: true}
+	l.tx.mode = txnmode.ReadLocks
 	for _, c := range claims { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
 		if err := l.useTable(ctx, d, c); err != nil && err != errUnlocked {
 			l.tx.abort()
@@ -67,7 +68,7 @@ func (l *lockSet) lockForWrite(ctx *sql.Context, d *storage.Database, claims []t
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
 func (l *lockSet) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims []tablelock.Claim, err error) {
 	writes := slices.ContainsFunc(lock.Tables, locksForWrite)
-	l.tx.readOnly = true
+	l.tx.mode = txnmode.Reading
 	defer l.tx.abort()
 	for _, locked := range lock.Tables {
 		name := locked.Table.(*sqlparser.AliasedTableExpr).Expr.(sqlparser.TableName)
@@ -126,7 +127,7 @@ func (l *lockSet) checkLockable(ctx *sql.Context, d *storage.Database, name stri
 
 // unlockTables runs UNLOCK TABLES, which commits only if the session has locked some.
 func (l *lockSet) unlockTables(ctx *sql.Context) error {
-	if !l.tx.tableLocks && l.tables == nil {
+	if l.tx.mode != txnmode.ReadLocks && l.tables == nil {
 		return nil
 	}
 	defer l.releaseTables()

@@ -10,17 +10,14 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // transaction is the session's open transaction or, between transactions, the
 // one around the running statement.
 type transaction struct {
-	open       bool // it outlasts the running statement
-	explicit   bool // a statement opened it, not autocommit = 0
-	readOnly   bool
-	upgradable bool // it is read-only only until it tries to write
-	tableLocks bool // LOCK TABLES opened it
+	mode txnmode.Mode
 
 	// main is on the one database that the transaction belongs to: the first whose rows it used.
 	// The planner and information_schema may also read the schemas of other databases. They do
@@ -154,7 +151,7 @@ func (tx *txnManager) undoStatement(start statementStart) {
 
 // begun is false for a transaction that is open only because autocommit is off, and has done nothing.
 func (tx *transaction) begun() bool {
-	return tx.open && (tx.explicit || tx.main != nil || len(tx.savepoints) > 0)
+	return tx.mode.Open() && (tx.mode.Explicit() || tx.main != nil || len(tx.savepoints) > 0)
 }
 
 func (tx *transaction) findSavepoint(name string) (int, error) {
@@ -197,8 +194,7 @@ func isConflict(err error) bool {
 
 // unbound returns the transaction as it would be had it not used a database.
 func (tx *transaction) unbound() transaction {
-	bare := transaction{open: tx.open, explicit: tx.explicit, readOnly: tx.readOnly, upgradable: tx.upgradable, tableLocks: tx.tableLocks}
-	bare.schemas = tx.schemas
+	bare := transaction{mode: tx.mode, schemas: tx.schemas}
 	for _, p := range tx.savepoints {
 		bare.addBareSavepoint(p.name)
 	}

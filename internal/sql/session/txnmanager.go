@@ -23,6 +23,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
@@ -100,7 +101,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	}
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
-		if tx.readOnly || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
+		if tx.mode.OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
 			if err := tx.awaitPending(); err != nil {
 				return nil, err
 			}
@@ -133,17 +134,17 @@ func (tx *txnManager) checkNotReplaced(second *storage.Database) error {
 // advise tells a transaction's scheduler about the running statement.
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
-	writes := run.procedures.insideWrite || run.statement != nil && run.statement.Kind != parse.Read && mustWrite(run.statement.AST)
+	writes := run.procedures.insideWrite || run.statement != nil && run.statement.Is(parse.Writes)
 	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.irreversible || run.unrepeatable || tx.log.lost})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	t := d.Manager().Begin(txn.Options{
-		ReadOnly:     tx.readOnly,
-		OneShot:      !tx.open,
+		ReadOnly:     tx.mode.OnSnapshot(),
+		OneShot:      !tx.mode.Open(),
 		Wary:         tx.replayFailed,
-		Pipelined:    tx.open && tx.hotRows.pipelines(d),
+		Pipelined:    tx.mode.Open() && tx.hotRows.pipelines(d),
 		Extrapolate:  row.Extrapolate,
 		KeepsLocks:   tx.vars.KeepLocks,
 		Client:       tx.hotRows.shedClient(),
@@ -166,10 +167,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 // The commit would be refused anyway, but MySQL refuses the statement.
 func (tx *txnManager) checkStatement(d *storage.Database) error {
 	run := tx.run
-	if !run.executing || run.readsCatalog || d.Elsewhere() != nil || run.statement == nil {
-		return nil
-	}
-	if kind := run.statement.Kind; kind != parse.Write && kind != parse.Define || !mustWrite(run.statement.AST) {
+	if !run.executing || run.readsCatalog || d.Elsewhere() != nil || run.statement == nil || !run.statement.Is(parse.Writes) {
 		return nil
 	}
 	return tx.modes.CheckWritable(d)
@@ -240,7 +238,7 @@ func (tx *txnManager) validateError(ctx context.Context, err error) error {
 // unanswerable returns the error for a statement that has run but cannot be answered.
 // Its effects are in the transaction, so that must end.
 func (tx *txnManager) unanswerable(err error) error {
-	if tx.open && !sqlerr.EndsTransaction(err) {
+	if tx.mode.Open() && !sqlerr.EndsTransaction(err) {
 		return sqlerr.NotCommitted.New("Not committed; safe to retry (%v)", err)
 	}
 	return err
@@ -258,7 +256,7 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	switch main := tx.main; {
 	case main == nil || !tx.run.touched:
 		return nil
-	case !tx.open:
+	case !tx.mode.Open():
 		return main.Confirm(ctx)
 	case failed:
 		return main.ConfirmReads(ctx)
@@ -330,7 +328,7 @@ func (tx *txnManager) abort() {
 	if tx.main != nil {
 		tx.main.Abort()
 	}
-	if tx.main != nil || tx.explicit {
+	if tx.main != nil || tx.mode.Explicit() {
 		tx.nextReadOnly = nil
 	}
 	tx.endAuxiliary()
@@ -352,7 +350,7 @@ var errInTransaction = sqlerr.InTransaction.New("Transaction characteristics can
 
 // setNext runs SET TRANSACTION. Any isolation level gets serializable.
 func (tx *txnManager) setNext(set *sqlparser.Set) error {
-	if tx.open {
+	if tx.mode.Open() {
 		return errInTransaction
 	}
 	for _, characteristic := range set.Exprs {
@@ -389,7 +387,7 @@ func (tx *txnManager) forbidReplay() error {
 	switch run := tx.run; {
 	case run.replaying:
 		return run.fail(errDiverged)
-	case tx.upgradable && run.procedures.depth > 0: // afterwards it would be too late
+	case tx.mode == txnmode.Snapshot && run.procedures.depth > 0: // afterwards it would be too late
 		return run.fail(errMustUpgrade)
 	case tx.main != nil && tx.main.CountsOnReplay() && !tx.log.lost && rerun.Decide(run.facts(rerun.Conflict)) == rerun.Replay:
 		tx.replayFailed = true // so that a procedure's next transaction queues too

@@ -20,6 +20,7 @@ func TestRefusedImplicitCommitSaysThatTheTransactionEnded(t *testing.T) {
 		admin.must("alter database d read only = 1")
 		c.expect("error 50001", statement)
 		admin.must("alter database d read only = 0")
+		c.expect("error 50001", "commit")
 		c.expect("(0 10)", "select @@autocommit, v from t where id = 1")
 	}
 }
