@@ -81,7 +81,7 @@ func (s *Manager) Undrop(ctx context.Context, name, as string) (back system.Data
 
 // Rename gives a database another name. If replace is set, a database that has
 // that name is dropped in the same step, so the name never stands for nothing.
-// An import gives an id too, which the database must have as well as the name from.
+// Unless id is empty, the database must have that ID as well as the name from.
 func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool) error {
 	return s.System.Update(ctx, func(state *system.State) (system.Change, error) {
 		d, ok := state.Lookup(from)
@@ -97,7 +97,7 @@ func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool)
 			if !named || !replace || old.Name != to {
 				return change, s.checkFree(state, to)
 			}
-			change.Expect, change.Configure = s.inheritRetention(state, old.ID, d.ID, id != "")
+			change.Expect, change.Configure = s.inheritRetention(state, old.ID, d.ID, d.IsStaging())
 			change.Unlink, change.Bury = append(change.Unlink, old), []system.Tombstone{system.Dropping(old, s.Env.Clock.Wall())}
 		}
 		return change, nil

@@ -88,13 +88,14 @@ func TestAReplacementInheritsTheRetention(t *testing.T) {
 		expect(3 * retention)
 
 		r.must(r.SetRetention(r.ctx, "shop", retention/2))
-		r.create("imported")
-		imported, _ := r.state().Lookup("imported")
-		r.must(r.Rename(r.ctx, "imported", imported.ID.String(), "shop", true))
+		imported := system.StagingName("shop", "0123456789ab")
+		r.create(imported)
+		r.must(r.Rename(r.ctx, imported, "", "shop", true))
 		expect(retention / 2)
 
 		r.create("old") // its history would be lost
-		r.must(r.Rename(r.ctx, "old", "", "shop", true))
+		old, _ := r.state().Lookup("old")
+		r.must(r.Rename(r.ctx, "old", old.ID.String(), "shop", true))
 		expect(retention)
 	})
 }

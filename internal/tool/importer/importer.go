@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // Config says what to import. Zero fields take the defaults.
@@ -83,7 +84,7 @@ func New(cfg Config) (*Import, error) {
 	}
 	im := &Import{Config: cfg, files: files, into: cfg.Database, name: fingerprint(files, numbering, cfg.Database, cfg.CSV, cfg.ChunkBytes, cfg.AllowWarnings)}
 	if cfg.CSV == nil {
-		im.into = fmt.Sprintf("%.40s_import_%s", cfg.Database, im.name)
+		im.into = system.StagingName(cfg.Database, im.name)
 	} else if im.decode, err = decoderOf(cfg.CSV.Encoding); err != nil {
 		return nil, err
 	}
