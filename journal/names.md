@@ -1,4 +1,4 @@
-# Names: which database a name meant
+# Names: which database a name meant, and how it is spelled
 
 ## The problem
 `varve restore shop --to T` has to find the database that was `shop` at T. At first only tombstones could say, and
@@ -23,3 +23,33 @@ minutes of its loss also one in the old, and a wait for every node to hear. If t
 
 `AS OF` refuses rather than follow the name. Grants belong to names, so following it would show a tenant the rows of
 whoever had that name before.
+
+## Names that differ only in case
+
+Keys fold case, and `lower_case_table_names` said 0. MySQL on Linux has `Tag` and `tag` as two tables, so a dump's `DROP TABLE IF EXISTS tag` dropped
+the three rows of `Tag`, and the import reported success. `CREATE DATABASE IF NOT EXISTS acme` and `GRANT ALL ON acme.*` gave a second tenant `Acme`.
+
+| option | against it |
+|---|---|
+| Make names case-sensitive | The keys of every stored catalog, the system database and the library's grant tables all fold. It also ends `SELECT * FROM USERS`, which was documented, and on which applications from Windows and macOS depend. |
+| Only report 2 | True, and loses the same table: no dump tool asks the server that it is loaded into. |
+| Refuse `DROP`, `TRUNCATE`, `CREATE` and `GRANT` | Not enough under `mysql --force`. The twin's `INSERT`s go into the other table. After a refused `USE acme`, the session is still in `Acme`, and drops its tables under their right names. |
+| Also refuse writes while `foreign_key_checks` is off | `--compact` dumps do not turn it off, and hand-written seeds do. |
+| **Definitions need the exact spelling. A session that has been refused one needs it for writes too, and a refused `USE` leaves it with no database.** | Chosen. |
+
+The rule is in `system/spelling.go` for databases and in package `spelling` for the rest. The codes are 1102 and 1103, since applications take 1007 and 1050 as leave to use what exists.
+The session's mark is a user variable, because those already follow a session to nodes of any release.
+
+A grant may come before its database or table, so while there is none the grants own the spelling. A `GRANT` and a `CREATE DATABASE` change different keys of
+the system database, so each carries a condition on the other's. `REVOKE` takes any spelling: it only takes away, and stored grants may have another than their database.
+
+With mysqldump 8.4's dumps of twins, loaded by `mysql --force` and `mariadb --force` through each of three nodes, the first twin kept exactly its own rows, also with `--compact`.
+20 of go-mysql-server's cases now fail, as they define a table or use a database under another spelling. MySQL 8.4 on Linux refuses such statements too.
+
+Wrong guesses:
+- That every spelling was stored. The parser lowers a view's name, so `DROP VIEW Recent` was refused for a view made as `Recent`. New views keep their capitals, and an old one answers to the name in its text as well.
+- That `CREATE TRIGGER ... ON users` could be exact. Our own dumps have a trigger's text as it was typed, so it is held to the spelling only in a session that has been refused.
+- That MySQL tells the triggers `Tr` and `tr` apart. 8.4 does not, and drops one by the other's name. We refuse that all the same, for one rule with no exception.
+
+Left open: a table's name and the grants on it are in different databases, so a `GRANT` that races a `CREATE TABLE` is not ordered, and a database that takes a name
+by a rename or an import is not searched for tables that are spelled otherwise than that name's grants. Stored grants still cover every spelling.
