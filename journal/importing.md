@@ -42,8 +42,8 @@ row checked the header, so a file with CR line ends, or an error page, was a hea
 What has one meaning loads. What has two names the flag that settles it. The one assumption is that `1.234` has a decimal point, in a column with decimal places of
 a file without semicolons; a later `1,5` then fails the import. Rows of only separators are passed over and counted: loaded, each was a row of NULLs with a new id.
 
-Of 71 generated variants of one file, 31 loaded as the clean one did and one silently loaded nothing. With this reader 40 did, and none was misread. The rest were changed on
-purpose, or are refused by line and cause: titles, totals, units, month names, an extra column. One of those was our bug, since fixed: `1.900E+01` was taken to have grouped thousands.
+Of 71 generated variants of one file, 31 loaded as the clean one did and one silently loaded nothing. With this reader 41 do, and none is misread. The rest were changed on
+purpose, or are refused by line and cause: titles, totals, units, month names, an extra column. The variants also found a bug in the first draft, which took `1.900E+01` to have grouped thousands.
 Of 23 variants of a dump, 12 are refused as before, being broken SQL. The one with CR line ends showed that a `--` comment could hide the rest of a file, which is now refused.
 
 For 500,000 rows of five columns, on three shared cores and a local store, the client's user time rose from 0.50 and 0.43 s to 0.76 and 0.68 s. The imports took 1.7 and 1.3 s before, and 1.7 and 1.4 s after.

@@ -52,4 +52,4 @@ Wrong guesses:
 - That MySQL tells the triggers `Tr` and `tr` apart. 8.4 does not, and drops one by the other's name. We refuse that all the same, for one rule with no exception.
 
 Left open: a table's name and the grants on it are in different databases, so a `GRANT` that races a `CREATE TABLE` is not ordered, and a database that takes a name
-by a rename or an import is not searched for tables that are spelled otherwise than that name's grants. Stored grants still cover every spelling.
+by a rename or a restore is not searched for tables that are spelled otherwise than that name's grants. Stored grants still cover every spelling.

@@ -45,7 +45,8 @@ func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.Pr
 	}
 	found.written = true
 	t := &target{Target: &plan.Target{Table: table, Alias: found.alias, Triggers: must(table.Triggers(b.ctx))}, found: found}
-	if schema := table.Schema(); !b.options.Confined || kind == plan.Truncate { // stored code is no script, whatever its caller runs
+	if !b.options.Confined || kind == plan.Truncate { // stored code is no script, whatever its caller runs
+		schema := table.Schema()
 		t.Misspelled = spelling.CheckTable(found.database, found.table, schema.Database, schema.Name)
 	}
 	if kind == plan.Delete || kind == plan.Truncate {

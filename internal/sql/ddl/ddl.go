@@ -145,7 +145,7 @@ func (r *runner) entry(d *storage.Database, named string) catalog.Entry {
 
 // checkGrants refuses to give a table or a view a name, if another spelling of that has been granted.
 func (r *runner) checkGrants(d *storage.Database, named string) {
-	check(account.CheckTableName(must(r.host.Sources(r.ctx)).State.Accounts, d.Name(), named))
+	check(account.CheckTableName(must(r.host.Sources(r.ctx)).State.Accounts, system.FinalName(d.Name()), named))
 }
 
 // table returns a table that the statement changes, which must exist.

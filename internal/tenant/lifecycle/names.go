@@ -97,7 +97,7 @@ func (s *Manager) Rename(ctx context.Context, from, id, to string, replace bool)
 			if !named || !replace || old.Name != to {
 				return change, s.checkFree(state, to)
 			}
-			change.Expect, change.Configure = s.inheritRetention(state, old.ID, d.ID, d.IsStaging())
+			change.Expect, change.Configure = s.inheritRetention(state, old.ID, d.ID, system.FinalName(from) != from)
 			change.Unlink, change.Bury = append(change.Unlink, old), []system.Tombstone{system.Dropping(old, s.Env.Clock.Wall())}
 		}
 		return change, nil

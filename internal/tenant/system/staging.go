@@ -12,5 +12,5 @@ func StagingName(name, fingerprint string) string {
 
 var stagingName = regexp.MustCompile(`_import_[0-9a-f]{12}$`)
 
-// IsStaging reports whether a database has a StagingName.
-func (d Database) IsStaging() bool { return stagingName.MatchString(d.Name) }
+// FinalName returns the name for which a StagingName was made, as far as that holds it, and any other name as it is.
+func FinalName(name string) string { return stagingName.ReplaceAllString(name, "") }

@@ -93,13 +93,13 @@ func (c *csvReader) begin(table []*column) (head string, _ error) {
 		return "", badInput(c.Place, "the file is empty, so the program that was to write it has probably failed")
 	}
 	c.endsLinesWithCR = firstLineEndsWithCR(c.peek(lookAhead))
-	separator := c.Separator
+	c.separator = c.Separator
 	if hint := c.peek(6); len(hint) == 6 && bytes.HasPrefix(hint, []byte("sep=")) && (hint[5] == '\r' || hint[5] == '\n') { // which Excel obeys
-		separator = hint[4]
+		c.separator = hint[4]
 		c.in.Discard(5)
 		c.endOfLine()
 	}
-	if c.separator = separator; separator == 0 {
+	if c.separator == 0 {
 		c.separator = c.chooseSeparator(table)
 	}
 	c.mayUseComma = c.separator == ';'

@@ -147,7 +147,9 @@ func TestADumpWhoseTablesDifferOnlyInCaseIsRefused(t *testing.T) {
 		f.expectRefusal(f.importText(first+second), "shop.sql", 2)
 	}
 	f.expectRefusal(f.importText("USE Acme;"+first+"USE acme; DROP TABLE IF EXISTS Users;"), "shop.sql", 2)
-	f.exec("create database Shop; create table Shop.precious (id int)")
+	f.exec("create user u; grant select on shop.users to u")
+	f.expectRefusal(f.importText(first), "shop.sql", 1)
+	f.exec("drop user u; create database Shop; create table Shop.precious (id int)")
 	if err := f.importText(first); err == nil || !strings.Contains(err.Error(), "differs only in case") {
 		t.Errorf("replacing Shop as shop: %v", err)
 	}
