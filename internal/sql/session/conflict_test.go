@@ -117,6 +117,9 @@ func TestALongTransactionOutlastsManyReplays(t *testing.T) {
 			l.must(s, fmt.Sprintf("insert into child values (%d, null)", i))
 		}
 		l.must(s, "commit")
+		if replays := l.engine.Stats().Restarts; replays <= 100 {
+			l.Errorf("it was replayed only %d times, which is within the limit for one statement", replays)
+		}
 	})
 }
 

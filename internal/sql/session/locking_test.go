@@ -118,15 +118,12 @@ func TestAHandoverLeavesAGracePeriodIfAHolderIsOutOfReach(t *testing.T) {
 
 // The client's node may take as long as the owner to find that their connection has failed.
 func TestALockOutlastsItsBrokenLink(t *testing.T) {
-	r := newLockRig(t, 200*time.Millisecond)
+	t.Parallel()
+	r := newLockRig(t, 2*time.Second) // so that a busy machine does not break the link too soon
 	near, far, holder, rival := r.near, r.far, r.holder, r.rival
 	began := time.Now()
-	for tries := 1; ; tries++ { // a busy machine may break the link too soon
-		if _, err := holder.Query("select get_lock('leader', 60)"); err == nil {
-			break
-		} else if tries == 20 {
-			t.Fatal(err)
-		}
+	if _, err := holder.Query("select get_lock('leader', 60)"); err != nil {
+		t.Fatal(err)
 	}
 	near.Close()
 	got := replyTo(rival, "select get_lock('leader', 600)")
