@@ -189,6 +189,11 @@ func TestThePageOutlastsAnOutageOfTheStore(t *testing.T) {
 	if code, _ := p.get("/status.json", "wrong"); code != http.StatusUnauthorized {
 		t.Errorf("a wrong password gets status %d", code)
 	}
+	for _, path := range []string{"/status.json", "/metrics"} {
+		if code, body := p.get(path, "secret"); code != http.StatusOK || strings.Contains(body, "shop") {
+			t.Errorf("a login that cannot be confirmed gets status %d from %s, and is shown %s", code, path, body)
+		}
+	}
 	if _, body := p.get("/top.json", "secret"); body != "null\n" {
 		t.Errorf("a login that cannot be confirmed is shown %s", body)
 	}
@@ -196,7 +201,7 @@ func TestThePageOutlastsAnOutageOfTheStore(t *testing.T) {
 		t.Error("a login that cannot be confirmed is given a profile")
 	}
 	if _, err := exec.LookPath("chromium"); err == nil {
-		awaitPage(t, p.first.HTTP, `<li class="">\w+: the store has not answered`, `<td class="">shop</td>`, `id="activity" hidden`)
+		awaitPage(t, p.first.HTTP, `<li class="">\w+: the store has not answered`, `<td class="">`+p.status().Databases[1].ID+`</td>`, `id="activity" hidden`)
 	}
 	p.rig.Store.Resume()
 	p.await("the login confirmed again", func() bool { return !unconfirmed() })

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -100,6 +101,13 @@ func TestAFloodedRowIsShedAndNamed(t *testing.T) {
 	f.awaitWarning(t, "have been turned away; hold it for fewer round trips, or set varve_pipeline_hot_rows")
 	eventually(t, "the error", func() bool { return f.shed.Load() > 0 })
 	_, metrics := get(t, site(f.Process)+"/metrics", "")
+	if !strings.Contains(metrics, "\nvarve_database_hot_row_waiters{") || strings.Contains(metrics, "shop") || strings.Contains(metrics, "photos") {
+		t.Errorf("with no login, /metrics must count the waiters, and name nothing:\n%s", metrics)
+	}
+	if code, _ := get(t, site(f.Process)+"/metrics", "nobody:secret"); code != http.StatusUnauthorized {
+		t.Errorf("a wrong login gets status %d from /metrics", code)
+	}
+	_, metrics = get(t, site(f.Process)+"/metrics", "root:")
 	if !strings.Contains(metrics, `varve_database_hot_row_waiters{database="shop",table="photos"}`) || strings.Contains(metrics, "Heron") {
 		t.Errorf("/metrics must name the table, and not the row:\n%s", metrics)
 	}

@@ -23,10 +23,22 @@ func (p *Process) startMonitor(mux *http.ServeMux, env *db.Env) {
 		Name: "varve_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version.String()},
 	})
 	build.Set(1)
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(build, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collectors.NewGoCollector(), prometheus.CollectorFunc(p.collect))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, MaxRequestsInFlight: 8}))
+	handler := func(mayName bool) http.Handler {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(build, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(),
+			prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { p.collect(out, mayName) }))
+		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, MaxRequestsInFlight: 8})
+	}
+	// Names are for administrators. The figures are for anybody, and so also for a login that cannot be checked just now.
+	named, unnamed := handler(true), handler(false)
+	forAdmins := p.forAdmins(named, unnamed)
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		if _, _, given := r.BasicAuth(); given && p.ready.Load() {
+			forAdmins.ServeHTTP(w, r)
+		} else {
+			unnamed.ServeHTTP(w, r)
+		}
+	})
 }
 
 func (p *Process) databaseNames() map[base.DatabaseID]string {
@@ -39,9 +51,9 @@ func (p *Process) databaseNames() map[base.DatabaseID]string {
 	return names
 }
 
-func (p *Process) collect(out chan<- prometheus.Metric) {
+func (p *Process) collect(out chan<- prometheus.Metric, mayName bool) {
 	s, ready := metrics.NewSeries(out), p.ready.Load()
-	p.monitor.Collect(s)
+	p.monitor.Collect(s, mayName)
 	s.Flag("ready", "Whether the node takes clients.", ready && !p.clockDisputed())
 	s.Flag("etcd_lost", "Whether the node is in a cluster, but out of touch with etcd.", p.cluster != nil && !p.cluster.Directory.Current())
 	s.Gauge("suspended_accounts", "Accounts of which some or all statements are refused, because they keep coinciding with the deaths of nodes.", float64(p.suspendedAccounts()))

@@ -101,9 +101,13 @@ func (p *Process) addAdminPages(mux *http.ServeMux) {
 	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	pages.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	// The page is most wanted in an outage of the store, when no login can be confirmed. Whoever was an
-	// administrator when this node last knew may then see the cluster's health, and nothing of its tenants' work.
-	unconfirmedPages := p.gatherer.Handler(false)
-	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) {
+	// administrator when this node last knew may then see the cluster's health, and no more of its tenants than a stranger may.
+	mux.Handle("GET /", p.forAdmins(pages, p.gatherer.Handler(false)))
+}
+
+// forAdmins serves accounts that have the SUPER privilege. It uses unconfirmedPages if this node's accounts may be out of date.
+func (p *Process) forAdmins(pages, unconfirmedPages http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.cfg.RequireTLS && r.TLS == nil {
 			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect)
 			return

@@ -206,7 +206,7 @@ func TestAlertsAndTheGuideMatchTheMetrics(t *testing.T) {
 	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "")
 	must(t, err)
 	must(t, exec(p, "root", "create database d; create table d.t (id int)"))
-	_, metrics := get(t, site(p)+"/metrics", "")
+	_, metrics := get(t, site(p)+"/metrics", "root:")
 	for _, want := range []string{
 		`varve_database_commit_wait_seconds_count{database="d"} 1`,
 		// varve bench reads these.

@@ -24,7 +24,7 @@ const (
 // HotRow is a row whose queue is standing.
 type HotRow struct {
 	Table string `json:"table"`
-	// Row holds a tenant's data, so it must not reach /metrics, which needs no login.
+	// Row holds a tenant's data, so it must not reach /metrics, which others store.
 	Row       string  `json:"row"`
 	Waiters   int     `json:"waiters"`
 	PerSecond float64 `json:"served_per_second"`
@@ -96,9 +96,12 @@ func (m *Monitor) hotRowsOf(id base.DatabaseID) []HotRow {
 	return nil
 }
 
-func (s Series) hotRows(rows []HotRow) {
+func (s Series) hotRows(rows []HotRow, mayName bool) {
 	waiters := map[string]int{}
 	for _, r := range rows {
+		if !mayName {
+			r.Table = ""
+		}
 		waiters[strings.ToValidUTF8(r.Table, "?")] += r.Waiters
 	}
 	for table, n := range waiters {

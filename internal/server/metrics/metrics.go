@@ -22,8 +22,9 @@ const (
 	labelledFor = 10 * time.Minute
 )
 
-// Collect sends the node's metrics, and those of its busy databases.
-func (m *Monitor) Collect(s Series) {
+// Collect sends the node's metrics, and those of its busy databases. Unless it may name
+// them, it calls each database by its ID, and says nothing of tables.
+func (m *Monitor) Collect(s Series, mayName bool) {
 	env := m.cfg.Env
 	pages, traffic := env.Cache.Stats(), env.Cache.Traffic()
 	s.store(env.Store.Stats())
@@ -31,13 +32,17 @@ func (m *Monitor) Collect(s Series) {
 	s.sharedLogs(env)
 	s.cacheTotals(pages, traffic)
 
-	labelled, names := m.collectTotals(s), m.cfg.Names()
+	var names map[base.DatabaseID]string
+	if mayName {
+		names = m.cfg.Names()
+	}
+	labelled := m.collectTotals(s)
 	s.prefix += "database_"
 	for _, manager := range labelled {
 		id := manager.DB().ID()
 		s := s.with("database", strings.ToValidUTF8(cmp.Or(names[id], id.String()), "?"))
 		s.database(manager)
-		s.hotRows(m.hotRowsOf(id))
+		s.hotRows(m.hotRowsOf(id), mayName)
 		s.store(env.StoreFor(id).Stats())
 		s.cache(pages.Databases[id], traffic[id])
 	}

@@ -68,7 +68,7 @@ func (n *node) commit(m *txn.Manager) {
 // commits scrapes the counts of commits, by database. The node's own is under "".
 func (n *node) commits() map[string]uint64 {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { n.Collect(NewSeries(out)) }))
+	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { n.Collect(NewSeries(out), true) }))
 	families, err := registry.Gather()
 	if err != nil {
 		n.Fatal(err)

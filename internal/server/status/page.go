@@ -16,10 +16,10 @@ var page embed.FS
 const pageRows = 12
 
 const unconfirmedLogin = "This node cannot reach the system database, so it has checked your login against the accounts that it last read. " +
-	"Statements, locks and the keys of rows are hidden until it can."
+	"The names of databases, and all about their statements and rows, are hidden until it can."
 
 // Handler serves the page at /, and what it shows at /status.json and /top.json. It checks no login.
-// For one that may since have been revoked, it can be told to serve nothing of tenants' statements and data.
+// For one that may since have been revoked, it can be told to serve nothing of tenants' names, statements and data.
 func (g *Gatherer) Handler(confirmed bool) http.Handler {
 	files, _ := fs.Sub(page, "page")
 	mux := http.NewServeMux()
@@ -27,7 +27,7 @@ func (g *Gatherer) Handler(confirmed bool) http.Handler {
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) {
 		s := g.Gather(r.Context())
 		if !confirmed {
-			s = s.withoutRows()
+			s = s.withoutTenants()
 			s.Warnings = append(s.Warnings, unconfirmedLogin)
 		}
 		sendJSON(w, s)

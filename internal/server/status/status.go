@@ -126,14 +126,16 @@ func (s Status) WithoutPlots() Status {
 	return s
 }
 
-// withoutRows leaves out the keys of rows, which are the only tenants' data in a Status.
-func (s Status) withoutRows() Status {
-	s.Databases, s.Warnings = slices.Clone(s.Databases), slices.Clone(s.Warnings)
+// withoutTenants keeps the nodes, and of the databases only their IDs and figures, which /metrics gives to anybody.
+func (s Status) withoutTenants() Status {
+	s.Warnings = slices.DeleteFunc(slices.Clone(s.Warnings), func(warning string) bool {
+		subject, _, _ := strings.Cut(warning, " ")
+		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == strings.TrimSuffix(subject, ":") }) ||
+			slices.ContainsFunc(s.Databases, func(d Database) bool { return strings.HasPrefix(warning, d.Name+": ") })
+	})
+	s.Databases, s.Windows = slices.Clone(s.Databases), []Window{}
 	for i, d := range s.Databases {
-		for _, row := range d.HotRows {
-			s.Warnings = slices.DeleteFunc(s.Warnings, func(warning string) bool { return strings.HasSuffix(warning, row.String()) })
-		}
-		s.Databases[i].HotRows = nil
+		s.Databases[i].Name, s.Databases[i].HotRows = d.ID, nil
 	}
 	return s
 }
