@@ -2,8 +2,6 @@ package suspension
 
 import (
 	"context"
-	"errors"
-	"net"
 	"slices"
 	"time"
 
@@ -183,11 +181,9 @@ func (m *Monitor) witness(_ context.Context, conn *rpc.Conn) {
 	var last report
 	var heard time.Time
 	var sentEdition uint64
-	vanished := false
 	for !last.Leaving {
 		var r report
 		if err := conn.ReceiveJSON(&r); err != nil {
-			vanished = errors.Is(err, net.ErrClosed) // it is this end that gave up
 			break
 		}
 		last, heard = r, time.Now()
@@ -196,7 +192,7 @@ func (m *Monitor) witness(_ context.Context, conn *rpc.Conn) {
 		conn.SendJSON(m.nextAnswer(&sentEdition)) // if this fails, so will the next read
 	}
 	if !last.Leaving && !heard.IsZero() && m.running.Err() == nil {
-		m.mergeLedger([]record{{Node: conn.Peer, Seq: last.Seq, Dead: true, Vanished: vanished, Suspects: last.Suspects, Ago: time.Since(heard)}})
+		m.mergeLedger([]record{{Node: conn.Peer, Seq: last.Seq, Dead: true, Suspects: last.Suspects, Ago: time.Since(heard)}})
 	}
 }
 

@@ -32,9 +32,7 @@ type record struct {
 	Node rpc.ID
 	Seq  uint64 // of the node's report. The record with the highest wins.
 	// Dead is false once the node itself has refuted the record.
-	Dead bool
-	// Vanished says that the node fell silent, and that no witness saw its connection close. Only earlier builds judge by it.
-	Vanished bool `json:",omitempty"`
+	Dead     bool
 	Suspects []suspect
 	Released []string // accounts that this death no longer counts against
 
@@ -63,12 +61,11 @@ func (l ledger) merge(r record, now time.Time) bool {
 	// Witnesses may differ on a node's last report. A release holds whichever it was made on.
 	if r.Dead && old.Dead {
 		merged.Released = union(old.Released, r.Released)
-		merged.Vanished = old.Vanished && r.Vanished
 	}
 	l[r.Node] = merged
 	l.evict()
 	_, kept := l[r.Node]
-	return kept && (!known || merged.Seq != old.Seq || merged.Vanished != old.Vanished || len(merged.Released) != len(old.Released))
+	return kept && (!known || merged.Seq != old.Seq || len(merged.Released) != len(old.Released))
 }
 
 func union(a, b []string) []string {

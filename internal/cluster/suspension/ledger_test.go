@@ -33,11 +33,6 @@ func ledgerOf(records ...record) ledger {
 	return l
 }
 
-func vanished(r record) record {
-	r.Vanished = true
-	return r
-}
-
 // killed makes a death one that came from outside, while the suspects merely ran.
 func killed(r record) record {
 	for i := range r.Suspects {
@@ -77,11 +72,11 @@ func TestWhatIsSuspended(t *testing.T) {
 		{"one death, two statements", []record{death("a", 0, "u x", "u y")}, ""},
 		{"a retry ends a second node", []record{death("a", 0, "u x", "v y"), death("b", 5*s, "u x", "w y")}, "u x 30s"},
 		{"and later a third", []record{death("a", 0, "u x"), death("b", 5*s, "u x"), death("c", m, "u x")}, "u x 4m30s"},
-		{"both ran out of memory", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(vanished(death("b", 5*s, "u x")))}, "u x 40m30s"},
+		{"both ran out of memory", []record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", 5*s, "u x"))}, "u x 40m30s"},
 		{"the window opens when the suspension ends",
 			[]record{outOfMemory(death("a", 0, "u x")), outOfMemory(death("b", m, "u x")), outOfMemory(death("c", 50*m, "u x"))}, "u x 24h0m0s"},
-		{"a power cut, then a kill", []record{vanished(killed(death("a", 0, "u x"))), killed(death("b", 18*s, "u x"))}, ""},
-		{"three power cuts", []record{vanished(killed(death("a", 0, "u x"))), vanished(killed(death("b", m, "u x"))), vanished(killed(death("c", 2*m, "u x")))}, ""},
+		{"two kills or power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", 18*s, "u x"))}, ""},
+		{"three power cuts", []record{killed(death("a", 0, "u x")), killed(death("b", m, "u x")), killed(death("c", 2*m, "u x"))}, ""},
 		{"two kills", []record{killed(death("a", 0, "u x")), killed(death("b", 5*s, "u x"))}, ""},
 		{"a crash, then a kill", []record{death("a", 0, "u x"), killed(death("b", 5*s, "u x"))}, ""},
 		{"four kills, different statements",
@@ -152,7 +147,7 @@ func TestAReleaseForgetsOnlyTheDeathsSoFar(t *testing.T) {
 func TestLedgersConvergeInAnyOrder(t *testing.T) {
 	released, later := death("a", 0, "u x"), death("a", 0, "u x", "v x")
 	released.Released, later.Seq = []string{"u@%"}, 7
-	records := []record{death("a", 0, "u x"), vanished(released), vanished(later), death("b", 0, "u x"), {Node: "id@b", Seq: 6, at: epoch}}
+	records := []record{death("a", 0, "u x"), released, later, death("b", 0, "u x"), {Node: "id@b", Seq: 6, at: epoch}}
 	want := ledgerOf(records...)
 	for range 100 {
 		rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
