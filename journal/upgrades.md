@@ -31,7 +31,7 @@ reads the version, so one of the two always sees the other. An older node that w
 become a member again, so placement treats it as unfit.
 
 *One number for each change, not for each release.* A store that was finalised by yesterday's development build is then
-not mistaken for one that has today's formats.
+not mistaken for one that has today's formats. This was [a mistake](#two-floors).
 
 *Stored answers.* A table is stamped with the version of the expressions that computed it, and one with another stamp is
 [refused](procedures.md). Had the stamp followed the build, the first upgraded node would have refused every such table, and
@@ -43,11 +43,43 @@ with no error: `'2020-02-29'` for `'2020-02-29 00:00:00'`, `1e30` for thirty zer
 would keep entries that its rows no longer have, and a rollback would never rebuild it. Refusing every such table makes each upgrade an outage
 for it. Not using its indexes mends reads, but not uniqueness, nor the rollback. So there is an allow-list of expressions, which
 `TestUpgradeMixesNoAnswers` compares with the previous release's program, and only tables off the list are refused. Agreement
-is tested on sample values, not proved.
+is tested on sample values, not proved. The list and its test have since [been replaced](computed-values-across-releases.md).
 
 **Measured**, by `make upgrade` on a store as slow as S3: through nine replacements and a finalisation, nine clients made 12,173
 commits. Two transactions were refused with 50001, none had an unknown outcome, and the longest request took 1.3 s. They
 left each node before it stopped, as behind a load balancer. The main job's clients did not, and 3 of their 25,635 sales had an unknown outcome.
+
+# Two floors
+
+**The problem.** Release 0.2.0 ended with 56 cluster versions. 39 had come with bug fixes, and 28 said of themselves "it stores nothing". Every build had to be able to
+run beside every earlier one, so each fix to a message left a refusal or a translation behind. About a third of the branches of forwarding were for peers that nobody ran.
+One number had stood for two different promises: that old *data* opens, which users need for ever, and that old *programs* can be peers, which they need for one release.
+
+| option | why not, or why |
+|---|---|
+| Keep going | The session could not be rewritten without carrying all of it along. |
+| Raise `version.Oldest` to 56 | Tried: all six sample buckets were refused. That constant also picks the system database's formats, the zero gate and the default header. |
+| Require release 0.2.0 as a stepping stone | No new code, but a store would then open only with a program that its owner may not have. |
+| Migrate at any start | Finalising cannot be undone, and stops inserts into some tables. A rolling deploy would do that by accident. |
+| A separate offline command | It would need all that a node has: leases, takeovers, the list of readers. |
+| **Two floors, and `varve serve --migrate`** | `Oldest` stays 1. `OldestServed` is 56, and is what a node's name advertises. |
+
+The second floor needed almost no mechanism. A node already joined the list of readers in a transaction that checks its range against the store, so even
+an owner of 0.2.0, which knows nothing of floors, refuses a new node on an unfinalised store. The migration is the old finalising transaction, made before
+the node's first read: 40 lines. It stops at 56 and not at 57, so that `varve upgrade` still shows its plan and asks. A killed node delays it for 33 s, as it does any finalising.
+
+**Buckets first.** The six kept buckets had no generated column, index on an expression or procedure, and no test finalised one. Each released build now has a rich bucket, of
+about 110 KB, with its own answers about the present and two past moments. The whole migration of all three takes 3 s. We expected it to find a bug, and it passed at once.
+
+**What went:** about 2,300 lines with their tests, for 800 new ones, and among them a second type checker of 379. Twelve of the 54 numbers between the releases keep a name.
+The engine's gates stay, since the system database is written at version 1 for ever. So do two in `chooseWeights`: tests come by old indexes through them,
+and a hook would have been longer.
+
+**A trap.** A stale table's rows can be mended while its indexes on expressions are neglected. Release 0.2.0 trusts those indexes in the tables of 0.1.0 that were on its allow-list, and this build no
+longer has that list. We first meant to ask operators to finish their rebuilds before a roll. One condition does it for them: such a repair waits until 0.2.0 is gone.
+
+**Measured.** `make upgrade`, from 0.2.0, back, forward again and finalised, took 399 s on four shared cores, and audited 36,212 sales. It now requires of the previous release what it used to
+excuse in 0.1.0: writes under a lent lock, statistics from every node, a shared log.
 
 # Read-only modes, and the default retention
 
