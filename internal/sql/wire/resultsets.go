@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -12,7 +13,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
 
-// This file encodes the parts of a result. Nothing here allocates.
+// This file encodes the parts of a result. Nothing here allocates, if the output has room.
 
 // sendColumns leaves the fields alone, since sessions share a plan's.
 func (c *client) sendColumns(fields ...*querypb.Field) {
@@ -77,14 +78,11 @@ func appendString[T string | []byte](out []byte, s T) []byte {
 // makeRoom grows out at most once for a row, since appending large values one by one would copy the first many times.
 func makeRoom(out []byte, row []sqltypes.Value) []byte {
 	const mostExtra = 13 // that a value takes beyond its text
-	size := len(out) + 2
+	size := 2
 	for _, v := range row {
 		size += v.Len() + mostExtra
 	}
-	if size <= cap(out) || size <= outputBytes {
-		return out
-	}
-	return append(make([]byte, 0, size), out...)
+	return slices.Grow(out, size)
 }
 
 func appendTextRow(out []byte, row []sqltypes.Value) ([]byte, error) {
