@@ -68,7 +68,8 @@ func (f *file) Read(p []byte) (n int, err error) {
 		return 0, f.end
 	}
 	n, err = f.in.Read(p[:min(len(p), f.left)])
-	if f.left -= n; f.fail(err) != nil {
+	f.left -= n
+	if f.fail(err) != nil {
 		f.end = errFileCutShort
 	}
 	return n, f.end

@@ -201,7 +201,8 @@ func (c *client) logInAgain(arguments []byte) (err error) {
 	d := decoder{rest: arguments}
 	who := claim{user: string(d.terminated())}
 	d.take(d.number(1))
-	if who.database = string(d.terminated()); d.failed {
+	who.database = string(d.terminated())
+	if d.failed {
 		return sqlerr.AccessDenied.New("Malformed COM_CHANGE_USER")
 	} else if len(d.rest) >= 2 {
 		if c.collation, err = variable.LoginCollation(uint16(d.number(2))); err != nil {

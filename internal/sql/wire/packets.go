@@ -196,7 +196,8 @@ func (p *packets) endPacket(out []byte) {
 		out = out[end-headerBytes:] // the next header overwrites what has been sent
 	}
 	p.putHeader(out[start:])
-	if p.out = out; len(out) >= outputBytes {
+	p.out = out
+	if len(out) >= outputBytes {
 		p.flush()
 	}
 }

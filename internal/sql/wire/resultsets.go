@@ -185,7 +185,8 @@ func timeParts(text []byte) (parts [6]uint32, micros uint32) {
 		}
 	}
 	for i := range 6 {
-		if micros *= 10; i < len(fraction) {
+		micros *= 10
+		if i < len(fraction) {
 			micros += uint32(fraction[i] - '0')
 		}
 	}
