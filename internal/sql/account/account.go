@@ -121,7 +121,10 @@ func Bootstrap(ctx context.Context, cache *system.Cache, password string) error 
 	return change(ctx, cache, maxBytesByAdmins, "", func(_ *system.State, tables *mysql_db.MySQLDb) error {
 		editor := tables.Editor()
 		defer editor.Close()
-		tables.AddSuperUser(editor, Root, "%", password) // unless another node just has
+		if Find(editor, Root, "%") == nil { // or else another node has just added it
+			tables.AddSuperUser(editor, Root, "%", password)
+			storeDigest(Find(editor, Root, "%"), password)
+		}
 		return nil
 	})
 }
