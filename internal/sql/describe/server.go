@@ -182,7 +182,9 @@ func variables(ctx *sql.Context, global bool) (rows []row, _ error) {
 func status(ctx *sql.Context, global bool) (rows []row) {
 	all := map[string]string{}
 	for name, v := range sql.StatusVariables.NewGlobalMap() { // tools expect all of MySQL's, even those that mean nothing here
-		all[name] = fmt.Sprint(cmp.Or(v.Value(), ""))
+		if !strings.Contains(name, ".") { // that of a component, which mysqld_exporter would confuse with a plugin's
+			all[name] = fmt.Sprint(cmp.Or(v.Value(), ""))
+		}
 	}
 	maps.Copy(all, hostOf(ctx).Status(global))
 	for name, v := range all {

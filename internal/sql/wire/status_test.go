@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"encoding/binary"
+	"strings"
 	"testing"
 
 	"github.com/varvedb/varve/internal/sql/wire"
@@ -32,5 +33,20 @@ func TestAReadOfTheCatalogShowsAsATransaction(t *testing.T) {
 			expect(end, false)
 		}
 		expect(read, false)
+	}
+}
+
+// mysqld_exporter turns a dot into an underscore, and fails every scrape if two names are then alike.
+func TestStatusNamesDifferInMoreThanADot(t *testing.T) {
+	seen := map[string]bool{}
+	for row := range strings.SplitSeq(newRig(t, wire.Config{}).dial("root@/").run("show global status"), ") (") {
+		name, _, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(row, ".", "_")), " ")
+		if seen[name] {
+			t.Errorf("%s comes twice", name)
+		}
+		seen[name] = true
+	}
+	if !seen["uptime"] {
+		t.Error("there is no Uptime")
 	}
 }
