@@ -108,8 +108,8 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Off by default: see shedVariable in internal/sql/variable/define.go.
 	flags.BoolVar(&options.QueueHotRows, "queue-hot-rows", false, "never turn a transaction away from a hot row, even if the row's queue takes every connection")
 	flags.DurationVar(&options.IdleAfter, "idle-after", 5*time.Minute, "how long an unused database stays open; 0 for ever")
-	// Gain: with --tls-key, clients can encrypt their statements and results, and accounts of caching_sha2_password can
-	// log in. The cost was not measured; varve bench --tls is for that.
+	// Gain: with --tls-key, clients can encrypt their statements and results.
+	// The cost was not measured; varve bench --tls is for that.
 	// Off because it needs a certificate, which only the operator can supply.
 	// Turn it on whenever clients connect over a network.
 	// Journal: none; see docs/security.md.
