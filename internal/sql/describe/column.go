@@ -315,8 +315,10 @@ func (c column) listedDefault(ctx *sql.Context) (any, error) {
 	return nil, nil
 }
 
-// mydumperQuery is how mydumper 0.10 asks for the columns that it will leave out of a backup, and for the others.
-var mydumperQuery = regexp.MustCompile(`^select COLUMN_NAME from information_schema\.COLUMNS where .* and extra (not )?like '%GENERATED%'$`)
+// mydumperQuery is how mydumper 0.10 asks for the columns that are like '%GENERATED%', which it leaves out of a backup, and for the others.
+// As a rule a statement's constants have become placeholders.
+var mydumperQuery = regexp.MustCompile(
+	`^select COLUMN_NAME from information_schema\.COLUMNS where TABLE_SCHEMA=.+ and TABLE_NAME=.+ and extra (not )?like (\?|'%GENERATED%')$`)
 
 // extra returns the value of EXTRA. It does not mark a computed default for mydumper, which would lose that column in silence.
 func (c column) extra(query string) string {
