@@ -117,6 +117,8 @@ func startLoad() {
 	spawn(8, "main", 30*ms, (*worker).hot)
 	spawn(6, "piped", 100*ms, mix(false))
 	spawn(24, "piped", 5*ms, (*worker).hot)
+	spawn(2, "main", 50*ms, (*worker).careless)
+	spawn(2, "piped", 50*ms, (*worker).careless)
 	spawn(2, "main", 500*ms, (*worker).images)
 	spawn(1, "main", 1500*ms, (*worker).bulk)
 	spawn(1, databases[3], 1500*ms, (*worker).bulk)
@@ -131,6 +133,7 @@ func startLoad() {
 			spawn(1, db, 15000*ms, mix(false)) // so rarely that the database is closed in between
 		} else {
 			spawn(3, db, 150*ms, mix(true))
+			spawn(1, db, 50*ms, (*worker).careless)
 		}
 	}
 	for _, db := range []string{"main", databases[2], databases[3]} {
