@@ -7,8 +7,9 @@ GO_TEST := go test -vet=off -tags $(TAGS),invariants
 export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
 CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
+LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
 
-.PHONY: prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys
+.PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys
 .PHONY: fuzz build release upgrade dev bench test clients faults conformance enginetest corpus plans race lint model sim sim-replay seasons planted planted-outside verify drills promisecheck known-bugs slow
 
 build:
@@ -36,8 +37,12 @@ bench: build
 # Two cores must do this in ten minutes, of which compiling takes half. Much of the rest is waiting, which should
 # overlap with work: ./test goes first, and there is one job more than there are cores.
 test:
-	$(GO_TEST) -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)' \
+	$(GO_TEST) -p $$(($$(nproc || echo 4) + 1)) -skip '$(CLIENTS)|$(LONG)' \
 		./test $$(go list -tags $(TAGS) ./... | grep -v lab/enginetest)
+
+# The tests that would take make test past its ten minutes. Unlike the slow ones, they run under make race too.
+long:
+	$(GO_TEST) -run '$(LONG)' ./test ./internal/lab/verify ./internal/lab/sim/seasons
 
 # Tests that need real processes or many seconds. Their files have the tag slow, and their names start with TestSlow.
 slow:
