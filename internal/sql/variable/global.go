@@ -2,11 +2,14 @@ package variable
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -54,9 +57,20 @@ func (g Global) AddTo(ctx *sql.Context, change system.GlobalsChange) error {
 	if err != nil {
 		return err
 	}
-	text, err := v.GetType().(sql.SystemVariableType).EncodeValue(converted.Val)
+	text, err := textOf(v.GetType(), converted.Val)
 	change[g.Name] = &text
 	return err
+}
+
+// textOf returns a value as a client would write it.
+func textOf(t sql.Type, value any) (string, error) {
+	switch t := t.(type) {
+	case types.SystemBoolType:
+		return map[any]string{int8(0): "OFF", int8(1): "ON"}[value], nil
+	case sql.SetType:
+		return t.BitsToString(value.(uint64))
+	}
+	return fmt.Sprint(value), nil
 }
 
 // Globals keeps go-mysql-server's global variables, from which every session starts, equal to those in the system database.
@@ -122,16 +136,17 @@ func (g *Globals) report(name string, err error) {
 }
 
 func overrideLocked(name, text string) error {
-	v, own, known := sql.SystemVariables.GetGlobal(name)
+	_, own, known := sql.SystemVariables.GetGlobal(name)
 	if !known {
 		return sql.ErrUnknownSystemVariable.New(name)
 	}
 	if _, kept := overridden.values[name]; !kept {
 		overridden.values[name] = own
 	}
-	value, err := v.GetType().(sql.SystemVariableType).DecodeValue(text)
-	if err != nil {
-		return err
+	var value any = text
+	_, isText := own.(string)
+	if number, err := strconv.ParseUint(text, 10, 64); err == nil && !isText { // the library's unsigned types take no text
+		value = number
 	}
 	return sql.SystemVariables.AssignValues(map[string]any{name: value})
 }
