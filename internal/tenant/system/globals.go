@@ -13,7 +13,8 @@ type GlobalsChange map[string]*string
 
 func (c GlobalsChange) apply(ctx context.Context, t *txn.Txn) (err error) {
 	for name, value := range c {
-		if key := append([]byte{globalTag}, name...); value == nil {
+		key := append([]byte{globalTag}, name...)
+		if value == nil {
 			err = t.Delete(ctx, key)
 		} else {
 			err = t.Put(ctx, key, kv.NewValue([]byte(*value)))
