@@ -6,38 +6,22 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/process"
-	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // administrator runs the statements that act on the cluster: accounts, KILL, read-only modes and commands.
 type administrator struct {
-	state     *sql.BaseSession
-	process   *process.Process
-	access    *privilege.Checker
-	modes     *readonly.Guard
-	run       *execution
-	auditor   *auditor
-	tx        *txnManager
-	replayer  *replayer
-	planner   *planner
-	databases *locator
-
-	system    *system.Cache
-	grants    *mysql_db.MySQLDb
-	commands  map[string]Command
-	processes *process.List
+	*core
+	tx       *txnManager
+	replayer *replayer
+	planner  *planner
 }
 
 // administer runs a statement on accounts, or FLUSH, which has nothing to do. It refuses any other.
@@ -59,7 +43,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 		return nil
 	}
 	a.run.irreversible, a.run.tookEffect = true, true
-	own, reader := a.access.Actor(), a.grants.Reader()
+	own, reader := a.access.Actor(), a.engine.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
 	reader.Close()
 	ast := st.AST
@@ -67,15 +51,15 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 		alter = new(*alter) // other sessions may have the same tree
 		alter.User, ast = sqlparser.AccountName{Name: own.User, Host: own.Host}, alter
 	}
-	return account.Execute(ctx, a.system, ast, account.Actor{
+	return account.Execute(ctx, a.engine.system, ast, account.Actor{
 		User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase(),
-		StoredName: a.databases.catalog.StoredNames(ctx, a.databases.reach),
+		StoredName: a.engine.catalog.StoredNames(ctx, a.engine.reach),
 	})
 }
 
 // kill runs KILL QUERY or KILL CONNECTION on a session of this node.
 func (a *administrator) kill(ctx *sql.Context, id uint32, connection bool) error {
-	switch victim := a.processes.Find(id); {
+	switch victim := a.engine.processes.Find(id); {
 	case victim == nil:
 		return sqlerr.NoSuchConnection.New("Unknown thread id: %d", id)
 	case !a.process.SameAccount(victim) && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):

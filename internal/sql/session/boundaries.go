@@ -10,9 +10,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -21,17 +19,10 @@ import (
 // Invariant: between statements, a transaction is open only if a statement began it or autocommit
 // is off. Otherwise there is none, so nothing that has been acknowledged waits for a commit.
 type boundaries struct {
-	released bool // see Session.Released
-
-	state    *sql.BaseSession
-	vars     *variable.Set
-	run      *execution
-	reads    *readObserver
+	*core
 	tx       *txnManager
 	replayer *replayer
 	locks    *lockSet
-
-	catalog *tenant.Catalog
 }
 
 // check asserts the invariant.
@@ -128,7 +119,7 @@ func (b *boundaries) releaseTables() {
 
 // takeSnapshot begins the transaction on the current database, if there is one, now.
 func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
-	d, err := b.catalog.Open(ctx, b.state.GetCurrentDatabase())
+	d, err := b.engine.catalog.Open(ctx, b.state.GetCurrentDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return nil
 	} else if err != nil {

@@ -26,7 +26,7 @@ type statementLocks struct {
 // offerLocks lets the owner of the system database pin the session's named locks until end is called, if the request may need that.
 func (s *Session) offerLocks(ctx context.Context, req *request) (_ context.Context, end func()) {
 	l, e := s.locks, s.engine
-	if !l.clustered || !l.holdsNamed() || !req.statement.Is(parse.CommitsItself) {
+	if !l.engine.clustered() || !l.holdsNamed() || !req.statement.Is(parse.CommitsItself) {
 		return ctx, func() {}
 	}
 	locks := &statementLocks{here: l.newLoan(), origin: s.origin, holder: s.process.ID, ended: s.Ended}

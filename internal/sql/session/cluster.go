@@ -113,3 +113,5 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	}
 	return reply
 }
+
+func (e *Engine) clustered() bool { return e.cluster.Peers != nil }

@@ -34,7 +34,7 @@ func (a *administrator) command(req *request) (Command, bool) {
 	if !ok || !strings.EqualFold(call.ProcName.Qualifier.String(), commandSchema) {
 		return Command{}, false
 	}
-	command, ok := a.commands[call.ProcName.Name.Lowered()]
+	command, ok := a.engine.commands[call.ProcName.Name.Lowered()]
 	return command, ok
 }
 
@@ -54,7 +54,7 @@ func (a *administrator) runCommand(ctx *sql.Context, req *request, command Comma
 	if err != nil {
 		return nil, err
 	}
-	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, a.modes.AllowCommand), callerKey{}, a.auditor.caller()), args)
+	rows, err := command.Run(context.WithValue(system.WithGuard(ctx, a.modes.AllowCommand), callerKey{}, a.caller()), args)
 	if err != nil {
 		return nil, err
 	}

@@ -12,36 +12,25 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/sql/variable"
-	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // definitionHost runs DDL, and implements ddl.Host.
 type definitionHost struct {
+	*core
 	req *request // set only in the copy that one statement uses
 
-	state     *sql.BaseSession
-	process   *process.Process
-	access    *privilege.Checker
-	vars      *variable.Set
-	run       *execution
 	tx        *txnManager
 	databases *locator
 	planner   *planner
 	queries   *queryRunner
-
-	catalog    *tenant.Catalog
-	workMemory *workmem.Pool
 }
 
-func (h *definitionHost) WorkBytes() int64 { return h.workMemory.Bytes() }
+func (h *definitionHost) WorkBytes() int64 { return h.engine.workMemory.Bytes() }
 
 // define runs a statement that defines something.
 func (h *definitionHost) define(ctx *sql.Context, req *request, out *output) error {
@@ -113,9 +102,9 @@ func (h *definitionHost) Look(ctx *sql.Context, name string) (*storage.Database,
 }
 
 func (h *definitionHost) Sources(ctx *sql.Context) (storage.Sources, error) {
-	state, err := h.databases.system.Get(ctx)
+	state, err := h.engine.system.Get(ctx)
 	return storage.Sources{State: state, Outline: func(ctx context.Context, source system.Database) (o *storage.Outline, _ error) {
-		d, err := h.databases.reach(ctx, source)
+		d, err := h.engine.reach(ctx, source)
 		if err == nil {
 			o, err = d.Outline(ctx, nil)
 		}
@@ -131,7 +120,7 @@ func (h *definitionHost) CreateDatabase(ctx *sql.Context, name string) (err erro
 	if h.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	} else if !req.Created {
-		err = h.catalog.Create(ctx, name, ctx.Session.(tenant.Session).Principal().Privileges())
+		err = h.engine.catalog.Create(ctx, name, ctx.Session.(tenant.Session).Principal().Privileges())
 	}
 	req.Created = err == nil // so the statement can go on where the new database is placed
 	h.run.tookEffect = err == nil
@@ -145,7 +134,7 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	if sessionOf(ctx).locks.endsWith(name) {
 		return sqlerr.Unsupported.New("Release this session's named locks in database '%s' before it drops that database", name)
 	}
-	err := h.catalog.Drop(ctx, name)
+	err := h.engine.catalog.Drop(ctx, name)
 	h.run.irreversible = h.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
 	h.run.tookEffect = err == nil
 	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {

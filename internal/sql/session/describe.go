@@ -15,40 +15,27 @@ import (
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
 // descriptionHost implements describe.Host, for SHOW and information_schema.
 type descriptionHost struct {
-	state     *sql.BaseSession
-	process   *process.Process
-	access    *privilege.Checker
-	memory    *memoryAccount
-	run       *execution
-	waits     *storeWaits
+	*core
 	tx        *txnManager
 	databases *locator
 	tls       *tls.ConnectionState
 
-	catalog    *tenant.Catalog
-	system     *system.Cache
-	grants     *mysql_db.MySQLDb
-	parser     *parser
-	activity   *activityReader
-	nodeStatus func() map[string]int64
+	parser *parser
 }
 
-func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.grants }
+func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.engine.grants }
 
 // DatabaseNames implements describe.Host. A database that has been dropped stays listed if the statement has its stand-in.
 func (h *descriptionHost) DatabaseNames(ctx *sql.Context, wanted []string) (names []string, _ error) {
-	named, err := h.catalog.Names(ctx, wanted)
+	named, err := h.engine.catalog.Names(ctx, wanted)
 	if err != nil {
 		return nil, err
 	} else if h.run.named == nil {
@@ -88,7 +75,7 @@ func (h *descriptionHost) NoteUnopened(names []string) {
 // checkReads fails a scan that has looked for some databases, if a rename would make it leave one out or show one
 // twice. It also does if the name of a database that has been read on this node no longer leads to that snapshot.
 func (h *descriptionHost) checkReads(sought []string) error {
-	named := h.catalog.Named()
+	named := h.engine.catalog.Named()
 	for _, name := range sought {
 		key := system.Fold(name)
 		if first, ok := h.run.named[key]; ok && isRenamed(named, key, first.ID) {
@@ -146,7 +133,7 @@ func (h *descriptionHost) OpenPast(ctx *sql.Context, d *storage.Database, asOf a
 
 // Databases implements describe.Host.
 func (h *descriptionHost) Databases() map[string]system.Database {
-	return h.system.Last().Databases
+	return h.engine.system.Last().Databases
 }
 
 func (h *descriptionHost) Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet) {
@@ -195,7 +182,7 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 		if found[i] != nil {
 			continue
 		}
-		entry, err := h.catalog.Find(ctx, name)
+		entry, err := h.engine.catalog.Find(ctx, name)
 		if err == nil {
 			entries[i] = entry
 		} else if !sql.ErrDatabaseNotFound.Is(err) {
@@ -223,7 +210,7 @@ func (h *descriptionHost) Activity(ctx *sql.Context, request activity.Request) (
 	if report, ok := h.run.activity[request.Topics]; ok {
 		return report, nil
 	}
-	report, err := h.activity.read(ctx, request, h.waits)
+	report, err := h.engine.activity.read(ctx, request, h.waits)
 	if err != nil {
 		return report, err
 	}
@@ -240,7 +227,7 @@ func (h *descriptionHost) Activity(ctx *sql.Context, request activity.Request) (
 // Status implements describe.Host. As in MySQL, a session's own includes the variables that only the node has.
 func (h *descriptionHost) Status(global bool) map[string]string {
 	all := map[string]string{}
-	for name, n := range h.nodeStatus() {
+	for name, n := range h.engine.Status() {
 		all[name] = fmt.Sprint(n)
 	}
 	if global {

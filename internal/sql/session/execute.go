@@ -70,7 +70,7 @@ func (s *Session) prepareToRetry(ctx context.Context, req *request, start checkp
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(execution{request: req, statement: req.statement, running: true})
-	out := output{sender: s.sender, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
+	out := output{sender: s.tx, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
 	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.holdsUpOthers()
 	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
 		return nil, err

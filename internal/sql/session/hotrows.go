@@ -3,23 +3,14 @@ package session
 import (
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/variable"
-	"github.com/varvedb/varve/internal/tenant/quota"
-	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // hotRowPolicy decides how the session's transactions treat contended rows: whether they take part in
 // pipelining, and whether load shedding may turn them away. See docs/hot-rows.md.
 type hotRowPolicy struct {
+	*core
 	client txn.Client
-
-	vars      *variable.Set
-	admission *quota.Seat
-	run       *execution
-
-	system          *system.Cache
-	queueHotRows    bool
-	pipelineHotRows bool
 }
 
 // pipelines reports whether a transaction that is open on d may be pipelined, as a leader or a follower. The session's
@@ -35,7 +26,7 @@ func (h *hotRowPolicy) pipelines(d *storage.Database) bool {
 	case h.vars.Pipeline != variable.PipelineInherit:
 		return h.vars.Pipeline == variable.PipelineOn
 	}
-	return h.system.Last().Settings[d.Manager().DB().ID()].PipelineHotRows.Or(h.pipelineHotRows)
+	return h.engine.system.Last().Settings[d.Manager().DB().ID()].PipelineHotRows.Or(h.engine.pipelineHotRows)
 }
 
 // mayReadProvisionally reports whether the settings that this node knows of could let a transaction, on any database, read what is not durable.
@@ -46,12 +37,12 @@ func (h *hotRowPolicy) mayReadProvisionally() bool {
 	case h.vars.Pipeline != variable.PipelineInherit:
 		return h.vars.Pipeline == variable.PipelineOn
 	}
-	for _, settings := range h.system.Last().Settings {
+	for _, settings := range h.engine.system.Last().Settings {
 		if settings.PipelineHotRows.Or(false) {
 			return true
 		}
 	}
-	return h.pipelineHotRows
+	return h.engine.pipelineHotRows
 }
 
 // shedClient returns what tells load shedding about this connection, as its settings are now.
@@ -60,6 +51,6 @@ func (h *hotRowPolicy) shedClient() *txn.Client {
 		h.client.Connections = h.admission.Neighbours
 	}
 	// A procedure's own transaction holds the row for no round trip, and its CALL may have committed others already.
-	h.client.Patient = h.queueHotRows || !h.vars.ShedHotRows || h.run.procedures.crossedBoundary
+	h.client.Patient = h.engine.queueHotRows || !h.vars.ShedHotRows || h.run.procedures.crossedBoundary
 	return &h.client
 }

@@ -112,6 +112,6 @@ func (s *Session) rewind(req *request, to checkpoint) {
 	s.run.variables = nil
 	to.restore(s.BaseSession)
 	req.draws, req.times = nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
-	s.boundaries.released = false
+	s.released = false
 	to.warnings.restore(s.BaseSession)
 }

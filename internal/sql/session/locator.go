@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -13,11 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -25,22 +21,8 @@ import (
 // locator finds a database by name: on this node, as a stand-in that has only the schema of one on
 // another node, or as it was at an earlier time.
 type locator struct {
-	state   *sql.BaseSession
-	process *process.Process
-	access  *privilege.Checker
-	vars    *variable.Set
-	memory  *memoryAccount
-	run     *execution
-	reads   *readObserver
-	waits   *storeWaits
-	tracker *workTracker
-	tx      *txnManager
-
-	catalog   *tenant.Catalog
-	system    *system.Cache
-	snapshots *past.Cache
-	retention time.Duration
-	reach     func(context.Context, system.Database) (*storage.Database, error)
+	*core
+	tx *txnManager
 }
 
 // open returns a database for the planner. If another node owns it, the statement is sent there. But a
@@ -50,7 +32,7 @@ func (l *locator) open(ctx *sql.Context, name string) (*storage.Database, error)
 		return nil, err
 	}
 	l.tracker.StallBegan() // it may wait for a takeover
-	d, err := l.catalog.Open(ctx, name)
+	d, err := l.engine.catalog.Open(ctx, name)
 	l.tracker.Resume()
 	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
 	if !moved {
@@ -71,9 +53,9 @@ func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err 
 	if d := l.run.standIns[system.Fold(name)]; d != nil {
 		return d, nil
 	}
-	entry, err := l.catalog.Find(ctx, name)
+	entry, err := l.engine.catalog.Find(ctx, name)
 	if err == nil {
-		d, err = l.reach(ctx, entry)
+		d, err = l.engine.reach(ctx, entry)
 	}
 	if err == nil {
 		err = l.keepStandIn(ctx, d)
@@ -96,7 +78,7 @@ func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
 // reachAndPrefetch returns a database or its stand-in, and may load its catalog's pages into the cache.
 // It reads nothing of the session but its settings, so several goroutines may call it.
 func (l *locator) reachAndPrefetch(ctx context.Context, entry system.Database, fetch bool) (*storage.Database, error) {
-	d, err := l.reach(ctx, entry)
+	d, err := l.engine.reach(ctx, entry)
 	if err == nil && fetch {
 		ctx, cancel := context.WithTimeout(ctx, l.vars.StoreTimeout)
 		defer cancel()
@@ -109,7 +91,7 @@ func (l *locator) reachAndPrefetch(ctx context.Context, entry system.Database, f
 // the database, so a connection that does nothing costs its owner nothing.
 func (l *locator) canonicalName(ctx *sql.Context, name string) (string, error) {
 	if storedDatabase(name) {
-		return name, l.catalog.Select(ctx, name)
+		return name, l.engine.catalog.Select(ctx, name)
 	}
 	return strings.ToLower(name), nil
 }
@@ -137,7 +119,7 @@ func (l *locator) openPast(ctx *sql.Context, d *storage.Database, asOf any) (*st
 	if err != nil {
 		return nil, nil, err
 	}
-	return then, &plan.Past{At: at, OtherNames: l.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}, nil
+	return then, &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}, nil
 }
 
 // asOf returns a database as it was at a time. The past never changes, so reading it is no
@@ -146,22 +128,22 @@ func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp)
 	if d.Elsewhere() != nil {
 		return nil, l.tx.needs(d.Elsewhere())
 	}
-	state, err := l.system.Get(ctx)
+	state, err := l.engine.system.Get(ctx)
 	if err == nil && checkHolder(state, d, at) != nil { // a time that was in doubt may no longer be
-		if state, err = l.system.Refresh(ctx); err == nil {
+		if state, err = l.engine.system.Refresh(ctx); err == nil {
 			err = checkHolder(state, d, at)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	retention := state.Retention(d.Manager().DB().ID(), l.retention)
+	retention := state.Retention(d.Manager().DB().ID(), l.engine.retention)
 	if err := state.CheckRemembered(d.Name(), at); err != nil && d.Manager().DB().CheckWindow(at, retention) == nil {
 		return nil, sqlerr.WrongArguments.New("AS OF cannot be used, but varve restore can: %v", err)
 	}
 	l.tracker.StallBegan() // the first read as of a time replays the log, which can take minutes
 	defer l.tracker.StallEnded()
-	reader, err := l.snapshots.Open(ctx, past.Client{Account: l.process.Client.User, Evict: l.evict}, d, at, retention,
+	reader, err := l.engine.snapshots.Open(ctx, past.Client{Account: l.process.Client.User, Evict: l.evict}, d, at, retention,
 		txn.Options{StoreTimeout: l.vars.StoreTimeout, Stalls: l.waits, Failures: l.reads})
 	if err != nil {
 		return nil, err

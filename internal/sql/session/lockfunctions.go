@@ -78,7 +78,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 // findHome returns the home of a named lock, or has the statement sent to the node that owns it. Outside a cluster
 // one process has every database, so the system database stands for them all, and a lock outlasts DROP DATABASE.
 func (l *lockSet) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager, error) {
-	if l.clustered && name.Database != "" {
+	if l.engine.clustered() && name.Database != "" {
 		d, err := l.openCurrent(ctx)
 		if err != nil {
 			return nil, err
@@ -87,7 +87,7 @@ func (l *lockSet) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager,
 	}
 	l.waits.StallBegan() // it may wait for a takeover
 	defer l.waits.StallEnded()
-	home, err := l.catalog.OpenSystem(ctx)
+	home, err := l.engine.catalog.OpenSystem(ctx)
 	if elsewhere, moved := errors.AsType[*base.Elsewhere](err); moved {
 		return nil, l.tx.needs(elsewhere)
 	}
@@ -194,7 +194,7 @@ func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64
 // awaitLastHolder returns once reads see all that earlier holders have written to the current database.
 // In a cluster that is the lock's home, for which confirmGrant does the same.
 func (l *lockSet) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
-	if l.clustered || name.Database == "" {
+	if l.engine.clustered() || name.Database == "" {
 		return nil
 	}
 	d, err := l.openCurrent(ctx)

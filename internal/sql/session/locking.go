@@ -4,16 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/namedlock"
-	"github.com/varvedb/varve/internal/sql/privilege"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
-	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -27,6 +21,7 @@ import (
 //   - From its grant to its release a lock has a watch, which kills the session when the home closes or its grace
 //     period runs out. That is how a MySQL client expects to lose a lock.
 type lockSet struct {
+	*core
 	named        *namedlock.Holder
 	namedWatches map[string]*lockWatch // by the Database of a namedlock.Name
 	// global has the name of each global lock, once for each time that it was taken. It travels with the
@@ -39,20 +34,10 @@ type lockSet struct {
 	tablesIn    *storage.Database
 	tablesWatch *lockWatch
 
-	state     *sql.BaseSession
-	process   *process.Process
-	access    *privilege.Checker
-	vars      *variable.Set
-	run       *execution
-	waits     *storeWaits
 	tx        *txnManager
 	replayer  *replayer
 	parser    *parser
 	databases *locator
-
-	catalog   *tenant.Catalog
-	table     *namedlock.Table
-	clustered bool
 }
 
 // lockWatch keeps the home of some locks open and leased.
@@ -97,7 +82,7 @@ func (l *lockSet) heldIn(id base.DatabaseID) bool {
 
 // endsWith reports whether dropping a database would end a named lock that this node keeps for the session.
 func (l *lockSet) endsWith(database string) bool {
-	return l.clustered && database != "" && l.named.HoldsIn(system.Fold(database))
+	return l.engine.clustered() && database != "" && l.named.HoldsIn(system.Fold(database))
 }
 
 // check kills the session if it has lost a lock. After a pause, a statement may run before the watch does.

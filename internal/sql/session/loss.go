@@ -110,7 +110,7 @@ func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
 	if after.Failed() {
 		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), s.hotRows.mayReadProvisionally() && !s.reachesApplication(req)}
 	}
-	s.boundaries.released = s.boundaries.released || action == txnmode.Disconnect || !conflict && listsTablesForTool(req)
+	s.released = s.released || action == txnmode.Disconnect || !conflict && listsTablesForTool(req)
 }
 
 // listsTablesForTool reports whether a request is spelled as by mysql_list_tables, of MariaDB's C library or of MySQL's. Their dump

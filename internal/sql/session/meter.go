@@ -5,10 +5,8 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
@@ -36,15 +34,8 @@ func (m *callMeter) databaseID(st *parse.Statement) base.DatabaseID {
 // it used. That database's tenant can read its shape, so it is never counted against the session's current
 // database as such: an administrator's statement about another tenant may have been sent from there.
 type statementMeter struct {
+	*core
 	callMeter
-
-	process *process.Process
-	vars    *variable.Set
-	run     *execution
-	waits   *storeWaits
-	auditor *auditor
-
-	recorder *activity.Recorder
 }
 
 // begin starts to measure a statement. open is the session's main transaction, or nil.
@@ -99,6 +90,6 @@ func (m *statementMeter) end(req *request, result *Result, err error) {
 		m.process.NoteDatabase(activity.NoDatabase, "")
 	}
 	m.process.Counters.CountWork(&call)
-	m.recorder.Record(&call)
-	m.auditor.record(req.statement, err)
+	m.engine.recorder.Record(&call)
+	m.audit(req.statement, err)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -18,11 +17,7 @@ import (
 
 // parser parses the session's statements, and stored definitions, through the node's cache of syntax trees.
 type parser struct {
-	process *process.Process
-	vars    *variable.Set
-	memory  *memoryAccount
-
-	statements *parse.Cache
+	*core
 	// The running statement keeps what it has planned or called until it ends, but not what it has only described.
 	used, described heldTrees
 }
@@ -73,7 +68,7 @@ func (p *parser) parseUTF8(text string, several bool) (st *parse.Statement, args
 	} else if st != nil && (several || rest == "") {
 		return st, nil, rest, nil
 	}
-	if st, args = p.statements.Match(text, p.vars.Parser); st != nil {
+	if st, args = p.engine.statements.Match(text, p.vars.Parser); st != nil {
 		return st, args, "", nil
 	}
 	if err := p.affordParsing(p.process.Context(), text); err != nil {
@@ -123,14 +118,14 @@ func (p *parser) stored(ctx context.Context, held *heldTrees, text, sqlMode stri
 	key := storedText{text, sql.NewSqlModeFromString(sqlMode).ParserOptions()}
 	if st := (*held)[key]; st != nil {
 		return st, nil
-	} else if p.statements.Has(text, key.options) {
-		return p.statements.Stored(text, key.options)
+	} else if p.engine.statements.Has(text, key.options) {
+		return p.engine.statements.Stored(text, key.options)
 	}
 	if err := p.memory.Afford(ctx, int64(len(text))+parse.TreeBytes(text, key.options)); err != nil {
 		return nil, err
 	}
-	st, err := p.statements.Stored(text, key.options)
-	if err != nil || p.statements.Has(text, key.options) {
+	st, err := p.engine.statements.Stored(text, key.options)
+	if err != nil || p.engine.statements.Has(text, key.options) {
 		return st, err
 	}
 	if err := p.memory.Hold(ctx, st.Bytes()); err != nil {

@@ -12,11 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/tenant"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
@@ -36,15 +33,9 @@ type source struct {
 
 // planner turns a statement into a plan that the session may run, from the plan cache if it can.
 type planner struct {
+	*core
 	parser    *parser
 	databases *locator
-	state     *sql.BaseSession
-	access    *privilege.Checker
-	vars      *variable.Set
-
-	catalog *tenant.Catalog
-	plans   *planCache
-	counts  *counts
 }
 
 // sourceOf returns the source of a request's statement, or of the one that it explains.
@@ -103,7 +94,7 @@ func (pl *planner) arguments(ctx *sql.Context, req *request) (values []any, type
 func (pl *planner) plan(ctx *sql.Context, src source) (*query, *expr.Env, error) {
 	var stale *query
 	if src.reusable {
-		variants, _ := pl.plans.plans.Get(src.key)
+		variants, _ := pl.engine.plans.plans.Get(src.key)
 		for _, q := range variants {
 			params, ok := q.takes(src)
 			if !ok {
@@ -127,7 +118,7 @@ func (pl *planner) plan(ctx *sql.Context, src source) (*query, *expr.Env, error)
 	warnings := pl.state.WarningCount()
 	q, env, err := pl.makePlan(ctx, src)
 	if err == nil && src.reusable && !q.Unshared && pl.state.WarningCount() == warnings { // a cached plan would not warn again
-		pl.plans.add(src.key, q, stale, q.bytes(src))
+		pl.engine.plans.add(src.key, q, stale, q.bytes(src))
 	}
 	return q, env, err
 }
@@ -140,8 +131,8 @@ func (pl *planner) schemaHolds(ctx *sql.Context, on *dependence) (bool, error) {
 	if on.database.Manager().DB().Err() != nil {
 		return false, nil
 	}
-	if version := pl.catalog.Version(); system.Version(on.named.Load()) != version {
-		if d, err := pl.catalog.Open(ctx, on.database.Name()); d != on.database || err != nil {
+	if version := pl.engine.catalog.Version(); system.Version(on.named.Load()) != version {
+		if d, err := pl.engine.catalog.Open(ctx, on.database.Name()); d != on.database || err != nil {
 			return false, nil // binding it again will meet any error
 		}
 		on.named.Store(uint64(version))
@@ -183,7 +174,7 @@ func (pl *planner) bind(ctx *sql.Context, src source) (*query, *expr.Env, error)
 }
 
 func (pl *planner) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env, err error) {
-	pl.counts.planned.Add(1)
+	pl.engine.counts.planned.Add(1)
 	q, env := &query{}, &expr.Env{Ctx: ctx, Params: slices.Clip(src.values)}
 	names := &resolver{planner: pl, query: q, show: src.show, presentOnly: src.key.describe && len(src.values) > 0}
 	options := bind.Options{Database: src.key.database, Confined: src.key.confined, Rows: src.rows}

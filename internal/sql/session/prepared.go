@@ -7,10 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -26,14 +24,9 @@ const preparedTextLimit = 16 << 20
 //
 // Invariant: a prepared statement, of either protocol, runs in the database that was current when it was prepared, or not at all.
 type preparedStatements struct {
-	state   *sql.BaseSession
-	access  *privilege.Checker
-	vars    *variable.Set
-	tracker *workTracker
-	tx      *txnManager
-	parser  *parser
-
-	replayBudget *semaphore.Weighted
+	*core
+	tx     *txnManager
+	parser *parser
 }
 
 func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
@@ -94,7 +87,7 @@ func (p *preparedStatements) textOf(ctx *sql.Context, prepare *sqlparser.Prepare
 func (p *preparedStatements) readUnreplayed(name string) any {
 	x := variable.User(name)
 	if _, set := p.tx.log.variables[x]; set && p.tx.mode.Open() {
-		p.tx.log.forget(p.replayBudget)
+		p.tx.log.forget(p.engine.replayBudget)
 	}
 	return p.vars.Get(x).Raw()
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -19,11 +18,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -51,13 +48,7 @@ var (
 
 // routineHost calls triggers and procedures, and runs the SQL in their bodies for package procedure.
 type routineHost struct {
-	state        *sql.BaseSession
-	process      *process.Process
-	access       *privilege.Checker
-	memory       *memoryAccount
-	vars         *variable.Set
-	run          *execution
-	reads        *readObserver
+	*core
 	tx           *txnManager
 	parser       *parser
 	prepared     *preparedStatements
@@ -66,8 +57,6 @@ type routineHost struct {
 	setter       *setter
 	boundaries   *boundaries
 	runStatement func(*sql.Context, *request, *output) error
-
-	now func() time.Time
 }
 
 // call runs a stored procedure. Outside a transaction, each of its statements commits by itself.
@@ -138,7 +127,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 }
 
 func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {
-	return func(name string) bool { return h.databases.catalog.WasCalled(d, name) }
+	return func(name string) bool { return h.engine.catalog.WasCalled(d, name) }
 }
 
 // runsAsDefiner is false for text that says neither, which an earlier release stored.
@@ -245,7 +234,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	}
 	if !calls.insideWrite { // each statement of a procedure has its own NOW()
 		ctx = ctx.WithContext(ctx.Context)
-		ctx.SetQueryTime(h.run.stepTime(h.now(), h.tx.mode.Open() && !h.tx.log.lost && !calls.crossedBoundary))
+		ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !calls.crossedBoundary))
 	}
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
 	provisional := h.tx.provisional()

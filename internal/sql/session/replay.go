@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/sync/semaphore"
-
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
 )
 
@@ -38,16 +34,10 @@ var (
 // If every reply comes out as before, the client would have sent the same statements, and cannot tell
 // this run from the first. If not, it gets error 1213.
 type replayer struct {
-	state    *sql.BaseSession
-	vars     *variable.Set
-	memory   *memoryAccount
-	run      *execution
+	*core
 	meter    *statementMeter
 	tx       *txnManager
 	runAgain func(context.Context, *request, *output) error
-
-	counts       *counts
-	replayBudget *semaphore.Weighted
 }
 
 // commit ends the open transaction, if there is one, whether or not it succeeds.
@@ -94,7 +84,7 @@ func (r *replayer) rollback(ctx context.Context) error {
 
 // record adds a statement that has run, and is about to be answered, to the replay log.
 func (r *replayer) record(req *request, out *output, err error) {
-	log, budget := &r.tx.log, r.replayBudget
+	log, budget := &r.tx.log, r.engine.replayBudget
 	transient := err != nil && isTransient(err)
 	log.tries = 0
 	switch {
@@ -169,7 +159,7 @@ func (r *replayer) restart(ctx context.Context, cause error) error {
 		}
 		log.restarts++
 		log.tries++
-		r.counts.restarts.Add(1)
+		r.engine.counts.restarts.Add(1)
 		r.meter.work.Retries++
 		if main := r.tx.main; main != nil {
 			main.Restart()

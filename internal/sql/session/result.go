@@ -12,8 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/process"
-	"github.com/varvedb/varve/internal/tenant/quota"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -36,7 +34,7 @@ type Result struct {
 
 // output gathers a statement's result.
 type output struct {
-	sender   *rowSender          // needed only with stream
+	sender   *txnManager         // needed only with stream
 	stream   func(*Result) error // nil to gather everything
 	batch    *Result
 	reserved reservation // the bytes in batch
@@ -242,30 +240,22 @@ func fieldsOf(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	return fields
 }
 
-// rowSender sends batches of rows ahead of a reply, once they are as safe to tell as the reply would be.
-type rowSender struct {
-	admission *quota.Seat
-	process   *process.Process
-	run       *execution
-	meter     *statementMeter
-	tx        *txnManager
-}
-
 // maySend is false for an autocommit statement that has written, whose rows are not true until it commits.
-func (r *rowSender) maySend() bool { return r.tx.mode.Open() || !r.tx.wrote() }
+func (tx *txnManager) maySend() bool { return tx.mode.Open() || !tx.wrote() }
 
-func (r *rowSender) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
-	if err := r.tx.holdDatabase(r.tx.databaseInUse()); err != nil {
+// send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
+func (tx *txnManager) send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := tx.holdDatabase(tx.databaseInUse()); err != nil {
 		return err
 	}
-	if err := r.tx.awaitPending(); err != nil {
+	if err := tx.awaitPending(); err != nil {
 		return err
 	}
-	if err := r.tx.confirm(ctx, false); err != nil {
+	if err := tx.confirm(ctx, false); err != nil {
 		return err
 	}
-	r.run.streamed = true
-	r.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
-	r.process.NoteRowsSent()
-	return r.admission.AwaitClient(ctx, func() error { return stream(batch) })
+	tx.run.streamed = true
+	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
+	tx.process.NoteRowsSent()
+	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })
 }

@@ -13,7 +13,7 @@ import (
 
 // If the owner is lost under such a statement, the client must not be told that its transaction was not committed.
 func TestForwardedStatementsThatMayCommitImplicitly(t *testing.T) {
-	local := &Session{tx: &txnManager{transaction: transaction{mode: txnmode.Explicit}}, vars: &variable.Set{}, prepared: &preparedStatements{}}
+	local := &Session{tx: &txnManager{transaction: transaction{mode: txnmode.Explicit}}, core: core{vars: &variable.Set{}}, prepared: &preparedStatements{}}
 	r := router{local: local, remote: remoteSession{flags: forward.Bound | forward.Wrote}}
 	for text, want := range map[string]bool{
 		"analyze table t": true, "optimize table t": true, "flush tables": true, "drop table t": true, "set autocommit = 1": true,

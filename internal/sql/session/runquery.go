@@ -16,18 +16,13 @@ import (
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/variable"
 )
 
 // queryRunner runs the statements that have a plan, and the few others that return rows.
 type queryRunner struct {
-	state     *sql.BaseSession
-	access    *privilege.Checker
-	vars      *variable.Set
-	run       *execution
+	*core
 	meter     *statementMeter
 	tx        *txnManager
 	databases *locator
@@ -226,7 +221,7 @@ func (r *queryRunner) explain(ctx *sql.Context, req *request, ast *sqlparser.Exp
 	switch {
 	case err != nil:
 		return err
-	case r.planner.access.Authorize(ctx, q.ToExplain) != nil: // whose error would name what the view reads
+	case r.access.Authorize(ctx, q.ToExplain) != nil: // whose error would name what the view reads
 		return errHiddenView.New("EXPLAIN needs the SHOW VIEW privilege on each view, and SELECT on all that the view reads")
 	case req.describe && asTree:
 		return out.addAll(ctx, explain.TreeSchema, nil)

@@ -59,30 +59,16 @@ type Conn struct {
 // Only Interrupt, Kill, CheckTimeouts and RunningSince may be called while another goroutine is using it.
 type Session struct {
 	*sql.BaseSession
-	engine   *Engine
+	core
 	conn     Conn
 	origin   rpc.ID       // the node that its client is connected to, if that is another
 	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
 
-	// Who the client is, and what it uses.
-	process   *process.Process
-	access    *privilege.Checker
-	modes     *readonly.Guard
-	memory    *memoryAccount
-	vars      *variable.Set
-	admission *quota.Seat
-	tracker   *workTracker
-	waits     *storeWaits
-	reads     *readObserver
-	run       *execution
-
 	// Its transaction.
-	auditor    *auditor
 	meter      *statementMeter
 	hotRows    *hotRowPolicy
 	tx         *txnManager
 	replayer   *replayer
-	sender     *rowSender
 	parser     *parser
 	databases  *locator
 	locks      *lockSet
@@ -102,6 +88,23 @@ type Session struct {
 	loss   loss // what ended the transaction, if its mode is a failed one
 
 	tally *sql.Warning // the entry that counts the warnings for which the list has no room
+}
+
+// core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
+type core struct {
+	engine    *Engine
+	state     *sql.BaseSession
+	process   *process.Process
+	access    *privilege.Checker
+	modes     *readonly.Guard
+	memory    *memoryAccount
+	vars      *variable.Set
+	admission *quota.Seat
+	tracker   *workTracker
+	waits     *storeWaits
+	reads     *readObserver
+	run       *execution
+	released  bool // see Session.Released
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -153,7 +156,7 @@ func (s *Session) InTransaction() (open, readOnly bool) {
 
 // Released reports whether the client is to be disconnected after the reply. It has
 // asked for that with COMMIT RELEASE, or has lost the locks of LOCK TABLES ... READ, or see listsTablesForTool.
-func (s *Session) Released() bool { return s.boundaries.released }
+func (s *Session) Released() bool { return s.released }
 
 // ParserOptions returns the part of @@sql_mode that affects parsing.
 func (s *Session) ParserOptions() sqlparser.ParserOptions { return s.vars.Parser }

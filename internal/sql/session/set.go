@@ -9,7 +9,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -29,10 +28,7 @@ type assignment struct {
 
 // setter runs SET.
 type setter struct {
-	state      *sql.BaseSession
-	access     *privilege.Checker
-	vars       *variable.Set
-	run        *execution
+	*core
 	tx         *txnManager
 	boundaries *boundaries
 	queries    *queryRunner
@@ -99,7 +95,7 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 	} else if err := st.tx.forbidReplay(); err != nil {
 		return err
 	}
-	return sessionOf(ctx).engine.globals.Store(ctx, globals)
+	return st.engine.globals.Store(ctx, globals)
 }
 
 func (st *setter) assignmentsOf(ctx *sql.Context, req *request, ast *sqlparser.SetVarExpr) (_ []assignment, err error) {

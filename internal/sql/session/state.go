@@ -15,7 +15,7 @@ func (s *Session) export() forward.State {
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
 			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
-			With(forward.Released, s.boundaries.released),
+			With(forward.Released, s.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
@@ -43,7 +43,7 @@ func (s *Session) adopt(state *forward.State) error {
 	if has(forward.NextReadOnly | forward.NextReadWrite) {
 		s.tx.nextReadOnly = new(has(forward.NextReadOnly))
 	}
-	s.tx.lastCommit, s.boundaries.released = state.LastCommit, has(forward.Released)
+	s.tx.lastCommit, s.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(s.process.Context(), state.Variables)
 }

@@ -179,7 +179,7 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 func (l *lockSet) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
 		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(),
-		WaitsForItself: func() bool { return l.table.WaitsForItself(l.process.Label, d.Manager(), &d.TableLocks) },
+		WaitsForItself: func() bool { return l.engine.namedLocks.WaitsForItself(l.process.Label, d.Manager(), &d.TableLocks) },
 	}
 }
 

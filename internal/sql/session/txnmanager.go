@@ -6,23 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/process"
-	"github.com/varvedb/varve/internal/sql/readonly"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
-	"github.com/varvedb/varve/internal/sql/tenant"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -32,6 +27,7 @@ import (
 // txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
 // confirms reads before a reply, and makes one attempt to commit. Retrying is left to the replayer.
 type txnManager struct {
+	*core
 	transaction
 
 	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
@@ -45,28 +41,12 @@ type txnManager struct {
 	// committedImplicitly says that the running statement has ended the transaction before it, and has kept its work.
 	committedImplicitly bool
 	// onGrowth is afford, bound once and not for each transaction.
-	onGrowth          func(context.Context, int64) error
-	implicitLockBytes int64 // see txn.Options
+	onGrowth func(context.Context, int64) error
 	// permit is Session.pinLocks, or nil outside a cluster.
 	permit func(context.Context) (txn.Permit, error)
 
-	state   *sql.BaseSession
-	process *process.Process
-	vars    *variable.Set
-	modes   *readonly.Guard
-	memory  *memoryAccount
-	run     *execution
-	reads   *readObserver
-	waits   *storeWaits
-	tracker *workTracker
 	meter   *statementMeter
 	hotRows *hotRowPolicy
-
-	catalog      *tenant.Catalog
-	counts       *counts
-	replayBudget *semaphore.Weighted
-	clustered    bool
-	rehearsing   *atomic.Bool
 }
 
 // on returns the transaction on a database, which becomes the main one if its rows are to be used.
@@ -126,7 +106,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 // name has changed hands. A database stays open for a moment after it has lost its name.
 func (tx *txnManager) checkNotReplaced(second *storage.Database) error {
 	if main := tx.main.database; !system.SameName(main.Name(), second.Name()) {
-		return tx.catalog.Confirm(tx.process.Context(), main)
+		return tx.engine.catalog.Confirm(tx.process.Context(), main)
 	}
 	return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, second.Name())
 }
@@ -158,7 +138,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 		Permit:       tx.permit,
 		Afford:       tx.onGrowth,
 
-		ImplicitLockBytes: tx.implicitLockBytes,
+		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
 	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
@@ -179,7 +159,7 @@ func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
 		if err := main.database.Manager().DB().Err(); err != nil {
 			return err
 		}
-		return cmp.Or(tx.catalog.Confirm(tx.process.Context(), main.database), error(errTwoDatabases))
+		return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), main.database), error(errTwoDatabases))
 	}
 	return tx.run.fail(elsewhere)
 }
@@ -298,7 +278,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 		return nil
 	}
 	if tx.main.Wrote() {
-		if err := tx.catalog.Confirm(tx.process.Context(), tx.main.database); err != nil {
+		if err := tx.engine.catalog.Confirm(tx.process.Context(), tx.main.database); err != nil {
 			return err
 		}
 		if tx.process.Principal.Dropped() { // Confirm has brought the accounts up to date
@@ -318,7 +298,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
 		tx.lastCommit, tx.replayFailed = commit, false
-		tx.counts.commits.Add(1)
+		tx.engine.counts.commits.Add(1)
 	}
 	return err
 }
@@ -332,7 +312,7 @@ func (tx *txnManager) abort() {
 		tx.nextReadOnly = nil
 	}
 	tx.endAuxiliary()
-	tx.log.forget(tx.replayBudget)
+	tx.log.forget(tx.engine.replayBudget)
 	tx.transaction = transaction{}
 	tx.ended++
 	tx.memory.keepTransaction(0)
@@ -419,7 +399,7 @@ func (tx *txnManager) failureOf(err error) rerun.Failure {
 func (tx *txnManager) databaseIsGone() bool {
 	gone := func(d *storage.Database) bool {
 		err := d.Manager().DB().Err()
-		return errors.Is(err, base.ErrClosed) || err != nil && tx.clustered
+		return errors.Is(err, base.ErrClosed) || err != nil && tx.engine.clustered()
 	}
 	for d := range tx.run.listed {
 		if gone(d) {
