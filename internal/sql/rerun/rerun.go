@@ -1,8 +1,7 @@
 // Package rerun decides whether a statement that has failed may run again, without its client knowing.
 //
 // This is where a double commit would come from, so the whole decision is one function with no I/O. A session
-// gathers the Facts wherever a failure reaches it: inside a transaction, on the node that ran the statement, and
-// on the node that forwarded it.
+// gathers the Facts in its retry driver, and in its router when a forwarded statement will never be answered.
 //
 // Invariants:
 //   - Nothing runs again if it may have committed, or if its client has seen part of its reply.
@@ -29,24 +28,23 @@ const (
 // Facts is what is known of a failed statement.
 type Facts struct {
 	Failure Failure
-	// Tries counts the runs on this node that have ended with Closed, this one included.
+	// Tries counts the runs on this node that have ended in that way, this one included.
 	Tries int
-
-	// These are effects that a rollback does not undo.
-	Streamed     bool // the client has some of its rows
-	Irreversible bool // it has read the client's file, taken a named lock, or the like
-	Committed    bool // it has committed something, as a procedure may, and as DDL does to what preceded it
+	Effects
 
 	// InTransaction says that earlier statements had read or written in the transaction that has failed.
 	InTransaction bool
-	// CommittedFirst says that it had ended the open transaction, with success, before it looked for its database, as BEGIN does.
-	CommittedFirst bool
+	// SessionEnded says that the session was killed, or lost its named locks with a node.
+	SessionEnded bool
+
+	// These are for Conflict.
+	Unlogged bool // some of the transaction's earlier statements cannot be run again
+	MustTell bool // a replay would cost the client a lock that it relies on, or hold others up for too long
 
 	// These are for LinkLost. MayHaveStarted is false only with proof: the statement was not
 	// written to the link in full, or the other node said as it stopped that it would not run it.
 	MayHaveStarted bool
 	MayCommit      bool // running it could make something durable
-	SessionEnded   bool // the session was killed, or lost its named locks with the node
 }
 
 // Action is what to do about a failure.
@@ -71,18 +69,21 @@ const (
 // maxTries bounds the runs of a statement whose database keeps being closed under it.
 const maxTries = 3
 
+// MaxReplays is a backstop, for each statement. Each replay locks more, so a few are enough.
+const MaxReplays = 100
+
 // Decide returns what to do about a failure.
 func Decide(f Facts) Action {
-	unseen := !f.Streamed && !f.Irreversible
+	unseen := !f.Has(Streamed | Irreversible)
 	switch f.Failure {
 	case Conflict:
-		if unseen {
+		if unseen && !f.Unlogged && !f.MustTell && f.Tries <= MaxReplays {
 			return Replay
 		}
 	case Moved, Closed:
 		switch {
-		case !unseen, f.Failure == Closed && f.Tries >= maxTries:
-		case f.CommittedFirst:
+		case !unseen, f.SessionEnded, f.Failure == Closed && f.Tries >= maxTries:
+		case f.Has(CommittedFirst):
 			return CarryOn
 		case !f.InTransaction:
 			return StartOver
@@ -90,7 +91,7 @@ func Decide(f Facts) Action {
 	case LinkLost:
 		return afterLostLink(f)
 	}
-	if f.Committed {
+	if f.Has(Committed) {
 		return FailInDoubt
 	}
 	return Fail

@@ -9,23 +9,27 @@ func TestDecide(t *testing.T) {
 		want  Action
 	}{
 		{"a conflict", Facts{Failure: Conflict, InTransaction: true}, Replay},
-		{"a conflict after rows were sent", Facts{Failure: Conflict, Streamed: true}, Fail},
-		{"a conflict in LOAD DATA", Facts{Failure: Conflict, Irreversible: true}, Fail},
-		{"a conflict after a procedure's COMMIT", Facts{Failure: Conflict, Irreversible: true, Committed: true}, FailInDoubt},
+		{"a conflict after rows were sent", Facts{Failure: Conflict, Effects: Streamed}, Fail},
+		{"a conflict in a transaction that has no log", Facts{Failure: Conflict, Unlogged: true}, Fail},
+		{"a conflict that costs the client a lock", Facts{Failure: Conflict, MustTell: true}, Fail},
+		{"one conflict too many", Facts{Failure: Conflict, Tries: MaxReplays + 1}, Fail},
+		{"a move under a session that it has ended", Facts{Failure: Moved, SessionEnded: true}, Fail},
+		{"a conflict in LOAD DATA", Facts{Failure: Conflict, Effects: Irreversible}, Fail},
+		{"a conflict after a procedure's COMMIT", Facts{Failure: Conflict, Effects: Irreversible | Committed}, FailInDoubt},
 
 		{"the first statement finds that the database has moved", Facts{Failure: Moved}, StartOver},
 		{"a later one does", Facts{Failure: Moved, InTransaction: true}, Fail},
-		{"DDL does, having committed what preceded it", Facts{Failure: Moved, InTransaction: true, CommittedFirst: true, Committed: true}, CarryOn},
-		{"a move after rows were sent", Facts{Failure: Moved, Streamed: true}, Fail},
-		{"DDL that has begun to work", Facts{Failure: Moved, CommittedFirst: true, Irreversible: true}, Fail},
+		{"DDL does, having committed what preceded it", Facts{Failure: Moved, InTransaction: true, Effects: CommittedFirst | Committed}, CarryOn},
+		{"a move after rows were sent", Facts{Failure: Moved, Effects: Streamed}, Fail},
+		{"DDL that has begun to work", Facts{Failure: Moved, Effects: CommittedFirst | Irreversible}, Fail},
 
 		{"the database is closed under an autocommit statement", Facts{Failure: Closed, Tries: 1}, StartOver},
 		{"for the third time", Facts{Failure: Closed, Tries: 3}, Fail},
 		{"under a transaction", Facts{Failure: Closed, Tries: 1, InTransaction: true}, Fail},
-		{"under DDL that has committed what preceded it", Facts{Failure: Closed, Tries: 1, InTransaction: true, CommittedFirst: true}, CarryOn},
+		{"under DDL that has committed what preceded it", Facts{Failure: Closed, Tries: 1, InTransaction: true, Effects: CommittedFirst}, CarryOn},
 
 		{"any other failure", Facts{}, Fail},
-		{"any other failure after a commit", Facts{Committed: true}, FailInDoubt},
+		{"any other failure after a commit", Facts{Effects: Committed}, FailInDoubt},
 
 		{"a read that was never sent", Facts{Failure: LinkLost}, StartOver},
 		{"an autocommit write that was never sent", Facts{Failure: LinkLost, MayCommit: true}, StartOver},
@@ -47,10 +51,10 @@ func TestDecide(t *testing.T) {
 
 func TestNothingThatHasLeftATraceRunsAgain(t *testing.T) {
 	for failure := Other; failure <= LinkLost; failure++ {
-		for bits := range 1 << 8 {
+		for bits := range 1 << 10 {
 			bit := func(i int) bool { return bits>>i&1 == 1 }
-			f := Facts{failure, 1, bit(0), bit(1), bit(2), bit(3), bit(4), bit(5), bit(6), bit(7)}
-			traced := f.Streamed || f.Irreversible
+			f := Facts{failure, 1, Effects(bits & 15), bit(4), bit(5), bit(6), bit(7), bit(8), bit(9)}
+			traced := f.Has(Streamed | Irreversible)
 			if failure == LinkLost {
 				traced = f.MayHaveStarted
 			}

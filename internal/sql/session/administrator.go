@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
@@ -19,9 +20,9 @@ import (
 // administrator runs the statements that act on the cluster: accounts, KILL, read-only modes and commands.
 type administrator struct {
 	*core
-	tx       *txnManager
-	replayer *replayer
-	planner  *planner
+	tx      *txnManager
+	retrier *retrier
+	planner *planner
 }
 
 // administer runs a statement on accounts, or FLUSH, which has nothing to do. It refuses any other.
@@ -42,7 +43,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output) 
 	case req.describe:
 		return nil
 	}
-	a.run.irreversible, a.run.tookEffect = true, true
+	a.run.Add(rerun.Irreversible | rerun.TookEffect)
 	own, reader := a.access.Actor(), a.engine.grants.Reader()
 	roles := account.Roles(reader, own.User, own.Host)
 	reader.Close()
@@ -82,7 +83,7 @@ func (a *administrator) alterReadOnly(ctx *sql.Context, alter *parse.AlterReadOn
 	if a.tx.mode == txnmode.ReadLocks {
 		return txn.ErrReadOnly
 	}
-	if err := a.replayer.commitImplicitly(ctx); err != nil {
+	if err := a.retrier.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	return a.modes.SetDatabase(ctx, name, alter.On)

@@ -20,9 +20,9 @@ import (
 // is off. Otherwise there is none, so nothing that has been acknowledged waits for a commit.
 type boundaries struct {
 	*core
-	tx       *txnManager
-	replayer *replayer
-	locks    *lockSet
+	tx      *txnManager
+	retrier *retrier
+	locks   *lockSet
 }
 
 // check asserts the invariant.
@@ -47,10 +47,8 @@ func (b *boundaries) enlist(ctx context.Context, st *parse.Statement) error {
 	switch {
 	case action == txnmode.RefuseWrite:
 		return txn.ErrReadOnly
-	case action == txnmode.Upgrade && b.run.running:
-		return errMustUpgrade
 	case action == txnmode.Upgrade:
-		return b.replayer.upgrade(ctx)
+		return errMustUpgrade
 	}
 	b.tx.mode = next
 	return nil
@@ -65,7 +63,7 @@ func (b *boundaries) transition(st *parse.Statement) (txnmode.Mode, txnmode.Acti
 	switch {
 	case st.Is(parse.Writes):
 		return mode.On(txnmode.Write)
-	case st.Kind == parse.Read && !b.run.running:
+	case st.Kind == parse.Read && !b.run.midStatement():
 		return mode.On(txnmode.Read)
 	case !mode.OnSnapshot() || st.Is(parse.Calls) || !st.Is(parse.Locks): // elsewhere locks make no difference, so the clauses are spared a walk
 		return mode.On(txnmode.Step)
@@ -83,15 +81,15 @@ func (b *boundaries) finish(ctx context.Context, event txnmode.Event) error {
 	case action == txnmode.DropSavepoints: // its every reply has been confirmed
 		b.tx.savepoints = nil
 		return nil
-	case b.run.running:
-		b.run.irreversible = b.run.irreversible || b.tx.mode == txnmode.ReadLocks
+	case b.run.midStatement():
+		b.run.AddIf(b.tx.mode == txnmode.ReadLocks, rerun.Irreversible)
 		return b.cross(ctx, action == txnmode.CommitOpen)
 	case action == txnmode.RollBackOpen:
-		return b.replayer.rollback(ctx)
+		return b.retrier.rollback(ctx)
 	case event == txnmode.Commit:
-		return b.replayer.commit(ctx)
+		return b.retrier.commit(ctx)
 	}
-	return b.replayer.commitImplicitly(ctx)
+	return b.retrier.commitImplicitly(ctx)
 }
 
 func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
@@ -100,7 +98,7 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 	}
 	b.releaseTables()
 	// An upgrade is a replay, which a procedure's own transaction cannot have.
-	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.running)
+	b.tx.mode = txnmode.Begun(begin.ReadOnly || !begin.ReadWrite && b.tx.defaultReadOnly(), begin.Snapshot && !b.run.midStatement())
 	if !begin.Snapshot {
 		return nil
 	}
@@ -113,7 +111,7 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 
 // releaseTables ends LOCK TABLES ... WRITE, as beginning a transaction does.
 func (b *boundaries) releaseTables() {
-	b.run.irreversible = b.run.irreversible || b.run.running && b.locks.tables != nil
+	b.run.AddIf(b.run.midStatement() && b.locks.tables != nil, rerun.Irreversible)
 	b.locks.releaseTables()
 }
 
@@ -125,11 +123,11 @@ func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
 	} else if err != nil {
 		return err
 	}
-	b.run.executing = true
-	_, err = d.SchemaVersion(ctx)
-	if b.tx.main != nil {
-		b.tx.main.keepsSnapshot = true
+	if _, err := b.tx.on(d, true); err != nil {
+		return err
 	}
+	b.tx.main.keepsSnapshot = true
+	_, err = d.SchemaVersion(ctx)
 	return err
 }
 
@@ -150,7 +148,7 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 		b.releaseTables()
 		b.tx.mode = txnmode.Begun(readOnly, false)
 	} else {
-		b.tx.nextReadOnly = nil // even if the transaction that it was for has done nothing
+		b.tx.next = characteristics{} // even if the transaction that it was for has done nothing
 	}
 	b.released = b.released || end.Release
 	return nil
@@ -160,7 +158,7 @@ func (b *boundaries) end(ctx *sql.Context, end *parse.End) error {
 // After a conflict it leaves the transaction as it is, for the whole statement to be run again.
 func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 	run, tx := b.run, b.tx
-	if run.procedures.insideWrite {
+	if run.inTrigger {
 		return sqlerr.Unsupported.New("A transaction cannot begin or end inside a trigger")
 	} else if run.replaying {
 		return run.fail(errDiverged)
@@ -177,10 +175,10 @@ func (b *boundaries) cross(ctx context.Context, keep bool) (err error) {
 		return run.fail(err)
 	}
 	// The statement can still start over if nothing has been kept or lost for good.
-	run.irreversible = run.irreversible || len(tx.log.requests) > 0 || tx.log.lost
-	run.procedures.crossedBoundary = true
+	run.AddIf(len(tx.log.requests) > 0 || tx.log.lost, rerun.Irreversible)
+	run.Add(rerun.Crossed)
 	tx.abort()
-	if err == nil && (wrote || run.procedures.depth == 0) { // a SET that fails must do so while it can be undone
+	if err == nil && (wrote || run.depth == 0) { // a SET that fails must do so while it can be undone
 		err = tx.awaitPending()
 	}
 	return run.fail(endingTransaction(err))
@@ -193,26 +191,12 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 	} else if b.tx.mode.Open() {
 		return work()
 	}
-	run := b.run
 	// This statement has its own transaction, so it can be run again whatever those before it have done.
-	irreversible := run.irreversible
-	defer func() { run.irreversible = run.irreversible || irreversible }()
-	run.irreversible, run.procedures.crossedBoundary = false, true
-	var before surroundings
-	before.capture(b.state)
-	earlierWarnings := int(b.state.WarningCount())
-	rehearsed := rehearsal{closed: true}
-	err := b.attemptAlone(ctx, st, work, &rehearsed)
-	for isConflict(err) && rerun.Decide(run.facts(rerun.Conflict)) == rerun.Replay {
-		all := b.state.Warnings() // copied only now, as a loop may have left thousands
-		warnings{all[max(0, len(all)-earlierWarnings):], true}.restore(b.state)
-		if err = b.replayer.restart(ctx, err); err != nil {
-			return err
-		}
-		run.procedures.fatal = nil
-		before.restore(b.state)
-		err = b.attemptAlone(ctx, st, work, &rehearsed)
-	}
+	defer b.run.leave(b.run.frame)
+	b.run.Effects = b.run.Effects&^rerun.Irreversible | rerun.Crossed
+	from, rehearsed := b.retrier.mark(new(retryPoint), ofStep), rehearsal{closed: true}
+	defer b.retrier.unmark(from)
+	err := b.retrier.retry(ctx, from, nil, func() error { return b.attemptAlone(ctx, st, work, &rehearsed) })
 	if sqlerr.EndsTransaction(err) {
 		return err
 	}
@@ -228,7 +212,7 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 // attemptAlone runs a procedure's statement once, and commits it. The reply to the CALL waits for that to be durable.
 func (b *boundaries) attemptAlone(ctx context.Context, st *parse.Statement, work func() error, rehearsed *rehearsal) error {
 	err := b.tx.rehearse(rehearsed, work())
-	if fatal := b.run.procedures.fatal; fatal != nil {
+	if fatal := b.run.fatal; fatal != nil {
 		return fatal
 	}
 	if err = b.reads.overrule(err); err == nil {
@@ -253,7 +237,7 @@ func (b *boundaries) setNextInProcedure(ctx context.Context, set *sqlparser.Set)
 			return err
 		}
 	}
-	if b.run.procedures.insideWrite {
+	if b.run.inTrigger {
 		return errInTransaction
 	}
 	return b.tx.setNext(set)

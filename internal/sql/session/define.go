@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -85,9 +86,8 @@ func (h *definitionHost) Open(ctx *sql.Context, name string) (*storage.Database,
 	if err != nil {
 		return nil, err
 	}
-	h.run.executing = true
+	h.run.phase = planning
 	_, err = h.tx.on(d, true)
-	h.run.executing = false
 	return d, err
 }
 
@@ -123,7 +123,7 @@ func (h *definitionHost) CreateDatabase(ctx *sql.Context, name string) (err erro
 		err = h.engine.catalog.Create(ctx, name, ctx.Session.(tenant.Session).Principal().Privileges())
 	}
 	req.Created = err == nil // so the statement can go on where the new database is placed
-	h.run.tookEffect = err == nil
+	h.run.AddIf(err == nil, rerun.TookEffect)
 	return err
 }
 
@@ -135,8 +135,8 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 		return sqlerr.Unsupported.New("Release this session's named locks in database '%s' before it drops that database", name)
 	}
 	err := h.engine.catalog.Drop(ctx, name)
-	h.run.irreversible = h.run.irreversible || !sql.ErrDatabaseNotFound.Is(err)
-	h.run.tookEffect = err == nil
+	h.run.AddIf(!sql.ErrDatabaseNotFound.Is(err), rerun.Irreversible)
+	h.run.AddIf(err == nil, rerun.TookEffect)
 	if err == nil && system.SameName(h.state.GetCurrentDatabase(), name) {
 		h.state.SetCurrentDatabase("")
 	}

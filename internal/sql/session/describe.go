@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/activity"
@@ -118,7 +119,7 @@ func isRenamed(named map[string]system.Database, key string, id base.DatabaseID)
 
 // outdated returns an error at which the statement starts over, if it can.
 func (h *descriptionHost) outdated(name string) error {
-	h.run.outdated = true
+	h.run.Add(rerun.Outdated)
 	return fmt.Errorf("%w: database '%s' has been moved, dropped, renamed or replaced", base.ErrNotCommitted, name)
 }
 

@@ -4,14 +4,15 @@
 // before a reply, and when statements are replayed.
 //
 // Transactions are optimistic, and one that fails validation is retried on the server by statement replay
-// (replay.go). A statement passes through Session.Execute, serve, router.route, runHere, dispatch, transact,
-// attempt, step and runStatement, in that order.
+// (retry.go, replay.go). A statement passes through Session.Execute, serve, runUnlessLost, runAnywhere, router.route,
+// runHere, dispatch, transact, attempt, step and runStatement, in that order.
 //
 // Invariants:
 //   - A transaction uses the rows of one database, its main one.
 //   - A statement that fails leaves no write behind, unless it is a CALL whose procedure has committed.
 //   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
 //   - A replay stands only if every reply that the client has seen comes out the same.
+//   - Package txnmode decides how the transaction's mode changes, from the statement's parse.Traits.
 //   - Package rerun decides whether a statement that failed while it ran may run again.
 package session
 

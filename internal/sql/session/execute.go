@@ -14,31 +14,58 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
+// runHere runs a request on this node. It returns a bare *base.Elsewhere only if
+// it has left the session as it was, for another node to run the request instead.
+func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
+	s.meter.begin(req, s.tx.main)
+	defer func() { s.meter.end(req, result, err) }()
+	from, sent := s.retrier.mark(&s.retrier.atRequest, ofRequest), req.statement
+	defer s.retrier.unmark(from)
+	err = s.retrier.retry(ctx, from, nil, func() (err error) {
+		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database
+		s.beginExecution(req, enlisting, 0)
+		s.tx.lastOpened, s.tx.handover.refused = nil, nil
+		result, err = s.dispatch(ctx, req, stream)
+		s.tx.handover.release()
+		s.locks.check()
+		if sqlerr.EndsTransaction(err) {
+			s.tx.abort()
+			req.statement, req.using = sent, nil // an EXECUTE has been replaced by what it names
+			// The watcher would do this once the database has closed. Until then the statement
+			// would be sent after the database, to a node that knows nothing of the locks.
+			if elsewhere := movedTo(err); elsewhere != nil && s.locks.heldIn(elsewhere.DB) {
+				s.Kill()
+			}
+		}
+		return err
+	})
+	s.boundaries.check()
+	return result, err
+}
+
 // beginExecution starts one run of a request, outside any trigger or procedure, even if the last run panicked inside one.
-func (s *Session) beginExecution(run execution) {
-	*s.run = run
+func (s *Session) beginExecution(req *request, at phase, effects rerun.Effects) {
+	*s.run = execution{request: req, frame: frame{statement: req.statement, phase: at, Effects: effects}}
 	s.access.Restore(privilege.Scope{})
 }
 
 // transact runs a statement in the open transaction, or in one of its own.
-func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
 	st := req.statement
 	if req.describe {
-		st = parse.Evaluating(nil)
+		st = idle.statement
 	}
-	if err := s.boundaries.enlist(ctx, st); err != nil {
+	if err = s.boundaries.enlist(ctx, st); err != nil && err != errMustUpgrade {
 		return nil, err
 	}
 	req.capture(s.BaseSession)
-	start := s.checkpoint()
-	result, err := s.attempt(ctx, req, stream)
-	for tries := 0; tries < maxRestarts && isConflict(err) && rerun.Decide(s.run.facts(rerun.Conflict)) == rerun.Replay; tries++ {
-		if err = s.prepareToRetry(ctx, req, start, err); err != nil {
-			break
-		}
+	from := s.retrier.mark(&s.retrier.atStatement, ofStatement)
+	defer s.retrier.unmark(from)
+	err = s.retrier.retry(ctx, from, err, func() (err error) {
 		result, err = s.attempt(ctx, req, stream)
-	}
-	if s.run.committed && claimsNoEffect(err) {
+		return err
+	})
+	if s.run.Has(rerun.Committed) && claimsNoEffect(err) {
 		err = partlyCommitted("was", err)
 	}
 	if !s.tx.begun() {
@@ -50,26 +77,9 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 	return result, nil
 }
 
-// prepareToRetry puts the session back where it was before a statement that has lost a conflict, but on newer data.
-func (s *Session) prepareToRetry(ctx context.Context, req *request, start checkpoint, conflict error) error {
-	s.rewind(req, start)
-	switch {
-	case conflict == errMustUpgrade:
-		return s.replayer.upgrade(ctx)
-	case !s.run.procedures.crossedBoundary:
-		return s.replayer.restart(ctx, conflict)
-	}
-	// The transaction is one that the statement began, and it will begin another.
-	s.tx.log.variables, s.tx.log.variableBytes = nil, 0
-	err := s.replayer.restart(ctx, conflict) // so that the scheduler learns of the conflict
-	s.tx.abort()
-	start.restoreTransaction(s.tx)
-	return err
-}
-
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	s.beginExecution(execution{request: req, statement: req.statement, running: true})
+	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
 	out := output{sender: s.tx, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
 	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.holdsUpOthers()
 	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
@@ -94,36 +104,42 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		}
 		return nil, s.tx.unanswerable(unnoted)
 	}
-	if s.tx.mode.Open() {
-		s.replayer.record(req, &out, err)
-		if s.tx.main != nil {
-			s.tx.main.Idle()
+	return out.batch, s.prepareReply(req, &out, err)
+}
+
+// prepareReply returns a statement's outcome once that may be told: it has been logged for a replay and confirmed, or committed.
+// The statement has had its effect, so it is too late for KILL QUERY.
+func (s *Session) prepareReply(req *request, out *output, outcome error) error {
+	tx, ctx := s.tx, s.process.Context()
+	if tx.mode.Open() {
+		s.retrier.record(req, out, outcome)
+		if tx.main != nil {
+			tx.main.Idle()
 		}
+	} else if outcome == nil {
+		if unconfirmed := tx.confirmAuxiliary(ctx); unconfirmed != nil {
+			return unconfirmed
+		}
+		return tx.tryCommit() // which confirms the main database
 	}
-	if err != nil && isTransient(err) && !s.leftTraces(req) {
-		return nil, err // it says nothing about the data
+	if outcome != nil && isTransient(outcome) && !s.leftTraces(req) {
+		return outcome // it says nothing about the data
 	}
-	if err == nil && !s.tx.mode.Open() {
-		s.run.touched = false // the commit confirms the main database
+	if unconfirmed := tx.confirm(ctx, outcome != nil); unconfirmed != nil {
+		return tx.unanswerable(unconfirmed)
 	}
-	// The statement has had its effect, so it is too late for KILL QUERY.
-	if unconfirmed := s.tx.confirm(s.process.Context(), err != nil); unconfirmed != nil {
-		return nil, s.tx.unanswerable(unconfirmed)
-	}
-	if err == nil && !s.tx.mode.Open() {
-		err = s.tx.tryCommit()
-	}
-	return out.batch, err
+	return outcome
 }
 
 // leftTraces reports whether a statement that has failed has left anything in the session that may come of what it read.
 func (s *Session) leftTraces(req *request) bool {
-	return s.run.changed || s.WarningCount() > 0 || s.GetLastQueryInfo().LastInsertId.Load() != req.previous.insertID
+	return s.run.Has(rerun.Changed) || s.WarningCount() > 0 || s.GetLastQueryInfo().LastInsertId.Load() != req.previous.insertID
 }
 
 // runAgain runs a statement from the replay log.
 func (s *Session) runAgain(ctx context.Context, req *request, out *output) error {
-	s.beginExecution(execution{request: req, statement: req.statement, running: true, replaying: true})
+	s.beginExecution(req, planning, 0)
+	s.run.replaying = true
 	return s.step(ctx, out)
 }
 
@@ -154,7 +170,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
 			err = sqlerr.Internal.New("Internal error: %v", r)
 		}
-		if fatal := s.run.procedures.fatal; fatal != nil {
+		if fatal := s.run.fatal; fatal != nil {
 			err = fatal
 		} else if err != nil && ctx.Err() != nil && !sqlerr.EndsTransaction(err) {
 			err = ctx.Err() // go-mysql-server may have reworded it
@@ -174,7 +190,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 			return err
 		}
 	}
-	if err := ctx.Err(); err != nil && !s.run.tookEffect {
+	if err := ctx.Err(); err != nil && !s.run.Has(rerun.TookEffect) {
 		return err
 	}
 	if s.tx.main == nil {
@@ -185,7 +201,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 
 // runStatement plans a statement and runs it to its end.
 func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
-	s.run.executing = false
+	s.run.phase = planning
 	if req.statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
@@ -231,7 +247,7 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 		if req.describe {
 			return nil
 		}
-		s.run.touched = true
+		s.run.Add(rerun.Touched)
 		return countingNoRows(ctx, s.tx.savepointStatement(ctx, ast))
 	}
 	return countingNoRows(ctx, s.admin.administer(ctx, req, out))

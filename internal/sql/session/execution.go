@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -15,47 +17,73 @@ import (
 
 // execution is the state of one run of a request.
 type execution struct {
+	frame
 	request   *request
-	statement *parse.Statement // the request's, or one in a procedure that it called
 	replaying bool
-	draws     int
-	steps     int         // how many of request.times a replay has used
-	overran   time.Time   // when a replay had used them all
-	variables firstValues // those that it has set
-	random    *rand.ChaCha8
-	zone      *zone.Zone // made on first use
+	fatal     error // ended the transaction, so no handler may swallow it
 
-	running      bool // it is past enlist, so any statement that begins now is one of a routine
-	executing    bool // planning is over
-	readsCatalog bool // it names information_schema
-	touched      bool // it has used a database
-	drew         bool // it has taken a number from a counter
-	changed      bool // it has set a variable or a savepoint, which outlast its failure
-	committed    bool // it has committed in its middle
-	unrepeatable bool // it may start over, but a later replay might not do the same
-	irreversible bool // it has had an effect that no rollback can reach
-	tookEffect   bool // it has changed a database's name or an account, or has finished as a SET or as a CALL that committed, so it is too late to interrupt it
-	streamed     bool // the client has some of its rows
+	draws   int       // how many of request.draws a replay has used
+	steps   int       // and of request.times
+	overran time.Time // when a replay had used them all
+	random  *rand.ChaCha8
+	zone    *zone.Zone // made on first use
 
-	readsCollation bool // it is looking up the current database's default collation
-	outdated       bool // it has failed since a database that it lists has moved or lost its name
+	signalled procedure.Signalled
+	retry     *procedureRetry // may be nil, or of an earlier transaction
 
-	procedures procedureState
-	standIns   map[string]*storage.Database // by folded name
-	listed     map[*storage.Database]bool   // those on this node that it has read for information_schema
-	named      map[string]system.Database   // by folded name, when it first listed databases
-	unopened   map[string]bool              // the folded names of those that it has listed without opening them
-	activity   map[activity.Topic]activity.Report
+	standIns map[string]*storage.Database // by folded name
+	listed   map[*storage.Database]bool   // those on this node that it has read for information_schema
+	named    map[string]system.Database   // by folded name, when it first listed databases
+	unopened map[string]bool              // the folded names of those that it has listed without opening them
+	activity map[activity.Topic]activity.Report
 }
 
-// facts returns what the execution knows of whether it may run again.
-func (e *execution) facts(failure rerun.Failure) rerun.Facts {
-	return rerun.Facts{Failure: failure, Streamed: e.streamed, Irreversible: e.irreversible}
+// idle is the execution between statements.
+var idle = execution{frame: frame{statement: parse.Evaluating(nil)}}
+
+// frame is the innermost of what is running: the request's statement, a routine, or one of a routine's statements.
+// A nested frame starts as a copy of its caller's, which waits on Go's stack:
+//
+//	defer run.leave(run.frame)
+type frame struct {
+	statement *parse.Statement
+	phase     phase
+	rerun.Effects
+
+	depth     int            // how many routines it is in
+	inTrigger bool           // one of them is a trigger, so nothing may commit
+	counts    forward.Counts // of the step before, in the innermost routine
 }
+
+// phase is how far a statement has got.
+type phase uint8
+
+const (
+	// enlisting has no transaction yet, or acts on the session and needs none. Only a client's statement has this phase.
+	enlisting phase = iota
+	// planning may read the schema of any database.
+	planning
+	// findingCollation is planning that reads only the current database's default collation.
+	findingCollation
+	// executing makes a database that it reads the transaction's main one.
+	executing
+)
+
+// leave returns to the caller's frame. The effects stay.
+func (e *execution) leave(caller frame) {
+	caller.Add(e.Effects)
+	e.frame = caller
+}
+
+// midStatement reports whether a transaction that begins or ends now does so inside a CALL or a SET.
+func (f *frame) midStatement() bool { return f.phase != enlisting }
+
+// usesRows reports whether a read of a database is one of its rows, and not only of its schema.
+func (f *frame) usesRows() bool { return f.phase == executing && !f.Has(rerun.ReadCatalog) }
 
 // noteListed comes before the execution reads a database that is not its transaction's main one.
 func (e *execution) noteListed(d *storage.Database) {
-	if !e.readsCatalog {
+	if !e.Has(rerun.ReadCatalog) {
 		return
 	} else if e.listed == nil {
 		e.listed = map[*storage.Database]bool{}
@@ -66,7 +94,7 @@ func (e *execution) noteListed(d *storage.Database) {
 // fail returns err, which then ends the statement whatever a handler or go-mysql-server makes of it. It may be nil.
 func (e *execution) fail(err error) error {
 	if err != nil {
-		e.procedures.fatal = err
+		e.fatal = err
 	}
 	return err
 }
@@ -90,7 +118,7 @@ func (e *execution) stepTime(now time.Time, logged bool) time.Time {
 	case len(req.times) < maxStepTimes:
 		req.times = append(req.times, now.UnixNano())
 	default:
-		e.unrepeatable = true
+		e.Add(rerun.Unrepeatable)
 	}
 	return now
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
@@ -21,7 +22,7 @@ func (h *hotRowPolicy) pipelines(d *storage.Database) bool {
 		return false
 	case h.vars.DurableReads == variable.DurableReadsOn:
 		return false
-	case h.run.procedures.crossedBoundary: // a procedure's own transaction has no client to replay it for, nor to wait for
+	case h.run.Has(rerun.Crossed): // a procedure's own transaction has no client to replay it for, nor to wait for
 		return false
 	case h.vars.Pipeline != variable.PipelineInherit:
 		return h.vars.Pipeline == variable.PipelineOn
@@ -51,6 +52,6 @@ func (h *hotRowPolicy) shedClient() *txn.Client {
 		h.client.Connections = h.admission.Neighbours
 	}
 	// A procedure's own transaction holds the row for no round trip, and its CALL may have committed others already.
-	h.client.Patient = h.engine.queueHotRows || !h.vars.ShedHotRows || h.run.procedures.crossedBoundary
+	h.client.Patient = h.engine.queueHotRows || !h.vars.ShedHotRows || h.run.Has(rerun.Crossed)
 	return &h.client
 }

@@ -102,8 +102,8 @@ func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
 	if name == "" || !storedDatabase(name) {
 		return catalog.DefaultCollation, nil
 	}
-	defer func(was bool) { l.run.executing, l.run.readsCollation = was, false }(l.run.executing)
-	l.run.executing, l.run.readsCollation = false, true
+	defer l.run.leave(l.run.frame)
+	l.run.phase = findingCollation
 	d, err := l.open(ctx, name)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return catalog.DefaultCollation, nil

@@ -155,7 +155,7 @@ func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64
 	if _, err := l.findHome(ctx, name); err != nil {
 		return nil, err
 	}
-	irreversible := l.run.irreversible
+	before := l.run.Effects
 	if err := l.prepare(); err != nil {
 		return nil, err
 	}
@@ -181,7 +181,7 @@ func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64
 		if acquired {
 			l.named.Release(name)
 		}
-		l.run.irreversible = irreversible // so it may follow the database
+		l.run.Effects = before // it has had none after all, so it may follow the database
 		return nil, err
 	}
 	l.noteGrant(name, home)
@@ -244,9 +244,9 @@ func (l *lockSet) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) 
 func (l *lockSet) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
-		retry := l.run.procedures.retry
+		retry := l.run.retry
 		err = l.prepare()
-		l.run.procedures.retry = retry // a procedure's transaction may ask again, as no client has seen the answer
+		l.run.retry = retry // a procedure's transaction may ask again, as no client has seen the answer
 	}
 	if err != nil {
 		return nil, err

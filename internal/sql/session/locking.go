@@ -35,7 +35,7 @@ type lockSet struct {
 	tablesWatch *lockWatch
 
 	tx        *txnManager
-	replayer  *replayer
+	retrier   *retrier
 	parser    *parser
 	databases *locator
 }

@@ -73,7 +73,7 @@ func (s *Session) KeepFewerPrepared(bytes int64) {
 
 // FinishStatement gives back the memory of the last statement. Call it when its result has been sent.
 func (s *Session) FinishStatement() {
-	*s.run = execution{} // which has the statement's text, tree and arguments
+	*s.run = idle // which has the statement's text, tree and arguments
 	s.memory.keepTransaction(s.tx.heldBytes())
 	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
 	s.memory.oldValueBytes = s.tx.log.variableBytes

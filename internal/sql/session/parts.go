@@ -18,7 +18,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 		conn.ID = e.NewConnectionID()
 	}
 	s := &Session{BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID), conn: conn, origin: origin}
-	s.core = core{engine: e, state: s.BaseSession, admission: e.shares.NewSeat(), reads: &readObserver{}, run: &execution{}}
+	s.core = core{engine: e, state: s.BaseSession, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle)}
 	s.router.local = s
 	e.addCore(s, client)
 	s.addParts()
@@ -58,12 +58,12 @@ func (s *Session) addParts() {
 	if s.engine.clustered() {
 		s.tx.permit = s.pinLocks
 	}
-	s.replayer = &replayer{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain}
+	s.retrier = &retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain}
 	s.parser = &parser{core: c}
 	s.databases = &locator{core: c, tx: s.tx}
-	s.locks = &lockSet{core: c, tx: s.tx, replayer: s.replayer, parser: s.parser, databases: s.databases}
+	s.locks = &lockSet{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases}
 	s.locks.named = s.engine.namedLocks.NewHolder(s.process.Label, s.memory.Account, &s.waits.idleWaits)
-	s.boundaries = &boundaries{core: c, tx: s.tx, replayer: s.replayer, locks: s.locks}
+	s.boundaries = &boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks}
 
 	s.prepared = &preparedStatements{core: c, tx: s.tx, parser: s.parser}
 	s.planner = &planner{core: c, parser: s.parser, databases: s.databases}
@@ -75,5 +75,5 @@ func (s *Session) addParts() {
 	}
 	s.definitions = &definitionHost{core: c, tx: s.tx, databases: s.databases, planner: s.planner, queries: s.queries}
 	s.descriptions = &descriptionHost{core: c, tx: s.tx, databases: s.databases, parser: s.parser, tls: s.conn.TLS}
-	s.admin = &administrator{core: c, tx: s.tx, replayer: s.replayer, planner: s.planner}
+	s.admin = &administrator{core: c, tx: s.tx, retrier: s.retrier, planner: s.planner}
 }

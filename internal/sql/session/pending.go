@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/txn"
@@ -23,7 +24,7 @@ func (tx *txnManager) submit() error {
 	earlier := tx.pending.Commits()
 	err := tx.commitWith(&tx.pending)
 	if tx.pending.Commits() > earlier {
-		tx.run.irreversible, tx.run.committed = true, true
+		tx.run.Add(rerun.Irreversible | rerun.Committed)
 	}
 	return err
 }

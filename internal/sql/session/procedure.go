@@ -13,11 +13,11 @@ import (
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
-	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -25,19 +25,6 @@ import (
 )
 
 const maxProcedureDepth = 64
-
-// procedureState is what an execution knows of the procedures that it has called.
-type procedureState struct {
-	depth           int
-	insideWrite     bool  // a trigger made the call, so nothing may commit
-	crossedBoundary bool  // one began or ended a transaction
-	raised          bool  // one met an error or a warning, which a handler may have acted on
-	askedDurable    bool  // one had provisional reads off, which holds for the whole reply
-	fatal           error // ended the transaction, so no handler may swallow it
-	signalled       procedure.Signalled
-	counts          forward.Counts  // of the step before, in the routine that is running
-	retry           *procedureRetry // may be nil, or of an earlier transaction
-}
 
 var (
 	errNoProcedure   = sqlerr.Code{Number: 1305, State: "42000"}
@@ -74,7 +61,7 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		collation sql.CollationID
 	)
 	err := h.transact(ctx, parse.Evaluating(ast), func() (err error) {
-		h.run.executing = false
+		h.run.phase = planning
 		if d, spec, stored, err = h.findProcedure(ctx, ast); err == nil && runsAsDefiner(stored, spec) {
 			err = h.access.CheckDefinerExists(plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}, d.Name())
 		}
@@ -87,10 +74,10 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	if err != nil {
 		return err
 	}
-	if !h.run.procedures.insideWrite && !sessionOf(ctx).TakesSeveralResults() && procedure.ReturnsRows(ctx, spec, collation) {
+	if !h.run.inTrigger && !sessionOf(ctx).TakesSeveralResults() && procedure.ReturnsRows(ctx, spec, collation) {
 		return sqlerr.SeveralResults.New("PROCEDURE %s.%s can't return a result set to a client that lacks CLIENT_MULTI_RESULTS", d.Name(), stored.Name)
 	}
-	if h.run.procedures.depth == 0 && d.Elsewhere() == nil {
+	if h.run.depth == 0 && d.Elsewhere() == nil {
 		if err := h.tx.holdDatabase(d); err != nil {
 			return err
 		}
@@ -110,12 +97,12 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 		}
 	}
 	if err != nil {
-		if h.run.procedures.depth > 0 && result.Schema != nil && !sqlerr.EndsTransaction(err) { // its caller may handle the error
+		if h.run.depth > 0 && result.Schema != nil && !sqlerr.EndsTransaction(err) { // its caller may handle the error
 			return cmp.Or(out.addResultSets(ctx, result), err)
 		}
 		return err
 	}
-	h.run.tookEffect = h.run.procedures.depth == 0 && h.run.committed
+	h.run.AddIf(h.run.depth == 0 && h.run.Has(rerun.Committed), rerun.TookEffect)
 	count := &h.state.GetLastQueryInfo().RowCount
 	count.Store(max(count.Load(), 0)) // it is the last statement's, but a CALL always ends with an OK
 	if result.Schema == nil {
@@ -203,46 +190,43 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 // enterRoutine makes a routine's database the current one, confines the session to it,
 // and puts in force the settings that the routine was made under.
 func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine, isTrigger bool) (leave func()) {
-	calls := &h.run.procedures
-	database, before := h.state.GetCurrentDatabase(), *calls
+	database, caller := h.state.GetCurrentDatabase(), h.run.frame
 	h.state.SetCurrentDatabase(d.Name())
 	var outer privilege.Scope
 	if isTrigger {
-		outer, calls.insideWrite = h.access.EnterTrigger(d.Name(), routine.Definer), true
+		outer, h.run.inTrigger = h.access.EnterTrigger(d.Name(), routine.Definer), true
 	} else {
 		outer = h.access.EnterProcedure(d.Name())
 	}
-	calls.depth++
+	h.run.depth++
 	restoreSettings := h.vars.EnterRoutine(routine.SQLMode, routine.OfLiterals(h.vars.Collation()))
 	return func() {
 		restoreSettings()
 		h.state.SetCurrentDatabase(database)
 		h.access.Restore(outer)
-		h.run.executing = true
-		calls.insideWrite, calls.depth, calls.counts = before.insideWrite, before.depth, before.counts
+		h.run.leave(caller)
 	}
 }
 
 // nested runs one step of a routine.
 func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) error {
-	calls := &h.run.procedures
-	if err := cmp.Or(calls.fatal, h.reads.failure(), ctx.Err()); err != nil {
+	if err := cmp.Or(h.run.fatal, h.reads.failure(), ctx.Err()); err != nil {
 		return err
 	}
-	if calls.depth > maxProcedureDepth {
+	if h.run.depth > maxProcedureDepth {
 		return sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
 	}
-	if !calls.insideWrite { // each statement of a procedure has its own NOW()
+	if !h.run.inTrigger { // each statement of a procedure has its own NOW()
 		ctx = ctx.WithContext(ctx.Context)
-		ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !calls.crossedBoundary))
+		ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
 	}
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
 	provisional := h.tx.provisional()
 	err := step(ctx)
-	calls.askedDurable = calls.askedDurable || (provisional || h.tx.main != nil) && !h.tx.provisional()
-	calls.raised = calls.raised || err != nil || hasTellingWarnings(h.state)
+	h.run.AddIf((provisional || h.tx.main != nil) && !h.tx.provisional(), rerun.AskedDurable)
+	h.run.AddIf(err != nil || hasTellingWarnings(h.state), rerun.Raised)
 	if sqlerr.EndsTransaction(err) {
-		calls.fatal = err
+		h.run.fatal = err
 	}
 	return err
 }
@@ -250,7 +234,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 // transact does the work of one statement of a routine, in the transaction that it belongs to.
 // For a trigger, and for a procedure that one has called, that is the transaction of the write.
 func (h *routineHost) transact(ctx *sql.Context, st *parse.Statement, work func() error) error {
-	if h.run.procedures.insideWrite && !st.Is(parse.StandsAlone) {
+	if h.run.inTrigger && !st.Is(parse.StandsAlone) {
 		return work()
 	}
 	return h.boundaries.runInProcedure(ctx, st, work)
@@ -265,7 +249,7 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 			return procedure.Result{}, sqlerr.Unsupported.New("This statement is not supported inside a trigger")
 		}
 	}
-	defer func(caller *parse.Statement) { h.run.statement = caller }(h.run.statement)
+	defer h.run.leave(h.run.frame)
 	h.run.statement = parse.FromAST(ast)
 	out := output{batch: &Result{}, unencoded: true}
 	defer out.reserved.release(ctx)
@@ -286,28 +270,29 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 func (h *routineHost) CleanUp(failure error, handler func()) {
 	run, locks := h.run, h.boundaries.locks
 	lostConflict := isConflict(failure) || sqlerr.Conflict.Is(failure)
-	if !lostConflict || !run.irreversible || run.replaying || run.procedures.insideWrite || !locks.named.HoldsAny() && len(locks.global) == 0 {
+	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.inTrigger || !locks.named.HoldsAny() && len(locks.global) == 0 {
 		return
 	}
-	if run.procedures.retry.cures(run.procedures.fatal) {
+	if run.retry.cures(run.fatal) {
 		return
 	}
 	h.tx.abort()
-	run.procedures.fatal, run.procedures.crossedBoundary = nil, true
+	run.fatal = nil
+	run.Add(rerun.Crossed)
 	handler()
-	if !sqlerr.UnknownOutcome.Is(run.procedures.fatal) {
+	if !sqlerr.UnknownOutcome.Is(run.fatal) {
 		run.fail(failure)
 	}
 }
 
 // ClearWarnings implements procedure.Host.
 func (h *routineHost) ClearWarnings() {
-	h.run.procedures.counts = countConditions(h.state)
+	h.run.counts = countConditions(h.state)
 	h.state.ClearWarnings()
 }
 
 // Signalled implements procedure.Host.
-func (h *routineHost) Signalled() *procedure.Signalled { return &h.run.procedures.signalled }
+func (h *routineHost) Signalled() *procedure.Signalled { return &h.run.signalled }
 
 // Retain implements procedure.Host.
 func (h *routineHost) Retain(ctx *sql.Context, set procedure.Result) error {
@@ -357,13 +342,13 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	switch st.AST.(type) {
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
 		// Whoever set the trigger off would go on to execute, unconfined, whatever it had prepared.
-		if h.run.procedures.insideWrite {
+		if h.run.inTrigger {
 			return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
 		}
 		// No log has the client's PREPAREs, so a replay could find another statement under the name.
 		if _, executes := st.AST.(*sqlparser.Execute); executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot {
-			h.run.unrepeatable = true
-		} else if retry := h.run.procedures.retry; retry.current() { // the CALL is past replaying already
+			h.run.Add(rerun.Unrepeatable)
+		} else if retry := h.run.retry; retry.current() { // the CALL is past replaying already
 			retry.keepPrepared()
 		} else if err := h.tx.forbidReplay(); err != nil {
 			return err

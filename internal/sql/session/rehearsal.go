@@ -32,8 +32,7 @@ type rehearsal struct{ closed, conflicted bool }
 // rehearse returns the failure that is to take the place of a statement's outcome, or else that outcome.
 func (tx *txnManager) rehearse(done *rehearsal, outcome error) error {
 	// A statement that runs again may draw other AUTO_INCREMENT numbers, and a test would notice that.
-	if !tx.engine.rehearsing.Load() || sqlerr.EndsTransaction(outcome) || tx.run.drew || tx.log.lost || tx.log.restarts >= maxRestarts/2 ||
-		rerun.Decide(tx.run.facts(rerun.Conflict)) != rerun.Replay {
+	if !tx.engine.rehearsing.Load() || sqlerr.EndsTransaction(outcome) || tx.run.Has(rerun.Drew) || tx.log.restarts >= rerun.MaxReplays/2 || !tx.replayable() {
 		return outcome
 	}
 	switch {

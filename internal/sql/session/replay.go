@@ -2,98 +2,41 @@ package session
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-const (
-	// maxRestarts is a backstop, for each statement. Each restart locks more, so a few are enough.
-	maxRestarts = 100
-	// freeReplayBytes is what any transaction may keep. Beyond it, the replay log
-	// counts against Config.ReplayBytes.
-	freeReplayBytes = 128 << 10
-)
+// A transaction that has lost a conflict has usually done nothing wrong: it read a row that another then changed, and
+// most often the part that the client saw is still true. So its statements are run again on the newer state.
+// If every reply comes out as before, the client would have sent the same statements, and cannot tell
+// this run from the first. If not, it gets error 1213.
+
+// freeReplayBytes is what any transaction may keep. Beyond it, the replay log counts against Config.ReplayBytes.
+const freeReplayBytes = 128 << 10
 
 var (
 	// errDiverged ends a replay in which a procedure, on newer data, reaches something that cannot be replayed.
 	errDiverged = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (a procedure would now do something else)")
-	// errMustUpgrade has a CALL start over, once its transaction has been upgraded.
-	errMustUpgrade = fmt.Errorf("%w: a procedure needs more than its snapshot", txn.ErrConflict)
+	// errMustUpgrade has a statement run again, once its transaction has been upgraded.
+	errMustUpgrade = fmt.Errorf("%w: this transaction cannot be replayed, so it cannot write after its snapshot; start it with BEGIN", txn.ErrConflict)
 	// errMustQueue has a transaction that has skipped a crowded row's queue replayed now, as it soon cannot be.
 	errMustQueue = fmt.Errorf("%w: a transaction that cannot be replayed must hold its locks", txn.ErrConflict)
 )
 
-// replayer retries a transaction that has lost a conflict, without its client knowing.
-//
-// Such a transaction has usually done nothing wrong: it read a row that another then changed, and most
-// often the part that the client saw is still true. So its statements are run again on the newer state.
-// If every reply comes out as before, the client would have sent the same statements, and cannot tell
-// this run from the first. If not, it gets error 1213.
-type replayer struct {
-	*core
-	meter    *statementMeter
-	tx       *txnManager
-	runAgain func(context.Context, *request, *output) error
-}
-
-// commit ends the open transaction, if there is one, whether or not it succeeds.
-func (r *replayer) commit(ctx context.Context) error {
-	defer r.tx.abort()
-	var err error
-	if r.tx.wrote() {
-		err = r.tx.rehearse(&rehearsal{closed: true}, nil)
-	}
-	if err == nil {
-		err = r.tx.tryCommit()
-	}
-	for isConflict(err) {
-		if err = r.restart(ctx, err); err != nil {
-			return err
-		}
-		err = r.tx.tryCommit()
-	}
-	return err
-}
-
-// commitImplicitly is commit for a statement other than COMMIT.
-func (r *replayer) commitImplicitly(ctx context.Context) error {
-	err := r.commit(ctx)
-	r.tx.committedImplicitly = err == nil
-	return endingTransaction(err)
-}
-
-// rollback ends the transaction, and returns nil once what it read is known to be true.
-func (r *replayer) rollback(ctx context.Context) error {
-	defer r.tx.abort()
-	if r.tx.main == nil {
-		return nil
-	}
-	err := r.tx.main.Rollback(ctx)
-	for isConflict(err) { // it has read a write that did not commit
-		if err = r.restart(ctx, err); err != nil {
-			return err
-		}
-		err = r.tx.main.Rollback(ctx)
-	}
-	return err
-}
-
 // record adds a statement that has run, and is about to be answered, to the replay log.
-func (r *replayer) record(req *request, out *output, err error) {
+func (r *retrier) record(req *request, out *output, err error) {
 	log, budget := &r.tx.log, r.engine.replayBudget
 	transient := err != nil && isTransient(err)
-	log.tries = 0
 	switch {
 	case log.lost:
 		return
-	case r.run.irreversible, r.run.unrepeatable, r.run.procedures.crossedBoundary, err != nil && r.run.streamed, transient && r.run.changed:
+	case r.run.Has(rerun.Irreversible | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed), transient && r.run.Has(rerun.Changed):
 		log.forget(budget)
 		return
-	case transient, !r.run.touched && (len(log.variables) == 0 || req.statement.KeepsWarnings()):
+	case transient, !r.run.Has(rerun.Touched) && (len(log.variables) == 0 || req.statement.KeepsWarnings()):
 		return // its reply did not depend on the database, and it changed nothing
 	}
 	log.bytes += req.bytes()
@@ -111,7 +54,7 @@ func (r *replayer) record(req *request, out *output, err error) {
 
 // digestOf covers the reply, and what later statements could reveal of this one
 // without reading the database.
-func (r *replayer) digestOf(out *output, err error) digest {
+func (r *retrier) digestOf(out *output, err error) digest {
 	d := out.digest
 	if err != nil {
 		d = 0
@@ -131,77 +74,13 @@ func (r *replayer) digestOf(out *output, err error) digest {
 	return d
 }
 
-// restart puts the transaction, which has lost a conflict, back where it was
-// before the running statement, but on newer data. Otherwise it returns an error
-// that ends the transaction.
-func (r *replayer) restart(ctx context.Context, cause error) error {
-	log := &r.tx.log
-	// A deadlock between clients' own statements is reported at once, as they
-	// expect. A replay would queue behind the winner, whose client may well be
-	// waiting for this one to fail. After a restart, though, some locks are ours.
-	if errors.Is(sqlerr.Cause(cause), txn.ErrDeadlock) && len(log.requests) > 0 && log.restarts == 0 {
-		return cause
-	}
-	// A client that has lost a FOR UPDATE lock is told, as it may be using that as a mutex.
-	if errors.Is(sqlerr.Cause(cause), txn.ErrGaveWay) && len(log.requests) > 0 {
-		r.tx.replayFailed = true // so that its retry keeps the lock for longer
-		return cause
-	}
-	for isConflict(cause) && !log.lost && log.tries < maxRestarts {
-		if r.losesLocks(cause) {
-			return cause
-		}
-		if main := r.tx.main; main != nil && main.Overruled() { // each replay would be too slow for that row's writers
-			return cause
-		}
-		if errors.Is(sqlerr.Cause(cause), errSchemaMoved) {
-			r.tx.logSchemaReads()
-		}
-		log.restarts++
-		log.tries++
-		r.engine.counts.restarts.Add(1)
-		r.meter.work.Retries++
-		if main := r.tx.main; main != nil {
-			main.Restart()
-			main.origin, main.schemaChecked = main.Savepoint(), false
-		}
-		cause = r.replay(ctx)
-	}
-	if log.lost && isConflict(cause) && r.tx.main != nil && r.tx.main.Pipelined() {
-		r.tx.replayFailed = true // or a slow leader that cannot be replayed would be evicted on every try
-	}
-	return cause
-}
-
-// losesLocks reports whether a restart would release locks that the client has been told it holds. A client
-// that has turned pipelining on has agreed to that.
-func (r *replayer) losesLocks(cause error) bool {
-	cause = sqlerr.Cause(cause)
-	releases := errors.Is(cause, txn.ErrDeadlock) || errors.Is(cause, txn.ErrGaveWay)
-	return releases && r.tx.log.locked && r.tx.main != nil && !r.tx.main.Pipelined()
-}
-
-// upgrade turns a transaction that has only read a snapshot into one that may write.
-func (r *replayer) upgrade(ctx context.Context) error {
-	if r.tx.log.lost {
-		return sqlerr.Conflict.New("This transaction has read too much from its snapshot to write now; try restarting it with BEGIN")
-	}
-	if r.tx.main != nil {
-		r.tx.main.Abort()
-	}
-	r.tx.main, r.tx.mode = nil, txnmode.Explicit
-	return r.restart(ctx, r.replay(ctx))
-}
-
 // replay runs the logged statements in a transaction that has done nothing yet.
-func (r *replayer) replay(ctx context.Context) error {
-	var seen surroundings
-	seen.capture(r.state)
-	defer seen.restore(r.state)
-	defer warningsOf(r.state).restore(r.state)
-	defer func(running execution) { *r.run = running }(*r.run)
+func (r *retrier) replay(ctx context.Context) error {
+	seen := r.tx.save()
+	defer r.restore(&seen)
+	defer func(running execution, point *retryPoint) { *r.run, r.innermost = running, point }(*r.run, r.innermost)
 
-	r.tx.savepoints = nil
+	r.innermost, r.tx.savepoints = nil, nil
 	log := &r.tx.log
 	seenVariables := r.vars.Swap(log.variables)
 	for _, req := range log.requests {
@@ -214,7 +93,7 @@ func (r *replayer) replay(ctx context.Context) error {
 	return nil
 }
 
-func (r *replayer) replayOne(ctx context.Context, req *request) error {
+func (r *retrier) replayOne(ctx context.Context, req *request) error {
 	req.restore(r.state)
 	r.state.ClearWarnings()
 	out := output{hashing: true, discard: true, wireOnly: true}

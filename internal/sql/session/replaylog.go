@@ -2,19 +2,16 @@ package session
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
-	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
-	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/sql/rerun"
 )
 
 // request is a statement with all that running it depends on, other than the
@@ -42,68 +39,7 @@ type request struct {
 	rehearsed rehearsal
 }
 
-// surroundings are the state, other than variables, that a statement finds in its session.
-type surroundings struct {
-	database string
-	previous previous
-}
-
-// previous is what a statement can learn about those before it.
-type previous struct{ rowCount, foundRows, insertID int64 }
-
 type draw struct{ counter, value uint64 }
-
-// capture notes the session state that a statement starts from, and restore puts that back for another run.
-func (r *surroundings) capture(s *sql.BaseSession) {
-	info := s.GetLastQueryInfo()
-	r.database = s.GetCurrentDatabase()
-	r.previous = previous{info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load()}
-}
-
-func (r *surroundings) restore(s *sql.BaseSession) {
-	if s.GetCurrentDatabase() != r.database {
-		s.SetCurrentDatabase(r.database)
-	}
-	info := s.GetLastQueryInfo()
-	info.RowCount.Store(r.previous.rowCount)
-	info.FoundRows.Store(r.previous.foundRows)
-	info.LastInsertId.Store(r.previous.insertID)
-}
-
-// warnings is a session's list of them, newest first. SHOW WARNINGS finds one that has been left by the statement before.
-type warnings struct {
-	list    []*sql.Warning
-	counted bool // they are the running statement's own
-}
-
-func warningsOf(s *sql.BaseSession) warnings { return warnings{s.Warnings(), s.WarningCount() > 0} }
-
-// hasTellingWarnings reports whether the statement's warnings may reveal more of what it read than its reply does. A note
-// about rounding does not: what an assignment reads counts as shown, but for a counter, which has no digits to round off.
-func hasTellingWarnings(s *sql.BaseSession) bool {
-	return s.WarningCount() > 0 && slices.ContainsFunc(s.Warnings(), func(w *sql.Warning) bool { return !expr.IsRoundingNote(w) })
-}
-
-// countConditions must come before the list is cleared for the next statement, which may ask for the counts.
-func countConditions(s *sql.BaseSession) (counts forward.Counts) {
-	for _, w := range s.Warnings() {
-		counts.Conditions += uint64(expr.CountWarnings(w))
-		if w.Level == "Error" {
-			counts.Errors++
-		}
-	}
-	return counts
-}
-
-func (w warnings) restore(s *sql.BaseSession) {
-	s.ClearWarnings()
-	for _, warning := range slices.Backward(w.list) {
-		s.Warn(warning)
-	}
-	if !w.counted {
-		s.ClearWarningCount()
-	}
-}
 
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *request) bytes() int64 {
@@ -114,21 +50,6 @@ func (r *request) bytes() int64 {
 	return int64(n)
 }
 
-// firstValues has the values that variables had before they were first set.
-type firstValues map[variable.Name]variable.Value
-
-// keep reports whether old is the first value.
-func (first *firstValues) keep(x variable.Name, old variable.Value) bool {
-	if *first == nil {
-		*first = firstValues{}
-	}
-	_, kept := (*first)[x]
-	if !kept {
-		(*first)[x] = old
-	}
-	return !kept
-}
-
 // replayLog is what it takes to run a transaction again.
 type replayLog struct {
 	requests  []*request
@@ -136,7 +57,6 @@ type replayLog struct {
 	locked    bool        // the client has been told that it holds a row's lock
 	lost      bool        // it cannot be run again
 	restarts  int
-	tries     int // restarts since the client was last answered
 	bytes     int64
 	reserved  int64 // from the engine's budget
 
@@ -176,7 +96,7 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 		return req.draws[i].value, nil
 	}
 	value, err := next()
-	s.run.drew = true
+	s.run.Add(rerun.Drew)
 	if err == nil && !s.run.replaying && s.tx.mode.Open() {
 		req.draws = append(req.draws, draw{counter, value})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 )
 
 // batchBytes is how much of a result is gathered before any is sent. Until
@@ -254,7 +255,7 @@ func (tx *txnManager) send(ctx context.Context, batch *Result, stream func(*Resu
 	if err := tx.confirm(ctx, false); err != nil {
 		return err
 	}
-	tx.run.streamed = true
+	tx.run.Add(rerun.Streamed)
 	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
 	tx.process.NoteRowsSent()
 	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })

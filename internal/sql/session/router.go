@@ -68,12 +68,12 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 		return s.runHere(ctx, req, stream)
 	}
 	if r.remote.link != nil && r.runsLocally(req) {
-		bound, away := r.inRemoteTransaction(), s.tx.unbound()
+		bound, away := r.inRemoteTransaction(), s.tx.bare()
 		r.noteLocalChange()
 		if result, err = s.runHere(ctx, req, stream); bound && sqlerr.EndsTransaction(err) {
 			return nil, r.loseLink(err, rerun.Facts{}) // the client takes its transaction for ended
 		} else if bound && !s.tx.mode.Open() { // with autocommit off, it seemed from here not to have begun
-			s.tx.transaction = away
+			s.tx.resume(away)
 		}
 		return result, err
 	}

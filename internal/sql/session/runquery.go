@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -35,7 +36,7 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	if err != nil {
 		return err
 	}
-	if most := r.vars.SelectLimit; 0 <= most && most < math.MaxInt32 && r.run.procedures.depth == 0 {
+	if most := r.vars.SelectLimit; 0 <= most && most < math.MaxInt32 && r.run.depth == 0 {
 		if limited := withSelectLimit(src.ast, most); limited != nil {
 			src.ast, src.key.limited, src.key.limit = limited, true, int32(most)
 		}
@@ -94,13 +95,13 @@ func (r *queryRunner) execute(q *query, env *expr.Env, yield func() error) error
 
 // enter makes the database whose rows a plan uses the transaction's main one.
 func (r *queryRunner) enter(q *query, env *expr.Env) error {
-	r.run.executing = true
+	r.run.phase = executing
 	for _, d := range q.rowSources {
 		if _, err := r.tx.on(d, true); err != nil {
 			return err
 		}
 	}
-	r.run.readsCatalog = r.run.readsCatalog || q.readsCatalog
+	r.run.AddIf(q.readsCatalog, rerun.ReadCatalog)
 	return nil
 }
 
@@ -178,7 +179,7 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlpar
 			return v, err
 		}
 	}
-	r.run.executing = false
+	r.run.phase = planning
 	q, env, err := r.planner.plan(ctx, src)
 	if err != nil {
 		return v, err
@@ -197,7 +198,7 @@ func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlpar
 // makeLasting fetches a large value that a variable is about to be given. The variable may outlive the transaction, which
 // is all that keeps the blob from being collected. A trigger's variables do not, and a blob that it leaves in NEW need not be read.
 func (r *queryRunner) makeLasting(ctx *sql.Context, value *any) (err error) {
-	if !r.run.procedures.insideWrite {
+	if !r.run.inTrigger {
 		*value, err = sql.UnwrapAny(ctx, *value)
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -31,7 +32,7 @@ type schemaReads struct {
 // noteSchemas records the schemas that the running statement has shown, with its rows or with its error.
 func (tx *txnManager) noteSchemas(failure error) error {
 	run := tx.run
-	shown := failure == nil && run.readsCatalog || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
+	shown := failure == nil && run.Has(rerun.ReadCatalog) || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
 	if !shown || !tx.mode.Open() || tx.main != nil || run.request.describe {
 		return nil
 	}
@@ -67,7 +68,8 @@ func (tx *txnManager) noteSchemas(failure error) error {
 			*kept = schemaReads{}
 		}
 	}
-	tx.schemas, run.touched = schemas, true
+	tx.schemas = schemas
+	run.Add(rerun.Touched)
 	return nil
 }
 

@@ -5,9 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"math"
-	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -17,12 +14,10 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
-	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
-	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -68,7 +63,7 @@ type Session struct {
 	meter      *statementMeter
 	hotRows    *hotRowPolicy
 	tx         *txnManager
-	replayer   *replayer
+	retrier    *retrier
 	parser     *parser
 	databases  *locator
 	locks      *lockSet
@@ -282,65 +277,12 @@ func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Re
 	}
 	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
 	failed := !goesOn && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
-	if failed && rerun.Decide(rerun.Facts{Committed: s.tx.lastCommit != before || req.Created}) == rerun.FailInDoubt {
+	if failed && (s.tx.lastCommit != before || req.Created) {
 		// A procedure said COMMIT, DDL committed what preceded it, or a database was made but not
 		// given its collation. To run that again would do it twice.
 		err = partlyCommitted("was", err)
 	}
 	return result, err
-}
-
-// maxWarningBytes is MySQL's limit on a message. A session's warnings outlast the statement.
-const maxWarningBytes = 512
-
-// Warn implements sql.Session. A full list still has room for the error that ends the statement.
-func (s *Session) Warn(w *sql.Warning) {
-	if w.Level == "Note" {
-		if wanted, _ := s.vars.GetSystem(s.template, "sql_notes"); wanted == int8(0) {
-			return
-		}
-	}
-	kept, isError := int(s.WarningCount()), w.Level == "Error"
-	if kept == 0 { // SHOW WARNINGS resets the count, but keeps the list
-		kept = len(s.Warnings())
-	}
-	if kept <= expr.MaxWarnings {
-		s.tally = nil // the list that had it has been cleared
-	}
-	switch {
-	case s.tally != nil && (!isError || kept >= math.MaxUint16):
-		s.tally.Code += expr.CountWarnings(w)
-		return
-	case kept >= math.MaxUint16:
-		return
-	case kept >= expr.MaxWarnings && !isError:
-		w = expr.Tally(expr.CountWarnings(w))
-		s.tally = w
-	case len(w.Message) > maxWarningBytes:
-		w = &sql.Warning{Level: w.Level, Code: w.Code, Message: strings.Clone(strings.ToValidUTF8(w.Message[:maxWarningBytes], ""))}
-	}
-	if isError && s.WarningCount() > 0 && s.tally == nil { // strict mode makes an error of what an expression has warned of
-		became := func(earlier *sql.Warning) bool {
-			return earlier.Level == "Warning" && earlier.Code == w.Code && earlier.Message == w.Message
-		}
-		warnings{slices.DeleteFunc(s.Warnings(), became), true}.restore(s.BaseSession)
-	}
-	s.BaseSession.Warn(w)
-}
-
-// ReportedWarnings returns the count of warnings for a reply, which has 16 bits for it.
-func (s *Session) ReportedWarnings() uint16 {
-	return uint16(min(expr.WarningsGiven(s), math.MaxUint16))
-}
-
-// noteError sets ROW_COUNT() for a statement that has failed. It also keeps the error for SHOW WARNINGS,
-// unless the node that the statement was forwarded to has.
-func (s *Session) noteError(err error) {
-	s.GetLastQueryInfo().RowCount.Store(-1)
-	told := sqlerr.Translate(err)
-	if earlier := s.Warnings(); len(earlier) == 0 || earlier[0].Level != "Error" || earlier[0].Code != told.Num {
-		s.Warn(&sql.Warning{Level: "Error", Code: told.Num, Message: told.Message})
-	}
 }
 
 // admit counts the session against a database's limits.
@@ -358,6 +300,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
+	s.run.statement = req.statement
 	defer s.prepared.enter(req.statement)()
 	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
@@ -371,11 +314,9 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	ctx, endOffer := s.offerLocks(ctx, req)
 	defer endOffer()
 	if command, ok := s.admin.command(req); ok {
-		s.beginExecution(execution{request: req, statement: req.statement})
 		return s.admin.runCommand(s.newContext(ctx, req), req, command)
 	}
 	if req.statement.Kind == parse.Control {
-		s.beginExecution(execution{request: req, statement: req.statement})
 		if err := s.control(s.newContext(ctx, req), req.statement); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -56,7 +57,7 @@ func (st *setter) runSet(ctx *sql.Context, req *request, assignments sqlparser.S
 		st.vars.Swap(before)
 		return err
 	}
-	st.run.tookEffect = st.run.procedures.depth == 0
+	st.run.AddIf(st.run.depth == 0, rerun.TookEffect)
 	st.state.GetLastQueryInfo().RowCount.Store(0)
 	return nil
 }
@@ -85,7 +86,7 @@ func (st *setter) applyAll(ctx *sql.Context, all []assignment, before *firstValu
 		if err := st.boundaries.finish(ctx, txnmode.ImplicitCommit); err != nil {
 			return err
 		}
-	} else if wasPipelined && st.run.procedures.depth == 0 { // a routine may turn it on again before its statement ends
+	} else if wasPipelined && st.run.depth == 0 { // a routine may turn it on again before its statement ends
 		if err := st.tx.obeyPipelineSetting(ctx); err != nil {
 			return err
 		}
@@ -200,7 +201,7 @@ func (st *setter) apply(ctx *sql.Context, x assignment, before *firstValues) (er
 	switch {
 	case x.scope == sqlparser.SetScope_User:
 		err = procedure.Assign(ctx, nil, "@"+x.name, procedure.Variable{Value: x.value, Type: x.t})
-	case x.name == sql.AutoCommitSessionVar && st.run.procedures.insideWrite:
+	case x.name == sql.AutoCommitSessionVar && st.run.inTrigger:
 		err = errAutocommitInTrigger
 	default:
 		err = ctx.SetSessionVariable(ctx, x.name, x.value)

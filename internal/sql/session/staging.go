@@ -64,7 +64,7 @@ func (s *Session) recordImportStep(ctx *sql.Context, req *request) error {
 	if err != nil {
 		return err
 	}
-	s.run.executing = false
+	s.run.phase = planning
 	_, err = s.definitions.of(&request{statement: st, time: req.time}).Insert(ctx, st.AST.(*sqlparser.Insert))
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 // export returns what another node needs in order to carry on the session.
 func (s *Session) export() forward.State {
-	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.nextReadOnly
+	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.next.readOnly
 	state := forward.State{
 		Flags: modeFlags[tx.mode].
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
@@ -35,14 +35,14 @@ func (s *Session) adopt(state *forward.State) error {
 	s.locks.keepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
-	s.tx.transaction = transaction{mode: modeOf(state.Flags), schemas: state.Schemas}
+	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas}
 	for _, name := range state.Savepoints {
-		s.tx.addBareSavepoint(name)
+		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}
-	s.tx.nextReadOnly = nil
 	if has(forward.NextReadOnly | forward.NextReadWrite) {
-		s.tx.nextReadOnly = new(has(forward.NextReadOnly))
+		bare.next.readOnly = new(has(forward.NextReadOnly))
 	}
+	s.tx.resume(bare)
 	s.tx.lastCommit, s.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(s.process.Context(), state.Variables)

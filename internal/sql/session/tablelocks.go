@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -31,7 +32,7 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 	if l.borrowed {
 		return errHoldsLocks
 	}
-	if err := l.replayer.commitImplicitly(ctx); err != nil {
+	if err := l.retrier.commitImplicitly(ctx); err != nil {
 		return err
 	}
 	l.releaseTables()
@@ -131,7 +132,7 @@ func (l *lockSet) unlockTables(ctx *sql.Context) error {
 		return nil
 	}
 	defer l.releaseTables()
-	return l.replayer.commitImplicitly(ctx)
+	return l.retrier.commitImplicitly(ctx)
 }
 
 func (l *lockSet) releaseTables() {
@@ -169,7 +170,7 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 		return nil
 	}
 	main.tableReleases = releases
-	if len(l.tx.log.requests) > 0 || l.tx.log.lost || l.run.streamed || l.run.irreversible {
+	if len(l.tx.log.requests) > 0 || l.tx.log.lost || l.run.Has(rerun.Streamed|rerun.Irreversible) {
 		main.Refresh() // unless what it has read has changed: then it keeps its snapshot, as in MySQL
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -143,7 +144,7 @@ func (tx *txnManager) undoStatement(start statementStart) {
 		for _, p := range left {
 			if !slices.Contains(start.savepoints, p) {
 				tx.setSavepoint(p.name)
-				tx.run.changed = true
+				tx.run.Add(rerun.Changed)
 			}
 		}
 	}
@@ -190,18 +191,4 @@ func (tx *transaction) releaseSavepoint(name string) error {
 
 func isConflict(err error) bool {
 	return err != nil && txn.Restartable(sqlerr.Cause(err))
-}
-
-// unbound returns the transaction as it would be had it not used a database.
-func (tx *transaction) unbound() transaction {
-	bare := transaction{mode: tx.mode, schemas: tx.schemas}
-	for _, p := range tx.savepoints {
-		bare.addBareSavepoint(p.name)
-	}
-	return bare
-}
-
-// addBareSavepoint adds a savepoint at the transaction's beginning. A replay would not set it again, so it disables replay.
-func (tx *transaction) addBareSavepoint(name string) {
-	tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: name}), true
 }

@@ -25,12 +25,12 @@ import (
 )
 
 // txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
-// confirms reads before a reply, and makes one attempt to commit. Retrying is left to the replayer.
+// confirms reads before a reply, and makes one attempt to commit. Retrying is left to the retrier.
 type txnManager struct {
 	*core
 	transaction
 
-	nextReadOnly *bool // from SET TRANSACTION, for the next transaction alone
+	next         characteristics
 	lastCommit   base.Commit
 	pending      txn.Pending       // what the running statement's finished transactions have yet to wait for
 	lastDurable  base.Commit       // lastCommit, before any that is pending
@@ -38,8 +38,6 @@ type txnManager struct {
 	replayFailed bool              // since lastCommit
 	lastOpened   *storage.Database // by the running statement
 	handover     handoverHold
-	// committedImplicitly says that the running statement has ended the transaction before it, and has kept its work.
-	committedImplicitly bool
 	// onGrowth is afford, bound once and not for each transaction.
 	onGrowth func(context.Context, int64) error
 	// permit is Session.pinLocks, or nil outside a cluster.
@@ -51,15 +49,17 @@ type txnManager struct {
 
 // on returns the transaction on a database, which becomes the main one if its rows are to be used.
 func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
-	tx.run.touched = true
+	tx.run.Add(rerun.Touched)
 	tx.meter.noteUse(d)
 	for _, reader := range tx.pastReads {
 		if reader.Database == d {
 			return reader.Txn, nil
 		}
 	}
-	if err := tx.checkStatement(d); err != nil {
-		return nil, err
+	if forRows && d.Elsewhere() == nil && tx.run.statement.Is(parse.Writes) { // its commit would be refused anyway, but MySQL refuses the statement
+		if err := tx.modes.CheckWritable(d); err != nil {
+			return nil, err
+		}
 	}
 	if tx.main != nil {
 		if tx.main.database == d {
@@ -92,7 +92,7 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	aux := tx.auxiliary[i]
 	tx.advise(aux)
 	tx.run.noteListed(d)
-	aux.described = aux.described || !tx.run.readsCollation
+	aux.described = aux.described || tx.run.phase != findingCollation
 	if !forRows {
 		return aux.Txn, nil
 	}
@@ -114,8 +114,8 @@ func (tx *txnManager) checkNotReplaced(second *storage.Database) error {
 // advise tells a transaction's scheduler about the running statement.
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
-	writes := run.procedures.insideWrite || run.statement != nil && run.statement.Is(parse.Writes)
-	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.irreversible || run.unrepeatable || tx.log.lost})
+	writes := run.inTrigger || run.statement.Is(parse.Writes)
+	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
@@ -143,14 +143,12 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
 
-// checkStatement refuses a running statement that is about to use d, if it can only be to write.
-// The commit would be refused anyway, but MySQL refuses the statement.
-func (tx *txnManager) checkStatement(d *storage.Database) error {
-	run := tx.run
-	if !run.executing || run.readsCatalog || d.Elsewhere() != nil || run.statement == nil || !run.statement.Is(parse.Writes) {
-		return nil
+// upgrade empties a transaction that has only read a snapshot, and makes it one that may write.
+func (tx *txnManager) upgrade() {
+	if tx.main != nil {
+		tx.main.Abort()
 	}
-	return tx.modes.CheckWritable(d)
+	tx.main, tx.mode = nil, txnmode.Explicit
 }
 
 // needs returns the error for a statement that cannot go on without a database that is elsewhere.
@@ -167,7 +165,7 @@ func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
 // lockTimeout returns how long the running statement may wait for a lock. A change of
 // schema also keeps to @@lock_wait_timeout, which migration tools lower.
 func (tx *txnManager) lockTimeout() time.Duration {
-	if st := tx.run.statement; st != nil && st.Kind == parse.Define {
+	if tx.run.statement.Kind == parse.Define {
 		return tx.vars.SchemaLockTimeout
 	}
 	return tx.vars.LockTimeout
@@ -228,21 +226,21 @@ func (tx *txnManager) unanswerable(err error) error {
 // client, with the statement's error if it has failed. Only a client that has asked
 // for provisional reads is shown a commit that is not durable, and never by an error.
 func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
-	tx.tracker.StallBegan()
-	defer tx.tracker.StallEnded()
 	if err := tx.confirmAuxiliary(ctx); err != nil {
 		return err
 	}
+	tx.tracker.StallBegan()
+	defer tx.tracker.StallEnded()
 	switch main := tx.main; {
-	case main == nil || !tx.run.touched:
+	case main == nil || !tx.run.Has(rerun.Touched):
 		return nil
 	case !tx.mode.Open():
 		return main.Confirm(ctx)
 	case failed:
 		return main.ConfirmReads(ctx)
-	case tx.provisional() && !tx.run.procedures.askedDurable:
+	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
 		return main.ConfirmLease(ctx)
-	case hasTellingWarnings(tx.state), tx.run.procedures.raised: // either may rest on any value that was read
+	case hasTellingWarnings(tx.state), tx.run.Has(rerun.Raised): // either may rest on any value that was read
 		return main.ConfirmReads(ctx)
 	default:
 		return main.ConfirmShown(ctx)
@@ -252,10 +250,13 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 // confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
 // idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
 func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
-	confirm := (*txn.Txn).Confirm
 	if len(tx.auxiliary) == 0 {
 		return nil
-	} else if tx.run.request.describe {
+	}
+	tx.tracker.StallBegan()
+	defer tx.tracker.StallEnded()
+	confirm := (*txn.Txn).Confirm
+	if tx.run.request.describe {
 		confirm = (*txn.Txn).ConfirmReads // some drivers prepare every statement, and must not wait for the whole log
 	}
 	if len(tx.auxiliary) == 1 {
@@ -309,7 +310,7 @@ func (tx *txnManager) abort() {
 		tx.main.Abort()
 	}
 	if tx.main != nil || tx.mode.Explicit() {
-		tx.nextReadOnly = nil
+		tx.next = characteristics{}
 	}
 	tx.endAuxiliary()
 	tx.log.forget(tx.engine.replayBudget)
@@ -318,10 +319,13 @@ func (tx *txnManager) abort() {
 	tx.memory.keepTransaction(0)
 }
 
+// characteristics are from SET TRANSACTION, for one transaction alone. Each is nil if the session's variable decides.
+type characteristics struct{ readOnly *bool }
+
 // defaultReadOnly reports whether a transaction that does not say is read-only.
 func (tx *txnManager) defaultReadOnly() bool {
-	if tx.nextReadOnly != nil {
-		return *tx.nextReadOnly
+	if tx.next.readOnly != nil {
+		return *tx.next.readOnly
 	}
 	return tx.vars.ReadOnly
 }
@@ -336,7 +340,7 @@ func (tx *txnManager) setNext(set *sqlparser.Set) error {
 	for _, characteristic := range set.Exprs {
 		if value, ok := characteristic.Expr.(*sqlparser.SQLVal); ok {
 			if mode := string(value.Val); mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite {
-				tx.nextReadOnly = new(mode == sqlparser.TxReadOnly)
+				tx.next.readOnly = new(mode == sqlparser.TxReadOnly)
 			}
 		}
 	}
@@ -362,18 +366,24 @@ func (tx *txnManager) savepointStatement(ctx context.Context, ast sqlparser.Stat
 	return nil
 }
 
+// replayable reports whether a conflict could still be cured by a replay.
+func (tx *txnManager) replayable() bool {
+	return rerun.Decide(rerun.Facts{Failure: rerun.Conflict, Effects: tx.run.Effects, Unlogged: tx.log.lost}) == rerun.Replay
+}
+
 // forbidReplay comes before the running statement does something that no rollback can reach and no replay can repeat.
 func (tx *txnManager) forbidReplay() error {
 	switch run := tx.run; {
 	case run.replaying:
 		return run.fail(errDiverged)
-	case tx.mode == txnmode.Snapshot && run.procedures.depth > 0: // afterwards it would be too late
+	case tx.mode == txnmode.Snapshot && run.depth > 0: // afterwards it would be too late
 		return run.fail(errMustUpgrade)
-	case tx.main != nil && tx.main.CountsOnReplay() && !tx.log.lost && rerun.Decide(run.facts(rerun.Conflict)) == rerun.Replay:
+	case tx.main != nil && tx.main.CountsOnReplay() && tx.replayable():
 		tx.replayFailed = true // so that a procedure's next transaction queues too
 		return run.fail(errMustQueue)
 	}
-	tx.run.irreversible, tx.run.procedures.retry = true, nil
+	tx.run.Add(rerun.Irreversible)
+	tx.run.retry = nil
 	if tx.main != nil {
 		tx.advise(tx.main)
 	}
@@ -382,13 +392,12 @@ func (tx *txnManager) forbidReplay() error {
 
 // failureOf classifies an error that has ended the transaction, and that no replay has cured.
 func (tx *txnManager) failureOf(err error) rerun.Failure {
-	_, moved := errors.AsType[*base.Elsewhere](sqlerr.Cause(err))
 	switch {
 	case sqlerr.UnknownOutcome.Is(err):
 		return rerun.Other
-	case moved:
+	case movedTo(err) != nil:
 		return rerun.Moved
-	case tx.databaseIsGone(), tx.run.outdated, tx.handover.refused != nil, err == errRehearsedClose:
+	case tx.databaseIsGone(), tx.run.Has(rerun.Outdated), tx.handover.refused != nil, err == errRehearsedClose:
 		return rerun.Closed
 	}
 	return rerun.Other
@@ -411,5 +420,5 @@ func (tx *txnManager) databaseIsGone() bool {
 
 // Txn implements storage.Session.
 func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
-	return s.tx.on(d, s.run.executing && !s.run.readsCatalog)
+	return s.tx.on(d, s.run.usesRows())
 }

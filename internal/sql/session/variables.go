@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -57,8 +58,8 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 
 // conditionCount returns @@warning_count, which includes notes and errors, or @@error_count.
 func (s *Session) conditionCount(name string) (any, error) {
-	counts := s.run.procedures.counts
-	if s.run.procedures.depth == 0 && s.run.request != nil {
+	counts := s.run.counts
+	if s.run.depth == 0 && s.run.request != nil {
 		counts = s.run.request.counts
 	}
 	if name == "error_count" {
@@ -132,7 +133,7 @@ func (s *Session) Mark() (asMarked func(f func() error) error, forget func()) {
 	}, forget
 }
 
-// assign sets a variable, and keeps its first value in case the statement or the transaction is run again.
+// assign sets a variable in a way that a retry can undo.
 func (s *Session) assign(x variable.Name, to variable.Value) error {
 	old := s.vars.Unhinted(x)
 	if err := s.vars.Put(x, to); err != nil {
@@ -140,13 +141,7 @@ func (s *Session) assign(x variable.Name, to variable.Value) error {
 	} else if s.vars.OfRoutine(x) { // it lasts until the routine that set it returns
 		return nil
 	}
-	if retry := s.run.procedures.retry; retry.current() {
-		retry.variables.keep(x, old)
-	}
-	s.run.changed = true
-	s.run.variables.keep(x, old)
-	if s.tx.log.variables.keep(x, old) {
-		s.tx.log.variableBytes += old.Bytes()
-	}
+	s.run.Add(rerun.Changed)
+	s.retrier.keepFirstValue(x, old)
 	return nil
 }
