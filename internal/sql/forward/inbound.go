@@ -127,20 +127,27 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 		return err
 	}
 	defer in.session.FinishStatement()
-	if request.Statement, err = in.session.Decode(encoded); errors.Is(err, workmem.ErrExhausted) {
+	if request.Op == Run {
+		request.Statement, err = in.session.Decode(encoded)
+	}
+	if errors.Is(err, workmem.ErrExhausted) {
 		return in.decline(err, 0)
 	} else if err != nil {
 		return err
 	}
+	return in.answer(&request)
+}
+
+func (in *Inbound) answer(request *Request) error {
 	in.server.answering.Add(1) // first, so that either Drain sees this request, or it sees Drain
-	if _, kills := request.Statement.AST.(*sqlparser.Kill); in.server.draining.Load() && !kills {
+	if in.server.draining.Load() && !request.kills() {
 		in.server.answering.Add(-1) // at once, since refused clients keep coming back, and their goodbyes would overlap
 		in.sayGoodbye()
 		return rpc.ErrStopped
 	}
 	defer in.server.answering.Add(-1)
 	in.requests.Add(1)
-	reply := in.session.Handle(&request, in.stream)
+	reply := in.session.Handle(request, in.stream)
 	if reply.Declined != nil {
 		return in.sendRefusal(reply.Declined, 0)
 	}
@@ -149,6 +156,13 @@ func (in *Inbound) serveOne(ctx context.Context) (err error) {
 		in.file = nil
 	}
 	return in.conn.Send(frame(in.conn.Frame()).reply(&reply))
+}
+
+func (o *Request) kills() (kills bool) {
+	if o.Op == Run {
+		_, kills = o.Statement.AST.(*sqlparser.Kill)
+	}
+	return kills
 }
 
 // interrupt ends a request, if that is still waiting for memory or running.

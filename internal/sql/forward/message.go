@@ -52,6 +52,11 @@ const (
 
 	LendsLocks // the sender is the client's node, and has named locks in a database.
 	JustLeft   // that field of the reply's Elsewhere.
+
+	// A node without version.Release030 ignores these, and never sets them.
+	Provisional       // the transaction has shown what may not be durable
+	NextReadCommitted // SET TRANSACTION has asked for READ COMMITTED or less
+	NextSerializable  // or for more
 )
 
 // Has reports whether flag is set.
@@ -87,13 +92,29 @@ func (s *State) SetGlobalLocks(names []string) {
 	s.Flags, s.GlobalLocks = s.Flags.With(listsGlobalLocks, len(names) > 0), names
 }
 
-// Request asks for one statement to be run.
+// Op is what a request asks for. All but Run need version.Release030, and have a State and no Statement.
+type Op uint8
+
+// The operations.
+const (
+	// Run runs a statement.
+	Run Op = iota
+	// Adopt only takes the State. That rolls back the transaction, and releases the global locks that it does not list.
+	Adopt
+	// Release is Adopt, and then releases every other lock too.
+	Release
+)
+
+// Request asks a remote session to do one thing.
 type Request struct {
+	Op        Op
 	State     *State // nil if the other node has it already
 	Statement *parse.Statement
 	Args      []sqltypes.Value
 	Describe  bool
 	Counts    Counts
+	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
+	RowCount *int64
 	Progress
 }
 
@@ -102,8 +123,10 @@ type Counts struct{ Conditions, Errors uint64 }
 
 // A request has flags of its own.
 const (
-	describes Flags = 1 << iota
-	hasCounts       // they follow the flags
+	describes   Flags = 1 << iota
+	hasCounts         // they follow the flags
+	hasRowCount       // it follows those
+	hasOp             // it follows that
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -265,9 +288,15 @@ func (f frame) request(o *Request) frame {
 		f = f.state(o.State)
 	}
 	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(hasCounts, counted)))
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
+	}
+	if o.RowCount != nil {
+		f = f.number(uint64(*o.RowCount))
+	}
+	if o.Op != Run {
+		return append(f, byte(o.Op))
 	}
 	f = f.progress(o.Progress).values(o.Args)
 	return o.Statement.Append(f.length(o.Statement.EncodedBytes()))
@@ -284,6 +313,15 @@ func (r reader) request() (o Request, statement []byte) {
 	flags := Flags(r.Uvarint())
 	if flags.Has(hasCounts) {
 		o.Counts = Counts{Conditions: r.Uvarint(), Errors: r.Uvarint()}
+	}
+	if flags.Has(hasRowCount) {
+		o.RowCount = new(int64(r.Uvarint()))
+	}
+	if flags.Has(hasOp) {
+		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Release {
+			r.Fail(fmt.Errorf("operation %d is unknown", o.Op))
+		}
+		return o, nil
 	}
 	o.Describe, o.Progress, o.Args = flags.Has(describes), r.progress(), r.values()
 	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it

@@ -91,25 +91,28 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	if message.State != nil {
 		err = s.adopt(message.State)
 	}
-	if errors.Is(err, workmem.ErrExhausted) {
+	if message.RowCount != nil {
+		s.GetLastQueryInfo().RowCount.Store(*message.RowCount)
+	}
+	switch {
+	case errors.Is(err, workmem.ErrExhausted):
 		return forward.Reply{Declined: err}
-	}
-	if err == nil {
+	case err == nil && message.Op == forward.Run:
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })
+	case message.Op == forward.Release:
+		s.locks.releaseTables()
+		s.locks.releaseNamed()
 	}
+	reply.State, reply.Progress = s.export(), req.Progress
 	if elsewhere, moved := err.(*base.Elsewhere); moved {
-		reply.Elsewhere = elsewhere
+		reply.Elsewhere, reply.State.Flags = elsewhere, reply.State.Flags.With(forward.JustLeft, elsewhere.JustLeft)
 	} else if err != nil {
 		reply.Err = sqlerr.Translate(err)
-	} else {
+	} else if result != nil {
 		reply.Result, reply.Earlier = result.Wire, result.EarlierWire
 	}
 	if s.WarningCount() > 0 {
 		reply.Warnings = s.Warnings()
-	}
-	reply.State, reply.Progress = s.export(), req.Progress
-	if reply.Elsewhere != nil {
-		reply.State.Flags = reply.State.Flags.With(forward.JustLeft, reply.Elsewhere.JustLeft)
 	}
 	return reply
 }

@@ -30,22 +30,6 @@ func (h *hotRowPolicy) pipelines(d *storage.Database) bool {
 	return h.engine.system.Last().Settings[d.Manager().DB().ID()].PipelineHotRows.Or(h.engine.pipelineHotRows)
 }
 
-// mayReadProvisionally reports whether the settings that this node knows of could let a transaction, on any database, read what is not durable.
-func (h *hotRowPolicy) mayReadProvisionally() bool {
-	switch {
-	case h.vars.DurableReads != variable.DurableReadsAuto:
-		return h.vars.DurableReads == variable.DurableReadsOff
-	case h.vars.Pipeline != variable.PipelineInherit:
-		return h.vars.Pipeline == variable.PipelineOn
-	}
-	for _, settings := range h.engine.system.Last().Settings {
-		if settings.PipelineHotRows.Or(false) {
-			return true
-		}
-	}
-	return h.engine.pipelineHotRows
-}
-
 // shedClient returns what tells load shedding about this connection, as its settings are now.
 func (h *hotRowPolicy) shedClient() *txn.Client {
 	if h.client.Connections == nil {

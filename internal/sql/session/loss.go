@@ -30,11 +30,12 @@ func (l loss) repeated() error {
 
 // runUnlessLost runs a request, if the mode of the transaction lets it, and follows the transaction into a failed mode or out of one.
 func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	before := s.tx.mode
+	before, provisional := s.tx.mode, s.tx.showedProvisional
 	if !before.Failed() {
 		result, err := s.runAnywhere(ctx, req, stream)
 		if sqlerr.EndsTransaction(err) && !s.process.Forwarded {
 			s.noteLoss(before, req, err)
+			s.loss.misleading = provisional && !s.reachesApplication(req)
 		}
 		return result, err
 	}
@@ -87,11 +88,12 @@ func (s *Session) eventOf(req *request) txnmode.Event {
 	return txnmode.Step
 }
 
-// reachesApplication reports whether a request is a query of rows or a write, whose errors no driver or framework keeps to itself.
+// reachesApplication reports whether a request is a query of rows, a write or a commit, whose errors no driver or framework keeps to itself.
 func (s *Session) reachesApplication(req *request) bool {
 	st := s.prepared.named(req.statement)
 	_, selects := st.AST.(sqlparser.SelectStatement)
-	return !req.describe && (st.Is(parse.Writes|parse.Calls) || selects && st.Is(parse.UsesRows))
+	_, unlocks := st.AST.(*sqlparser.UnlockTables)
+	return !req.describe && !unlocks && (st.Is(parse.Writes|parse.MayCommit) || selects && st.Is(parse.UsesRows))
 }
 
 // noteLoss follows a request whose error has ended the transaction.
@@ -108,7 +110,7 @@ func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
 	}
 	after, action := before.On(failure)
 	if after.Failed() {
-		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), s.hotRows.mayReadProvisionally() && !s.reachesApplication(req)}
+		s.tx.mode, s.loss = after, loss{cause: sqlerr.Translate(err)}
 	}
 	s.released = s.released || action == txnmode.Disconnect || !conflict && listsTablesForTool(req)
 }

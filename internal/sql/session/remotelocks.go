@@ -56,8 +56,7 @@ func (r *router) releaseParkedLocks() {
 	if r.parked.link == nil || r.parked.globalLocks == len(s.locks.global) {
 		return
 	}
-	// Any statement would do, as it is the state that releases them.
-	reply, ok := r.runBare(r.parked.link, "rollback", s.locks.global)
+	reply, ok := r.tell(r.parked.link, forward.Adopt, s.locks.global)
 	if !ok {
 		s.Kill()
 		return
@@ -68,15 +67,14 @@ func (r *router) releaseParkedLocks() {
 	}
 }
 
-// runBare runs a statement in a remote session, once that has dropped its transaction, its current database, and all global locks but some.
-func (r *router) runBare(link *forward.Link, text string, globalLocks []string) (reply forward.Reply, ok bool) {
-	s := r.local
-	request := forward.Request{State: &forward.State{}}
+// tell has a remote session drop its transaction, its current database, and all global locks but some.
+func (r *router) tell(link *forward.Link, op forward.Op, globalLocks []string) (reply forward.Reply, ok bool) {
+	request := forward.Request{Op: op, State: &forward.State{}}
 	request.State.SetGlobalLocks(globalLocks)
-	var err error
-	if request.Statement, err = s.engine.statements.Prepare(text, s.ParserOptions()); err == nil {
-		reply, err = link.Run(s.process.Context(), &request, forward.Client{})
+	if isPreviousRelease(link.Peer()) {
+		return r.tellBySQL(link, request)
 	}
+	reply, err := link.Run(r.local.process.Context(), &request, forward.Client{})
 	return reply, err == nil && reply.Err == nil
 }
 
@@ -93,13 +91,5 @@ func (r *router) release(remote *remoteSession) {
 		remote.stopKilling()
 	}
 	defer time.AfterFunc(releaseLimit, remote.link.Close).Stop()
-	statements := []string{"rollback"}
-	if remote.flags.Has(forward.Locking) {
-		statements = append(statements, "unlock tables", "select release_all_locks()")
-	}
-	for _, text := range statements {
-		if _, ok := r.runBare(remote.link, text, nil); !ok {
-			return
-		}
-	}
+	r.tell(remote.link, forward.Release, nil)
 }

@@ -3,11 +3,7 @@ package session
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
 
-	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/base"
@@ -16,7 +12,6 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/workmem"
 )
 
 // In a cluster, a session lives on the node that its client is connected to. When
@@ -216,160 +211,6 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 func (r *router) identity() forward.Identity {
 	s := r.local
 	return forward.Identity{Client: s.process.Client, Account: s.Principal().Identity(), Connection: s.process.ID, Address: s.process.Address}
-}
-
-func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	s := r.local
-	if err := checkHonours(r.remote.link.Peer(), s.prepared.named(req.statement)); err != nil {
-		return nil, err
-	}
-	if err := r.alignRowCount(ctx, req); err != nil {
-		return nil, err
-	}
-	mayCommit := r.mayCommit(req)
-	// A session that has state on the other node tries a doubtful link, since that may recover.
-	if (mayCommit || !r.remote.flags.Has(forward.Bound) && !r.remote.holdsLocks()) && r.remote.link.Broken() {
-		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
-	}
-	s.process.SetRemoteInterrupt(r.remote.link.NextInterrupt())
-	defer s.process.SetRemoteInterrupt(nil)
-	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
-		return nil, ctx.Err()
-	}
-	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Counts: req.counts, Progress: req.Progress}
-	lends := s.locks.keepsOthers()
-	if lends {
-		defer s.lendLocks()()
-	}
-	if r.remote.stale {
-		message.State = new(s.export())
-		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
-		message.State.Flags = message.State.Flags.With(forward.LendsLocks, lends)
-	}
-	var rows [][]sqltypes.Value // for a caller that takes no batches
-	involved := false           // the client has seen or sent some of it
-	reply, err := r.remote.link.Run(ctx, &message, forward.Client{
-		Stream: func(batch *sqltypes.Result) error {
-			defer s.dropReply()
-			involved = true
-			if stream == nil {
-				rows = append(rows, batch.Rows...)
-				return nil
-			}
-			return stream(&Result{Wire: *batch})
-		},
-		ReadFile: func(name string) (io.ReadCloser, error) {
-			involved = true
-			return s.conn.ReadFile(name)
-		},
-		Admit: s.admitReply,
-	})
-	if refusal, ok := errors.AsType[*forward.Refusal](err); ok {
-		if r.remote.stale {
-			s.vars.ExportAllNext() // the other node has not read those that it was sent
-		}
-		return nil, refusal.Why
-	} else if err == nil {
-		err = s.adopt(&reply.State)
-		if errors.Is(err, workmem.ErrExhausted) { // it has only a part of its variables, so it cannot go on
-			s.process.Evict(s.engine.log, true)
-		}
-	}
-	if err != nil {
-		lost := rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit}
-		if lost.MayHaveStarted && mayCommit && !r.remote.holdsLocks() && (lends || len(s.locks.global) > 0) {
-			r.abandonWrite()
-		}
-		return nil, r.loseLink(err, lost)
-	}
-	r.remote.takeFlags(reply.State.Flags, s)
-	r.remote.stale, req.answered, req.Progress = false, true, reply.Progress
-	r.remote.rowCount = reply.State.RowCount
-	for _, warning := range slices.Backward(reply.Warnings) {
-		s.Warn(warning)
-	}
-	switch {
-	case reply.Elsewhere != nil:
-		reply.Elsewhere.JustLeft = reply.State.Flags.Has(forward.JustLeft)
-		return nil, reply.Elsewhere
-	case reply.Err != nil:
-		return nil, reply.Err
-	case rows != nil:
-		reply.Result.Rows = append(rows, reply.Result.Rows...)
-	}
-	return &Result{Wire: reply.Result, EarlierWire: reply.Earlier}, nil
-}
-
-// These stand for a statement that the node with the transaction has not seen. The first always fails in a
-// transaction, and the second is empty. Neither changes anything but ROW_COUNT() and the warnings.
-const failingStandIn, succeedingStandIn = "set transaction isolation level serializable", "/* */"
-
-// alignRowCount comes before a request is sent. If this node has answered the last statement by itself, the other must learn its
-// ROW_COUNT(), which is -1 or 0. The session's state would replace a transaction there, so then a statement is sent to set it.
-func (r *router) alignRowCount(ctx context.Context, req *request) error {
-	s := r.local
-	count := s.GetLastQueryInfo().RowCount.Load()
-	if count == r.remote.rowCount || req.statement.Kind == parse.Control || req.statement.KeepsWarnings() { // those set it, and cannot read it
-		return nil
-	} else if !r.inRemoteTransaction() {
-		r.remote.stale = true
-		return nil
-	}
-	text := succeedingStandIn
-	if count < 0 {
-		text = failingStandIn
-	}
-	standIn, _, err := parse.Parse(text, sqlparser.ParserOptions{})
-	if err != nil {
-		return err
-	}
-	if _, err = r.runRemotely(ctx, &request{statement: standIn}, nil); sqlerr.InTransaction.Is(err) {
-		s.ClearWarnings()
-		return nil
-	}
-	return err
-}
-
-// abandonWrite sees to it that a write which will never be answered does not commit after the session has released a lock.
-// A pin names only the connection, so the write could pin whatever that holds later. Unless the write's remote
-// session is known to have ended, this one therefore ends, and its connection never holds a lock again.
-func (r *router) abandonWrite() {
-	if !r.remote.link.Abandon(r.local.process.Context()) {
-		r.local.Kill()
-	}
-}
-
-// mayCommit reports whether running a request could make anything durable.
-func (r *router) mayCommit(req *request) bool {
-	s, traits := r.local, parse.CommitsItself
-	if r.remote.flags.Has(forward.Wrote) {
-		traits |= parse.MayCommit
-	}
-	if !s.tx.mode.Open() && s.vars.Autocommit {
-		traits |= parse.Writes
-	}
-	return !req.describe && s.prepared.named(req.statement).Is(traits)
-}
-
-// loseLink returns what to do about a request that will never be answered. The caller
-// says what it knows of the request, and loseLink adds what it knows of the session.
-func (r *router) loseLink(cause error, lost rerun.Facts) error {
-	s := r.local
-	flags, node := r.remote.flags, r.remote.link.Peer().Address()
-	if r.remote.holdsLocks() {
-		s.Kill() // which is the only way in which MySQL takes a named lock away
-	}
-	r.remote.close()
-	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.Context().Err() != nil
-	outcome := base.ErrNotCommitted
-	switch rerun.Decide(lost) {
-	case rerun.StartOver:
-		return fmt.Errorf("%w: %v", rpc.ErrNotSent, cause)
-	case rerun.FailInDoubt:
-		outcome = base.ErrUnknownOutcome
-	}
-	s.tx.abort()
-	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node, cause)
 }
 
 // killElsewhere sends a KILL to the node that its victim is connected to.

@@ -54,15 +54,17 @@ type bareTransaction struct {
 	next       characteristics
 	schemas    map[string]uint64
 	savepoints []*savepoint
+
+	showedProvisional bool
 }
 
 func (tx *txnManager) bare() bareTransaction {
-	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints}
+	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional}
 }
 
 // resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
 func (tx *txnManager) resume(b bareTransaction) {
-	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas}, b.next
+	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, showedProvisional: b.showedProvisional}, b.next
 	for _, p := range b.savepoints {
 		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
 	}

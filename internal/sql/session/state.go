@@ -13,7 +13,7 @@ func (s *Session) export() forward.State {
 	state := forward.State{
 		Flags: modeFlags[tx.mode].
 			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
-			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).
+			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
 			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
 			With(forward.Released, s.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
@@ -35,7 +35,7 @@ func (s *Session) adopt(state *forward.State) error {
 	s.locks.keepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
-	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas}
+	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional)}
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}

@@ -19,6 +19,8 @@ import (
 // one around the running statement.
 type transaction struct {
 	mode txnmode.Mode
+	// showedProvisional says that a reply has not waited for the commits that it showed.
+	showedProvisional bool
 
 	// main is on the one database that the transaction belongs to: the first whose rows it used.
 	// The planner and information_schema may also read the schemas of other databases. They do

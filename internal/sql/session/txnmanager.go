@@ -239,6 +239,7 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	case failed:
 		return main.ConfirmReads(ctx)
 	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
+		tx.showedProvisional = true
 		return main.ConfirmLease(ctx)
 	case hasTellingWarnings(tx.state), tx.run.Has(rerun.Raised): // either may rest on any value that was read
 		return main.ConfirmReads(ctx)

@@ -1,0 +1,166 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/workmem"
+)
+
+// runRemotely runs a request on the node at the other end of the link.
+func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	s, remote := r.local, &r.remote
+	if isPreviousRelease(remote.link.Peer()) {
+		if err := r.prepareForPreviousRelease(ctx, req); err != nil {
+			return nil, err
+		}
+	}
+	mayCommit := r.mayCommit(req)
+	// A session that has state on the other node tries a doubtful link, since that may recover.
+	if (mayCommit || !r.inRemoteTransaction() && !remote.holdsLocks()) && remote.link.Broken() {
+		return nil, r.loseLink(errors.New("its connection has closed"), rerun.Facts{})
+	}
+	s.process.SetRemoteInterrupt(remote.link.NextInterrupt())
+	defer s.process.SetRemoteInterrupt(nil)
+	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
+		return nil, ctx.Err()
+	}
+	lends := s.locks.keepsOthers()
+	if lends {
+		defer s.lendLocks()()
+	}
+	message := r.messageFor(req, lends)
+	reply, involved, err := r.exchange(ctx, &message, stream)
+	if refusal, ok := errors.AsType[*forward.Refusal](err); ok {
+		if remote.stale {
+			s.vars.ExportAllNext() // the other node has not read those that it was sent
+		}
+		return nil, refusal.Why
+	} else if err != nil {
+		lost := rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit}
+		if lost.MayHaveStarted && mayCommit && !remote.holdsLocks() && (lends || len(s.locks.global) > 0) {
+			r.abandonWrite()
+		}
+		return nil, r.loseLink(err, lost)
+	}
+	return r.takeReply(req, &reply)
+}
+
+// messageFor adds to a request whatever the other node has missed of the session.
+func (r *router) messageFor(req *request, lends bool) forward.Request {
+	s := r.local
+	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Counts: req.counts, Progress: req.Progress}
+	if r.remote.stale {
+		message.State = new(s.export())
+		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
+		message.State.Flags = message.State.Flags.With(forward.LendsLocks, lends)
+	} else if count := s.GetLastQueryInfo().RowCount.Load(); count != r.remote.rowCount && !isPreviousRelease(r.remote.link.Peer()) {
+		message.RowCount = new(count) // the whole state would replace a transaction there
+	}
+	return message
+}
+
+// exchange sends a message, and adopts the state in its reply. It reports whether the client has seen or sent some of the statement.
+func (r *router) exchange(ctx context.Context, message *forward.Request, stream func(*Result) error) (reply forward.Reply, involved bool, err error) {
+	s := r.local
+	var rows [][]sqltypes.Value // for a caller that takes no batches
+	reply, err = r.remote.link.Run(ctx, message, forward.Client{
+		Stream: func(batch *sqltypes.Result) error {
+			defer s.dropReply()
+			involved = true
+			if stream == nil {
+				rows = append(rows, batch.Rows...)
+				return nil
+			}
+			return stream(&Result{Wire: *batch})
+		},
+		ReadFile: func(name string) (io.ReadCloser, error) {
+			involved = true
+			return s.conn.ReadFile(name)
+		},
+		Admit: s.admitReply,
+	})
+	if err != nil {
+		return reply, involved, err
+	}
+	if rows != nil {
+		reply.Result.Rows = append(rows, reply.Result.Rows...)
+	}
+	if err = s.adopt(&reply.State); errors.Is(err, workmem.ErrExhausted) { // it has only a part of its variables, so it cannot go on
+		s.process.Evict(s.engine.log, true)
+	}
+	return reply, involved, err
+}
+
+func (r *router) takeReply(req *request, reply *forward.Reply) (*Result, error) {
+	s := r.local
+	r.remote.takeFlags(reply.State.Flags, s)
+	r.remote.stale, r.remote.rowCount = false, reply.State.RowCount
+	req.answered, req.Progress = true, reply.Progress
+	if isPreviousRelease(r.remote.link.Peer()) {
+		r.guessProvisional()
+	}
+	for _, warning := range slices.Backward(reply.Warnings) {
+		s.Warn(warning)
+	}
+	switch {
+	case reply.Elsewhere != nil:
+		reply.Elsewhere.JustLeft = reply.State.Flags.Has(forward.JustLeft)
+		return nil, reply.Elsewhere
+	case reply.Err != nil:
+		return nil, reply.Err
+	}
+	return &Result{Wire: reply.Result, EarlierWire: reply.Earlier}, nil
+}
+
+// abandonWrite sees to it that a write which will never be answered does not commit after the session has released a lock.
+// A pin names only the connection, so the write could pin whatever that holds later. Unless the write's remote
+// session is known to have ended, this one therefore ends, and its connection never holds a lock again.
+func (r *router) abandonWrite() {
+	if !r.remote.link.Abandon(r.local.process.Context()) {
+		r.local.Kill()
+	}
+}
+
+// mayCommit reports whether running a request could make anything durable.
+func (r *router) mayCommit(req *request) bool {
+	s, traits := r.local, parse.CommitsItself
+	if r.remote.flags.Has(forward.Wrote) {
+		traits |= parse.MayCommit
+	}
+	if !s.tx.mode.Open() && s.vars.Autocommit {
+		traits |= parse.Writes
+	}
+	return !req.describe && s.prepared.named(req.statement).Is(traits)
+}
+
+// loseLink returns what to do about a request that will never be answered. The caller
+// says what it knows of the request, and loseLink adds what it knows of the session.
+func (r *router) loseLink(cause error, lost rerun.Facts) error {
+	s := r.local
+	flags, node := r.remote.flags, r.remote.link.Peer().Address()
+	if r.remote.holdsLocks() {
+		s.Kill() // which is the only way in which MySQL takes a named lock away
+	}
+	r.remote.close()
+	lost.Failure, lost.InTransaction, lost.SessionEnded = rerun.LinkLost, flags.Has(forward.Bound), s.process.Context().Err() != nil
+	outcome := base.ErrNotCommitted
+	switch rerun.Decide(lost) {
+	case rerun.StartOver:
+		return fmt.Errorf("%w: %v", rpc.ErrNotSent, cause)
+	case rerun.FailInDoubt:
+		outcome = base.ErrUnknownOutcome
+	}
+	s.tx.abort()
+	return fmt.Errorf("%w: lost node %s, which served the database: %v", outcome, node, cause)
+}
