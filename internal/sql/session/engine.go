@@ -9,7 +9,7 @@
 //
 // Invariants:
 //   - A transaction uses the rows of one database, its main one.
-//   - A statement that fails leaves no write behind, unless it is a CALL whose procedure has committed.
+//   - A statement that fails leaves no write behind, but a CALL keeps those of the statements before the one that failed.
 //   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
 //   - A replay stands only if every reply that the client has seen comes out the same.
 //   - Package txnmode decides how the transaction's mode changes, from the statement's parse.Traits.

@@ -153,7 +153,7 @@ func isTransient(err error) bool {
 	return false
 }
 
-// step runs the request in s.run. If it fails, it leaves no write behind.
+// step runs the request in s.run. If it fails, it leaves no write behind, but for a procedure's earlier statements.
 func (s *Session) step(ctx context.Context, out *output) (err error) {
 	st := s.run.request.statement
 	if err := s.tracker.beginWork(st); err != nil {
@@ -170,16 +170,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 			s.engine.log.Error("statement panicked", "panic", r, "connection", s.ID(), "stack", string(debug.Stack()))
 			err = sqlerr.Internal.New("Internal error: %v", r)
 		}
-		if fatal := s.run.fatal; fatal != nil {
-			err = fatal
-		} else if err != nil && ctx.Err() != nil && !sqlerr.EndsTransaction(err) {
-			err = ctx.Err() // go-mysql-server may have reworded it
-		}
-		err = s.reads.overrule(err)
-		if err != nil && !sqlerr.EndsTransaction(err) {
-			s.tx.undoStatement(start)
-			err = s.tx.validateError(ctx, err)
-		}
+		err = s.settle(ctx, start, err)
 	}()
 	req := s.run.request
 	if err := s.runStatement(s.newContext(ctx, req), req, out); err != nil {
@@ -197,6 +188,25 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		return nil
 	}
 	return s.tx.endStatement(ctx)
+}
+
+// settle returns the error that a step is to end with, and undoes what that error says is undone.
+func (s *Session) settle(ctx context.Context, start statementStart, err error) error {
+	if fatal := s.run.fatal; fatal != nil {
+		err = fatal
+	} else if err != nil && ctx.Err() != nil && !sqlerr.EndsTransaction(err) {
+		err = ctx.Err() // go-mysql-server may have reworded it
+	}
+	if err = s.reads.overrule(err); err == nil || sqlerr.EndsTransaction(err) {
+		return err
+	}
+	if s.run.statement.Is(parse.Calls) && !claimsNoEffect(err) && !sqlerr.Internal.Is(err) {
+		// The procedure's statement that failed has undone itself. Those before it stay, as in MySQL.
+		s.run.AddIf(s.tx.wrote() || len(s.tx.savepoints) > 0, rerun.Changed)
+	} else {
+		s.tx.undoStatement(start)
+	}
+	return s.tx.validateError(ctx, err)
 }
 
 // runStatement plans a statement and runs it to its end.

@@ -380,9 +380,9 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	}
 	return h.transact(ctx, st, func() error {
 		start := h.tx.startStatement()
-		err := h.runStatement(ctx, req, out)
+		err := cmp.Or(h.reads.overrule(h.runStatement(ctx, req, out)), ctx.Err())
 		if err != nil && !sqlerr.EndsTransaction(err) {
-			h.tx.undoStatement(start) // a handler may carry on
+			h.tx.undoStatement(start)
 		}
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/past"
-	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tablelock"
@@ -134,22 +133,13 @@ func (tx *txnManager) startStatement() statementStart {
 	return statementStart{tx.currentPoint(), tx.savepoints, tx.ended}
 }
 
-// undoStatement undoes what a statement that has failed did in the present transaction. The savepoints that a procedure
-// has set stay, as in MySQL, but move to the statement's start, or rolling back to one would bring its writes back.
+// undoStatement undoes what a statement that has failed did in the present transaction.
 func (tx *txnManager) undoStatement(start statementStart) {
 	if start.ended != tx.ended {
 		start = statementStart{}
 	}
 	tx.rollbackTo(start.point)
-	if left := tx.savepoints; !slices.Equal(left, start.savepoints) {
-		tx.savepoints = start.savepoints
-		for _, p := range left {
-			if !slices.Contains(start.savepoints, p) {
-				tx.setSavepoint(p.name)
-				tx.run.Add(rerun.Changed)
-			}
-		}
-	}
+	tx.savepoints = start.savepoints
 }
 
 // begun is false for a transaction that is open only because autocommit is off, and has done nothing.
