@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -199,16 +200,38 @@ func (pl *planner) resolve(ctx *sql.Context, src source) (_ *query, _ *expr.Env,
 			return params[len(src.values)+slices.Index(q.locals, local)]
 		}
 	}
+	var starred digest
+	options.Star = func(_ *sqlparser.StarExpr, columns []plan.Result) {
+		for _, column := range columns {
+			starred.addString(column.Name)
+		}
+	}
 	if src.more != nil {
 		src.more(&options)
 	}
 	if q.Statement, err = bind.Statement(ctx, names, src.ast, options); err != nil {
 		return nil, nil, err
 	}
-	q.Params = params
+	q.Params, q.positions = params, positionsOf(src.ast, q.Root, starred)
 	if err := names.finish(ctx); err != nil {
 		return nil, nil, err
 	}
 	q.columns, q.fields = describeResults(ctx, q.Results)
 	return q, env, nil
+}
+
+// positionsOf adds the targets of an INSERT that lists none to what the stars of a statement stand for.
+func positionsOf(ast sqlparser.Statement, root plan.Node, starred digest) digest {
+	if query, ok := ast.(sqlparser.SelectStatement); ok && query.GetInto() == nil {
+		return 0 // its reply has its columns
+	} else if insert, ok := ast.(*sqlparser.Insert); ok && len(insert.Columns) == 0 {
+		plan.Walk(root, func(n plan.Node) {
+			if write, ok := n.(*plan.Write); ok {
+				for _, ordinal := range write.Columns {
+					starred.addString(write.Targets[0].Table.Schema().Columns[ordinal].Name)
+				}
+			}
+		})
+	}
+	return starred
 }

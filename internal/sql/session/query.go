@@ -24,6 +24,9 @@ type query struct {
 	// locals are the variables of a routine that it reads. They are its last parameters.
 	locals []localName
 
+	// positions is a hash of the names of the columns that it assigns or reads by their places. It is zero if there are none.
+	positions digest
+
 	dependence
 	rowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
 	readsCatalog bool                // it names a table of information_schema or mysql

@@ -2,9 +2,11 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
 // request is a statement with all that running it depends on, other than the
@@ -33,17 +36,25 @@ type request struct {
 	surroundings
 	seed  *[32]byte // for RAND() and UUID(), once either is called
 	draws []draw
-	times []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
+	// positions has query.positions for each of its statements, in a routine too. Most have one at most.
+	positions   []positions
+	onePosition [1]positions
+	times       []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
 
 	digest    digest // of its reply
 	rehearsed rehearsal
+}
+
+type positions struct {
+	of     sqlparser.Statement
+	digest digest
 }
 
 type draw struct{ counter, value uint64 }
 
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *request) bytes() int64 {
-	n := 512 + 4*len(r.statement.Text) + 16*len(r.draws) + 8*len(r.times)
+	n := 512 + 4*len(r.statement.Text) + 16*len(r.draws) + 8*len(r.times) + 24*len(r.positions)
 	for _, arg := range r.args {
 		n += 32 + arg.Len()
 	}
@@ -102,3 +113,24 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 	}
 	return value, err
 }
+
+var errColumnsMoved = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the order of a table's columns)")
+
+// keepPositions fails a replay that would put a value in another column than the first run did. The reply would not show that.
+func (e *execution) keepPositions(of sqlparser.Statement, now digest) error {
+	req := e.request
+	switch i := slices.IndexFunc(req.positions, func(p positions) bool { return p.of == of }); {
+	case i >= 0 && e.replaying && req.positions[i].digest != now:
+		return e.fail(errColumnsMoved)
+	case i < 0 && req.positions == nil:
+		req.positions = append(req.onePosition[:0], positions{of, now})
+	case i < 0 && len(req.positions) < maxPositions:
+		req.positions = append(req.positions, positions{of, now})
+	case i < 0:
+		e.Add(rerun.Unrepeatable)
+	}
+	return nil
+}
+
+// maxPositions bounds the search, since dynamic SQL can make any number of statements.
+const maxPositions = 256

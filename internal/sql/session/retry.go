@@ -140,7 +140,7 @@ func (r *retrier) rewind(to *retryPoint) {
 	r.restore(&to.savedState)
 	r.run.fatal = nil
 	if req := r.run.request; to.scope <= ofStatement {
-		req.draws, req.times = nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
+		req.draws, req.times, req.positions = nil, nil, nil // nobody has seen them, and the database may give out the same numbers if it opens again
 	}
 }
 

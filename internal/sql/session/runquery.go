@@ -30,11 +30,11 @@ type queryRunner struct {
 	planner   *planner
 }
 
-// runQuery plans a SELECT or a write, and runs it to its end.
-func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) error {
+// planFor plans a SELECT or a write.
+func (r *queryRunner) planFor(ctx *sql.Context, req *request) (*query, *expr.Env, error) {
 	src, err := r.planner.sourceOf(ctx, req, req.statement.AST)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if most := r.vars.SelectLimit; 0 <= most && most < math.MaxInt32 && r.run.depth == 0 {
 		if limited := withSelectLimit(src.ast, most); limited != nil {
@@ -42,10 +42,23 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 		}
 	}
 	q, env, err := r.planner.plan(ctx, src)
+	if err == nil && q.positions != 0 && r.tx.mode.Open() {
+		err = r.run.keepPositions(req.statement.AST, q.positions)
+	}
+	return q, env, err
+}
+
+// runQuery plans a SELECT or a write, and runs it to its end.
+func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) error {
+	q, env, err := r.planFor(ctx, req)
 	if err != nil {
 		return err
 	}
-	selects, _ := src.ast.(sqlparser.SelectStatement)
+	ast := req.statement.AST
+	if show, ok := ast.(*parse.Show); ok {
+		ast = show.Query
+	}
+	selects, _ := ast.(sqlparser.SelectStatement)
 	if selects != nil && selects.GetInto() != nil {
 		return r.selectInto(q, env, selects.GetInto(), req, out)
 	}
@@ -53,10 +66,10 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	if req.describe {
 		return nil
 	}
-	if r.vars.SafeUpdates && isUnsafeUpdate(src.ast, q.Statement) {
+	if r.vars.SafeUpdates && isUnsafeUpdate(ast, q.Statement) {
 		return sqlerr.UnsafeUpdate.New("You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column")
 	}
-	if _, loads := src.ast.(*sqlparser.Load); loads {
+	if _, loads := ast.(*sqlparser.Load); loads {
 		if err := r.enter(q, env); err != nil {
 			return err
 		} else if err := r.tx.holdDatabase(r.tx.databaseInUse()); err != nil {
