@@ -8,7 +8,7 @@
 // runHere, dispatch, transact, attempt, step and runStatement, in that order.
 //
 // Invariants:
-//   - A transaction uses the rows of one database, its main one.
+//   - A transaction uses the rows of one database, its main one. So does a statement, wherever the databases are.
 //   - A statement that fails leaves no write behind, but a CALL keeps those of the statements before the one that failed.
 //   - Nothing that depends on data reaches the client, not even an error, until the lease has been checked.
 //   - A replay stands only if every reply that the client has seen comes out the same.

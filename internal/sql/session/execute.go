@@ -46,6 +46,9 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 // beginExecution starts one run of a request, outside any trigger or procedure, even if the last run panicked inside one.
 func (s *Session) beginExecution(req *request, at phase, effects rerun.Effects) {
 	*s.run = execution{request: req, frame: frame{statement: req.statement, phase: at, Effects: effects}}
+	if at != enlisting && s.tx.main != nil {
+		s.run.rowsOf = s.tx.main.database
+	}
 	s.access.Restore(privilege.Scope{})
 }
 

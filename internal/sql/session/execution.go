@@ -20,7 +20,8 @@ type execution struct {
 	frame
 	request   *request
 	replaying bool
-	fatal     error // ended the transaction, so no handler may swallow it
+	rowsOf    *storage.Database // the one database whose rows it has used, past or present, in any of its transactions
+	fatal     error             // ended the transaction, so no handler may swallow it
 
 	draws   int       // how many of request.draws a replay has used
 	steps   int       // and of request.times

@@ -35,7 +35,7 @@ func (tx *txnManager) holdDatabase(d *storage.Database) error {
 	return nil
 }
 
-// databaseInUse returns the database whose rows the running statement uses, if there is one.
+// databaseInUse returns the database whose rows the running statement is reading now, if there is one.
 func (tx *transaction) databaseInUse() *storage.Database {
 	switch {
 	case tx.main != nil:

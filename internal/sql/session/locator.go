@@ -39,7 +39,7 @@ func (l *locator) open(ctx *sql.Context, name string) (*storage.Database, error)
 		return d, err
 	}
 	follows := l.run.request.Follows
-	if l.tx.main == nil && (follows == base.SystemDatabase || follows == elsewhere.DB) {
+	if !l.tx.keepsFrom(elsewhere) && (follows == base.SystemDatabase || follows == elsewhere.DB) {
 		return nil, l.tx.needs(elsewhere)
 	}
 	return l.look(ctx, name)
@@ -125,8 +125,8 @@ func (l *locator) openPast(ctx *sql.Context, d *storage.Database, asOf any) (*st
 // asOf returns a database as it was at a time. The past never changes, so reading it is no
 // part of the transaction, which may go on to write what it has found there.
 func (l *locator) asOf(ctx *sql.Context, d *storage.Database, at base.Timestamp) (*storage.Database, error) {
-	if d.Elsewhere() != nil {
-		return nil, l.tx.needs(d.Elsewhere())
+	if err := l.tx.useRowsOf(d); err != nil {
+		return nil, err
 	}
 	state, err := l.engine.system.Get(ctx)
 	if err == nil && checkHolder(state, d, at) != nil { // a time that was in doubt may no longer be

@@ -73,17 +73,6 @@ type savepoint struct {
 	earlierBytes int64
 }
 
-// promote makes an auxiliary transaction the main one.
-func (tx *transaction) promote(aux *dbTxn) error {
-	if tx.main != nil {
-		return sqlerr.TwoDatabases.New("A transaction cannot span databases, and this one would use both '%s' and '%s'",
-			tx.main.database.Name(), aux.database.Name())
-	}
-	tx.main = aux
-	tx.auxiliary = slices.DeleteFunc(tx.auxiliary, func(t *dbTxn) bool { return t == aux })
-	return nil
-}
-
 func (tx *transaction) endAuxiliary() {
 	for _, aux := range tx.auxiliary {
 		aux.Abort()

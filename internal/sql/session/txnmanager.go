@@ -61,24 +61,31 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 			return nil, err
 		}
 	}
-	if tx.main != nil {
-		if tx.main.database == d {
-			tx.advise(tx.main)
-			return tx.main.Txn, tx.checkSchema()
-		}
+	if main := tx.main; main != nil && main.database == d {
+		tx.advise(main)
+		return main.Txn, tx.checkSchema()
+	} else if main != nil {
 		// The main database may have stopped and been opened again under the same name.
-		if err := tx.main.database.Manager().DB().Err(); err != nil {
+		if err := main.database.Manager().DB().Err(); err != nil {
 			return nil, err
 		}
-		if forRows || d.Elsewhere() != nil { // which is about to be refused
-			if err := tx.checkNotReplaced(d); err != nil {
-				return nil, err
-			}
+	}
+	if forRows || d.Elsewhere() != nil {
+		if err := tx.useRowsOf(d); err != nil {
+			return nil, err
 		}
 	}
-	if d.Elsewhere() != nil {
-		return nil, tx.needs(d.Elsewhere())
+	aux, err := tx.auxiliaryOn(d)
+	if err != nil {
+		return nil, err
+	} else if !forRows {
+		return aux.Txn, nil
 	}
+	tx.main, tx.auxiliary = aux, slices.DeleteFunc(tx.auxiliary, func(t *dbTxn) bool { return t == aux })
+	return aux.Txn, tx.checkSchema()
+}
+
+func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 	i := slices.IndexFunc(tx.auxiliary, func(t *dbTxn) bool { return t.database == d })
 	if i < 0 {
 		if tx.mode.OnSnapshot() || !tx.pending.Accepts(d.Manager()) { // it would not see what is pending
@@ -93,22 +100,52 @@ func (tx *txnManager) on(d *storage.Database, forRows bool) (*txn.Txn, error) {
 	tx.advise(aux)
 	tx.run.noteListed(d)
 	aux.described = aux.described || tx.run.phase != findingCollation
-	if !forRows {
-		return aux.Txn, nil
-	}
-	if err := tx.promote(aux); err != nil {
-		return nil, err
-	}
-	return aux.Txn, tx.checkSchema()
+	return aux, nil
 }
 
-// checkNotReplaced fails a transaction that seems to use a second database only because a
-// name has changed hands. A database stays open for a moment after it has lost its name.
-func (tx *txnManager) checkNotReplaced(second *storage.Database) error {
-	if main := tx.main.database; !system.SameName(main.Name(), second.Name()) {
-		return tx.engine.catalog.Confirm(tx.process.Context(), main)
+// inUse returns the database whose rows the transaction or the running statement has used, if there is one.
+func (tx *txnManager) inUse() *storage.Database {
+	if tx.main != nil {
+		return tx.main.database
 	}
-	return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, second.Name())
+	return tx.run.rowsOf
+}
+
+// useRowsOf comes before the running statement uses the rows of a database, past or present. It could use those of two only
+// while one node happened to own both. So that is refused, even in separate transactions of a CALL, wherever they are.
+func (tx *txnManager) useRowsOf(d *storage.Database) error {
+	switch first := tx.inUse(); {
+	case first != nil && !system.SameName(first.Name(), d.Name()):
+		return tx.refuseSecond(first, sqlerr.TwoDatabases.New(
+			"A transaction or a statement cannot span databases, and this one would use both '%s' and '%s'", first.Name(), d.Name()))
+	case tx.main != nil && first != d: // a database stays open for a moment after it has lost its name
+		return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, d.Name())
+	case d.Elsewhere() != nil:
+		return tx.needs(d.Elsewhere())
+	}
+	tx.run.rowsOf = d
+	return nil
+}
+
+// keepsFrom reports whether the running statement must stay on this node, and cannot follow a database that is elsewhere.
+func (tx *txnManager) keepsFrom(elsewhere *base.Elsewhere) bool {
+	return tx.main != nil || tx.run.rowsOf != nil && tx.run.rowsOf.Manager().DB().ID() != elsewhere.DB
+}
+
+// needs returns the error for a statement that cannot go on without a database that is elsewhere.
+func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
+	if tx.keepsFrom(elsewhere) {
+		return tx.refuseSecond(tx.inUse(), errTwoDatabases)
+	}
+	return tx.run.fail(elsewhere)
+}
+
+// refuseSecond returns a refusal, unless there seem to be two databases only because the first has closed or lost its name.
+func (tx *txnManager) refuseSecond(first *storage.Database, refusal error) error {
+	if err := first.Manager().DB().Err(); err != nil {
+		return err
+	}
+	return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), first), refusal)
 }
 
 // advise tells a transaction's scheduler about the running statement.
@@ -143,23 +180,13 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
 
-// upgrade empties a transaction that has only read a snapshot, and makes it one that may write.
+// upgrade empties a transaction that has only read a snapshot, and makes it one that may write to the same database.
 func (tx *txnManager) upgrade() {
-	if tx.main != nil {
-		tx.main.Abort()
+	tx.mode = txnmode.Explicit
+	if snapshot := tx.main; snapshot != nil {
+		snapshot.Abort()
+		tx.main = tx.beginOn(snapshot.database)
 	}
-	tx.main, tx.mode = nil, txnmode.Explicit
-}
-
-// needs returns the error for a statement that cannot go on without a database that is elsewhere.
-func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
-	if main := tx.main; main != nil {
-		if err := main.database.Manager().DB().Err(); err != nil {
-			return err
-		}
-		return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), main.database), error(errTwoDatabases))
-	}
-	return tx.run.fail(elsewhere)
 }
 
 // lockTimeout returns how long the running statement may wait for a lock. A change of
