@@ -275,6 +275,9 @@ func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Re
 	if ctx.Err() != nil && sqlerr.Interrupted.Is(err) {
 		err = context.Cause(ctx)
 	}
+	if sqlerr.Interrupted.Is(err) && s.tx.lastCommit != before && !req.Created {
+		err = sqlerr.Interrupted.New("%s, but what it had committed stays committed, such as the transaction before it", sqlerr.Translate(err).Message)
+	}
 	_, goesOn := err.(*base.Elsewhere) // the node that forwarded it will send it on
 	failed := !goesOn && (sqlerr.EndsTransaction(err) || err != nil && req.Created) && !sqlerr.UnknownOutcome.Is(err)
 	if failed && (s.tx.lastCommit != before || req.Created) {
