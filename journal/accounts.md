@@ -55,3 +55,15 @@ for the account that a name means, one for the level at which a privilege is che
 Reading the library's version found three faults that no test had: a `REVOKE` of a database's last privilege dropped the grants on its
 tables, `GRANT OPTION` was enough to grant `EXECUTE`, and `DROP ROLE` dropped any account. Our first draft checked privileges on the
 scratch copy, which would have let anybody make a node load 16 MiB of accounts with each statement. They are checked first.
+
+## Active roles
+
+Every granted role was active, and `SET DEFAULT ROLE` was refused. So an account could not hold an administrator's role in reserve, and MySQL's usual three statements for a role did not load.
+
+`SET ROLE` is parsed as an assignment to a session variable. Forwarding, moves and replays already carry those, so none of them changed. The value only selects among the roles that are
+granted at each moment, so it needs no check when it arrives from another node, and cannot outlast a `REVOKE`. A routine may not assign it, or a tenant's procedure could wake its caller's roles.
+
+In MySQL a new account has no default roles. Here it has all its roles until some are set. The other choice would stop every script written for release 0.2.0, which could not set any.
+A script for MySQL that uses a role sets it as a default or chooses it, and then gets MySQL's behaviour. One that grants a role and does neither gets more than it would there.
+
+A change of default roles reaches open sessions, as a grant does. In MySQL it waits for their next login. Both statements need `varve upgrade`, since a node of 0.2.0 would keep every role active.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"database/sql"
 	"testing"
 
 	"github.com/varvedb/varve/internal/lab/localcluster"
@@ -49,4 +50,34 @@ func TestSetGlobalReachesEveryNodeAndOutlastsThem(t *testing.T) {
 
 	p.exec(p.second, "set global time_zone = default, global sql_mode = default, global character_set_server = default, global long_query_time = default")
 	expect(stock)
+}
+
+func TestASessionsRolesFollowItToTheOwner(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.exec(p.first, `create role reader, writer; grant select on shop.* to reader; grant update on shop.* to writer;
+		create user app default role reader; grant writer to app`)
+	logIn := func() *sql.DB {
+		db, err := sql.Open("mysql", "app@tcp("+p.first.MySQL+")/shop")
+		must(t, err)
+		t.Cleanup(func() { db.Close() })
+		db.SetMaxOpenConns(1)
+		return db
+	}
+	writes := func(db *sql.DB, want bool) {
+		t.Helper()
+		if _, err := db.Exec("update t set n = 1"); (err == nil) != want || err != nil && !hasCode(err, sqlerr.TableDenied) {
+			t.Errorf("with the roles %s, the write gave %v", queryText(t, db, "select current_role()"), err)
+		}
+	}
+	app := logIn()
+	writes(app, false)
+	execute(t, app, "set role writer")
+	writes(app, true)
+	p.exec(p.first, "call varve.move('shop', 'first')")
+	writes(app, true)
+	execute(t, app, "set role default")
+	p.exec(p.first, "call varve.move('shop', 'second'); set global activate_all_roles_on_login = on")
+	writes(app, false)
+	writes(logIn(), true)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -58,6 +59,8 @@ func (a Actor) permit(ast sqlparser.Statement) (err error) {
 		err = a.administers(ast.Roles)
 	case *sqlparser.RevokeRole:
 		err = a.administers(ast.Roles)
+	case *parse.DefaultRoles:
+		err = a.mayAlter(len(ast.To) == 1 && isNamed(ast.To[0], a.User, a.Host))
 	case *sqlparser.DDL: // ALTER USER
 		err = a.mayAlter(isNamed(ast.User, a.User, a.Host))
 	default:

@@ -75,8 +75,6 @@ func checkCreateUser(create *sqlparser.CreateUser) error {
 	switch tls := create.TLSOptions; {
 	case create.Locked:
 		return unsupported("ACCOUNT LOCK")
-	case len(create.DefaultRoles) > 0:
-		return sqlerr.Unsupported.New("DEFAULT ROLE is not supported; use GRANT, since every granted role is active")
 	case tls != nil && *tls != sqlparser.TLSOptions{SSL: true}:
 		return sqlerr.Unsupported.New("Only REQUIRE SSL and REQUIRE NONE are supported; a node asks clients for no certificate")
 	}

@@ -35,7 +35,7 @@ func roleKey(edge *mysql_db.RoleEdge) string {
 
 // datedGrants returns the keys of an account's own grants that need a date.
 func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
-	for _, edge := range tables.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: user.User, ToHost: user.Host}) {
+	for _, edge := range grantedRoles(tables, user) {
 		keys = append(keys, roleKey(edge))
 	}
 	add := func(held []sql.PrivilegeType, database, table string) {
@@ -55,7 +55,7 @@ func datedGrants(tables *mysql_db.Editor, user *mysql_db.User) (keys []string) {
 	return keys
 }
 
-// dateGrants gives a date to each grant that has none, and forgets the dates of those that have been revoked.
+// dateGrants gives a date to each grant that has none, and forgets what is recorded of those that have been revoked.
 func dateGrants(tables *mysql_db.Editor, now time.Time) {
 	tables.VisitUsers(func(user *mysql_db.User) {
 		stored, dates := attributesOf(user), map[string]base.Timestamp{}
@@ -64,6 +64,7 @@ func dateGrants(tables *mysql_db.Editor, now time.Time) {
 		}
 		if !maps.Equal(dates, stored.Since) {
 			stored.Since = dates
+			stored.DefaultRoles = slices.DeleteFunc(stored.DefaultRoles, func(key string) bool { return dates[key] == 0 })
 			stored.storeIn(user)
 		}
 	})
@@ -103,7 +104,7 @@ func rolesSince(accounts *mysql_db.Reader, user *mysql_db.User) map[*mysql_db.Us
 	for queue := []*mysql_db.User{user}; len(queue) > 0; queue = queue[1:] {
 		grantee := queue[0]
 		dates := attributesOf(grantee).Since
-		for _, edge := range accounts.GetToUserRoleEdges(mysql_db.RoleEdgesToKey{ToUser: grantee.User, ToHost: grantee.Host}) {
+		for _, edge := range grantedRoles(accounts, grantee) {
 			role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost})
 			since := max(reached[grantee], cmp.Or(dates[roleKey(edge)], Never))
 			if known, seen := reached[role]; exists && (!seen || since < known) {

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -31,6 +33,9 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 	}
 	err = change(ctx, cache, maxBytes, granted.database, func(state *system.State, scratch *mysql_db.MySQLDb) error {
 		if err := granted.checkSpelling(cache, state, storedTable); err != nil {
+			return err
+		}
+		if err := state.ClusterVersion().Require(version.Release030, "DEFAULT ROLE"); err != nil && setsDefaultRoles(ast) {
 			return err
 		}
 		before := countObjectGrants(scratch)
@@ -73,6 +78,8 @@ func (e *edit) apply(ast sqlparser.Statement) error {
 		return e.revoke(ast)
 	case *sqlparser.GrantRole:
 		return e.grantRoles(ast)
+	case *parse.DefaultRoles:
+		return e.setDefaultRoles(ast)
 	case *sqlparser.RevokeRole:
 		return e.eachEdge(ast.Roles, ast.From, ast.IfExists, ast.IgnoreUnknownUser, e.tables.RemoveRoleEdge)
 	}
@@ -117,8 +124,13 @@ func (e *edit) createUsers(ast *sqlparser.CreateUser) (err error) {
 		if ast.TLSOptions != nil && ast.TLSOptions.SSL {
 			user.SslType = "ANY"
 		}
+		name := ast.Users[i].AccountName
+		isNew := Find(e.tables, name.Name, hostOf(name)) == nil
 		if err = identify(user, ast.Users[i].Auth1); err == nil {
-			err = e.create(ast.Users[i].AccountName, user, ast.IfNotExists)
+			err = e.create(name, user, ast.IfNotExists)
+		}
+		if err == nil && isNew {
+			err = e.giveDefaultRoles(name, ast.DefaultRoles)
 		}
 	}
 	return err

@@ -21,6 +21,8 @@ type Identity struct {
 type attributes struct {
 	ID    string                    `json:"id,omitempty"`
 	Since map[string]base.Timestamp `json:"since,omitempty"` // see dateGrants
+	// DefaultRoles has their roleKeys. Nil, unlike none, stands for all.
+	DefaultRoles []string `json:"defaultRoles,omitzero"`
 }
 
 func attributesOf(user *mysql_db.User) (stored attributes) {
@@ -57,7 +59,9 @@ func newID() string {
 }
 
 func storeID(user *mysql_db.User, id string) {
-	attributes{ID: id, Since: attributesOf(user).Since}.storeIn(user)
+	stored := attributesOf(user)
+	stored.ID = id
+	stored.storeIn(user)
 }
 
 // find returns nil if the account has been dropped.

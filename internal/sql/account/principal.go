@@ -31,6 +31,7 @@ type Principal struct {
 type standing struct {
 	version    system.Version
 	identity   Identity       // zero until it is known
+	roles      string         // see ChooseRoles
 	seen       bool           // this node has had the account, at this version or an earlier one
 	user       *mysql_db.User // nil if there is no such account
 	privileges mysql_db.PrivilegeSet
@@ -59,8 +60,20 @@ func (p *Principal) Dropped() bool {
 // Version returns that of the accounts on this node, which changes whenever any of them does.
 func (p *Principal) Version() system.Version { return p.current().version }
 
-// Privileges returns the account's, with those of its roles. The caller must not change them.
+// Privileges returns the account's, with those of its active roles. The caller must not change them.
 func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.current().privileges }
+
+// ChooseRoles puts a value of parse.RolesVariable in force.
+func (p *Principal) ChooseRoles(choice string) {
+	for last := p.latest.Load(); last.roles != choice; last = p.latest.Load() {
+		next := *last
+		next.roles = choice
+		p.latest.CompareAndSwap(last, p.lookUp(&next, p.source.Accounts().Version))
+	}
+}
+
+// ChosenRoles returns what ChooseRoles was last given.
+func (p *Principal) ChosenRoles() string { return p.latest.Load().roles }
 
 func (p *Principal) current() *standing {
 	for {
@@ -74,11 +87,11 @@ func (p *Principal) current() *standing {
 }
 
 func (p *Principal) lookUp(last *standing, version system.Version) *standing {
-	next := &standing{version: version, identity: last.identity, seen: last.seen, privileges: mysql_db.NewPrivilegeSet()}
+	next := &standing{version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: mysql_db.NewPrivilegeSet()}
 	accounts := p.source.Grants().Reader()
 	defer accounts.Close()
 	if next.user = next.identity.find(accounts); next.user != nil {
-		next.seen, next.privileges = true, Privileges(accounts, next.user)
+		next.seen, next.privileges = true, Privileges(accounts, next.user, next.roles)
 	}
 	return next
 }
@@ -87,7 +100,7 @@ func (p *Principal) lookUp(last *standing, version system.Version) *standing {
 func (p *Principal) Identify() {
 	for last := p.latest.Load(); last.identity == (Identity{}); last = p.latest.Load() {
 		version := p.source.Accounts().Version
-		if p.latest.CompareAndSwap(last, p.lookUp(&standing{identity: p.identifyClient()}, version)) {
+		if p.latest.CompareAndSwap(last, p.lookUp(&standing{identity: p.identifyClient(), roles: last.roles}, version)) {
 			return
 		}
 	}

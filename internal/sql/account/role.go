@@ -1,16 +1,14 @@
 package account
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// Privileges returns an account's privileges, together with those of all its Roles.
-func Privileges(accounts *mysql_db.Reader, user *mysql_db.User) mysql_db.PrivilegeSet {
+// Privileges returns an account's privileges, together with those of its ActiveRoles and of all their roles.
+func Privileges(accounts *mysql_db.Reader, user *mysql_db.User, choice string) mysql_db.PrivilegeSet {
 	all := user.PrivilegeSet.Copy()
-	for _, edge := range Roles(accounts, user.User, user.Host) {
+	for _, edge := range withTheirRoles(accounts, user.User, user.Host, ActiveRoles(accounts, user, choice)) {
 		if role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); exists {
 			all.UnionWith(role.PrivilegeSet)
 		}
@@ -18,10 +16,14 @@ func Privileges(accounts *mysql_db.Reader, user *mysql_db.User) mysql_db.Privile
 	return all
 }
 
-// Roles returns the grants of roles to an account, to those roles, and so on. The grants may form cycles.
+// Roles returns the grants of roles to an account, active or not, to those roles, and so on.
 func Roles(accounts *mysql_db.Reader, user, host string) []*mysql_db.RoleEdge {
-	start := mysql_db.RoleEdgesToKey{ToUser: user, ToHost: host}
-	edges, visited := slices.Clone(accounts.GetToUserRoleEdges(start)), map[mysql_db.RoleEdgesToKey]bool{start: true}
+	return withTheirRoles(accounts, user, host, grantedRoles(accounts, &mysql_db.User{User: user, Host: host}))
+}
+
+// withTheirRoles adds to some of an account's roles those that they lead to. The grants may form cycles.
+func withTheirRoles(accounts *mysql_db.Reader, user, host string, edges []*mysql_db.RoleEdge) []*mysql_db.RoleEdge {
+	visited := map[mysql_db.RoleEdgesToKey]bool{{ToUser: user, ToHost: host}: true}
 	for i := 0; i < len(edges); i++ {
 		if role := (mysql_db.RoleEdgesToKey{ToUser: edges[i].FromUser, ToHost: edges[i].FromHost}); !visited[role] {
 			visited[role] = true

@@ -160,7 +160,17 @@ func (r *reader) createUser(user *mysql_db.User) string {
 	default:
 		hash = "AS " + sqlparser.String(sqlparser.NewStrVal([]byte(user.AuthString)))
 	}
-	return words("CREATE USER", user.UserHostToString("`"), "IDENTIFIED WITH '"+user.Plugin+"'", hash, "REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
+	return words("CREATE USER", user.UserHostToString("`"), "IDENTIFIED WITH '"+user.Plugin+"'", hash, r.defaultRoles(user), "REQUIRE", requirement(user), choose(user.Locked, "ACCOUNT LOCK", ""))
+}
+
+func (r *reader) defaultRoles(user *mysql_db.User) string {
+	accounts := r.session.Grants().Reader()
+	defer accounts.Close()
+	var names []string
+	for _, edge := range account.ActiveRoles(accounts, user, "") {
+		names = append(names, edge.FromString("`"))
+	}
+	return choose(names != nil && account.HasDefaultRoles(user), "DEFAULT ROLE "+strings.Join(names, ","), "")
 }
 
 func requirement(user *mysql_db.User) string {

@@ -19,9 +19,9 @@ type grammar struct {
 	statement *Statement // learns what the library's parser finds in the expressions
 }
 
-// parseDefinition gives s its AST if the tokens begin a Definition or a Show.
+// parseDefinition gives s its AST if the tokens begin a Definition, a Show or a choice of roles.
 func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
-	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename", "show", "describe", "desc", "explain", "analyze", "optimize") {
+	if len(tokens) == 0 || !tokens[0].Is("create", "alter", "drop", "rename", "show", "describe", "desc", "explain", "analyze", "optimize", "set") {
 		return nil
 	}
 	defer sqlerr.Catch(&err)
@@ -31,8 +31,10 @@ func (s *Statement) parseDefinition(text string, tokens []Token) (err error) {
 		ast = g.show()
 	} else if tokens[0].Is("analyze", "optimize") {
 		ast = g.maintain()
-	} else if ast = g.definition(); ast == nil {
-		return nil
+	} else if ast = g.roleStatement(); ast == nil {
+		if ast = g.definition(); ast == nil {
+			return nil
+		}
 	}
 	if g.next < len(tokens) {
 		g.fail()

@@ -166,12 +166,18 @@ func (g *grammar) shownObject(show *Show) {
 	show.Database, show.Name = object.Database, object.Name
 }
 
+func (g *grammar) accountName() sqlparser.AccountName {
+	account := sqlparser.AccountName{Name: g.token(Word, Name, String), Host: "%"}
+	if g.peek().Kind == AtName {
+		account.Host = strings.Trim(g.token(AtName)[1:], "'\"`")
+	}
+	return account
+}
+
 func (g *grammar) grantee(show *Show) {
 	if g.takeOne("current_user ( )", "current_user") == "" {
-		show.Name, show.Host = g.token(Word, Name, String), "%"
-	}
-	if show.Host != "" && g.peek().Kind == AtName {
-		show.Host = strings.Trim(g.token(AtName)[1:], "'\"`")
+		account := g.accountName()
+		show.Name, show.Host = account.Name, account.Host
 	}
 	if g.take("using") {
 		g.refuse("SHOW GRANTS ... USING is not supported; show the grants of each role")

@@ -46,14 +46,14 @@ func (c *Checker) lookUp(name catalog.Account) *holder {
 		defer accounts.Close()
 		found := &holder{name, account.Find(accounts, name.User, name.Host), mysql_db.NewPrivilegeSet()}
 		if found.user != nil {
-			found.privileges = account.Privileges(accounts, found.user)
+			found.privileges = account.Privileges(accounts, found.user, "")
 		}
 		c.definers[name] = found
 	}
 	return c.definers[name]
 }
 
-// PrivilegesOf returns an account's privileges, including those of its roles. The caller must not change them.
+// PrivilegesOf returns an account's privileges, including those of its default roles. The caller must not change them.
 func (c *Checker) PrivilegesOf(name catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
 	found := c.lookUp(name)
 	return found.privileges, found.user != nil

@@ -42,6 +42,7 @@ var ownFunctions = map[string]*expr.Function{}
 func init() {
 	all := []*expr.Function{
 		{Name: "version", Result: expr.ReturnsText(32), Traits: expr.ReadsSession, Eval: func(*expr.Arguments) any { return variable.Version }},
+		{Name: "current_role", Result: expr.ReturnsText(4096), Traits: expr.ReadsSession, Eval: currentRole},
 		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
 	}
 	for _, f := range lockFunctions {
@@ -66,6 +67,8 @@ func (s *Session) Origin() (user, host string, ok bool) {
 	}
 	return s.Client().User, host, err == nil
 }
+
+func currentRole(a *expr.Arguments) any { return sessionOf(a.Env.Ctx).access.CurrentRoles() }
 
 func lastCommitTime(a *expr.Arguments) any {
 	if s := sessionOf(a.Env.Ctx); s.tx.lastCommit.Seq != 0 {

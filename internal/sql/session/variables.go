@@ -6,7 +6,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -28,6 +30,7 @@ func (s *Session) AutoIncrement() sequence.Series { return s.vars.AutoIncrement 
 // settingsChanged follows each change of a system variable.
 func (s *Session) settingsChanged() {
 	s.process.SetTimeouts(s.vars.Timeouts)
+	s.Principal().ChooseRoles(s.vars.Roles)
 	s.access.ConfineImport(s.vars.Staging.Database)
 	s.run.zone = nil
 }
@@ -94,6 +97,12 @@ func (s *Session) SetSessionVariable(_ *sql.Context, name string, v any) error {
 	}
 	if strings.EqualFold(name, "last_insert_id") && s.GetLastQueryInfo().LastInsertId.Load() != 0 { // package setting lets 0 pass
 		return sqlerr.Unsupported.New("Changing last_insert_id is not supported; use LAST_INSERT_ID(value)")
+	}
+	if strings.EqualFold(name, parse.RolesVariable) {
+		choice, _ := v.(string)
+		if err := cmp.Or(s.engine.system.Last().ClusterVersion().Require(version.Release030, "SET ROLE"), s.access.CheckRoles(choice)); err != nil {
+			return err
+		}
 	}
 	if err := s.checkStagingVariable(name); err != nil {
 		return err

@@ -7,6 +7,7 @@ var table = []group{
 		long_query_time max_execution_time net_write_timeout sql_notes sql_safe_updates sql_select_limit time_zone transaction_read_only
 		tx_read_only varve_durable_reads varve_import_chunk varve_keep_locks_during_uploads varve_pipeline_hot_rows varve_refuse_warnings varve_shed_hot_rows varve_skip_optimizer_passes
 		varve_store_timeout wait_timeout`},
+	{honoured, "it chooses a session's roles", `activate_all_roles_on_login varve_roles`},
 	{honoured, "the session of an import acts on it", `varve_import_from varve_import_into varve_import_step`},
 	{honoured, "the planner or the executor acts on it", `
 		character_set_connection character_set_results character_set_server collation_connection collation_server
@@ -75,7 +76,7 @@ var table = []group{
 		admin_tls_ciphersuites admin_tls_version protocol_compression_algorithms require_secure_transport ssl_ca ssl_capath
 		ssl_cert ssl_cipher ssl_crl ssl_fips_mode ssl_key tls_ciphersuites tls_version`},
 	{refused, "no such policy is applied to accounts", `
-		activate_all_roles_on_login automatic_sp_privileges check_proxy_users default_password_lifetime mandatory_roles
+		automatic_sp_privileges check_proxy_users default_password_lifetime mandatory_roles
 		mysql_native_password_proxy_users partial_revokes password_history password_require_current password_reuse_interval
 		sha256_password_proxy_users validate_password.length validate_password.mixed_case_count
 		validate_password.number_count validate_password.special_char_count`},

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/variables"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/setting"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -144,6 +145,7 @@ var Define = sync.OnceFunc(func() {
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Session), Dynamic: true, Type: t, Default: value,
 		}})
 	}
+	defineForSessions(parse.RolesVariable, types.NewSystemStringType(parse.RolesVariable), "")
 	defineForSessions(ImportInto, types.NewSystemStringType(ImportInto), "")
 	defineForSessions(importFromVariable, types.NewSystemStringType(importFromVariable), "")
 	defineForSessions(importStepVariable, types.NewSystemIntType(importStepVariable, 0, 1<<62, false), int64(0))
@@ -201,7 +203,6 @@ var refusedModes = []string{
 // guardVariables covers SET GLOBAL too.
 func guardVariables() {
 	setting.Install()
-	setting.Report("activate_all_roles_on_login", int8(1))
 	setting.Report("automatic_sp_privileges", int8(0))
 	setting.Report(sql.SqlModeSessionVar, sql.DefaultSqlMode+","+sql.NoZeroInDate) // Varve cannot hold such dates
 	found, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)

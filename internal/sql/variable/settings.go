@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sequence"
 	"github.com/varvedb/varve/internal/sql/zone"
@@ -22,6 +23,7 @@ type Settings struct {
 	SkippedPasses []string
 	Pipeline      string
 	DurableReads  string
+	Roles         string
 	Staging       Staging
 
 	Autocommit, ReadOnly      bool
@@ -64,6 +66,7 @@ func (s *Set) load() {
 		Autocommit:   on(sql.AutoCommitSessionVar),
 		ReadOnly:     on("transaction_read_only") || on("tx_read_only"),
 		DurableReads: get(durableReadsVariable).(string),
+		Roles:        get(parse.RolesVariable).(string),
 		Pipeline:     get(pipelineVariable).(string),
 		// Gain: sql_safe_updates refuses an UPDATE or DELETE that may change a whole table by mistake. Not measured.
 		// Off because it is off in MySQL, and applications send such statements on purpose.

@@ -60,9 +60,12 @@ func NewSet(cfg Config) *Set {
 	return &Set{base: cfg.Base, ctx: cfg.Context, memory: cfg.Memory, exported: cfg.Exported, onChange: cfg.OnChange, prepared: map[string]*parse.Statement{}}
 }
 
-// Start takes the collation that the client logged in with, if any, and decodes the Settings.
+// Start takes the collation that the client logged in with, if any, chooses its roles, and decodes the Settings.
 func (s *Set) Start(collation sql.CollationID) {
 	s.adoptCollation(collation)
+	if _, all, _ := sql.SystemVariables.GetGlobal("activate_all_roles_on_login"); all == int8(1) {
+		s.base.SetSessionVariable(s.ctx, parse.RolesVariable, parse.Roles{AllBut: true}.String())
+	}
 	s.load()
 }
 
