@@ -174,7 +174,9 @@ func (e *edit) checkColumns() {
 	if len(e.declared) > 0 {
 		checkRowSize(t)
 	}
+	// Behind another part, MyISAM would count for each value of that part. A table that an earlier release accepted can still be altered.
 	isIndexed := func(ix catalog.Index) bool { return ix.Has(t.Columns[t.AutoColumn()].ID) }
+	isKeyed := auto == 0 || leadsWithAutoColumn(t) || e.from.AutoColumn() >= 0 && !leadsWithAutoColumn(e.from) && slices.ContainsFunc(t.Indexes, isIndexed)
 	switch {
 	case stored == 0 && e.from.Name != "":
 		fail(errLastColumn.New("You can't delete all columns with ALTER TABLE; use DROP TABLE instead"))
@@ -182,9 +184,14 @@ func (e *edit) checkColumns() {
 		fail(errNoColumns.New("A table must have at least 1 column"))
 	case visible == 0:
 		fail(errAllInvisible.New("A table must have at least one visible column."))
-	case auto > 1 || auto == 1 && !slices.ContainsFunc(t.Indexes, isIndexed):
+	case auto > 1 || !isKeyed:
 		fail(errAutoColumn.New("Incorrect table definition; there can be only one auto column and it must be defined as a key"))
 	}
+}
+
+func leadsWithAutoColumn(t *catalog.Table) bool {
+	id := t.Columns[t.AutoColumn()].ID
+	return slices.ContainsFunc(t.Indexes, func(ix catalog.Index) bool { return len(ix.Parts) > 0 && ix.Parts[0].Column == id })
 }
 
 // setExtra writes what release 0.1.0 shows as a column's Extra, and the bounds.
