@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
@@ -34,7 +35,7 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 	if b.reshaper == nil {
 		r, err := b.to.decodeWhole(d.ctx, nil, stored.Value, d.blobs)
 		if err == nil {
-			err = b.admitUnchanged(d, stored.Value, r)
+			err = b.admitUnchanged(d, stored.Value, r, rowNumber)
 		}
 		if err == nil && b.confirmer != nil {
 			err = b.confirmer.confirm(d.asWriter, stored.Value, rowNumber, d.blobs)
@@ -62,9 +63,9 @@ func (b *build) derive(d derivation, stored kv.Write, rowNumber int) error {
 
 // admitUnchanged judges a row that is not rewritten as a write of it by the statement's session
 // would be judged. inUTC is the row as its index entries are made from it.
-func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row) (err error) {
+func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row, rowNumber int) (err error) {
 	r := inUTC
-	if b.evaluatesChecks() && zone.Of(d.asWriter) != nil {
+	if zone.Of(d.asWriter) != nil && (b.evaluatesChecks() || b.to.indexVirtual) {
 		if r, err = b.to.decodeWhole(d.asWriter, b.to.zone(d.asWriter), stored, d.blobs); err == nil {
 			_, err = b.to.generateIn(&expr.Env{Ctx: d.asWriter}, r, b.to.virtualColumns, 0)
 		}
@@ -78,8 +79,12 @@ func (b *build) admitUnchanged(d derivation, stored kv.Value, inUTC sql.Row) (er
 				continue
 			}
 			env := &expr.Env{Ctx: d.asWriter}
-			_, err := b.to.generateIn(env, inUTC.Copy(), []int{p.ordinal}, 0)
-			if err = cmp.Or(err, expr.StrictError(env)); err != nil {
+			misfit, err := b.to.generateIn(env, inUTC.Copy(), []int{p.ordinal}, rowNumber)
+			isRebuilt := slices.ContainsFunc(b.from.def.Indexes, func(old catalog.Index) bool { return old.Name == ix.def.Name })
+			if isRebuilt || !sql.LoadSqlMode(d.asWriter).Strict() { // what a lenient write has kept must not stop a rebuild
+				misfit = nil
+			}
+			if err = cmp.Or(err, misfit, expr.StrictError(env)); err != nil {
 				return err
 			}
 		}

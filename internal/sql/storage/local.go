@@ -9,6 +9,9 @@ import (
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/row"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/zone"
 )
 
 // An index entry is removed by computing it again, so every session must compute it alike, on any day.
@@ -16,7 +19,7 @@ import (
 // keys are made from text with an offset as it reads in UTC. suitsZone does the like for those that read a TIMESTAMP.
 //
 // A session in another zone still sees such a column in its own, as it would without the index, and so cannot search
-// by those keys. But what a unique index depends on is in UTC for everybody, or some would see duplicates in it.
+// by those keys. Nor can it add such text to a unique index, which would judge other values than the session sees.
 
 // classify works out what depends on each generated column, and what its values depend on.
 func (l *layout) classify(r *rules) {
@@ -50,13 +53,37 @@ func (l *layout) classify(r *rules) {
 	for _, i := range l.generatedColumns {
 		e, t := r.generated[i], l.schema[i].Type
 		r.local[i] = l.isLocal(r, e, t)
-		if r.forIndex[i] && !forUnique[i] && (expr.ShowsZone(e, t) || slices.ContainsFunc(ordinalsReadBy(e), r.isUnkeyed)) {
+		if r.forIndex[i] && (expr.ShowsZone(e, t) || slices.ContainsFunc(ordinalsReadBy(e), r.isUnkeyed)) {
 			r.unkeyed = append(r.unkeyed, i)
+			if forUnique[i] {
+				r.uniqueInUTC = append(r.uniqueInUTC, i)
+			}
 		}
 	}
 }
 
 func (r *rules) isUnkeyed(ordinal int) bool { return slices.Contains(r.unkeyed, ordinal) }
+
+// requireKeysAsSeen refuses a whole row whose key in a unique index would not be what the session sees.
+func (l *layout) requireKeysAsSeen(ctx *sql.Context, r sql.Row) error {
+	bound, err := l.rules(ctx)
+	if err != nil || len(bound.uniqueInUTC) == 0 || zone.Of(ctx) == nil {
+		return err
+	}
+	seen, keyed := r.Copy(), r.Copy()
+	for inUTC, copied := range map[bool]sql.Row{false: seen, true: keyed} {
+		env := (&expr.Env{Ctx: ctx}).Quiet()
+		env.InUTC = inUTC
+		if _, err := l.generateIn(env, copied, l.generatedColumns, 0); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(bound.uniqueInUTC, func(i int) bool { return !row.Same(ctx, seen[i], keyed[i]) }) {
+		return sqlerr.Unsupported.New("A unique index on a virtual column or an expression can take a time with an offset only in UTC; " +
+			"SET time_zone = '+00:00', or index a STORED column")
+	}
+	return nil
+}
 
 // isLocal reports whether what one of the table's expressions gives as a type may depend on the time zone or on the date.
 func (l *layout) isLocal(r *rules, e expr.Expr, to sql.Type) bool {

@@ -284,8 +284,8 @@ func (b *build) admit(ctx *sql.Context, r sql.Row) error {
 			return errNullInUse.New("Invalid use of NULL value in column '%s'", c.Name)
 		}
 	}
-	if !b.evaluatesChecks() {
-		return nil
+	if err := b.to.requireKeysAsSeen(ctx, r); err != nil || !b.evaluatesChecks() {
+		return err
 	}
 	env := &expr.Env{Ctx: ctx}
 	if b.onlyComputed {

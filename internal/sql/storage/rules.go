@@ -42,6 +42,7 @@ type rules struct {
 	local       []bool // by ordinal: its expression may depend on the time zone or on the date
 	ofWriter    []bool // by ordinal: whatever the row, it may take its writer's session or clock to compute it again
 	unkeyed     []int  // the ordinals of those forIndex that a session outside UTC may see otherwise than the index
+	uniqueInUTC []int  // those of them that a unique index depends on
 	mixes       []bool // by ordinal, and then by check: see expr.Recheck
 	correctedAt int    // the latest expression version that corrected what the table keeps, or 0
 }

@@ -140,6 +140,8 @@ func (w *tableWriter) Convert(ordinal int, v any, from sql.Type, rowNumber int) 
 func (w *tableWriter) Generate(r sql.Row, rowNumber int, notes bool) (misfit, err error) {
 	if len(w.generatedColumns) == 0 {
 		return nil, nil
+	} else if err := w.requireKeysAsSeen(w.ctx, r); err != nil {
+		return nil, err
 	} else if !notes {
 		return w.generateIn(w.env, r, w.generatedColumns, rowNumber)
 	}
