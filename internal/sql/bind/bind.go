@@ -249,23 +249,18 @@ func StoredTableExpression(ctx *sql.Context, schema *plan.Schema, text string) (
 		return nil, 0, err
 	}
 	e, err = TableSyntax(ctx, schema, ast)
-	for _, earlier := range []struct {
-		until int
-		build expr.Builder
-	}{
-		{version.DecodedLiterals, expr.Builder{Ctx: ctx, InTable: true, KeepsBytes: true}},
-		{version.CorrectedConversions, expr.Builder{Ctx: ctx, InTable: true, KeepsBytes: true, Uncorrected: true}},
-	} {
-		before, refusal := inTable(&earlier.build, schema, ast)
-		if ctx.Err() != nil { // which may be why one of them failed
-			return nil, 0, ctx.Err()
-		} else if err != nil {
-			e, err = before, refusal
-		} else if refusal != nil || expr.CorrectedFrom(before, e) {
-			return e, earlier.until, nil
-		}
+	before, refusal := inTable(&expr.Builder{Ctx: ctx, InTable: true, Uncorrected: true}, schema, ast)
+	switch {
+	case ctx.Err() != nil: // which may be why one of them failed
+		return nil, 0, ctx.Err()
+	case err != nil:
+		return before, 0, refusal
+	case expr.DecodesLiteral(e):
+		return e, version.DecodedLiterals, nil
+	case refusal != nil || expr.CorrectedFrom(before, e):
+		return e, version.CorrectedConversions, nil
 	}
-	return e, 0, err
+	return e, 0, nil
 }
 
 func inTable(build *expr.Builder, schema *plan.Schema, ast sqlparser.Expr) (_ expr.Expr, err error) {
@@ -288,7 +283,8 @@ func (b *binder) need(privilege sql.PrivilegeType, database, table string) {
 
 // needIn records a privilege that a query in a namespace needs.
 func (b *binder) needIn(in *namespace, p plan.Privilege) {
-	if p.Definer = in.definer; !in.trusted || in.definer != (plan.Definer{}) { // release 0.1.0 recorded nobody to check
+	p.Definer = in.definer
+	if !in.trusted || in.definer != (plan.Definer{}) { // release 0.1.0 recorded nobody to check
 		b.needs(p)
 	}
 }

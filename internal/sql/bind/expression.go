@@ -18,9 +18,6 @@ import (
 // scalar binds an expression that has one value.
 func (b *binder) scalar(s *scope, ast sqlparser.Expr) expr.Expr {
 	b.enter()
-	outer := b.build.InStatement
-	defer func() { b.build.InStatement = outer }()
-	b.build.InStatement = !s.confined
 	e := b.scoped(s, ast)
 	if e == nil {
 		e = must(translator{build: b.build, operand: func(ast sqlparser.Expr) expr.Expr { return b.scalar(s, ast) }}.translate(ast))

@@ -152,12 +152,12 @@ func (b *binder) aggregate(s *scope, name string, args sqlparser.SelectExprs, di
 			if i := position(key, len(args), inOrderBy); i >= 0 {
 				key = args[i].(*sqlparser.AliasedExpr).Expr
 			}
-			call.OrderBy = append(call.OrderBy, plan.SortKey{Value: expr.SortedBy(b.scalar(s, key)), Descending: o.Direction == sqlparser.DescScr})
+			call.OrderBy = append(call.OrderBy, plan.SortKey{Value: b.scalar(s, key), Descending: o.Direction == sqlparser.DescScr})
 		}
 		if distinct && len(concat.OrderBy) == 0 { // MySQL promises no order, but sorts, and applications have come to expect it
 			for _, arg := range call.Args {
 				if !expr.Contains(arg, isSubquery) && !expr.Volatile(arg) {
-					call.OrderBy = append(call.OrderBy, plan.SortKey{Value: expr.SortedBy(arg)})
+					call.OrderBy = append(call.OrderBy, plan.SortKey{Value: arg})
 				}
 			}
 		}

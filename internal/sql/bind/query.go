@@ -184,16 +184,13 @@ func sorted(input plan.Node, keys []plan.SortKey) plan.Node {
 	if len(keys) == 0 {
 		return input
 	}
-	for i := range keys {
-		keys[i].Value = expr.SortedBy(keys[i].Value)
-	}
 	return &plan.Sort{Input: input, Keys: keys}
 }
 
 // sortKeys binds an ORDER BY in which neither a number nor an alias stands for a selected column.
 func (b *binder) sortKeys(s *scope, order sqlparser.OrderBy) (keys []plan.SortKey) {
 	for _, o := range order {
-		keys = append(keys, plan.SortKey{Value: expr.SortedBy(b.scalar(s, o.Expr)), Descending: o.Direction == sqlparser.DescScr})
+		keys = append(keys, plan.SortKey{Value: b.scalar(s, o.Expr), Descending: o.Direction == sqlparser.DescScr})
 	}
 	return keys
 }

@@ -102,13 +102,6 @@ func (b *binder) selectBlock(outer *scope, ast *sqlparser.Select) relation {
 		}
 		rel.node = distinct
 	}
-	for i, key := range order {
-		if c, ok := key.Value.(*expr.Column); ok {
-			if at := slices.IndexFunc(q.items, func(it *item) bool { return it.ID == c.ID }); at >= 0 {
-				order[i].Value = expr.SortedAs(c, q.items[at].value)
-			}
-		}
-	}
 	rel.node, rel.limit = b.limit(s, sorted(rel.node, order), ast.Limit)
 	rel.node = project(rel.node, afterLimit)
 	return rel

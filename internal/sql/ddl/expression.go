@@ -87,6 +87,9 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 	}
 	spell := func(named string) string { return e.column(named).Name }
 	text := print(ast, spell)
+	if named := e.namingCharacterSet(text, bound); named != text {
+		text = print(must(bind.ParseExpression(named)), spell)
+	}
 	if again, err := bind.ParseExpression(text); err != nil || print(again, spell) != text {
 		refuse("%s '%s' is not supported, as it cannot be stored", u.what, owner)
 	}
@@ -94,6 +97,24 @@ func (e *edit) expression(u use, owner string, ast sqlparser.Expr) (string, expr
 		e.checkReads(u, owner, text, len(e.To.Columns))
 	}
 	return text, bound
+}
+
+// namingCharacterSet has an expression's strings name the connection's character set, as MySQL's do, if that could change its value.
+// A dump's tables are left as they are: mysqldump sets only character_set_client for them, and mydumper says SET NAMES binary.
+func (e *edit) namingCharacterSet(text string, bound expr.Expr) string {
+	charset := e.ctx.GetCollation().CharacterSet()
+	client, _ := must(e.ctx.GetSessionVariable(e.ctx, "character_set_client")).(string)
+	if own, _ := sql.ParseCharacterSet(client); own != charset || charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_binary {
+		return text
+	}
+	encode := func(literal string) string { return expr.EncodeIn(charset, literal) }
+	if charset == sql.CharacterSet_utf8mb3 { // which may hold more than it should, and must not lose that
+		encode = strings.Clone
+	}
+	if encode(text) == text && !expr.ComparesLiterals(bound) {
+		return text
+	}
+	return parse.InCharacterSet(text, charset.Name(), encode)
 }
 
 func isVariable(c sqlparser.ColName) bool {
@@ -261,7 +282,7 @@ func (e *edit) asSent(c *catalog.Column, ast sqlparser.Expr) sqlparser.Expr {
 		}
 	case *sqlparser.ParenExpr:
 		if text, _ := e.expression(inDefault, c.Name, ast); !variable.IsASCII(text) {
-			return &sqlparser.ParenExpr{Expr: must(bind.ParseExpression(parse.InLatin1(text, variable.EncodeLatin1)))}
+			return &sqlparser.ParenExpr{Expr: must(bind.ParseExpression(parse.InCharacterSet(text, "latin1", variable.EncodeLatin1)))}
 		}
 	}
 	return ast

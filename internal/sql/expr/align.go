@@ -148,8 +148,9 @@ func (b *Builder) align(op Op, operands []Expr) (Order, error) {
 		collation, err := b.comparingCollation(op.String(), operands...)
 		if err != nil {
 			return nil, err
-		} else if b.weighAll(operands, op == Equal || op == NotEqual || op == NullSafeEqual) {
-			return stringOrderOf(sql.Collation_binary), nil
+		}
+		if len(operands) == 2 && (op == Equal || op == NotEqual || op == NullSafeEqual) && slices.ContainsFunc(operands, spellsNoText(collation)) {
+			collation = sql.Collation_binary // no text equals it, so a lookup finds nothing, and does not fail
 		}
 		for i, e := range operands {
 			operands[i] = inCollation(e, collation)
@@ -173,7 +174,7 @@ func inCollation(e Expr, collation sql.CollationID) Expr {
 	k, own := kindOf(e.Type()), collationOf(e.Type())
 	_, isColumn := e.(*Column)
 	sameBytes := collation != sql.Collation_binary || own.CharacterSet() == sql.CharacterSet_utf8mb4
-	sameBytes = sameBytes && !mustDecode(e.Type(), collation)
+	sameBytes = sameBytes && !mustBeRead(e, collation)
 	if k == kindNull || (k == kindText || k == kindBytes) && (own == collation || !isColumn && sameBytes) {
 		return e
 	}

@@ -21,12 +21,10 @@ type call struct {
 	t       sql.Type
 	null    bool
 
-	collation     sql.CollationID // that the arguments marked S have in common
-	level         coercibility
-	ofRawLiterals bool       // see isRawLiteral
-	mixture       derivation // see mixtureOf
-	format        string     // how it is printed, if not as name(args)
-	written       bool       // it is a CAST in the statement, and not a coercion
+	collation sql.CollationID // that the arguments marked S have in common
+	level     coercibility
+	format    string // how it is printed, if not as name(args)
+	written   bool   // it is a CAST in the statement, and not a coercion
 
 	keptFromNarrowing bool // its collation is the first argument's, since the common one wouldNarrow that
 }

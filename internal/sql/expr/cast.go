@@ -57,8 +57,8 @@ var (
 		}
 		switch kindOf(to) {
 		case kindText:
-			if mustDecode(from, collationOf(to)) {
-				return decodeIfValid(collationOf(to).CharacterSet(), a.Text(0))
+			if kindOf(from) == kindBytes {
+				return a.bytesAsText()
 			}
 			return a.Text(0)
 		case kindBytes:
@@ -68,28 +68,6 @@ var (
 	}}
 	castToTime = &Function{Name: "cast", Traits: MayBeNull, Eval: toResultType}
 )
-
-// mustDecode reports whether a value is bytes that must be decoded to be text in a collation, since all text is held as UTF-8.
-func mustDecode(from sql.Type, to sql.CollationID) bool {
-	charset := to.CharacterSet()
-	return kindOf(from) == kindBytes && !isHeldAsBytes(charset) && charset != sql.CharacterSet_ascii && charset.Encoder() != nil
-}
-
-// decodeIfValid leaves bytes as they are if they are no text in the character set. In latin1 any bytes are.
-func decodeIfValid(charset sql.CharacterSetID, raw string) string {
-	if text, ok := decodeFrom(charset, raw); ok {
-		return text
-	}
-	return raw
-}
-
-// decodedFor returns an argument as a function that works in a collation must read it.
-func decodedFor(collation sql.CollationID, e Expr) Expr {
-	if !mustDecode(e.Type(), collation) {
-		return e
-	}
-	return inCollation(e, collation)
-}
 
 func toResultType(a *Arguments) any { return a.at(0).convert(a.Env, a.call.t) }
 

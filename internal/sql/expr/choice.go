@@ -23,9 +23,6 @@ type choice struct {
 	coalesces bool
 	t         sql.Type
 	level     coercibility
-
-	ofRawLiterals bool       // see isRawLiteral
-	mixture       derivation // see mixtureOf
 }
 
 // Null is the literal NULL.
@@ -49,9 +46,6 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 	if len(results) == len(tests) {
 		results = append(slices.Clip(results), Null)
 	}
-	if err := b.requireText(results); err != nil {
-		return nil, err
-	}
 	c := b.choose(results)
 	results, c.operands = c.operands, nil
 	for i, test := range tests {
@@ -69,9 +63,6 @@ func (b *Builder) Case(subject Expr, tests, results []Expr) (Expr, error) {
 }
 
 func (b *Builder) coalesce(candidates []Expr) (Expr, error) {
-	if err := b.requireText(candidates); err != nil {
-		return nil, err
-	}
 	c := b.choose(candidates)
 	c.coalesces = true
 	return c, nil
@@ -92,14 +83,13 @@ func (b *Builder) choose(results []Expr) *choice {
 	if kindOf(t) == kindBit { // MySQL sends the digits of its number
 		t = types.Uint64
 	} else if kindOf(t).isString() {
-		mixture := b.mix(t, results)
 		results = slices.Clone(results)
 		for i, e := range results {
-			results[i] = b.inSetOf(mixture, b.asText(e))
+			results[i] = b.asText(e)
 		}
 		t = b.commonType(results)
 	}
-	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level, ofRawLiterals: takesAfterRawLiterals(t, results), mixture: b.mix(t, results)}
+	return &choice{operands: convertAll(results, t), t: t, level: b.derive(results...).level}
 }
 
 func (c *choice) Eval(env *Env) (any, error) {
@@ -140,7 +130,7 @@ func (c *choice) results() (all []Expr) {
 func (c *choice) Type() sql.Type   { return c.t }
 func (c *choice) Children() []Expr { return c.operands }
 func (c *choice) WithChildren(children []Expr) Expr {
-	return &choice{children, c.coalesces, c.t, c.level, c.ofRawLiterals, c.mixture}
+	return &choice{children, c.coalesces, c.t, c.level}
 }
 func (c *choice) coercibility() coercibility { return c.level }
 
@@ -291,17 +281,7 @@ func WithoutMembers(e Expr) Expr {
 // extremeOf is GREATEST or LEAST.
 func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) {
 	return func(b *Builder, args []Expr) (Expr, error) {
-		if err := cmp.Or(b.requireText(args), b.requireOrder(args)); err != nil {
-			return nil, err
-		}
 		t := b.commonType(args)
-		if mixture := b.mix(t, args); mixture.collation != sql.Collation_Unspecified && !some(args, kind.hasDate) {
-			args = slices.Clone(args)
-			for i, e := range args {
-				args[i] = b.inSetOf(mixture, e)
-			}
-			t = b.commonType(args)
-		}
 		if some(args, kindJSON.is) {
 			t = stringType(b.derive(args...).collation, unbounded)
 		}
@@ -319,13 +299,7 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 		for i, e := range args {
 			args[i] = decodedFor(collationOf(t), e)
 		}
-		order, mixture := OrderOf(compared), b.mix(compared, args)
-		var weighers []func(*Arguments, int) []byte
-		if mixture.collation != sql.Collation_Unspecified {
-			for _, e := range args {
-				weighers = append(weighers, weigher(mixture.collation, e))
-			}
-		}
+		order := OrderOf(compared)
 		c := apply(&Function{Name: name, Eval: func(a *Arguments) any {
 			var best, bestKey any
 			for i := range a.values {
@@ -333,8 +307,6 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 				key := v
 				if compared != t {
 					key = cmp.Or(a.at(i).convert(a.Env, compared), any(types.ZeroTime))
-				} else if weighers != nil {
-					key = weighers[i](a, i)
 				}
 				if i > 0 {
 					sign, err := order.Compare(a.Env, key, bestKey)
@@ -350,10 +322,7 @@ func extremeOf(name string, direction int) func(*Builder, []Expr) (Expr, error) 
 			}
 			return best
 		}}, t, args...)
-		c.level, c.ofRawLiterals = b.derive(args...).level, takesAfterRawLiterals(t, args)
-		if weighers != nil {
-			c.mixture, c.collation = mixture, mixture.collation
-		}
+		c.level = b.derive(args...).level
 		return c, nil
 	}
 }

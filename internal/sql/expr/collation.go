@@ -59,10 +59,11 @@ func levelOf(e Expr) coercibility {
 	}
 	switch e := e.(type) {
 	case *Literal:
-		if isRawLiteral(e) {
-			return implicit // it becomes text only in some character sets: see derive
-		}
 		return coercible
+	case *UserVariable:
+		if e.untyped { // in MySQL it is then bytes, and yields to nothing. Its guess of text must not win over bytes here.
+			return coercible
+		}
 	case *Param:
 		if e.OfRoutine {
 			return ofRoutine
@@ -106,46 +107,7 @@ func (b *Builder) derive(all ...Expr) derivation {
 	if common.level == ignorable {
 		return derivation{b.connection(), coercible}
 	}
-	if slices.ContainsFunc(all, isRawLiteral) {
-		rest := b.derive(slices.DeleteFunc(slices.Clone(all), isRawLiteral)...)
-		staysBytes := func(e Expr) bool { return isRawLiteral(e) && !b.spellsText(e, rest.collation.CharacterSet()) }
-		if rest.level < coercible && !slices.ContainsFunc(all, staysBytes) {
-			return rest
-		}
-	}
 	return common
-}
-
-// spellsText reports whether a raw literal is taken for text in a character set. Only latin1 has a character for every byte.
-// A function whose result is not yet known is judged by the raw literals that it is given.
-func (b *Builder) spellsText(raw Expr, charset sql.CharacterSetID) bool {
-	if charset == sql.CharacterSet_latin1 {
-		return true
-	} else if b.KeepsBytes || isHeldAsBytes(charset) || charset.Encoder() == nil {
-		return false
-	} else if x, known := b.fold(raw); known {
-		_, valid := Decode(charset, x.text())
-		return valid
-	}
-	return !slices.ContainsFunc(raw.Children(), func(e Expr) bool { return isRawLiteral(e) && !b.spellsText(e, charset) })
-}
-
-// mayYieldText reports whether a raw literal that is not taken for text may give some all the same, as IF(n, 'a', x'FF') does.
-func (b *Builder) mayYieldText(e Expr, charset sql.CharacterSetID) bool {
-	if !isRawLiteral(e) || b.spellsText(e, charset) {
-		return false
-	}
-	x, known := b.fold(e)
-	return !known || isHeldAsBytes(charset) && utf8.ValidString(x.text())
-}
-
-// forcesBytes reports whether a raw literal is no text in the set, other than UTF-8, of the collation that the rest would have.
-func (b *Builder) forcesBytes(all []Expr) (rest derivation, forces bool) {
-	if b.KeepsBytes || !slices.ContainsFunc(all, isRawLiteral) {
-		return rest, false
-	}
-	rest = b.derive(slices.DeleteFunc(slices.Clone(all), isRawLiteral)...)
-	return rest, rest.level < coercible && !isHeldAsBytes(rest.collation.CharacterSet()) && b.derive(all...).collation == sql.Collation_binary
 }
 
 // changesFirstString reports whether the result is the first argument with something put in. In MySQL that argument
@@ -163,27 +125,6 @@ func wouldNarrow(collation sql.CollationID, e Expr) bool {
 	own, other := collationOf(e.Type()).CharacterSet(), collation.CharacterSet()
 	return isTextIn(own, e) && levelOf(e) < ofNumber && own != other && !isHeldAsBytes(other) &&
 		(isHeldAsBytes(own) || other == sql.CharacterSet_ascii)
-}
-
-// isRawLiteral reports whether e is a literal of bytes that are not UTF-8, or a function that has its collation from such literals alone.
-func isRawLiteral(e Expr) bool {
-	switch e := e.(type) {
-	case *Literal:
-		raw, ok := e.Value.([]byte)
-		return ok && !utf8.Valid(raw)
-	case *call:
-		return e.ofRawLiterals
-	case *choice:
-		return e.ofRawLiterals
-	}
-	return false
-}
-
-// takesAfterRawLiterals reports whether a result of type t, which is made from all the
-// strings, is bytes that only literals which are not UTF-8 keep from being coercible.
-func takesAfterRawLiterals(t sql.Type, all []Expr) bool {
-	return kindOf(t) == kindBytes && slices.ContainsFunc(all, isRawLiteral) &&
-		!slices.ContainsFunc(all, func(e Expr) bool { return levelOf(e) < coercible && !isRawLiteral(e) })
 }
 
 // prevailing applies MySQL's rules to two collations. There a routine's variable ranks with a column, and the two
@@ -241,29 +182,6 @@ var errMixedCollations = sqlerr.Code{Number: 1267, State: "HY000"}
 // comparingCollation returns the collation in which strings are compared.
 func (b *Builder) comparingCollation(operation string, all ...Expr) (sql.CollationID, error) {
 	common := b.derive(all...)
-	// No text equals or is like what is not text, so bytes give the right answer there, as they do in a _bin collation.
-	testsEquality := len(all) == 2 && (operation == Equal.String() || operation == NotEqual.String() || operation == NullSafeEqual.String())
-	if text, raw := b.besideRawLiteral(all); raw != nil && !testsEquality && !b.Uncorrected {
-		if err := b.requireText(all); err != nil {
-			return 0, err
-		} else if operation != "like" && !strings.HasSuffix(text.collation.Name(), "_bin") {
-			common = text
-		}
-	}
-	text, forced := b.forcesBytes(all)
-	mayMatch := func(e Expr) bool { return b.mayYieldText(e, text.collation.CharacterSet()) }
-	if forced && operation == "like" {
-		// By bytes it would miss a match, and as text it would be NULL for a byte that is no character.
-		if i := slices.IndexFunc(all, mayMatch); i >= 0 && b.InStatement && !strings.HasSuffix(text.collation.Name(), "_bin") {
-			return 0, errCannotConvert.New("Cannot convert string %.64s from binary to %s", all[i], text.collation.CharacterSet().Name())
-		}
-	} else if forced && !testsEquality {
-		if err := b.requireOrder(all); err != nil {
-			return 0, err
-		} else if text.collation == sql.Collation_ascii_general_ci {
-			common = text // it sorts whatever is not ASCII last. In other sets, such bytes would be misread as UTF-8: see weighAll.
-		}
-	}
 	if common.level != conflicting {
 		return common.collation, nil
 	}
@@ -274,56 +192,12 @@ func (b *Builder) comparingCollation(operation string, all ...Expr) (sql.Collati
 	return 0, errMixedCollations.New("Illegal mix of collations %s for operation '%s'", strings.Join(names, " and "), operation)
 }
 
-// besideRawLiteral finds a literal that is not UTF-8 among strings which would otherwise have the collation of a UTF-8 column.
-func (b *Builder) besideRawLiteral(all []Expr) (text derivation, raw Expr) {
-	if i := slices.IndexFunc(all, isRawLiteral); i >= 0 {
-		text = b.derive(slices.DeleteFunc(slices.Clone(all), func(e Expr) bool { return isRawLiteral(e) || isOfNullVariable(e) })...)
-		if text.level < coercible && text.collation != sql.Collation_binary && isHeldAsBytes(text.collation.CharacterSet()) {
-			return text, all[i]
-		}
-	}
-	return text, nil
-}
-
-// isOfNullVariable reports whether e would yield as a literal does, but for a user variable that was NULL. In MySQL that is bytes.
-func isOfNullVariable(e Expr) bool {
-	isUntyped := func(e Expr) bool {
-		v, ok := e.(*UserVariable)
-		return ok && v.untyped
-	}
-	return kindOf(e.Type()) == kindText && Contains(e, isUntyped) && !Contains(e, func(part Expr) bool {
-		if c, ok := part.(*call); ok && strings.HasPrefix(c.f.Name, "cast_string") {
-			return true // it ranks with a column, whatever it is given
-		}
-		_, isMention := part.(*placeholder)
-		return len(part.Children()) == 0 && !isMention && levelOf(part) < coercible && !isUntyped(part)
+// ComparesLiterals reports whether e compares text in the connection's collation, as no column has a say.
+func ComparesLiterals(e Expr) bool {
+	return Contains(e, func(part Expr) bool {
+		order, _ := textOrderOf(part)
+		return order != nil && !slices.ContainsFunc(part.Children(), func(operand Expr) bool { return levelOf(operand) < coercible })
 	})
-}
-
-var errCannotConvert = sqlerr.Code{Number: 3854, State: "HY000"}
-
-// requireText refuses, in a statement, strings that are compared or joined if they are a UTF-8 column and a literal that is not UTF-8.
-func (b *Builder) requireText(all []Expr) error {
-	if text, raw := b.besideRawLiteral(all); raw != nil && b.InStatement {
-		return errCannotConvert.New("Cannot convert string %.64s from binary to %s", raw, text.collation.CharacterSet().Name())
-	}
-	return nil
-}
-
-// requireOrder refuses, in a statement, to order text by bytes because a literal is no text in its set.
-// It accepts a _bin collation, and ascii, in which such a literal is the usual end of a range.
-func (b *Builder) requireOrder(all []Expr) error {
-	text, forced := b.forcesBytes(all)
-	if !forced || !b.InStatement || text.collation == sql.Collation_ascii_general_ci || strings.HasSuffix(text.collation.Name(), "_bin") {
-		return nil
-	}
-	charset := text.collation.CharacterSet()
-	for _, e := range all {
-		if isRawLiteral(e) && !b.spellsText(e, charset) {
-			return errCannotConvert.New("Cannot convert string %.64s from binary to %s", e, charset.Name())
-		}
-	}
-	return nil
 }
 
 // RequireFit refuses e if it makes text of a column's character set from a literal or a placeholder that does not fit that set.

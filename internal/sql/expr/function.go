@@ -18,13 +18,8 @@ type Builder struct {
 	Collation sql.CollationID
 	// InTable says that it makes one of a table's own expressions: see Env.InTable.
 	InTable bool
-	// InStatement says that it is binding a client's own text. Stored code that earlier builds accepted must still run, and load from a dump.
-	InStatement bool
-	// Uncorrected derives collations as builds before version.CorrectedConversions did. The JSON that a function
-	// returned ranked with a literal, and a literal that is not UTF-8 had the text beside it compared by bytes.
+	// Uncorrected derives collations as builds before version.CorrectedConversions did. The JSON that a function returned ranked with a literal.
 	Uncorrected bool
-	// KeepsBytes takes a literal that is not UTF-8 for text in no set but latin1, as builds before version.DecodedLiterals did.
-	KeepsBytes bool
 
 	variables map[string]*variableUse
 }
@@ -201,18 +196,14 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 			d.args[i] = b.asText(args[i])
 		}
 	}
-	if err := b.requireText(d.strings()); err != nil && !(d.changesFirstString() && isRawLiteral(args[0])) {
-		return nil, err
-	}
 	common := b.derive(d.strings()...)
 	d.collation, d.level = common.collation, common.level
-	var mixture derivation
-	if d.collation == sql.Collation_binary {
-		mixture, _ = b.textAmong(d.strings())
+	if d.changesFirstString() && isRawLiteral(d.args[0]) {
+		d.collation = sql.Collation_binary
 	}
 	for i, letter := range letters {
 		if letter == 'S' || letter == 's' && strings.Contains(letters, "S") {
-			d.args[i] = b.inSetOf(mixture, decodedFor(d.collation, d.args[i]))
+			d.args[i] = decodedFor(d.collation, d.args[i])
 		}
 	}
 	if d.changesFirstString() && wouldNarrow(common.collation, d.args[0]) {
@@ -225,7 +216,6 @@ func (b *Builder) build(f *Function, args ...Expr) (Expr, error) {
 	if kindOf(d.t) == kindJSON && !b.Uncorrected {
 		d.level = min(d.level, ofRoutine)
 	}
-	d.ofRawLiterals, d.mixture = takesAfterRawLiterals(d.t, d.strings()), b.mix(d.t, d.strings())
 	return d.WithChildren(d.args), nil
 }
 

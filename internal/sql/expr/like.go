@@ -25,7 +25,7 @@ type Like struct {
 func (b *Builder) Like(operand, pattern, escape Expr) (Expr, error) {
 	operand = b.asText(operand)
 	collation, err := b.comparingCollation("like", operand, pattern)
-	if err = cmp.Or(err, b.requireUnmixed(operand, pattern)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	m := matcher{collation, `\`}

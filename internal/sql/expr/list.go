@@ -23,9 +23,7 @@ func (b *Builder) In(operand Expr, list []Expr) (Expr, error) {
 		operand = AsComputed(operand) // only a list that is all constants is read as years
 	}
 	operands := append([]Expr{operand}, list...)
-	_, raw := b.besideRawLiteral(operands) // a statement is refused by align
-	_, forced := b.forcesBytes(operands)
-	if !comparesAlike(operands) || len(list) > 1 && (raw != nil && !b.InStatement && !b.Uncorrected || forced) {
+	if !comparesAlike(operands) {
 		return share(operand, func(operand Expr) (_ Expr, err error) {
 			tests := make([]Expr, len(list))
 			for i := 0; i < len(list) && err == nil; i++ {

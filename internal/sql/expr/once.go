@@ -80,21 +80,16 @@ type shared struct {
 
 // placeholder stands for the operand in the body.
 type placeholder struct {
-	t       sql.Type
-	level   coercibility
-	places  int
-	mixture derivation
-	raw     Expr // the operand, if it is a raw literal: see weighAll
+	t      sql.Type
+	level  coercibility
+	places int
 }
 
 func share(operand Expr, build func(operand Expr) (Expr, error)) (Expr, error) {
 	if isLeaf(operand) {
 		return build(operand)
 	}
-	mention := &placeholder{operand.Type(), levelOf(operand), placesOf(operand), mixtureOf(operand), nil}
-	if isRawLiteral(operand) {
-		mention.raw = operand
-	}
+	mention := &placeholder{operand.Type(), levelOf(operand), placesOf(operand)}
 	body, err := build(mention)
 	if err != nil {
 		return nil, err

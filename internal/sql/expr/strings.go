@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"cmp"
 	"math"
 	"strings"
 	"unicode"
@@ -48,15 +47,6 @@ var (
 	// compared is the Result of a function that compares its strings, and returns an integer.
 	compared = Result{"BIGINT", func(d *draft) sql.Type {
 		d.collation, d.err = d.b.comparingCollation(d.name(), d.strings()...)
-		d.err = cmp.Or(d.err, d.b.requireUnmixed(d.strings()...))
-		return types.Int64
-	}}
-	// comparedWhole is for one that looks for no part of a string.
-	comparedWhole = Result{"BIGINT", func(d *draft) sql.Type {
-		d.collation, d.err = d.b.comparingCollation(d.name(), d.strings()...)
-		if !some(d.args, kind.isNumber) && d.b.weighAll(d.args, false) {
-			d.collation = sql.Collation_binary
-		}
 		return types.Int64
 	}}
 )
@@ -86,9 +76,9 @@ var stringFunctions = []*Function{
 	{"rpad", "SiS", countedBy(1, false), MayBeNull, nil, func(a *Arguments) any { return pad(a, false) }},
 	{"locate", "SS[i", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(1), a.Text(0), a.count(2, 1)) }},
 	{"instr", "SS", compared, 0, nil, func(a *Arguments) any { return locate(a, a.Text(0), a.Text(1), 1) }},
-	{"strcmp", "SS", comparedWhole, 0, nil, func(a *Arguments) any { return int64(a.order().compare(a.Text(0), a.Text(1))) }},
+	{"strcmp", "SS", compared, 0, nil, func(a *Arguments) any { return int64(a.order().compare(a.Text(0), a.Text(1))) }},
 	{"find_in_set", "SS", compared, 0, nil, findInSet},
-	{"field", "SS*", comparedWhole, TakesNull, nil, field},
+	{"field", "SS*", compared, TakesNull, nil, field},
 	{"elt", "iS*", joined, TakesNull | MayBeNull, nil, elt},
 	{"make_set", "iS*", textOf(func(d *draft, sum int) int { return sum + len(d.args) }), TakesNull | MayBeNull, times(1), makeSet},
 	{"export_set", "iSS[Si", scaledBy(64), 0, times(64), exportSet},

@@ -44,7 +44,10 @@ var (
 	errBadLogarithm     = sqlerr.Code{Number: 3020, State: "2201E"}
 
 	// strictCodes are the warnings that fail a write in strict mode.
-	strictCodes = []sqlerr.Code{sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations, errBadLogarithm}
+	strictCodes = []sqlerr.Code{
+		sqlerr.DivisionByZero, sqlerr.WrongValue, errWrongForFunction, errTimeOverflow, errOutOfRange, errCutByGroupConcat, errMixedCollations,
+		errCannotConvert, errBadLogarithm,
+	}
 )
 
 // warn does nothing in a nil Env, which is how to read a value in silence.

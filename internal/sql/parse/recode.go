@@ -72,12 +72,12 @@ func RestOf(text, recoded string, taken, left int) string {
 	return strings.TrimLeft(text[taken:], separators)
 }
 
-// InLatin1 returns a printed expression whose strings are in latin1, but for those that name a character set.
-func InLatin1(expression string, encode func(string) string) string {
+// InCharacterSet returns a printed expression whose strings are in a character set, but for those that name one or are part of the syntax.
+func InCharacterSet(expression, charset string, encode func(string) string) string {
 	edits, tokens := Edits{}, Lex(expression)
 	for i, t := range tokens {
-		if t.Kind == String && (i == 0 || !isIntroducer(tokens[i-1]) && !tokens[i-1].Is("->", "->>", "escape")) {
-			edits[Extent{t.Start, t.End()}] = fmt.Sprintf("_latin1 X'%X'", encode(t.Value()))
+		if t.Kind == String && (i == 0 || !isIntroducer(tokens[i-1]) && !tokens[i-1].Is("->", "->>", "escape", "date", "time", "timestamp")) {
+			edits[Extent{t.Start, t.End()}] = fmt.Sprintf("_%s X'%X'", charset, encode(t.Value()))
 		}
 	}
 	return edits.Apply(expression)

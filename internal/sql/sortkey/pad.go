@@ -3,7 +3,6 @@ package sortkey
 import (
 	"cmp"
 	"iter"
-	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -85,24 +84,6 @@ func (c Codec) appendPadded(dst []byte, s string, prefix int) []byte {
 		dst = padder.append(dst, weight)
 	}
 	return c.endList(dst)
-}
-
-// AppendAbove appends a key of text that sorts after every string that begins with s, and before any other that is above s. It is not for storing.
-func (c Codec) AppendAbove(dst []byte, s string) []byte {
-	if c.whole != nil {
-		return c.whole.appendKey(dst, c.whole.primary(s)+"\xff\xff")
-	}
-	const heaviest = math.MaxUint32 - 2 // which leaves the padder its room
-	padder := padder{space: uint32(c.weigh(' '))}
-	dst = append(dst, tagList)
-	for weight := range c.weights(s, 0) {
-		if c.pads {
-			dst = padder.append(dst, weight)
-		} else {
-			dst = appendUnit(dst, weight)
-		}
-	}
-	return c.endList(padder.append(dst, heaviest))
 }
 
 // endList appends what follows the last character of a string.
