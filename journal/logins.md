@@ -33,6 +33,10 @@ We meant to go on naming `mysql_native_password`, so that nothing would change f
 The server must then switch plugins to get any scramble, and clients are built for one switch. So it would have to choose by the account, before it had seen
 a proof, and a stranger could tell which names have accounts. The greeting now names `caching_sha2_password`, as MySQL 8.4's does. An account that has only the old hash costs one more round trip.
 
+At first, an empty answer under any plugin's name was let in at once, if the account had no password. sysbench then failed in some runs with 1156. Its library, MariaDB's,
+seems not to load a plugin on several threads at once. One that lacks the greeting's plugin sends nothing and waits for a switch, and it took the OK for its plugin's data.
+`mariadb --default-auth=mysql_native_password` failed in the same way, every time. So such a client is always switched. Our matrix of clients had missed this, since all its accounts had passwords.
+
 ## What a stranger learns
 
 After a wrong scramble, the server switches to `mysql_native_password`, whether the name has a new account, an old one or none. But then a client that lacks the plugin reports

@@ -76,7 +76,9 @@ type proof struct {
 }
 
 func (p *proof) demand() (err error) {
-	if p.salt != nil && p.tryScramble() {
+	if !p.answersGreeting() {
+		p.salt = nil
+	} else if p.tryScramble() {
 		return nil
 	}
 	named := cmp.Or(account.Match(p.grants, p.login.User, p.login.Host), &mysql_db.User{})
@@ -95,6 +97,12 @@ func (p *proof) demand() (err error) {
 	return sqlerr.AccessDenied.New("Access denied for user '%s'", p.login.User)
 }
 
+// answersGreeting is false for a client that sent nothing because its plugin is not the greeting's. Such a client
+// must be switched even if the account has no password, since it would take an OK for its plugin's data.
+func (p *proof) answersGreeting() bool {
+	return p.salt != nil && (p.plugin == sha2 || p.plugin == native && (p.hasPassword() || !p.client.can(mysql.CapabilityClientPluginAuth)))
+}
+
 // nextPlugin returns the plugin to switch to, or "" if that could not help.
 func (p *proof) nextPlugin(named *mysql_db.User) mysql.AuthMethodDescription {
 	asked := p.salt != nil
@@ -108,8 +116,8 @@ func (p *proof) nextPlugin(named *mysql_db.User) mysql.AuthMethodDescription {
 		return sha2
 	case p.plugin == sha2 && asked && (!p.hasPassword() || !account.AnyNeedsNative(p.grants)):
 		return "" // the client may lack the other plugin, and would report that in place of a wrong password
-	case p.plugin == native && asked && (p.hasPassword() || !p.client.can(mysql.CapabilityClientPluginAuth)):
-		return "" // otherwise it may have sent nothing only because the greeting named another plugin
+	case p.plugin == native && asked:
+		return ""
 	}
 	return native
 }

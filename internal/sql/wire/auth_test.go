@@ -115,3 +115,18 @@ func TestChangeUserKeepsToTheClientsPluginIfItCan(t *testing.T) {
 		}
 	}
 }
+
+// MariaDB's library names the first of these if it cannot load the greeting's plugin, as happens when several threads try at once.
+func TestAnotherPluginIsSwitchedEvenWithNoPassword(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	for _, plugin := range []string{"dummy_fallback_auth", "mysql_native_password"} {
+		s := r.greet(false)
+		if got := s.answer("root", "", plugin); !bytes.HasPrefix(got, []byte("\xfemysql_native_password\x00")) {
+			t.Fatalf("%s got %q", plugin, got)
+		}
+		s.write(3, nil)
+		if got := s.read(); len(got) == 0 || got[0] != mysql.OKPacket {
+			t.Errorf("%s then got %q", plugin, got)
+		}
+	}
+}
