@@ -61,7 +61,7 @@ func TestMergedPiecesEqualCommitsAppliedInTurn(t *testing.T) {
 }
 
 // Every commit clears a range, as emptying a small table does. That about doubles the work.
-// Comparing each clear with each write would multiply it by thousands, on any machine.
+// Comparing each clear with each write multiplies it by dozens at least, on any machine.
 func TestManyClearsAreNotQuadratic(t *testing.T) {
 	const commits = 100_000
 	cost := func(clears bool) time.Duration {
@@ -84,7 +84,7 @@ func TestManyClearsAreNotQuadratic(t *testing.T) {
 		}
 		return processorTime(t) - began
 	}
-	if without, with := cost(false), cost(true); with > 50*without {
+	if without, with := cost(false), cost(true); with > 10*without {
 		t.Errorf("the commits cost %v, and %v without their clears", with, without)
 	}
 }
