@@ -17,6 +17,7 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 
 // getOver is Get with the given writes laid over the snapshot.
 func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
+	t.noteLaggingKey(key, access.Unused)
 	if t.opts.ReadOnly {
 		return t.fetchDurable(ctx, key, access.Unused)
 	}
@@ -129,6 +130,7 @@ func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
 	if value, ok := t.writes.get(key); ok {
 		return value, nil
 	}
+	t.noteLaggingKey(key, 0)
 	if t.opts.ReadOnly {
 		return t.fetchDurable(ctx, key, 0)
 	}
@@ -160,7 +162,7 @@ func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, er
 
 // BeginStatement is Refresh for a client's next statement, which has its own time to wait for leaders.
 func (t *Txn) BeginStatement() {
-	t.outwaited = false
+	t.outwaited, t.lag = false, lag{}
 	t.Refresh()
 }
 

@@ -137,13 +137,14 @@ func (s *scan) step() (bool, error) {
 
 // awaitDurable ends a step of a read-only transaction, once what the step shows is durable.
 func (s *scan) awaitDurable(found bool) error {
-	if s.snap.Seq() <= s.t.m.db.Durable() {
+	if s.snap.Seq() <= s.t.m.db.Durable() && !s.t.lags() {
 		return nil
 	}
 	step := s.rest
 	if found {
 		step, s.rest = s.split(s.key)
 	}
+	s.t.noteLaggingSpan(step, s.access.Unused)
 	return s.t.awaitDurable(s.ctx, step, s.access.Unused)
 }
 
@@ -248,6 +249,7 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
 			t.shown.add(span, s.access.Unused)
+			t.noteLaggingSpan(span, s.access.Unused)
 			return true, nil
 		}
 		if err := t.advance(); err != nil {

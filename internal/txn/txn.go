@@ -195,6 +195,7 @@ type Txn struct {
 	assumed   []assumption
 	outwaited bool // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
+	lag       lag
 	writes    writeSet
 	partial   []partialWrite // at most one for each key
 	uploads   []*upload

@@ -189,7 +189,8 @@ func (b *boundaries) runInProcedure(ctx context.Context, st *parse.Statement, wo
 	if err := b.enlist(ctx, st); err != nil {
 		return err
 	} else if b.tx.mode.Open() {
-		return work()
+		b.tx.expectCurrent()
+		return b.tx.checkCurrent(work())
 	}
 	// This statement has its own transaction, so it can be run again whatever those before it have done.
 	defer b.run.leave(b.run.frame)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqltest"
 )
 
 func (l *slowLog) expect(s *session.Session, query, want string) {
@@ -311,5 +313,15 @@ func TestAProceduresRetryPutsBackItsPreparedStatements(t *testing.T) {
 			l.expect(s, "select n, @trace from t where id = 2", "[[15 12]]")
 			l.expect(s, "execute lost", "error 1243")
 		})
+	}
+}
+
+func TestAPollUnderReadCommittedIsToldWhyItFails(t *testing.T) {
+	e := sqltest.NewEngine(t)
+	poller := rootSession(t, e)
+	runnerOn(t, poller)("create database d", "create table d.t (id int)", "set autocommit = 0, transaction_isolation = 'READ-COMMITTED'", "select * from d.t")
+	runnerOn(t, rootSession(t, e))("insert into d.t values (1)")
+	if _, err := poller.Query("select * from d.t"); !sqlerr.Conflict.Is(err) || !strings.Contains(err.Error(), "READ COMMITTED") {
+		t.Errorf("got %v", err)
 	}
 }

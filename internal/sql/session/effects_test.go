@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -94,5 +95,21 @@ func TestATransactionKeepsWhatAFailedStatementHasLeftBehind(t *testing.T) {
 	}
 	if got := firstRow(run("insert into u values (@n)", "commit", "select sum(v) from u")); got != "3" {
 		t.Errorf("the table sums to %s", got)
+	}
+}
+
+func TestInterruptedDDLSaysThatItHasCommittedTheOpenTransaction(t *testing.T) {
+	e := sqltest.NewEngine(t)
+	s := rootSession(t, e)
+	runnerOn(t, s)("create database d", "use d", "create table t (id int)", "begin", "insert into t values (1)")
+	commits := e.Stats().Commits
+	go func() {
+		for e.Stats().Commits == commits {
+			time.Sleep(time.Millisecond)
+		}
+		s.Interrupt()
+	}()
+	if _, err := s.Query("create table u as select sleep(600) as s"); !sqlerr.Interrupted.Is(err) || !strings.Contains(err.Error(), "stays committed") {
+		t.Errorf("got %v", err)
 	}
 }

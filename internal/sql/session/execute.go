@@ -166,6 +166,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 	if s.tx.main != nil {
 		s.tx.main.BeginStatement()
 	}
+	s.tx.expectCurrent()
 	s.reads.failed.Store(nil)
 	start := s.tx.startStatement()
 	defer func() {
@@ -176,7 +177,7 @@ func (s *Session) step(ctx context.Context, out *output) (err error) {
 		err = s.settle(ctx, start, err)
 	}()
 	req := s.run.request
-	if err := s.runStatement(s.newContext(ctx, req), req, out); err != nil {
+	if err := s.tx.checkCurrent(s.runStatement(s.newContext(ctx, req), req, out)); err != nil {
 		return err
 	}
 	if s.Staging() {

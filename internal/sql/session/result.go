@@ -252,6 +252,9 @@ func (tx *txnManager) send(ctx context.Context, batch *Result, stream func(*Resu
 	if err := tx.awaitPending(); err != nil {
 		return err
 	}
+	if err := tx.checkCurrent(nil); err != nil {
+		return err
+	}
 	if err := tx.confirm(ctx, false); err != nil {
 		return err
 	}

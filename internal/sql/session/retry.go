@@ -89,13 +89,16 @@ func (r *retrier) retry(ctx context.Context, from *retryPoint, err error, work f
 
 // cure returns nil once the session is back at from, and its work can run again. Otherwise it returns the error to pass on.
 func (r *retrier) cure(ctx context.Context, from *retryPoint, err error) error {
-	for err != nil {
+	for cause := err; err != nil; {
 		switch action := r.decide(from, err); action {
 		case rerun.Replay:
 			err = r.restart(ctx, from, err) // which may lose a conflict too
 		case rerun.StartOver, rerun.CarryOn:
 			return r.startOver(ctx, from, action, err)
 		default:
+			if cause == errMissedCommit && sqlerr.Conflict.Is(err) { // which says more than the failure of its replay
+				err = cause
+			}
 			return r.giveUp(from, err)
 		}
 	}

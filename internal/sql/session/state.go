@@ -9,10 +9,10 @@ import (
 
 // export returns what another node needs in order to carry on the session.
 func (s *Session) export() forward.State {
-	tx, info, next := s.tx, s.GetLastQueryInfo(), s.tx.next.readOnly
+	tx, info := s.tx, s.GetLastQueryInfo()
 	state := forward.State{
-		Flags: modeFlags[tx.mode].
-			With(forward.NextReadOnly, next != nil && *next).With(forward.NextReadWrite, next != nil && !*next).
+		Flags: (modeFlags[tx.mode]|flagOf(tx.next.readOnly, forward.NextReadOnly, forward.NextReadWrite)|
+			flagOf(tx.next.readCommitted, forward.NextReadCommitted, forward.NextSerializable)).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
 			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
 			With(forward.Released, s.released),
@@ -39,9 +39,8 @@ func (s *Session) adopt(state *forward.State) error {
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}
-	if has(forward.NextReadOnly | forward.NextReadWrite) {
-		bare.next.readOnly = new(has(forward.NextReadOnly))
-	}
+	bare.next.readOnly = choiceOf(state.Flags, forward.NextReadOnly, forward.NextReadWrite)
+	bare.next.readCommitted = choiceOf(state.Flags, forward.NextReadCommitted, forward.NextSerializable)
 	s.tx.resume(bare)
 	s.tx.lastCommit, s.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
@@ -61,4 +60,15 @@ var modeFlags = [txnmode.Uncommitted + 1]forward.Flags{
 func modeOf(flags forward.Flags) txnmode.Mode {
 	flags &= modeFlags[txnmode.Snapshot] | modeFlags[txnmode.ReadLocks]
 	return txnmode.Mode(max(0, slices.Index(modeFlags[:], flags)))
+}
+
+func flagOf(choice *bool, yes, no forward.Flags) forward.Flags {
+	return forward.Flags(0).With(yes, choice != nil && *choice).With(no, choice != nil && !*choice)
+}
+
+func choiceOf(flags, yes, no forward.Flags) *bool {
+	if !flags.Has(yes | no) {
+		return nil
+	}
+	return new(flags.Has(yes))
 }

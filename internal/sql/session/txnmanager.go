@@ -347,34 +347,6 @@ func (tx *txnManager) abort() {
 	tx.memory.keepTransaction(0)
 }
 
-// characteristics are from SET TRANSACTION, for one transaction alone. Each is nil if the session's variable decides.
-type characteristics struct{ readOnly *bool }
-
-// defaultReadOnly reports whether a transaction that does not say is read-only.
-func (tx *txnManager) defaultReadOnly() bool {
-	if tx.next.readOnly != nil {
-		return *tx.next.readOnly
-	}
-	return tx.vars.ReadOnly
-}
-
-var errInTransaction = sqlerr.InTransaction.New("Transaction characteristics can't be changed while a transaction is in progress")
-
-// setNext runs SET TRANSACTION. Any isolation level gets serializable.
-func (tx *txnManager) setNext(set *sqlparser.Set) error {
-	if tx.mode.Open() {
-		return errInTransaction
-	}
-	for _, characteristic := range set.Exprs {
-		if value, ok := characteristic.Expr.(*sqlparser.SQLVal); ok {
-			if mode := string(value.Val); mode == sqlparser.TxReadOnly || mode == sqlparser.TxReadWrite {
-				tx.next.readOnly = new(mode == sqlparser.TxReadOnly)
-			}
-		}
-	}
-	return nil
-}
-
 func (tx *txnManager) savepointStatement(ctx context.Context, ast sqlparser.Statement) error {
 	switch ast := ast.(type) {
 	case *sqlparser.RollbackSavepoint:

@@ -27,6 +27,7 @@ type Settings struct {
 	Staging       Staging
 
 	Autocommit, ReadOnly      bool
+	ReadCommitted             bool // the isolation level that it has asked for is that, or less
 	ImportChunk               int64
 	SafeUpdates, ShedHotRows  bool
 	KeepLocks                 bool
@@ -81,6 +82,8 @@ func (s *Set) load() {
 		sqlMode:      get(sql.SqlModeSessionVar),
 	}
 	s.AutoIncrement = sequence.Series{Step: uint64(get("auto_increment_increment").(int64)), Offset: uint64(get("auto_increment_offset").(int64))}
+	weak := func(name string) bool { return strings.HasPrefix(fmt.Sprint(get(name)), "READ-") }
+	s.ReadCommitted = weak("transaction_isolation") || weak("tx_isolation")
 	s.ImportChunk = get(importChunkVariable).(int64)
 	s.Staging = Staging{get(ImportInto).(string), get(importFromVariable).(string), get(importStepVariable).(int64)}
 	s.SchemaLockTimeout = min(s.LockTimeout, seconds("lock_wait_timeout"))
