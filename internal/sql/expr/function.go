@@ -112,7 +112,8 @@ func Table() []Group {
 		{"Choices", choiceFunctions}, {"Numbers", numberFunctions}, {"Strings", stringFunctions},
 		{"Encodings and hashes", encodingFunctions}, {"Regular expressions", regexpFunctions},
 		{"Dates and times", dateFunctions}, {"The clock", clockFunctions}, {"JSON", jsonFunctions},
-		{"Information", informationFunctions}, {"Computed by go-mysql-server", libraryFunctions()},
+		{"Information", informationFunctions}, {"Computed by go-mysql-server", libraryFunctions},
+		{spatialTitle, spatialFunctions()},
 	}
 }
 

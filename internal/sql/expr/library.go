@@ -1,8 +1,6 @@
 package expr
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 
@@ -12,7 +10,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/varvedb/varve/internal/sql/document"
-	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
@@ -105,31 +102,6 @@ func libraryResultType(d *draft, name string) (t sql.Type) {
 	return t
 }
 
-// SpatialGuard is a session that may refuse spatial functions. go-mysql-server's bound neither
-// their memory nor their time, so only an account that is trusted anyway may call them.
-type SpatialGuard interface{ PermitSpatial(*sql.Context) error }
-
-func spatial(name string) *Function {
-	f := fromLibrary(name, "[x*", Result{}, ActsAsSession)
-	eval, readsWKB := f.Eval, strings.HasSuffix(name, "fromwkb")
-	f.Eval = func(a *Arguments) any {
-		if guard, ok := a.Env.Ctx.Session.(SpatialGuard); ok {
-			if err := guard.PermitSpatial(a.Env.Ctx); err != nil {
-				return a.Fail(err)
-			}
-		}
-		if readsWKB && a.Len() > 0 {
-			if wkb, ok := asString(a.values[0]); ok {
-				if err := row.CheckWKB(asBytes(wkb)); err != nil {
-					return a.Fail(err)
-				}
-			}
-		}
-		return eval(a)
-	}
-	return f
-}
-
 // gtidSubtract limits its sets, as the library compares each interval with every other, and cannot be interrupted.
 func gtidSubtract() *Function {
 	const maxSetBytes = 16 << 10
@@ -144,25 +116,16 @@ func gtidSubtract() *Function {
 	return f
 }
 
-var libraryFunctions = sync.OnceValue(func() []*Function {
-	all := []*Function{
-		fromLibrary("get_format", "ss", ReturnsText(32), 0),
-		fromLibrary("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
-		fromLibrary("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
-		gtidSubtract(),
-		fromLibrary("is_binary", "x", toInt64, truthValued|TakesNull),
-		fromLibrary("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
-		fromLibrary("vec_distance_euclidean", "xx", toFloat64, 0),
-		fromLibrary("vec_distance_cosine", "xx", toFloat64, 0),
-		fromLibrary("distance", "xxs", toFloat64, 0),
-		fromLibrary("string_to_vector to_vector vec_fromtext", "s", Result{}, 0),
-		fromLibrary("vector_to_string from_vector vec_totext", "x", ReturnsText(unbounded), 0),
-	}
-	constructors := strings.Fields("point linestring polygon multipoint multilinestring multipolygon geometrycollection geomcollection")
-	for _, name := range slices.Sorted(maps.Keys(builtIns())) {
-		if strings.HasPrefix(name, "st_") || slices.Contains(constructors, name) {
-			all = append(all, spatial(name))
-		}
-	}
-	return all
-})
+var libraryFunctions = []*Function{
+	fromLibrary("get_format", "ss", ReturnsText(32), 0),
+	fromLibrary("uuid_to_bin", "s[i", returnsBytes(16), TakesNull),
+	fromLibrary("bin_to_uuid", "x[i", ReturnsText(36), TakesNull),
+	gtidSubtract(),
+	fromLibrary("is_binary", "x", toInt64, truthValued|TakesNull),
+	fromLibrary("vec_distance vec_distance_l2_squared", "xx", toFloat64, 0),
+	fromLibrary("vec_distance_euclidean", "xx", toFloat64, 0),
+	fromLibrary("vec_distance_cosine", "xx", toFloat64, 0),
+	fromLibrary("distance", "xxs", toFloat64, 0),
+	fromLibrary("string_to_vector to_vector vec_fromtext", "s", Result{}, 0),
+	fromLibrary("vector_to_string from_vector vec_totext", "x", ReturnsText(unbounded), 0),
+}

@@ -35,7 +35,7 @@ type builder struct {
 func everyBuilder() (all []builder) {
 	for _, group := range Table() {
 		for _, f := range group.Functions {
-			if name := strings.Fields(f.Name)[0]; name != "sleep" && f.Operands != "[x*" || name == "json_array" {
+			if name := strings.Fields(f.Name)[0]; name != "sleep" && group.Title != spatialTitle {
 				all = append(all, builder{name, f, func(b *Builder, args []Expr) (Expr, error) { return b.Call(name, args...) }})
 			}
 		}
@@ -186,17 +186,19 @@ func manual() string {
 	var page strings.Builder
 	var spatial []string
 	for _, group := range Table() {
-		fmt.Fprintf(&page, "\n## %s\n\n| Function | Operands | Result | Notes |\n|---|---|---|---|\n", group.Title)
+		if group.Title != spatialTitle {
+			fmt.Fprintf(&page, "\n## %s\n\n| Function | Operands | Result | Notes |\n|---|---|---|---|\n", group.Title)
+		}
 		for _, f := range group.Functions {
 			names := "`" + strings.ReplaceAll(strings.ToUpper(f.Name), " ", "`, `") + "`"
-			if f.Operands == "[x*" && f.Result.description == "its own" {
+			if group.Title == spatialTitle {
 				spatial = append(spatial, names)
 			} else {
 				fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", names, describeOperands(f), f.Result.description, describeTraits(f.Traits))
 			}
 		}
 	}
-	fmt.Fprintf(&page, "\n## Spatial functions\n\nEach call needs `SUPER`.\n\n%s\n", strings.Join(spatial, ", "))
+	fmt.Fprintf(&page, "\n## Spatial functions\n\nEach call needs `SUPER`. Measures and relations work in a plane. In SRID 4326 only `ST_DISTANCE_SPHERE` does, and other geographic systems are refused.\n\n%s\n", strings.Join(spatial, ", "))
 	fmt.Fprintf(&page, "\n## Aggregates\n\n`%s`\n", strings.ToUpper(strings.Join(slices.Sorted(maps.Keys(aggregates)), "`, `")))
 	return page.String()
 }
