@@ -42,7 +42,7 @@ test:
 
 # The tests that would take make test past its ten minutes. Unlike the slow ones, they run under make race too.
 long:
-	$(GO_TEST) -run '$(LONG)' ./test ./internal/lab/verify ./internal/lab/sim/seasons
+	$(GO_TEST) -run '$(LONG)' ./...
 
 # Tests that need real processes or many seconds. Their files have the tag slow, and their names start with TestSlow.
 slow:
