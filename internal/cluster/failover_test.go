@@ -50,7 +50,8 @@ func TestAnOwnerThatNobodyCanReach(t *testing.T) {
 		writing.must("update t set v = v + 1")
 	}
 	r.nodes["b"].inbound.Repair() // which delivers the commits that were in doubt
-	open.expect("(1 30)", "select * from t")
+	open.expect("error 50001", "select * from t")
+	open.must("rollback").expect("(1 30)", "select * from t")
 	if now := r.owner("a", "d"); now != successor || now == "b" {
 		t.Errorf("it went to %s, and then to %s", successor, now)
 	}

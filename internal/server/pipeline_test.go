@@ -95,6 +95,8 @@ func followWithPipeliningOff(t *testing.T, tells string) {
 	}
 	_, err = follower.ExecContext(t.Context(), "rollback")
 	must(t, err)
+	_, err = follower.ExecContext(t.Context(), "rollback")
+	must(t, err)
 	var n int
 	if err := follower.QueryRowContext(t.Context(), "select n from t where id = 1").Scan(&n); n != 0 || err != nil {
 		t.Errorf("after the transaction had ended, a read got %d, %v", n, err)
