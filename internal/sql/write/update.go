@@ -144,13 +144,11 @@ func (e *edit) regenerate(old, values sql.Row) error {
 func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	r := e.run
 	r.matched++
-	stamped := false
-	if e.fires(false, plan.Update) {
-		var err error
-		if stamped, err = e.differ(old.Values, values); err != nil {
+	triggered := e.fires(false, plan.Update)
+	if triggered {
+		if differs, err := e.differ(old.Values, values); err != nil {
 			return err
-		}
-		if stamped { // the triggers see the new time, and may overrule it
+		} else if differs { // the triggers see the new time, and may overrule it. As in MySQL, their own changes stamp nothing.
 			e.rows.Stamp(old.Values, values, e.Set)
 		}
 		if err := e.fireBefore(plan.Update, old.Values, values); err != nil {
@@ -173,7 +171,7 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 		copy(values, old.Values)
 		return e.fireAfter(plan.Update, old.Values, values)
 	}
-	if !stamped {
+	if !triggered {
 		e.rows.Stamp(old.Values, values, e.Set)
 	}
 	if err := e.regenerate(old.Values, values); err != nil {
