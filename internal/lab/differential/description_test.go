@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,17 +21,12 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 )
 
-// TestDescriptionsAreMariaDBs makes testdata/described.sql on both servers, and compares each field of
-// what they say about it. We claim to be MySQL 8.0, so where that differs from MariaDB we follow it:
-// testdata/described-differences.txt has each such difference, with its reason.
-func TestDescriptionsAreMariaDBs(t *testing.T) {
+// TestDescriptionsAreMySQLs makes testdata/described.sql on both servers, and compares each field of
+// what they say about it. testdata/described-differences.txt has each difference, with its reason.
+func TestDescriptionsAreMySQLs(t *testing.T) {
 	t.Parallel()
-	address := startMariaDB(t)
-	if address == "" {
-		t.Skip()
-	}
-	allowProcedures(t, address)
-	ours, theirs := describeAll(t, startVarve(t, simstore.NewMemory()).address), describeAll(t, address)
+	theirs := describeAll(t, needMySQL(t))
+	ours := describeAll(t, startVarve(t, simstore.NewMemory()).address)
 	differences := readDifferences(t)
 	all := maps.Clone(ours)
 	maps.Copy(all, theirs)
@@ -114,19 +108,6 @@ const (
 type describer struct {
 	t    *testing.T
 	conn *mysql.Conn
-}
-
-// allowProcedures makes the table in which MariaDB keeps them, from the script that it is installed with.
-func allowProcedures(t *testing.T, address string) {
-	scripts, _ := filepath.Glob("/usr/share/m*/m*_system_tables.sql")
-	if len(scripts) == 0 {
-		t.Fatal("MariaDB's system tables are not where Debian puts them")
-	}
-	script, _ := os.ReadFile(scripts[0])
-	c := dial(t, address)
-	for _, text := range []string{"create database mysql", "use mysql", regexp.MustCompile(`CREATE TABLE IF NOT EXISTS proc \(.*`).FindString(string(script))} {
-		c.query(text)
-	}
 }
 
 func dial(t *testing.T, address string) describer {
@@ -261,7 +242,7 @@ func readQuestions(t *testing.T, name string) (all []question) {
 	return all
 }
 
-// difference rewrites what MariaDB says into what MySQL 8.0 does.
+// difference rewrites what MySQL says into what Varve does.
 type difference struct {
 	where, from *regexp.Regexp
 	to          string
