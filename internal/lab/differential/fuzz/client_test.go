@@ -30,7 +30,7 @@ var endless = context.Background()
 func connect(address, control string) (*client, error) {
 	name := "root@" + address + "/"
 	if control != "" {
-		name += "?readTimeout=20s" // some statements hang it beyond the reach of its own limit
+		name += "?readTimeout=60s" // some statements hang it beyond the reach of its own limit
 	}
 	pool, err := sql.Open("mysql", name)
 	if err != nil {

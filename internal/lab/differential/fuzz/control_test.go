@@ -51,12 +51,12 @@ func (c *control) connect() (err error) {
 	// MariaDB needs one way to run a subquery.
 	off := strings.Replace(strings.ReplaceAll(switches[0][0], "=on", "=off"), "in_to_exists=off", "in_to_exists=on", 1)
 	if c.Name == sqltest.MariaDB {
-		return c.naive.exec("set max_statement_time = 3, join_cache_level = 0, optimizer_switch = " + off)
+		return c.naive.exec("set max_statement_time = 30, join_cache_level = 0, optimizer_switch = " + off)
 	}
-	if err := c.usual.exec("set max_execution_time = 3000"); err != nil {
+	if err := c.usual.exec("set max_execution_time = 30000"); err != nil {
 		return err
 	}
-	return c.naive.exec("set max_execution_time = 3000, optimizer_switch = " + off)
+	return c.naive.exec("set max_execution_time = 30000, optimizer_switch = " + off)
 }
 
 func (c *control) load(db *schema) error {

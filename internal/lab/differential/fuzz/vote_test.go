@@ -7,8 +7,6 @@ import (
 	"testing"
 )
 
-const errTimeout = 3024
-
 // checkWithMySQL reports whether the statement can be run again. If MySQL differs then we are wrong, unless it
 // contradicts itself, or MariaDB and SQLite outvote it, or the shrunken case has one of its known faults.
 func (r *trial) checkWithMySQL(st statement, ours answer) bool {
@@ -19,7 +17,7 @@ func (r *trial) checkWithMySQL(st statement, ours answer) bool {
 		return true
 	case theirs.err != nil && (ours.err != nil || theirs.code() != 1062):
 		r.add("MySQL: has no answer, but error %d", theirs.code())
-		return theirs.code() > 0 && theirs.code() != errTimeout
+		return true // even after a crash or a timeout, or a busy machine would change what the seed draws next
 	case dependsOnPlan(theirs, ours):
 		r.add("MySQL: excused, as error %d depends on which rows are evaluated", ours.code())
 		return true
