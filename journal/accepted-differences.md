@@ -4,6 +4,8 @@
 value and no error, and [MariaDB's tests](other-peoples-tests.md) had 35 reads that were put down to its dialect. A line in a
 document does not help the application that never read it. Each was to be fixed, refused, or shown to be no wrong answer.
 
+[MySQL itself was asked later](mysql-as-the-judge.md), and overturned a few of these.
+
 **How each was judged.** There was still no MySQL to run. But its source and the recorded results of its tests are published, and
 they settled what the manual leaves vague. MariaDB was asked too. Each row below has a test in `wire/testdata/corners.txt`.
 
