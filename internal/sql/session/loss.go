@@ -108,6 +108,10 @@ func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
 	case end != nil:
 		failure = txnmode.FailedCommit
 	}
+	opens := (st.Kind == parse.Read || st.Kind == parse.Write) && !st.Is(parse.StandsAlone) && s.eventOf(req) != txnmode.Aside
+	if !before.Open() && opens { // with autocommit off, the statement that failed was the transaction's first
+		before = txnmode.Default(s.vars.Autocommit, false)
+	}
 	after, action := before.On(failure)
 	if after.Failed() {
 		s.tx.mode, s.loss = after, loss{cause: sqlerr.Translate(err)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
 
@@ -90,4 +91,17 @@ func TestFieldListNamesTheColumns(t *testing.T) {
 	if !bytes.Contains(first, []byte("first")) || !bytes.Contains(second, []byte("second")) || end[0] != 0xfe {
 		t.Errorf("got %q, %q, %q", first, second, end)
 	}
+}
+
+func TestWithAutocommitOffTheFirstStatementCanLoseTheTransaction(t *testing.T) {
+	r, root := withTable(t, wire.Config{})
+	c := r.dial("root@/d").must("set varve_store_timeout = 1, autocommit = 0")
+	r.store.SetOutage("first", simstore.Refuse)
+	root.expect("(0)", "select sleep(0.3)") // the lease lapses
+	c.expect("error 50004", "update t set v = v - 1 where id = 1")
+	r.store.SetOutage("first", simstore.NoOutage)
+	root.expect("(30)", "select sum(v) from t")
+	c.expect("error 50004", "update t set v = v + 1 where id = 2")
+	c.expect("error 50004", "commit")
+	root.expect("(30)", "select sum(v) from t")
 }
