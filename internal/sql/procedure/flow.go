@@ -19,7 +19,13 @@ func (j jump) Error() string { return "LEAVE or ITERATE with no matching label: 
 func (j jump) reaches(label string) bool { return label != "" && strings.EqualFold(j.label, label) }
 
 // run runs a statement, and the handler of any condition that it raises.
-func (c *call) run(s *scope, statement sqlparser.Statement) error {
+func (c *call) run(s *scope, statement sqlparser.Statement) (err error) {
+	if set, ok := statement.(*sqlparser.Set); ok && len(set.Exprs) > 1 { // as in MySQL, a handler continues with the next assignment
+		for i := 0; i < len(set.Exprs) && err == nil; i++ {
+			err = c.run(s, &sqlparser.Set{Exprs: set.Exprs[i : i+1]})
+		}
+		return err
+	}
 	switch err := c.step(s, statement); err.(type) {
 	case nil, jump, unhandled:
 		return err
