@@ -149,11 +149,15 @@ func (b *Builder) align(op Op, operands []Expr) (Order, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(operands) == 2 && (op == Equal || op == NotEqual || op == NullSafeEqual) && slices.ContainsFunc(operands, spellsNoText(collation)) {
-			collation = sql.Collation_binary // no text equals it, so a lookup finds nothing, and does not fail
+		// No text equals bytes that are none, so a lookup by them finds nothing, and does not fail.
+		looksUp := len(operands) == 2 && (op == Equal || op == NotEqual || op == NullSafeEqual)
+		if looksUp && slices.ContainsFunc(operands, spellsNoText(collation)) {
+			collation = sql.Collation_binary
 		}
 		for i, e := range operands {
-			operands[i] = inCollation(e, collation)
+			if !looksUp || !computesBytesFor(collation, e) {
+				operands[i] = inCollation(e, collation)
+			}
 		}
 		return stringOrderOf(collation), nil
 	}

@@ -91,6 +91,12 @@ func spellsNoText(collation sql.CollationID) func(Expr) bool {
 	}
 }
 
+// computesBytesFor reports whether e is a call, as of UNHEX, whose bytes a collation of UTF-8 can take as they are.
+func computesBytesFor(collation sql.CollationID, e Expr) bool {
+	_, isCall := e.(*call)
+	return isCall && kindOf(e.Type()) == kindBytes && isHeldAsBytes(collation.CharacterSet()) && !Contains(e, isRawLiteral)
+}
+
 // bytesReadAsText returns the operand of a coercion from bytes to text, or nil if e is anything else.
 func bytesReadAsText(e Expr) Expr {
 	if c, ok := e.(*call); ok && c.f == coercion && kindOf(c.t) == kindText && kindOf(c.args[0].Type()) == kindBytes {
