@@ -7,7 +7,8 @@
 //   - one with no index but its constraints, and whose queries cannot use even those;
 //   - MySQL 8.4, if VARVE_TEST_MYSQL names the directory that it is installed in.
 //
-// A failure prints its seed and the statements that led to it. To run more seeds:
+// A failure prints its seed and the statements that led to it. Nobody votes here, as in the fuzzer, so beyond the usual
+// seeds about one in four meets a bug of MySQL's own. To run more:
 //
 //	go test -tags gms_pure_go ./internal/lab/differential -args -first 1000 -seeds 500
 package differential
