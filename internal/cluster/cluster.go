@@ -102,7 +102,7 @@ type hint struct {
 // hintLife is short because, while etcd is away, nothing else corrects a hint.
 const hintLife = 2 * time.Second
 
-// Join returns when this node is a member.
+// Join returns when this node is a member. That may have to wait for the other nodes: see checkNotCopy.
 func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.FailureTimeout, cfg.ReportEvery = cmp.Or(cfg.FailureTimeout, DefaultFailureTimeout), cmp.Or(cfg.ReportEvery, time.Second)
 	env := cfg.Node.Env
@@ -124,7 +124,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	close(c.joined)
-	if err := cmp.Or(c.checkStore(ctx), c.checkVersions(ctx)); err != nil {
+	if err := c.checkAdmission(ctx); err != nil {
 		c.Directory.Close()
 		c.Peers.Close()
 		return nil, err
@@ -144,10 +144,6 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	evict.Serve(c.Peers, c.evict)
 	askStoreWorks.Serve(c.Peers, c.witnessStore)
 	c.serveSystem()
-	if err := c.checkSecret(ctx); err != nil {
-		c.Close()
-		return nil, err
-	}
 	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)
 	c.workers.Go(c.reachLoop)
@@ -161,6 +157,14 @@ func (c *Cluster) Serve() {
 
 // ErrWrongStore means that a node and the cluster that it would join have different stores.
 var ErrWrongStore = errors.New("it serves another store: check --store, or give each store its own --etcd-prefix")
+
+// checkAdmission makes the quick checks first, since the last may wait for the other nodes.
+func (c *Cluster) checkAdmission(ctx context.Context) error {
+	if err := cmp.Or(c.checkStore(ctx), c.checkVersions(ctx), c.checkSecret(ctx)); err != nil {
+		return err
+	}
+	return c.checkNotCopy(ctx)
+}
 
 // checkStore refuses to go on beside a running node that has another store. Whatever
 // one of them committed, the other would not find when it took the database over.
@@ -178,7 +182,7 @@ func (c *Cluster) checkStore(ctx context.Context) error {
 			return fmt.Errorf("cannot join node %s: %w", id.Address(), ErrWrongStore)
 		}
 	}
-	return c.checkNotCopy(ctx)
+	return nil
 }
 
 // checkVersions refuses to go on beside a running node whose build has no cluster version in common with this one.

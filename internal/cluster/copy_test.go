@@ -5,7 +5,9 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/lab/simstore"
@@ -30,14 +32,107 @@ func (r *rig) backup() objstore.Bucket {
 
 func TestANodeWithACopyOfTheStoreDoesNotStart(t *testing.T) {
 	r := newRig(t, nil)
-	r.edit = func(cfg *server.Config) {
-		cfg.Bucket = r.backup()
-		cfg.Cluster.FailureTimeout *= 10 // a member that is too slow to answer would let it in
-	}
+	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backup() }
 	if err := r.start("restored", "secret"); !errors.Is(err, cluster.ErrWrongStore) {
 		t.Errorf("got %v", err)
 	}
 	r.dial("a", "root@/").expect("(1 10)", "select * from d.t")
+}
+
+// elsewhere is a bucket at an address that the rig's first nodes do not use.
+type elsewhere struct{ objstore.Bucket }
+
+func (elsewhere) Address() string { return "elsewhere" }
+
+// noContests is a bucket that does not answer a member's part in a comparison of stores, while on is set.
+type noContests struct {
+	objstore.Bucket
+	on *atomic.Bool
+}
+
+func (b noContests) Create(ctx context.Context, name string, data []byte) error {
+	if b.on.Load() && strings.HasPrefix(string(data), "contender") {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+// wantRefusalOnceMended starts a node during a fault, which outlasts its first round of contests.
+func (r *rig) wantRefusalOnceMended(name string, lasts time.Duration, mend func()) {
+	outcome := make(chan error, 1)
+	go func() { outcome <- r.start(name, "secret") }()
+	select {
+	case err := <-outcome:
+		r.t.Fatalf("while no member could compare stores, its start gave %v", err)
+	case <-time.After(lasts):
+	}
+	mend()
+	if err := <-outcome; !errors.Is(err, cluster.ErrWrongStore) {
+		r.t.Fatalf("its start gave %v", err)
+	}
+}
+
+func TestACopyWaitsForMembersThatAreSlowToCompareStores(t *testing.T) {
+	var deaf atomic.Bool
+	r := newRig(t, func(cfg *server.Config) { cfg.Bucket = noContests{cfg.Bucket, &deaf} })
+	deaf.Store(true)
+	r.edit = func(cfg *server.Config) { cfg.Bucket, cfg.Cluster.FailureTimeout = r.backup(), failureTimeout/2 }
+	r.wantRefusalOnceMended("restored", 8*failureTimeout, func() { deaf.Store(false) })
+}
+
+// silence cuts every node off from its peers and from etcd, as a pause or a loss of power does, until etcd has struck them off.
+func (r *rig) silence() (mend func()) {
+	members := []*member{r.nodes["a"], r.nodes["b"], r.nodes["c"]}
+	for _, m := range members {
+		m.inbound.Cut()
+		m.toEtcd.Cut()
+	}
+	time.Sleep(5 * time.Second)
+	return func() {
+		for _, m := range members {
+			m.inbound.Repair()
+			m.toEtcd.Repair()
+		}
+	}
+}
+
+func TestACopyWaitsForMembersThatAreAllSilent(t *testing.T) {
+	r := newRig(t, nil)
+	r.edit = func(cfg *server.Config) { cfg.Bucket = elsewhere{r.backup()} }
+	r.wantRefusalOnceMended("a", 8*failureTimeout, r.silence())
+}
+
+func TestANodeAtTheUsualAddressReplacesMembersThatAreAllSilent(t *testing.T) {
+	r := newRig(t, nil)
+	r.silence()
+	if err := r.start("z", "secret"); err != nil {
+		t.Fatal(err)
+	}
+	r.dial("z", "root@/").expect("(1 10)", "select * from d.t")
+}
+
+func TestACopyReplacesAClusterThatHasEnded(t *testing.T) {
+	r := newRig(t, nil)
+	for _, m := range r.nodes {
+		m.toEtcd.Reject() // so that it stays in the roster
+	}
+	for _, m := range r.nodes {
+		m.inbound.Reject()
+	}
+	r.edit = func(cfg *server.Config) { cfg.Bucket = elsewhere{r.backup()} }
+	if err := r.start("restored", "secret"); err != nil {
+		t.Fatal(err)
+	}
+	r.dial("restored", "root@/").expect("(1 10)", "select * from d.t")
+}
+
+func TestTheSameStoreIsAdmittedAtAnotherAddress(t *testing.T) {
+	r := newRig(t, nil)
+	r.edit = func(cfg *server.Config) { cfg.Bucket = elsewhere{cfg.Bucket} }
+	if err := r.start("z", "secret"); err != nil {
+		t.Error(err)
+	}
 }
 
 // oddProbes is a bucket that treats badly the object by which a node compares stores, which holds the node's ID.

@@ -17,6 +17,8 @@ package objstore
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"time"
 )
@@ -52,6 +54,19 @@ type Bucket interface {
 	List(ctx context.Context, prefix, after string, limit int) ([]Entry, error)
 	// Delete removes up to MaxBatch objects. A missing one is not an error.
 	Delete(ctx context.Context, names []string) error
+}
+
+// Addressed is a Bucket that can say where it is. One store may have many addresses.
+type Addressed interface{ Address() string }
+
+// AddressHash returns a hash of a Bucket's address. All that have no address have the same hash.
+func AddressHash(b Bucket) string {
+	var address string
+	if a, ok := b.(Addressed); ok {
+		address = a.Address()
+	}
+	sum := sha256.Sum256([]byte(address))
+	return hex.EncodeToString(sum[:12])
 }
 
 // MaxBatch is the most names that one request lists or deletes.

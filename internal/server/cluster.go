@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/takeover"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -47,7 +48,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	}
 	address := cmp.Or(cfg.PeerAddress, advertise(listener.Addr()))
 	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
-	self.Store = p.storeID
+	self.Store, self.StoreAddress = p.storeID, objstore.AddressHash(p.cfg.Bucket)
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout,

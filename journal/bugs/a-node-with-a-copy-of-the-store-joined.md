@@ -12,6 +12,4 @@
 - **Cost.** The cluster version `StoreContests`, for the message. A start takes two more PUTs in a row for each member that is asked, usually one, and leaves a tiny object that a later start deletes.
   A member that does not answer costs up to 4 failure timeouts (3.2 s), and no more are asked after 10. If a whole cluster starts at once and one node has a copy, nothing says which store is the original, so sound nodes may exit too.
 - **Later.** The first version [made idle members seem cut off](a-joining-node-made-idle-members-seem-cut-off.md) on a slow store, and [let some copies in](a-damaged-read-or-a-slow-write-let-a-copy-join.md).
-- **Still open.** If no member answers in time, or the node's own store does not, or all are of earlier builds, the node is admitted, and the stores are not compared later. To refuse it, or have it wait, would keep out the very node that must replace
-  members which are paused, or cut off and [then killed](a-new-node-does-not-rescue-a-cut-off-cluster.md). A later comparison would come after the node had taken their databases, when nothing says which of the two should stop.
-  [The reproduction](../../test/knownbugs/testdata/go/cluster/copy_joins_if_no_member_can_tell_test.go) has the store ignore the members' creates.
+- **Left open at first.** If no member answered in time, the node was admitted. [It now waits](../copies-of-the-store.md).

@@ -4,6 +4,7 @@
 //	PREFIX/nodes/NUMBER   placement.Node, under that node's lease
 //	PREFIX/databases/ID   placement.Assignment, while the database is open
 //	PREFIX/roster/NAME    placement.Node, until that node stops in good order or is removed
+//	PREFIX/stores/HASH    nothing: a node has served the store by the address with that hash
 //
 // All of it is advice. While etcd is away the copy stays as it was, and if etcd
 // comes back empty, each node enters itself and its databases again.
@@ -68,14 +69,17 @@ type Directory struct {
 	stop context.CancelFunc
 	done chan struct{}
 
-	mu       sync.RWMutex
-	self     placement.Node
-	listed   placement.Node // self as etcd last showed it
-	view     *placement.View
-	numbers  map[uint32]rpc.ID
-	roster   map[string]placement.Node // by name
-	revision int64
-	advanced chan struct{} // closed and replaced when revision changes
+	enrolled *placement.Node // what the session has entered in the roster; only run's goroutine uses it
+
+	mu        sync.RWMutex
+	self      placement.Node
+	listed    placement.Node // self as etcd last showed it
+	view      *placement.View
+	numbers   map[uint32]rpc.ID
+	roster    map[string]placement.Node // by name
+	addresses map[string]bool           // of the store
+	revision  int64
+	advanced  chan struct{} // closed and replaced when revision changes
 }
 
 // Join returns when self is a member, however long etcd takes to answer. It stays one until Close.

@@ -13,24 +13,35 @@ import (
 
 // A member's entry goes with its lease, seconds after it dies. Its entry in the roster has no lease,
 // and goes only when it stops in good order or an operator removes it. So the roster tells which
-// nodes should be there and are not. Nothing is decided by it, and builds that lack it ignore its keys.
+// nodes should be there and are not. A joining node may have to wait for those: see Witnesses.
 
 const rosterKey = "/roster/"
 
 func (d *Directory) rosterKeyOf(name string) string { return d.cfg.Prefix + rosterKey + name }
 
-// enrol enters this node in the roster, and returns what was entered.
-func (d *Directory) enrol(ctx context.Context, client *clientv3.Client) (name, entry string, _ error) {
+// enrol enters this node in the roster, and records its address of the store, once in a session. A node that
+// is starting leaves no trace, since it may yet be refused, and may have the name of a member that is only paused.
+func (d *Directory) enrol(ctx context.Context, client *clientv3.Client) error {
 	d.mu.RLock()
-	name, entry = d.self.Name, encode(d.self)
+	self := d.self
 	d.mu.RUnlock()
-	_, err := client.Put(ctx, d.rosterKeyOf(name), entry)
-	return name, entry, err
+	if self.Starting || d.enrolled != nil {
+		return nil
+	}
+	d.enrolled = &self
+	_, err := client.Txn(ctx).Then(
+		clientv3.OpPut(d.rosterKeyOf(self.Name), encode(self)),
+		clientv3.OpPut(d.cfg.Prefix+storesKey+self.StoreAddress, "served"),
+	).Commit()
+	return err
 }
 
 // resign undoes enrol, unless another process has since taken the name.
-func (d *Directory) resign(ctx context.Context, client *clientv3.Client, name, entry string) {
-	key := d.rosterKeyOf(name)
+func (d *Directory) resign(ctx context.Context, client *clientv3.Client) {
+	if d.enrolled == nil {
+		return
+	}
+	key, entry := d.rosterKeyOf(d.enrolled.Name), encode(d.enrolled)
 	client.Txn(ctx).If(clientv3.Compare(clientv3.Value(key), "=", entry)).Then(clientv3.OpDelete(key)).Commit()
 }
 

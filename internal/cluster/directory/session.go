@@ -73,12 +73,12 @@ func (d *Directory) session(ctx context.Context, onJoin func()) error {
 	if err != nil {
 		return err
 	}
-	var name, enrolled string
+	d.enrolled = nil
 	defer func() {
 		leaving, cancel := context.WithTimeout(context.Background(), leaveLimit)
 		defer cancel()
 		if ctx.Err() != nil {
-			d.resign(leaving, client, name, enrolled)
+			d.resign(leaving, client)
 			client.Revoke(leaving, lease.ID)
 		}
 	}()
@@ -87,7 +87,7 @@ func (d *Directory) session(ctx context.Context, onJoin func()) error {
 		err = d.enter(joining, client, lease.ID)
 	}
 	if err == nil {
-		name, enrolled, err = d.enrol(joining, client)
+		err = d.enrol(joining, client)
 	}
 	if err != nil {
 		return err
@@ -130,6 +130,9 @@ func (d *Directory) follow(ctx context.Context, client *clientv3.Client, lease c
 		case <-d.announced:
 			request, cancel := context.WithTimeout(ctx, requestLimit)
 			_, err := client.Put(request, d.nodeKey(d.Number()), d.entry(), clientv3.WithLease(lease))
+			if err == nil {
+				err = d.enrol(request, client)
+			}
 			cancel()
 			if err != nil {
 				return err
@@ -193,6 +196,7 @@ func (d *Directory) load(ctx context.Context, client *clientv3.Client) (revision
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.view, d.numbers, d.roster = placement.NewView(), map[uint32]rpc.ID{}, map[string]placement.Node{}
+	d.addresses = map[string]bool{}
 	for _, kv := range response.Kvs {
 		d.setLocked(string(kv.Key), kv.Value)
 	}
@@ -222,7 +226,11 @@ func (d *Directory) setLocked(key string, value []byte) {
 	if d.setRosterLocked(key, value) {
 		return
 	}
-	if text, ok := strings.CutPrefix(key, databasesKey); ok {
+	if address, ok := strings.CutPrefix(key, storesKey); ok {
+		if d.addresses[address] = true; len(value) == 0 {
+			delete(d.addresses, address)
+		}
+	} else if text, ok := strings.CutPrefix(key, databasesKey); ok {
 		var id base.DatabaseID
 		var a placement.Assignment
 		if json.Unmarshal(value, &a) != nil {

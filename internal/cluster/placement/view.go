@@ -12,14 +12,15 @@ import (
 type Node struct {
 	ID rpc.ID `json:"id"`
 	// Name outlasts a restart, so that databases find their way back to its disk.
-	Name       string `json:"name"`
-	MySQL      string `json:"mysql"`
-	CacheBytes int64  `json:"cacheBytes"`
-	Store      string `json:"store,omitempty"` // tells one store from another, however each is addressed
-	Draining   bool   `json:"draining,omitempty"`
-	Starting   bool   `json:"starting,omitempty"` // and so Draining too, for now
-	CutOff     bool   `json:"cutOff,omitempty"`   // from the store
-	Stranded   bool   `json:"stranded,omitempty"` // it cannot reach the owner of the system database
+	Name         string `json:"name"`
+	MySQL        string `json:"mysql"`
+	CacheBytes   int64  `json:"cacheBytes"`
+	Store        string `json:"store,omitempty"`        // tells one store from another, however each is addressed
+	StoreAddress string `json:"storeAddress,omitempty"` // a hash, since an endpoint's URL can hold a password
+	Draining     bool   `json:"draining,omitempty"`
+	Starting     bool   `json:"starting,omitempty"` // and so Draining too, for now
+	CutOff       bool   `json:"cutOff,omitempty"`   // from the store
+	Stranded     bool   `json:"stranded,omitempty"` // it cannot reach the owner of the system database
 }
 
 // Assignment says where an open database is. A closed one has none.

@@ -37,6 +37,9 @@ type bucket struct {
 	durableDirs sync.Map
 }
 
+// Address implements objstore.Addressed.
+func (b *bucket) Address() string { return "file://" + b.root }
+
 // Open returns the Bucket in dir, which the first create makes if need be.
 func Open(dir string) (objstore.Bucket, error) {
 	root, err := filepath.Abs(dir)

@@ -56,6 +56,11 @@ func Open(ctx context.Context, rawURL string) (objstore.Bucket, error) {
 	return b, nil
 }
 
+// Address implements objstore.Addressed.
+func (b *bucket) Address() string {
+	return aws.ToString(b.client.Options().BaseEndpoint) + " s3://" + b.name + "/" + b.prefix
+}
+
 var errNoCredentials = errors.New("no AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give the machine a role")
 
 func (b *bucket) configure(o *sdk.Options) {

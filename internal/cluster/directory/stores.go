@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/varvedb/varve/internal/cluster/placement"
+)
+
+// Each address by which a node has served the store has a key, which outlasts the node. Builds that lack these keys ignore them.
+const storesKey = "/stores/"
+
+// StoreAddress says whether a node has served by this node's address of the store.
+func (d *Directory) StoreAddress() placement.Address {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.storeAddressLocked()
+}
+
+func (d *Directory) storeAddressLocked() placement.Address {
+	if d.addresses[d.self.StoreAddress] {
+		return placement.KnownAddress
+	} else if len(d.addresses) > 0 {
+		return placement.NewAddress
+	}
+	return placement.NoAddresses
+}
+
+// ForgetStoreAddresses deletes the record of them, if etcd answers.
+func (d *Directory) ForgetStoreAddresses(ctx context.Context) {
+	if client := d.client.Load(); client != nil {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit)
+		defer cancel()
+		client.Delete(ctx, d.cfg.Prefix+storesKey, clientv3.WithPrefix())
+	}
+}
+
+// Witnesses returns the other nodes that have this node's store or a copy of it: first the
+// members that serve, then the members that are starting, and then the rest of the roster.
+func (d *Directory) Witnesses() []placement.Witness {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var serving, starting, absent []placement.Witness
+	joiner := d.storeAddressLocked()
+	for _, n := range d.view.Nodes {
+		if w := (placement.Witness{Node: n, Joiner: joiner}); n.Starting {
+			starting = append(starting, w)
+		} else {
+			serving = append(serving, w)
+		}
+	}
+	for _, n := range d.roster {
+		if _, member := d.view.Nodes[n.ID]; !member {
+			absent = append(absent, placement.Witness{Node: n, Absent: true, Joiner: joiner})
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(serving, starting, absent), func(w placement.Witness) bool {
+		return w.ID == d.self.ID || w.Store != d.self.Store
+	})
+}

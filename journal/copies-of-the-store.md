@@ -1,0 +1,51 @@
+# Keeping a copy of the store out of the cluster
+
+**The problem.** A joining node [compares stores](bugs/a-node-with-a-copy-of-the-store-joined.md) with a member, by a contest for one new name. If no member answered within
+8 s it was admitted anyway, because it might be the node that had to replace them. A recovery drill with a copied configuration could so put a backup into the live cluster, and a database
+that moved between the two stores was damaged. Reading the code showed a second way in, which the known issue's test did not cover. Members that are paused for 3 s lose their
+entries in etcd, and the copy then found nobody to ask.
+
+Two wishes conflict. A node must not serve until its store is proved to be the cluster's. And after a loss of power nobody is left to prove anything, yet the cluster must start.
+To the joining node, members that are paused and members that have lost power look the same.
+
+## Options
+
+| option | why not |
+|---|---|
+| Always wait for a contest | No cluster would start after a loss of power. |
+| Wait only for nodes that are in etcd now | It misses members that are paused, or cut off from etcd, for over 3 s. |
+| Have members leave a fresh object in the store, and its name in etcd | A copy that is made later has the object. To renew it often, an idle cluster would have to send requests. |
+| Compare before each move | The copy would have acknowledged commits by then. Nothing says which of the two should stop. |
+| Admit only the same address | One store has many addresses, such as an endpoint in each zone. And one address, such as `localhost:9000`, can name two stores. |
+| **Wait for a contest, and let the address decide only who is waited for** | Chosen. |
+
+## The rule
+
+etcd keeps a hash of every endpoint, bucket and prefix by which a node has served. The joining node asks the members, and then the nodes of the roster that are no longer members. One serving node that loses the contest
+admits it, and any node that wins refuses it. Otherwise it goes on asking, with limits that double, until each node has answered or is excused (`placement.Witness`).
+
+| the other node | this address has served | it has not | none is on record |
+|---|---|---|---|
+| is up, and serves | wait | wait | wait |
+| is in etcd, but silent, cut off from the store, or starting | go on | wait | wait |
+| is only in the roster, and silent | go on | wait | go on |
+| is only in the roster, and its port refuses connections | go on | go on | go on |
+
+So a restart waits for no dead node, and a cluster whose processes have all ended can be started from a backup. A node that is admitted by a new address with no serving witness erases the earlier addresses,
+since it is now those that may lead to the wrong store. To start from a backup while the old machines are silent takes a new `--etcd-prefix`, which the log says.
+
+A healthy join costs what it did, two PUTs. There is no new message and no cluster version: 0.2.0 answers contests already, and ignores the new keys.
+
+## Traps
+
+- A node used to enter the roster as soon as it reached etcd. A copy with a copied `--name` would so have overwritten the only trace of a paused member. A node now enters when it begins to serve.
+- The check of the cluster's secret came after the comparison. To a node with a wrong secret every member is silent, so it would have waited instead of saying what was wrong.
+- My first rule excused every node if the address was known. That would have admitted a copy at `localhost:9000` beside members that were merely slow.
+
+## What is assumed
+
+If no other node can answer, the joining node has only etcd's record to go by. So it still serves a copy if that has the very address of the original, if etcd has been emptied or has seen only 0.2.0,
+or if a firewall rejects its connections to nodes that have also lost etcd. Each of those is just what a node sees that must start after a disaster. If the silent nodes then come back, nothing compares their stores with its own.
+A contest at that moment could stop one side, and has not been built.
+
+The tests are in `internal/cluster/copy_test.go`.
