@@ -22,7 +22,7 @@ type boundaries struct {
 	*core
 	tx      *txnManager
 	retrier *retrier
-	locks   *lockSet
+	locks   *lockHost
 }
 
 // check asserts the invariant.
@@ -111,8 +111,8 @@ func (b *boundaries) begin(ctx *sql.Context, begin *parse.Begin) error {
 
 // releaseTables ends LOCK TABLES ... WRITE, as beginning a transaction does.
 func (b *boundaries) releaseTables() {
-	b.run.AddIf(b.run.midStatement() && b.locks.tables != nil, rerun.Irreversible)
-	b.locks.releaseTables()
+	b.run.AddIf(b.run.midStatement() && b.locks.HoldsTables(), rerun.Irreversible)
+	b.locks.ReleaseTables()
 }
 
 // takeSnapshot begins the transaction on the current database, if there is one, now.

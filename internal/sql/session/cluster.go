@@ -50,8 +50,7 @@ func (e *Engine) servePeers() {
 		s.vars.ResetToDefaults()
 		return s
 	})
-	e.cluster.Peers.HandleStreams(pinService, e.servePin)
-	e.system.SetPinner(e.pinForChange)
+	e.locks.Serve(e.system)
 	fetchOutline.ServeQuery(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, request outlineRequest) (*storage.Outline, error) {
 		return e.outlineHere(system.WithStoreTimeout(ctx, request.StoreTimeout), request.Database)
 	})
@@ -100,8 +99,8 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 	case err == nil && message.Op == forward.Run:
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })
 	case message.Op == forward.Release:
-		s.locks.releaseTables()
-		s.locks.releaseNamed()
+		s.locks.ReleaseTables()
+		s.locks.ReleaseNamed()
 	}
 	reply.State, reply.Progress = s.export(), req.Progress
 	if elsewhere, moved := err.(*base.Elsewhere); moved {

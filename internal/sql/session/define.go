@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -92,7 +93,7 @@ func (h *definitionHost) Open(ctx *sql.Context, name string) (*storage.Database,
 }
 
 func (h *definitionHost) Look(ctx *sql.Context, name string) (*storage.Database, error) {
-	if !storedDatabase(name) {
+	if !privilege.IsStored(name) {
 		return nil, sql.ErrDatabaseAccessDeniedForUser.New("'"+h.process.Client.User+"'", name)
 	}
 	if err := h.access.CheckVisible(ctx, name, ""); err != nil {
@@ -131,7 +132,7 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 	if h.access.ConfinedTo() != "" {
 		return ddl.ErrDatabaseInRoutine
 	}
-	if sessionOf(ctx).locks.endsWith(name) {
+	if sessionOf(ctx).locks.EndsWith(name) {
 		return sqlerr.Unsupported.New("Release this session's named locks in database '%s' before it drops that database", name)
 	}
 	err := h.engine.catalog.Drop(ctx, name)

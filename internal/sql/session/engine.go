@@ -22,7 +22,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +30,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/memo"
-	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/process"
@@ -100,9 +99,7 @@ type Engine struct {
 	cluster       Cluster
 	forwarded     *forward.Server // nil outside a cluster
 	shares        *quota.Shares
-	namedLocks    namedlock.Table
-	loans         sync.Map // a *loan by connection, while that has a statement on another node
-	offers        sync.Map // a *statementLocks by system.NamedLocks.Statement, while that runs
+	locks         lockset.Node
 	memory        *sql.MemoryManager
 	replayBudget  *semaphore.Weighted
 	workMemory    *workmem.Pool
@@ -172,6 +169,7 @@ func NewEngine(cfg Config) *Engine {
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
 	e.grants = mysql_db.CreateEmptyMySQLDb()
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
+	e.locks.Catalog, e.locks.Peers = e.catalog, cfg.Cluster.Peers
 	if cfg.Cluster.Roster != nil {
 		// A node may draw the number of one that has died, whose forwarded writes still pin locks by their connection IDs.
 		e.lastID.Store(rand.Uint32())

@@ -27,13 +27,13 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		s.tx.lastOpened, s.tx.handover.refused = nil, nil
 		result, err = s.dispatch(ctx, req, stream)
 		s.tx.handover.release()
-		s.locks.check()
+		s.locks.Check()
 		if sqlerr.EndsTransaction(err) {
 			s.tx.abort()
 			req.statement, req.using = sent, nil // an EXECUTE has been replaced by what it names
 			// The watcher would do this once the database has closed. Until then the statement
 			// would be sent after the database, to a node that knows nothing of the locks.
-			if elsewhere := movedTo(err); elsewhere != nil && s.locks.heldIn(elsewhere.DB) {
+			if elsewhere := movedTo(err); elsewhere != nil && s.locks.HeldIn(elsewhere.DB) {
 				s.Kill()
 			}
 		}
@@ -84,7 +84,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
 	out := output{sender: s.tx, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
-	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.holdsUpOthers()
+	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.HoldsUpOthers()
 	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
 		return nil, err
 	}

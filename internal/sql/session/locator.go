@@ -90,7 +90,7 @@ func (l *locator) reachAndPrefetch(ctx context.Context, entry system.Database, f
 // canonicalName checks the name of the database that is to be the current one. It does not open
 // the database, so a connection that does nothing costs its owner nothing.
 func (l *locator) canonicalName(ctx *sql.Context, name string) (string, error) {
-	if storedDatabase(name) {
+	if privilege.IsStored(name) {
 		return name, l.engine.catalog.Select(ctx, name)
 	}
 	return strings.ToLower(name), nil
@@ -99,7 +99,7 @@ func (l *locator) canonicalName(ctx *sql.Context, name string) (string, error) {
 // currentCollation returns the collation of the current database, without making it the transaction's main database.
 func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
 	name := l.state.GetCurrentDatabase()
-	if name == "" || !storedDatabase(name) {
+	if name == "" || !privilege.IsStored(name) {
 		return catalog.DefaultCollation, nil
 	}
 	defer l.run.leave(l.run.frame)
@@ -172,11 +172,6 @@ func checkHolder(state *system.State, d *storage.Database, at base.Timestamp) er
 		return sqlerr.WrongArguments.New("At %v, '%s' was another database, %v, which only varve restore can read", at, d.Name(), holder.ID)
 	}
 	return nil
-}
-
-// storedDatabase reports whether a name is that of a tenant's database, and not of one that the node makes up.
-func storedDatabase(name string) bool {
-	return !system.SameName(name, system.Name) && !privilege.IsInformationSchema(name)
 }
 
 // Past implements storage.Session.

@@ -23,13 +23,13 @@ func TestAKilledSessionGetsNoPermitThoughItsConnectionHasTheLock(t *testing.T) {
 	if got := replyTo(s, "select get_lock('leader', 60)"); got != "[[1]]" {
 		t.Fatal(got)
 	}
-	permit, err := s.PinLocks(t.Context())
+	permit, err := s.Locks().Pin(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	permit.Close()
 	s.Kill()
-	if permit, err = s.PinLocks(t.Context()); err == nil {
+	if permit, err = s.Locks().Pin(t.Context()); err == nil {
 		permit.Close()
 		t.Error("it may commit")
 	}

@@ -121,7 +121,7 @@ func (s *Session) Sender() quota.Sender {
 	client := s.process.Client
 	sender := quota.Sender{Account: client.User + "@" + client.Address, Database: system.Fold(s.GetCurrentDatabase())}
 	switch {
-	case s.locks.holdsUpOthers() || s.router.remote.holdsLocks():
+	case s.locks.HoldsUpOthers() || s.router.remote.holdsLocks():
 		sender.Holding = quota.HoldsSessionLocks
 	case s.tx.main != nil || s.router.inRemoteTransaction():
 		sender.Holding = quota.HoldsTransaction

@@ -6,6 +6,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
@@ -55,14 +56,16 @@ func (s *Session) addParts() {
 	s.hotRows = &hotRowPolicy{core: c}
 	s.tx = &txnManager{core: c, meter: s.meter, hotRows: s.hotRows}
 	s.tx.onGrowth = s.tx.afford
-	if s.engine.clustered() {
-		s.tx.permit = s.pinLocks
-	}
 	s.retrier = &retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain}
 	s.parser = &parser{core: c}
 	s.databases = &locator{core: c, tx: s.tx}
-	s.locks = &lockSet{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases}
-	s.locks.named = s.engine.namedLocks.NewHolder(s.process.Label, s.memory.Account, &s.waits.idleWaits)
+	s.locks = &lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases}
+	s.locks.Set = s.engine.locks.NewSet(lockset.Config{
+		Host: s.locks, Process: s.process, Vars: s.vars, Memory: s.memory.Account, Origin: s.origin, StoreWaits: s.waits, LockWaits: &s.waits.idleWaits,
+	})
+	if s.engine.clustered() {
+		s.tx.permit = s.locks.Pin
+	}
 	s.boundaries = &boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks}
 
 	s.prepared = &preparedStatements{core: c, tx: s.tx, parser: s.parser}

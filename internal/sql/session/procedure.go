@@ -270,7 +270,7 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 func (h *routineHost) CleanUp(failure error, handler func()) {
 	run, locks := h.run, h.boundaries.locks
 	lostConflict := isConflict(failure) || sqlerr.Conflict.Is(failure)
-	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.inTrigger || !locks.named.HoldsAny() && len(locks.global) == 0 {
+	if !lostConflict || !run.Has(rerun.Irreversible) || run.replaying || run.inTrigger || !locks.HoldsOwnNamed() {
 		return
 	}
 	if run.retry.cures(run.fatal) {

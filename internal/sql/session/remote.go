@@ -35,9 +35,9 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
 		return nil, ctx.Err()
 	}
-	lends := s.locks.keepsOthers()
+	lends := s.locks.KeepsOthers()
 	if lends {
-		defer s.lendLocks()()
+		defer s.locks.Lend()()
 	}
 	message := r.messageFor(req, lends)
 	reply, involved, err := r.exchange(ctx, &message, stream)
@@ -48,7 +48,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 		return nil, refusal.Why
 	} else if err != nil {
 		lost := rerun.Facts{MayHaveStarted: involved || !errors.Is(err, rpc.ErrNotSent), MayCommit: mayCommit}
-		if lost.MayHaveStarted && mayCommit && !remote.holdsLocks() && (lends || len(s.locks.global) > 0) {
+		if lost.MayHaveStarted && mayCommit && !remote.holdsLocks() && (lends || len(s.locks.Global()) > 0) {
 			r.abandonWrite()
 		}
 		return nil, r.loseLink(err, lost)

@@ -17,7 +17,7 @@ func (r *remoteSession) holdsLocks() bool {
 
 // takeFlags takes in a reply. From then on the session is killed if the link closes while it has locks.
 func (r *remoteSession) takeFlags(flags forward.Flags, s *Session) {
-	r.flags, r.globalLocks = flags, len(s.locks.global)
+	r.flags, r.globalLocks = flags, len(s.locks.Global())
 	switch {
 	case r.holdsLocks() && r.stopKilling == nil:
 		r.stopKilling = r.link.AfterClose(s.Kill)
@@ -53,10 +53,10 @@ func (r *router) leaveLink() {
 // releaseParkedLocks tells the node that has the global locks of any that a statement has released elsewhere.
 func (r *router) releaseParkedLocks() {
 	s := r.local
-	if r.parked.link == nil || r.parked.globalLocks == len(s.locks.global) {
+	if r.parked.link == nil || r.parked.globalLocks == len(s.locks.Global()) {
 		return
 	}
-	reply, ok := r.tell(r.parked.link, forward.Adopt, s.locks.global)
+	reply, ok := r.tell(r.parked.link, forward.Adopt, s.locks.Global())
 	if !ok {
 		s.Kill()
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
@@ -27,7 +28,7 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 	if err := pl.access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
-	if !storedDatabase(name.Database) {
+	if !privilege.IsStored(name.Database) {
 		c.query.readsCatalog = true
 		return c.systemTable(ctx, name)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -78,7 +79,7 @@ func (r *router) route(ctx context.Context, req *request, stream func(*Result) e
 	}
 	err = peers.Chase(ctx, first, func(at rpc.ID) (err error) {
 		if at != peers.Self() && !r.mayLeaveLocks(req) {
-			return errHoldsLocks
+			return lockset.ErrHeld
 		}
 		if err = r.connect(ctx, at); err != nil {
 			return err
@@ -105,15 +106,13 @@ func (r *router) suitsLink(req *request) bool {
 	return !isCommand && r.mayLeaveLocks(req)
 }
 
-var errHoldsLocks = sqlerr.Unsupported.New("Release this session's named locks and table locks before it uses another database")
-
 // mayLeaveLocks reports whether the locks that this node keeps for the session let a request run on another.
 // The holder of a database's named lock may take no lock there, since each node looks for deadlocks only
-// among its own. It may write, as that node pins the locks that it is lent: see lockpins.go.
+// among its own. It may write, as that node pins the locks that it is lent: see package lockset.
 func (r *router) mayLeaveLocks(req *request) bool {
 	s := r.local
-	if s.locks.tables != nil || !s.locks.keepsOthers() {
-		return s.locks.tables == nil
+	if s.locks.HoldsTables() || !s.locks.KeepsOthers() {
+		return !s.locks.HoldsTables()
 	}
 	st := s.prepared.named(req.statement)
 	_, locksTables := st.AST.(*sqlparser.LockTables)
@@ -121,7 +120,7 @@ func (r *router) mayLeaveLocks(req *request) bool {
 	switch {
 	case req.describe:
 		return true
-	case drop != nil && drop.Object == parse.DatabaseObject && s.locks.endsWith(drop.Names[0].Database): // only this node knows to refuse it
+	case drop != nil && drop.Object == parse.DatabaseObject && s.locks.EndsWith(drop.Names[0].Database): // only this node knows to refuse it
 		return false
 	case locksTables, !st.Is(parse.StandsAlone) && st.Is(parse.UsesNamedLocks): // DDL only stores its calls
 		return false
@@ -188,7 +187,7 @@ func (r *router) connect(ctx context.Context, node rpc.ID) error {
 		return nil
 	}
 	if r.remote.flags.Has(forward.Locking) {
-		return errHoldsLocks
+		return lockset.ErrHeld
 	}
 	r.leaveLink()
 	if node == peers.Self() {

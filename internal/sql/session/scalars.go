@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
@@ -45,10 +46,7 @@ func init() {
 		{Name: "current_role", Result: expr.ReturnsText(4096), Traits: expr.ReadsSession, Eval: currentRole},
 		{Name: "last_commit_time", Result: expr.ReturnsText(32), Traits: expr.ReadsSession | expr.MayBeNull, Eval: lastCommitTime},
 	}
-	for _, f := range lockFunctions {
-		all = append(all, &expr.Function{Name: f.name, Operands: "sn"[:f.args], Result: expr.Returns(f.result), Traits: expr.Varies | expr.MayBeNull | expr.ActsAsSession, Eval: f.call})
-	}
-	for _, f := range all {
+	for _, f := range append(all, lockset.Functions()...) {
 		ownFunctions[f.Name] = f
 	}
 }

@@ -66,7 +66,7 @@ type Session struct {
 	retrier    *retrier
 	parser     *parser
 	databases  *locator
-	locks      *lockSet
+	locks      *lockHost
 	boundaries *boundaries
 
 	// Its statements, by kind.
@@ -119,11 +119,11 @@ func (s *Session) Close() {
 	s.router.parked.close()
 	s.admission.Close()
 	s.tracker.Close()
-	if s.conn.AwaitHangUp != nil && (s.locks.keepsGlobal() || s.locks.keepsOthers()) {
+	if s.conn.AwaitHangUp != nil && (s.locks.KeepsGlobal() || s.locks.KeepsOthers()) {
 		s.conn.AwaitHangUp()
 	}
-	s.locks.releaseNamed()
-	s.locks.releaseTables()
+	s.locks.ReleaseNamed()
+	s.locks.ReleaseTables()
 	s.memory.Close()
 	s.memory.reply.Close()
 	s.engine.processes.Remove(s.process)
@@ -314,8 +314,11 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 	}
-	ctx, endOffer := s.offerLocks(ctx, req)
-	defer endOffer()
+	if req.statement.Is(parse.CommitsItself) { // perhaps to the system database
+		var endOffer func()
+		ctx, endOffer = s.locks.Offer(ctx)
+		defer endOffer()
+	}
 	if command, ok := s.admin.command(req); ok {
 		return s.admin.runCommand(s.newContext(ctx, req), req, command)
 	}

@@ -14,12 +14,12 @@ func (s *Session) export() forward.State {
 		Flags: (modeFlags[tx.mode]|flagOf(tx.next.readOnly, forward.NextReadOnly, forward.NextReadWrite)|
 			flagOf(tx.next.readCommitted, forward.NextReadCommitted, forward.NextSerializable)).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
-			With(forward.Locking, s.locks.keepsOthers()).With(forward.KeepsGlobalLocks, s.locks.keepsGlobal()).
+			With(forward.Locking, s.locks.KeepsOthers()).With(forward.KeepsGlobalLocks, s.locks.KeepsGlobal()).
 			With(forward.Released, s.released),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
-	state.SetGlobalLocks(s.locks.global)
+	state.SetGlobalLocks(s.locks.Global())
 	for i := 0; i < len(tx.savepoints) && tx.main == nil; i++ {
 		state.Savepoints = append(state.Savepoints, tx.savepoints[i].name)
 	}
@@ -32,9 +32,9 @@ func (s *Session) export() forward.State {
 // adopt makes this session the same as one on another node. Its own transaction has not used a database.
 func (s *Session) adopt(state *forward.State) error {
 	s.tx.abort()
-	s.locks.keepOnly(state.GlobalLocks)
+	s.locks.KeepOnly(state.GlobalLocks)
 	has := state.Flags.Has
-	s.locks.borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
+	s.locks.Borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
 	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional)}
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})

@@ -9,8 +9,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -28,14 +30,14 @@ var (
 
 // lockTables runs LOCK TABLES. If all the locks are READ, the session cannot write, and what it wants is to see the
 // tables stand still. It gets a snapshot, which does that without stopping a database for the length of a dump.
-func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
-	if l.borrowed {
-		return errHoldsLocks
+func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
+	if l.Borrowed {
+		return lockset.ErrHeld
 	}
 	if err := l.retrier.commitImplicitly(ctx); err != nil {
 		return err
 	}
-	l.releaseTables()
+	l.ReleaseTables()
 	d, claims, err := l.claimsOf(ctx, lock)
 	if err != nil {
 		return err
@@ -53,21 +55,16 @@ func (l *lockSet) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error
 	return nil
 }
 
-func (l *lockSet) lockForWrite(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
+func (l *lockHost) lockForWrite(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
 	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
 	if err != nil {
 		return lockError(err, "")
 	}
-	if err := l.confirmGrant(ctx, d.Manager()); err != nil {
-		lock.Release()
-		return err
-	}
-	l.tables, l.tablesIn, l.tablesWatch = lock, d, l.watch(d.Manager())
-	return nil
+	return l.KeepTables(ctx, lock, d)
 }
 
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
-func (l *lockSet) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims []tablelock.Claim, err error) {
+func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims []tablelock.Claim, err error) {
 	writes := slices.ContainsFunc(lock.Tables, locksForWrite)
 	l.tx.mode = txnmode.Reading
 	defer l.tx.abort()
@@ -80,9 +77,9 @@ func (l *lockSet) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *sto
 		switch {
 		case database == "":
 			return nil, nil, sql.ErrNoDatabaseSelected.New()
-		case !storedDatabase(database) && writes:
+		case !privilege.IsStored(database) && writes:
 			return nil, nil, sqlerr.Unsupported.New("The tables of %s cannot be locked along with a WRITE lock", database)
-		case !storedDatabase(database):
+		case !privilege.IsStored(database):
 			continue
 		case d != nil && !system.SameName(d.Name(), database):
 			return nil, nil, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
@@ -109,7 +106,7 @@ func (l *lockSet) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *sto
 	return d, claims, nil
 }
 
-func (l *lockSet) checkLockable(ctx *sql.Context, d *storage.Database, name string, writes bool) error {
+func (l *lockHost) checkLockable(ctx *sql.Context, d *storage.Database, name string, writes bool) error {
 	if d.Elsewhere() != nil {
 		return l.tx.needs(d.Elsewhere())
 	}
@@ -127,29 +124,22 @@ func (l *lockSet) checkLockable(ctx *sql.Context, d *storage.Database, name stri
 }
 
 // unlockTables runs UNLOCK TABLES, which commits only if the session has locked some.
-func (l *lockSet) unlockTables(ctx *sql.Context) error {
-	if l.tx.mode != txnmode.ReadLocks && l.tables == nil {
+func (l *lockHost) unlockTables(ctx *sql.Context) error {
+	if l.tx.mode != txnmode.ReadLocks && !l.HoldsTables() {
 		return nil
 	}
-	defer l.releaseTables()
+	defer l.ReleaseTables()
 	return l.retrier.commitImplicitly(ctx)
 }
 
-func (l *lockSet) releaseTables() {
-	if l.tables != nil {
-		l.tables.Release()
-		l.tablesWatch.stop()
-		l.tables, l.tablesIn, l.tablesWatch = nil, nil, nil
-	}
-}
-
 // useTable waits for any LOCK TABLES that is in the way, and holds off later ones until the transaction ends.
-func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
+func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Claim) error {
 	if slices.ContainsFunc(l.tx.pastReads, func(v *past.Reader) bool { return v.Database == d }) {
 		return nil
 	}
-	if l.tables != nil && l.tablesIn != d {
-		if err := l.tablesIn.Manager().DB().Err(); err != nil {
+	held, heldIn := l.Tables()
+	if held != nil && heldIn != d {
+		if err := heldIn.Manager().DB().Err(); err != nil {
 			return err // the lock was lost when its database closed
 		}
 		return errNotLocked.New("Table '%s' was not locked with LOCK TABLES", c.Table)
@@ -161,7 +151,7 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	if main.uses.Has(c) {
 		return nil
 	}
-	if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, l.tables, l.waiter(d)); err != nil {
+	if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
 		return lockError(err, c.Table)
 	}
 	// The snapshot may show the work of a lock's holder half done, or not at all.
@@ -177,10 +167,10 @@ func (l *lockSet) useTable(ctx *sql.Context, d *storage.Database, c tablelock.Cl
 	return errUnlocked
 }
 
-func (l *lockSet) waiter(d *storage.Database) tablelock.Waiter {
+func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
 		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(),
-		WaitsForItself: func() bool { return l.engine.namedLocks.WaitsForItself(l.process.Label, d.Manager(), &d.TableLocks) },
+		WaitsForItself: func() bool { return l.engine.locks.Table.WaitsForItself(l.process.Label, d.Manager(), &d.TableLocks) },
 	}
 }
 

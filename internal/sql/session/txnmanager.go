@@ -40,7 +40,7 @@ type txnManager struct {
 	handover     handoverHold
 	// onGrowth is afford, bound once and not for each transaction.
 	onGrowth func(context.Context, int64) error
-	// permit is Session.pinLocks, or nil outside a cluster.
+	// permit is lockset.Set.Pin, or nil outside a cluster.
 	permit func(context.Context) (txn.Permit, error)
 
 	meter   *statementMeter

@@ -1,4 +1,4 @@
-package session
+package lockset
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/namedlock"
+	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
-	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -22,23 +22,34 @@ import (
 const maxGlobalLocks = 1024
 
 var lockFunctions = []lockFunction{
-	{"get_lock", 2, types.Int8, (*lockSet).getLock},
-	{"release_lock", 1, types.Int8, (*lockSet).releaseLock},
-	{"is_free_lock", 1, types.Int8, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+	{"get_lock", 2, types.Int8, (*Set).getLock},
+	{"release_lock", 1, types.Int8, (*Set).releaseLock},
+	{"is_free_lock", 1, types.Int8, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
 		if owner, err := l.owner(ctx, name); owner != nil || err != nil {
 			return int8(0), err
 		}
 		return int8(1), nil
 	}},
-	{"is_used_lock", 1, types.Uint32, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+	{"is_used_lock", 1, types.Uint32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
 		return l.owner(ctx, name)
 	}},
-	{"release_all_locks", 0, types.Int32, func(l *lockSet, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+	{"release_all_locks", 0, types.Int32, func(l *Set, ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
 		if err := l.prepareRelease(ctx, name); err != nil {
 			return nil, err
 		}
-		return l.releaseNamed(), nil
+		return l.ReleaseNamed(), nil
 	}},
+}
+
+// Session is a sql.Session that has locks. The functions find it when they are evaluated, since sessions share plans.
+type Session interface{ Locks() *Set }
+
+// Functions returns GET_LOCK and the related functions.
+func Functions() (all []*expr.Function) {
+	for _, f := range lockFunctions {
+		all = append(all, &expr.Function{Name: f.name, Operands: "sn"[:f.args], Result: expr.Returns(f.result), Traits: expr.Varies | expr.MayBeNull | expr.ActsAsSession, Eval: f.call})
+	}
+	return all
 }
 
 // lockFunction is GET_LOCK or a related function. It takes a name and then a timeout, or fewer.
@@ -46,16 +57,17 @@ type lockFunction struct {
 	name   string
 	args   int
 	result sql.Type
-	eval   func(l *lockSet, ctx *sql.Context, name namedlock.Name, seconds float64) (any, error)
+	eval   func(l *Set, ctx *sql.Context, name namedlock.Name, seconds float64) (any, error)
 }
 
 func (f lockFunction) call(a *expr.Arguments) any {
 	ctx := a.Env.Ctx
-	if sessionOf(ctx).locks.borrowed { // in stored code, which the router cannot see
-		return a.Fail(errHoldsLocks)
+	l := ctx.Session.(Session).Locks()
+	if l.Borrowed { // in stored code, which the router cannot see
+		return a.Fail(ErrHeld)
 	}
 	name, seconds := namedlock.Name{}, 0.0
-	if database := ctx.GetCurrentDatabase(); storedDatabase(database) {
+	if database := ctx.GetCurrentDatabase(); privilege.IsStored(database) {
 		name.Database = system.Fold(database)
 	}
 	if a.Len() > 0 {
@@ -68,7 +80,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
 	}
 	name.Lock = strings.Clone(name.Lock) // it may have been cut from a long string
-	v, err := f.eval(sessionOf(ctx).locks, ctx, name, seconds)
+	v, err := f.eval(l, ctx, name, seconds)
 	if err != nil {
 		return a.Fail(err)
 	}
@@ -77,92 +89,74 @@ func (f lockFunction) call(a *expr.Arguments) any {
 
 // findHome returns the home of a named lock, or has the statement sent to the node that owns it. Outside a cluster
 // one process has every database, so the system database stands for them all, and a lock outlasts DROP DATABASE.
-func (l *lockSet) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager, error) {
-	if l.engine.clustered() && name.Database != "" {
-		d, err := l.openCurrent(ctx)
+func (l *Set) findHome(ctx *sql.Context, name namedlock.Name) (*txn.Manager, error) {
+	if l.node.clustered() && name.Database != "" {
+		d, err := l.cfg.Host.OpenCurrent(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return d.Manager(), nil
 	}
-	l.waits.StallBegan() // it may wait for a takeover
-	defer l.waits.StallEnded()
-	home, err := l.engine.catalog.OpenSystem(ctx)
+	l.cfg.StoreWaits.StallBegan() // it may wait for a takeover
+	defer l.cfg.StoreWaits.StallEnded()
+	home, err := l.node.Catalog.OpenSystem(ctx)
 	if elsewhere, moved := errors.AsType[*base.Elsewhere](err); moved {
-		return nil, l.tx.needs(elsewhere)
+		return nil, l.cfg.Host.Follow(elsewhere)
 	}
 	return home, err
 }
 
-func (l *lockSet) openCurrent(ctx *sql.Context) (*storage.Database, error) {
-	d, err := l.databases.open(ctx, l.state.GetCurrentDatabase())
-	if err == nil && d.Elsewhere() != nil {
-		return nil, l.tx.needs(d.Elsewhere())
-	}
-	return d, err
-}
-
-// prepare comes before a function answers, or changes a lock.
-func (l *lockSet) prepare() error {
-	if err := l.tx.forbidReplay(); err != nil {
-		return err
-	}
-	return l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
-}
-
 // prepareRelease lets a global lock be released on any node, and after the current database has been dropped.
-func (l *lockSet) prepareRelease(ctx *sql.Context, name namedlock.Name) error {
+func (l *Set) prepareRelease(ctx *sql.Context, name namedlock.Name) error {
 	if name.Database != "" {
 		if _, err := l.findHome(ctx, name); err != nil && !sql.ErrDatabaseNotFound.Is(err) {
 			return err
 		}
 	}
-	return l.prepare()
+	_, err := l.cfg.Host.Prepare(false)
+	return err
 }
 
 // awaitStore calls wait, for at most @@varve_store_timeout.
-func (l *lockSet) awaitStore(ctx context.Context, wait func(context.Context) error) error {
-	if limit := l.vars.StoreTimeout; limit > 0 {
+func (l *Set) awaitStore(ctx context.Context, wait func(context.Context) error) error {
+	if limit := l.cfg.Vars.StoreTimeout; limit > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
-	l.waits.StallBegan()
-	defer l.waits.StallEnded()
+	l.cfg.StoreWaits.StallBegan()
+	defer l.cfg.StoreWaits.StallEnded()
 	return wait(ctx)
 }
 
 // confirmGrant returns once a lock that has been taken here may be shown to the client.
-func (l *lockSet) confirmGrant(ctx context.Context, home *txn.Manager) error {
+func (l *Set) confirmGrant(ctx context.Context, home *txn.Manager) error {
 	defer home.Begin(txn.Options{ReadOnly: true}).Abort() // closed as idle, it would begin its grace period again
-	l.waits.StallBegan()
+	l.cfg.StoreWaits.StallBegan()
 	err := home.DB().AwaitGrace(ctx)
-	l.waits.StallEnded()
+	l.cfg.StoreWaits.StallEnded()
 	if err != nil {
 		return err
 	}
 	return l.awaitStore(ctx, home.DB().ConfirmGrant)
 }
 
-func (l *lockSet) confirmLease(ctx context.Context, home *txn.Manager) error {
+func (l *Set) confirmLease(ctx context.Context, home *txn.Manager) error {
 	return l.awaitStore(ctx, func(ctx context.Context) error { return home.DB().Confirm(ctx, 0) })
 }
 
-func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (any, error) {
+func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (any, error) {
 	if name.Database == "" && len(l.global) >= maxGlobalLocks {
 		return nil, sqlerr.TooLarge.New("A session can take at most %d named locks with no current database", maxGlobalLocks)
 	}
 	if _, err := l.findHome(ctx, name); err != nil {
 		return nil, err
 	}
-	before := l.run.Effects
-	if err := l.prepare(); err != nil {
+	undo, err := l.cfg.Host.Prepare(false)
+	if err != nil {
 		return nil, err
 	}
-	var rows *txn.Manager
-	if l.tx.main != nil {
-		rows = l.tx.main.database.Manager()
-	}
+	main, rows := l.cfg.Host.Main()
 	acquired, err := l.named.Acquire(ctx, name, seconds, rows)
 	if err != nil {
 		return nil, err
@@ -181,23 +175,23 @@ func (l *lockSet) getLock(ctx *sql.Context, name namedlock.Name, seconds float64
 		if acquired {
 			l.named.Release(name)
 		}
-		l.run.Effects = before // it has had none after all, so it may follow the database
+		undo()
 		return nil, err
 	}
 	l.noteGrant(name, home)
-	if l.tx.main != nil { // a procedure goes on in the same statement, to read what the last holder wrote
-		l.tx.main.Refresh()
+	if main != nil { // a procedure goes on in the same statement, to read what the last holder wrote
+		main.Refresh()
 	}
 	return int8(1), nil
 }
 
 // awaitLastHolder returns once reads see all that earlier holders have written to the current database.
 // In a cluster that is the lock's home, for which confirmGrant does the same.
-func (l *lockSet) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
-	if l.engine.clustered() || name.Database == "" {
+func (l *Set) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
+	if l.node.clustered() || name.Database == "" {
 		return nil
 	}
-	d, err := l.openCurrent(ctx)
+	d, err := l.cfg.Host.OpenCurrent(ctx)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return nil
 	} else if err != nil {
@@ -207,7 +201,7 @@ func (l *lockSet) awaitLastHolder(ctx *sql.Context, name namedlock.Name) error {
 	return l.awaitStore(ctx, func(ctx context.Context) error { return stored.Confirm(ctx, stored.Last().Seq) })
 }
 
-func (l *lockSet) noteGrant(name namedlock.Name, home *txn.Manager) {
+func (l *Set) noteGrant(name namedlock.Name, home *txn.Manager) {
 	if l.namedWatches == nil {
 		l.namedWatches = map[string]*lockWatch{}
 	}
@@ -220,7 +214,7 @@ func (l *lockSet) noteGrant(name namedlock.Name, home *txn.Manager) {
 }
 
 // releaseLock falls back on a global lock of the same name, since a tool that takes one goes on to choose a database.
-func (l *lockSet) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
+func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
 	global := slices.Index(l.global, name.Lock)
 	if global < 0 && l.named.Times(name) == 0 {
 		owner, err := l.owner(ctx, name)
@@ -232,7 +226,7 @@ func (l *lockSet) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) 
 	if err := l.prepareRelease(ctx, name); err != nil {
 		return nil, err
 	}
-	l.check()
+	l.Check()
 	if name.Database == "" || !l.releaseHere(name) {
 		l.global = slices.Delete(l.global, global, global+1)
 		l.releaseHere(namedlock.Name{Lock: name.Lock})
@@ -241,12 +235,10 @@ func (l *lockSet) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) 
 }
 
 // owner returns the connection that holds a lock, or nil. It falls back as releaseLock does.
-func (l *lockSet) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
+func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
-		retry := l.run.retry
-		err = l.prepare()
-		l.run.retry = retry // a procedure's transaction may ask again, as no client has seen the answer
+		_, err = l.cfg.Host.Prepare(true)
 	}
 	if err != nil {
 		return nil, err
@@ -256,7 +248,7 @@ func (l *lockSet) owner(ctx *sql.Context, name namedlock.Name) (connection any, 
 		if held {
 			connection = owner
 		} else if slices.Contains(l.global, name.Lock) {
-			connection = l.process.ID
+			connection = l.cfg.Process.ID
 		}
 		return err
 	})

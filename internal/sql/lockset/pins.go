@@ -1,4 +1,4 @@
-package session
+package lockset
 
 import (
 	"cmp"
@@ -56,13 +56,13 @@ type loan struct {
 	homes []*txn.Manager
 }
 
-// lendLocks lets other nodes pin the locks that this one keeps for the session, until end is called.
-func (s *Session) lendLocks() (end func()) {
-	s.engine.loans.Store(s.process.ID, s.locks.newLoan())
-	return func() { s.engine.loans.Delete(s.process.ID) }
+// Lend lets other nodes pin the locks that this one keeps for the session, until end is called.
+func (l *Set) Lend() (end func()) {
+	l.node.loans.Store(l.cfg.Process.ID, l.newLoan())
+	return func() { l.node.loans.Delete(l.cfg.Process.ID) }
 }
 
-func (l *lockSet) newLoan() *loan {
+func (l *Set) newLoan() *loan {
 	// A global lock is pinned by its name, as the statement may release it.
 	lent := &loan{names: slices.DeleteFunc(l.named.Names(), func(name namedlock.Name) bool { return name.Database == "" })}
 	for database, watch := range l.namedWatches {
@@ -97,7 +97,7 @@ func (p *pin) Close() {
 
 // lockPermit implements txn.Permit. It holds while the session is sure of all its locks.
 type lockPermit struct {
-	locks            *lockSet
+	locks            *Set
 	global, borrowed pin
 }
 
@@ -113,28 +113,27 @@ func (p *lockPermit) Close() {
 	p.borrowed.Close()
 }
 
-// pinLocks returns the permit for a commit, or nil if the session has no named lock.
-func (s *Session) pinLocks(ctx context.Context) (txn.Permit, error) {
-	l := s.locks
+// Pin returns the permit for a commit, or nil if the session has no named lock.
+func (l *Set) Pin(ctx context.Context) (txn.Permit, error) {
 	if !l.holdsNamed() {
 		return nil, nil
 	}
 	permit := &lockPermit{locks: l}
 	take := func(p *pin, request pinRequest) error {
-		return l.awaitStore(ctx, func(ctx context.Context) error { return p.take(ctx, s.engine, s.origin, request) })
+		return l.awaitStore(ctx, func(ctx context.Context) error { return p.take(ctx, l.node, l.cfg.Origin, request) })
 	}
 	var err error
-	if len(l.global) > 0 && !l.keepsGlobal() {
+	if len(l.global) > 0 && !l.KeepsGlobal() {
 		err = take(&permit.global, l.globalPinRequest())
 	}
-	if l.borrowed && err == nil {
-		err = take(&permit.borrowed, pinRequest{Connection: s.process.ID, Lent: true})
+	if l.Borrowed && err == nil {
+		err = take(&permit.borrowed, pinRequest{Connection: l.cfg.Process.ID, Lent: true})
 	}
 	if err == nil {
-		err = s.process.Context().Err() // what it has pinned after it was killed may be a later grant: see abandonWrite
+		err = l.cfg.Process.Context().Err() // what it has pinned after it was killed may be a later grant: see abandonWrite in package session
 	}
 	if errors.Is(err, errLockLost) {
-		s.Kill() // which is the only way in which MySQL takes a named lock away
+		l.cfg.Process.Kill() // which is the only way in which MySQL takes a named lock away
 	}
 	if err != nil {
 		permit.Close()
@@ -143,8 +142,8 @@ func (s *Session) pinLocks(ctx context.Context) (txn.Permit, error) {
 	return permit, nil
 }
 
-func (l *lockSet) globalPinRequest() pinRequest {
-	request := pinRequest{Connection: l.process.ID}
+func (l *Set) globalPinRequest() pinRequest {
+	request := pinRequest{Connection: l.cfg.Process.ID}
 	for _, lock := range l.global {
 		request.Locks = append(request.Locks, []byte(lock))
 	}
@@ -152,17 +151,17 @@ func (l *lockSet) globalPinRequest() pinRequest {
 }
 
 // take asks the lender for a loan or for a statement's locks. For global locks it asks the owner of the system database, wherever that is.
-func (p *pin) take(ctx context.Context, e *Engine, lender rpc.ID, request pinRequest) error {
-	peers := e.cluster.Peers
+func (p *pin) take(ctx context.Context, n *Node, lender rpc.ID, request pinRequest) error {
+	peers := n.Peers
 	return peers.Chase(ctx, peers.Self(), func(at rpc.ID) (err error) {
 		if len(request.Locks) == 0 {
 			at = lender
 		}
 		p.until = clock.System{}.Now().Add(pinUse)
 		if at == peers.Self() {
-			p.unpin, err = e.pinHere(ctx, request)
+			p.unpin, err = n.pinHere(ctx, request)
 		} else {
-			p.unpin, err = e.pinAt(ctx, at, request)
+			p.unpin, err = n.pinAt(ctx, at, request)
 		}
 		if p.lapsed() {
 			p.Close()
@@ -173,15 +172,15 @@ func (p *pin) take(ctx context.Context, e *Engine, lender rpc.ID, request pinReq
 }
 
 // findLocks returns a *base.Elsewhere if global locks are wanted, and this node is not their home.
-func (e *Engine) findLocks(ctx context.Context, request pinRequest) (*loan, error) {
+func (n *Node) findLocks(ctx context.Context, request pinRequest) (*loan, error) {
 	if request.Lent {
-		lent, ok := e.loans.Load(request.Connection)
+		lent, ok := n.loans.Load(request.Connection)
 		if !ok {
 			return nil, errLockLost
 		}
 		return lent.(*loan), nil
 	}
-	home, err := e.catalog.OpenSystem(ctx)
+	home, err := n.Catalog.OpenSystem(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -192,19 +191,19 @@ func (e *Engine) findLocks(ctx context.Context, request pinRequest) (*loan, erro
 	return &loan{names: names, homes: []*txn.Manager{home}}, nil
 }
 
-func (e *Engine) pinHere(ctx context.Context, request pinRequest) (unpin func(), _ error) {
+func (n *Node) pinHere(ctx context.Context, request pinRequest) (unpin func(), _ error) {
 	if request.Statement != "" {
-		return e.pinStatement(ctx, request.Statement)
+		return n.pinStatement(ctx, request.Statement)
 	}
-	locks, err := e.findLocks(ctx, request)
+	locks, err := n.findLocks(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return e.pinLoan(ctx, locks, request.Connection)
+	return n.pinLoan(ctx, locks, request.Connection)
 }
 
-func (e *Engine) pinLoan(ctx context.Context, locks *loan, connection uint32) (unpin func(), _ error) {
-	unpinNames, held := e.namedLocks.Pin(locks.names, connection)
+func (n *Node) pinLoan(ctx context.Context, locks *loan, connection uint32) (unpin func(), _ error) {
+	unpinNames, held := n.Table.Pin(locks.names, connection)
 	if !held {
 		return nil, errLockLost
 	}
@@ -226,8 +225,8 @@ func (e *Engine) pinLoan(ctx context.Context, locks *loan, connection uint32) (u
 	return unpin, nil
 }
 
-func (e *Engine) pinAt(ctx context.Context, home rpc.ID, request pinRequest) (unpin func(), _ error) {
-	stream, err := e.cluster.Peers.Open(ctx, home, pinService)
+func (n *Node) pinAt(ctx context.Context, home rpc.ID, request pinRequest) (unpin func(), _ error) {
+	stream, err := n.Peers.Open(ctx, home, pinService)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 	}
@@ -255,12 +254,12 @@ func (e *Engine) pinAt(ctx context.Context, home rpc.ID, request pinRequest) (un
 	return nil, fmt.Errorf("%w: node %s did not confirm the session's named locks", rpc.ErrNotSent, home.Address())
 }
 
-func (e *Engine) servePin(ctx context.Context, stream *rpc.Stream) {
+func (n *Node) servePin(ctx context.Context, stream *rpc.Stream) {
 	var request pinRequest
 	if stream.ReceiveJSON(&request) != nil {
 		return
 	}
-	unpin, err := e.pinHere(ctx, request)
+	unpin, err := n.pinHere(ctx, request)
 	reply := pinReply{Pinned: err == nil, Lost: errors.Is(err, errLockLost)}
 	errors.As(err, &reply.Elsewhere)
 	stream.SendJSON(reply)

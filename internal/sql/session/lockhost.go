@@ -1,0 +1,51 @@
+package session
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/lockset"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// lockHost ties the session's locks to its transaction. It implements lockset.Host, and runs LOCK TABLES.
+type lockHost struct {
+	*core
+	*lockset.Set
+	tx        *txnManager
+	retrier   *retrier
+	parser    *parser
+	databases *locator
+}
+
+// Locks implements lockset.Session.
+func (s *Session) Locks() *lockset.Set { return s.locks.Set }
+
+func (l *lockHost) OpenCurrent(ctx *sql.Context) (*storage.Database, error) {
+	d, err := l.databases.open(ctx, l.state.GetCurrentDatabase())
+	if err == nil && d.Elsewhere() != nil {
+		return nil, l.tx.needs(d.Elsewhere())
+	}
+	return d, err
+}
+
+func (l *lockHost) Follow(elsewhere *base.Elsewhere) error { return l.tx.needs(elsewhere) }
+
+func (l *lockHost) Prepare(onlyAsks bool) (undo func(), _ error) {
+	before, retry := l.run.Effects, l.run.retry
+	if err := l.tx.forbidReplay(); err != nil {
+		return nil, err
+	}
+	if onlyAsks { // a procedure's transaction may ask again, as no client has seen the answer
+		l.run.retry = retry
+	}
+	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
+}
+
+func (l *lockHost) Main() (*txn.Txn, *txn.Manager) {
+	if l.tx.main == nil {
+		return nil, nil
+	}
+	return l.tx.main.Txn, l.tx.main.database.Manager()
+}
