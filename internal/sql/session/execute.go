@@ -204,8 +204,8 @@ func (s *Session) settle(ctx context.Context, start statementStart, err error) e
 	if err = s.reads.overrule(err); err == nil || sqlerr.EndsTransaction(err) {
 		return err
 	}
-	if s.run.statement.Is(parse.Calls) && !claimsNoEffect(err) && !sqlerr.Internal.Is(err) {
-		// The procedure's statement that failed has undone itself. Those before it stay, as in MySQL.
+	if s.run.statement.Is(parse.Calls) && !claimsNoEffect(err) && !sqlerr.Internal.Is(err) && s.reads.failure() == nil {
+		// The procedure's statement that failed has undone itself. Those before it stay, as in MySQL, unless the fault was the node's.
 		s.run.AddIf(s.tx.wrote() || len(s.tx.savepoints) > 0, rerun.Changed)
 	} else {
 		s.tx.undoStatement(start)

@@ -232,7 +232,11 @@ func runWithBadSpot(t *testing.T, original objstore.Bucket, query string, n int,
 		bucket.arm(n)
 		o.reply = f.answer(statement)
 		o.struck = bucket.heal()
-		if enclosed {
+		if lost := fmt.Sprint("error ", sqlerr.NotCommitted.Number); enclosed && o.reply == lost {
+			if got := f.answer("commit"); got != lost {
+				t.Errorf("read %d: the commit of a lost transaction gives %s", n, got)
+			}
+		} else if enclosed {
 			f.exec("commit")
 		}
 		time.Sleep(10 * time.Second) // for which a node remembers a corrupt page
