@@ -227,7 +227,8 @@ func (d *Directory) setLocked(key string, value []byte) {
 		return
 	}
 	if address, ok := strings.CutPrefix(key, storesKey); ok {
-		if d.addresses[address] = true; len(value) == 0 {
+		d.addresses[address] = true
+		if len(value) == 0 {
 			delete(d.addresses, address)
 		}
 	} else if text, ok := strings.CutPrefix(key, databasesKey); ok {
