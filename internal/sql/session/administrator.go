@@ -9,8 +9,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -22,25 +24,25 @@ type administrator struct {
 	*core
 	tx      *txnManager
 	retrier *retrier
-	planner *planner
+	planner *planner.Planner
 }
 
 // administer runs a statement on accounts, or FLUSH, which has nothing to do. It refuses any other.
-func (a *administrator) administer(ctx *sql.Context, req *request, out *output) error {
-	st := req.statement
+func (a *administrator) administer(ctx *sql.Context, req *request, out *output.Buffer) error {
+	st := req.Statement
 	flush, flushes := st.AST.(*sqlparser.Flush)
 	if !flushes && st.Kind != parse.Account {
 		return sqlerr.Unsupported.New("This statement is not supported: %.80s", st.Text) // the library cannot print every tree
 	} else if a.access.ConfinedTo() != "" {
 		return sqlerr.Unsupported.New("This statement is not supported in a stored procedure: %.80s", sqlparser.String(st.AST))
 	}
-	out.begin(nil, nil)
+	out.Begin(nil, nil)
 	switch {
 	case flushes && !slices.Contains([]string{"privileges", "table", "tables", "binary logs", "engine logs"}, strings.ToLower(flush.Option.Name)):
 		return sqlerr.Unsupported.New("FLUSH %.40s is not supported", flush.Option.Name)
 	case flushes:
 		return a.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Reload}})
-	case req.describe:
+	case req.Describe:
 		return nil
 	}
 	a.run.Add(rerun.Irreversible | rerun.TookEffect)

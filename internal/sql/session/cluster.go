@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -79,12 +80,12 @@ func (e *Engine) nodeOf(connection uint32) rpc.ID {
 
 // Decode implements forward.Session.
 func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
-	return s.engine.statements.Decode(statement, func(bytes int64) error { return s.memory.Afford(s.process.Context(), bytes) })
+	return s.engine.plans.Statements.Decode(statement, func(bytes int64) error { return s.memory.Afford(s.process.Context(), bytes) })
 }
 
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{statement: message.Statement, args: message.Args, describe: message.Describe, counts: message.Counts, Progress: message.Progress}
+	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, Progress: message.Progress}
 	var result *Result
 	var err error
 	if message.State != nil {

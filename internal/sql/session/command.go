@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -30,7 +31,7 @@ type Command struct {
 
 // command returns the command that a request calls, if it calls one.
 func (a *administrator) command(req *request) (Command, bool) {
-	call, ok := req.statement.AST.(*sqlparser.Call)
+	call, ok := req.Statement.AST.(*sqlparser.Call)
 	if !ok || !strings.EqualFold(call.ProcName.Qualifier.String(), commandSchema) {
 		return Command{}, false
 	}
@@ -42,7 +43,7 @@ func (a *administrator) runCommand(ctx *sql.Context, req *request, command Comma
 	switch {
 	case !command.ForTenants && !a.access.HasGlobal(ctx, sql.PrivilegeType_Super):
 		return nil, sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege for this operation")
-	case req.describe:
+	case req.Describe:
 		return &Result{}, nil
 	case a.tx.main != nil:
 		return nil, sqlerr.InTransaction.New("This command cannot be run inside a transaction")
@@ -70,17 +71,17 @@ func (a *administrator) runCommand(ctx *sql.Context, req *request, command Comma
 		}
 		all = append(all, row)
 	}
-	out := output{}
-	err = out.addAll(ctx, schema, all)
-	return out.batch, err
+	out := output.NewBuffer(a.memory.Account, output.Options{})
+	err = out.AddAll(ctx, schema, all)
+	return out.Batch, err
 }
 
 func (a *administrator) commandArguments(ctx *sql.Context, req *request, command Command) (args []string, _ error) {
-	bound, _, err := a.planner.arguments(ctx, req)
+	bound, _, err := a.planner.Arguments(ctx, &req.Input)
 	if err != nil {
 		return nil, err
 	}
-	call := req.statement.AST.(*sqlparser.Call)
+	call := req.Statement.AST.(*sqlparser.Call)
 	wrong := sqlerr.WrongArguments.New("%s takes %d constants or placeholders", call.ProcName.Name, command.Args)
 	if len(call.Params) < command.Args || len(call.Params) > command.Args+command.Optional {
 		return nil, wrong

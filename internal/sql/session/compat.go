@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
@@ -25,11 +26,11 @@ const failingStandIn, succeedingStandIn = "set transaction isolation level seria
 // may answer OK and ignore a part. It also does the work of forward.Request.RowCount, which is -1 or 0.
 func (r *router) prepareForPreviousRelease(ctx context.Context, req *request) error {
 	s := r.local
-	if err := refuseIgnoredClauses(s.prepared.named(req.statement)); err != nil {
+	if err := refuseIgnoredClauses(s.prepared.named(req.Statement)); err != nil {
 		return err
 	}
 	count := s.GetLastQueryInfo().RowCount.Load()
-	if count == r.remote.rowCount || req.statement.Kind == parse.Control || req.statement.KeepsWarnings() { // those set it, and cannot read it
+	if count == r.remote.rowCount || req.Statement.Kind == parse.Control || req.Statement.KeepsWarnings() { // those set it, and cannot read it
 		return nil
 	} else if !r.inRemoteTransaction() {
 		r.remote.stale = true
@@ -43,7 +44,7 @@ func (r *router) prepareForPreviousRelease(ctx context.Context, req *request) er
 	if err != nil {
 		return err
 	}
-	if _, err = r.runRemotely(ctx, &request{statement: standIn}, nil); sqlerr.InTransaction.Is(err) {
+	if _, err = r.runRemotely(ctx, &request{Input: planner.Input{Statement: standIn}}, nil); sqlerr.InTransaction.Is(err) {
 		s.ClearWarnings()
 		return nil
 	}
@@ -57,7 +58,7 @@ func (r *router) tellBySQL(link *forward.Link, request forward.Request) (reply f
 		texts = append(texts, "unlock tables", "select release_all_locks()")
 	}
 	for _, text := range texts {
-		st, err := s.engine.statements.Prepare(text, s.ParserOptions())
+		st, err := s.engine.plans.Statements.Prepare(text, s.ParserOptions())
 		if err == nil {
 			reply, err = link.Run(s.process.Context(), &forward.Request{State: request.State, Statement: st}, forward.Client{})
 		}

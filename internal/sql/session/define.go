@@ -11,7 +11,9 @@ import (
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/ddl"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -28,22 +30,22 @@ type definitionHost struct {
 
 	tx        *txnManager
 	databases *locator
-	planner   *planner
+	planner   *planner.Planner
 	queries   *queryRunner
 }
 
 func (h *definitionHost) WorkBytes() int64 { return h.engine.workMemory.Bytes() }
 
 // define runs a statement that defines something.
-func (h *definitionHost) define(ctx *sql.Context, req *request, out *output) error {
-	out.begin(nil, nil)
-	if req.describe {
+func (h *definitionHost) define(ctx *sql.Context, req *request, out *output.Buffer) error {
+	out.Begin(nil, nil)
+	if req.Describe {
 		return nil
 	}
-	result, err := ddl.Run(ctx, h.of(req), req.statement)
+	result, err := ddl.Run(ctx, h.of(req), req.Statement)
 	if err == nil {
 		h.state.GetLastQueryInfo().RowCount.Store(int64(result.RowsAffected))
-		out.addOK(result)
+		out.AddOK(result)
 	}
 	return err
 }
@@ -99,7 +101,7 @@ func (h *definitionHost) Look(ctx *sql.Context, name string) (*storage.Database,
 	if err := h.access.CheckVisible(ctx, name, ""); err != nil {
 		return nil, err
 	}
-	return h.databases.open(ctx, name)
+	return h.databases.Open(ctx, name)
 }
 
 func (h *definitionHost) Sources(ctx *sql.Context) (storage.Sources, error) {
@@ -145,28 +147,11 @@ func (h *definitionHost) DropDatabase(ctx *sql.Context, name string) error {
 }
 
 func (h *definitionHost) Bind(ctx *sql.Context, ast sqlparser.Statement, options bind.Options, in procedure.Variables) (*plan.Statement, error) {
-	src, err := h.planner.sourceOf(ctx, h.req, ast)
-	if err != nil {
-		return nil, err
-	}
-	src.key.database = options.Database
-	if options.Confined {
-		src.key.confined, src.locals = true, in
-	}
-	src.more = func(all *bind.Options) { all.Star = options.Star }
-	q, _, err := h.planner.resolve(ctx, src)
-	if err != nil {
-		return nil, err
-	}
-	return q.Statement, nil
+	return h.planner.Bind(ctx, &h.req.Input, ast, options, in)
 }
 
 func (h *definitionHost) Insert(ctx *sql.Context, ast *sqlparser.Insert) (types.OkResult, error) {
-	src, err := h.planner.sourceOf(ctx, h.req, ast)
-	if err != nil {
-		return types.OkResult{}, err
-	}
-	q, env, err := h.planner.plan(ctx, src)
+	q, env, err := h.planner.Plan(ctx, &h.req.Input, ast, -1)
 	if err != nil {
 		return types.OkResult{}, err
 	}

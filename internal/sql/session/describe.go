@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -29,7 +30,7 @@ type descriptionHost struct {
 	databases *locator
 	tls       *tls.ConnectionState
 
-	parser *parser
+	parser *planner.Parser
 }
 
 func (h *descriptionHost) Grants() *mysql_db.MySQLDb { return h.engine.grants }
@@ -125,7 +126,7 @@ func (h *descriptionHost) outdated(name string) error {
 
 // OpenPast implements describe.Host.
 func (h *descriptionHost) OpenPast(ctx *sql.Context, d *storage.Database, asOf any, table string) (*storage.Database, error) {
-	then, moment, err := h.databases.openPast(ctx, d, asOf)
+	then, moment, err := h.databases.OpenPast(ctx, d, asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -146,14 +147,14 @@ func (h *descriptionHost) Confinement() (database string, inTrigger bool) {
 }
 
 func (h *descriptionHost) ParseStored(text, sqlMode string) (*parse.Statement, error) {
-	return h.parser.stored(h.process.Context(), &h.parser.described, text, sqlMode)
+	return h.parser.Describe(text, sqlMode)
 }
 
-func (h *descriptionHost) ReleaseStored() { h.parser.releaseDescribed() }
+func (h *descriptionHost) ReleaseStored() { h.parser.ReleaseDescribed() }
 
 // OpenToShow begins the snapshot of a read-only transaction, so that the tables which a dump lists are those that it reads.
 func (h *descriptionHost) OpenToShow(ctx *sql.Context, name string) (*storage.Database, error) {
-	d, err := h.databases.open(ctx, name)
+	d, err := h.databases.Open(ctx, name)
 	if err == nil && h.tx.mode.Open() && h.tx.mode.OnSnapshot() && h.tx.main == nil && d.Elsewhere() == nil && system.SameName(name, h.state.GetCurrentDatabase()) {
 		_, err = h.tx.on(d, true)
 	}

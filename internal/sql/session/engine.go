@@ -31,9 +31,8 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/lockset"
-	"github.com/varvedb/varve/internal/sql/memo"
-	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/spill"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -93,8 +92,7 @@ type Engine struct {
 	catalog       *tenant.Catalog
 	grants        *mysql_db.MySQLDb
 	globals       *variable.Globals
-	statements    *parse.Cache
-	plans         planCache
+	plans         *planner.Cache
 	commands      map[string]Command
 	cluster       Cluster
 	forwarded     *forward.Server // nil outside a cluster
@@ -125,7 +123,7 @@ type Engine struct {
 }
 
 // counts are behind Stats.
-type counts struct{ commits, restarts, conflicts, planned atomic.Uint64 }
+type counts struct{ commits, restarts, conflicts atomic.Uint64 }
 
 // Stats counts what an engine has done since it started.
 type Stats struct {
@@ -155,8 +153,6 @@ func NewEngine(cfg Config) *Engine {
 		workMemory:      workmem.NewPool(cfg.WorkBytes),
 		replyMemory:     workmem.NewPool(cfg.WorkBytes / 2),
 	}
-	e.statements = parse.NewCache(cacheBytes(cfg.WorkBytes))
-	e.plans.plans = memo.New[planKey, []*query](cacheBytes(cfg.WorkBytes))
 	if e.now == nil {
 		e.now = sql.Now
 	}
@@ -169,6 +165,7 @@ func NewEngine(cfg Config) *Engine {
 	e.SetOperatorBytes(cfg.WorkBytes / operatorsInWorkBytes)
 	e.grants = mysql_db.CreateEmptyMySQLDb()
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
+	e.plans = planner.NewCache(e.catalog, cacheBytes(cfg.WorkBytes))
 	e.locks.Catalog, e.locks.Peers = e.catalog, cfg.Cluster.Peers
 	if cfg.Cluster.Roster != nil {
 		// A node may draw the number of one that has died, whose forwarded writes still pin locks by their connection IDs.
@@ -196,7 +193,7 @@ func (e *Engine) Accounts() system.Accounts { return e.catalog.Accounts() }
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.counts.planned.Load(), WorkBytes: e.workMemory.Used() + e.replyMemory.Used()}
+	return Stats{Commits: e.counts.commits.Load(), Restarts: e.counts.restarts.Load(), Conflicts: e.counts.conflicts.Load(), Plans: e.plans.Planned.Load(), WorkBytes: e.workMemory.Used() + e.replyMemory.Used()}
 }
 
 // DrainForwarded stops accepting statements from other nodes, and returns when those that it has accepted have been answered, or ctx ends.

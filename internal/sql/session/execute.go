@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
@@ -19,7 +20,7 @@ import (
 func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
 	s.meter.begin(req, s.tx.main)
 	defer func() { s.meter.end(req, result, err) }()
-	from, sent := s.retrier.mark(&s.retrier.atRequest, ofRequest), req.statement
+	from, sent := s.retrier.mark(&s.retrier.atRequest, ofRequest), req.Statement
 	defer s.retrier.unmark(from)
 	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database
@@ -30,7 +31,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		s.locks.Check()
 		if sqlerr.EndsTransaction(err) {
 			s.tx.abort()
-			req.statement, req.using = sent, nil // an EXECUTE has been replaced by what it names
+			req.Statement, req.Using = sent, nil // an EXECUTE has been replaced by what it names
 			// The watcher would do this once the database has closed. Until then the statement
 			// would be sent after the database, to a node that knows nothing of the locks.
 			if elsewhere := movedTo(err); elsewhere != nil && s.locks.HeldIn(elsewhere.DB) {
@@ -45,7 +46,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 
 // beginExecution starts one run of a request, outside any trigger or procedure, even if the last run panicked inside one.
 func (s *Session) beginExecution(req *request, at phase, effects rerun.Effects) {
-	*s.run = execution{request: req, frame: frame{statement: req.statement, phase: at, Effects: effects}}
+	*s.run = execution{request: req, frame: frame{statement: req.Statement, phase: at, Effects: effects}}
 	if at != enlisting && s.tx.main != nil {
 		s.run.rowsOf = s.tx.main.database
 	}
@@ -54,8 +55,8 @@ func (s *Session) beginExecution(req *request, at phase, effects rerun.Effects) 
 
 // transact runs a statement in the open transaction, or in one of its own.
 func (s *Session) transact(ctx context.Context, req *request, stream func(*Result) error) (result *Result, err error) {
-	st := req.statement
-	if req.describe {
+	st := req.Statement
+	if req.Describe {
 		st = idle.statement
 	}
 	if err = s.boundaries.enlist(ctx, st); err != nil && err != errMustUpgrade {
@@ -83,7 +84,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 // attempt runs a statement once, and does what must precede its reply.
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
-	out := output{sender: s.tx, stream: stream, wireOnly: stream != nil, hashing: s.tx.mode.Open() && !s.tx.log.lost}
+	out := output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: s.tx.mode.Open() && !s.tx.log.lost})
 	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.HoldsUpOthers()
 	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
 		return nil, err
@@ -96,23 +97,23 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 	}
 	err = s.tx.rehearse(&req.rehearsed, err)
 	if err != nil {
-		s.memory.Release(int64(out.reserved))
+		out.Release()
 	}
 	if sqlerr.EndsTransaction(err) {
 		return nil, err
 	}
 	if unnoted := s.tx.noteSchemas(err); unnoted != nil {
 		if err == nil {
-			s.memory.Release(int64(out.reserved))
+			out.Release()
 		}
 		return nil, s.tx.unanswerable(unnoted)
 	}
-	return out.batch, s.prepareReply(req, &out, err)
+	return out.Batch, s.prepareReply(req, &out, err)
 }
 
 // prepareReply returns a statement's outcome once that may be told: it has been logged for a replay and confirmed, or committed.
 // The statement has had its effect, so it is too late for KILL QUERY.
-func (s *Session) prepareReply(req *request, out *output, outcome error) error {
+func (s *Session) prepareReply(req *request, out *output.Buffer, outcome error) error {
 	tx, ctx := s.tx, s.process.Context()
 	if tx.mode.Open() {
 		s.retrier.record(req, out, outcome)
@@ -140,7 +141,7 @@ func (s *Session) leftTraces(req *request) bool {
 }
 
 // runAgain runs a statement from the replay log.
-func (s *Session) runAgain(ctx context.Context, req *request, out *output) error {
+func (s *Session) runAgain(ctx context.Context, req *request, out *output.Buffer) error {
 	s.beginExecution(req, planning, 0)
 	s.run.replaying = true
 	return s.step(ctx, out)
@@ -157,8 +158,8 @@ func isTransient(err error) bool {
 }
 
 // step runs the request in s.run. If it fails, it leaves no write behind, but for a procedure's earlier statements.
-func (s *Session) step(ctx context.Context, out *output) (err error) {
-	st := s.run.request.statement
+func (s *Session) step(ctx context.Context, out *output.Buffer) (err error) {
+	st := s.run.request.Statement
 	if err := s.tracker.beginWork(st); err != nil {
 		return err
 	}
@@ -214,19 +215,19 @@ func (s *Session) settle(ctx context.Context, start statementStart, err error) e
 }
 
 // runStatement plans a statement and runs it to its end.
-func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) error {
+func (s *Session) runStatement(ctx *sql.Context, req *request, out *output.Buffer) error {
 	s.run.phase = planning
-	if req.statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
+	if req.Statement.Spatial && !s.access.HasGlobal(ctx, sql.PrivilegeType_Super) {
 		return errSpatial
 	}
-	if hints := req.statement.Hints.Variables; len(hints) > 0 {
+	if hints := req.Statement.Hints.Variables; len(hints) > 0 {
 		end, err := s.vars.Hint(hints)
 		defer end()
 		if err != nil {
 			return err
 		}
 	}
-	switch ast := req.statement.AST.(type) {
+	switch ast := req.Statement.AST.(type) {
 	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *parse.Show:
 		return s.queries.runQuery(ctx, req, out)
 	case *parse.Maintain:
@@ -234,7 +235,7 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	case *sqlparser.DDL:
 		if ast.Action == sqlparser.TruncateStr {
 			return s.queries.runQuery(ctx, req, out)
-		} else if req.statement.Kind == parse.Define {
+		} else if req.Statement.Kind == parse.Define {
 			return s.definitions.define(ctx, req, out)
 		}
 	case parse.Definition, *sqlparser.AlterTable, *sqlparser.DBDDL:
@@ -244,21 +245,21 @@ func (s *Session) runStatement(ctx *sql.Context, req *request, out *output) erro
 	case *sqlparser.Call:
 		return s.routines.call(ctx, req, ast, out)
 	case *sqlparser.Signal:
-		out.begin(nil, nil)
-		if req.describe {
+		out.Begin(nil, nil)
+		if req.Describe {
 			return nil
 		}
 		_, err := procedure.Call(ctx, s.routines, &sqlparser.ProcedureSpec{Body: ast}, sql.Collation_Default, nil, func() func() { return func() {} })
 		return err
 	case *sqlparser.Set:
-		out.begin(nil, nil)
-		if req.describe {
+		out.Begin(nil, nil)
+		if req.Describe {
 			return nil
 		}
 		return s.setter.runSet(ctx, req, ast.Exprs)
 	case *sqlparser.Savepoint, *sqlparser.RollbackSavepoint, *sqlparser.ReleaseSavepoint:
-		out.begin(nil, nil)
-		if req.describe {
+		out.Begin(nil, nil)
+		if req.Describe {
 			return nil
 		}
 		s.run.Add(rerun.Touched)

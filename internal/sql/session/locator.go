@@ -25,9 +25,9 @@ type locator struct {
 	tx *txnManager
 }
 
-// open returns a database for the planner. If another node owns it, the statement is sent there. But a
+// Open returns a database for the planner. If another node owns it, the statement is sent there. But a
 // statement that was sent here for another database, or whose transaction is here, gets a stand-in.
-func (l *locator) open(ctx *sql.Context, name string) (*storage.Database, error) {
+func (l *locator) Open(ctx *sql.Context, name string) (*storage.Database, error) {
 	if err := l.access.CheckConfinement(name); err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
 	}
 	defer l.run.leave(l.run.frame)
 	l.run.phase = findingCollation
-	d, err := l.open(ctx, name)
+	d, err := l.Open(ctx, name)
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return catalog.DefaultCollation, nil
 	} else if err != nil {
@@ -113,8 +113,8 @@ func (l *locator) currentCollation(ctx *sql.Context) (sql.CollationID, error) {
 	return d.GetCollation(ctx), nil
 }
 
-// openPast returns a database as it was at the time after AS OF, and what privileges on it are checked against.
-func (l *locator) openPast(ctx *sql.Context, d *storage.Database, asOf any) (*storage.Database, *plan.Past, error) {
+// OpenPast implements planner.Databases.
+func (l *locator) OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*storage.Database, *plan.Past, error) {
 	then, at, err := d.AsOf(ctx, asOf)
 	if err != nil {
 		return nil, nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/lockset"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -15,7 +16,7 @@ type lockHost struct {
 	*lockset.Set
 	tx        *txnManager
 	retrier   *retrier
-	parser    *parser
+	parser    *planner.Parser
 	databases *locator
 }
 
@@ -23,7 +24,7 @@ type lockHost struct {
 func (s *Session) Locks() *lockset.Set { return s.locks.Set }
 
 func (l *lockHost) OpenCurrent(ctx *sql.Context) (*storage.Database, error) {
-	d, err := l.databases.open(ctx, l.state.GetCurrentDatabase())
+	d, err := l.databases.Open(ctx, l.state.GetCurrentDatabase())
 	if err == nil && d.Elsewhere() != nil {
 		return nil, l.tx.needs(d.Elsewhere())
 	}

@@ -68,8 +68,8 @@ func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*
 
 // eventOf tells a request only as finely as a failed mode needs.
 func (s *Session) eventOf(req *request) txnmode.Event {
-	st := s.prepared.named(req.statement)
-	if req.describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) {
+	st := s.prepared.named(req.Statement)
+	if req.Describe || !st.Is(parse.UsesRows|parse.MayCommit|parse.Vouches) {
 		return txnmode.Aside
 	}
 	switch ast := st.AST.(type) {
@@ -90,19 +90,19 @@ func (s *Session) eventOf(req *request) txnmode.Event {
 
 // reachesApplication reports whether a request is a query of rows, a write or a commit, whose errors no driver or framework keeps to itself.
 func (s *Session) reachesApplication(req *request) bool {
-	st := s.prepared.named(req.statement)
+	st := s.prepared.named(req.Statement)
 	_, selects := st.AST.(sqlparser.SelectStatement)
 	_, unlocks := st.AST.(*sqlparser.UnlockTables)
-	return !req.describe && !unlocks && (st.Is(parse.Writes|parse.MayCommit) || selects && st.Is(parse.UsesRows))
+	return !req.Describe && !unlocks && (st.Is(parse.Writes|parse.MayCommit) || selects && st.Is(parse.UsesRows))
 }
 
 // noteLoss follows a request whose error has ended the transaction.
 func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
-	st, conflict := s.prepared.named(req.statement), sqlerr.Conflict.Is(err)
+	st, conflict := s.prepared.named(req.Statement), sqlerr.Conflict.Is(err)
 	end, _ := st.AST.(*parse.End)
 	failure := txnmode.Unexpected
 	switch {
-	case req.describe, end != nil && end.Chain:
+	case req.Describe, end != nil && end.Chain:
 	case conflict && (st.Kind == parse.Write || end != nil), end != nil && !end.Keep:
 		failure = txnmode.Expected
 	case end != nil:
@@ -122,6 +122,6 @@ func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
 // listsTablesForTool reports whether a request is spelled as by mysql_list_tables, of MariaDB's C library or of MySQL's. Their dump
 // tools take its failure for a database with no tables, and would report success. They notice only that the connection has ended.
 func listsTablesForTool(req *request) bool {
-	show, ok := req.statement.AST.(*parse.Show)
-	return ok && !req.describe && (req.statement.Text == "show tables" || show.Subject == "tables" && show.Pattern == "%" && !show.Full)
+	show, ok := req.Statement.AST.(*parse.Show)
+	return ok && !req.Describe && (req.Statement.Text == "show tables" || show.Subject == "tables" && show.Pattern == "%" && !show.Full)
 }

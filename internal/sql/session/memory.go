@@ -77,7 +77,7 @@ func (s *Session) FinishStatement() {
 	s.memory.keepTransaction(s.tx.heldBytes())
 	s.memory.Keep(s.tx.log.variableBytes - s.memory.oldValueBytes)
 	s.memory.oldValueBytes = s.tx.log.variableBytes
-	s.parser.used, s.parser.described = nil, nil
+	s.parser.FinishStatement()
 	s.memory.FinishStatement()
 	s.dropReply()
 }

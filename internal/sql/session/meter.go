@@ -41,7 +41,7 @@ type statementMeter struct {
 // begin starts to measure a statement. open is the session's main transaction, or nil.
 func (m *statementMeter) begin(req *request, open *dbTxn) {
 	m.callMeter = callMeter{request: req, trips: m.waits.trips.Load()}
-	switch req.statement.AST.(type) {
+	switch req.Statement.AST.(type) {
 	case *parse.Begin, *parse.End: // either ends the open transaction
 		if open != nil {
 			m.noteUse(open.database)
@@ -56,7 +56,7 @@ func (m *statementMeter) noteUse(d *storage.Database) {
 	case m.database == nil:
 		m.database = d
 		if m.request != nil && d.Elsewhere() == nil {
-			m.process.NoteDatabase(d.Manager().DB().ID(), m.request.statement.Shape())
+			m.process.NoteDatabase(d.Manager().DB().ID(), m.request.Statement.Shape())
 		}
 	case !system.SameName(m.database.Name(), d.Name()): // AS OF gives another Database of the same name
 		m.usedSeveral = true
@@ -66,13 +66,13 @@ func (m *statementMeter) noteUse(d *storage.Database) {
 
 func (m *statementMeter) end(req *request, result *Result, err error) {
 	defer func() { m.callMeter, m.run.activity = callMeter{}, nil }() // an idle session must not keep those alive
-	if _, goesOn := err.(*base.Elsewhere); goesOn || req.describe || req.statement.AST == nil {
+	if _, goesOn := err.(*base.Elsewhere); goesOn || req.Describe || req.Statement.AST == nil {
 		return
 	}
-	if _, begins := req.statement.AST.(*parse.Begin); begins && m.database == nil && err == nil {
+	if _, begins := req.Statement.AST.(*parse.Begin); begins && m.database == nil && err == nil {
 		return // it did nothing, and every client of the node would be counting in one entry
 	}
-	call := activity.Call{DB: m.databaseID(req.statement), Shape: req.statement.Shape(), Ended: time.Now(), Session: m.process.Identity(), Work: m.work}
+	call := activity.Call{DB: m.databaseID(req.Statement), Shape: req.Statement.Shape(), Ended: time.Now(), Session: m.process.Identity(), Work: m.work}
 	call.Time, call.StoreTrips = call.Ended.Sub(m.process.StatementBegan()), m.waits.trips.Load()-m.trips
 	call.LockWaits, call.LockTime = m.lockWaits.Count, m.lockWaits.Time
 	call.Slow = call.Time > m.vars.SlowAfter
@@ -91,5 +91,5 @@ func (m *statementMeter) end(req *request, result *Result, err error) {
 	}
 	m.process.Counters.CountWork(&call)
 	m.engine.recorder.Record(&call)
-	m.audit(req.statement, err)
+	m.audit(req.Statement, err)
 }

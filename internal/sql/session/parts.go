@@ -7,6 +7,8 @@ import (
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/lockset"
+	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
@@ -19,7 +21,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 		conn.ID = e.NewConnectionID()
 	}
 	s := &Session{BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID), conn: conn, origin: origin}
-	s.core = core{engine: e, state: s.BaseSession, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle)}
+	s.core = core{engine: e, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle)}
 	s.router.local = s
 	e.addCore(s, client)
 	s.addParts()
@@ -57,7 +59,7 @@ func (s *Session) addParts() {
 	s.tx = &txnManager{core: c, meter: s.meter, hotRows: s.hotRows}
 	s.tx.onGrowth = s.tx.afford
 	s.retrier = &retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain}
-	s.parser = &parser{core: c}
+	s.parser = &planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account}
 	s.databases = &locator{core: c, tx: s.tx}
 	s.locks = &lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases}
 	s.locks.Set = s.engine.locks.NewSet(lockset.Config{
@@ -69,7 +71,7 @@ func (s *Session) addParts() {
 	s.boundaries = &boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks}
 
 	s.prepared = &preparedStatements{core: c, tx: s.tx, parser: s.parser}
-	s.planner = &planner{core: c, parser: s.parser, databases: s.databases}
+	s.planner = &planner.Planner{Parser: s.parser, Databases: s.databases, Session: s.state, Access: s.access}
 	s.queries = &queryRunner{core: c, meter: s.meter, tx: s.tx, databases: s.databases, planner: s.planner}
 	s.setter = &setter{core: c, tx: s.tx, boundaries: s.boundaries, queries: s.queries}
 	s.routines = &routineHost{

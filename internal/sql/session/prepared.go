@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -26,7 +27,7 @@ const preparedTextLimit = 16 << 20
 type preparedStatements struct {
 	*core
 	tx     *txnManager
-	parser *parser
+	parser *planner.Parser
 }
 
 func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepare) error {
@@ -44,7 +45,7 @@ func (p *preparedStatements) prepare(ctx *sql.Context, prepare *sqlparser.Prepar
 	}
 	var st *parse.Statement
 	err = p.tracker.parsing(text, func() (err error) {
-		if err = p.parser.affordParsing(ctx, text); err == nil {
+		if err = p.parser.Afford(ctx, text); err == nil {
 			st, err = parse.Prepare(text, p.vars.Parser)
 		}
 		return err
@@ -110,9 +111,9 @@ func (p *preparedStatements) resolveExecute(req *request, execute *sqlparser.Exe
 	if own := p.access.ConfinedTo(); own != "" && !system.SameName(st.Database(own), own) {
 		return sqlerr.DatabaseDenied.New("A procedure of '%s' cannot execute '%s', which was not prepared in that database", own, execute.Name)
 	}
-	req.statement, req.using = st, nil
+	req.Statement, req.Using = st, nil
 	for _, name := range execute.VarList {
-		req.using = append(req.using, strings.TrimPrefix(name, "@"))
+		req.Using = append(req.Using, strings.TrimPrefix(name, "@"))
 	}
 	return nil
 }

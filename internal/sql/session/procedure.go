@@ -13,8 +13,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/ddl"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
@@ -37,19 +39,19 @@ var (
 type routineHost struct {
 	*core
 	tx           *txnManager
-	parser       *parser
+	parser       *planner.Parser
 	prepared     *preparedStatements
 	databases    *locator
 	queries      *queryRunner
 	setter       *setter
 	boundaries   *boundaries
-	runStatement func(*sql.Context, *request, *output) error
+	runStatement func(*sql.Context, *request, *output.Buffer) error
 }
 
 // call runs a stored procedure. Outside a transaction, each of its statements commits by itself.
-func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output) error {
-	if req.describe {
-		out.begin(nil, nil)
+func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, out *output.Buffer) error {
+	if req.Describe {
+		out.Begin(nil, nil)
 		_, _, _, err := h.findProcedure(ctx, ast)
 		return err
 	}
@@ -93,12 +95,12 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	})
 	for i := 0; i < len(args) && err == nil; i++ {
 		if spec.Params[i].Direction != sqlparser.ProcedureParamDirection_In {
-			err = assignArgument(ctx, req.locals, ast.Params[i].(*sqlparser.ColName), args[i])
+			err = assignArgument(ctx, req.Locals, ast.Params[i].(*sqlparser.ColName), args[i])
 		}
 	}
 	if err != nil {
 		if h.run.depth > 0 && result.Schema != nil && !sqlerr.EndsTransaction(err) { // its caller may handle the error
-			return cmp.Or(out.addResultSets(ctx, result), err)
+			return cmp.Or(out.AddResultSets(ctx, result), err)
 		}
 		return err
 	}
@@ -106,11 +108,11 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 	count := &h.state.GetLastQueryInfo().RowCount
 	count.Store(max(count.Load(), 0)) // it is the last statement's, but a CALL always ends with an OK
 	if result.Schema == nil {
-		out.begin(nil, nil)
-		out.addOK(result.OK)
+		out.Begin(nil, nil)
+		out.AddOK(result.OK)
 		return nil
 	}
-	return out.addResultSets(ctx, result)
+	return out.AddResultSets(ctx, result)
 }
 
 func (h *routineHost) wasCalled(d *storage.Database) func(name string) bool {
@@ -124,16 +126,16 @@ func runsAsDefiner(stored *catalog.Routine, spec *sqlparser.ProcedureSpec) bool 
 
 func (h *routineHost) arguments(ctx *sql.Context, req *request, ast *sqlparser.Call, spec *sqlparser.ProcedureSpec) (_ []procedure.Variable, err error) {
 	args := make([]procedure.Variable, len(spec.Params))
-	var reserved reservation // until the parameters are charged for them
-	defer reserved.release(ctx)
+	reserved := h.memory.Reserve() // until the parameters are charged for them
+	defer reserved.Release()
 	for i, p := range spec.Params {
-		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.locals) == "" {
+		if p.Direction != sqlparser.ProcedureParamDirection_In && variableName(ast.Params[i], req.Locals) == "" {
 			return nil, errNotVariable.New("The argument for OUT or INOUT parameter %s is not a variable", p.Name)
 		}
 		if args[i], err = h.queries.evaluateVariable(ctx, req, &ast.Params[i], false); err != nil {
 			return nil, err
 		}
-		if err := reserved.add(ctx, procedure.ChargeFor(args[i].Value)); err != nil {
+		if err := reserved.Add(ctx, procedure.ChargeFor(args[i].Value)); err != nil {
 			return nil, err
 		}
 	}
@@ -151,7 +153,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 	if err := h.access.AuthorizeCall(ctx, database, name); err != nil {
 		return nil, nil, nil, err
 	}
-	d, err := h.databases.open(ctx, database)
+	d, err := h.databases.Open(ctx, database)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -159,7 +161,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 	if err != nil || stored == nil {
 		return nil, nil, nil, cmp.Or(err, error(errNoProcedure.New("PROCEDURE %s.%s does not exist", database, name)))
 	}
-	definition, err := h.parser.definition(ctx, stored.Create, stored.SQLMode)
+	definition, err := h.parser.Definition(ctx, stored.Create, stored.SQLMode)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -171,7 +173,7 @@ func (h *routineHost) findProcedure(ctx *sql.Context, ast *sqlparser.Call) (_ *s
 
 // fire runs a trigger on one row.
 func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Trigger, columns []plan.TableColumn, old, now sql.Row) error {
-	definition, err := h.parser.definition(ctx, t.Create, t.SQLMode)
+	definition, err := h.parser.Definition(ctx, t.Create, t.SQLMode)
 	if err != nil {
 		return err
 	}
@@ -224,7 +226,7 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	provisional := h.tx.provisional()
 	err := step(ctx)
 	h.run.AddIf((provisional || h.tx.main != nil) && !h.tx.provisional(), rerun.AskedDurable)
-	h.run.AddIf(err != nil || hasTellingWarnings(h.state), rerun.Raised)
+	h.run.AddIf(err != nil || h.warnings.Telling(), rerun.Raised)
 	if sqlerr.EndsTransaction(err) {
 		h.run.fatal = err
 	}
@@ -251,15 +253,16 @@ func (h *routineHost) Run(ctx *sql.Context, ast sqlparser.Statement, in procedur
 	}
 	defer h.run.leave(h.run.frame)
 	h.run.statement = parse.FromAST(ast)
-	out := output{batch: &Result{}, unencoded: true}
-	defer out.reserved.release(ctx)
-	req := &request{statement: h.run.statement, locals: in}
+	out := output.NewBuffer(h.memory.Account, output.Options{Unencoded: true})
+	out.Begin(nil, nil)
+	defer out.Release()
+	req := &request{Input: planner.Input{Statement: h.run.statement, Locals: in}}
 	err := h.nested(ctx, func(ctx *sql.Context) error { return h.runInProcedure(ctx, req, &out) })
-	if err != nil && !req.statement.Is(parse.Calls) {
+	if err != nil && !req.Statement.Is(parse.Calls) {
 		return procedure.Result{}, err
 	}
-	result := procedure.Result{Schema: out.batch.Schema, Rows: out.batch.Rows, OK: out.batch.OK, Earlier: out.batch.Earlier, Bytes: int64(out.reserved)}
-	for _, field := range out.batch.Wire.Fields {
+	result := procedure.Result{Schema: out.Batch.Schema, Rows: out.Batch.Rows, OK: out.Batch.OK, Earlier: out.Batch.Earlier, Bytes: out.Bytes()}
+	for _, field := range out.Batch.Wire.Fields {
 		result.Paddings = append(result.Paddings, describe.PaddingOf(field))
 	}
 	return result, err
@@ -287,7 +290,7 @@ func (h *routineHost) CleanUp(failure error, handler func()) {
 
 // ClearWarnings implements procedure.Host.
 func (h *routineHost) ClearWarnings() {
-	h.run.counts = countConditions(h.state)
+	h.run.counts = h.warnings.Count()
 	h.state.ClearWarnings()
 }
 
@@ -319,7 +322,7 @@ func (h *routineHost) Release(bytes int64) { h.memory.Release(bytes) }
 func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v procedure.Variable, err error) {
 	err = h.nested(ctx, func(ctx *sql.Context) error {
 		return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
-			v, err = h.queries.evaluateVariable(ctx, &request{locals: in}, e, toStore)
+			v, err = h.queries.evaluateVariable(ctx, &request{Input: planner.Input{Locals: in}}, e, toStore)
 			return err
 		})
 	})
@@ -333,12 +336,12 @@ func (h *routineHost) Set(ctx *sql.Context, assignment *sqlparser.SetVarExpr, in
 		if parse.SetsNextTransaction(assignment) {
 			return h.boundaries.setNextInProcedure(ctx, set)
 		}
-		return h.transact(ctx, parse.Evaluating(set), func() error { return h.setter.runSet(ctx, &request{locals: in}, set.Exprs) })
+		return h.transact(ctx, parse.Evaluating(set), func() error { return h.setter.runSet(ctx, &request{Input: planner.Input{Locals: in}}, set.Exprs) })
 	})
 }
 
-func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output) error {
-	st := req.statement
+func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output.Buffer) error {
+	st := req.Statement
 	switch st.AST.(type) {
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
 		// Whoever set the trigger off would go on to execute, unconfined, whatever it had prepared.
@@ -358,7 +361,7 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 		if err := h.prepared.resolveExecute(req, execute); err != nil {
 			return err
 		}
-		st, h.run.statement, req.locals = req.statement, req.statement, nil
+		st, h.run.statement, req.Locals = req.Statement, req.Statement, nil
 	}
 	switch ast := st.AST.(type) {
 	case *parse.Begin:

@@ -32,7 +32,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 	}
 	s.process.SetRemoteInterrupt(remote.link.NextInterrupt())
 	defer s.process.SetRemoteInterrupt(nil)
-	if ctx.Err() != nil && req.statement.Kind != parse.Control { // KILL found nothing to tell the other node of
+	if ctx.Err() != nil && req.Statement.Kind != parse.Control { // KILL found nothing to tell the other node of
 		return nil, ctx.Err()
 	}
 	lends := s.locks.KeepsOthers()
@@ -59,7 +59,7 @@ func (r *router) runRemotely(ctx context.Context, req *request, stream func(*Res
 // messageFor adds to a request whatever the other node has missed of the session.
 func (r *router) messageFor(req *request, lends bool) forward.Request {
 	s := r.local
-	message := forward.Request{Statement: req.statement, Args: req.args, Describe: req.describe, Counts: req.counts, Progress: req.Progress}
+	message := forward.Request{Statement: req.Statement, Args: req.Args, Describe: req.Describe, Counts: req.counts, Progress: req.Progress}
 	if r.remote.stale {
 		message.State = new(s.export())
 		message.State.Flags &^= forward.Locking | forward.KeepsGlobalLocks // they speak of the sender, and a full node echoes the state
@@ -141,7 +141,7 @@ func (r *router) mayCommit(req *request) bool {
 	if !s.tx.mode.Open() && s.vars.Autocommit {
 		traits |= parse.Writes
 	}
-	return !req.describe && s.prepared.named(req.statement).Is(traits)
+	return !req.Describe && s.prepared.named(req.Statement).Is(traits)
 }
 
 // loseLink returns what to do about a request that will never be answered. The caller

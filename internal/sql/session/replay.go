@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/txn"
@@ -27,7 +28,7 @@ var (
 )
 
 // record adds a statement that has run, and is about to be answered, to the replay log.
-func (r *retrier) record(req *request, out *output, err error) {
+func (r *retrier) record(req *request, out *output.Buffer, err error) {
 	log, budget := &r.tx.log, r.engine.replayBudget
 	transient := err != nil && isTransient(err)
 	switch {
@@ -36,7 +37,7 @@ func (r *retrier) record(req *request, out *output, err error) {
 	case r.run.Has(rerun.Irreversible | rerun.Unrepeatable | rerun.Crossed), err != nil && r.run.Has(rerun.Streamed), transient && r.run.Has(rerun.Changed):
 		log.forget(budget)
 		return
-	case transient, !r.run.Has(rerun.Touched) && (len(log.variables) == 0 || req.statement.KeepsWarnings()):
+	case transient, !r.run.Has(rerun.Touched) && (len(log.variables) == 0 || req.Statement.KeepsWarnings()):
 		return // its reply did not depend on the database, and it changed nothing
 	}
 	log.bytes += req.bytes()
@@ -54,23 +55,23 @@ func (r *retrier) record(req *request, out *output, err error) {
 
 // digestOf covers the reply, and what later statements could reveal of this one
 // without reading the database.
-func (r *retrier) digestOf(out *output, err error) digest {
-	d := out.digest
+func (r *retrier) digestOf(out *output.Buffer, err error) output.Digest {
+	d := out.Digest
 	if err != nil {
 		d = 0
-		d.addString(sqlerr.Translate(err).Error())
+		d.AddString(sqlerr.Translate(err).Error())
 	}
 	if r.state.WarningCount() > 0 {
 		for _, warning := range r.state.Warnings() { // SHOW WARNINGS reads no table, so is not itself replayed
-			d.addNumber(uint64(warning.Code))
-			d.addString(warning.Message)
+			d.AddNumber(uint64(warning.Code))
+			d.AddString(warning.Message)
 		}
 	}
 	var after surroundings
 	after.capture(r.state)
-	d.addNumber(uint64(after.previous.rowCount))
-	d.addNumber(uint64(after.previous.foundRows))
-	d.addNumber(uint64(after.previous.insertID))
+	d.AddNumber(uint64(after.previous.rowCount))
+	d.AddNumber(uint64(after.previous.foundRows))
+	d.AddNumber(uint64(after.previous.insertID))
 	return d
 }
 
@@ -96,9 +97,9 @@ func (r *retrier) replay(ctx context.Context) error {
 func (r *retrier) replayOne(ctx context.Context, req *request) error {
 	req.restore(r.state)
 	r.state.ClearWarnings()
-	out := output{hashing: true, discard: true, wireOnly: true}
+	out := output.NewBuffer(r.memory.Account, output.Options{WireOnly: true, Hashed: true, Discarded: true})
 	err := r.runAgain(ctx, req, &out)
-	r.memory.Release(int64(out.reserved))
+	out.Release()
 	defer r.tx.endAuxiliary()
 	switch {
 	case sqlerr.EndsTransaction(err):
@@ -115,5 +116,5 @@ func (r *retrier) replayOne(ctx context.Context, req *request) error {
 		why = fmt.Sprintf("it failed with error %d", sqlerr.Translate(err).Num)
 	}
 	return sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (running %.100q again, %s)",
-		req.statement.Text, why)
+		req.Statement.Text, why)
 }

@@ -1,18 +1,15 @@
 package session
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varvedb/varve/internal/sql/forward"
-	"github.com/varvedb/varve/internal/sql/parse"
-	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/output"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -20,12 +17,8 @@ import (
 // request is a statement with all that running it depends on, other than the
 // database and the session's variables.
 type request struct {
-	statement *parse.Statement
-	args      []sqltypes.Value
-	using     []string            // the variables of an EXECUTE, in place of args
-	locals    procedure.Variables // of the routine that it is part of, or nil
-	describe  bool
-	counts    forward.Counts // of the statement before, as the client's node has them
+	planner.Input
+	counts forward.Counts // of the statement before, as the client's node has them
 
 	forward.Progress
 	followed int  // how often Follows has changed
@@ -41,21 +34,21 @@ type request struct {
 	onePosition [1]positions
 	times       []int64 // for NOW() in each step of a procedure, in Unix nanoseconds
 
-	digest    digest // of its reply
+	digest    output.Digest // of its reply
 	rehearsed rehearsal
 }
 
 type positions struct {
 	of     sqlparser.Statement
-	digest digest
+	digest output.Digest
 }
 
 type draw struct{ counter, value uint64 }
 
 // bytes estimates the memory that keeping r takes. A syntax tree is several times its text.
 func (r *request) bytes() int64 {
-	n := 512 + 4*len(r.statement.Text) + 16*len(r.draws) + 8*len(r.times) + 24*len(r.positions)
-	for _, arg := range r.args {
+	n := 512 + 4*len(r.Statement.Text) + 16*len(r.draws) + 8*len(r.times) + 24*len(r.positions)
+	for _, arg := range r.Args {
 		n += 32 + arg.Len()
 	}
 	return int64(n)
@@ -81,24 +74,6 @@ func (log *replayLog) forget(budget *semaphore.Weighted) {
 	*log = replayLog{lost: true}
 }
 
-// digest is a running hash.
-type digest uint64
-
-func (d *digest) addString(s string) { *d = digest(xxh3.HashStringSeed(s, uint64(*d))) }
-
-func (d *digest) addNumber(n uint64) {
-	var b [8]byte
-	binary.LittleEndian.PutUint64(b[:], n)
-	*d = digest(xxh3.HashSeed(b[:], uint64(*d)))
-}
-
-func (d *digest) addValue(v sqltypes.Value) {
-	if v.IsNull() {
-		*d++
-	}
-	*d = digest(xxh3.HashSeed(v.Raw(), uint64(*d)))
-}
-
 // Draw implements storage.Session.
 func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, error) {
 	req, i := s.run.request, s.run.draws
@@ -117,7 +92,7 @@ func (s *Session) Draw(counter uint64, next func() (uint64, error)) (uint64, err
 var errColumnsMoved = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (the order of a table's columns)")
 
 // keepPositions fails a replay that would put a value in another column than the first run did. The reply would not show that.
-func (e *execution) keepPositions(of sqlparser.Statement, now digest) error {
+func (e *execution) keepPositions(of sqlparser.Statement, now output.Digest) error {
 	req := e.request
 	switch i := slices.IndexFunc(req.positions, func(p positions) bool { return p.of == of }); {
 	case i >= 0 && e.replaying && req.positions[i].digest != now:

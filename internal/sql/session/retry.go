@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -48,7 +49,7 @@ type retrier struct {
 
 	meter    *statementMeter
 	tx       *txnManager
-	runAgain func(context.Context, *request, *output) error
+	runAgain func(context.Context, *request, *output.Buffer) error
 }
 
 // mark makes p the session as it is now. It must be followed by unmark.

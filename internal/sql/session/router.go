@@ -114,11 +114,11 @@ func (r *router) mayLeaveLocks(req *request) bool {
 	if s.locks.HoldsTables() || !s.locks.KeepsOthers() {
 		return !s.locks.HoldsTables()
 	}
-	st := s.prepared.named(req.statement)
+	st := s.prepared.named(req.Statement)
 	_, locksTables := st.AST.(*sqlparser.LockTables)
 	drop, _ := st.AST.(*parse.Drop)
 	switch {
-	case req.describe:
+	case req.Describe:
 		return true
 	case drop != nil && drop.Object == parse.DatabaseObject && s.locks.EndsWith(drop.Names[0].Database): // only this node knows to refuse it
 		return false
@@ -164,7 +164,7 @@ var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databas
 // matters: it saves a transaction one of its round trips.
 func (r *router) runsLocally(req *request) bool {
 	bound := r.remote.flags.Has(forward.Bound)
-	switch ast := req.statement.AST.(type) {
+	switch ast := req.Statement.AST.(type) {
 	case *sqlparser.Kill, *parse.SetReadOnly:
 		return true
 	case *parse.Begin:
@@ -174,10 +174,10 @@ func (r *router) runsLocally(req *request) bool {
 	case *sqlparser.Use:
 		return !bound
 	}
-	if showsClientsNode(req.statement) {
+	if showsClientsNode(req.Statement) {
 		return !bound
 	}
-	return (!bound || r.remote.missedStatement) && req.statement.KeepsWarnings() // only this node knows of a statement that did not parse
+	return (!bound || r.remote.missedStatement) && req.Statement.KeepsWarnings() // only this node knows of a statement that did not parse
 }
 
 func (r *router) connect(ctx context.Context, node rpc.ID) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
@@ -23,7 +24,7 @@ func TestForwardedStatementsThatMayCommitImplicitly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := r.mayCommit(&request{statement: st}); got != want {
+		if got := r.mayCommit(&request{Input: planner.Input{Statement: st}}); got != want {
 			t.Errorf("%s: got %v", text, got)
 		}
 	}

@@ -2,8 +2,6 @@ package session
 
 import (
 	"cmp"
-	"math"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,8 +12,10 @@ import (
 	"github.com/varvedb/varve/internal/sql/explain"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/optimize"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/procedure"
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -27,34 +27,29 @@ type queryRunner struct {
 	meter     *statementMeter
 	tx        *txnManager
 	databases *locator
-	planner   *planner
+	planner   *planner.Planner
 }
 
 // planFor plans a SELECT or a write.
-func (r *queryRunner) planFor(ctx *sql.Context, req *request) (*query, *expr.Env, error) {
-	src, err := r.planner.sourceOf(ctx, req, req.statement.AST)
-	if err != nil {
-		return nil, nil, err
+func (r *queryRunner) planFor(ctx *sql.Context, req *request) (*planner.Query, *expr.Env, error) {
+	selectLimit := r.vars.SelectLimit
+	if r.run.depth > 0 {
+		selectLimit = -1
 	}
-	if most := r.vars.SelectLimit; 0 <= most && most < math.MaxInt32 && r.run.depth == 0 {
-		if limited := withSelectLimit(src.ast, most); limited != nil {
-			src.ast, src.key.limited, src.key.limit = limited, true, int32(most)
-		}
-	}
-	q, env, err := r.planner.plan(ctx, src)
-	if err == nil && q.positions != 0 && r.tx.mode.Open() {
-		err = r.run.keepPositions(req.statement.AST, q.positions)
+	q, env, err := r.planner.Plan(ctx, &req.Input, req.Statement.AST, selectLimit)
+	if err == nil && q.Positions != 0 && r.tx.mode.Open() {
+		err = r.run.keepPositions(req.Statement.AST, q.Positions)
 	}
 	return q, env, err
 }
 
 // runQuery plans a SELECT or a write, and runs it to its end.
-func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) error {
+func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output.Buffer) error {
 	q, env, err := r.planFor(ctx, req)
 	if err != nil {
 		return err
 	}
-	ast := req.statement.AST
+	ast := req.Statement.AST
 	if show, ok := ast.(*parse.Show); ok {
 		ast = show.Query
 	}
@@ -62,8 +57,8 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	if selects != nil && selects.GetInto() != nil {
 		return r.selectInto(q, env, selects.GetInto(), req, out)
 	}
-	out.begin(q.columns, q.fields)
-	if req.describe {
+	out.Begin(q.Schema, q.Fields)
+	if req.Describe {
 		return nil
 	}
 	if r.vars.SafeUpdates && isUnsafeUpdate(ast, q.Statement) {
@@ -81,7 +76,7 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	var rows int64
 	err = r.execute(q, env, func() error {
 		rows++
-		return out.addResults(env, q.Results)
+		return out.AddResults(env, q.Results)
 	})
 	switch {
 	case err != nil:
@@ -89,32 +84,32 @@ func (r *queryRunner) runQuery(ctx *sql.Context, req *request, out *output) erro
 	case selects != nil:
 		r.noteRows(-1, max(rows, env.FoundRows))
 	case len(q.Results) == 0:
-		out.addOK(env.OK)
+		out.AddOK(env.OK)
 	}
 	return nil
 }
 
 // execute runs a plan, and calls yield for each row of its result.
-func (r *queryRunner) execute(q *query, env *expr.Env, yield func() error) error {
+func (r *queryRunner) execute(q *planner.Query, env *expr.Env, yield func() error) error {
 	if err := r.enter(q, env); err != nil {
 		return err
 	}
-	err := q.program.Run(env, yield)
-	if len(q.rowSources) > 0 { // or SHOW STATUS would count the rows that it lists
+	err := q.Program.Run(env, yield)
+	if len(q.RowSources) > 0 { // or SHOW STATUS would count the rows that it lists
 		r.meter.work.RowsExamined += env.Examined
 	}
 	return err
 }
 
 // enter makes the database whose rows a plan uses the transaction's main one.
-func (r *queryRunner) enter(q *query, env *expr.Env) error {
+func (r *queryRunner) enter(q *planner.Query, env *expr.Env) error {
 	r.run.phase = executing
-	for _, d := range q.rowSources {
+	for _, d := range q.RowSources {
 		if _, err := r.tx.on(d, true); err != nil {
 			return err
 		}
 	}
-	r.run.AddIf(q.readsCatalog, rerun.ReadCatalog)
+	r.run.AddIf(q.ReadsCatalog, rerun.ReadCatalog)
 	return nil
 }
 
@@ -126,14 +121,14 @@ func (r *queryRunner) noteRows(changed, found int64) {
 }
 
 // selectInto stores the one row of a query in variables.
-func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, req *request, out *output) error {
-	out.begin(nil, nil)
+func (r *queryRunner) selectInto(q *planner.Query, env *expr.Env, into *sqlparser.Into, req *request, out *output.Buffer) error {
+	out.Begin(nil, nil)
 	switch {
 	case into.Outfile != "" || into.Dumpfile != "":
 		return errNoFiles
 	case len(into.Variables) != len(q.Results):
 		return sql.ErrColumnNumberDoesNotMatch.New()
-	case req.describe:
+	case req.Describe:
 		return nil
 	}
 	var row sql.Row
@@ -141,14 +136,14 @@ func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, 
 		if row != nil {
 			return sql.ErrMoreThanOneRow.New()
 		}
-		row = resultRow(env, q.Results)
-		var reserved reservation // until the variables are charged for them
-		defer reserved.release(env.Ctx)
+		row = output.RowOf(env, q.Results)
+		reserved := r.memory.Reserve() // until the variables are charged for them
+		defer reserved.Release()
 		for i := range row {
 			if err := r.makeLasting(env.Ctx, &row[i]); err != nil {
 				return err
 			}
-			if err := reserved.add(env.Ctx, procedure.ChargeFor(row[i])); err != nil {
+			if err := reserved.Add(env.Ctx, procedure.ChargeFor(row[i])); err != nil {
 				return err
 			}
 		}
@@ -159,21 +154,20 @@ func (r *queryRunner) selectInto(q *query, env *expr.Env, into *sqlparser.Into, 
 	}
 	if row == nil {
 		r.noteRows(0, 0)
-		return procedure.NoData(env.Ctx, req.locals)
+		return procedure.NoData(env.Ctx, req.Locals)
 	}
 	for i, name := range into.Variables {
-		from := procedure.Variable{Value: row[i], Type: q.columns[i].Type, Padding: expr.AssignedPadding(q.Results[i].Value)}
-		if err := procedure.Assign(env.Ctx, req.locals, name.String(), from); err != nil {
+		from := procedure.Variable{Value: row[i], Type: q.Schema[i].Type, Padding: expr.AssignedPadding(q.Results[i].Value)}
+		if err := procedure.Assign(env.Ctx, req.Locals, name.String(), from); err != nil {
 			return err
 		}
 	}
 	r.noteRows(1, 1)
-	out.addOK(okResult(1))
+	out.AddOK(types.NewOkResult(1))
 	return nil
 }
 
-// evaluate returns the value of an expression outside any query, as in SET or IF. In a routine,
-// its address in the syntax tree is the key of its plan. If it is to be stored, then in strict
+// evaluate returns the value of an expression outside any query, as in SET or IF. If it is to be stored, then in strict
 // mode a bad value is an error.
 func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (any, sql.Type, error) {
 	v, err := r.evaluateVariable(ctx, req, e, toStore)
@@ -182,18 +176,8 @@ func (r *queryRunner) evaluate(ctx *sql.Context, req *request, e *sqlparser.Expr
 
 // evaluateVariable is evaluate for a value that a routine's variable may be given.
 func (r *queryRunner) evaluateVariable(ctx *sql.Context, req *request, e *sqlparser.Expr, toStore bool) (v procedure.Variable, err error) {
-	src := source{key: r.planner.planKey(), locals: req.locals, reusable: req.locals != nil}
-	// With an INTO, a quotient keeps its hidden places.
-	src.ast = &sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: *e, InputExpression: "value"}}}
-	src.key.node = e
-	if req.statement != nil {
-		src.key.collation = r.planner.ownCollation(req.statement)
-		if src.values, src.types, err = r.planner.arguments(ctx, req); err != nil {
-			return v, err
-		}
-	}
 	r.run.phase = planning
-	q, env, err := r.planner.plan(ctx, src)
+	q, env, err := r.planner.PlanExpression(ctx, &req.Input, e)
 	if err != nil {
 		return v, err
 	}
@@ -220,29 +204,25 @@ func (r *queryRunner) makeLasting(ctx *sql.Context, value *any) (err error) {
 var errHiddenView = sqlerr.Code{Number: 1345, State: "HY000"}
 
 // explain describes a plan that is made for the purpose. With ANALYZE it runs it first.
-func (r *queryRunner) explain(ctx *sql.Context, req *request, ast *sqlparser.Explain, out *output) error {
+func (r *queryRunner) explain(ctx *sql.Context, req *request, ast *sqlparser.Explain, out *output.Buffer) error {
 	asTree := ast.Analyze || ast.Plan || strings.EqualFold(ast.ExplainFormat, sqlparser.TreeStr)
 	if _, selects := ast.Statement.(sqlparser.SelectStatement); ast.Analyze && !selects {
 		return sqlerr.Unsupported.New("EXPLAIN ANALYZE runs its statement, so it takes only a SELECT")
 	} else if !asTree && ast.ExplainFormat != "" && !strings.EqualFold(ast.ExplainFormat, "traditional") {
 		return sqlerr.Unsupported.New("EXPLAIN has the formats TRADITIONAL and TREE")
 	}
-	src, err := r.planner.sourceOf(ctx, req, ast.Statement)
-	if err != nil {
-		return err
-	}
-	q, env, err := r.planner.makePlan(ctx, src)
+	q, env, err := r.planner.PlanUnshared(ctx, &req.Input, ast.Statement)
 	switch {
 	case err != nil:
 		return err
 	case r.access.Authorize(ctx, q.ToExplain) != nil: // whose error would name what the view reads
 		return errHiddenView.New("EXPLAIN needs the SHOW VIEW privilege on each view, and SELECT on all that the view reads")
-	case req.describe && asTree:
-		return out.addAll(ctx, explain.TreeSchema, nil)
-	case req.describe:
-		return out.addAll(ctx, explain.TableSchema, nil)
+	case req.Describe && asTree:
+		return out.AddAll(ctx, explain.TreeSchema, nil)
+	case req.Describe:
+		return out.AddAll(ctx, explain.TableSchema, nil)
 	case !asTree:
-		return out.addAll(ctx, explain.TableSchema, explain.Table(q.Statement))
+		return out.AddAll(ctx, explain.TableSchema, explain.Table(q.Statement))
 	}
 	for i, p := range q.Params {
 		p.Sample = env.Params[i] // the tree shows them, and this plan is not shared
@@ -250,20 +230,20 @@ func (r *queryRunner) explain(ctx *sql.Context, req *request, ast *sqlparser.Exp
 	var measured map[plan.Node]*plan.Measurement
 	if ast.Analyze {
 		measured = map[plan.Node]*plan.Measurement{}
-		if q.program, err = exec.Compile(q.Statement, &exec.Options{Measured: measured}); err == nil {
+		if q.Program, err = exec.Compile(q.Statement, &exec.Options{Measured: measured}); err == nil {
 			err = r.execute(q, env, func() error { return nil })
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return out.addAll(ctx, explain.TreeSchema, []sql.Row{{explain.Tree(q.Statement, measured)}})
+	return out.AddAll(ctx, explain.TreeSchema, []sql.Row{{explain.Tree(q.Statement, measured)}})
 }
 
 // maintain has nothing to do but find the tables: estimates come from the tree, and checkpoints keep that compact.
-func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, out *output) error {
+func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Maintain, out *output.Buffer) error {
 	var rows []sql.Row
-	for i := 0; i < len(ast.Tables) && !req.describe; i++ {
+	for i := 0; i < len(ast.Tables) && !req.Describe; i++ {
 		database, name := cmp.Or(ast.Tables[i].Database, r.state.GetCurrentDatabase()), ast.Tables[i].Name
 		if database == "" {
 			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
@@ -273,7 +253,7 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Mainta
 		if err != nil {
 			return err
 		}
-		d, err := r.databases.open(ctx, database)
+		d, err := r.databases.Open(ctx, database)
 		if err != nil {
 			return err
 		}
@@ -287,27 +267,7 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Mainta
 			rows = append(rows, sql.Row{full, ast.Operation, "Error", "Table '" + full + "' doesn't exist"}, sql.Row{full, ast.Operation, "status", "Operation failed"})
 		}
 	}
-	return out.addAll(ctx, maintenanceColumns, rows)
-}
-
-// withSelectLimit returns a copy of a client's query that has @@sql_select_limit as its LIMIT, or nil if that does not apply.
-func withSelectLimit(ast sqlparser.Statement, most int64) sqlparser.SelectStatement {
-	limit := &sqlparser.Limit{Rowcount: sqlparser.NewIntVal(strconv.AppendInt(nil, most, 10))}
-	switch query := ast.(type) {
-	case *sqlparser.Select:
-		if query.Limit == nil && query.GetInto() == nil {
-			limited := *query
-			limited.Limit = limit
-			return &limited
-		}
-	case *sqlparser.SetOp:
-		if query.Limit == nil && query.GetInto() == nil {
-			limited := *query
-			limited.Limit = limit
-			return &limited
-		}
-	}
-	return nil
+	return out.AddAll(ctx, maintenanceColumns, rows)
 }
 
 // isUnsafeUpdate is for @@sql_safe_updates: an UPDATE or a DELETE needs a LIMIT, or a WHERE that an index serves.

@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/sql/variable"
@@ -14,7 +15,7 @@ import (
 // savedState is a session at one moment, but for what its transaction has done in a database.
 type savedState struct {
 	surroundings
-	warnings warnings
+	warnings output.SavedWarnings
 	released bool
 	tx       bareTransaction
 
@@ -71,7 +72,7 @@ func (tx *txnManager) resume(b bareTransaction) {
 }
 
 func (tx *txnManager) save() savedState {
-	saved := savedState{warnings: warningsOf(tx.state), released: tx.released, tx: tx.bare()}
+	saved := savedState{warnings: tx.warnings.Save(), released: tx.released, tx: tx.bare()}
 	saved.capture(tx.state)
 	return saved
 }
@@ -89,7 +90,7 @@ func (c *core) restore(saved *savedState) {
 		}
 	}
 	saved.surroundings.restore(c.state)
-	saved.warnings.restore(c.state)
+	c.warnings.Restore(saved.warnings)
 	c.released = saved.released
 }
 

@@ -33,7 +33,7 @@ type schemaReads struct {
 func (tx *txnManager) noteSchemas(failure error) error {
 	run := tx.run
 	shown := failure == nil && run.Has(rerun.ReadCatalog) || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
-	if !shown || !tx.mode.Open() || tx.main != nil || run.request.describe {
+	if !shown || !tx.mode.Open() || tx.main != nil || run.request.Describe {
 		return nil
 	}
 	read := map[*storage.Database]*txn.Txn{}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -14,7 +15,10 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/readonly"
@@ -47,6 +51,9 @@ type Conn struct {
 	TLS *tls.ConnectionState
 }
 
+// Result is what a statement returns, or one batch of that.
+type Result = output.Result
+
 // Session is one client's state. It takes each statement from its text to its reply, and answers the
 // interfaces through which other packages reach it. The work is done by its parts. Each part uses only
 // those listed before it, except that a replay and a procedure call back to run a statement.
@@ -64,14 +71,14 @@ type Session struct {
 	hotRows    *hotRowPolicy
 	tx         *txnManager
 	retrier    *retrier
-	parser     *parser
+	parser     *planner.Parser
 	databases  *locator
 	locks      *lockHost
 	boundaries *boundaries
 
 	// Its statements, by kind.
 	prepared     *preparedStatements
-	planner      *planner
+	planner      *planner.Planner
 	queries      *queryRunner
 	setter       *setter
 	routines     *routineHost
@@ -81,8 +88,6 @@ type Session struct {
 
 	router router
 	loss   loss // what ended the transaction, if its mode is a failed one
-
-	tally *sql.Warning // the entry that counts the warnings for which the list has no room
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
@@ -99,6 +104,7 @@ type core struct {
 	waits     *storeWaits
 	reads     *readObserver
 	run       *execution
+	warnings  output.Warnings
 	released  bool // see Session.Released
 }
 
@@ -163,7 +169,7 @@ func (s *Session) Encoding() variable.Encoding { return s.vars.Encoding }
 // allowed, it also returns the rest.
 func (s *Session) Parse(text string, several bool) (st *parse.Statement, args []sqltypes.Value, rest string, err error) {
 	err = s.tracker.parsing(text, func() (err error) {
-		st, args, rest, err = s.parser.parse(text, several)
+		st, args, rest, err = s.parser.Parse(text, several)
 		return err
 	})
 	if err != nil {
@@ -182,14 +188,7 @@ func (s *Session) noteUnparsed(err error) {
 // Prepare parses a statement that may have placeholders. It will run in the database that is current now.
 func (s *Session) Prepare(text string) (st *parse.Statement, err error) {
 	err = s.tracker.parsing(text, func() (err error) {
-		first, taken, err := s.parser.recode(text)
-		if err != nil {
-			return err
-		}
-		text := first + text[taken:]
-		if err = s.parser.affordParsing(s.process.Context(), text); err == nil {
-			st, err = s.engine.statements.Prepare(text, s.ParserOptions())
-		}
+		st, err = s.parser.Prepare(text)
 		return err
 	})
 	if err != nil {
@@ -215,7 +214,7 @@ func (s *Session) Query(text string) (*Result, error) {
 // If stream is not nil, a long result goes to it in batches, each as safe to
 // tell, and only the last is returned.
 func (s *Session) Execute(st *parse.Statement, args []sqltypes.Value, stream func(*Result) error) (*Result, error) {
-	return s.serve(&request{statement: st, args: args}, stream)
+	return s.serve(&request{Input: planner.Input{Statement: st, Args: args}}, stream)
 }
 
 // Describe returns the columns that a statement would return, without running it.
@@ -223,7 +222,7 @@ func (s *Session) Describe(st *parse.Statement) ([]*querypb.Field, error) {
 	if st.Kind != parse.Read && st.Kind != parse.Write {
 		return nil, nil
 	}
-	result, err := s.serve(&request{statement: st, describe: true}, nil)
+	result, err := s.serve(&request{Input: planner.Input{Statement: st, Describe: true}}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -238,19 +237,19 @@ func (s *Session) Use(name string) error {
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
-	ctx := s.process.BeginStatement(s.prepared.named(req.statement), s.GetCurrentDatabase())
+	ctx := s.process.BeginStatement(s.prepared.named(req.Statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
 		s.Interrupt()
 	}
 
-	if !req.describe {
-		s.process.Counters.CountStatement(req.statement.AST)
+	if !req.Describe {
+		s.process.Counters.CountStatement(req.Statement.AST)
 	}
 	if !s.process.Forwarded { // another node may not have seen the statement before
-		req.counts = countConditions(s.BaseSession)
+		req.counts = s.warnings.Count()
 	}
-	if req.statement.KeepsWarnings() {
+	if req.Statement.KeepsWarnings() {
 		s.ClearWarningCount()
 	} else {
 		s.ClearWarnings()
@@ -288,6 +287,27 @@ func (s *Session) runAnywhere(ctx context.Context, req *request, stream func(*Re
 	return result, err
 }
 
+// Warn implements sql.Session.
+func (s *Session) Warn(w *sql.Warning) {
+	if w.Level == "Note" {
+		if wanted, _ := s.vars.GetSystem(s.template, "sql_notes"); wanted == int8(0) {
+			return
+		}
+	}
+	s.warnings.Add(w)
+}
+
+// ReportedWarnings returns the count of warnings for a reply, which has 16 bits for it.
+func (s *Session) ReportedWarnings() uint16 {
+	return uint16(min(expr.WarningsGiven(s), math.MaxUint16))
+}
+
+// noteError leaves what ROW_COUNT() and SHOW WARNINGS tell of a statement that has failed.
+func (s *Session) noteError(err error) {
+	s.GetLastQueryInfo().RowCount.Store(-1)
+	s.warnings.AddError(err)
+}
+
 // admit counts the session against a database's limits.
 func (s *Session) admit(database string) error {
 	if err := s.admission.Move(system.Fold(database)); err != nil {
@@ -298,23 +318,23 @@ func (s *Session) admit(database string) error {
 
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	ctx = system.WithStoreTimeout(ctx, s.vars.StoreTimeout)
-	if execute, ok := req.statement.AST.(*sqlparser.Execute); ok && !req.describe {
+	if execute, ok := req.Statement.AST.(*sqlparser.Execute); ok && !req.Describe {
 		if err := s.prepared.resolveExecute(req, execute); err != nil {
 			return nil, err
 		}
 	}
-	s.run.statement = req.statement
-	defer s.prepared.enter(req.statement)()
-	if err := cmp.Or(refuseIgnoredClauses(req.statement), s.parser.refuseOtherEncodings(req), s.refuseOutsideStaging(req)); err != nil {
+	s.run.statement = req.Statement
+	defer s.prepared.enter(req.Statement)()
+	if err := cmp.Or(refuseIgnoredClauses(req.Statement), s.parser.RefuseOtherEncodings(&req.Input), s.refuseOutsideStaging(req)); err != nil {
 		return nil, err
 	}
 	// A transaction's statements were each checked. If it wrote, tryCommit checks its database's name and its account.
-	if _, ends := req.statement.AST.(*parse.End); !ends {
+	if _, ends := req.Statement.AST.(*parse.End); !ends {
 		if err := s.syncAccount(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if req.statement.Is(parse.CommitsItself) { // perhaps to the system database
+	if req.Statement.Is(parse.CommitsItself) { // perhaps to the system database
 		var endOffer func()
 		ctx, endOffer = s.locks.Offer(ctx)
 		defer endOffer()
@@ -322,14 +342,14 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 	if command, ok := s.admin.command(req); ok {
 		return s.admin.runCommand(s.newContext(ctx, req), req, command)
 	}
-	if req.statement.Kind == parse.Control {
-		if err := s.control(s.newContext(ctx, req), req.statement); err != nil {
+	if req.Statement.Kind == parse.Control {
+		if err := s.control(s.newContext(ctx, req), req.Statement); err != nil {
 			return nil, err
 		}
 		s.GetLastQueryInfo().RowCount.Store(0)
 		return &Result{}, nil
 	}
-	ctx, err := s.modes.GuardSystem(ctx, req.statement)
+	ctx, err := s.modes.GuardSystem(ctx, req.Statement)
 	if err != nil {
 		return nil, err
 	}
@@ -362,7 +382,7 @@ func accountDropped(user string) error {
 
 func (s *Session) newContext(ctx context.Context, req *request) *sql.Context {
 	c := s.template.WithContext(ctx)
-	c.ApplyOpts(sql.WithQuery(req.statement.Text))
+	c.ApplyOpts(sql.WithQuery(req.Statement.Text))
 	c.SetQueryTime(req.time)
 	return c
 }

@@ -148,7 +148,7 @@ func (st *setter) settingValue(ctx *sql.Context, req *request, x assignment, ast
 	case *sqlparser.Default:
 		return defaultOf(x)
 	case *sqlparser.ColName:
-		isLocal := req.locals != nil && req.locals.Find(e.Qualifier.Name.String(), e.Name.String()) != nil
+		isLocal := req.Locals != nil && req.Locals.Find(e.Qualifier.Name.String(), e.Name.String()) != nil
 		if e.Qualifier.IsEmpty() && !isLocal && !strings.HasPrefix(e.Name.String(), "@") {
 			return e.Name.String(), nil
 		}
@@ -236,11 +236,4 @@ func counterpartOf(x assignment) (assignment, error) {
 		return assignment{name: strings.Replace(x.name, "collation", "character_set", 1), value: collation.CharacterSet().Name()}, err
 	}
 	return assignment{}, nil
-}
-
-func typeOrNull(t sql.Type) sql.Type {
-	if t == nil {
-		return types.Null
-	}
-	return t
 }

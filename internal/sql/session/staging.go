@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 )
@@ -24,8 +25,8 @@ func (s *Session) refuseOutsideStaging(req *request) error {
 	if !s.Staging() {
 		return nil
 	}
-	if _, isCommand := s.admin.command(req); isCommand || req.statement.Is(parse.Administers) {
-		return sqlerr.DatabaseDenied.New("An import can change nothing outside its own database: %.80s", req.statement.Text)
+	if _, isCommand := s.admin.command(req); isCommand || req.Statement.Is(parse.Administers) {
+		return sqlerr.DatabaseDenied.New("An import can change nothing outside its own database: %.80s", req.Statement.Text)
 	}
 	return nil
 }
@@ -38,25 +39,12 @@ func (s *Session) checkStagingVariable(name string) error {
 	return nil
 }
 
-// withoutOriginalName makes a definition that names the dump's original database apply to the current one.
-func (p *parser) withoutOriginalName(st *parse.Statement) (*parse.Statement, error) {
-	original := p.vars.Staging.Original
-	if original == "" || st.Kind != parse.Define {
-		return st, nil
-	}
-	text, err := st.Unqualified(original)
-	if err != nil || text == st.Text {
-		return st, err
-	}
-	return parse.ParseOne(text, p.vars.Parser)
-}
-
 // recordImportStep adds the session's step to the table that has the staging database's own name, in the
 // transaction of the statement that has just run. If the step is there already, the statement fails as a duplicate.
 func (s *Session) recordImportStep(ctx *sql.Context, req *request) error {
 	staging := s.vars.Staging
-	_, deletes := req.statement.AST.(*sqlparser.Delete)
-	if staging.Step == 0 || req.describe || req.statement.Kind != parse.Define && !deletes {
+	_, deletes := req.Statement.AST.(*sqlparser.Delete)
+	if staging.Step == 0 || req.Describe || req.Statement.Kind != parse.Define && !deletes {
 		return nil
 	}
 	name := strings.ReplaceAll(staging.Database, "`", "``")
@@ -65,6 +53,6 @@ func (s *Session) recordImportStep(ctx *sql.Context, req *request) error {
 		return err
 	}
 	s.run.phase = planning
-	_, err = s.definitions.of(&request{statement: st, time: req.time}).Insert(ctx, st.AST.(*sqlparser.Insert))
+	_, err = s.definitions.of(&request{Input: planner.Input{Statement: st}, time: req.time}).Insert(ctx, st.AST.(*sqlparser.Insert))
 	return err
 }

@@ -10,12 +10,10 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/suspension"
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/planner"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/quota"
 )
-
-// harmlessTextBytes is the length up to which a statement is parsed without being tracked.
-const harmlessTextBytes = 1 << 10
 
 // workTracker tells package suspension when the session parses or runs a statement, and when that
 // statement is only waiting. A suspended account can do neither, but it can still log in, end its
@@ -26,7 +24,7 @@ type workTracker struct {
 
 // parsing calls parse, which parses text, unless the account is suspended.
 func (t *workTracker) parsing(text string, parse func() error) (err error) {
-	if len(text) <= harmlessTextBytes || t.Tracker == nil {
+	if len(text) <= planner.HarmlessTextBytes || t.Tracker == nil {
 		return parse()
 	}
 	if hold := t.Begin(unparsedShape(text)); hold != nil {

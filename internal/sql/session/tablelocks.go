@@ -91,7 +91,7 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 		if err := l.access.Authorize(ctx, needed); err != nil {
 			return nil, nil, err
 		}
-		if d, err = l.databases.open(ctx, database); err != nil {
+		if d, err = l.databases.Open(ctx, database); err != nil {
 			return nil, nil, err
 		}
 		if err := l.checkLockable(ctx, d, table, writes); err != nil {
@@ -113,7 +113,7 @@ func (l *lockHost) checkLockable(ctx *sql.Context, d *storage.Database, name str
 	if table, err := d.Table(ctx, name); table != nil || err != nil {
 		return err
 	}
-	_, err := l.parser.view(ctx, d, name)
+	_, err := l.parser.View(ctx, d, name)
 	if err == nil && writes {
 		err = sqlerr.Unsupported.New("A view cannot be locked along with a WRITE lock; name its tables")
 	}

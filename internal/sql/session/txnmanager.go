@@ -268,7 +268,7 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
 		tx.showedProvisional = true
 		return main.ConfirmLease(ctx)
-	case hasTellingWarnings(tx.state), tx.run.Has(rerun.Raised): // either may rest on any value that was read
+	case tx.warnings.Telling(), tx.run.Has(rerun.Raised): // either may rest on any value that was read
 		return main.ConfirmReads(ctx)
 	default:
 		return main.ConfirmShown(ctx)
@@ -284,7 +284,7 @@ func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
 	tx.tracker.StallBegan()
 	defer tx.tracker.StallEnded()
 	confirm := (*txn.Txn).Confirm
-	if tx.run.request.describe {
+	if tx.run.request.Describe {
 		confirm = (*txn.Txn).ConfirmReads // some drivers prepare every statement, and must not wait for the whole log
 	}
 	if len(tx.auxiliary) == 1 {
@@ -421,4 +421,27 @@ func (tx *txnManager) databaseIsGone() bool {
 // Txn implements storage.Session.
 func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 	return s.tx.on(d, s.run.usesRows())
+}
+
+// MaySend is false for an autocommit statement that has written, whose rows are not true until it commits.
+func (tx *txnManager) MaySend() bool { return tx.mode.Open() || !tx.wrote() }
+
+// Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
+func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := tx.holdDatabase(tx.databaseInUse()); err != nil {
+		return err
+	}
+	if err := tx.awaitPending(); err != nil {
+		return err
+	}
+	if err := tx.checkCurrent(nil); err != nil {
+		return err
+	}
+	if err := tx.confirm(ctx, false); err != nil {
+		return err
+	}
+	tx.run.Add(rerun.Streamed)
+	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
+	tx.process.NoteRowsSent()
+	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -66,7 +67,7 @@ func (c *client) sendBatch(batch *sqltypes.Result) error {
 	appendRow := appendBinaryRow
 	if !r.binary {
 		appendRow = appendTextRow
-		session.ShowFloats(batch)
+		output.ShowFloats(batch)
 	}
 	for _, row := range batch.Rows {
 		out, err := appendRow(c.beginPacket(), row)

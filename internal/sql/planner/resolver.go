@@ -1,4 +1,4 @@
-package session
+package planner
 
 import (
 	"slices"
@@ -15,8 +15,8 @@ import (
 
 // resolver finds the tables of one statement for the binder, and notes what its plan comes to depend on.
 type resolver struct {
-	planner     *planner
-	query       *query
+	planner     *Planner
+	query       *Query
 	show        *parse.Show // if the statement is its query
 	presentOnly bool        // the time after AS OF may be a placeholder, which has no value yet
 	unshared    bool
@@ -25,14 +25,14 @@ type resolver struct {
 // Relation implements bind.Catalog.
 func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, error) {
 	pl := c.planner
-	if err := pl.access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
+	if err := pl.Access.CheckVisible(ctx, name.Database, name.Table); err != nil && !name.Trusted {
 		return bind.Relation{}, err
 	}
 	if !privilege.IsStored(name.Database) {
-		c.query.readsCatalog = true
+		c.query.ReadsCatalog = true
 		return c.systemTable(ctx, name)
 	}
-	d, err := pl.databases.open(ctx, name.Database)
+	d, err := pl.Databases.Open(ctx, name.Database)
 	if err != nil {
 		return bind.Relation{}, err
 	}
@@ -43,8 +43,8 @@ func (c *resolver) Relation(ctx *sql.Context, name bind.Name) (bind.Relation, er
 		return bind.Relation{}, err
 	}
 	found, err := c.lookUp(ctx, d, name.Table)
-	if found.Table != nil && !slices.Contains(c.query.rowSources, d) {
-		c.query.rowSources = append(c.query.rowSources, d)
+	if found.Table != nil && !slices.Contains(c.query.RowSources, d) {
+		c.query.RowSources = append(c.query.RowSources, d)
 	}
 	return found, err
 }
@@ -54,14 +54,14 @@ func (c *resolver) lookUp(ctx *sql.Context, d *storage.Database, name string) (b
 	if err != nil {
 		return bind.Relation{}, err
 	} else if table == nil {
-		return c.planner.parser.view(ctx, d, name)
+		return c.planner.View(ctx, d, name)
 	}
 	return bind.Relation{Table: table}, nil
 }
 
 // pastRelation returns what had a name at an earlier time, and says whether it has the name still.
 func (c *resolver) pastRelation(ctx *sql.Context, d *storage.Database, name bind.Name) (bind.Relation, error) {
-	past, moment, err := c.planner.databases.openPast(ctx, d, name.AsOf)
+	past, moment, err := c.planner.Databases.OpenPast(ctx, d, name.AsOf)
 	if err != nil {
 		return bind.Relation{}, err
 	}

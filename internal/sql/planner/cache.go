@@ -1,4 +1,4 @@
-package session
+package planner
 
 import (
 	"slices"
@@ -9,17 +9,27 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/memo"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
 )
 
-// planCache has the plans of every statement that may run again, for all of a node's sessions.
+// Cache has the trees and plans of every statement that may run again, for all of a node's sessions.
 //
 // A plan is used only for the key that it is under, with parameters of the types (and, where
-// pinned, the values) that it was bound for, and under the schema that it was bound to. It
-// confers no privilege: each execution checks those.
-type planCache struct {
-	plans   *memo.Cache[planKey, []*query]
+// pinned, the values) that it was bound for, and under the schema that it was bound to.
+type Cache struct {
+	Statements *parse.Cache
+	Planned    atomic.Uint64 // counts the plans that were made because none was cached
+
+	catalog *tenant.Catalog
+	plans   *memo.Cache[planKey, []*Query]
 	watched sync.Map // the databases whose plans are dropped when they close
+}
+
+// NewCache returns a cache that holds about so many bytes of trees, and as many of plans.
+func NewCache(catalog *tenant.Catalog, bytes int64) *Cache {
+	return &Cache{Statements: parse.NewCache(bytes), catalog: catalog, plans: memo.New[planKey, []*Query](bytes)}
 }
 
 // planKey is all that a plan depends on, but for its parameters and the schema.
@@ -46,9 +56,9 @@ type dependence struct {
 	named atomic.Uint64
 }
 
-func (c *planCache) add(key planKey, q, replaced *query, bytes int64) {
+func (c *Cache) add(key planKey, q, replaced *Query, bytes int64) {
 	variants, _ := c.plans.Get(key)
-	variants = slices.DeleteFunc(slices.Clone(variants), func(other *query) bool {
+	variants = slices.DeleteFunc(slices.Clone(variants), func(other *Query) bool {
 		return other == replaced || other.database != q.database || other.schema != q.schema
 	})
 	variants = slices.Insert(variants[:min(len(variants), maxVariants-1)], 0, q)
@@ -59,7 +69,7 @@ func (c *planCache) add(key planKey, q, replaced *query, bytes int64) {
 }
 
 // watch drops a database's plans when it closes, as they would keep all its memory alive.
-func (c *planCache) watch(d *storage.Database) {
+func (c *Cache) watch(d *storage.Database) {
 	if _, watched := c.watched.LoadOrStore(d, true); watched {
 		return
 	}
@@ -67,6 +77,6 @@ func (c *planCache) watch(d *storage.Database) {
 		base.Detach()
 		<-d.Manager().DB().Done()
 		c.watched.Delete(d) // first, so that a plan which is added meanwhile starts another sweep
-		c.plans.DeleteFunc(func(variants []*query) bool { return variants[0].database == d })
+		c.plans.DeleteFunc(func(variants []*Query) bool { return variants[0].database == d })
 	}()
 }

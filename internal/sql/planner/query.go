@@ -1,4 +1,4 @@
-package session
+package planner
 
 import (
 	"slices"
@@ -9,33 +9,34 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/exec"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/storage"
 )
 
-// query is a SELECT or a write that is ready to run. It is immutable, and sessions share it.
-type query struct {
+// Query is a SELECT or a write that is ready to run. It is immutable, and sessions share it.
+type Query struct {
 	*plan.Statement
-	program *exec.Program // nil if it has only been bound
-	columns sql.Schema
-	fields  []*querypb.Field
+	Program *exec.Program // nil if it has only been bound
+	Schema  sql.Schema
+	Fields  []*querypb.Field
 
 	// locals are the variables of a routine that it reads. They are its last parameters.
 	locals []localName
 
-	// positions is a hash of the names of the columns that it assigns or reads by their places. It is zero if there are none.
-	positions digest
+	// Positions is a hash of the names of the columns that it assigns or reads by their places. It is zero if there are none.
+	Positions output.Digest
 
 	dependence
-	rowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
-	readsCatalog bool                // it names a table of information_schema or mysql
+	RowSources   []*storage.Database // whose rows it reads or writes; more than one is an error
+	ReadsCatalog bool                // it names a table of information_schema or mysql
 }
 
 type localName struct{ qualifier, name string }
 
 // takes returns the values of all the plan's parameters, if it was made for such values.
-func (q *query) takes(src source) (params []any, ok bool) {
+func (q *Query) takes(src source) (params []any, ok bool) {
 	params = slices.Clip(src.values)
 	for i, p := range q.Params {
 		var t sql.Type
@@ -57,7 +58,7 @@ func (q *query) takes(src source) (params []any, ok bool) {
 }
 
 // bytes estimates the memory that a plan keeps alive.
-func (q *query) bytes(src source) int64 {
+func (q *Query) bytes(src source) int64 {
 	const ofAny, perColumn, perParam, perTextByte = 2 << 10, 200, 400, 24
 	bytes := int64(ofAny + perColumn*q.Columns + perTextByte*len(src.key.text))
 	for _, p := range q.Params {

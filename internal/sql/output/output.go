@@ -1,0 +1,239 @@
+// Package output gathers what a statement answers: its rows, which are encoded, charged to the session's memory and
+// sent in batches; a digest of them, by which a replay is compared with the first run; and its warnings.
+package output
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
+
+	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/procedure"
+	"github.com/varvedb/varve/internal/sql/workmem"
+)
+
+// batchBytes is how much of a result is gathered before any is sent. Until
+// then a statement can still be replayed, or fail, without the client knowing.
+const batchBytes = 256 << 10
+
+// Result is what a statement returns, or one batch of that.
+type Result struct {
+	Wire sqltypes.Result // it has no Fields if it is a mere OK
+
+	// These are the same unencoded. A result that is streamed, or comes from another node, has no Rows.
+	Schema sql.Schema
+	Rows   []sql.Row
+	OK     types.OkResult
+
+	// A CALL that returns several result sets has all but the last here, in the same two forms. It is not streamed.
+	EarlierWire []sqltypes.Result
+	Earlier     []procedure.Result
+}
+
+// Sender decides whether rows may go ahead of a reply, and sends them.
+type Sender interface {
+	MaySend() bool
+	Send(ctx context.Context, batch *Result, stream func(*Result) error) error
+}
+
+// Options say what is wanted of a result.
+type Options struct {
+	Stream func(*Result) error // nil to gather everything
+	Sender Sender              // needed only with Stream
+
+	WireOnly, Unencoded bool // only one form of the rows is wanted
+	Hashed              bool
+	Discarded           bool // only the digest is wanted
+}
+
+// Buffer gathers a statement's result.
+type Buffer struct {
+	Batch  *Result // the rows that have not been sent
+	Digest Digest
+
+	options  Options
+	memory   *workmem.Account
+	reserved workmem.Reservation // the bytes in Batch
+}
+
+// NewBuffer returns a buffer on which Begin or AddAll must be called first.
+func NewBuffer(memory *workmem.Account, options Options) Buffer {
+	return Buffer{options: options, memory: memory, reserved: memory.Reserve()}
+}
+
+// Bytes returns the memory that the batch holds.
+func (o *Buffer) Bytes() int64 { return o.reserved.Bytes() }
+
+// Release gives that memory back.
+func (o *Buffer) Release() { o.reserved.Release() }
+
+// Begin takes no columns for a mere OK.
+func (o *Buffer) Begin(schema sql.Schema, fields []*querypb.Field) {
+	o.Batch = &Result{Schema: schema, Wire: sqltypes.Result{Fields: fields}}
+	if o.options.Hashed {
+		for _, field := range fields {
+			o.Digest.AddString(field.Name)
+			o.Digest.AddNumber(uint64(field.Type))
+		}
+	}
+}
+
+// AddAll is Begin and add, for a whole result.
+func (o *Buffer) AddAll(ctx *sql.Context, schema sql.Schema, rows []sql.Row) (err error) {
+	o.Begin(schema, fieldsOf(ctx, schema))
+	env := &expr.Env{Ctx: ctx}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = o.add(env, rows[i])
+	}
+	return err
+}
+
+// AddResultSets is AddAll for the reply to a CALL.
+func (o *Buffer) AddResultSets(ctx *sql.Context, r procedure.Result) error {
+	if len(r.Earlier) > 0 {
+		o.options.Stream = nil
+	}
+	var wire []sqltypes.Result
+	for i := 0; i < len(r.Earlier) && !o.options.Unencoded; i++ {
+		if err := o.AddAll(ctx, r.Earlier[i].Schema, r.Earlier[i].Rows); err != nil {
+			return err
+		}
+		wire = append(wire, o.Batch.Wire)
+	}
+	if err := o.AddAll(ctx, r.Schema, r.Rows); err != nil {
+		o.Begin(nil, nil) // a caller that handles the error must not pass on some of the rows
+		return err
+	}
+	o.Batch.EarlierWire, o.Batch.Earlier = wire, r.Earlier
+	return nil
+}
+
+// AddResults adds the row that a plan has just yielded.
+func (o *Buffer) AddResults(env *expr.Env, results []plan.Result) error {
+	if !o.options.WireOnly {
+		return o.add(env, RowOf(env, results))
+	}
+	var few [8]any
+	return o.encode(env, appendResults(few[:0], env, results))
+}
+
+// RowOf returns the row that a plan has just yielded.
+func RowOf(env *expr.Env, results []plan.Result) sql.Row {
+	return appendResults(make(sql.Row, 0, len(results)), env, results)
+}
+
+func appendResults(row sql.Row, env *expr.Env, results []plan.Result) sql.Row {
+	for _, result := range results {
+		row = append(row, env.Columns[result.Value.ID])
+	}
+	return row
+}
+
+// add keeps the row that it is given.
+func (o *Buffer) add(env *expr.Env, row sql.Row) error {
+	err := o.encode(env, row)
+	if !o.options.WireOnly {
+		o.Batch.Rows = append(o.Batch.Rows, row)
+	}
+	return err
+}
+
+// encode fetches a row's large values, while its transaction is there to read them, and adds it in the wire's form.
+func (o *Buffer) encode(env *expr.Env, row sql.Row) error {
+	const wireBytes = 24
+	if err := o.makeRoom(env.Ctx); err != nil {
+		return err
+	}
+	values := make([]sqltypes.Value, len(row))
+	for i, column := range o.Batch.Schema {
+		var err error
+		if row[i], err = sql.UnwrapAny(env.Ctx, row[i]); err == nil {
+			err = o.reserved.Add(env.Ctx, wireBytes+expr.ValueBytes(row[i]))
+		}
+		if err == nil && row[i] != nil && !o.options.Unencoded {
+			values[i], err = expr.Encode(env, row[i], column.Type)
+			if field := o.Batch.Wire.Fields[i]; !sqltypes.IsFloat(field.Type) { // see ShowFloats
+				values[i] = padded(values[i], field)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if o.options.Hashed {
+			o.Digest.addValue(values[i])
+		}
+	}
+	if !o.options.Unencoded {
+		o.Batch.Wire.Rows = append(o.Batch.Wire.Rows, values)
+	}
+	return nil
+}
+
+func padded(v sqltypes.Value, field *querypb.Field) sqltypes.Value {
+	padding := describe.PaddingOf(field)
+	if v.IsNull() || padding == (expr.Padding{}) && field.Type != sqltypes.Float32 {
+		return v
+	}
+	return sqltypes.MakeTrusted(v.Type(), []byte(padding.Pad(v.ToString(), field.Type)))
+}
+
+// ShowFloats rounds, in place, the floating-point numbers of a result that goes out in the text protocol.
+// A Result has all their digits, since the binary protocol sends them exactly.
+func ShowFloats(result *sqltypes.Result) {
+	for i, field := range result.Fields {
+		if sqltypes.IsFloat(field.Type) {
+			for _, row := range result.Rows {
+				row[i] = padded(row[i], field)
+			}
+		}
+	}
+}
+
+// AddOK makes the result a mere OK.
+func (o *Buffer) AddOK(ok types.OkResult) {
+	o.Batch.OK, o.Batch.Wire = ok, sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
+	if ok.Info != nil {
+		o.Batch.Wire.Info = ok.Info.String()
+	}
+	if o.options.Hashed {
+		o.Digest.AddNumber(ok.RowsAffected)
+		o.Digest.AddNumber(ok.InsertID)
+		o.Digest.AddString(o.Batch.Wire.Info)
+	}
+}
+
+// makeRoom sends the batch if it is full, and may be sent.
+func (o *Buffer) makeRoom(ctx *sql.Context) error {
+	switch {
+	case o.Bytes() < batchBytes:
+		return nil
+	case o.options.Discarded:
+	case o.options.Stream == nil, !o.options.Sender.MaySend():
+		return nil
+	default:
+		if err := o.options.Sender.Send(ctx, o.Batch, o.options.Stream); err != nil {
+			return err
+		}
+	}
+	o.Batch = &Result{Schema: o.Batch.Schema, Wire: sqltypes.Result{Fields: o.Batch.Wire.Fields}}
+	o.reserved.Release()
+	o.memory.NoteSent()
+	return nil
+}
+
+// fieldsOf returns nil for a mere OK.
+func fieldsOf(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
+	if len(schema) == 0 || types.IsOkResultSchema(schema) {
+		return nil
+	}
+	fields := make([]*querypb.Field, len(schema))
+	for i, column := range schema {
+		fields[i] = describe.PlainField(ctx, column)
+	}
+	return fields
+}
