@@ -29,7 +29,7 @@ type request struct {
 	surroundings
 	seed  *[32]byte // for RAND() and UUID(), once either is called
 	draws []draw
-	// positions has query.positions for each of its statements, in a routine too. Most have one at most.
+	// positions has Query.Positions for each of its statements, in a routine too. Most have one at most.
 	positions   []positions
 	onePosition [1]positions
 	times       []int64 // for NOW() in each step of a procedure, in Unix nanoseconds

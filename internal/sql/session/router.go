@@ -158,8 +158,6 @@ func (r *router) mayBeMistaken(ctx context.Context, req *request, a, b base.Data
 	return names.IsNameless(a) || names.IsNameless(b) || passed && !(heardBefore && req.allHeard)
 }
 
-var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databases")
-
 // runsLocally reports whether a request needs no other node. BEGIN is the one that
 // matters: it saves a transaction one of its round trips.
 func (r *router) runsLocally(req *request) bool {

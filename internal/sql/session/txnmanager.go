@@ -1,16 +1,13 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -19,13 +16,11 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
-	"github.com/varvedb/varve/internal/sql/variable"
-	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
 
 // txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
-// confirms reads before a reply, and makes one attempt to commit. Retrying is left to the retrier.
+// confirms reads before a reply (confirm.go), and makes one attempt to commit. Retrying is left to the retrier.
 type txnManager struct {
 	*core
 	transaction
@@ -103,51 +98,6 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 	return aux, nil
 }
 
-// inUse returns the database whose rows the transaction or the running statement has used, if there is one.
-func (tx *txnManager) inUse() *storage.Database {
-	if tx.main != nil {
-		return tx.main.database
-	}
-	return tx.run.rowsOf
-}
-
-// useRowsOf comes before the running statement uses the rows of a database, past or present. It could use those of two only
-// while one node happened to own both. So that is refused, even in separate transactions of a CALL, wherever they are.
-func (tx *txnManager) useRowsOf(d *storage.Database) error {
-	switch first := tx.inUse(); {
-	case first != nil && !system.SameName(first.Name(), d.Name()):
-		return tx.refuseSecond(first, sqlerr.TwoDatabases.New(
-			"A transaction or a statement cannot span databases, and this one would use both '%s' and '%s'", first.Name(), d.Name()))
-	case tx.main != nil && first != d: // a database stays open for a moment after it has lost its name
-		return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, d.Name())
-	case d.Elsewhere() != nil:
-		return tx.needs(d.Elsewhere())
-	}
-	tx.run.rowsOf = d
-	return nil
-}
-
-// keepsFrom reports whether the running statement must stay on this node, and cannot follow a database that is elsewhere.
-func (tx *txnManager) keepsFrom(elsewhere *base.Elsewhere) bool {
-	return tx.main != nil || tx.run.rowsOf != nil && tx.run.rowsOf.Manager().DB().ID() != elsewhere.DB
-}
-
-// needs returns the error for a statement that cannot go on without a database that is elsewhere.
-func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
-	if tx.keepsFrom(elsewhere) {
-		return tx.refuseSecond(tx.inUse(), errTwoDatabases)
-	}
-	return tx.run.fail(elsewhere)
-}
-
-// refuseSecond returns a refusal, unless there seem to be two databases only because the first has closed or lost its name.
-func (tx *txnManager) refuseSecond(first *storage.Database, refusal error) error {
-	if err := first.Manager().DB().Err(); err != nil {
-		return err
-	}
-	return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), first), refusal)
-}
-
 // advise tells a transaction's scheduler about the running statement.
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
@@ -203,12 +153,6 @@ func (tx *txnManager) pipelined() bool {
 	return tx.main.Pipelined() && tx.hotRows.pipelines(tx.main.database)
 }
 
-// provisional reports whether the settings let a reply show commits that are not durable.
-func (tx *txnManager) provisional() bool {
-	reads := tx.vars.DurableReads
-	return reads == variable.DurableReadsOff || reads == variable.DurableReadsAuto && tx.main != nil && tx.pipelined()
-}
-
 // obeyPipelineSetting stops the main transaction's pipelining, if the settings no longer allow it.
 func (tx *txnManager) obeyPipelineSetting(ctx context.Context) error {
 	if tx.main == nil || tx.pipelined() {
@@ -225,76 +169,6 @@ func (tx *txnManager) endStatement(ctx context.Context) error {
 		return err
 	}
 	return tx.main.EndStatement(ctx)
-}
-
-// validateError returns a statement's error once it is known not to rest on a leader's write that will
-// never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
-// key or a failed CHECK for a fact.
-func (tx *txnManager) validateError(ctx context.Context, err error) error {
-	if tx.main == nil || !tx.main.Follows() || isTransient(err) {
-		return err
-	}
-	if unsettled := tx.main.SettleReads(ctx); unsettled != nil {
-		return tx.unanswerable(unsettled)
-	}
-	return err
-}
-
-// unanswerable returns the error for a statement that has run but cannot be answered.
-// Its effects are in the transaction, so that must end.
-func (tx *txnManager) unanswerable(err error) error {
-	if tx.mode.Open() && !sqlerr.EndsTransaction(err) {
-		return sqlerr.NotCommitted.New("Not committed; safe to retry (%v)", err)
-	}
-	return err
-}
-
-// confirm returns nil if what the running statement has read may be told to the
-// client, with the statement's error if it has failed. Only a client that has asked
-// for provisional reads is shown a commit that is not durable, and never by an error.
-func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
-	if err := tx.confirmAuxiliary(ctx); err != nil {
-		return err
-	}
-	tx.tracker.StallBegan()
-	defer tx.tracker.StallEnded()
-	switch main := tx.main; {
-	case main == nil || !tx.run.Has(rerun.Touched):
-		return nil
-	case !tx.mode.Open():
-		return main.Confirm(ctx)
-	case failed:
-		return main.ConfirmReads(ctx)
-	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
-		tx.showedProvisional = true
-		return main.ConfirmLease(ctx)
-	case tx.warnings.Telling(), tx.run.Has(rerun.Raised): // either may rest on any value that was read
-		return main.ConfirmReads(ctx)
-	default:
-		return main.ConfirmShown(ctx)
-	}
-}
-
-// confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
-// idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
-func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
-	if len(tx.auxiliary) == 0 {
-		return nil
-	}
-	tx.tracker.StallBegan()
-	defer tx.tracker.StallEnded()
-	confirm := (*txn.Txn).Confirm
-	if tx.run.request.Describe {
-		confirm = (*txn.Txn).ConfirmReads // some drivers prepare every statement, and must not wait for the whole log
-	}
-	if len(tx.auxiliary) == 1 {
-		return confirm(tx.auxiliary[0].Txn, ctx)
-	}
-	var group errgroup.Group
-	for _, aux := range tx.auxiliary {
-		group.Go(func() error { return confirm(aux.Txn, ctx) })
-	}
-	return group.Wait()
 }
 
 // tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
@@ -421,27 +295,4 @@ func (tx *txnManager) databaseIsGone() bool {
 // Txn implements storage.Session.
 func (s *Session) Txn(_ *sql.Context, d *storage.Database) (*txn.Txn, error) {
 	return s.tx.on(d, s.run.usesRows())
-}
-
-// MaySend is false for an autocommit statement that has written, whose rows are not true until it commits.
-func (tx *txnManager) MaySend() bool { return tx.mode.Open() || !tx.wrote() }
-
-// Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
-func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Result) error) error {
-	if err := tx.holdDatabase(tx.databaseInUse()); err != nil {
-		return err
-	}
-	if err := tx.awaitPending(); err != nil {
-		return err
-	}
-	if err := tx.checkCurrent(nil); err != nil {
-		return err
-	}
-	if err := tx.confirm(ctx, false); err != nil {
-		return err
-	}
-	tx.run.Add(rerun.Streamed)
-	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
-	tx.process.NoteRowsSent()
-	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })
 }

@@ -1,0 +1,113 @@
+package session
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/sql/rerun"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/variable"
+	"github.com/varvedb/varve/internal/txn"
+)
+
+// Nothing that depends on data reaches the client until it has been confirmed: the lease holds, and what it shows is durable.
+
+// provisional reports whether the settings let a reply show commits that are not durable.
+func (tx *txnManager) provisional() bool {
+	reads := tx.vars.DurableReads
+	return reads == variable.DurableReadsOff || reads == variable.DurableReadsAuto && tx.main != nil && tx.pipelined()
+}
+
+// validateError returns a statement's error once it is known not to rest on a leader's write that will
+// never commit, and otherwise a conflict. A client retries after a conflict, but takes a duplicate
+// key or a failed CHECK for a fact.
+func (tx *txnManager) validateError(ctx context.Context, err error) error {
+	if tx.main == nil || !tx.main.Follows() || isTransient(err) {
+		return err
+	}
+	if unsettled := tx.main.SettleReads(ctx); unsettled != nil {
+		return tx.unanswerable(unsettled)
+	}
+	return err
+}
+
+// unanswerable returns the error for a statement that has run but cannot be answered.
+// Its effects are in the transaction, so that must end.
+func (tx *txnManager) unanswerable(err error) error {
+	if tx.mode.Open() && !sqlerr.EndsTransaction(err) {
+		return sqlerr.NotCommitted.New("Not committed; safe to retry (%v)", err)
+	}
+	return err
+}
+
+// confirm returns nil if what the running statement has read may be told to the
+// client, with the statement's error if it has failed. Only a client that has asked
+// for provisional reads is shown a commit that is not durable, and never by an error.
+func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
+	if err := tx.confirmAuxiliary(ctx); err != nil {
+		return err
+	}
+	tx.tracker.StallBegan()
+	defer tx.tracker.StallEnded()
+	switch main := tx.main; {
+	case main == nil || !tx.run.Has(rerun.Touched):
+		return nil
+	case !tx.mode.Open():
+		return main.Confirm(ctx)
+	case failed:
+		return main.ConfirmReads(ctx)
+	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
+		tx.showedProvisional = true
+		return main.ConfirmLease(ctx)
+	case tx.warnings.Telling(), tx.run.Has(rerun.Raised): // either may rest on any value that was read
+		return main.ConfirmReads(ctx)
+	default:
+		return main.ConfirmShown(ctx)
+	}
+}
+
+// confirmAuxiliary confirms the other databases that the statement has looked at, since nothing later will. An
+// idle database renews its lease with a trip to the store, and information_schema may have read hundreds.
+func (tx *txnManager) confirmAuxiliary(ctx context.Context) error {
+	if len(tx.auxiliary) == 0 {
+		return nil
+	}
+	tx.tracker.StallBegan()
+	defer tx.tracker.StallEnded()
+	confirm := (*txn.Txn).Confirm
+	if tx.run.request.Describe {
+		confirm = (*txn.Txn).ConfirmReads // some drivers prepare every statement, and must not wait for the whole log
+	}
+	if len(tx.auxiliary) == 1 {
+		return confirm(tx.auxiliary[0].Txn, ctx)
+	}
+	var group errgroup.Group
+	for _, aux := range tx.auxiliary {
+		group.Go(func() error { return confirm(aux.Txn, ctx) })
+	}
+	return group.Wait()
+}
+
+// MaySend implements output.Sender. It is false for an autocommit statement that has written, whose rows are not true until it commits.
+func (tx *txnManager) MaySend() bool { return tx.mode.Open() || !tx.wrote() }
+
+// Send sends a batch of rows ahead of a reply, once they are as safe to tell as the reply would be.
+func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Result) error) error {
+	if err := tx.holdDatabase(tx.databaseInUse()); err != nil {
+		return err
+	}
+	if err := tx.awaitPending(); err != nil {
+		return err
+	}
+	if err := tx.checkCurrent(nil); err != nil {
+		return err
+	}
+	if err := tx.confirm(ctx, false); err != nil {
+		return err
+	}
+	tx.run.Add(rerun.Streamed)
+	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
+	tx.process.NoteRowsSent()
+	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })
+}

@@ -1,0 +1,60 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// A transaction, and a statement, use the rows of one database, and that ties them to its owner.
+
+// inUse returns the database whose rows the transaction or the running statement has used, if there is one.
+func (tx *txnManager) inUse() *storage.Database {
+	if tx.main != nil {
+		return tx.main.database
+	}
+	return tx.run.rowsOf
+}
+
+// useRowsOf comes before the running statement uses the rows of a database, past or present. It could use those of two only
+// while one node happened to own both. So that is refused, even in separate transactions of a CALL, wherever they are.
+func (tx *txnManager) useRowsOf(d *storage.Database) error {
+	switch first := tx.inUse(); {
+	case first != nil && !system.SameName(first.Name(), d.Name()):
+		return tx.refuseSecond(first, sqlerr.TwoDatabases.New(
+			"A transaction or a statement cannot span databases, and this one would use both '%s' and '%s'", first.Name(), d.Name()))
+	case tx.main != nil && first != d: // a database stays open for a moment after it has lost its name
+		return fmt.Errorf("%w: database '%s' has been replaced", base.ErrNotCommitted, d.Name())
+	case d.Elsewhere() != nil:
+		return tx.needs(d.Elsewhere())
+	}
+	tx.run.rowsOf = d
+	return nil
+}
+
+// keepsFrom reports whether the running statement must stay on this node, and cannot follow a database that is elsewhere.
+func (tx *txnManager) keepsFrom(elsewhere *base.Elsewhere) bool {
+	return tx.main != nil || tx.run.rowsOf != nil && tx.run.rowsOf.Manager().DB().ID() != elsewhere.DB
+}
+
+// needs returns the error for a statement that cannot go on without a database that is elsewhere.
+func (tx *txnManager) needs(elsewhere *base.Elsewhere) error {
+	if tx.keepsFrom(elsewhere) {
+		return tx.refuseSecond(tx.inUse(), errTwoDatabases)
+	}
+	return tx.run.fail(elsewhere)
+}
+
+// refuseSecond returns a refusal, unless there seem to be two databases only because the first has closed or lost its name.
+func (tx *txnManager) refuseSecond(first *storage.Database, refusal error) error {
+	if err := first.Manager().DB().Err(); err != nil {
+		return err
+	}
+	return cmp.Or(tx.engine.catalog.Confirm(tx.process.Context(), first), refusal)
+}
+
+var errTwoDatabases = sqlerr.TwoDatabases.New("A transaction cannot span databases")
