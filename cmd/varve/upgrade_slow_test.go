@@ -49,7 +49,7 @@ func serveOldBucket(t *testing.T, name string) *server.Process {
 	must(err)
 	node, err := server.Start(t.Context(), server.Config{
 		Bucket: bucket, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: 256 << 20, MaxConnections: 10,
-		Retention: 876000 * time.Hour, Options: dbtest.Unpaced(), Logger: slog.New(slog.DiscardHandler),
+		Migrate: true, Retention: 876000 * time.Hour, Options: dbtest.Unpaced(), Logger: slog.New(slog.DiscardHandler),
 	})
 	must(err)
 	t.Cleanup(func() { node.Close() })
