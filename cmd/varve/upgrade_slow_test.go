@@ -33,19 +33,19 @@ func (w *watchedOutput) Write(p []byte) (int, error) {
 }
 
 // serveOldBucket starts a node on a store whose upgrade has yet to be finalised, and points commands at it.
-func serveOldBucket(t *testing.T, name string) *server.Process {
+func serveOldBucket(t *testing.T, name, folder string) *server.Process {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	archive, err := zip.OpenReader("../../test/testdata/buckets/" + name + ".zip")
+	archive, err := zip.OpenReader("../../test/testdata/" + name + ".zip")
 	must(err)
 	defer archive.Close()
 	dir := t.TempDir()
 	must(os.CopyFS(dir, archive))
-	bucket, err := stores.Open(t.Context(), "file://"+dir)
+	bucket, err := stores.Open(t.Context(), "file://"+dir+folder)
 	must(err)
 	node, err := server.Start(t.Context(), server.Config{
 		Bucket: bucket, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", MemoryBytes: 256 << 20, MaxConnections: 10,
@@ -60,7 +60,7 @@ func serveOldBucket(t *testing.T, name string) *server.Process {
 
 // An import renames its staging database when it ends, whether or not an upgrade has listed that.
 func TestSlowUpgradeFollowsADatabaseThatIsRenamed(t *testing.T) {
-	serveOldBucket(t, "2027-01")
+	serveOldBucket(t, "buckets/2027-01", "")
 	out := &watchedOutput{text: "rebuilding shop.photos", do: func() {
 		if status, _, stderr := varve(t, "rename", "shop", "renamed"); status != 0 {
 			t.Error(stderr)
@@ -79,7 +79,7 @@ func TestSlowUpgradeFollowsADatabaseThatIsRenamed(t *testing.T) {
 }
 
 func TestSlowUpgradeTellsTheWayPastABrokenConstraint(t *testing.T) {
-	db, err := sql.Open("mysql", "root@tcp("+serveOldBucket(t, "2027-01").MySQLAddr.String()+")/shop?multiStatements=true")
+	db, err := sql.Open("mysql", "root@tcp("+serveOldBucket(t, "releases/5d68489", "/store").MySQLAddr.String()+")/garden?multiStatements=true")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,12 +91,11 @@ func TestSlowUpgradeTellsTheWayPastABrokenConstraint(t *testing.T) {
 			t.Fatal(statements, err)
 		}
 	}
-	// These tables are stale once the upgrade is finalised. Each has a row that only its writer's settings let in.
-	execute(`create table parent (k int primary key);
-		create table child (n int, g int as (n + 1) stored, foreign key (g) references parent (k));
+	// The upgrade rebuilds labels, and confirms checked. Each of these tables has a row that only its writer's settings let in.
+	execute(`create table child (text varchar(30), foreign key (text) references labels (text));
 		create table checked (n int, at timestamp, g int as (n + 1) stored, constraint late check (hour(at) > g));
 		set foreign_key_checks = 0, time_zone = '+05:00';
-		insert into child (n) values (1);
+		insert into child values ('orphan');
 		insert into checked (n, at) values (1, '2020-01-01 05:00:00')`)
 
 	status, _, stderr := varve(t, "upgrade", "--yes")
@@ -107,14 +106,14 @@ func TestSlowUpgradeTellsTheWayPastABrokenConstraint(t *testing.T) {
 	}
 	execute(advice)
 	execute("alter table checked alter check late not enforced")
-	execute("insert into parent values (2); insert into child (n) values (1); insert into checked (n) values (1)")
+	execute("insert into labels (id, day, n) values (1000, '2031-01-01', 1000); insert into child values ('2031-01-01'); insert into checked (n) values (1)")
 	if status, stdout, stderr := varve(t, "upgrade", "--yes"); status != 0 {
 		t.Error(stdout, stderr)
 	}
 }
 
 func TestSlowUpgradeIsNotFinalisedWhileATableCannotBeRebuilt(t *testing.T) {
-	db, err := sql.Open("mysql", "root@tcp("+serveOldBucket(t, "2027-01c").MySQLAddr.String()+")/shop?multiStatements=true")
+	db, err := sql.Open("mysql", "root@tcp("+serveOldBucket(t, "releases/5d68489", "/store").MySQLAddr.String()+")/garden?multiStatements=true")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -125,17 +124,18 @@ func TestSlowUpgradeIsNotFinalisedWhileATableCannotBeRebuilt(t *testing.T) {
 			t.Fatal(statements, err)
 		}
 	}
-	execute("create table computed (n int, g int as (n + 1) stored); insert into computed (n) values (1)")
-	for _, mode := range []string{"ALTER DATABASE `shop` READ ONLY", "SET GLOBAL super_read_only"} {
+	for _, mode := range []string{"ALTER DATABASE `garden` READ ONLY", "SET GLOBAL super_read_only"} {
 		execute(mode + " = 1")
 		if status, _, stderr := varve(t, "upgrade", "--yes"); status == 0 || !strings.Contains(stderr, mode+" = 0") {
 			t.Errorf("status %d: %s", status, stderr)
 		}
-		execute("select g from computed")
+		if _, stdout, _ := varve(t, "upgrade", "--dry-run"); !strings.Contains(stdout, "Finalising turns on") {
+			t.Errorf("it was finalised all the same: %s", stdout)
+		}
 		execute(mode + " = 0")
 	}
 	if status, stdout, stderr := varve(t, "upgrade", "--yes"); status != 0 {
 		t.Error(stdout, stderr)
 	}
-	execute("select g from computed")
+	execute("insert into labels (id, day, n) values (1000, '2031-01-01', 1000)")
 }
