@@ -89,8 +89,13 @@ func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
 
 func (r route) narrows() bool { return !every(r.used, func(t *term) bool { return t.vague }) }
 
+func (o *optimizer) trusts(scan *plan.Scan, index *plan.Index) bool {
+	table, generates := scan.Table.(plan.Generator)
+	return !generates || !table.Distrusts(o.env.Ctx, index)
+}
+
 func (a *access) applyHints() {
-	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible })
+	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible && a.trusts(a.scan, index) })
 	var named, ignored []*plan.Index
 	restricted := false
 	for _, hint := range a.scan.Hints {

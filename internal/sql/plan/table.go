@@ -45,6 +45,8 @@ type Generator interface {
 	// Unkeyed returns the ordinals of the columns that may give this session other values than the keys of the
 	// indexes have. No Path may rely on their keys for a range, an order or a group. None is in a unique index.
 	Unkeyed(ctx *sql.Context) []int
+	// Distrusts reports whether another release may have given an index other keys than its rows have now. No answer may depend on it.
+	Distrusts(ctx *sql.Context, index *Index) bool
 }
 
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds

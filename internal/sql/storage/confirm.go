@@ -3,17 +3,20 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// A release may correct the answers of expressions, and nothing predicts which tables that affects. Every table that keeps
+// A release may correct the answers of expressions, and no confirmation rests on predicting which tables that affects. Every table that keeps
 // an earlier release's answers is unconfirmed, and stays in use. Once the upgrade is finalised, so that every
 // writer computes alike, ALTER TABLE ... WITH VALIDATION reads it while writers go on. That compares each stored generated
 // value with this build's, builds the indexes on virtual columns anew, and stamps the table. If a value differs it
@@ -21,6 +24,20 @@ import (
 
 func (l *layout) isUnconfirmed() bool {
 	return keepsAny(l.def) && l.def.Semantics < version.LatestExpressions && !l.isStale()
+}
+
+// Distrusts implements plan.Generator. While two releases write an index on a virtual column, it may lack an entry or keep one
+// too many. So until it is built anew it serves queries only if its expression is known to be unchanged.
+func (t *Table) Distrusts(ctx *sql.Context, index *plan.Index) bool {
+	l := t.layout
+	if !l.indexVirtual || !l.isUnconfirmed() {
+		return false
+	}
+	bound, err := l.rules(ctx)
+	mayDiffer := func(i int) bool { return l.schema[i].Virtual && !expr.IsUnchanged(bound.generated[i]) }
+	return slices.ContainsFunc(index.Parts, func(part int) bool {
+		return l.schema[part].Virtual && (err != nil || slices.ContainsFunc(bound.steps[part], mayDiffer))
+	})
 }
 
 func validateStatement(t *catalog.Table) string {

@@ -76,3 +76,44 @@ func TestNoTableIsStampedBeyondThePreviousReleaseUntilThatIsGone(t *testing.T) {
 		}
 	})
 }
+
+// The other expression stands for release 0.2.0, which deletes the entry that it computes without looking for it.
+func TestNoQueryReadsAnIndexThatThePreviousReleaseMayHaveKeyedOtherwise(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, s char(9), at int as (locate('e', s)), g int as (at), key (g))", "insert into t (id, s) values (1, 'e')")
+	ours := ""
+	f.redescribe("t", func(t *catalog.Table) { ours, t.Columns[2].Generated = t.Columns[2].Generated, "(7)" })
+	f.exec("delete from t where id = 1", "insert into t (id, s) values (2, 'xe')")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, ours })
+	for range 2 {
+		for _, hint := range []string{"", "force index (g)"} {
+			f.expect("select count(*) from t "+hint+" where g = 1", "0")
+			f.expect("select id from t "+hint+" where g = 2", "2")
+			f.expect("select id from t "+hint, "2")
+		}
+		f.exec("alter table t with validation")
+	}
+	if !f.searches("select id from t where g = 2") {
+		t.Error("the index is not used once it is confirmed")
+	}
+}
+
+func TestTheUsualIndexesOnExpressionsServeThroughoutAnUpgrade(t *testing.T) {
+	for expression, serves := range map[string]bool{
+		"lower(trim(s))": true, "j->>'$.a'": true, "cast(j->>'$.a' as char(9)) collate utf8mb4_bin": true, "json_value(j, '$.a')": true,
+		"if(d is null, s, null)": true, "coalesce(d, '2000-01-01')": true, "date(d)": true, "unhex(md5(concat(s, id + 1)))": true, "nullif(s, '')": true,
+		"locate('e', s)": false, "lower(regexp_replace(s, 'x*', 'y'))": false, "if(j, 1, 0)": false, "coalesce(f, 0)": false, "json_search(j, 'one', s)": false,
+	} {
+		f, _ := newFixtureAt(t, version.OldestServed)
+		f.exec("create table t (id int primary key, s char(9), j json, d datetime, f float, g varbinary(99) as (" + expression + "), key (g))")
+		if got := f.searches("select id from t where g = 'a'"); got != serves {
+			t.Errorf("the index on %s is used: %v", expression, got)
+		}
+	}
+}
+
+// searches reports whether a query of one table is planned with the index g.
+func (f *fixture) searches(query string) bool {
+	const keyColumn = 6 // of EXPLAIN
+	return strings.Split(f.answer("explain "+query), " | ")[keyColumn] == "g"
+}
