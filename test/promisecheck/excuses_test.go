@@ -4,7 +4,8 @@ import "testing"
 
 func TestOnlyAFailedTransactionThatOptedInMayReadWhatNeverCommits(t *testing.T) {
 	defer func(was bool) { *excuse = was }(*excuse)
-	uncommitted, stale := Read{K: 1, Ver: 2, By: 9}, Read{K: 1, Ver: 0}
+	uncommitted, stale := Read{K: 1, Ver: 2, By: 9, Sent: 33}, Read{K: 1, Ver: 0}
+	duplicateAt := func(start int64) []Step { return []Step{{"INSERT", start, start + 1, "Error: Duplicate entry", 1062}} }
 	for _, c := range []struct {
 		name    string
 		excused bool
@@ -21,6 +22,8 @@ func TestOnlyAFailedTransactionThatOptedInMayReadWhatNeverCommits(t *testing.T) 
 		{"READ ONLY", false, uncommitted, Entry{DB: "piped", Kind: "read: START TRANSACTION READ ONLY", Outcome: refused}},
 		{"an autocommit read", false, uncommitted, Entry{DB: "piped", Kind: "read: ", Outcome: refused}},
 		{"an autocommit CALL", false, uncommitted, Entry{DB: "piped", Kind: "CALL", Outcome: refused}},
+		{"a duplicate key afterwards", false, uncommitted, Entry{DB: "piped", Kind: "constrained", Outcome: refused, Steps: duplicateAt(35)}},
+		{"a duplicate key before", true, uncommitted, Entry{DB: "piped", Kind: "constrained", Outcome: refused, Steps: duplicateAt(31)}},
 		{"a stale read", false, stale, Entry{DB: "piped", Kind: "hot row", Outcome: refused}},
 	} {
 		db, stored := c.reader.DB, []Read{{K: 1, Ver: 1, By: 1}}

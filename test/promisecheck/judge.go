@@ -476,7 +476,12 @@ func (h *history) reads(e *Entry) {
 	} else if !vouched && e.DB == "piped" {
 		suffix = " (pipelined" + excusable
 	}
-	for _, r := range e.Reads {
+	sure := vouchedByAnError(e)
+	for i, r := range e.Reads {
+		suffix := suffix
+		if i < len(sure) {
+			suffix = ""
+		}
 		h.counts["rows read"]++
 		if r.By == e.ID {
 			if h.wrote[e.ID] != nil && !h.real(r) {
@@ -504,12 +509,25 @@ func (h *history) reads(e *Entry) {
 			}
 		}
 	}
-	h.fractures(e, suffix)
+	h.fractures(e, e.Reads, suffix)
+	if suffix != "" {
+		h.fractures(e, sure, "")
+	}
 }
 
-func (h *history) fractures(e *Entry, suffix string) {
+// vouchedByAnError returns the reads that came before an error about data, which waits until they are certain.
+func vouchedByAnError(e *Entry) []Read {
+	for _, s := range slices.Backward(e.Steps) {
+		if slices.Contains([]int{1062, 1452, 1644}, s.Code) {
+			return slices.DeleteFunc(slices.Clone(e.Reads), func(r Read) bool { return r.Sent >= s.Start })
+		}
+	}
+	return nil
+}
+
+func (h *history) fractures(e *Entry, reads []Read, suffix string) {
 	seen := map[int64]int64{}
-	for _, r := range e.Reads {
+	for _, r := range reads {
 		if old, ok := seen[r.K]; r.By != e.ID && r.K != tallyK && h.real(r) {
 			if ok && old != r.Ver {
 				h.fail("reads repeat"+suffix, e, "key %d was %d, then %d", r.K, old, r.Ver)
@@ -517,7 +535,7 @@ func (h *history) fractures(e *Entry, suffix string) {
 			seen[r.K] = r.Ver
 		}
 	}
-	for _, r := range e.Reads {
+	for _, r := range reads {
 		if w := h.writer[version{r.K, r.Ver}]; r.By != e.ID && h.real(r) && (r.By != 0 || suffix == "") {
 			for _, at := range h.wrote[w] {
 				if ver, ok := seen[at.k]; ok && ver < at.ver {
@@ -551,7 +569,7 @@ func (h *history) past(e *Entry) {
 			h.fail("exact restore", e, "at %s lacks %d, which was acknowledged at %s, with time %s", stamp(e.At), out.ID, stamp(out.End), stamp(out.At))
 		}
 	}
-	h.fractures(e, "")
+	h.fractures(e, e.Reads, "")
 }
 
 // cycles looks for one order that fits all writes, reads and real time. Negative vertices are instants.

@@ -29,7 +29,13 @@ func (s *session) noteLoss(q string, err error) {
 
 // repeatsLoss says whether a statement was refused for a loss that its client had been told of. Such an error comes at once.
 func repeatsLoss(e *Entry, s Step) bool {
-	return e.Lost != 0 && s.Start >= e.Lost && !acknowledgement.MatchString(s.SQL) && (s.Code == 1213 || s.Code >= 50001 && s.Code <= 50004)
+	acknowledged := slices.ContainsFunc(e.Steps, func(a Step) bool {
+		return a.Start >= e.Lost && a.End <= s.Start && a.Code == 0 && acknowledgement.MatchString(a.SQL)
+	})
+	// Only a loss that was itself in doubt may be repeated so.
+	wasInDoubt := slices.ContainsFunc(e.Steps, func(a Step) bool { return a.End == e.Lost && a.Code == 50002 })
+	return e.Lost != 0 && s.Start >= e.Lost && !acknowledged && !acknowledgement.MatchString(s.SQL) &&
+		(slices.Contains([]int{1213, 50001, 50003, 50004}, s.Code) || s.Code == 50002 && wasInDoubt)
 }
 
 // acknowledgeLoss ends a lost transaction in either way. BEGIN would commit whatever was wrongly left of it.

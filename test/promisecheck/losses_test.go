@@ -49,3 +49,20 @@ func TestOnlyARefusalForAKnownLossMayTimeOutAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownLossExcusesNoNewDoubtAndNothingAfterItsRollback(t *testing.T) {
+	loss, rollback := Step{"SELECT 1", 1, 2, "", 50001}, Step{"ROLLBACK", 3, 4, "", 0}
+	for _, c := range []struct {
+		before  []Step
+		code    int
+		repeats bool
+	}{
+		{[]Step{loss}, 50001, true}, {[]Step{loss}, 50002, false}, {[]Step{loss, rollback}, 50001, false},
+		{[]Step{{"COMMIT", 1, 2, "", 50002}}, 50002, true},
+	} {
+		last := Step{"COMMIT", 5, 6, "", c.code}
+		if got := repeatsLoss(&Entry{Lost: loss.End, Steps: append(c.before, last)}, last); got != c.repeats {
+			t.Errorf("%v: got %v", c, got)
+		}
+	}
+}
