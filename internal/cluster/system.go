@@ -56,7 +56,7 @@ func (s sharedSystem) Apply(ctx context.Context, change system.Change) error {
 	change.StoreTimeout = system.GivenStoreTimeout(ctx)
 	return c.Peers.Chase(ctx, c.self, func(at rpc.ID) (err error) {
 		if !at.Supports(change.Needs()) {
-			return fmt.Errorf("%w: node %s has the system database, and supports only %v", version.ErrIncompatible, at.Address(), at.Versions())
+			return fmt.Errorf("%w: node %s has the system database, and supports only %v", version.ErrOlderNode, at.Address(), at.Versions())
 		}
 		var applied bool
 		if at == c.self {

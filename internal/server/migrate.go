@@ -29,7 +29,7 @@ func (p *Process) migrate(ctx context.Context) error {
 	p.started.Store(true)
 	for waited := time.Duration(0); ; waited += time.Second {
 		err := p.system.Apply(ctx, system.Change{Finalise: version.OldestServed})
-		if !errors.Is(err, system.ErrOlderNode) || waited > 2*system.CopyLife {
+		if !errors.Is(err, version.ErrOlderNode) || waited > 2*system.CopyLife {
 			return err
 		} else if waited == 0 {
 			p.cfg.Logger.Info("waiting to migrate the store", "because", err)

@@ -10,6 +10,9 @@ import (
 // ErrIncompatible means that two builds, or a build and a store, cannot work together. Trying again does not help.
 var ErrIncompatible = errors.New("incompatible versions")
 
+// ErrOlderNode refuses a finalisation while a node that is too old for it may be running. It passes once that is known to be gone.
+var ErrOlderNode = errors.New("a node of an older build may still be running")
+
 // Range is the cluster versions at which one build can serve.
 type Range struct{ Oldest, Latest Cluster }
 

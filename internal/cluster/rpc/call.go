@@ -33,7 +33,7 @@ type answer[Out any] struct {
 var classes = map[string]error{
 	"not committed": base.ErrNotCommitted, "unknown outcome": base.ErrUnknownOutcome, "fenced": base.ErrFenced,
 	"no lease": base.ErrNoLease, "closed": base.ErrClosed, "deadline": context.DeadlineExceeded,
-	"incompatible": version.ErrIncompatible,
+	"incompatible": version.ErrIncompatible, "older node": version.ErrOlderNode,
 }
 
 // Serve answers calls with serve, whose context ends if the caller gives up.

@@ -120,7 +120,7 @@ func (u Upgrader) olderNodes() (older []string) {
 // Finalise raises the store to version.Latest, for good. It returns once every node has heard.
 func (u Upgrader) Finalise(ctx context.Context) error {
 	if older := u.olderNodes(); len(older) > 0 {
-		return fmt.Errorf("%w: %s", system.ErrOlderNode, strings.Join(older, ", "))
+		return fmt.Errorf("%w: %s", version.ErrOlderNode, strings.Join(older, ", "))
 	}
 	return u.System.Update(ctx, func(state *system.State) (change system.Change, err error) {
 		change.Finalise = version.Latest

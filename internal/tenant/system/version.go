@@ -2,7 +2,6 @@ package system
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,9 +18,6 @@ import (
 // before it reads one. The transaction that raises the cluster version reads that list, and
 // the one that adds a reader reads the cluster version. So either the finalisation
 // sees an older node and fails, or that node sees the finalisation and is refused.
-
-// ErrOlderNode refuses a finalisation while a node that is too old for it may be running.
-var ErrOlderNode = errors.New("a node of an older build may still be running")
 
 // ClusterVersion returns the highest cluster version that has been finalised.
 func (s *State) ClusterVersion() version.Cluster { return max(s.Finalised, version.Initial) }
@@ -60,7 +56,7 @@ func applyVersion(ctx context.Context, t *txn.Txn, h *header, target version.Clu
 	older := slices.DeleteFunc(listed, func(r Reader) bool { return r.Versions().Latest >= target })
 	if len(older) > 0 {
 		return fmt.Errorf("%w: %s. One that was killed counts for %v after it last read the system database",
-			ErrOlderNode, describeReaders(older), CopyLife)
+			version.ErrOlderNode, describeReaders(older), CopyLife)
 	}
 	h.Format = target
 	return nil
@@ -93,4 +89,13 @@ func (h *Invalidator) removeOlder(ctx context.Context, r *readerList, target ver
 	r.remove(ctx, func(reader Reader, age time.Duration) bool {
 		return reader.Versions().Latest < target && age > CopyLife && !h.Audience.Expects(reader)
 	})
+	if target == 0 || r.listing.Acquire(ctx, wholeListing) != nil {
+		return
+	}
+	defer r.listing.Release(wholeListing)
+	// One whose removal was not stored, as when its successor is refused by a store that has yet to be migrated, would count for ever.
+	listed, _ := r.local.readers(ctx) // if this fails, so does the finalisation, and it is tried again
+	if left := slices.DeleteFunc(listed, r.has); len(left) > 0 {
+		r.local.editReaders(ctx, "", left)
+	}
 }

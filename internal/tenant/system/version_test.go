@@ -31,7 +31,7 @@ func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 		update(t, older, link("d"))
 		cache, store := s.start(current("b-2")) // the older node may only be paused
 		finalise := system.Change{Finalise: version.Latest}
-		if err := cache.Apply(t.Context(), finalise); !errors.Is(err, system.ErrOlderNode) {
+		if err := cache.Apply(t.Context(), finalise); !errors.Is(err, version.ErrOlderNode) {
 			t.Fatalf("with an older node on the list: %v", err)
 		}
 		if got := cache.Last().ClusterVersion(); got != version.OldestServed {
@@ -53,5 +53,19 @@ func TestFinalisingWaitsForOlderNodesAndThenRefusesThem(t *testing.T) {
 		if err := cache.Apply(t.Context(), system.Change{Finalise: version.Latest + 1}); !errors.Is(err, version.ErrIncompatible) {
 			t.Errorf("finalising a version that this build lacks: %v", err)
 		}
+	})
+}
+
+// A node that is to migrate a store is refused as a reader first, and it has the port of the one that was killed.
+func TestAnOlderNodeWhoseSuccessorWasRefusedHoldsUpNoFinalisation(t *testing.T) {
+	runSuccession(t, func(t *testing.T, s succession) {
+		older, _ := s.start(system.Reader("a-1" + version.Range{Oldest: version.Oldest, Latest: version.OldestServed}.Tag()))
+		update(t, older, link("d"))
+		cache, store := s.start(current("b-2"))
+		successor := system.Reader("a-3" + version.Range{Oldest: version.Latest, Latest: version.Latest}.Tag())
+		if _, err := store.Invalidator.Read(t.Context(), successor, 0); !errors.Is(err, version.ErrIncompatible) {
+			t.Fatalf("the successor got %v", err)
+		}
+		update(t, cache, system.Change{Finalise: version.Latest})
 	})
 }
