@@ -21,7 +21,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/bind"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -141,11 +140,6 @@ func (r *runner) entry(d *storage.Database, named string) catalog.Entry {
 		fail(err)
 	}
 	return e
-}
-
-// checkGrants refuses to give a table or a view a name, if another spelling of that has been granted.
-func (r *runner) checkGrants(d *storage.Database, named string) {
-	check(account.CheckTableName(must(r.host.Sources(r.ctx)).State.Accounts, system.FinalName(d.Name()), named))
 }
 
 // table returns a table that the statement changes, which must exist.

@@ -178,6 +178,7 @@ func (r *runner) checkNewName(d *storage.Database, from, to string) {
 		fail(errTableExists.New("Table '%s' already exists", to))
 	}
 	r.checkGrants(d, to)
+	r.vacate(d, from)
 }
 
 func (r *runner) rename(d *storage.Database, from, to string) {
@@ -259,6 +260,7 @@ func (r *runner) dropTable(object parse.Object, n name, alongWith map[string]boo
 	default:
 		return false
 	}
+	r.vacate(d, n.Name)
 	return true
 }
 

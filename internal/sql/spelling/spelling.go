@@ -11,7 +11,9 @@ package spelling
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -72,4 +74,20 @@ func IfRefusedBefore(ctx *sql.Context, found error) error {
 		return err
 	}
 	return found
+}
+
+// vacatedVariable has a hash of the name, since those of variables fold, and are short.
+func vacatedVariable(database, name string) string {
+	return fmt.Sprintf("varve_vacated_%.16x", sha256.Sum256([]byte(database+"\x00"+name)))
+}
+
+// Vacate notes in the session that it has dropped or renamed what had a name.
+func Vacate(ctx *sql.Context, database, name string) error {
+	return ctx.SetUserVariable(ctx, vacatedVariable(database, name), int64(1), types.Int64)
+}
+
+// HasVacated reports whether Vacate was given a name in that very spelling.
+func HasVacated(ctx *sql.Context, database, name string) (bool, error) {
+	_, noted, err := ctx.GetUserVariable(ctx, vacatedVariable(database, name))
+	return noted != nil, err
 }

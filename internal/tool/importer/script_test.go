@@ -156,6 +156,16 @@ func TestADumpWhoseTablesDifferOnlyInCaseIsRefused(t *testing.T) {
 	f.expect("select count(*) from Shop.precious", "0")
 }
 
+func TestAnImportReplacesATableWhoseGrantsAreSpelledOtherwise(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create database shop; create table shop.users (id int); create user u; grant select on shop.users to u; rename table shop.users to shop.Users")
+	f.expectRefusal(f.importText("CREATE TABLE USERS (id int);"), "shop.sql", 1)
+	if err := f.importText("CREATE TABLE Users (id int); INSERT INTO Users VALUES (1);"); err != nil {
+		t.Fatal(err)
+	}
+	f.expect("select count(*) from shop.Users", "1")
+}
+
 func TestACommentDoesNotHideTheRestOfADumpWhoseLinesEndInCR(t *testing.T) {
 	f := newFixture(t)
 	f.expectRefusal(f.importText("CREATE TABLE t (id int);\r-- its rows\rINSERT INTO t VALUES (1);\r"), "shop.sql", 1)
