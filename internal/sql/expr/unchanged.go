@@ -11,7 +11,7 @@ var unchangedFunctions = strings.Fields(`cast cast_decimal cast_unsigned lower u
 	trim ltrim rtrim replace reverse length char_length md5 sha1 sha2 crc32 unhex json_extract json_unquote json_value json_length date year month abs`)
 
 // IsUnchanged reports whether one of a table's expressions is known to give every row the value that the previous release gave it.
-// What it leaves out may be unchanged too.
+// What it leaves out may be unchanged too. It overlooks a few numbers in documents: see docs/known-issues.md.
 func IsUnchanged(e Expr) bool {
 	isBytes := func(e Expr) bool { return kindOf(e.Type()) == kindBytes }
 	return !Contains(e, func(e Expr) bool {

@@ -34,10 +34,12 @@ func (t *Table) Distrusts(ctx *sql.Context, index *plan.Index) bool {
 		return false
 	}
 	bound, err := l.rules(ctx)
-	mayDiffer := func(i int) bool { return l.schema[i].Virtual && !expr.IsUnchanged(bound.generated[i]) }
-	return slices.ContainsFunc(index.Parts, func(part int) bool {
-		return l.schema[part].Virtual && (err != nil || slices.ContainsFunc(bound.steps[part], mayDiffer))
-	})
+	return slices.ContainsFunc(index.Parts, func(i int) bool { return l.schema[i].Virtual && (err != nil || bound.mayHaveChanged(i)) })
+}
+
+// mayHaveChanged reports whether the previous release may compute a generated column otherwise.
+func (r *rules) mayHaveChanged(ordinal int) bool {
+	return slices.ContainsFunc(r.steps[ordinal], func(i int) bool { return !expr.IsUnchanged(r.generated[i]) })
 }
 
 func validateStatement(t *catalog.Table) string {

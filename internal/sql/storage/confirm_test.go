@@ -98,11 +98,22 @@ func TestNoQueryReadsAnIndexThatThePreviousReleaseMayHaveKeyedOtherwise(t *testi
 	}
 }
 
+func TestAnUnconfirmedColumnDoesNotStandInForItsExpression(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, s char(9), g bigint as (locate('e', s)) stored, key (g))")
+	ours := ""
+	f.redescribe("t", func(t *catalog.Table) { ours, t.Columns[2].Generated = t.Columns[2].Generated, "(7)" })
+	f.exec("insert into t (id, s) values (1, 'xe')")
+	f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, ours })
+	f.expect("select id from t where locate('e', s) = 2", "1")
+}
+
 func TestTheUsualIndexesOnExpressionsServeThroughoutAnUpgrade(t *testing.T) {
 	for expression, serves := range map[string]bool{
 		"lower(trim(s))": true, "j->>'$.a'": true, "cast(j->>'$.a' as char(9)) collate utf8mb4_bin": true, "json_value(j, '$.a')": true,
 		"if(d is null, s, null)": true, "coalesce(d, '2000-01-01')": true, "date(d)": true, "unhex(md5(concat(s, id + 1)))": true, "nullif(s, '')": true,
 		"locate('e', s)": false, "lower(regexp_replace(s, 'x*', 'y'))": false, "if(j, 1, 0)": false, "coalesce(f, 0)": false, "json_search(j, 'one', s)": false,
+		"not j": false, "s * j->'$.a'": false,
 	} {
 		f, _ := newFixtureAt(t, version.OldestServed)
 		f.exec("create table t (id int primary key, s char(9), j json, d datetime, f float, g varbinary(99) as (" + expression + "), key (g))")
