@@ -22,6 +22,8 @@ func readDump(r *lineReader, f file, k chunker, sc *script) error {
 		sc.keys.off = true // as under its own loader
 	} else if d.startsWith("\xff\xfe") || d.startsWith("\xfe\xff") {
 		return badInput(d.Place, "the file is in UTF-16, as PowerShell's > writes it, which also garbles accents and bytes; dump it again with --result-file")
+	} else if d.startsWith("\x1f\x8b") || d.startsWith("\x28\xb5\x2f\xfd") {
+		return badInput(d.Place, "the file is compressed, so its name must end in .gz for gzip, or in .zst for zstd")
 	} else if d.atEnd() {
 		return badInput(d.Place, "the file is empty, so the program that was to write it has probably failed")
 	}

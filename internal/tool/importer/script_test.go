@@ -166,6 +166,15 @@ func TestAnImportReplacesATableWhoseGrantsAreSpelledOtherwise(t *testing.T) {
 	f.expect("select count(*) from shop.Users", "1")
 }
 
+func TestADumpThatIsNotUTF8TextIsRefusedForItsCause(t *testing.T) {
+	f := newFixture(t)
+	for start, cause := range map[string]string{"\xff\xfe-\x00": "UTF-16", "\x1f\x8b\x08\x00": ".gz", "\x28\xb5\x2f\xfd": ".zst"} {
+		if err := f.importText(start); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: %v", start, err)
+		}
+	}
+}
+
 func TestACommentDoesNotHideTheRestOfADumpWhoseLinesEndInCR(t *testing.T) {
 	f := newFixture(t)
 	f.expectRefusal(f.importText("CREATE TABLE t (id int);\r-- its rows\rINSERT INTO t VALUES (1);\r"), "shop.sql", 1)
