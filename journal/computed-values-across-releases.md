@@ -21,6 +21,21 @@ alone, so `ALGORITHM=INSTANT` keeps working meanwhile. It fails on a difference,
 So in a table that is not yet confirmed, this build reads the entry before it changes the row, and refuses if it is missing. Release 0.2.0 cannot be taught that: if a database moves back to it,
 it can still leave an entry of ours behind, until the pass builds the index anew. `varve check --deep` names such an index beforehand if any present row differs. It does not call that corruption.
 
+**Reading in the window.** That was first left as a known issue about ghosts. On two real nodes the larger harm was rows that went missing, with no old node running at all: through an index on `LOCATE('e', s)` a query found 105 of 6,031.
+A stored column stood in for its expression in the same way, in a query that never named it.
+
+| option | why not, or why |
+|---|---|
+| Check each entry against its row | Removes the ghosts, but cannot find a row that is filed under its old answer. |
+| Read no such index until it is confirmed | Right, but every lookup by `LOWER(email)` scans its table for as long as the operator keeps the way back open. |
+| List the functions that changed | A miss is a wrong answer. |
+| **List the few that are commonly indexed and did not change** (`expr.IsUnchanged`) | A miss is a slow query. Unlike a classifier it has no history, as it speaks only of the previous release, and the pass does not rely on it. |
+
+We had read the difference between the releases and thought the list exact. Asking both programs 2,472 expressions showed one gap: a number in a document between 1e15 and 2^52, with a fraction, has lost its exponent.
+To leave out `->>` for that would make the commonest such index scan, so it is a known issue.
+
+With eight writers through a roll, three moves and `varve upgrade`, no row of 120,000 was lost, and each confirmed table agreed with its indexes. A table that is altered without pause fails its rewrite with 1213, and stays listed.
+
 ## What cannot be computed again
 
 Nothing records a writer's time zone or clock, so a rebuild keeps a value if some zone gives it. For release 0.1.0 that kept wrong values. We asked that program: in a session at +09:00,

@@ -50,6 +50,8 @@ Wrong guesses:
 - That every spelling was stored. The parser lowers a view's name, so `DROP VIEW Recent` was refused for a view made as `Recent`. New views keep their capitals, and an old one answers to the name in its text as well.
 - That `CREATE TRIGGER ... ON users` could be exact. Our own dumps have a trigger's text as it was typed, so it is held to the spelling only in a session that has been refused.
 - That MySQL tells the triggers `Tr` and `tr` apart. 8.4 does not, and drops one by the other's name. We refuse that all the same, for one rule with no exception.
+- That grants and their object agree in spelling. Release 0.2.0 listed the view `Recent` as `recent`, so that database's own dump dropped the view and was refused its `CREATE`. Now the session that took a name away may give it again, and so may an import
+  that replaces it. Respelling the grants at the upgrade would not cover the roll or a later `RENAME`, and an old view has two spellings in use: its dump's and its script's.
 
 Left open: a table's name and the grants on it are in different databases, so a `GRANT` that races a `CREATE TABLE` is not ordered, and a database that takes a name
 by a rename or a restore is not searched for tables that are spelled otherwise than that name's grants. Stored grants still cover every spelling.

@@ -81,6 +81,13 @@ longer has that list. We first meant to ask operators to finish their rebuilds b
 **Measured.** `make upgrade`, from 0.2.0, back, forward again and finalised, took 399 s on four shared cores, and audited 36,212 sales. It now requires of the previous release what it used to
 excuse in 0.1.0: writes under a lent lock, statistics from every node, a shared log.
 
+# Migrating a cluster whose node was killed
+
+`--migrate` had been tried only on one node and a bucket at rest. With etcd, three nodes and one old node killed, all three exited. The error that means "wait" did not survive the call to the owner of the
+system database, and a dead node that still held that database gave another. The owner did wait, for 66 s and in vain: a new node on the dead one's port made it forget that reader, in a transaction that then
+failed, since the store was still too old for the newcomer. Our first guess was that etcd kept the dead member. Finalising now strikes off whatever is stored and already forgotten, which also covers a removal that the store failed.
+It takes 3 s on the old ports, and 36 s if the killed node's port stays empty.
+
 # Read-only modes, and the default retention
 
 Both are rows of the system database, as a flag or a variable of one node is exactly what went wrong: one node's
