@@ -47,11 +47,11 @@ groups:
           summary: "{{ $labels.instance }} is out of touch with etcd"
 
       - alert: VarveClockSkew
-        expr: varve_clock_corrected == 1
+        expr: varve_clock_corrected == 1 or abs(varve_clock_skew_seconds) > 2
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} has strayed, and it goes by the store's"
+          summary: "The clock of {{ $labels.instance }} differs from the store's"
 
       - alert: VarveClockDisputed
         expr: varve_clock_disputed == 1

@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -40,6 +41,7 @@ type serveOptions struct {
 	logLevel               slog.Level
 	logFormat              string
 	longQueryTime          time.Duration
+	askNTP                 bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -120,6 +122,12 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	// Turn it on with --tls-cert, once all clients use TLS.
 	// Journal: none; see docs/security.md.
 	flags.BoolVar(&options.RequireTLS, "require-tls", false, "turn away clients that do not use TLS")
+	// Gain: wrong dates from the store shift no commit time, and stop commits only until NTP's next two samples.
+	// Off only under a systemd unit that filters system calls, since the usual filter would kill the node for asking.
+	// Turn it on once the unit allows adjtimex, as deploy/varve.service does.
+	// Journal: journal/clocks.md.
+	flags.BoolVar(&options.askNTP, "ask-ntp", clock.MayAskNTP(), "prefer this machine's clock to the store's while the kernel says that NTP keeps it; "+
+		"off by default under a systemd unit that filters system calls")
 	options.cluster.addFlags(flags)
 	flags.DurationVar(&options.longQueryTime, "long-query-time", variable.DefaultSlowAfter, "how long a statement of this node's clients may take before it is logged as slow")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
@@ -142,6 +150,9 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 		return usageError("--long-query-time must be between 0 and a year")
 	}
 	cfg := options.Config
+	if options.askNTP && cfg.Clock == nil {
+		cfg.Clock = clock.NTP{}
+	}
 	cfg.RootPassword = os.Getenv(rootPasswordVariable)
 	log := newLogQueue(os.Stderr)
 	defer log.flush()

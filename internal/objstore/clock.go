@@ -49,7 +49,7 @@ func (c *Client) SyncClock(ctx context.Context, d time.Duration) error {
 
 // SettleClock asks the store for the time until the clock is no longer in doubt, or a reply has confirmed that it is disputed.
 func (c *Client) SettleClock(ctx context.Context) error {
-	for asked := false; c.clockInDoubt(); asked = true {
+	for asked := false; c.ClockUnsettled(); asked = true {
 		if err := c.askDuringTrial(ctx, asked || c.clock.OnTrial()); err != nil {
 			return err
 		}
@@ -60,7 +60,8 @@ func (c *Client) SettleClock(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) clockInDoubt() bool { return c.clock.MayHaveThawed() || c.clock.OnTrial() }
+// ClockUnsettled reports whether SettleClock would ask the store.
+func (c *Client) ClockUnsettled() bool { return c.clock.MayHaveThawed() || c.clock.OnTrial() }
 
 // askDuringTrial need not pause after a single wrong date, which the next reply is likely to outvote.
 func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
@@ -70,7 +71,7 @@ func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if !c.clockInDoubt() {
+	if !c.ClockUnsettled() {
 		return nil
 	}
 	if pause {

@@ -79,7 +79,7 @@ func (p *Process) watchClock(ctx context.Context) {
 			logged, strayed = status.State, time.Now()
 		case clock.Upheld:
 			if logged != clock.Upheld {
-				p.cfg.Logger.Warn("the store's clock has jumped, so the node goes by this machine's", "skew", status.Skew.Round(time.Millisecond))
+				p.cfg.Logger.Warn("the store's clock seems wrong, so the node goes by this machine's", "skew", status.Skew.Round(time.Millisecond))
 			}
 			logged, strayed = status.State, time.Now()
 		case clock.Disputed:
@@ -120,7 +120,7 @@ func clockWarning(status clock.Status) string {
 	case clock.Corrected:
 		return fmt.Sprintf("its clock is %v from the store's, so it goes by the store's", skew)
 	case clock.Upheld:
-		return fmt.Sprintf("the store's clock has jumped, and is %v from its own, so it goes by its own", skew)
+		return fmt.Sprintf("the store's clock seems wrong, and is %v from its own, so it goes by its own", skew)
 	case clock.Disputed:
 		return fmt.Sprintf("its clock is %v from the store's, and it cannot tell which is wrong, so it refuses commits", skew)
 	}

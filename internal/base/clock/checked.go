@@ -54,8 +54,8 @@ const (
 	// whole trial. The machine's is used, but nothing that lasts may be dated by it.
 	Disputed
 	// Upheld means that the store's time has jumped, by no more than MaxUnexplained, away from a
-	// machine's time that has kept step with the monotonic clock. The machine's is used,
-	// but it is on trial if it may be over MaxError behind.
+	// machine's time that has kept step with the monotonic clock, or differs from one that NTP keeps.
+	// The machine's is used, but it is on trial if it may be over MaxError behind.
 	Upheld
 )
 
@@ -71,7 +71,7 @@ type Status struct {
 // Marzullo's algorithm, and carries it forward on the monotonic clock. While the machine's
 // time of day fits that interval it is used, to the microsecond. When the two part, the
 // monotonic clock shows which of them jumped, and that one is disregarded. If neither did, the
-// interval's midpoint is used. Checked does no I/O, and is safe for concurrent use.
+// interval's midpoint is used, unless NTP keeps the machine's time: see ntp.go. Checked does no I/O, and is safe for concurrent use.
 type Checked struct {
 	machine Clock
 	belief  atomic.Pointer[belief] // nil until the store has told its time
@@ -93,11 +93,15 @@ type Checked struct {
 	driftSinceVouched time.Duration // the most that there can have been, up to when a doubt arose
 	unsettled         bool          // a doubt has arisen, and has neither ended nor been withdrawn
 	doubts            []Doubt       // those that have ended
+
+	ntp           ntpWatch
+	leadIsAssumed bool // the dates have been ahead from the start, and NTP has yet to prove them wrong
 }
 
 // belief is immutable.
 type belief struct {
 	estimate
+	lead time.Duration // of the store's dates over the true time; the estimate is net of it
 	// corroborated says that the machine's time has been near the store's, and that the
 	// store's has kept step with the monotonic clock since.
 	corroborated bool
@@ -108,6 +112,8 @@ type belief struct {
 
 	// steady is the machine's time when the store last bore it out, or zero if it never has.
 	steady reading
+	// synchronised says that NTP was found to keep the machine's time.
+	synchronised bool
 	// storeJumped says that the store's time has left the steady time faster than drift can explain.
 	storeJumped bool
 	// onTrial says that the store's time was far from the steady time after an idle spell, and has
@@ -139,7 +145,7 @@ func (b *belief) judge(machine reading) Status {
 		return Status{Agreed, skew}
 	case !b.corroborated && skew.Abs() > MaxUnexplained:
 		return Status{Disputed, skew}
-	case !b.storeJumped || stepped || skew.Abs() > MaxUnexplained:
+	case !b.storeJumped && !b.synchronised || stepped || skew.Abs() > MaxUnexplained:
 		return Status{Corrected, skew}
 	case b.onTrial && b.at >= b.trialEnd:
 		return Status{Disputed, skew}
@@ -193,6 +199,12 @@ func (status Status) correct(wall time.Time) time.Time {
 // Status says how the machine's time of day compares with the store's now.
 func (c *Checked) Status() Status {
 	_, status := c.read()
+	if b := c.belief.Load(); b != nil && b.lead > 0 {
+		status.Skew -= b.lead
+		if status.State == Agreed {
+			status.State = Upheld
+		}
+	}
 	return status
 }
 
@@ -312,6 +324,9 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	machine := c.readMachine()
 	old := c.beliefLocked(machine)
 	now, wall := machine.at, machine.wall
+	if old != nil {
+		date = date.Add(-old.lead)
+	}
 	reply := estimateFrom(date.Round(0), sent, now)
 	differs := c.rival.contradicts(reply)
 	next, accepted := c.reviseLocked(old, reply, wall)
@@ -330,22 +345,8 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	}
 	c.rival, c.thaw.dates = rival{}, 0
 	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
-	if next.judge(machine).State == Agreed {
-		next.steady = machine
-	}
-	switch {
-	case next.bearsOutSteady(now):
-		next.storeJumped, next.onTrial = false, false
-	case next.storeJumped:
-		if !next.onTrial {
-			next.trialEnd = now.Add(trialSpan)
-		}
-		next.onTrial = next.mayHaveStopped(machine)
-	case old.bearsOutSteady(now) && next.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
-		next.onTrial, next.trialEnd = true, now.Add(trialSpan)
-	case sent >= next.trialEnd:
-		next.onTrial = false
-	}
+	c.consultNTPLocked(&next, machine, old == nil)
+	next.reviewTrial(old, machine, sent)
 	next.seen = machine
 	if now.Sub(sent) <= quickReply && sent >= next.setForward {
 		next.freshUntil = now.Add(freshFor)
@@ -353,6 +354,26 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	c.belief.Store(&next)
 	c.mayHaveThawed.Store(false) // after the new belief, which may be on trial
 	c.vouchLocked(sent)
+}
+
+// reviewTrial begins or ends a trial, once b has replaced old through the reply to a request sent at the given instant.
+func (b *belief) reviewTrial(old *belief, machine reading, sent Instant) {
+	if b.judge(machine).State == Agreed {
+		b.steady = machine
+	}
+	switch now := machine.at; {
+	case b.bearsOutSteady(now):
+		b.storeJumped, b.onTrial = false, false
+	case b.storeJumped:
+		if !b.onTrial {
+			b.trialEnd = now.Add(trialSpan)
+		}
+		b.onTrial = b.mayHaveStopped(machine)
+	case old.bearsOutSteady(now) && b.midpoint(now).Sub(old.midpoint(now)).Abs() > MaxError:
+		b.onTrial, b.trialEnd = true, now.Add(trialSpan)
+	case sent >= b.trialEnd:
+		b.onTrial = false
+	}
 }
 
 // noteSetAsideLocked takes note of a reply that has been set aside. Only one that differs from the run before it

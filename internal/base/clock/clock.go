@@ -3,7 +3,7 @@
 // work use package time.
 //
 // A machine's time of day may be wrong by any amount, so a node reads it through Checked,
-// which holds it to within MaxError of the store's. The monotonic clock is trusted to
+// which holds it to within MaxError of the store's, or of NTP's. The monotonic clock is trusted to
 // count pauses, and to run no more than a twentieth fast or slow.
 package clock
 

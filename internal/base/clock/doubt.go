@@ -22,6 +22,9 @@ type Doubt struct {
 func (c *Checked) Doubts() []Doubt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.leadIsAssumed {
+		c.ntp.ask(c.machine) // or an idle node would miss the samples
+	}
 	if c.reviewLocked() {
 		return append(slices.Clone(c.doubts), Doubt{From: c.sure})
 	}
@@ -39,16 +42,21 @@ func (c *Checked) reviewLocked() (unsettled bool) {
 	if !c.unsettled { // else the allowance would grow to excuse any freeze, while the node waits for its clock to be set
 		c.driftSinceVouched = machine.at.Sub(c.vouched.at) / driftDivisor
 	}
-	c.unsettled = c.MayHaveThawed() || (b.onTrial || status.State == Disputed) && b.midpoint(machine.at).After(expected)
+	c.unsettled = c.leadIsAssumed || c.MayHaveThawed() || (b.onTrial || status.State == Disputed) && b.midpoint(machine.at).After(expected)
 	if c.unsettled || status.State == Disputed {
 		return c.unsettled
 	}
 	used := status.correct(machine.wall).Round(0)
 	if used.Sub(expected) > max(MaxError, c.driftSinceVouched+dateResolution) {
-		c.doubts = append(c.doubts[max(len(c.doubts)+1-maxDoubts, 0):], Doubt{From: c.sure, Until: used})
-		c.vouched, c.sure = reading{wall: used, at: machine.at}, used
+		c.endDoubtLocked(reading{wall: used, at: machine.at})
 	}
 	return false
+}
+
+// endDoubtLocked leaves the time up to now in doubt for good.
+func (c *Checked) endDoubtLocked(now reading) {
+	c.doubts = append(c.doubts[max(len(c.doubts)+1-maxDoubts, 0):], Doubt{From: c.sure, Until: now.wall})
+	c.vouched, c.sure = now, now.wall
 }
 
 // vouchLocked takes note of a reply that has been accepted. It vouches only for the time at

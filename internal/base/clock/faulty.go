@@ -47,3 +47,16 @@ func (f *Faulty) Now() Instant {
 	now := f.right.Now()
 	return now.Add(f.gained + f.driftedLocked(now))
 }
+
+// Sampled is a clock that claims to be kept by NTP, for tests. Its samples come at fixed
+// intervals of its monotonic time, and find nothing wrong, however wrong it is.
+type Sampled struct {
+	Clock
+	Every time.Duration
+}
+
+// ErrorBound implements Bounded.
+func (s Sampled) ErrorBound() (time.Duration, bool) {
+	const growth = 500 * time.Microsecond // each second, as in Linux
+	return time.Millisecond + time.Duration(s.Now())%s.Every/time.Second*growth, true
+}

@@ -159,7 +159,7 @@ func (t *tenure) awaitDates(d time.Duration) {
 	ctx, cancel := context.WithTimeout(t.ctx, d)
 	defer cancel()
 	disputed := func() bool { return t.env.Store.Clock().Status().State == clock.Disputed }
-	if disputed() || t.env.Store.SettleClock(ctx) != nil || disputed() {
+	if disputed() || !t.env.Store.ClockUnsettled() || t.env.Store.SettleClock(ctx) != nil || disputed() {
 		<-ctx.Done()
 	}
 }

@@ -70,6 +70,9 @@ var excuses = []error{
 }
 
 func (c *client) expect(err error) {
+	if c.world.plan.clocks == synchronised && errors.Is(err, db.ErrClockSkew) {
+		return // dates that leap ahead look like a freeze, until the process has seen two NTP samples
+	}
 	var corruption *base.CorruptionError
 	if err != nil && (errors.As(err, &corruption) || !slices.ContainsFunc(excuses, func(e error) bool { return errors.Is(err, e) })) {
 		c.world.fail("unexpected error: on %s: %v", c.name, err)

@@ -58,13 +58,25 @@ type rightClock struct{ clock.Clock }
 
 func (rightClock) jump(dice) {}
 
+// ntpClock is right, and its kernel says so. What errs is the dates that its process gets from the store.
+type ntpClock struct {
+	clock.Sampled
+	dates *clock.Faulty
+}
+
+func (c ntpClock) jump(d dice) {
+	most := oneOf(d, 0, time.Second, 3*time.Second, 50*time.Second)
+	c.dates.Set(d.between(-most, most), 0)
+}
+
 // clocks is which kind a run's processes have.
 type clocks string
 
 const (
-	unchecked clocks = "unchecked" // the store does not tell the time
-	checked   clocks = "checked"
-	right     clocks = "right" // the store tells the time, and every process has it too
+	unchecked    clocks = "unchecked" // the store does not tell the time
+	checked      clocks = "checked"
+	right        clocks = "right"        // the store tells the time, and every process has it too
+	synchronised clocks = "synchronised" // every process has the time from NTP, and the store tells a wrong one
 )
 
 // machineClock is a process's clock, which a fault can make jump.
@@ -82,6 +94,10 @@ func (kind clocks) draw(d dice) (_ machineClock, rate float64) {
 		return c, c.rate
 	case right:
 		return rightClock{clock.Runtime()}, 1
+	case synchronised:
+		c := ntpClock{clock.Sampled{Clock: clock.Runtime(), Every: oneOf(d, 2*time.Second, 4*time.Second)}, clock.NewFaulty(clock.Runtime())}
+		c.jump(d)
+		return c, 1
 	default:
 		return bad, bad.rate
 	}
@@ -91,7 +107,7 @@ func (kind clocks) draw(d dice) (_ machineClock, rate float64) {
 // time, and does not go on until a clock that is far out has been put right.
 func (p *process) setClock() {
 	c, ok := p.clock.(*checkedClock)
-	for ok && p.ctx.Err() == nil {
+	for (ok || p.world.plan.clocks == synchronised) && p.ctx.Err() == nil {
 		vouched, err := p.env.CheckClock()
 		if vouched {
 			return
@@ -110,7 +126,7 @@ func (w *world) checkCommitTime(o *op) {
 		return
 	}
 	limit := clock.MaxError
-	if w.plan.clocks == right {
+	if w.plan.clocks != checked {
 		limit = ms // commits of one instant are a microsecond apart
 	}
 	at := o.commit.Time.Time()

@@ -93,7 +93,9 @@ func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
 	machine, rate := w.plan.clocks.draw(d)
 	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
-	if w.plan.clocks != unchecked {
+	if c, ok := machine.(ntpClock); ok {
+		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall}
+	} else if w.plan.clocks != unchecked {
 		p.store = simstore.Dated{Bucket: p.store, Now: time.Now}
 	}
 	p.ctx, p.kill = context.WithCancel(context.Background())

@@ -80,6 +80,8 @@ const (
 	SharedLogs
 	// PredictedWrites plans have many clients queue for one counter (counter.go).
 	PredictedWrites
+	// WrongDates plans have machines whose clocks NTP keeps, and a store whose dates are wrong, and jump.
+	WrongDates
 )
 
 // Run simulates one seed. Call it inside a synctest bubble. It keeps disk caches in dir.
@@ -89,6 +91,8 @@ func Run(seed uint64, variant Variant, dir string) Report {
 	switch variant {
 	case SharedLogs:
 		w.plan = w.plan.shared(w.dice("shared plan"))
+	case WrongDates:
+		w.plan.clocks = synchronised
 	case PredictedWrites:
 		w.plan = w.plan.withCounter(w.dice("counter plan"))
 	}

@@ -34,6 +34,10 @@ func TestPredictedWrites(t *testing.T) {
 	simulate(t, PredictedWrites, cmp.Or(*seeds, 8), []string{"transactions: predicted writes", "transactions: broke the counter's trend"})
 }
 
+func TestWrongDates(t *testing.T) {
+	simulate(t, WrongDates, cmp.Or(*seeds, 30), []string{"clocks: synchronised commits within 500ms"})
+}
+
 func simulate(t *testing.T, variant Variant, n uint64, mustHappen []string) {
 	// A panic in the engine ends the whole binary. This puts the seed in its traceback.
 	t.Setenv("GODEBUG", "tracebacklabels=1")
