@@ -65,6 +65,40 @@ after up to two idle days: none moves a right clock at all.
 - We expected to have to sign requests with the corrected time, as Amazon refuses those that are 15 minutes out. The SDK
   does that already, after one refusal. A test now holds it to that.
 
+## NTP as a third witness
+
+With two clocks, some faults of the store's could not be told from faults of the machine's. Dates that were 30 s ahead from a node's start, or after an idle spell, were followed, and restores lacked commits.
+Dates that leapt ahead stopped commits until somebody mended them. A self-hosted store with no NTP does both.
+
+`adjtimex` says whether a time daemon keeps the machine's clock, and bounds its error. The kernel raises the bound by 0.5 ms a second, the daemon lowers it at each sample, and setting the clock by hand voids it. The node asks only while the dates
+differ from its own time, so right clocks pay nothing. If the bound is under 1.25 s, the machine's time is upheld. That limit allows for systemd-timesyncd, whose samples can be 2,048 s apart.
+
+**A frozen machine's kernel still claims to be synchronised.** So dates that are over 2 s ahead still hold up commits, until the bound has been seen to fall twice. One fall could come from a reply that the daemon received before the freeze.
+After a real freeze, a sample makes the daemon step the clock, or report the offset in the bound, as chrony's source shows that it does. Once the dates are proved wrong, their lead is subtracted from each of them. The older logic then works
+unchanged on the corrected dates, and so still notices a later freeze.
+
+| option | |
+|---|---|
+| Trust the kernel at once | A frozen machine would date commits early, with no doubt recorded. It is the planted bug `trust-an-old-ntp-sample`. |
+| Commit through a leap, under an open doubt | No outage. But after a real freeze every commit would be dated early until the next sample, and that period would be in doubt for good. |
+| Wait for samples at the start too | Beside a store that is 3 s ahead, each start would take two samples: minutes as a rule, and up to 68 with timesyncd. |
+| **Wait after a leap, and commit under a doubt at the start** | Chosen. Two samples withdraw the doubt. If the bound is lost first, or the lead changes, the doubt stays. |
+| Trust NTP at any distance | A wrong time server could then expire all history. Beyond a minute the node still stands down. |
+| Subtract a lag as well as a lead | A store that was behind, and was mended, would look like a freeze. |
+| Ask a peer whether it saw the same leap | It would end the wait in a round trip, unless the peers were frozen together. It needs a new message, and was not built. |
+
+**The price** is a new assumption. A time server that is wrong by under a minute now shifts commit times by that much, where the store's dates used to correct it. The alert on skew fires in either case. `--ask-ntp=false` gives the old rule.
+
+**What went wrong.**
+
+- I hoped that the package would shrink. It grew by about 190 lines, since a machine without NTP needs all of the old logic.
+- I hoped that this would also spare [a doubt](bugs/a-restore-into-a-freeze-held-later-commits.md) when a database moves during a brief leap. It does not: the old owner has left before any sample.
+- The first version asked the kernel only if a new reply disagreed with the machine. But an estimate's tolerance shrinks as it ages, so a clock that was admitted at the reply was overruled later, with no reply at all.
+  The simulation `TestWrongDates` found that in one seed of a thousand, as a commit that was 67 ms out. Afterwards 807,054 commits in 5,000 seeds were all exact.
+- The project's own systemd unit would have killed the node, since `@system-service` lacks `adjtimex`. The unit now allows the call, and under any other unit with a filter `--ask-ntp` is off by default.
+
+No real time daemon or systemd was run. The tests' kernel is `clock.Sampled`. [Another page](what-a-node-cannot-know.md) says what is left without NTP.
+
 ## What is not covered
 
 Three replies in a row may all come from the same wrong server, since connections are reused. They were once taken for the store's time.

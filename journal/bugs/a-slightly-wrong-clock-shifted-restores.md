@@ -17,7 +17,7 @@ One reply, which is all that an idle node has, is good only to a second.
 | a busy node whose clock was never right, 300 seeds | 0.31 s behind, 1.23 s ahead |
 | any node, with steps, idle spells and drift of up to 4.5%, 300 seeds | 1.80 s |
 
-**Other evidence, considered again.** None of this is used.
+**Other evidence, considered again.** None of this was used then. [The last now is](../clocks.md#ntp-as-a-third-witness).
 
 - **The ticks of the dates.** The estimate already brackets them, since it intersects the bounds from every reply. That is why a busy node is at most 0.31 s behind. The second of tolerance ahead is not for want of resolution.
   A server that renews its header once a second, 0.9 s after each true second, ticks exactly when a prompt server does for a clock that is 0.9 s ahead. To follow the ticks would make right clocks wrong before such a server.

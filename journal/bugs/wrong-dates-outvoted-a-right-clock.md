@@ -10,7 +10,7 @@ The clock now remembers the machine's time as of when the store last bore it out
 
 The test is `engine/db` TestWrongDatesDoNotOutvoteAClockThatHasKeptStep.
 
-**What remains.** Dates that are wrong for over 20 s from the end of an idle spell, or from a node's start, are followed. The node sees exactly what it would see if its own oscillator had drifted, or its clock had been wrong from the
+**What remains,** unless [NTP keeps the clock](../clocks.md#ntp-as-a-third-witness). Dates that are wrong for over 20 s from the end of an idle spell, or from a node's start, are followed. The node sees exactly what it would see if its own oscillator had drifted, or its clock had been wrong from the
 start, and then it must follow them to keep within 2 s.
 So a node that commits in one of those cases commits with the same times in the other, and is wrong in one of them by at least half of the difference.
 The error is the store's own: up to a minute from a node's start, and up to 5% of an idle spell.
