@@ -396,21 +396,22 @@ func (w *worker) callByStatements(a, b int64) {
 	save(&part)
 }
 
-// failedCall calls a procedure that updates a row and then fails with 1644. Inside a transaction, that undoes the CALL and nothing else.
-// Under autocommit, the error acknowledges the update, but undoes a transaction that the procedure went on to open.
+// failedCall calls a procedure that updates a row and then fails with 1644. Inside a transaction, the update stays a part of that.
+// Under autocommit, the error acknowledges the update, and leaves uncommitted a transaction that the procedure went on to open.
 func (w *worker) failedCall() {
 	a, b := w.twoKeys()
 	e := w.begin("txn", "failed CALL in a transaction")
 	if w.one(2) {
 		e.Kind, e.Writes = "failed CALL", []int64{a}
-		err := w.do("CALL falter(?, ?, ?, ?)", a, b, e.ID, w.IntN(2))
+		opens := w.IntN(2)
+		err := w.do("CALL falter(?, ?, ?, ?)", a, b, e.ID, opens)
 		e.Outcome, e.End, e.Ending = outcome(err), now(), e.Steps[0].Start
 		if code(err) == 1644 {
 			e.Outcome, e.At = committed, w.commitTime()
 		} else if err != nil && !ended(err) {
 			e.Outcome = partly
 		}
-		w.exec("COMMIT") // which must find nothing to commit
+		w.exec([]string{"COMMIT", "ROLLBACK"}[opens]) // the first must find nothing to commit, and the second undo only b
 		save(e)
 		return
 	}
@@ -420,7 +421,11 @@ func (w *worker) failedCall() {
 		err = w.do("UPDATE reg SET ver = ver + 1, writer = ? WHERE k = ?", e.ID, b)
 	}
 	if err == nil {
-		if err = w.do("CALL falter(?, ?, ?, 0)", a, b, e.ID); !ended(err) {
+		// A lock's timeout fails the update itself. An interruption may come before that or after it.
+		if err = w.do("CALL falter(?, ?, ?, 0)", a, b, e.ID); code(err) == 1644 || code(err) == 1205 {
+			if code(err) == 1644 {
+				e.Writes = append(e.Writes, a)
+			}
 			w.finish(w.exec("COMMIT"))
 			return
 		}
