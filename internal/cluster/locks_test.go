@@ -89,7 +89,7 @@ func TestTheLossOfAReadLockDisconnectsItsHolder(t *testing.T) {
 	r := newRig(t, nil)
 	for _, node := range []string{"a", "b"} {
 		root := r.dial("c", "root@/").must("call varve.move('d', 'b')")
-		holder := r.dial(node, "root@/d").must("lock tables t read", "select * from t")
+		holder := r.dial(node, "root@/d").must("lock tables t read local", "select * from t")
 		root.must("call varve.move('d', 'c')", "update d.t set v = v + 1")
 		if got := holder.run("select v from t"); !strings.HasPrefix(got, "error 5000") {
 			t.Errorf("got %s", got)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/lockset"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/privilege"
@@ -28,7 +29,7 @@ var (
 	errUnlocked      = fmt.Errorf("%w: a table was unlocked after the snapshot was taken", txn.ErrConflict)
 )
 
-// lockTables runs LOCK TABLES. If all the locks are READ, the session cannot write, and what it wants is to see the
+// lockTables runs LOCK TABLES. If all the locks are READ LOCAL, as a dump's are, the session wants only to see the
 // tables stand still. It gets a snapshot, which does that without stopping a database for the length of a dump.
 func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) error {
 	if l.Borrowed {
@@ -42,8 +43,8 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(lock.Tables, locksForWrite) {
-		return l.lockForWrite(ctx, d, claims)
+	if d != nil && slices.ContainsFunc(lock.Tables, holdsOthersOff) {
+		return l.takeTables(ctx, d, claims)
 	}
 	l.tx.mode = txnmode.ReadLocks
 	for _, c := range claims { // the snapshot is taken at the first read, so after any holder of a WRITE lock has finished
@@ -55,7 +56,7 @@ func (l *lockHost) lockTables(ctx *sql.Context, lock *sqlparser.LockTables) erro
 	return nil
 }
 
-func (l *lockHost) lockForWrite(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
+func (l *lockHost) takeTables(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) error {
 	lock, err := d.TableLocks.Lock(l.waits.observe(ctx), claims, l.waiter(d))
 	if err != nil {
 		return lockError(err, "")
@@ -65,7 +66,7 @@ func (l *lockHost) lockForWrite(ctx *sql.Context, d *storage.Database, claims []
 
 // claimsOf checks the tables of a LOCK TABLES. The database is nil if they are all the node's own, and only read.
 func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *storage.Database, claims []tablelock.Claim, err error) {
-	writes := slices.ContainsFunc(lock.Tables, locksForWrite)
+	writes, holdsOff := slices.ContainsFunc(lock.Tables, locksForWrite), slices.ContainsFunc(lock.Tables, holdsOthersOff)
 	l.tx.mode = txnmode.Reading
 	defer l.tx.abort()
 	for _, locked := range lock.Tables {
@@ -85,7 +86,7 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 			return nil, nil, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
 		}
 		needed := []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: database, Table: table}}
-		if writes {
+		if holdsOff {
 			needed = append(needed, plan.Privilege{Type: sql.PrivilegeType_LockTables, Database: database, Table: table})
 		}
 		if err := l.access.Authorize(ctx, needed); err != nil {
@@ -94,33 +95,55 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 		if d, err = l.databases.Open(ctx, database); err != nil {
 			return nil, nil, err
 		}
-		if err := l.checkLockable(ctx, d, table, writes); err != nil {
+		more, err := l.claim(ctx, d, table, locked)
+		if err != nil {
 			return nil, nil, err
 		}
-		claim := tablelock.Claim{Table: catalog.Fold(table)}
-		if locksForWrite(locked) {
-			claim.Mode = tablelock.Write
-		}
-		claims = append(claims, claim)
+		claims = append(claims, more...)
 	}
 	return d, claims, nil
 }
 
-func (l *lockHost) checkLockable(ctx *sql.Context, d *storage.Database, name string, writes bool) error {
+// claim checks that a table or view can be locked, and returns what that takes.
+func (l *lockHost) claim(ctx *sql.Context, d *storage.Database, name string, locked *sqlparser.TableAndLockType) ([]tablelock.Claim, error) {
 	if d.Elsewhere() != nil {
-		return l.tx.needs(d.Elsewhere())
+		return nil, l.tx.needs(d.Elsewhere())
+	}
+	claims := []tablelock.Claim{{Table: catalog.Fold(name)}}
+	if locksForWrite(locked) {
+		claims[0].Mode = tablelock.Write
 	}
 	if table, err := d.Table(ctx, name); table != nil || err != nil {
-		return err
+		return claims, err
 	}
 	_, err := l.parser.View(ctx, d, name)
-	if err == nil && writes {
-		err = sqlerr.Unsupported.New("A view cannot be locked along with a WRITE lock; name its tables")
+	if err == nil && locksForWrite(locked) {
+		err = sqlerr.Unsupported.New("A view cannot be locked for WRITE; name its tables")
+	} else if err == nil {
+		claims, err = l.addViewsTables(ctx, d, claims)
 	}
 	if unconfirmed := l.tx.confirm(ctx, err != nil); unconfirmed != nil {
-		return unconfirmed
+		return nil, unconfirmed
 	}
-	return err
+	return claims, err
+}
+
+// addViewsTables adds a Read claim on each name that a claimed view reads from, through any depth of views.
+func (l *lockHost) addViewsTables(ctx *sql.Context, d *storage.Database, claims []tablelock.Claim) ([]tablelock.Claim, error) {
+	for i := 0; i < len(claims); i++ {
+		found, err := l.parser.View(ctx, d, claims[i].Table)
+		if sql.ErrTableNotFound.Is(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, name := range parse.TablesRead(found.View.Query) {
+			if c := (tablelock.Claim{Table: catalog.Fold(name)}); !slices.Contains(claims, c) {
+				claims = append(claims, c)
+			}
+		}
+	}
+	return claims, nil
 }
 
 // unlockTables runs UNLOCK TABLES, which commits only if the session has locked some.
@@ -177,6 +200,8 @@ func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 func locksForWrite(t *sqlparser.TableAndLockType) bool {
 	return t.Lock != sqlparser.LockRead && t.Lock != sqlparser.LockReadLocal
 }
+
+func holdsOthersOff(t *sqlparser.TableAndLockType) bool { return t.Lock != sqlparser.LockReadLocal }
 
 func lockError(err error, table string) error {
 	switch {
