@@ -211,6 +211,8 @@ func (t *Txn) start(ctx context.Context) error {
 		return nil
 	case t.ended:
 		return ErrEnded
+	case t.opts.ReadOnly && t.opts.Dated:
+		return t.startDated()
 	case t.opts.ReadOnly:
 		snap, err := t.m.lasting()
 		if err == nil {

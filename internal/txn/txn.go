@@ -86,6 +86,8 @@ type Options struct {
 	// ReadOnly reads the state as of the first read, and waits for it where it is not yet durable
 	// (readonly.go). It takes no locks, whatever the Access, and never conflicts.
 	ReadOnly bool
+	// Dated has a read-only transaction note the time of its snapshot: see Txn.Moment.
+	Dated bool
 	// OneShot says that no client's think time falls inside the transaction, as
 	// with an autocommit statement. It is a hint for scheduling.
 	OneShot bool
@@ -187,9 +189,10 @@ type Txn struct {
 	restarts int    // identifies the attempt
 	barriers uint64 // how many the manager had made when this attempt began
 
-	snap      *db.Snapshot // nil before an attempt's first read
-	seen      base.Seq     // of the newest snapshot that any attempt has had
-	scans     []*scan      // those that have a source open
+	snap      *db.Snapshot   // nil before an attempt's first read
+	moment    base.Timestamp // of snap, if Options.Dated
+	seen      base.Seq       // of the newest snapshot that any attempt has had
+	scans     []*scan        // those that have a source open
 	reads     readSet
 	readCache readCache
 	assumed   []assumption

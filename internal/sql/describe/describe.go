@@ -51,6 +51,7 @@ type Host interface {
 	DatabaseNames(ctx *sql.Context, wanted []string) ([]string, error)
 	// NoteUnopened has a later DatabaseNames of the same statement fail if one of these has been dropped or renamed.
 	NoteUnopened(names []string)
+	DumpTool() DumpTool
 	// LookInto returns databases or their stand-ins, which it opens side by side. One that does not exist is nil.
 	LookInto(ctx *sql.Context, names []string) ([]*storage.Database, error)
 	// OpenToShow returns a database for SHOW. If that is on another node, the statement may go there.
@@ -272,3 +273,15 @@ func choose(condition bool, yes, no string) string {
 }
 
 func yesOrNo(condition bool) string { return choose(condition, "YES", "NO") }
+
+// DumpTool is the program that a client is, if it makes dumps.
+type DumpTool uint8
+
+// The tools differ in what --all-databases needs of the database mysql.
+const (
+	NoDumpTool DumpTool = iota
+	// MySQLDump dumps nothing, and exits with 0, unless that is listed.
+	MySQLDump
+	// MariaDBDump fails if it is, for want of its log tables.
+	MariaDBDump
+)

@@ -107,7 +107,10 @@ func (r *reader) each(l *listing, asked selection, visit func(row) error) error 
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(append(names, informationSchema, system.Name), func(name string) bool {
+	if r.session.DumpTool() != MariaDBDump {
+		names = append(names, system.Name)
+	}
+	names = slices.DeleteFunc(append(names, informationSchema), func(name string) bool {
 		return asked.databases != nil && !slices.Contains(asked.databases, strings.ToLower(name)) || !r.knowsOf(name)
 	})
 	if asked.rulesOut != nil {
@@ -207,6 +210,7 @@ type object struct {
 func (d *database) objects(names []string) (all []*object, err error) {
 	var stored []storage.Object
 	switch {
+	case d.name == system.Name && d.session.DumpTool() != NoDumpTool: // they cannot be made or written, so a dump that had them would not load
 	case isSystem(d.name):
 		tables := systemTables(d.ctx, d.name)
 		for _, name := range slices.Sorted(maps.Keys(tables)) {

@@ -57,6 +57,10 @@ const (
 	Provisional       // the transaction has shown what may not be durable
 	NextReadCommitted // SET TRANSACTION has asked for READ COMMITTED or less
 	NextSerializable  // or for more
+	MySQLDump         // the client is that tool
+	MariaDBDump       // or that one
+	InPast            // its transaction reads every database as of State.Moment
+	hasMoment         // that follows the schemas
 )
 
 // Has reports whether flag is set.
@@ -80,6 +84,8 @@ type State struct {
 	// Schemas has, by folded name, the stamp of each database's schema that the transaction has read
 	// while it was not Bound.
 	Schemas map[string]uint64
+	// Moment is the time of a dump's snapshot, or zero. It needs version.Release030.
+	Moment base.Timestamp
 	// Variables holds those that have changed since the other node last heard, in
 	// a form that only sessions understand.
 	Variables []byte
@@ -194,7 +200,7 @@ func readList[T any](r reader, read func() T) (list []T) {
 }
 
 func (f frame) state(s *State) frame {
-	f = f.number(uint64(s.Flags.With(hasSchemas, len(s.Schemas) > 0))).text(s.Database)
+	f = f.number(uint64(s.Flags.With(hasSchemas, len(s.Schemas) > 0).With(hasMoment, s.Moment != 0))).text(s.Database)
 	f = f.number(uint64(s.RowCount)).number(uint64(s.FoundRows)).number(uint64(s.InsertID))
 	f = f.number(uint64(s.LastCommit.Seq)).number(uint64(s.LastCommit.Time)).length(len(s.Savepoints))
 	for _, name := range s.Savepoints {
@@ -212,6 +218,9 @@ func (f frame) state(s *State) frame {
 		for name, stamp := range s.Schemas {
 			f = f.text(name).number(stamp)
 		}
+	}
+	if s.Moment != 0 {
+		f = f.number(uint64(s.Moment))
 	}
 	return f
 }
@@ -232,6 +241,9 @@ func (r reader) state() State {
 			name := r.text()
 			s.Schemas[name] = r.Uvarint()
 		}
+	}
+	if s.Flags.Has(hasMoment) {
+		s.Flags, s.Moment = s.Flags&^hasMoment, base.Timestamp(r.Uvarint())
 	}
 	return s
 }

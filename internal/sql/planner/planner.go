@@ -60,6 +60,8 @@ type Databases interface {
 	Open(ctx *sql.Context, name string) (*storage.Database, error)
 	// OpenPast returns it as it was at the time after AS OF, and what privileges on it are checked against.
 	OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*storage.Database, *plan.Past, error)
+	// InPast reports whether Open returns databases as they once were. Their plans are nobody else's.
+	InPast() bool
 }
 
 // Planner is one session's.
@@ -180,6 +182,7 @@ func (pl *Planner) Arguments(ctx *sql.Context, in *Input) (values []any, types [
 
 func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error) {
 	var stale *Query
+	src.reusable = src.reusable && !pl.Databases.InPast()
 	if src.reusable {
 		variants, _ := pl.Cache.plans.Get(src.key)
 		for _, q := range variants {

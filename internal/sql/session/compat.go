@@ -26,6 +26,10 @@ const failingStandIn, succeedingStandIn = "set transaction isolation level seria
 // may answer OK and ignore a part. It also does the work of forward.Request.RowCount, which is -1 or 0.
 func (r *router) prepareForPreviousRelease(ctx context.Context, req *request) error {
 	s := r.local
+	if s.tx.moment != 0 {
+		s.released = true // see atMoment
+		return sqlerr.Unsupported.New("A dump cannot go on with its snapshot on node %s, until that is upgraded", r.remote.link.Peer().Address())
+	}
 	if err := refuseIgnoredClauses(s.prepared.named(req.Statement)); err != nil {
 		return err
 	}

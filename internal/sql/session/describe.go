@@ -64,6 +64,9 @@ func (h *descriptionHost) DatabaseNames(ctx *sql.Context, wanted []string) (name
 	return names, h.checkReads(nil)
 }
 
+// DumpTool implements describe.Host.
+func (h *descriptionHost) DumpTool() describe.DumpTool { return h.dumpTool }
+
 // NoteUnopened implements describe.Host.
 func (h *descriptionHost) NoteUnopened(names []string) {
 	if h.run.unopened == nil {
@@ -94,9 +97,7 @@ func (h *descriptionHost) checkReads(sought []string) error {
 			continue
 		}
 		key, db := system.Fold(t.database.Name()), t.database.Manager().DB()
-		if err := db.Err(); err != nil && t == h.tx.main && named[key].ID == db.ID() {
-			continue // it has only moved, which the transaction's end reports. A dump would ignore an error here, and be wrong.
-		} else if err != nil {
+		if err := db.Err(); err != nil {
 			return err
 		} else if named[key].ID != db.ID() || h.run.standIns[key] != nil { // it is about to close
 			return h.outdated(t.database.Name())
@@ -202,6 +203,9 @@ func (h *descriptionHost) lookOnce(ctx *sql.Context, names []string) ([]*storage
 	for i := range entries {
 		if err == nil {
 			err = h.databases.keepStandIn(ctx, found[i])
+		}
+		if err == nil && system.SameName(names[i], h.state.GetCurrentDatabase()) { // a statement can read the past of only one
+			found[i], err = h.databases.atMoment(ctx, found[i])
 		}
 	}
 	return found, err

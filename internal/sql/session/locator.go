@@ -35,14 +35,19 @@ func (l *locator) Open(ctx *sql.Context, name string) (*storage.Database, error)
 	d, err := l.engine.catalog.Open(ctx, name)
 	l.tracker.Resume()
 	elsewhere, moved := errors.AsType[*base.Elsewhere](err)
-	if !moved {
-		return d, err
+	if err == nil {
+		return l.atMoment(ctx, d)
+	} else if !moved {
+		return nil, err
 	}
 	follows := l.run.request.Follows
 	if !l.tx.keepsFrom(elsewhere) && (follows == base.SystemDatabase || follows == elsewhere.DB) {
 		return nil, l.tx.needs(elsewhere)
 	}
-	return l.look(ctx, name)
+	if d, err = l.look(ctx, name); err != nil {
+		return nil, err
+	}
+	return l.atMoment(ctx, d)
 }
 
 // look returns a database or, if it is elsewhere, a stand-in that has only its schema.
@@ -119,7 +124,11 @@ func (l *locator) OpenPast(ctx *sql.Context, d *storage.Database, asOf any) (*st
 	if err != nil {
 		return nil, nil, err
 	}
-	return then, &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}, nil
+	return then, l.pastOf(d, at), nil
+}
+
+func (l *locator) pastOf(d *storage.Database, at base.Timestamp) *plan.Past {
+	return &plan.Past{At: at, OtherNames: l.engine.system.Last().NamesLostAfter(d.Manager().DB().ID(), at)}
 }
 
 // asOf returns a database as it was at a time. The past never changes, so reading it is no

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -21,6 +22,8 @@ type loss struct {
 	// misleading says that it may have shown what was not durable, and that the application may not have heard
 	// of the loss. A ROLLBACK that succeeded would then vouch for what it read.
 	misleading bool
+	// moment is the time of its snapshot, if it was a dump's. Statements that use no rows go on seeing that.
+	moment base.Timestamp
 }
 
 func (l loss) repeated() error {
@@ -30,18 +33,22 @@ func (l loss) repeated() error {
 
 // runUnlessLost runs a request, if the mode of the transaction lets it, and follows the transaction into a failed mode or out of one.
 func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	before, provisional := s.tx.mode, s.tx.showedProvisional
+	before, provisional, moment := s.tx.mode, s.tx.showedProvisional, s.tx.snapshotMoment()
 	if !before.Failed() {
 		result, err := s.runAnywhere(ctx, req, stream)
 		if sqlerr.EndsTransaction(err) && !s.process.Forwarded {
 			s.noteLoss(before, req, err)
 			s.loss.misleading = provisional && !s.reachesApplication(req)
+			s.loss.moment = moment
 		}
 		return result, err
 	}
 	event := s.eventOf(req)
 	after, action := before.On(event)
 	s.tx.mode = txnmode.Idle
+	if action == txnmode.RunAside && before == txnmode.Lost && s.loss.moment != 0 {
+		s.tx.mode, s.tx.moment = txnmode.Past, s.loss.moment
+	}
 	s.router.noteLocalChange()
 	var result *Result
 	var err error
@@ -116,11 +123,12 @@ func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
 	if after.Failed() {
 		s.tx.mode, s.loss = after, loss{cause: sqlerr.Translate(err)}
 	}
-	s.released = s.released || action == txnmode.Disconnect || !conflict && listsTablesForTool(req)
+	s.released = s.released || action == txnmode.Disconnect || !conflict && !s.dumping() && listsTablesForTool(req)
 }
 
 // listsTablesForTool reports whether a request is spelled as by mysql_list_tables, of MariaDB's C library or of MySQL's. Their dump
 // tools take its failure for a database with no tables, and would report success. They notice only that the connection has ended.
+// This is for one whose name a proxy has not passed on: see runForDump.
 func listsTablesForTool(req *request) bool {
 	show, ok := req.Statement.AST.(*parse.Show)
 	return ok && !req.Describe && (req.Statement.Text == "show tables" || show.Subject == "tables" && show.Pattern == "%" && !show.Full)

@@ -3,6 +3,7 @@ package session
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/txnmode"
@@ -57,15 +58,16 @@ type bareTransaction struct {
 	savepoints []*savepoint
 
 	showedProvisional bool
+	moment            base.Timestamp
 }
 
 func (tx *txnManager) bare() bareTransaction {
-	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional}
+	return bareTransaction{tx.mode, tx.next, tx.schemas, tx.savepoints, tx.showedProvisional, tx.moment}
 }
 
 // resume follows abort. A replay would not set the savepoints again, so any of them disables replay.
 func (tx *txnManager) resume(b bareTransaction) {
-	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, showedProvisional: b.showedProvisional}, b.next
+	tx.transaction, tx.next = transaction{mode: b.mode, schemas: b.schemas, showedProvisional: b.showedProvisional, moment: b.moment}, b.next
 	for _, p := range b.savepoints {
 		tx.savepoints, tx.log.lost = append(tx.savepoints, &savepoint{name: p.name}), true
 	}

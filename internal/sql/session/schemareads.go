@@ -8,6 +8,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/rerun"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/tenant/system"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -33,7 +34,7 @@ type schemaReads struct {
 func (tx *txnManager) noteSchemas(failure error) error {
 	run := tx.run
 	shown := failure == nil && run.Has(rerun.ReadCatalog) || failure != nil && !isTransient(failure) && tx.reads.failure() == nil
-	if !shown || !tx.mode.Open() || tx.main != nil || run.request.Describe {
+	if !shown || !tx.mode.Open() || tx.mode == txnmode.Past || tx.main != nil || run.request.Describe {
 		return nil
 	}
 	read := map[*storage.Database]*txn.Txn{}

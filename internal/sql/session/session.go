@@ -15,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/sql/account"
+	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -47,6 +48,8 @@ type Conn struct {
 	ReadFile func(name string) (io.ReadCloser, error)
 	// Collation is the one that the client named as it logged in, if any: see variable.LoginCollation.
 	Collation sql.CollationID
+	// Program and Library are what the client called itself and its connector as it logged in, if anything.
+	Program, Library string
 	// TLS is nil unless the connection is encrypted.
 	TLS *tls.ConnectionState
 }
@@ -105,7 +108,8 @@ type core struct {
 	reads     *readObserver
 	run       *execution
 	warnings  output.Warnings
-	released  bool // see Session.Released
+	released  bool              // see Session.Released
+	dumpTool  describe.DumpTool // see dump.go
 }
 
 var _ storage.Session = (*Session)(nil)
@@ -156,7 +160,7 @@ func (s *Session) InTransaction() (open, readOnly bool) {
 }
 
 // Released reports whether the client is to be disconnected after the reply. It has
-// asked for that with COMMIT RELEASE, or has lost the locks of LOCK TABLES ... READ, or see listsTablesForTool.
+// asked for that with COMMIT RELEASE, or has lost the locks of LOCK TABLES ... READ LOCAL, or is a dump tool that would ignore the error.
 func (s *Session) Released() bool { return s.released }
 
 // ParserOptions returns the part of @@sql_mode that affects parsing.
@@ -254,7 +258,11 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
-	result, err := s.runUnlessLost(ctx, req, s.tracker.asWait(stream))
+	run := (*Session).runUnlessLost
+	if s.dumping() && !s.process.Forwarded {
+		run = (*Session).runForDump
+	}
+	result, err := run(s, ctx, req, s.tracker.asWait(stream))
 	if _, goesOn := err.(*base.Elsewhere); err != nil && !goesOn {
 		s.noteError(err)
 	}

@@ -15,7 +15,8 @@ func (s *Session) export() forward.State {
 			flagOf(tx.next.readCommitted, forward.NextReadCommitted, forward.NextSerializable)).
 			With(forward.Bound, tx.main != nil).With(forward.Wrote, tx.wrote()).With(forward.Provisional, tx.showedProvisional).
 			With(forward.Locking, s.locks.KeepsOthers()).With(forward.KeepsGlobalLocks, s.locks.KeepsGlobal()).
-			With(forward.Released, s.released),
+			With(forward.Released, s.released) | dumpFlags[s.dumpTool],
+		Moment:   tx.snapshotMoment(),
 		Database: s.GetCurrentDatabase(), LastCommit: s.tx.lastCommit, Variables: s.vars.Export(),
 		RowCount: info.RowCount.Load(), FoundRows: info.FoundRows.Load(), InsertID: info.LastInsertId.Load(),
 	}
@@ -35,13 +36,14 @@ func (s *Session) adopt(state *forward.State) error {
 	s.locks.KeepOnly(state.GlobalLocks)
 	has := state.Flags.Has
 	s.locks.Borrowed = s.process.Forwarded && has(forward.LendsLocks) // a full node echoes the state to the lender
-	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional)}
+	bare := bareTransaction{mode: modeOf(state.Flags), schemas: state.Schemas, showedProvisional: has(forward.Provisional), moment: state.Moment}
 	for _, name := range state.Savepoints {
 		bare.savepoints = append(bare.savepoints, &savepoint{name: name})
 	}
 	bare.next.readOnly = choiceOf(state.Flags, forward.NextReadOnly, forward.NextReadWrite)
 	bare.next.readCommitted = choiceOf(state.Flags, forward.NextReadCommitted, forward.NextSerializable)
 	s.tx.resume(bare)
+	s.dumpTool = max(s.dumpTool, dumpToolIn(state.Flags)) // a node of release 0.2.0 does not echo it
 	s.tx.lastCommit, s.released = state.LastCommit, has(forward.Released)
 	(&surroundings{database: state.Database, previous: previous{state.RowCount, state.FoundRows, state.InsertID}}).restore(s.BaseSession)
 	return s.vars.Import(s.process.Context(), state.Variables)
@@ -55,10 +57,11 @@ var modeFlags = [txnmode.Uncommitted + 1]forward.Flags{
 	txnmode.ExplicitReadOnly: forward.Open | forward.Explicit | forward.ReadOnly,
 	txnmode.Snapshot:         forward.Open | forward.Explicit | forward.ReadOnly | forward.Upgradable,
 	txnmode.ReadLocks:        forward.Open | forward.Explicit | forward.ReadOnly | forward.TableLocks,
+	txnmode.Past:             forward.Open | forward.Explicit | forward.ReadOnly | forward.InPast,
 }
 
 func modeOf(flags forward.Flags) txnmode.Mode {
-	flags &= modeFlags[txnmode.Snapshot] | modeFlags[txnmode.ReadLocks]
+	flags &= modeFlags[txnmode.Snapshot] | modeFlags[txnmode.ReadLocks] | modeFlags[txnmode.Past]
 	return txnmode.Mode(max(0, slices.Index(modeFlags[:], flags)))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/sql/past"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
@@ -20,6 +21,8 @@ type transaction struct {
 	mode txnmode.Mode
 	// showedProvisional says that a reply has not waited for the commits that it showed.
 	showedProvisional bool
+	// moment is the time of a dump's snapshot, unless main has that: see snapshotMoment.
+	moment base.Timestamp
 
 	// main is on the one database that the transaction belongs to: the first whose rows it used.
 	// The planner and information_schema may also read the schemas of other databases. They do

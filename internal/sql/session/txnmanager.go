@@ -109,6 +109,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
 	t := d.Manager().Begin(txn.Options{
 		ReadOnly:     tx.mode.OnSnapshot(),
+		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
 		OneShot:      !tx.mode.Open(),
 		Wary:         tx.replayFailed,
 		Pipelined:    tx.mode.Open() && tx.hotRows.pipelines(d),

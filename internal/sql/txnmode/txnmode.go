@@ -24,8 +24,10 @@ const (
 	// Snapshot is START TRANSACTION WITH CONSISTENT SNAPSHOT, which is read-only until it tries to write.
 	// Dump tools say this, and not READ ONLY. It spares them a read set.
 	Snapshot
-	// ReadLocks is the read-only transaction that stands for LOCK TABLES ... READ.
+	// ReadLocks is the read-only transaction that stands for LOCK TABLES ... READ LOCAL.
 	ReadLocks
+	// Past is a dump's Snapshot once it has left its first database. It reads each as of that snapshot's time, and belongs to none.
+	Past
 	// Lost is a transaction that has been rolled back, though its client may believe that it is open.
 	Lost
 	// Uncommitted is Idle after a COMMIT that has failed. To repeat only the COMMIT must not seem to succeed.
@@ -61,12 +63,12 @@ func (m Mode) Open() bool { return m == Implicit || m == ImplicitReadOnly || m.E
 
 // Explicit reports whether the transaction stays open whatever @@autocommit is.
 func (m Mode) Explicit() bool {
-	return m == Explicit || m == ExplicitReadOnly || m == Snapshot || m == ReadLocks
+	return m == Explicit || m == ExplicitReadOnly || m == Snapshot || m == ReadLocks || m == Past
 }
 
 // ReadOnly reports whether a write is refused.
 func (m Mode) ReadOnly() bool {
-	return m == Reading || m == ImplicitReadOnly || m == ExplicitReadOnly || m == ReadLocks
+	return m == Reading || m == ImplicitReadOnly || m == ExplicitReadOnly || m == ReadLocks || m == Past
 }
 
 // OnSnapshot reports whether the transaction reads one snapshot, with no read set and no locks.

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	modes   = strings.Fields("Idle Reading Implicit ImplicitReadOnly Explicit ExplicitReadOnly Snapshot ReadLocks Lost Uncommitted")
+	modes   = strings.Fields("Idle Reading Implicit ImplicitReadOnly Explicit ExplicitReadOnly Snapshot ReadLocks Past Lost Uncommitted")
 	events  = strings.Fields("Aside Read Step Share Write Begin Commit Rollback ImplicitCommit Unlock Expected FailedCommit Unexpected")
 	actions = strings.Fields("Proceed CommitOpen RollBackOpen DropSavepoints Upgrade RefuseWrite RunAside RepeatLoss UnlockAndRepeatLoss Disconnect")
 )

@@ -23,11 +23,12 @@ type client struct {
 	socket *socket
 
 	// These are settled by the login.
-	id           uint32
-	capabilities uint32          // that both sides have
-	collation    sql.CollationID // that the client named
-	account      *mysql_db.User  // as it was when the password was checked
-	holder       string          // the user whose place it has, which COM_CHANGE_USER does not change
+	id               uint32
+	capabilities     uint32          // that both sides have
+	program, library string          // see claim
+	collation        sql.CollationID // that the client named
+	account          *mysql_db.User  // as it was when the password was checked
+	holder           string          // the user whose place it has, which COM_CHANGE_USER does not change
 
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	answering     atomic.Bool                     // a statement is running, or its reply is being sent
@@ -119,6 +120,8 @@ func (c *client) startSession() *session.Session {
 			Close:     func() { c.socket.Close() },
 			ReadFile:  c.readFile,
 			Collation: c.collation,
+			Program:   c.program,
+			Library:   c.library,
 			TLS:       c.encryption(),
 		})
 	c.session.Store(s)

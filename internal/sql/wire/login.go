@@ -32,10 +32,11 @@ var errBadHandshake = sqlerr.Code{Number: 1043, State: "08S01"}.New("Bad handsha
 
 // claim is who a client says that it is, in its answer to the greeting or in COM_CHANGE_USER.
 type claim struct {
-	user, database string // in the client's character set
-	collation      uint16
-	plugin         mysql.AuthMethodDescription
-	salt, scramble []byte // the salt is nil if the scramble answers none that is known
+	user, database   string // in the client's character set
+	collation        uint16
+	program, library string // as the client names itself and its connector, if it does
+	plugin           mysql.AuthMethodDescription
+	salt, scramble   []byte // the salt is nil if the scramble answers none that is known
 }
 
 // logIn greets a client, and starts its session.
@@ -49,6 +50,7 @@ func (c *client) logIn() error {
 		return err
 	}
 	var lacking error // is told only to a client that has the password
+	c.program, c.library = who.program, who.library
 	c.collation, lacking = variable.LoginCollation(who.collation)
 	if err := c.authenticate(who, unsynced); err != nil {
 		return err
@@ -153,7 +155,23 @@ func parseHandshake(message []byte) (who claim, capabilities uint32, ok bool) {
 	if capabilities&mysql.CapabilityClientPluginAuth != 0 {
 		who.plugin = cmp.Or(mysql.AuthMethodDescription(d.terminated()), who.plugin)
 	}
+	if capabilities&mysql.CapabilityClientConnAttr != 0 {
+		who.program, who.library = attribute(d.rest, "program_name"), attribute(d.rest, "_client_name")
+	}
 	return who, capabilities, !d.failed && capabilities&mysql.CapabilityClientProtocol41 != 0
+}
+
+// attribute finds one of a login's attributes. As in MySQL, it is no error if they are malformed.
+//
+//	| length | length, key | length, value | ...
+func attribute(attributes []byte, name string) string {
+	d := decoder{rest: attributes}
+	for d.length(); len(d.rest) > 0 && !d.failed; {
+		if key, value := d.take(d.length()), d.take(d.length()); string(key) == name {
+			return string(value)
+		}
+	}
+	return ""
 }
 
 // readAhead is a connection whose first bytes have already been read.

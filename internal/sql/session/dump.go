@@ -1,0 +1,113 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/forward"
+	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/txnmode"
+	"github.com/varvedb/varve/internal/tenant/system"
+)
+
+// Dump tools check the errors of statements that use rows, and ignore many others. At the end of a dump they do not
+// even notice that the connection has closed. So a dump's session differs from an application's in two ways.
+//
+//   - A statement that uses no rows is repeated until the fault that has stopped it is over.
+//   - Its snapshot has a time, the moment. Whatever the snapshot cannot show is read as of the moment: other
+//     databases, and the schema once the snapshot has been lost. See txnmode.Past, and journal/dumps.md.
+
+// dumpToolOf takes a client's word. That grants it nothing which AS OF would not.
+func dumpToolOf(conn Conn) describe.DumpTool {
+	switch {
+	case conn.Program != "mysqldump" && conn.Program != "mariadb-dump":
+		return describe.NoDumpTool
+	case conn.Library == "libmariadb":
+		return describe.MariaDBDump
+	}
+	return describe.MySQLDump
+}
+
+var dumpFlags = []forward.Flags{describe.MySQLDump: forward.MySQLDump, describe.MariaDBDump: forward.MariaDBDump}
+
+func dumpToolIn(flags forward.Flags) describe.DumpTool {
+	return describe.DumpTool(max(0, slices.Index(dumpFlags, flags&(forward.MySQLDump|forward.MariaDBDump))))
+}
+
+func (c *core) dumping() bool { return c.dumpTool != describe.NoDumpTool }
+
+// dumpRetryPause keeps a statement that fails at once from spinning.
+const dumpRetryPause = 100 * time.Millisecond
+
+// runForDump is runUnlessLost on the node that a dump tool is connected to.
+func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	use, _ := req.Statement.AST.(*sqlparser.Use)
+	if moment := s.tx.snapshotMoment(); use != nil && moment != 0 && !system.SameName(use.DBName.String(), s.GetCurrentDatabase()) {
+		s.tx.abort()
+		s.router.leaveLink()
+		s.tx.mode, s.tx.moment = txnmode.Past, moment
+	}
+	repeatable, first, send := s.eventOf(req) == txnmode.Aside, *req, stream
+	if stream != nil {
+		send = func(batch *Result) error {
+			repeatable = false
+			return stream(batch)
+		}
+	}
+	for {
+		result, err := s.runUnlessLost(ctx, req, send)
+		if !isPassingFault(err) || s.released {
+			return result, err
+		} else if !repeatable {
+			s.released = s.eventOf(req) == txnmode.Aside // the most that can be done to make it notice
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			s.released = true
+			return nil, err
+		case <-time.After(dumpRetryPause):
+		}
+		*req = first
+		s.ClearWarnings()
+	}
+}
+
+func isPassingFault(err error) bool {
+	return sqlerr.EndsTransaction(err) && !sqlerr.UnknownOutcome.Is(err) || sqlerr.OutOfResources.Is(err) || sqlerr.DatabaseBusy.Is(err)
+}
+
+// snapshotMoment returns the time of a dump's snapshot, or zero if it has none.
+func (tx *transaction) snapshotMoment() base.Timestamp {
+	if tx.main != nil {
+		return tx.main.Moment()
+	}
+	return tx.moment
+}
+
+// InPast implements planner.Databases.
+func (l *locator) InPast() bool { return l.tx.mode == txnmode.Past }
+
+// atMoment returns a database as the transaction is to see it.
+func (l *locator) atMoment(ctx *sql.Context, d *storage.Database) (*storage.Database, error) {
+	if !l.InPast() {
+		return d, nil
+	}
+	at := l.tx.moment
+	then, err := l.asOf(ctx, d, at)
+	if err == nil {
+		err = l.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: d.Name(), Past: l.pastOf(d, at)}})
+	}
+	if err != nil && !isPassingFault(err) && movedTo(err) == nil {
+		l.released = true // or the tool would take the database for an empty one
+	}
+	return then, err
+}
