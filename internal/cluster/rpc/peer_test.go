@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/verify/netcut"
@@ -52,6 +53,8 @@ func TestErrorsKeepTheirClass(t *testing.T) {
 		switch in {
 		case "doubt":
 			return "", errors.Join(base.ErrUnknownOutcome, base.ErrFenced)
+		case "older":
+			return "", version.ErrOlderNode
 		case "moved":
 			return "", fmt.Errorf("opening: %w", &base.Elsewhere{Node: "c"})
 		}
@@ -62,6 +65,9 @@ func TestErrorsKeepTheirClass(t *testing.T) {
 	}
 	_, err := echo.Call(t.Context(), a, b.Self(), "doubt")
 	if !errors.Is(err, base.ErrUnknownOutcome) || !errors.Is(err, base.ErrFenced) || errors.Is(err, base.ErrNotCommitted) {
+		t.Errorf("got %v", err)
+	}
+	if _, err = echo.Call(t.Context(), a, b.Self(), "older"); !errors.Is(err, version.ErrOlderNode) { // for which a migration waits
 		t.Errorf("got %v", err)
 	}
 	_, err = echo.Call(t.Context(), a, b.Self(), "moved")
