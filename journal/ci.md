@@ -1,0 +1,77 @@
+# CI in lanes
+
+`.ci/run` took 54 minutes on 32 cores, and stopped at the first failure. It ran 22 targets one after another. Half of them run a cluster for a fixed time on
+under two cores, so the machine was mostly idle. The aim was 20 minutes, with no seed, duration or limit cut, and with `promisecheck` and `seasons` added.
+
+## What each step costs
+
+Seconds. Nobody recorded the steps of the 54 minutes, so "before" is from single runs on 8 cores of a busy machine, for the steps that were timed.
+Runs A and B began with an empty build cache, on 32 cores that other builds and tests kept busy too (load averages of 30 to 150). So they are upper bounds.
+
+| step | before | A | B | CPU in B |
+|---|---|---|---|---|
+| `prepare` | in each step | 125 | 116 | 1,477 |
+| `verify` | 295 | 282 | 308 | 392 |
+| `verify-provisional` | | 257 | 256 | 351 |
+| `verify-pipelined` | | 127 | 132 | 140 |
+| `drills` | 126 | 137 | 126 | 58 |
+| `promisecheck` | not run | 288 | 285 | 454 |
+| `upgrade` | | 522 | 476 | 416 |
+| `clients` | | 20 | 21 | 52 |
+| `conformance` | | 2 | 2 | 2 |
+| `known-bugs` | | 322 | 356 | 173 |
+| `faults` | 195 | 207 | 216 | 126 |
+| `slow` | 175 | 152 | 162 | 139 |
+| `test`, `long` | 470 | 216 | 154, 98 | 494, 172 |
+| `race-leases`, `race-others` | | 709 | 359, 616 | 1,158, 2,111 |
+| `planted-tests`, `planted-drills` | | 380, 177 | 434, 195 | 2,767, 285 |
+| `seasons` | not run | failed at 646 | 1,028 | 2,321 |
+| `sim` | | 277 | 630 | 2,072 |
+| `model` | 179 | 275 | 332 | 615 |
+| `fuzz` | | 228 | 344 | 840 |
+| `surveys` | not run | not run | 447 | 825 |
+| `corpus` | | 66 | 131 | 554 |
+| `plans` | | 71 | 57 | 67 |
+| `enginetest` | 26 | 5 | 6 | 27 |
+| `lint` | | 48 | 27 | 135 |
+| `release` | | 100 | 99 | 420 |
+| all | 3,240, on 32 cores | 1,308 | 1,572 | 18,643 |
+
+Neither run was green. The last section has what they found.
+
+**The limit.** B's work is 583 s on 32 full cores. But 20 cores are kept for tests with real leases, which leave most of them idle. The steps that only compute need 10,600 s of the other 12,
+which is 885 s. With `prepare`, that makes 17 minutes on an idle machine, which has not been measured. In B the quiet lanes ended after 16 to 21 minutes, so more cores for computing would gain little.
+
+## The schedules
+
+- **A:** three quiet lanes of 4 cores, 6 cores for `race` and `test`, and three lanes that share 14. `upgrade` was far longer than guessed, and its lane ended four minutes after the others.
+- **B** balanced the three small lanes, which all ended by 1,056 s, and gave `race` 8 cores. That left 12 for computing, just as `surveys` and the rest of `seasons` joined it. Other programs took about a third of those.
+  Worse, one lane had eight steps, and ran its last five alone from 1,249 s, on four cores of the twelve.
+- **Now** those five start early, in a fourth lane. The steps that can fill every core, `sim` and `surveys`, come last.
+
+## Choices
+
+- **Lanes in bash, not `make -j`.** Make counts jobs, and cannot give one a set of cores. The table of lanes is eight lines.
+- **Cores, not priorities.** The tests of the cluster [have starved before](bugs/tests-of-the-cluster-starved-each-other.md). Letting the simulations take the quiet lanes' idle cycles might save some minutes, at the risk of a false failure. It was not tried.
+  Under `-race`, the three packages with clusters run one at a time. By itself that costs about four minutes of their lane, on two more cores. A passed without it, so it is only slack.
+- **One set of flags.** `make test` alone had no DWARF, and `make build` alone had no cgo. Each difference recompiled nearly every dependency, which is 286 s of CPU for the program.
+- **A planted bug is built once for each package.** This gains little: 148 bugs have 167 catchers. Its own gain was not measured. The estimate for `planted` had been 70 minutes of CPU, and it takes 47 to 51.
+- **A cache for the run.** A run leaves 8.5 GB in Go's cache, which keeps it for five days. A cache of its own makes every run cold, which `prepare`'s two minutes include.
+- **`make test` on two cores**, with the dependencies compiled, took 548 s and 850 s of CPU. Moving eight tests to `make long` made that 449 s and 654 s.
+- **Fuzz targets still run only on their fixed inputs.** A random search would fail changes that have nothing to do with what it finds.
+- **Fewer than 32 cores** run the lanes in turn. Two cores would need over three hours, by the sums above. Name the steps that a change needs.
+
+## What the first runs found
+
+- `seasons` found [an error that hid its cause](bugs/a-view-hid-that-its-writer-was-replaced.md).
+- `promisecheck` met the known issue of a loss that was reported twice. In B it found that half a transaction could commit under `autocommit = 0`, if its first statement had timed out.
+- With only loopback, Chromium's own pages log a slow network, which the test of the status page took for its own.
+- Nodes built with `-race` reported no race. No failure in either run was from starvation.
+
+## Tests that proved less than they seemed to
+
+- **Known bugs** took any failure for the bug, even `create tabel`. Each case now quotes what its final assertion reports. An error of a special type would have meant rewriting the assertions of every package's helpers.
+- **`blocks`** in the SQL scenarios means no answer in 100 ms. Of 40 such lines, 23 wait in a lock's queue, and now prove that. The others sleep, or wait for a named lock or for a leader's commit, and no counter shows those.
+  Holding each for a second more failed two scenarios of pipelining, for a reason that was not traced. A stall of a second might do the same.
+- **Many clears** were allowed 20 s, in which a planted quadratic search passed. They now may cost 10 times their control; they cost 1.5 to 2.3 times, and the planted search 75. The first limit, 50, let it through once.
+- **The stopping node** still stages its case with a sleep of 1 s. The plan was to wait until a probe with a short store timeout was refused, but the probe never got that error.
