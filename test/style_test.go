@@ -14,6 +14,16 @@ import (
 // A reader takes the header of an if or a switch for its condition, and misses anything else that is done there.
 // So it may only fetch what the condition tests. Nor may two statements share a line in any other way.
 func TestOneStatementToALine(t *testing.T) {
+	forEachGoFile(t, func(_ string, files *token.FileSet, file *ast.File) {
+		for node := range ast.Preorder(file) {
+			if hidden := hiddenStatement(files, node); hidden != nil {
+				t.Errorf("%v: give this statement a line of its own", files.Position(hidden.Pos()))
+			}
+		}
+	})
+}
+
+func forEachGoFile(t *testing.T, visit func(path string, files *token.FileSet, file *ast.File)) {
 	files := token.NewFileSet()
 	for _, root := range []string{"../cmd", "../examples", "../internal", "../test"} {
 		must(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -21,15 +31,10 @@ func TestOneStatementToALine(t *testing.T) {
 				return err
 			}
 			file, err := parser.ParseFile(files, path, nil, parser.SkipObjectResolution)
-			if err != nil {
-				return err
+			if err == nil {
+				visit(path, files, file)
 			}
-			for node := range ast.Preorder(file) {
-				if hidden := hiddenStatement(files, node); hidden != nil {
-					t.Errorf("%v: give this statement a line of its own", files.Position(hidden.Pos()))
-				}
-			}
-			return nil
+			return err
 		}))
 	}
 }

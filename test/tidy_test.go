@@ -1,0 +1,139 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var updateExceptions = flag.Bool("update", false, "have TestTidy lower or remove the exceptions that are no longer needed; it never adds or raises one")
+
+const (
+	exceptionsFile = "testdata/tidy.txt"
+	maxComplexity  = 20
+)
+
+// gates are the methods that ask about a cluster version.
+var gates = []string{"Supports", "Active", "mayWrite"}
+
+// debt is of one of three kinds, each with a size:
+//
+//	complexity  a function's cyclomatic complexity, if it is over maxComplexity
+//	unsafe      how often a package uses unsafe
+//	gates       how often a package calls one of gates
+type debt struct{ kind, place string }
+
+// TestTidy is a ratchet. Each debt outside the tests must be listed as an exception, with its exact size.
+// So none can grow unseen, and one that has been paid cannot come back.
+func TestTidy(t *testing.T) {
+	found, allowed := map[debt]int{}, readExceptions(t)
+	forEachGoFile(t, func(path string, _ *token.FileSet, file *ast.File) {
+		if !strings.HasSuffix(path, "_test.go") && !strings.Contains(path, "/testdata/") {
+			addDebts(found, strings.TrimPrefix(filepath.Dir(path), "../"), file)
+		}
+	})
+	for d, size := range found {
+		if size > allowed[d] {
+			t.Errorf("%s %s %d: this is more than %s allows", d.kind, d.place, size, exceptionsFile)
+		}
+	}
+	var needed []string
+	for d, size := range allowed {
+		if found[d] < size && !*updateExceptions {
+			t.Errorf("%s %s %d: this is more than is needed; run go test -tags gms_pure_go ./test -run Tidy -update", d.kind, d.place, size)
+		}
+		if found[d] > 0 {
+			needed = append(needed, fmt.Sprintln(d.kind, d.place, min(size, found[d])))
+		}
+	}
+	if *updateExceptions {
+		slices.Sort(needed)
+		must(t, os.WriteFile(exceptionsFile, []byte(strings.Join(needed, "")), 0o644))
+	}
+}
+
+func readExceptions(t *testing.T) map[debt]int {
+	text, err := os.ReadFile(exceptionsFile)
+	must(t, err)
+	allowed := map[debt]int{}
+	for line := range strings.Lines(string(text)) {
+		var d debt
+		var size int
+		_, err := fmt.Sscan(line, &d.kind, &d.place, &size)
+		must(t, err)
+		allowed[d] = size
+	}
+	return allowed
+}
+
+func addDebts(found map[debt]int, pkg string, file *ast.File) {
+	for node := range ast.Preorder(file) {
+		switch node := node.(type) {
+		case *ast.SelectorExpr:
+			if types.ExprString(node.X) == "unsafe" {
+				found[debt{"unsafe", pkg}]++
+			}
+		case *ast.CallExpr:
+			method, ok := node.Fun.(*ast.SelectorExpr)
+			if ok && len(node.Args) == 1 && slices.Contains(gates, method.Sel.Name) {
+				found[debt{"gates", pkg}]++
+			}
+		case *ast.FuncDecl:
+			if n := complexity(node); n > maxComplexity {
+				found[debt{"complexity", pkg + "." + functionName(node)}] += n // a package may have several called init
+			}
+		}
+	}
+}
+
+// complexity counts as gocyclo does: one, and one for each branch, those in function literals included.
+func complexity(function *ast.FuncDecl) int {
+	n := 1
+	for node := range ast.Preorder(function) {
+		var branches bool
+		switch node := node.(type) {
+		case *ast.IfStmt, *ast.ForStmt, *ast.RangeStmt:
+			branches = true
+		case *ast.CaseClause:
+			branches = node.List != nil
+		case *ast.CommClause:
+			branches = node.Comm != nil
+		case *ast.BinaryExpr:
+			branches = node.Op == token.LAND || node.Op == token.LOR
+		}
+		if branches {
+			n++
+		}
+	}
+	return n
+}
+
+func functionName(function *ast.FuncDecl) string {
+	if function.Recv == nil {
+		return function.Name.Name
+	}
+	receiver, _, _ := strings.Cut(types.ExprString(function.Recv.List[0].Type), "[")
+	return strings.TrimPrefix(receiver, "*") + "." + function.Name.Name
+}
+
+func TestTidyCountsEachKindOfDebt(t *testing.T) {
+	branches := strings.Repeat("if a && b {}\n", 8) + "for range c {}\nswitch { case a: default: }\nselect { case <-c: default: }\n"
+	source := "package p\nfunc atTheLimit() {" + branches + "}\n" +
+		"func (*T[K, V]) over() {" + branches + "go func() { for {} }()\nunsafe.Slice(unsafe.Pointer(p), 1)\nd.Active(v)\nid.Supports(v)\nt.Active()}"
+	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
+	must(t, err)
+	found := map[debt]int{}
+	addDebts(found, "p", file)
+	if want := (map[debt]int{{"complexity", "p.T.over"}: 21, {"unsafe", "p"}: 2, {"gates", "p"}: 2}); !maps.Equal(found, want) {
+		t.Errorf("got %v, want %v", found, want)
+	}
+}
