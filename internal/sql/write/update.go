@@ -132,7 +132,7 @@ func (e *edit) regenerate(old, values sql.Row) error {
 		return err
 	}
 	misfit, err := e.rows.Generate(values, e.run.applying, false)
-	if err == nil && !e.run.lenient() && expr.TakeBadLogarithm(e.run.env) {
+	if err == nil && expr.TakeBadLogarithm(e.run.env) && !e.run.lenient() {
 		if _, err = e.rows.Generate(slices.Clone(old), e.run.applying, false); err == nil && !expr.TakeBadLogarithm(e.run.env) {
 			return e.generate(values, false) // which meets it again
 		}
