@@ -33,15 +33,9 @@ func (l loss) repeated() error {
 
 // runUnlessLost runs a request, if the mode of the transaction lets it, and follows the transaction into a failed mode or out of one.
 func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	before, provisional, moment := s.tx.mode, s.tx.showedProvisional, s.tx.snapshotMoment()
+	before := s.tx.mode
 	if !before.Failed() {
-		result, err := s.runAnywhere(ctx, req, stream)
-		if sqlerr.EndsTransaction(err) && !s.process.Forwarded {
-			s.noteLoss(before, req, err)
-			s.loss.misleading = provisional && !s.reachesApplication(req)
-			s.loss.moment = moment
-		}
-		return result, err
+		return s.runNotingLoss(ctx, req, stream)
 	}
 	event := s.eventOf(req)
 	after, action := before.On(event)
@@ -52,7 +46,9 @@ func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*
 	s.router.noteLocalChange()
 	var result *Result
 	var err error
-	if action != txnmode.RepeatLoss {
+	if action == txnmode.Proceed { // it may begin the next transaction, and lose that
+		result, err = s.runNotingLoss(ctx, req, stream)
+	} else if action != txnmode.RepeatLoss {
 		result, err = s.runAnywhere(ctx, req, stream)
 	}
 	switch {
@@ -103,27 +99,37 @@ func (s *Session) reachesApplication(req *request) bool {
 	return !req.Describe && !unlocks && (st.Is(parse.Writes|parse.MayCommit) || selects && st.Is(parse.UsesRows))
 }
 
-// noteLoss follows a request whose error has ended the transaction.
-func (s *Session) noteLoss(before txnmode.Mode, req *request, err error) {
-	st, conflict := s.prepared.named(req.Statement), sqlerr.Conflict.Is(err)
-	end, _ := st.AST.(*parse.End)
-	failure := txnmode.Unexpected
-	switch {
-	case req.Describe, end != nil && end.Chain:
-	case conflict && (st.Kind == parse.Write || end != nil), end != nil && !end.Keep:
-		failure = txnmode.Expected
-	case end != nil:
-		failure = txnmode.FailedCommit
+// runNotingLoss runs a request in a mode that is not a failed one, and enters one if its error ends the transaction.
+func (s *Session) runNotingLoss(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
+	before, provisional, moment := s.tx.mode, s.tx.showedProvisional, s.tx.snapshotMoment()
+	result, err := s.runAnywhere(ctx, req, stream)
+	if !sqlerr.EndsTransaction(err) || s.process.Forwarded {
+		return result, err
 	}
+	st := s.prepared.named(req.Statement)
 	opens := (st.Kind == parse.Read || st.Kind == parse.Write) && !st.Is(parse.StandsAlone) && s.eventOf(req) != txnmode.Aside
 	if !before.Open() && opens { // with autocommit off, the statement that failed was the transaction's first
 		before = txnmode.Default(s.vars.Autocommit, false)
 	}
-	after, action := before.On(failure)
+	after, action := before.On(failureEvent(st, req.Describe, err))
 	if after.Failed() {
-		s.tx.mode, s.loss = after, loss{cause: sqlerr.Translate(err)}
+		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), provisional && !s.reachesApplication(req), moment}
 	}
-	s.released = s.released || action == txnmode.Disconnect || !conflict && !s.dumping() && listsTablesForTool(req)
+	s.released = s.released || action == txnmode.Disconnect || !sqlerr.Conflict.Is(err) && !s.dumping() && listsTablesForTool(req)
+	return result, err
+}
+
+// failureEvent says how sure it is that a client takes a statement's error for the end of its transaction.
+func failureEvent(st *parse.Statement, onlyDescribed bool, err error) txnmode.Event {
+	end, _ := st.AST.(*parse.End)
+	switch {
+	case onlyDescribed, end != nil && end.Chain:
+	case sqlerr.Conflict.Is(err) && (st.Kind == parse.Write || end != nil), end != nil && !end.Keep:
+		return txnmode.Expected
+	case end != nil:
+		return txnmode.FailedCommit
+	}
+	return txnmode.Unexpected
 }
 
 // listsTablesForTool reports whether a request is spelled as by mysql_list_tables, of MariaDB's C library or of MySQL's. Their dump

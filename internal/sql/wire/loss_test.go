@@ -96,12 +96,14 @@ func TestFieldListNamesTheColumns(t *testing.T) {
 func TestWithAutocommitOffTheFirstStatementCanLoseTheTransaction(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
 	c := r.dial("root@/d").must("set varve_store_timeout = 1, autocommit = 0")
-	r.store.SetOutage("first", simstore.Refuse)
-	root.expect("(0)", "select sleep(0.3)") // the lease lapses
-	c.expect("error 50004", "update t set v = v - 1 where id = 1")
-	r.store.SetOutage("first", simstore.NoOutage)
-	root.expect("(30)", "select sum(v) from t")
-	c.expect("error 50004", "update t set v = v + 1 where id = 2")
-	c.expect("error 50004", "commit")
-	root.expect("(30)", "select sum(v) from t")
+	for range 2 { // the second time is a retry after a COMMIT that has failed
+		r.store.SetOutage("first", simstore.Refuse)
+		root.expect("(0)", "select sleep(0.3)") // the lease lapses
+		c.expect("error 50004", "update t set v = v - 1 where id = 1")
+		r.store.SetOutage("first", simstore.NoOutage)
+		root.expect("(30)", "select sum(v) from t")
+		c.expect("error 50004", "update t set v = v + 1 where id = 2")
+		c.expect("error 50004", "commit")
+		root.expect("(30)", "select sum(v) from t")
+	}
 }
