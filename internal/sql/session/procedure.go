@@ -98,6 +98,11 @@ func (h *routineHost) call(ctx *sql.Context, req *request, ast *sqlparser.Call, 
 			err = assignArgument(ctx, req.Locals, ast.Params[i].(*sqlparser.ColName), args[i])
 		}
 	}
+	return h.answerCall(ctx, out, result, err)
+}
+
+// answerCall makes the reply to a CALL whose procedure has ended.
+func (h *routineHost) answerCall(ctx *sql.Context, out *output.Buffer, result procedure.Result, err error) error {
 	if err != nil {
 		if h.run.depth > 0 && result.Schema != nil && !sqlerr.EndsTransaction(err) { // its caller may handle the error
 			return cmp.Or(out.AddResultSets(ctx, result), err)
@@ -344,16 +349,7 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 	st := req.Statement
 	switch st.AST.(type) {
 	case *sqlparser.Prepare, *sqlparser.Execute, *sqlparser.Deallocate:
-		// Whoever set the trigger off would go on to execute, unconfined, whatever it had prepared.
-		if h.run.inTrigger {
-			return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
-		}
-		// No log has the client's PREPAREs, so a replay could find another statement under the name.
-		if _, executes := st.AST.(*sqlparser.Execute); executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot {
-			h.run.Add(rerun.Unrepeatable)
-		} else if retry := h.run.retry; retry.current() { // the CALL is past replaying already
-			retry.keepPrepared()
-		} else if err := h.tx.forbidReplay(); err != nil {
+		if err := h.allowDynamicSQL(st); err != nil {
 			return err
 		}
 	}
@@ -389,6 +385,22 @@ func (h *routineHost) runInProcedure(ctx *sql.Context, req *request, out *output
 		}
 		return err
 	})
+}
+
+// allowDynamicSQL comes before a procedure's PREPARE, EXECUTE or DEALLOCATE.
+func (h *routineHost) allowDynamicSQL(st *parse.Statement) error {
+	switch _, executes := st.AST.(*sqlparser.Execute); {
+	case h.run.inTrigger: // whoever set the trigger off would go on to execute, unconfined, whatever it had prepared
+		return errDynamicSQL.New("Dynamic SQL is not allowed in stored function or trigger")
+	case executes && !h.run.replaying && h.tx.mode != txnmode.Snapshot:
+		// No log has the client's PREPAREs, so a replay could find another statement under the name.
+		h.run.Add(rerun.Unrepeatable)
+	case h.run.retry.current(): // the CALL is past replaying already
+		h.run.retry.keepPrepared()
+	default:
+		return h.tx.forbidReplay()
+	}
+	return nil
 }
 
 // assignArgument gives the value of an OUT parameter to the variable that was its argument.

@@ -37,15 +37,7 @@ func (tx *txnManager) noteSchemas(failure error) error {
 	if !shown || !tx.mode.Open() || tx.mode == txnmode.Past || tx.main != nil || run.request.Describe {
 		return nil
 	}
-	read := map[*storage.Database]*txn.Txn{}
-	for _, standIn := range run.standIns {
-		read[standIn] = nil
-	}
-	for _, aux := range tx.auxiliary {
-		if aux.described {
-			read[aux.database] = aux.Txn
-		}
-	}
+	read := tx.described()
 	if len(read) == 0 {
 		return nil
 	}
@@ -72,6 +64,20 @@ func (tx *txnManager) noteSchemas(failure error) error {
 	tx.schemas = schemas
 	run.Add(rerun.Touched)
 	return nil
+}
+
+// described returns the databases whose schemas the running statement has read, each with its transaction, or nil for a stand-in.
+func (tx *txnManager) described() map[*storage.Database]*txn.Txn {
+	read := map[*storage.Database]*txn.Txn{}
+	for _, standIn := range tx.run.standIns {
+		read[standIn] = nil
+	}
+	for _, aux := range tx.auxiliary {
+		if aux.described {
+			read[aux.database] = aux.Txn
+		}
+	}
+	return read
 }
 
 // checkSchema returns a conflict if the main database's schema is not the one that it has seen.
