@@ -113,3 +113,27 @@ func TestInterruptedDDLSaysThatItHasCommittedTheOpenTransaction(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// No handler runs, so the next START TRANSACTION on the connection would commit half of the procedure's transaction.
+func TestAnInterruptedCallIsUndoneAsAWhole(t *testing.T) {
+	e := sqltest.NewEngine(t)
+	s := rootSession(t, e)
+	run, watch := runnerOn(t, s), runnerOn(t, rootSession(t, e))
+	run("create database d", "use d", "create table t (id int)",
+		"create procedure p() begin start transaction; insert into t values (1); set @l = get_lock('l', 0); set @s = sleep(600); commit; end")
+	failure := make(chan error)
+	go func() {
+		_, err := s.Query("call p()")
+		failure <- err
+	}()
+	for firstRow(watch("use d", "select is_free_lock('l')")) == "1" {
+		time.Sleep(time.Millisecond)
+	}
+	s.Interrupt()
+	if err := <-failure; !sqlerr.Interrupted.Is(err) {
+		t.Fatalf("got %v", err)
+	}
+	if got := firstRow(run("commit", "select count(*) from t")); got != "0" {
+		t.Errorf("%s rows were committed", got)
+	}
+}

@@ -205,8 +205,10 @@ func (s *Session) settle(ctx context.Context, start statementStart, err error) e
 	if err = s.reads.overrule(err); err == nil || sqlerr.EndsTransaction(err) {
 		return err
 	}
-	if s.run.statement.Is(parse.Calls) && !claimsNoEffect(err) && !sqlerr.Internal.Is(err) && s.reads.failure() == nil {
-		// The procedure's statement that failed has undone itself. Those before it stay, as in MySQL, unless the fault was the node's.
+	// A procedure's statement that failed has undone itself, and those before it stay, as in MySQL. But nobody can rely on how far
+	// a procedure got if it was interrupted, or the fault was the node's, and its handlers may have had no chance to roll back.
+	cutShort := ctx.Err() != nil || claimsNoEffect(err) || sqlerr.Internal.Is(err) || s.reads.failure() != nil
+	if s.run.statement.Is(parse.Calls) && !cutShort {
 		s.run.AddIf(s.tx.wrote() || len(s.tx.savepoints) > 0, rerun.Changed)
 	} else {
 		s.tx.undoStatement(start)
