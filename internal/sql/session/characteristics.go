@@ -52,7 +52,7 @@ func (tx *txnManager) expectCurrent() {
 	if tx.next.readCommitted != nil {
 		asked = *tx.next.readCommitted
 	}
-	if asked && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks {
+	if asked && tx.main != nil && !tx.run.replaying && !tx.main.keepsSnapshot && tx.mode != txnmode.ReadLocks && !tx.forgetsLosses() {
 		tx.main.ExpectCurrent()
 	}
 }

@@ -18,6 +18,9 @@ import (
 
 func isPreviousRelease(node rpc.ID) bool { return !node.Supports(version.Release030) }
 
+// forgetsLosses reports whether the client's node would let the rest of a transaction commit after the error of a plain SELECT.
+func (c *core) forgetsLosses() bool { return c.origin != "" && isPreviousRelease(c.origin) }
+
 // These stand for a statement that the node with the transaction has not seen. The first always fails in a
 // transaction, and the second is empty. Neither changes anything but ROW_COUNT() and the warnings.
 const failingStandIn, succeedingStandIn = "set transaction isolation level serializable", "/* */"

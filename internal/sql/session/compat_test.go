@@ -35,3 +35,15 @@ func TestAnOwnerOfEitherReleaseHearsOfWhatItHasMissed(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientOfThePreviousReleaseLosesNoTransactionToReadCommitted(t *testing.T) {
+	build := version.Supported
+	build.Latest = version.Release030 - 1
+	front, owner, _ := sqltest.NewEnginesBetween(t, simstore.NewMemory(), rpctest.ListenAs(t, build), rpctest.Listen(t))
+	run := runnerOn(t, rootSession(t, front))
+	run("create database d", "create table d.t (id int)", "set autocommit = 0, transaction_isolation = 'READ-COMMITTED'", "select * from d.t")
+	runnerOn(t, rootSession(t, owner))("insert into d.t values (1)")
+	if got := firstRow(run("select count(*) from d.t")); got != "0" {
+		t.Errorf("its snapshot has %s rows", got)
+	}
+}

@@ -20,8 +20,8 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 	if conn.ID == 0 {
 		conn.ID = e.NewConnectionID()
 	}
-	s := &Session{BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID), conn: conn, origin: origin}
-	s.core = core{engine: e, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle), dumpTool: dumpToolOf(conn)}
+	s := &Session{BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID), conn: conn}
+	s.core = core{engine: e, origin: origin, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle), dumpTool: dumpToolOf(conn)}
 	s.router.local = s
 	e.addCore(s, client)
 	s.addParts()

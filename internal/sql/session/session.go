@@ -66,7 +66,6 @@ type Session struct {
 	*sql.BaseSession
 	core
 	conn     Conn
-	origin   rpc.ID       // the node that its client is connected to, if that is another
 	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
 
 	// Its transaction.
@@ -96,6 +95,7 @@ type Session struct {
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
 type core struct {
 	engine    *Engine
+	origin    rpc.ID // the node that its client is connected to, if that is another
 	state     *sql.BaseSession
 	process   *process.Process
 	access    *privilege.Checker
