@@ -353,17 +353,7 @@ func (w *worker) single() {
 	case "CALL":
 		w.callByStatements(a, b)
 	case "CALL in a transaction":
-		err := w.exec("BEGIN")
-		if err == nil {
-			err = w.read("CALL bump(?, ?, ?, ?)", a, b, e.ID, e.ID)
-		}
-		if err != nil && (ended(err) || len(e.Steps) == 1) {
-			w.abandon(err)
-			return
-		} else if err != nil {
-			e.Writes = nil // the CALL has undone all that it did, so the COMMIT must apply nothing
-		}
-		w.finish(w.exec("COMMIT"))
+		w.callInTransaction(a, b)
 	case "CALL that commits":
 		name := []string{"settle", "toggle", "handle"}[w.IntN(3)]
 		err := w.read("CALL "+name+"(?, ?, ?)", a, b, e.ID)
@@ -374,6 +364,32 @@ func (w *worker) single() {
 		w.finish(err)
 		w.dead = w.dead || err != nil && !ended(err)
 	}
+}
+
+// callInTransaction calls a procedure that updates two rows, and commits whatever that has left.
+func (w *worker) callInTransaction(a, b int64) {
+	e, err := w.e, w.exec("BEGIN")
+	if err != nil {
+		w.abandon(err)
+		return
+	}
+	if err = w.read("CALL bump(?, ?, ?, ?)", a, b, e.ID, e.ID); err != nil && !ended(err) {
+		e.Writes = nil // the CALL has undone all that it did, so the COMMIT must apply nothing
+	}
+	if code(err) == 1205 { // unless only its second update timed out: then the transaction shows the first, and must commit just that
+		var writer string
+		if writer, err = w.value(fmt.Sprint("SELECT writer FROM reg WHERE k = ", a)); err != nil {
+			w.abandon(err)
+			return
+		} else if num(writer) == e.ID {
+			e.Writes = []int64{a}
+		}
+	}
+	if ended(err) {
+		w.abandon(err)
+		return
+	}
+	w.finish(w.exec("COMMIT"))
 }
 
 // callByStatements calls a procedure under autocommit, where each of its statements is a transaction.
@@ -421,9 +437,8 @@ func (w *worker) failedCall() {
 		err = w.do("UPDATE reg SET ver = ver + 1, writer = ? WHERE k = ?", e.ID, b)
 	}
 	if err == nil {
-		// A lock's timeout fails the update itself. An interruption may come before that or after it.
-		if err = w.do("CALL falter(?, ?, ?, 0)", a, b, e.ID); code(err) == 1644 || code(err) == 1205 {
-			if code(err) == 1644 {
+		if err = w.do("CALL falter(?, ?, ?, 0)", a, b, e.ID); !ended(err) {
+			if code(err) == 1644 { // any other error is the update's own, or undoes the whole CALL
 				e.Writes = append(e.Writes, a)
 			}
 			w.finish(w.exec("COMMIT"))
