@@ -37,6 +37,12 @@ At first, an empty answer under any plugin's name was let in at once, if the acc
 seems not to load a plugin on several threads at once. One that lacks the greeting's plugin sends nothing and waits for a switch, and it took the OK for its plugin's data.
 `mariadb --default-auth=mysql_native_password` failed in the same way, every time. So such a client is always switched. Our matrix of clients had missed this, since all its accounts had passwords.
 
+## One salt for a connection
+
+Each switch used to have a new salt. With mysqlclient on MariaDB's library, `change_user` to an account with a password then got 1045, on 0.2.0 too, and worked on MySQL 8.4.
+The library seems to answer that switch with the salt that it already had. With the greeting's salt for every switch, it gets in.
+A scramble can now be replayed, but only on the connection where it was seen, by somebody who can write to that. The matrix of clients had not tried `COM_CHANGE_USER`.
+
 ## What a stranger learns
 
 After a wrong scramble, the server switches to `mysql_native_password`, whether the name has a new account, an old one or none. But then a client that lacks the plugin reports

@@ -36,7 +36,8 @@ const (
 // passwordKey is made when it is first needed, and lasts as long as the process.
 var passwordKey = sync.OnceValues(func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, 2048) })
 
-// newSalt is printable, since some drivers keep it in a string.
+// newSalt is printable, since some drivers keep it in a string. A connection has only one, as in MySQL:
+// in COM_CHANGE_USER, MariaDB's library ignores the salt that comes with a switch.
 func newSalt() []byte { return []byte(rand.Text()[:20]) }
 
 // syncAccounts brings those that logins are checked against up to date.
@@ -83,7 +84,7 @@ func (p *proof) demand() (err error) {
 	}
 	named := cmp.Or(account.Match(p.grants, p.login.User, p.login.Host), &mysql_db.User{})
 	if next := p.nextPlugin(named); next != "" {
-		p.plugin, p.salt = next, newSalt()
+		p.plugin, p.salt = next, p.client.salt
 		p.client.endPacket(appendTerminated(appendTerminated(append(p.client.beginPacket(), mysql.AuthSwitchRequestPacket), next), p.salt))
 		if p.scramble, err = p.client.awaitAnswer(); err != nil || p.tryScramble() {
 			return err

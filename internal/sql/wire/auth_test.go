@@ -116,6 +116,24 @@ func TestChangeUserKeepsToTheClientsPluginIfItCan(t *testing.T) {
 	}
 }
 
+// In COM_CHANGE_USER, MariaDB's library answers a switch to this plugin with the salt that it had before.
+func TestChangeUserTakesAScrambleOfTheGreetingsSalt(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/").must("create user u identified by 'p'")
+	s := r.greet(false)
+	s.answer("root", "", sha2)
+	for _, try := range []struct {
+		password string
+		want     byte
+	}{{"p", mysql.OKPacket}, {"p", mysql.OKPacket}, {"wrong", mysql.ErrPacket}} {
+		s.command("\x11u\x00\x00\x00\xff\x00mysql_native_password\x00")
+		s.write(2, mysql.ScrambleMysqlNativePassword(s.salt, []byte(try.password)))
+		if got := s.read(); len(got) == 0 || got[0] != try.want {
+			t.Fatalf("the password %q got %q", try.password, got)
+		}
+	}
+}
+
 // MariaDB's library names the first of these if it cannot load the greeting's plugin, as happens when several threads try at once.
 func TestAnotherPluginIsSwitchedEvenWithNoPassword(t *testing.T) {
 	r := newRig(t, wire.Config{})

@@ -24,6 +24,7 @@ type client struct {
 
 	// These are settled by the login.
 	id               uint32
+	salt             []byte
 	capabilities     uint32          // that both sides have
 	program, library string          // see claim
 	collation        sql.CollationID // that the client named

@@ -95,8 +95,8 @@ func (c *client) greet(autocommit bool) (who claim, err error) {
 	if autocommit {
 		c.status = mysql.ServerStatusAutocommit
 	}
-	salt := newSalt()
-	c.endPacket(appendGreeting(c.beginPacket(), c.id, salt, offered, c.status))
+	c.salt = newSalt()
+	c.endPacket(appendGreeting(c.beginPacket(), c.id, c.salt, offered, c.status))
 	answer, err := c.awaitAnswer()
 	if d := (decoder{rest: answer}); err == nil && uint32(d.number(4))&offered&mysql.CapabilityClientSSL != 0 {
 		c.startTLS()
@@ -109,7 +109,7 @@ func (c *client) greet(autocommit bool) (who claim, err error) {
 	if !ok {
 		return who, errBadHandshake
 	}
-	who.salt, c.capabilities = salt, capabilities&offered
+	who.salt, c.capabilities = c.salt, capabilities&offered
 	if c.can(mysql.CapabilityClientMultiStatements) {
 		c.capabilities |= mysql.CapabilityClientMultiResults
 	}
