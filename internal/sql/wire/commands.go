@@ -96,7 +96,7 @@ func refuseReplica(*client, []byte) error { return errNoBinaryLog }
 // query runs the statements of a text. The first to fail is the last to run.
 func (c *client) query(text string) (err error) {
 	for whole := len(text); ; {
-		if text, err = c.queryFirst(text); err != nil || text == "" || c.failed != nil {
+		if text, err = c.queryFirst(text); err != nil || text == "" || c.failed != nil || c.session.Load().Released() {
 			return err
 		} else if len(text) < whole/2 { // or a later statement that is kept would keep the earlier ones
 			text, whole = strings.Clone(text), len(text)

@@ -89,12 +89,18 @@ func TestABadPacketGetsAnErrorAndEndsTheConnection(t *testing.T) {
 
 func TestNothingRunsAfterARelease(t *testing.T) {
 	r, root := withTable(t, wire.Config{})
-	c := r.dialRaw()
-	c.Write([]byte(packet(0, "\x03commit release") + packet(0, "\x03delete from t")))
-	if first, second := c.read(), c.read(); len(first) == 0 || first[0] != mysql.OKPacket || second != nil {
-		t.Errorf("got %q and %q", first, second)
+	for _, packets := range []string{
+		packet(0, "\x03commit release") + packet(0, "\x03delete from d.t"),
+		packet(0, "\x03commit release; delete from d.t"),
+	} {
+		c := r.dialRaw()
+		c.command("\x1b\x00\x00") // COM_SET_OPTION, for several statements in a query
+		c.Write([]byte(packets))
+		if first, second := c.read(), c.read(); len(first) == 0 || first[0] != mysql.OKPacket || second != nil {
+			t.Errorf("got %q and %q", first, second)
+		}
+		root.expect("(2)", "select count(*) from t")
 	}
-	root.expect("(2)", "select count(*) from t")
 }
 
 // These are MySQL 8.4's bytes.
