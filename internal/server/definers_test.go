@@ -73,9 +73,10 @@ func TestInACopyATriggersProcedureGainsNoPrivileges(t *testing.T) {
 func TestInACopyATriggerReachesNoMoreOfThePast(t *testing.T) {
 	p, _ := startTenants(t)
 	root := logIn(t, p, "root", "shop")
-	root.run(`create table report (n int); insert into report values (42); set @then = last_commit_time();
-		rename table report to secret; create table report (n int); create table notes (at text);
-		create user eve; grant select, insert on shop.report to eve; grant select, trigger on shop.notes to eve`)
+	// Her grant is older than the time, so that only its level stands in the way.
+	root.run(`create user eve; grant select, insert on shop.report to eve; grant select, trigger on shop.notes to eve;
+		create table report (n int); insert into report values (42); set @then = last_commit_time();
+		rename table report to secret; create table report (n int); create table notes (at text)`)
 	logIn(t, p, "eve", "shop").run(`set @at = now(6);
 		create trigger pries after insert on notes for each row begin
 			set @at = new.at;

@@ -93,11 +93,12 @@ func followWithPipeliningOff(t *testing.T, tells string) {
 	if _, err := follower.ExecContext(t.Context(), tells); err == nil || !strings.Contains(err.Error(), "50001") {
 		t.Errorf("got %v", err)
 	}
-	_, err = follower.ExecContext(t.Context(), "rollback")
-	must(t, err)
-	_, err = follower.ExecContext(t.Context(), "rollback")
-	must(t, err)
 	var n int
+	if err := follower.QueryRowContext(t.Context(), "select n from t where id = 1").Scan(&n); err == nil || !strings.Contains(err.Error(), "50001") {
+		t.Errorf("before its ROLLBACK, a read got %d, %v", n, err)
+	}
+	_, err = follower.ExecContext(t.Context(), "rollback")
+	must(t, err)
 	if err := follower.QueryRowContext(t.Context(), "select n from t where id = 1").Scan(&n); n != 0 || err != nil {
 		t.Errorf("after the transaction had ended, a read got %d, %v", n, err)
 	}
