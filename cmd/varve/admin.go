@@ -63,7 +63,7 @@ func requiredFlag(cmd *cobra.Command, name, usage string) *string {
 
 // call runs varve.name(args...), and returns each row by its columns' names.
 func (o adminOptions) call(ctx context.Context, name string, args ...any) ([]map[string]string, error) {
-	pool, err := o.connect()
+	pool, err := o.connect(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -123,8 +123,17 @@ func (o adminOptions) logIn(ctx context.Context, pool *sql.DB) error {
 		`Give a node's MySQL address with --server, or start one with "varve dev".`}
 }
 
-func (o adminOptions) connect() (*sql.DB, error) {
+// stockSettings undo any SET GLOBAL that would hide rows from a command that sends SQL of its own, skip its
+// checks, or cut it short. Commands that only call a procedure set nothing, since that is all that a suspended root may do.
+var stockSettings = map[string]string{
+	"autocommit": "1", "foreign_key_checks": "1", "sql_safe_updates": "0",
+	"sql_select_limit": "2147483647", "max_execution_time": "0", "wait_timeout": "28800",
+}
+
+// connect returns a pool whose sessions begin with some settings, which may be nil.
+func (o adminOptions) connect(settings map[string]string) (*sql.DB, error) {
 	cfg := mysql.NewConfig()
+	cfg.Params = settings
 	cfg.Net, cfg.Addr, cfg.Logger = "tcp", o.server, &mysql.NopLogger{}
 	cfg.User, cfg.Passwd = o.user, o.password()
 	cfg.TLSConfig, cfg.MaxAllowedPacket = "preferred", math.MaxInt32 // the server has its own limit

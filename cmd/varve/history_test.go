@@ -36,7 +36,7 @@ func TestHistoryCommands(t *testing.T) {
 	t.Setenv("VARVE_STORE", store)
 	t.Setenv(rootPasswordVariable, "")
 
-	pool, err := adminOptions{server: p.MySQLAddr.String(), user: "root"}.connect()
+	pool, err := adminOptions{server: p.MySQLAddr.String(), user: "root"}.connect(nil)
 	must(err)
 	defer pool.Close()
 	pool.SetMaxOpenConns(1)

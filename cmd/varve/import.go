@@ -60,7 +60,8 @@ resumes it.`,
 		case strings.Contains(args[1], ".csv"):
 			return nil, "", usageError("name the table for CSV files with --table")
 		}
-		cfg.Connect, cfg.Database, cfg.Paths = admin.connect, args[0], args[1:]
+		cfg.Database, cfg.Paths = args[0], args[1:]
+		cfg.Connect = func() (*sql.DB, error) { return admin.connect(stockSettings) }
 		cfg.Retrying = func(err error) { cmd.PrintErrln("resuming after:", err) }
 		return runImport(cmd, admin, cfg)
 	})
@@ -86,7 +87,7 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 	if err != nil {
 		return nil, "", usageError("%w", err)
 	}
-	pool, err := admin.connect()
+	pool, err := cfg.Connect()
 	if err != nil {
 		return nil, "", err
 	}

@@ -284,7 +284,7 @@ func listCollisions(ctx context.Context, conn *sql.Conn, t storage.StaleTable) s
 
 // inEachDatabase calls work with a connection whose current database is each in turn.
 func (o adminOptions) inEachDatabase(ctx context.Context, databases []upgrade.Database, work func(*sql.Conn, upgrade.Database) error) error {
-	pool, err := o.connect()
+	pool, err := o.connect(stockSettings)
 	if err != nil {
 		return err
 	}
