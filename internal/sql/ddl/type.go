@@ -50,7 +50,7 @@ func (e *edit) declareType(c *catalog.Column, declared sqlparser.ColumnType) {
 	}
 	bounds := ""
 	checkLength(c.Name, declared, length, scale)
-	if mode := sql.LoadSqlMode(e.ctx); declared.Type == "real" && (mode.ModeEnabled(sql.RealAsFloat) || mode.ModeEnabled(sql.ANSI)) {
+	if declared.Type == "real" && sql.LoadSqlMode(e.ctx).ModeEnabled(sql.RealAsFloat) {
 		declared.Type = "float"
 	}
 	if declared.Type == "text" && length > 0 && int64(length) <= types.LongTextBlobMax { // it counts characters, and the library bytes

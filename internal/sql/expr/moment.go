@@ -12,6 +12,7 @@ import (
 
 	"github.com/varvedb/varve/internal/sql/document"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/timespan"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -183,7 +184,7 @@ func (env *Env) refuseIfKept(r reading, text string) {
 		return
 	}
 	mode := sql.LoadSqlMode(env.Ctx)
-	if r.zeroPart && !mode.ModeEnabled(sql.NoZeroInDate) && !mode.ModeEnabled(sql.Traditional) {
+	if r.zeroPart && !mode.ModeEnabled(sql.NoZeroInDate) {
 		env.refusal = sqlerr.Unsupported.New("The date '%.40s' is not supported, as it has a zero month or day; give a whole date, "+
 			"or add NO_ZERO_IN_DATE to sql_mode to have it treated as invalid", text)
 	} else if r.badDay && mode.ModeEnabled(sql.AllowInvalidDates) {
@@ -225,8 +226,7 @@ func (x value) permittedDate(env *Env) (time.Time, bool) {
 }
 
 func (env *Env) refusesZeroDate() bool {
-	mode := sql.LoadSqlMode(env.Ctx)
-	return mode.ModeEnabled("NO_ZERO_DATE") || mode.ModeEnabled(sql.Traditional)
+	return sql.LoadSqlMode(env.Ctx).ModeEnabled(sqlmode.NoZeroDate)
 }
 
 // date is anyDate, but does not take the zero date for one.

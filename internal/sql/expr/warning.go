@@ -52,24 +52,16 @@ var (
 
 // warn does nothing in a nil Env, which is how to read a value in silence.
 func (env *Env) warn(number int, format string, args ...any) {
-	if env == nil {
+	if env == nil || number == sqlerr.DivisionByZero.Number && !sql.LoadSqlMode(env.Ctx).ModeEnabled(sql.ErrorForDivisionByZero) {
 		return
 	}
 	i := slices.IndexFunc(strictCodes, func(code sqlerr.Code) bool { return code.Number == number })
-	if i >= 0 && env.badValue == nil && (strictCodes[i] != sqlerr.DivisionByZero || refusesDivisionByZero(env.Ctx)) {
+	if i >= 0 && env.badValue == nil {
 		env.badValue = strictCodes[i].New(format, args...)
 	}
 	if !env.quiet {
 		env.Ctx.Warn(number, format, args...)
 	}
-}
-
-// refusesDivisionByZero reports whether the sql_mode, if it is strict, fails a write that divides by zero.
-// MySQL's default has ERROR_FOR_DIVISION_BY_ZERO. Varve's never has, and routines and dumps have copied it.
-// So NO_ENGINE_SUBSTITUTION, which is in every default, stands for it in whatever may have been made from one.
-func refusesDivisionByZero(ctx *sql.Context) bool {
-	mode := sql.LoadSqlMode(ctx)
-	return slices.ContainsFunc([]string{sql.ErrorForDivisionByZero, sql.Traditional, sql.NoEngineSubstitution}, mode.ModeEnabled)
 }
 
 // StrictError returns the error that a write without IGNORE must fail with, for what has been

@@ -78,6 +78,10 @@ type call struct {
 // parameters end with. It returns its result sets, even with an error, or else the reply to the last statement.
 // It calls enter only once the parameters have their values, which MySQL assigns in the caller's sql_mode.
 func Call(ctx *sql.Context, host Host, spec *sqlparser.ProcedureSpec, collation sql.CollationID, args []Variable, enter func() (leave func())) (Result, error) {
+	ctx, err := descend(ctx, spec.ProcName.Name.String())
+	if err != nil {
+		return Result{}, err
+	}
 	c, parameters := &call{ctx: ctx, host: host, collation: collation, memory: memory{host: host}}, &scope{}
 	defer c.memory.close()
 	for i, p := range spec.Params {

@@ -23,7 +23,6 @@ const (
 	refused  treatment = iota // it may be set only to the value that it has
 	honoured                  // it has its effect
 	harmless                  // it has no effect, and nobody is misled about safety, access or answers
-	raisable                  // it is a limit that is harmless to raise, and refused when lowered
 )
 
 // group is some variables that are treated alike, for one reason.
@@ -51,7 +50,7 @@ func Install() {
 	}
 }
 
-// Report makes a variable that cannot be changed show what the node really does.
+// Report makes a variable show what the node really does.
 func Report(name string, value any) {
 	v := *lookUp(name)
 	converted, _, err := v.Type.Convert(sql.NewEmptyContext(), value)
@@ -70,7 +69,7 @@ func lookUp(name string) *sql.MysqlSystemVariable {
 
 func guard(v *sql.MysqlSystemVariable) {
 	g, _ := groupOf(v.Name)
-	if g.treatment == honoured || g.treatment == harmless {
+	if g.treatment != refused {
 		return
 	}
 	stock := v.Default
@@ -84,13 +83,8 @@ func guard(v *sql.MysqlSystemVariable) {
 
 func (g group) check(name string, stock, value any) error {
 	text := strings.ToLower(fmt.Sprint(value))
-	switch {
-	case text == strings.ToLower(fmt.Sprint(stock)), slices.Contains(synonyms[name], text):
+	if text == strings.ToLower(fmt.Sprint(stock)) || slices.Contains(synonyms[name], text) {
 		return nil
-	case g.treatment != raisable:
-		return sqlerr.Unsupported.New("Changing %s is not supported: %s", name, g.because)
-	case value.(int64) < stock.(int64):
-		return sqlerr.Unsupported.New("Lowering %s is not supported: %s", name, g.because)
 	}
-	return nil
+	return sqlerr.Unsupported.New("Changing %s is not supported: %s", name, g.because)
 }

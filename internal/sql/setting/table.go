@@ -11,8 +11,8 @@ var table = []group{
 	{honoured, "the session of an import acts on it", `varve_import_from varve_import_into varve_import_step`},
 	{honoured, "the planner or the executor acts on it", `
 		character_set_connection character_set_results character_set_server collation_connection collation_server
-		cte_max_recursion_depth foreign_key_checks group_concat_max_len local_infile lock_warnings server_id show_external_procedures
-		strict_mysql_compatibility`},
+		cte_max_recursion_depth foreign_key_checks group_concat_max_len local_infile max_sp_recursion_depth`},
+	{honoured, "the session refuses the engines that ENGINE does, and the others keep rows alike", `default_storage_engine`},
 	{honoured, "it is stored for the whole cluster", `read_only super_read_only`},
 	{honoured, "the session refuses the modes that it would ignore", `sql_mode`},
 	{honoured, "the session converts latin1; in any other that is not UTF-8 or binary, it refuses text that is not ASCII", `character_set_client`},
@@ -25,7 +25,7 @@ var table = []group{
 		end_markers_in_json lc_messages max_error_count print_identified_with_as_hex show_create_table_skip_secondary_engine
 		show_create_table_verbosity show_old_temporals sql_quote_show_create sql_warnings`},
 	{harmless, "there is one storage engine, and it is transactional", `
-		default_storage_engine default_tmp_storage_engine internal_tmp_disk_storage_engine internal_tmp_mem_storage_engine
+		default_tmp_storage_engine internal_tmp_disk_storage_engine internal_tmp_mem_storage_engine
 		secondary_engine_cost_threshold use_secondary_engine avoid_temporal_upgrade old_alter_table
 		concurrent_insert delay_key_write delayed_insert_limit delayed_insert_timeout delayed_queue_size keep_files_on_create
 		low_priority_updates max_delayed_threads max_insert_delayed_threads max_write_lock_count
@@ -46,24 +46,23 @@ var table = []group{
 		max_seeks_for_key optimizer_prune_level optimizer_search_depth range_optimizer_max_mem_size`},
 	{harmless, "it only says what a binary log would record, there is none, and dumps set it", `
 		binlog_checksum binlog_format binlog_row_image binlog_row_metadata gtid_domain_id gtid_purged gtid_seq_no
-		immediate_server_version original_server_version pseudo_slave_mode pseudo_thread_id skip_parallel_replication
+		immediate_server_version original_server_version pseudo_slave_mode server_id skip_parallel_replication
 		sql_log_bin`},
 	{harmless, "it qualifies a feature that is refused with an error of its own", `
 		character_set_filesystem event_scheduler ft_boolean_syntax generated_random_password_length
 		min_examined_row_limit select_into_buffer_size select_into_disk_sync select_into_disk_sync_delay sql_big_selects
-		sql_log_off system_versioning_insert_history updatable_views_with_limit`},
+		sql_log_off system_versioning_insert_history`},
+	{harmless, "it is the library's own, for a planner that Varve does not use", `lock_warnings show_external_procedures strict_mysql_compatibility`},
 	{harmless, "the handshake tells clients that session state is not tracked", `
 		session_track_gtids session_track_schema session_track_state_change session_track_system_variables
 		session_track_transaction_info`},
 	{harmless, "wait_timeout applies to every client, a slow sender has a fixed limit, and drivers and dumps set it", `
 		interactive_timeout net_read_timeout`},
 
-	{raisable, "Varve has a fixed limit, and a statement that exceeds it fails", `max_sp_recursion_depth`},
-
 	{refused, "it would be ignored, and answers would differ from MySQL's", `
 		block_encryption_mode check_constraint_checks completion_type default_collation_for_utf8mb4 default_week_format
-		div_precision_increment explicit_defaults_for_timestamp insert_id last_insert_id lc_time_names new rand_seed1
-		resultset_metadata sql_auto_is_null sql_if_exists sql_require_primary_key timestamp`},
+		div_precision_increment explicit_defaults_for_timestamp insert_id last_insert_id lc_time_names new pseudo_thread_id rand_seed1
+		resultset_metadata sql_auto_is_null sql_if_exists sql_require_primary_key timestamp updatable_views_with_limit`},
 	{refused, "it would be ignored", `debug_sync init_connect offline_mode`},
 	{refused, "it is fixed", `max_allowed_packet`},
 	{refused, "no such limit is enforced; max_execution_time is", `
@@ -95,5 +94,5 @@ var table = []group{
 
 // synonyms are other values, in lower case, that mean the same as a refused variable's own.
 var synonyms = map[string][]string{
-	"lc_time_names": {"en_us", "0"},
+	"lc_time_names": {"0"},
 }

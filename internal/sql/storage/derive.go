@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/zone"
 	"github.com/varvedb/varve/internal/txn/job"
 )
@@ -171,6 +173,12 @@ func (b *build) mapper(statement *sql.Context) job.Mapper {
 type conversionSettings struct {
 	SQLMode, TimeZone any
 	zone              *zone.Zone
+}
+
+// MarshalJSON spells the mode as release 0.2.0 would have, since a job is resumed only if its digest is the same.
+func (s conversionSettings) MarshalJSON() ([]byte, error) {
+	mode, _ := s.SQLMode.(string)
+	return json.Marshal(struct{ SQLMode, TimeZone any }{sqlmode.AsEarlier(mode), s.TimeZone})
 }
 
 func conversionSettingsOf(ctx *sql.Context) conversionSettings {

@@ -141,10 +141,13 @@ func violation(check expr.Expr) (expr.Expr, error) {
 	return expr.Negate(condition), nil
 }
 
+// neutralMode is fixed, whatever the default becomes.
+var neutralMode = sql.DefaultSqlMode + "," + sql.ErrorForDivisionByZero
+
 // NeutralContext has the stock settings. What a table computes must not depend on who first used it.
 func NeutralContext(ctx *sql.Context) *sql.Context {
 	neutral := sql.NewContext(ctx.Context)
-	neutral.SetSessionVariable(neutral, sql.SqlModeSessionVar, sql.DefaultSqlMode)
+	neutral.SetSessionVariable(neutral, sql.SqlModeSessionVar, neutralMode)
 	neutral.SetSessionVariable(neutral, "collation_connection", catalog.DefaultCollation.Name())
 	return neutral
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/setting"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/write"
 )
@@ -200,16 +201,37 @@ var refusedModes = []string{
 	sql.NoBackslashEscapes, sql.HighNotPrecedence, sql.NoUnsignedSubtraction, sql.PadCharToFullLength, sql.TimeTruncateFractional,
 }
 
+// reported has what Varve really does, where the library's default says otherwise.
+var reported = map[string]any{
+	"automatic_sp_privileges": false, "event_scheduler": "OFF", "have_statement_timeout": true, "lc_time_names": "en_US",
+	"log_replica_updates": false, "log_slave_updates": false, "log_syslog": false, "protocol_version": 10,
+	"admin_tls_version": "", "tls_version": "TLSv1.2,TLSv1.3",
+	"validate_password.length": 0, "validate_password.mixed_case_count": 0, "validate_password.number_count": 0, "validate_password.special_char_count": 0,
+	"max_sp_recursion_depth": 64, // the limit on all nested calls
+}
+
 // guardVariables covers SET GLOBAL too.
 func guardVariables() {
 	setting.Install()
-	setting.Report("automatic_sp_privileges", int8(0))
-	setting.Report(sql.SqlModeSessionVar, sql.DefaultSqlMode+","+sql.NoZeroInDate) // Varve cannot hold such dates
+	for name, value := range reported {
+		setting.Report(name, value)
+	}
+	setting.Report(sql.SqlModeSessionVar, sqlmode.Default)
 	found, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
 	mode := found.(*sql.MysqlSystemVariable)
 	mode.NotifyChanged = func(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error {
 		return checkModes(mode, to.Val)
 	}
+	found, _, _ = sql.SystemVariables.GetGlobal("default_storage_engine")
+	found.(*sql.MysqlSystemVariable).NotifyChanged = checkEngine
+}
+
+// checkEngine refuses those whose tables do not keep their own rows, as ENGINE does.
+func checkEngine(_ *sql.Context, _ sql.SystemVariableScope, to sql.SystemVarValue) error {
+	if slices.Contains([]any{"BLACKHOLE", "FEDERATED", "MRG_MYISAM", "PERFORMANCE_SCHEMA"}, to.Val) {
+		return sqlerr.Code{Number: 1286, State: "42000"}.New("Unknown storage engine '%s'", to.Val)
+	}
+	return nil
 }
 
 func checkModes(v *sql.MysqlSystemVariable, value any) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/parse"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 )
 
 // changes tells which variables another node has yet to hear of.
@@ -50,7 +51,10 @@ type portable struct {
 	Type             string
 	Value            any
 	AsText           bool // Value is as a client would get it, except that a DECIMAL has all its places
+	ExactMode        bool // an sql_mode means what it does in MySQL; release 0.2.0 does not say so
 }
+
+var sqlModeName = System(sql.SqlModeSessionVar)
 
 // ExportAllNext makes the next Export complete, for a new remote session.
 func (s *Set) ExportAllNext() {
@@ -98,7 +102,7 @@ func (s *Set) Export() []byte {
 }
 
 func (s *Set) portable(x Name) portable {
-	p := portable{Name: x.name, System: x.system, Prepared: x.prepared}
+	p := portable{Name: x.name, System: x.system, Prepared: x.prepared, ExactMode: x == sqlModeName}
 	if x.prepared {
 		if st := s.prepared[x.name]; st != nil {
 			p.Value = st.Append(nil)
@@ -168,6 +172,9 @@ func (s *Set) importOne(ctx context.Context, p portable) (err error) {
 		return nil
 	}
 	to := Value{v: p.Value}
+	if mode, isText := p.Value.(string); isText && x == sqlModeName && !p.ExactMode {
+		to.v = sqlmode.FromEarlier(mode)
+	}
 	if !x.system {
 		to.t = typeNamed(p)
 	}

@@ -38,3 +38,26 @@ func TestAStatementThatAnOlderNodeCannotParseCostsItNoVariable(t *testing.T) {
 		t.Errorf("%d entries come before the first statement, but every variable must, and the end of every name's old statement", first)
 	}
 }
+
+func TestAModeKeepsItsMeaningOnAnotherNode(t *testing.T) {
+	Define()
+	const chosen = "NO_ENGINE_SUBSTITUTION,STRICT_TRANS_TABLES"
+	newSet := func() *Set {
+		base := sql.NewBaseSession()
+		s := NewSet(Config{Base: base, Context: sql.NewContext(t.Context(), sql.WithSession(base)), Exported: true, OnChange: func() {}})
+		s.Start(sql.Collation_Unspecified)
+		return s
+	}
+	sender := newSet()
+	if err := sender.Put(sqlModeName, Value{v: chosen}); err != nil {
+		t.Fatal(err)
+	}
+	for want, p := range map[string]portable{
+		chosen:                                 sender.portable(sqlModeName),
+		"ERROR_FOR_DIVISION_BY_ZERO," + chosen: {Name: "sql_mode", System: true, Value: chosen}, // from release 0.2.0
+	} {
+		if s := newSet(); s.importOne(t.Context(), p) != nil || s.Get(sqlModeName).v != want {
+			t.Errorf("%+v became %v", p, s.Get(sqlModeName).v)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (g Global) AddTo(ctx *sql.Context, change system.GlobalsChange) error {
 		_, err := v.SetValue(ctx, current, true) // which checks the scope
 		return err
 	}
-	converted, err := v.SetValue(ctx, g.Value, true) // which sets nothing
+	converted, err := v.SetValue(ctx, spelledOut(ctx, g.Name, g.Value), true) // which sets nothing
 	if err == nil {
 		err = CheckSystem(g.Name, converted.Val)
 	}

@@ -11,7 +11,7 @@ import (
 // A hint for any other either tunes MySQL's own executor, or is ignored there too.
 var hintable = strings.Fields(`auto_increment_increment auto_increment_offset cte_max_recursion_depth div_precision_increment foreign_key_checks
 	group_concat_max_len lock_wait_timeout max_execution_time max_join_size sql_auto_is_null sql_big_selects sql_mode sql_safe_updates
-	sql_select_limit time_zone timestamp`)
+	sql_select_limit time_zone timestamp updatable_views_with_limit`)
 
 // Hint sets variables for one statement, under the rules of SET. Even if it fails, end must be called to put them back.
 func (s *Set) Hint(hints []parse.SetVar) (end func(), _ error) {

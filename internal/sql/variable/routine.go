@@ -15,13 +15,16 @@ type routineSettings struct {
 }
 
 // EnterRoutine puts a trigger's or a procedure's sql_mode and collation_connection in force, until leave is called.
-// Whatever the routine assigns to those two ends then as well.
+// Whatever the routine assigns to those two, or to sql_select_limit, ends then as well.
 func (s *Set) EnterRoutine(sqlMode string, collation sql.CollationID) (leave func()) {
-	outer := s.routine
+	outer, limit := s.routine, s.SelectLimit
 	s.routine = &routineSettings{sqlMode, collation}
 	s.loadDialect()
 	return func() {
 		s.routine = outer
+		if s.SelectLimit != limit {
+			s.Put(System("sql_select_limit"), Value{v: limit})
+		}
 		s.loadDialect()
 	}
 }

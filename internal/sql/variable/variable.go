@@ -20,6 +20,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/sqlmode"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
@@ -135,11 +136,26 @@ func (s *Set) Put(x Name, to Value) (err error) {
 	if err := CheckCharacterSet(x.name, to.v); err != nil {
 		return err
 	}
+	to.v = spelledOut(s.ctx, x.name, to.v)
 	if s.OfRoutine(x) {
 		return s.putInRoutine(x.name, to.v)
 	}
 	defer s.load()
 	return s.base.SetSessionVariable(s.ctx, x.name, to.v)
+}
+
+// spelledOut returns a value as a system variable is to hold it.
+func spelledOut(ctx *sql.Context, name string, v any) any {
+	if v == nil || !strings.EqualFold(name, sql.SqlModeSessionVar) {
+		return v
+	}
+	mode, _, _ := sql.SystemVariables.GetGlobal(name)
+	bits, _, err := mode.GetType().Convert(ctx, v)
+	if err != nil {
+		return v // for the assignment to refuse
+	}
+	text, _ := textOf(mode.GetType(), bits)
+	return sqlmode.Expand(text)
 }
 
 // Swap gives variables values that they have had before, and returns the values that it replaced.
