@@ -41,7 +41,7 @@ Until an upgrade is finalised the letters are dropped before a row's index entri
 
 Five rows remain, under "Where MySQL has no one answer": its own result there depends on its plan or its build.
 
-A strict write that divides by zero still fails without `ERROR_FOR_DIVISION_BY_ZERO`, which is a [known issue](../README.md#known-issues). The plain fix is to add that
+A strict write that divides by zero still failed without `ERROR_FOR_DIVISION_BY_ZERO`, [until release 0.3.0](accepted-settings.md#division-by-zero). The plain fix is to add that
 mode to the default, and obey it. But the default has always lacked it, and has been copied: into every trigger and procedure, into the sessions that older nodes forward,
 and into dumps. A cluster version and a mark on new routines would cover the first two. Nothing can tell a dump's copy of the old default from a mode that somebody
 chose, so a restored trigger that used to fail would store NULL without an error. That is worse than the needless error.
