@@ -52,6 +52,7 @@ After a class 40 error, nothing that uses rows runs until `ROLLBACK` or `BEGIN`.
 - **A failed `COMMIT` ends the loss.** The plain rule would keep it. But Go's `database/sql` sends no `ROLLBACK` after a failed `COMMIT`, and would put a connection that refuses every
   query back in its pool. No second half can follow a `COMMIT`. The mode `Uncommitted` covers what is left: a client that repeats only the `COMMIT` must not see it succeed.
 - **Wrong guess: a failed first statement loses nothing.** With autocommit off, I left the session idle. The checker of promises showed a failed `UPDATE`, a good one and a `COMMIT`, 18 times. Such a statement now loses its transaction.
+- **The table was right, and its caller was not.** The statement that leaves `Uncommitted` took a path that noted no new loss, so a retry in an outage could again commit by halves. An independent review on a real cluster found it within the hour. Every request that can begin a transaction now passes through one function.
 - **Wrong guess: `ROLLBACK` may fail whenever reads might be provisional.** Its success vouches for what was read, so it must sometimes fail. But the client's node could only guess, from
   whether any database is pipelined, and under the new rule it failed for sessions that had read nothing of the kind. The owner now says whether it has shown any.
 
@@ -67,10 +68,12 @@ After a class 40 error, nothing that uses rows runs until `ROLLBACK` or `BEGIN`.
 Only the last was built. It promises what the level does: no statement misses an acknowledged commit. `txn/lag.go` notes reads only while the snapshot is behind, by column, as `shown.go` does.
 A commit takes a trip to the store to become durable, so a transaction that is shorter than that trip is never hit. A miss is a conflict, so a replay cures it when the earlier answers still hold.
 A longer transaction that counts and then lists a table that has just changed does get 1213, where MySQL answers. It also errs that way past 64 suspect reads in a statement, or some ten thousand commits behind.
+A client whose own node is of 0.2.0 keeps its snapshot as before, since that node would forget the loss.
 
 ## The smaller fixes
 - **A failed `CALL`** keeps its earlier statements and savepoints, as MySQL 8.4 does. After a timeout it can then no longer be left out of a replay, so the transaction gives up its log.
-  A panic, a failed read, and an error that says "nothing was changed" still undo the whole `CALL`.
+  A panic, a failed read, and an error that says "nothing was changed" still undo the whole `CALL`. So does `KILL QUERY`, unlike in MySQL. At first it did not: no handler runs then, and the connection's next `START TRANSACTION` committed half of the procedure's transaction.
+  The checker of promises had modelled the old behaviour, and reported 323 broken transactions until it was taught the new.
 - **Positions.** A request keeps a hash of the names of the columns that each of its statements takes by position. Hashing only an `INSERT`'s targets would have missed `INSERT ... SELECT *`, and putting it in the reply's digest would have missed procedures.
 - **Two databases** are refused on any placement. To make them work would need past reads across nodes.
 - **1317 after DDL.** The DDL has committed the open transaction, as in MySQL, and as after any other error of DDL. The manual was wrong. The message now says when that has happened.
