@@ -2,6 +2,7 @@ package test
 
 import (
 	"net"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -55,5 +56,15 @@ func checkDumpOfAll(t *testing.T, run func(c tools, input, name string, args ...
 		if diff := diffLines(readFile(t, "testdata/answers.txt"), run(c, readFile(t, "testdata/questions.sql"), client, name)); diff != "" {
 			t.Errorf("%s (-want +got):\n%s", name, diff)
 		}
+	}
+}
+
+// Unless the database mysql is listed, this tool dumps nothing, and exits with 0.
+func TestOracleClientsCannotDumpNothingForATenant(t *testing.T) {
+	c := startOracleTools(t)
+	c.oracleAsRoot("CREATE DATABASE d; CREATE TABLE d.t (id INT); CREATE USER tenant; GRANT ALL ON d.* TO tenant", "mysql")
+	program, args := c.oracle("tenant", "", "mysqldump", "--single-transaction", "--all-databases")
+	if got, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); err == nil || !strings.Contains(string(got), "1044") {
+		t.Errorf("%v: %s", err, got)
 	}
 }

@@ -97,6 +97,14 @@ type database struct {
 
 func isSystem(database string) bool { return database == informationSchema || database == system.Name }
 
+// lists reports whether a database is among those that the client is shown.
+func (r *reader) lists(database string) bool {
+	if tool := r.session.DumpTool(); tool != NoDumpTool && database == system.Name {
+		return tool == MySQLDump
+	}
+	return r.knowsOf(database)
+}
+
 // each visits the rows of a listing for some databases and tables.
 func (r *reader) each(l *listing, asked selection, visit func(row) error) error {
 	if l.ofServer != nil {
@@ -107,11 +115,8 @@ func (r *reader) each(l *listing, asked selection, visit func(row) error) error 
 	if err != nil {
 		return err
 	}
-	if r.session.DumpTool() != MariaDBDump {
-		names = append(names, system.Name)
-	}
-	names = slices.DeleteFunc(append(names, informationSchema), func(name string) bool {
-		return asked.databases != nil && !slices.Contains(asked.databases, strings.ToLower(name)) || !r.knowsOf(name)
+	names = slices.DeleteFunc(append(names, informationSchema, system.Name), func(name string) bool {
+		return asked.databases != nil && !slices.Contains(asked.databases, strings.ToLower(name)) || !r.lists(name)
 	})
 	if asked.rulesOut != nil {
 		names = slices.DeleteFunc(names, asked.rulesOut)
