@@ -15,8 +15,10 @@ const (
 func TestAListingInASnapshotFailsOnceItsDatabaseHasMoved(t *testing.T) {
 	r := newRig(t, nil)
 	c := r.dial("b", "root@/d").must("start transaction with consistent snapshot", "select * from t")
+	shows := r.dial("a", "root@/d").must("start transaction with consistent snapshot", "select * from t")
 	c.expect("(t)", listing)
 	r.dial("a", "root@/").must("call varve.move('d', 'c')", "rename table d.t to d.u")
+	shows.expect("error 50001", "show tables")
 	c.expect("error 50001", listing)
 	c.expect("(u)", listing)
 }
@@ -30,8 +32,8 @@ func TestADumpSeesItsSnapshotsSchemaAfterItsDatabaseHasMoved(t *testing.T) {
 		dump := r.dial(node, asDumpTool).must("start transaction with consistent snapshot", "use d", "select * from t")
 		root.must("call varve.move('d', 'c')", "drop view w")
 		dump.must("set session character_set_results = 'binary'")
-		dump.expect("(w)", "select table_name from information_schema.views where table_schema = 'd'")
 		dump.expect("(t) (w)", "show tables")
+		dump.expect("(w)", "select table_name from information_schema.views where table_schema = 'd'")
 		dump.expect("error 50001", "select * from t")
 	}
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -72,6 +73,8 @@ func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err 
 func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
 	if d.Elsewhere() == nil {
 		return nil
+	} else if main := l.tx.main; main != nil && main.database.Manager().DB().ID() == d.Elsewhere().DB { // its schema may be newer than the snapshot
+		return fmt.Errorf("%w: database '%s' has moved", base.ErrNotCommitted, d.Name())
 	}
 	if l.run.standIns == nil {
 		l.run.standIns = map[string]*storage.Database{}
