@@ -15,6 +15,7 @@ The table now has 45 variables that are honoured, 121 that are harmless and 110 
 | `@@sql_mode` kept `TRADITIONAL` and `ANSI` as one word. A client that removed the word had a lenient mode, and one that looked for `STRICT_TRANS_TABLES` did not find it. | They are spelled out on assignment. Three tests for the combinations went. |
 | `NO_ENGINE_SUBSTITUTION` failed a division by zero, and every mode warned of one. | Only `ERROR_FOR_DIVISION_BY_ZERO` does either. See below. |
 | A procedure's `SET sql_select_limit` cut its caller's later results. | It ends with the routine. |
+| `tx_read_only` and `tx_isolation` were variables of their own, so one name could not undo the other, or report it. | `SET` assigns both names. |
 | `max_sp_recursion_depth` showed 0, and allowed 64. | Obeyed. Its default is 64, since MySQL's 0 would stop procedures that work. The table's fourth treatment, "raisable", went. |
 | `updatable_views_with_limit`, `pseudo_thread_id`, `default_storage_engine = BLACKHOLE` | Refused. Each changes an answer in MySQL, and applications do not set them. |
 | Four "honoured" variables that nothing reads, such as `lock_warnings` | Harmless. |

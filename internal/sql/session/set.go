@@ -224,7 +224,7 @@ func defaultOf(x assignment) (any, error) {
 	return global, nil
 }
 
-// counterpartOf returns the collation that goes with a character set, or the other way round.
+// counterpartOf returns the collation that goes with a character set, or the other way round, or a variable's other name.
 func counterpartOf(x assignment) (assignment, error) {
 	name, _ := x.value.(string)
 	switch x.name {
@@ -234,6 +234,10 @@ func counterpartOf(x assignment) (assignment, error) {
 	case "collation_connection", "collation_server", "collation_database":
 		collation, err := sql.ParseCollation("", name, false)
 		return assignment{name: strings.Replace(x.name, "collation", "character_set", 1), value: collation.CharacterSet().Name()}, err
+	case "transaction_isolation", "transaction_read_only":
+		return assignment{name: strings.Replace(x.name, "transaction", "tx", 1), value: x.value}, nil
+	case "tx_isolation", "tx_read_only":
+		return assignment{name: strings.Replace(x.name, "tx", "transaction", 1), value: x.value}, nil
 	}
 	return assignment{}, nil
 }
