@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -18,6 +19,24 @@ type lag struct {
 	reads shownReads
 }
 
+// A reply may wait for the store, and other commits become durable with the one that it waits for. They overlapped the statement,
+// so nothing that its client did has led to them. Counting those at once would fail a tenth of the pages that count the rows of
+// a busy table and then list them. They count only after overlapGrace, so that a poll still ends.
+const overlapGrace = time.Second
+
+// overlap is the commits that were appended before the first reply from a snapshot.
+type overlap struct {
+	after, upTo base.Seq
+	until       time.Time
+}
+
+// NoteAnswered follows each statement of a client that expects current answers, once its reply may be sent.
+func (t *Txn) NoteAnswered() {
+	if t.snap != nil && (t.overlap.until.IsZero() || t.overlap.after != t.snap.Seq()) {
+		t.overlap = overlap{t.snap.Seq(), t.m.recent.load().last, time.Now().Add(overlapGrace)}
+	}
+}
+
 // ExpectCurrent comes before a statement that should see every durable commit. The next BeginStatement ends that.
 func (t *Txn) ExpectCurrent() {
 	t.lag = lag{due: t.m.db.Durable()}
@@ -32,11 +51,14 @@ func (t *Txn) MissedCommit() bool {
 	}
 	read := t.lag.reads
 	t.lag.reads = shownReads{}
-	if read.all || len(read.reads) == 0 {
-		return read.all
+	recent, after := t.m.recent.load(), t.snap.Seq()
+	if t.overlap.after == after && time.Now().Before(t.overlap.until) {
+		after = max(after, t.overlap.upTo)
 	}
-	recent := t.m.recent.load()
-	return recent.lastOf(t.snap.Seq(), min(t.lag.due, recent.last), func(f *footprint) bool {
+	if after >= t.lag.due || !read.all && len(read.reads) == 0 {
+		return false
+	}
+	return read.all || recent.lastOf(after, min(t.lag.due, recent.last), func(f *footprint) bool {
 		return slices.ContainsFunc(read.reads, f.changes)
 	}) != 0
 }

@@ -199,6 +199,7 @@ type Txn struct {
 	outwaited bool // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
 	lag       lag
+	overlap   overlap
 	writes    writeSet
 	partial   []partialWrite // at most one for each key
 	uploads   []*upload

@@ -132,6 +132,9 @@ func (s *Session) prepareReply(req *request, out *output.Buffer, outcome error) 
 	if unconfirmed := tx.confirm(ctx, outcome != nil); unconfirmed != nil {
 		return tx.unanswerable(unconfirmed)
 	}
+	if tx.mode.Open() && tx.wantsCurrent() {
+		tx.main.NoteAnswered()
+	}
 	return outcome
 }
 
