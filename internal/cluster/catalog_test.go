@@ -33,6 +33,15 @@ func TestListsHaveADatabaseThatTheNodeHasNotHeardOf(t *testing.T) {
 	c.expect("(second)", "select schema_name from information_schema.schemata where schema_name = 'second'")
 }
 
+// A dump tool takes any error of this query for an old server, and writes the view without its collation.
+func TestADumpReadsItsViewsAfterItsDatabaseHasMoved(t *testing.T) {
+	r := newRig(t, nil)
+	c := r.dial("b", "root@/d").must("create view w as select 1", "start transaction with consistent snapshot", "select * from t")
+	r.dial("a", "root@/").must("call varve.move('d', 'c')")
+	c.expect("(w)", "select table_name from information_schema.views where table_schema = 'd'")
+	c.expect("error 50001", "commit")
+}
+
 // The query waits for a named lock between its two scans. As it has taken one, it cannot start over.
 func TestAListingKeepsToWhatItHasReadFromAnotherNode(t *testing.T) {
 	for change, want := range map[string]string{

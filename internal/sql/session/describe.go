@@ -97,7 +97,9 @@ func (h *descriptionHost) checkReads(sought []string) error {
 			continue
 		}
 		key, db := system.Fold(t.database.Name()), t.database.Manager().DB()
-		if err := db.Err(); err != nil {
+		if err := db.Err(); err != nil && t == h.tx.main && named[key].ID == db.ID() {
+			continue // it has only moved, and keepStandIn checks its schema
+		} else if err != nil {
 			return err
 		} else if named[key].ID != db.ID() || h.run.standIns[key] != nil { // it is about to close
 			return h.outdated(t.database.Name())

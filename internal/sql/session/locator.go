@@ -73,7 +73,7 @@ func (l *locator) look(ctx *sql.Context, name string) (d *storage.Database, err 
 func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
 	if d.Elsewhere() == nil {
 		return nil
-	} else if main := l.tx.main; main != nil && main.database.Manager().DB().ID() == d.Elsewhere().DB { // its schema may be newer than the snapshot
+	} else if main := l.tx.main; main != nil && main.database.Manager().DB().ID() == d.Elsewhere().DB && !main.sawSchemaOf(ctx, d) {
 		return fmt.Errorf("%w: database '%s' has moved", base.ErrNotCommitted, d.Name())
 	}
 	if l.run.standIns == nil {
@@ -81,6 +81,14 @@ func (l *locator) keepStandIn(ctx context.Context, d *storage.Database) error {
 	}
 	l.run.standIns[system.Fold(d.Name())] = d
 	return l.memory.Hold(ctx, d.StandInBytes())
+}
+
+// sawSchemaOf reports whether the stand-in of a transaction's own database, which has moved, is known to have the schema of its snapshot.
+// A listing then need not fail, which spares a dump tool that has not been recognised: it would ignore the error.
+func (t *dbTxn) sawSchemaOf(ctx context.Context, standIn *storage.Database) bool {
+	then, err := t.database.SchemaStamp(ctx, t.Txn)
+	now, _ := standIn.SchemaStamp(ctx, nil) // which cannot fail
+	return err == nil && then == now
 }
 
 // reachAndPrefetch returns a database or its stand-in, and may load its catalog's pages into the cache.
