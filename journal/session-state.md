@@ -65,9 +65,23 @@ After a class 40 error, nothing that uses rows runs until `ROLLBACK` or `BEGIN`.
 | 1213 after a grace of a second | Needs a clock, and promises nothing exact. |
 | 1213 only if this statement's own reads were changed by a commit that was durable when it began | Chosen. |
 
-Only the last was built. It promises what the level does: no statement misses an acknowledged commit. `txn/lag.go` notes reads only while the snapshot is behind, by column, as `shown.go` does.
-A commit takes a trip to the store to become durable, so a transaction that is shorter than that trip is never hit. A miss is a conflict, so a replay cures it when the earlier answers still hold.
-A longer transaction that counts and then lists a table that has just changed does get 1213, where MySQL answers. It also errs that way past 64 suspect reads in a statement, or some ten thousand commits behind.
+Only the last was built, with one excuse that is described below. `txn/lag.go` notes reads only while the snapshot is behind, by column, as `shown.go` does.
+A miss is a conflict, so a replay cures it when the earlier answers still hold.
+
+**Wrong guess: a transaction shorter than a trip to the store is never hit**, since a commit takes that long to become durable. But the first reply itself waits for the store, and commits that were
+appended meanwhile become durable with the one that it waits for. Such a commit overlapped the statement, so nothing that the client did led to it. It is now excused for a second, which still ends a poll.
+A commit that begins after a reply counts at once.
+
+These are transactions that failed, of all that ran. Four PyMySQL clients read for 8 s while four inserted without pause, on `varve dev --nodes 2` with its default latency. Each is one run.
+
+| a transaction counts a busy table, and then | no excuse | with it |
+|---|---|---|
+| lists it 5 ms later | 20 of 174 | 0 of 176 |
+| lists it 50 ms later | 24 of 146 | 0 of 156 |
+| lists it 400 ms later | 60 of 60 | 60 of 60 |
+| reads another table 400 ms later | 0 of 58 | 0 of 60 |
+
+The third row is the price: MySQL answers there, and so did 0.2.0, from the older state. The check also errs towards 1213 past 64 suspect reads in a statement, or some ten thousand commits behind.
 A client whose own node is of 0.2.0 keeps its snapshot as before, since that node would forget the loss.
 
 ## The smaller fixes
