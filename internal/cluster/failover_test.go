@@ -130,6 +130,7 @@ func TestNothingMovesInAnOutageOfTheWholeStore(t *testing.T) {
 	outcome := c.start("update t set v = 11")
 	time.Sleep(2 * longFailureTimeout)
 	r.store.SetFaults(simstore.Faults{})
+	time.Sleep(longFailureTimeout) // the others try to take the database as the outage ends
 	if got := <-outcome; got != "ok" || r.owner("a", "d") != "b" {
 		t.Errorf("%s, on %s", got, r.owner("a", "d"))
 	}
