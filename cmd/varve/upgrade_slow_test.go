@@ -137,5 +137,6 @@ func TestSlowUpgradeIsNotFinalisedWhileATableCannotBeRebuilt(t *testing.T) {
 	if status, stdout, stderr := varve(t, "upgrade", "--yes"); status != 0 {
 		t.Error(stdout, stderr)
 	}
+	execute("select * from labels")
 	execute("insert into labels (id, day, n) values (1000, '2031-01-01', 1000)")
 }
