@@ -24,6 +24,7 @@ import (
 const defaultRegion = "us-east-1"
 
 // Open returns the Bucket at s3://BUCKET/PREFIX. It sends the store nothing.
+// Until ctx ends, credentials are renewed ahead of their expiry.
 // The endpoint, region and credentials come from the usual AWS variables and
 // files, and the URL's query may add:
 //
@@ -38,22 +39,30 @@ func Open(ctx context.Context, rawURL string) (objstore.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg, err := config.LoadDefaultConfig(ctx,
-		config.WithRegion(loc.region),
-		config.WithDefaultRegion(defaultRegion),
-		// Only the SDK's own kind of client can be given AWS_CA_BUNDLE.
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)))
+	cfg, err := loc.loadConfig(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("loading the AWS configuration: %w", err)
 	}
 	b := &bucket{location: loc}
 	b.client = sdk.NewFromConfig(cfg, b.configure)
 	if provider := b.client.Options().Credentials; provider != nil {
-		if _, err := provider.Retrieve(ctx); err != nil {
-			return nil, errors.Join(errNoCredentials, err)
+		renewer, err := newRenewer(ctx, provider, loc.loadConfig)
+		if err != nil {
+			return nil, err
 		}
+		b.client = sdk.NewFromConfig(cfg, b.configure, func(o *sdk.Options) {
+			o.Credentials, o.HTTPClient = renewer, refusalWatcher{o.HTTPClient, renewer}
+		})
 	}
 	return b, nil
+}
+
+func (l location) loadConfig(ctx context.Context) (aws.Config, error) {
+	return config.LoadDefaultConfig(ctx,
+		config.WithRegion(l.region),
+		config.WithDefaultRegion(defaultRegion),
+		// Only the SDK's own kind of client can be given AWS_CA_BUNDLE.
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)))
 }
 
 // Address implements objstore.Addressed.
