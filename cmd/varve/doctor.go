@@ -20,8 +20,9 @@ func newDoctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor --store URL",
 		Short: "Test a store, and predict commit waits and cost on it",
-		Long: `Test that a store is fit for Varve: the credentials, atomic create-if-absent, this machine's
-clock, and how long requests take. From those times it predicts commit waits and the log's cost.
+		Long: `Test that a store is fit for Varve: the credentials, atomic create-if-absent, 404s, the
+order of listings, this machine's clock, and how long requests take. From those times it predicts
+commit waits and the log's cost.
 
 Run it where the node will run, with the node's credentials. It writes and deletes about 14 MiB
 under probe/, for less than a cent, and is safe on a store that is in use.`,

@@ -179,7 +179,7 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 	process, err := server.Start(ctx, cfg)
 	if errors.Is(err, context.Canceled) {
 		return nil
-	} else if errors.Is(err, objstore.ErrNotAtomic) {
+	} else if errors.Is(err, objstore.ErrNotAtomic) || errors.Is(err, objstore.ErrBadListing) {
 		return advise(err, askDoctor)
 	} else if err != nil {
 		return err

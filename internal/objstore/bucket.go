@@ -20,6 +20,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -36,7 +37,18 @@ var (
 	// ErrRejected means that trying again is unlikely to help: the credentials are
 	// wrong, the bucket is missing, or the request is not supported.
 	ErrRejected = errors.New("store rejected the request")
+	// ErrArchived is the ErrRejected of one object that no retry will bring back. The store itself is working.
+	ErrArchived = fmt.Errorf("%w: the object is in an archive tier, and must be restored", ErrRejected)
 )
+
+// PartialDeleteError is the error of a Delete that removed only some of its objects.
+type PartialDeleteError struct {
+	Deleted map[string]bool
+	Err     error // why another was not
+}
+
+func (e *PartialDeleteError) Error() string { return e.Err.Error() }
+func (e *PartialDeleteError) Unwrap() error { return e.Err }
 
 // Bucket makes one request for each call, and never retries. It is safe for
 // concurrent use. If a reply tells the store's time of day, the Bucket calls ReportDate.

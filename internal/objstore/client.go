@@ -3,6 +3,7 @@ package objstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -86,7 +87,7 @@ func (c *Client) For(tenant string) *Client {
 
 // List returns the first names that start with prefix and sort after the given
 // name: at most limit, and at most MaxBatch. The listing is a hint: it may lack
-// new objects and show deleted ones.
+// new objects and show deleted ones. One that is out of order is ErrBadListing.
 func (c *Client) List(ctx context.Context, prefix, after string, limit int) ([]Entry, error) {
 	if limit <= 0 || limit > MaxBatch {
 		limit = MaxBatch
@@ -97,7 +98,10 @@ func (c *Client) List(ctx context.Context, prefix, after string, limit int) ([]E
 		return reply{entries: entries, err: err}
 	}
 	got := c.persist(ctx, r)
-	return got.entries, r.describe(got.err)
+	if err := cmp.Or(got.err, checkListing(got.entries, prefix, after)); err != nil {
+		return nil, r.describe(err)
+	}
+	return got.entries, nil
 }
 
 // Walk lists all the names that start with prefix, a page at a time. It goes on
@@ -122,9 +126,22 @@ func (c *Client) Delete(ctx context.Context, names []string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelDeletes)
 	for batch := range slices.Chunk(names, MaxBatch) {
-		r := &request{kind: kindDelete, name: batch[0], priority: PriorityOf(ctx)}
-		r.call = func(ctx context.Context) reply { return reply{err: c.bucket.Delete(ctx, batch)} }
+		r := c.deleteRequest(ctx, batch)
 		group.Go(func() error { return r.describe(c.persist(ctx, r).err) })
 	}
 	return group.Wait()
+}
+
+// deleteRequest returns a request whose later tries leave out the names that earlier ones removed.
+func (c *Client) deleteRequest(ctx context.Context, batch []string) *request {
+	var left atomic.Pointer[[]string] // a sounding runs beside the tries
+	left.Store(&batch)
+	return &request{kind: kindDelete, name: batch[0], priority: PriorityOf(ctx), call: func(ctx context.Context) reply {
+		names := *left.Load()
+		err := c.bucket.Delete(ctx, names)
+		if partial, ok := errors.AsType[*PartialDeleteError](err); ok {
+			left.Store(new(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return partial.Deleted[name] })))
+		}
+		return reply{err: err}
+	}}
 }

@@ -83,7 +83,7 @@ func (c *Client) askDuringTrial(ctx context.Context, pause bool) error {
 }
 
 func (c *Client) askTime(ctx context.Context) error {
-	_, err := c.Peek(WithPriority(ctx, PriorityLog), clockName, Range{}, nil)
+	_, err := c.Peek(AsHint(WithPriority(ctx, PriorityLog)), clockName, Range{}, nil)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRejected) { // a rejection, too, is a reply with a date
 		return nil
 	}

@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 )
@@ -85,7 +84,7 @@ func (o *outages) ended(kind requestKind, sent time.Time, got reply, givenUp boo
 	}
 	o.all.ended(sent, got.answered(), givenUp)
 	if ofKind := o.of(kind); ofKind != nil {
-		ofKind.ended(sent, got.answered() && !errors.Is(got.err, ErrRejected), givenUp)
+		ofKind.ended(sent, got.answered() && !got.rejected(), givenUp)
 	}
 }
 

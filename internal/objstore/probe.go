@@ -58,10 +58,14 @@ func (c *Client) Probe(ctx context.Context) error {
 			litter = append(litter, r.name)
 		}
 	}
+	c.discard(ctx, litter)
+	return err
+}
+
+func (c *Client) discard(ctx context.Context, litter []string) {
 	ctx, cancel := context.WithTimeout(ctx, probeCleanupTime)
 	defer cancel()
 	_ = c.Delete(ctx, litter)
-	return err
 }
 
 // runRaces fills in races, and meanwhile looks for what earlier probes left.

@@ -1,7 +1,7 @@
 package objstore
 
 import (
-	"errors"
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -19,9 +19,14 @@ type rejections struct {
 
 const rejectionLogEvery = 10 // seconds
 
+type hintKey struct{}
+
+// AsHint returns a context for requests whose caller can do without an answer. Their first rejection is final.
+func AsHint(ctx context.Context) context.Context { return context.WithValue(ctx, hintKey{}, true) }
+
 // mayPass reports whether a reply is a rejection after which r should be sent again.
-func (j *rejections) mayPass(r *request, got reply) bool {
-	if !errors.Is(got.err, ErrRejected) || !j.served[r.kind].Load() || r.name == clockName {
+func (j *rejections) mayPass(ctx context.Context, r *request, got reply) bool {
+	if !got.rejected() || !j.served[r.kind].Load() || ctx.Value(hintKey{}) != nil {
 		return false
 	}
 	if r.firstRejected.IsZero() {

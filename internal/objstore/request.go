@@ -55,6 +55,11 @@ func (r reply) answered() bool {
 	return r.err == nil || errors.Is(r.err, ErrExists) || errors.Is(r.err, ErrNotFound) || errors.Is(r.err, ErrRejected)
 }
 
+// rejected reports whether the store may be rejecting all requests of this kind.
+func (r reply) rejected() bool {
+	return errors.Is(r.err, ErrRejected) && !errors.Is(r.err, ErrArchived)
+}
+
 var errTimedOut = errors.New("the store did not answer in time")
 
 // persist sends r until the store answers or ctx ends.
@@ -74,7 +79,7 @@ func (c *Client) persist(ctx context.Context, r *request) reply {
 		}
 		start := time.Now()
 		got := c.try(ctx, r, t)
-		if got.answered() && !c.rejections.mayPass(r, got) {
+		if got.answered() && !c.rejections.mayPass(ctx, r, got) {
 			c.scheduler.leave(r, t)
 			return got
 		}
@@ -282,7 +287,7 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 			l.answered(time.Since(sent))
 		}
 	}
-	if got.answered() && !errors.Is(got.err, ErrRejected) {
+	if got.answered() && !got.rejected() {
 		c.rejections.served[r.kind].Store(true)
 		if stall != nil {
 			stall.answered()

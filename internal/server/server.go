@@ -350,7 +350,7 @@ func (p *Process) awaitStore(ctx context.Context, env *db.Env) error {
 func (p *Process) probeStore(ctx context.Context, env *db.Env, limit time.Duration) error {
 	probing, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := p.store.Probe(probing); err != nil {
+	if err := p.store.ProbeAll(probing); err != nil {
 		return fmt.Errorf("testing the store: %w", err)
 	}
 	if err := p.store.SyncClock(probing, 0); err != nil {

@@ -87,6 +87,7 @@ func (l Log) sealSlot(ctx context.Context, epoch base.Epoch, slot base.Slot) (se
 // ListedEnd returns a slot in which it has read a segment, as high as a listing
 // can suggest, or zero. It only saves time, so it does not report errors.
 func (l Log) ListedEnd(ctx context.Context, e Epoch) base.Slot {
+	ctx = objstore.AsHint(ctx)
 	slots, _ := l.listSlots(ctx, e)
 	if len(slots) == 0 || !l.holdsSegment(ctx, e.Number, slots[len(slots)-1]) {
 		return 0

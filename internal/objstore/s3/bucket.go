@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,6 +41,9 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 		IfNoneMatch:          aws.String("*"),
 		ServerSideEncryption: b.sse,
 		SSEKMSKeyId:          b.kmsKey,
+	}
+	if b.sse == types.ServerSideEncryptionAwsKms { // or else each PUT and GET is a call to KMS, with its price and quota
+		in.BucketKeyEnabled = aws.Bool(true)
 	}
 	if b.checksum {
 		sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
@@ -130,6 +135,9 @@ func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]o
 		if !aws.ToBool(out.IsTruncated) || out.NextContinuationToken == nil {
 			break
 		}
+		if *out.NextContinuationToken == aws.ToString(in.ContinuationToken) {
+			return nil, fmt.Errorf("%w: %w: its continuation token does not advance", objstore.ErrRejected, objstore.ErrBadListing)
+		}
 		in.ContinuationToken = out.NextContinuationToken
 	}
 	return entries, nil
@@ -149,11 +157,29 @@ func (b *bucket) Delete(ctx context.Context, names []string) error {
 	if err != nil {
 		return classify(err)
 	}
-	// The request as a whole succeeds even if every name in it fails.
-	for _, e := range out.Errors {
-		if code := aws.ToString(e.Code); code != "NoSuchKey" {
-			return withClass(fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), code, aws.ToString(e.Message)), classOf(0, code))
-		}
+	return b.deleteError(names, out.Errors)
+}
+
+// deleteError is needed because the request as a whole succeeds even if every name in it fails.
+func (b *bucket) deleteError(names []string, failures []types.Error) error {
+	failures = slices.DeleteFunc(failures, func(e types.Error) bool { return aws.ToString(e.Code) == "NoSuchKey" })
+	if len(failures) == 0 {
+		return nil
 	}
-	return nil
+	partial := &objstore.PartialDeleteError{Deleted: make(map[string]bool, len(names))}
+	for _, name := range names {
+		partial.Deleted[name] = true
+	}
+	for _, e := range failures {
+		key, code := aws.ToString(e.Key), aws.ToString(e.Code)
+		if partial.Err == nil || errors.Is(partial.Err, objstore.ErrRejected) { // any name that is worth another try decides
+			partial.Err = withClass(fmt.Errorf("%s: %s: %s", key, code, aws.ToString(e.Message)), classOf(0, code))
+		}
+		name := strings.TrimPrefix(key, b.prefix)
+		if !partial.Deleted[name] { // the reply does not say which name failed
+			return partial.Err
+		}
+		delete(partial.Deleted, name)
+	}
+	return partial
 }

@@ -26,6 +26,8 @@ func classOf(status int, code string) error {
 	switch code {
 	case "SlowDown", "Throttling", "ThrottlingException", "KMS.ThrottlingException", "RequestLimitExceeded":
 		return objstore.ErrThrottled
+	case "InvalidObjectState":
+		return objstore.ErrArchived
 	case "NoSuchBucket", "AccessDenied":
 		return objstore.ErrRejected
 	case "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch",

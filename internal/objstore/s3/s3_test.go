@@ -126,7 +126,8 @@ func TestCreateOnTheWire(t *testing.T) {
 		"Content-Length":               "3145728",
 		"X-Amz-Content-Sha256":         "UNSIGNED-PAYLOAD",
 		"X-Amz-Server-Side-Encryption": "aws:kms",
-		"X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id": "alias/varve",
+		"X-Amz-Server-Side-Encryption-Bucket-Key-Enabled": "true",
+		"X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id":     "alias/varve",
 	} {
 		if got := r.Header.Get(header); got != want {
 			t.Errorf("%s: %q, want %q", header, got, want)

@@ -66,7 +66,9 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 	}{
 		{"list", e.list, "Check the URL, the region, and the credentials in AWS_* or ~/.aws. They need s3:ListBucket."},
 		{"write, read", e.writeAndRead, "The credentials need s3:PutObject, s3:GetObject and the use of any KMS key. A directory must be writable."},
-		{"atomic create", e.race, "Varve would lose data here. Use a store that honours If-None-Match: * on PUT, with no cache or proxy that drops it."},
+		{"atomic create", e.race, "The store must take PUTs with If-None-Match: *, and answer 412 if the name is taken."},
+		{"missing name", e.missing, "No database would open after a crash. Grant s3:ListBucket on the whole bucket, with no condition on the prefix."},
+		{"listing order", e.order, "Recovery and collection need listings in order, from start-after. See docs/stores.md for stores that lack them."},
 		{"clock", e.clock, "Set this machine's clock by NTP. A node refuses commits while it is this far out."},
 		{"small writes", e.timeCreates, "The store is failing too many requests to be measured. Try again, or look at its own health."},
 		{"small reads", e.timeReads, "The store is failing too many requests to be measured. Try again, or look at its own health."},
@@ -80,7 +82,7 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 		if ctx.Err() != nil {
 			return report, ctx.Err()
 		} else if err != nil {
-			check.Detail, check.Advice = err.Error(), step.advice
+			check.Detail, check.Advice = err.Error(), adviceFor(err, step.advice, len(report.Checks) > 0)
 		}
 		report.Checks = append(report.Checks, check)
 		cfg.OnCheck(check)
@@ -90,6 +92,17 @@ func Examine(ctx context.Context, cfg Config) (report Report, _ error) {
 	}
 	report.Predictions = predictAll(cfg.Pace, e.creates)
 	return report, nil
+}
+
+// adviceFor tells a store that is unsafe from one that is slow. One that has never answered is more likely the wrong one.
+func adviceFor(err error, usual string, hasAnswered bool) string {
+	switch {
+	case errors.Is(err, objstore.ErrNotAtomic):
+		return "Varve would lose data here. Use a store that honours If-None-Match: * on PUT, with no cache or proxy that drops it."
+	case errors.Is(err, context.DeadlineExceeded) && hasAnswered:
+		return "The check ran out of time, which does not show that the store is unsafe. Raise --timeout, or look at the store's health and the link to it."
+	}
+	return usual
 }
 
 func (e *examination) newName() string {
@@ -130,6 +143,14 @@ func (e *examination) race(ctx context.Context) (_ string, err error) {
 		err = e.client.Probe(ctx)
 	}
 	return "every race for a name had one winner", err
+}
+
+func (e *examination) missing(ctx context.Context) (string, error) {
+	return "the store says that it is not found", e.client.ProbeMissing(ctx)
+}
+
+func (e *examination) order(ctx context.Context) (string, error) {
+	return "new objects are listed in order, from the start and from a name", e.client.AwaitListings(ctx)
 }
 
 func (e *examination) clock(context.Context) (string, error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,22 +55,66 @@ func TestUnfitStoresFailTheRightCheck(t *testing.T) {
 		edit(&faults)
 		return faults
 	}
+	stale := typical(func(f *simstore.Faults) { f.StaleListings = simstore.Fixed(10 * time.Second) })
 	for name, c := range map[string]struct {
 		faults simstore.Faults
 		wrap   func(objstore.Bucket) objstore.Bucket
 		check  string
 		err    error
 	}{
-		"silent":        {faults: simstore.Faults{Outage: simstore.BlackHole}, check: "list", err: context.DeadlineExceeded},
-		"unconditional": {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
-		"racy":          {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
-		"undeletable":   {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
-		"merely rough":  {faults: typical(func(f *simstore.Faults) { f.Throttled, f.Failed = 0.05, 0.05 }), check: "delete"},
+		"silent":                 {faults: simstore.Faults{Outage: simstore.BlackHole}, check: "list", err: context.DeadlineExceeded},
+		"unconditional":          {faults: simstore.Faults{IgnoreConditions: true}, check: "atomic create", err: objstore.ErrNotAtomic},
+		"racy":                   {faults: typical(func(f *simstore.Faults) { f.RacyCreates = true }), check: "atomic create", err: objstore.ErrNotAtomic},
+		"undeletable":            {wrap: func(b objstore.Bucket) objstore.Bucket { return undeletable{b} }, check: "delete", err: objstore.ErrRejected},
+		"403 for 404":            {wrap: func(b objstore.Bucket) objstore.Bucket { return secretive{b} }, check: "missing name", err: objstore.ErrRejected},
+		"stale, and in no order": {faults: stale, wrap: func(b objstore.Bucket) objstore.Bucket { return unordered{b} }, check: "listing order", err: objstore.ErrBadListing},
+		"merely stale":           {faults: stale, check: "delete"},
+		"merely rough":           {faults: typical(func(f *simstore.Faults) { f.Throttled, f.Failed = 0.05, 0.05 }), check: "delete"},
 	} {
 		report, _, err := examine(t, c.faults, c.wrap)
 		last := report.Checks[len(report.Checks)-1]
 		if !errors.Is(err, c.err) || last.Name != c.check || last.Passed != (c.err == nil) || (last.Advice == "") != last.Passed {
 			t.Errorf("%s: ended with %+v: %v", name, last, err)
+		}
+	}
+}
+
+// secretive is a bucket that will not say that an object is missing.
+type secretive struct{ objstore.Bucket }
+
+func (b secretive) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := b.Bucket.Get(ctx, name, r)
+	if errors.Is(err, objstore.ErrNotFound) {
+		err = objstore.ErrRejected
+	}
+	return data, err
+}
+
+type unordered struct{ objstore.Bucket }
+
+func (b unordered) List(ctx context.Context, prefix, after string, limit int) ([]objstore.Entry, error) {
+	entries, err := b.Bucket.List(ctx, prefix, after, limit)
+	slices.Reverse(entries)
+	return entries, err
+}
+
+// contended is a bucket that never answers the loser of a race.
+type contended struct{ objstore.Bucket }
+
+func (b contended) Create(ctx context.Context, name string, data []byte) error {
+	if err := b.Bucket.Create(ctx, name, data); !errors.Is(err, objstore.ErrExists) {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestOnlyAnUnsafeStoreIsSaidToLoseData(t *testing.T) {
+	slow, _, _ := examine(t, simstore.Typical(), func(b objstore.Bucket) objstore.Bucket { return contended{b} })
+	unsafe, _, _ := examine(t, simstore.Faults{IgnoreConditions: true}, nil)
+	for want, report := range map[string]Report{"ran out of time": slow, "would lose data": unsafe} {
+		if last := report.Checks[len(report.Checks)-1]; last.Name != "atomic create" || !strings.Contains(last.Advice, want) {
+			t.Errorf("want %q: %+v", want, last)
 		}
 	}
 }
