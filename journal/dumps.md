@@ -67,3 +67,6 @@ The two parts were not measured apart. With `--skip-lock-tables` there is no sna
 
 If the node that the tool is connected to dies during the last pass, the tool exits with 0 and lacks views. It does so with MySQL too, and no server can answer then.
 A dump that outlasts the retention period, or whose moment is in doubt, is disconnected at its next database.
+
+A node of release 0.2.0 keeps the old fault, whether it is the client's node, the owner or the next owner. With one, a move and a change of a view during the last pass tore 6, 20 and 6 of 147 dumps.
+A dump of several databases then fails with an error. A tool that is not recognised is as one on such a client's node.
