@@ -85,7 +85,7 @@ func (b *bucket) configure(o *sdk.Options) {
 	if !isAmazon(o.BaseEndpoint) && aws.IsCredentialsProvider(o.Credentials, (*ec2rolecreds.Provider)(nil)) {
 		o.Credentials = nil
 	}
-	o.HTTPClient = dateReporter{next: impostorFilter{next: progressReporter{next: o.HTTPClient}}}
+	o.HTTPClient = dateReporter{next: impostorFilter{next: progressReporter{next: newSpreader(o.HTTPClient.(*awshttp.BuildableClient))}}}
 	o.Logger = logging.Nop{}
 	// Retrying is the Client's job, and TryCreate promises a single PUT.
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -71,10 +70,7 @@ func watchUpload(ctx context.Context) (_ context.Context, stop func()) {
 		}
 	})
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if secure, ok := info.Conn.(*tls.Conn); ok {
-			info.Conn = secure.NetConn()
-		}
-		conn.Store(&info.Conn)
+		conn.Store(new(plainConn(info.Conn)))
 	}}
 	return httptrace.WithClientTrace(ctx, trace), func() {
 		timer.Stop()
