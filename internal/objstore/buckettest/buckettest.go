@@ -167,8 +167,11 @@ func testCancelled(t *testing.T, b objstore.Bucket) {
 
 func testClient(t *testing.T, b objstore.Bucket) {
 	ctx, c := t.Context(), objstore.NewClient(b, objstore.Config{})
-	if err := c.Probe(ctx); err != nil {
+	if err := c.ProbeAll(ctx); err != nil {
 		t.Errorf("probe: %v", err)
+	}
+	if err := c.AwaitListings(ctx); err != nil {
+		t.Errorf("listings: %v", err)
 	}
 	accept := func([]byte) error { return nil }
 	ours := randomBytes(1 << 20)
