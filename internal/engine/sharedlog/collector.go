@@ -31,6 +31,9 @@ type Collector struct {
 	Grace time.Duration
 	// Linger is how long a collected log stays in the index, in case a paused writer wakes and sends to it.
 	Linger time.Duration
+	// Watched, unless it is nil, says for how long this process has known that a log is collected. It is for a clock
+	// that nothing vouches for: a log that left the index early would keep for ever what such a writer sends.
+	Watched func(log base.DatabaseID) time.Duration
 }
 
 // Report is what a pass of the Collector has done.
@@ -95,6 +98,9 @@ func (c Collector) examine(ctx context.Context, l log, m *Manifest, r *Report) e
 	}
 	deleted, err := l.slots().SweepShared(ctx)
 	r.Objects += int64(deleted)
+	if c.Watched != nil {
+		age = min(age, c.Watched(l.id))
+	}
 	if err != nil || age < c.Linger || deleted > 0 {
 		return err
 	}

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -24,6 +25,8 @@ type logCollector struct {
 
 	began clock.Instant // the last pass that succeeded
 	held  map[base.DatabaseID]bool
+
+	collectedAt sync.Map // of clock.Instant, by log; only on a store that tells no time
 }
 
 // pass returns the databases whose commits may still be in shared logs, from a pass that
@@ -44,11 +47,20 @@ func (c *logCollector) pass(ctx context.Context, p gc.Policy) (held map[base.Dat
 	}
 	began := c.env.Clock.Now()
 	collector := sharedlog.Collector{Store: c.env.Store, Clock: c.env.Clock, Grace: max(p.Grace, minLogGrace), Linger: p.Retention / 2}
+	if vouched, err := c.env.CheckClock(); !vouched || err != nil {
+		collector.Watched = c.watched
+	}
 	report, err := collector.Pass(ctx)
 	if err == nil {
 		c.began, c.held = began, report.Held
 	}
 	return report.Held, gc.Report{Objects: report.Objects}, err
+}
+
+func (c *logCollector) watched(log base.DatabaseID) time.Duration {
+	now := c.env.Clock.Now()
+	first, _ := c.collectedAt.LoadOrStore(log, now)
+	return now.Sub(first.(clock.Instant))
 }
 
 // startLogPass starts a pass, as often as the GC scheduler looks at a database that nobody uses.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/db/dbtest"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -66,5 +68,44 @@ func TestErasureWaitsForTheSharedLogThatHeldTheDatabase(t *testing.T) {
 			t.Errorf("after %d failures the tombstones are %+v; the log has segments or is indexed: %v", r.Failures(), tombstones, hasSegments())
 		}
 		r.says("neighbour", "neighbour")
+	})
+}
+
+// jumpingClock's time of day can be set forward.
+type jumpingClock struct {
+	clock.Clock
+	ahead atomic.Int64
+}
+
+func (c *jumpingClock) Wall() time.Time { return c.Clock.Wall().Add(time.Duration(c.ahead.Load())) }
+
+// A writer that was frozen may still send a segment, which only the index leads a collector to.
+func TestAClockThatJumpsTakesNoLogOutOfTheIndexEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, member := simstore.NewMemory(), system.Database{Name: "member", ID: base.DatabaseID{1}}
+		abandonSharedLog(t, objects, member)
+		env := dbtest.NewEnv(t, objects)
+		jumping := &jumpingClock{Clock: env.Clock}
+		env.Clock = jumping
+		r := newRig(t, env, db.Options{}, retention)
+		list := func(prefix string) []objstore.Entry {
+			entries, err := objects.List(r.ctx, prefix, "", objstore.MaxBatch)
+			r.must(err)
+			return entries
+		}
+		r.must(r.System.Apply(r.ctx, system.Change{Link: []system.Database{member}}))
+		for slices.ContainsFunc(list(layout.SharedLogs), func(e objstore.Entry) bool { return strings.Contains(e.Name, "/slot/") && !wal.LooksSealed(e) }) {
+			time.Sleep(time.Minute)
+		}
+
+		jumping.ahead.Store(int64(10 * retention))
+		time.Sleep(retention / 3)
+		if len(list(layout.LogIndex)) == 0 {
+			t.Error("the log has left the index within a third of the retention period")
+		}
+		time.Sleep(retention)
+		if left := list(layout.LogIndex); len(left) > 0 {
+			t.Errorf("the index still has %v", left)
+		}
 	})
 }
