@@ -96,3 +96,17 @@ The figures above were targets for one database. These are for the whole service
 | neighbours | Whatever one tenant does, another's p99 rises by a quarter at most. |
 
 `varve bench` keeps its workloads as they are, so that its figures stay comparable with [the baseline](baseline.md). A new kind of traffic gets a new `--workload`.
+
+## After the session and the wire were rewritten
+
+Those changes were not for speed, so the question was only whether they cost any. `f0555f9b` ran in turn with `0a20bc70`, three times each, on 32 cores: `scripts/bench --duration 15s --warmup 4s`, at 5,000 commits/s offered.
+A star marks a round in which the host withheld the machine's processors, for 287 to 638 CPU-seconds. In the others that was under 6.
+
+| case | `0a20bc70` | `f0555f9b` |
+|---|---|---|
+| the mix on the defaults: p99 in the 20th second | 13.2, 14.6\*, 13.5 s | 13.1\*, 13.6\*, 13.3 s |
+| the mix, `--provisional-reads`: p99 | 163 ms, **13.1 s**\*, 161 ms | **3.5 s**\*, **8.5 s**\*, 161 ms |
+| `--workload sales`: p99 | 157, 159\*, 155 ms | **398**\*, 157\*, 163 ms |
+
+The three figures in seconds of the second row are of the last five seconds, as the summary was cut from the output. Only one round of the new build was undisturbed, and it matches the old. So this shows no cost, but is weak evidence.
+It does show how little margin the mix has: when the processors falter, the hottest row's queue grows under either build, and does not drain within the run.

@@ -74,3 +74,18 @@ func TestPathsInDocumentsExist(t *testing.T) {
 		}
 	}
 }
+
+// A change rewrites what it outdates, and history goes to the journal. A new feature's page may raise the last limit.
+func TestTheManualStaysShort(t *testing.T) {
+	for pattern, most := range map[string]int{"README.md": 1100, "CHANGELOG.md": 1800, "docs/*.md": 43000} {
+		pages, err := filepath.Glob("../" + pattern)
+		must(t, err)
+		words := 0
+		for _, page := range pages {
+			words += len(strings.Fields(readFile(t, page)))
+		}
+		if words > most {
+			t.Errorf("%s has %d words, and may have %d", pattern, words, most)
+		}
+	}
+}

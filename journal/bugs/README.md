@@ -16,6 +16,8 @@ The bugs that are still open are in [the known issues](../../docs/known-issues.m
 - [A CALL that was not committed kept its variables](a-call-that-was-not-committed-kept-its-variables.md)
 - [A CALL whose error was handled lost its earlier writes](a-handled-call-lost-its-writes.md)
 - [A CALL's arguments used up SET TRANSACTION](a-calls-arguments-used-up-set-transaction.md)
+- [A clock that jumped forgot a shared log](a-jumping-clock-forgot-a-shared-log.md)
+- [A view hid that its writer had been replaced](a-view-hid-that-its-writer-was-replaced.md)
 - [A change of names or accounts could commit after its named lock had passed on](a-change-of-accounts-outlasted-its-named-lock.md)
 - [A checkpoint or a replay that had once been preempted could wait for ever on a busy node](preempted-work-was-overtaken-for-ever.md)
 - [A choice before IN was compared by bytes](a-choice-before-in-was-compared-by-bytes.md)
