@@ -36,3 +36,7 @@ and three are constructors with a NULL argument, which give NULL where MySQL fai
 Three guesses that MySQL corrected: its text has no `GEOMCOLLECTION`, though it prints that as a type's name; `LineString()` and the other constructors drop their arguments' SRID; and a geohash is rounded by the whole width of its cell, not half.
 
 The functions still need `SUPER`, since a call cannot be interrupted. Stored generated values that they computed are checked by [the upgrade](computed-values-across-releases.md), like all others.
+
+Damaged input was then compared with MySQL too, in 23,340 calls. The library took a null GeoJSON coordinate for 0 and a missing list for an empty one, ignored bytes after the end of WKB,
+panicked over a very thin hull, and returned infinite measures, which a `DOUBLE` column stored. All are now errors. Still unlike MySQL: `1- 1` is read as two coordinates, `+1` is refused,
+and a collection whose point is also the end of one of its lines does not contain that point.

@@ -24,7 +24,7 @@ var (
 )
 
 // CheckGeometry must precede go-mysql-server's conversion of v to t. If that
-// would make a geometry from bytes, it checks that they hold all that they claim to.
+// would make a geometry from bytes, it checks that they hold all that they claim to, and no more.
 func CheckGeometry(ctx context.Context, t sql.Type, v any) error {
 	if t.Type() != sqltypes.Geometry {
 		return nil
@@ -43,7 +43,7 @@ func CheckGeometry(ctx context.Context, t sql.Type, v any) error {
 func CheckWKB(b []byte) error {
 	in := codec.NewReader(b)
 	skipGeometry(in, 0, maxGeometryDepth)
-	if in.Err() != nil {
+	if in.Finish() != nil {
 		return errInvalidGeometry
 	}
 	return nil

@@ -1,6 +1,7 @@
 package spatial
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -143,6 +144,31 @@ type geoJSON struct {
 	Geometry json.RawMessage
 	Features []json.RawMessage
 	CRS      *struct{ Properties struct{ Name string } }
+
+	Geometries  []geoJSON
+	Coordinates json.RawMessage
+}
+
+// checkComplete refuses what the library would fill in: it takes a null coordinate for 0, and a missing list for an empty one.
+func (doc geoJSON) checkComplete() {
+	switch doc.Type {
+	case "Feature":
+	case "FeatureCollection":
+		if doc.Features == nil {
+			invalid("its features are missing")
+		}
+	case "GeometryCollection":
+		if doc.Geometries == nil {
+			invalid("its geometries are missing")
+		}
+		for _, part := range doc.Geometries {
+			part.checkComplete()
+		}
+	default:
+		if bytes.Contains(doc.Coordinates, []byte("null")) {
+			invalid("a coordinate is null")
+		}
+	}
 }
 
 func fromGeoJSON(c call) any {
@@ -167,6 +193,7 @@ func readGeoJSON(text []byte) (g geom.Geometry, srid uint32, ok bool) {
 	} else if doc == nil {
 		return g, 0, false
 	}
+	doc.checkComplete()
 	srid, ok = wgs84, true
 	switch doc.Type {
 	case "Feature":

@@ -22,6 +22,14 @@ func planar(s shape) shape {
 // valid refuses such as a polygon that crosses itself, for which no answer is defined.
 func valid(s shape) geom.Geometry { return orInvalid(s.Geometry, s.Validate()) }
 
+// finite refuses a measure that has overflowed, as a DOUBLE cannot hold it.
+func finite(x float64) float64 {
+	if math.IsInf(x, 0) || math.IsNaN(x) {
+		sqlerr.Abort(sqlerr.Overflow.New("The result of a spatial function is out of range"))
+	}
+	return x
+}
+
 func inPlane(f func(shape) any) func(call) any {
 	return func(c call) any { return f(planar(c.shape(0))) }
 }
@@ -60,7 +68,17 @@ func convexHull(s shape) any {
 	if s.IsEmpty() {
 		return nil
 	}
-	return s.with(canonical(s.ConvexHull()))
+	return s.with(canonical(hullOf(s.Geometry)))
+}
+
+// hullOf catches the library's panic over a hull that rounding has made invalid.
+func hullOf(g geom.Geometry) geom.Geometry {
+	defer func() {
+		if recover() != nil {
+			invalid("its hull is too thin to be computed")
+		}
+	}()
+	return g.ConvexHull()
 }
 
 // canonical orders a convex shape's points as MySQL does: anticlockwise, from the lowest of the leftmost.

@@ -70,6 +70,8 @@ func (f Function) Eval(arguments Arguments) (result any, err error) {
 			return int64(1), nil
 		}
 		return int64(0), nil
+	case float64:
+		return finite(v), nil
 	case int:
 		return int64(v), nil
 	default:
