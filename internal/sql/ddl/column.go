@@ -185,7 +185,7 @@ func (e *edit) checkColumns() {
 	case visible == 0:
 		fail(errAllInvisible.New("A table must have at least one visible column."))
 	case auto > 1 || !isKeyed:
-		fail(errAutoColumn.New("Incorrect table definition; there can be only one auto column and it must be defined as a key"))
+		fail(errAutoColumn.New("Incorrect table definition; there can be only one auto column and it must be the first column of a key: add KEY (column)"))
 	}
 }
 
