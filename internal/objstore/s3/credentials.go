@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -31,6 +32,7 @@ type renewer struct {
 	current   aws.Credentials
 	renewing  bool
 	renewedAt time.Time
+	warnedAt  time.Time
 	timer     *time.Timer
 }
 
@@ -78,6 +80,9 @@ func (r *renewer) renewLocked(gap time.Duration) {
 		defer r.mu.Unlock()
 		if err == nil {
 			r.provider, r.current = provider, fresh
+		} else if time.Since(r.warnedAt) >= rereadEvery {
+			r.warnedAt = time.Now()
+			slog.Warn("cannot renew the store's credentials; the old ones stay in use", "err", err)
 		}
 		r.scheduleLocked()
 	}()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -102,4 +103,23 @@ func TestCredentialsAreReadAgainEachMinuteFromTheSameSource(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFailedRenewalsAreLoggedOnceAMinute(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newRenewer(t.Context(), credentials.NewStaticCredentialsProvider("id", "secret", ""), func(context.Context) (aws.Config, error) {
+			return aws.Config{}, errors.New("the issuer is down")
+		})
+		for range 90 {
+			time.Sleep(time.Second)
+			r.renewUnlessWithin(leastRenewalGap)
+			synctest.Wait()
+		}
+	})
+	if got := strings.Count(log.String(), "the issuer is down"); got != 2 {
+		t.Errorf("90 s of failures gave %d lines:\n%s", got, &log)
+	}
 }
