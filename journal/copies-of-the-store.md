@@ -41,6 +41,8 @@ A healthy join costs what it did, two PUTs. There is no new message and no clust
 - A node used to enter the roster as soon as it reached etcd. A copy with a copied `--name` would so have overwritten the only trace of a paused member. A node now enters when it begins to serve.
 - The check of the cluster's secret came after the comparison. To a node with a wrong secret every member is silent, so it would have waited instead of saying what was wrong.
 - My first rule excused every node if the address was known. That would have admitted a copy at `localhost:9000` beside members that were merely slow.
+- A new address at first erased all the others, even those that nodes starting beside it had just recorded. Of four first starts of three nodes with an endpoint each, on a store with slow requests, two lost an address.
+  Its node, restarted while the others were paused, then waited for them. Now only addresses that were on record before the round are erased, and not those of nodes that lost the contest. None was lost in 42 starts.
 
 ## What is assumed
 

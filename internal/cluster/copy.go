@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
@@ -52,8 +51,8 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 
 // compareStores asks the other nodes in turn, and notes those that have the same store. It returns one that is still awaited, if any.
 func (c *Cluster) compareStores(ctx context.Context, same map[rpc.ID]bool, limit time.Duration) (awaited rpc.ID, _ error) {
-	witnesses := c.Directory.Witnesses()
-	for _, w := range witnesses {
+	unproved := c.Directory.OtherStoreAddresses() // first, since nodes that start beside this one add theirs meanwhile
+	for _, w := range c.Directory.Witnesses() {
 		health := rpc.Alive
 		if !same[w.ID] {
 			health, _ = c.Peers.Check(ctx, w.ID)
@@ -68,12 +67,14 @@ func (c *Cluster) compareStores(ctx context.Context, same map[rpc.ID]bool, limit
 		if same[w.ID] && !w.Starting { // one that is starting may yet be refused itself, so its word is not enough
 			return "", nil
 		}
-		if !same[w.ID] && !w.Excused(health) {
+		if same[w.ID] {
+			delete(unproved, w.StoreAddress)
+		} else if !w.Excused(health) {
 			awaited = w.ID
 		}
 	}
-	if awaited == "" && ctx.Err() == nil && c.Directory.StoreAddress() == placement.NewAddress {
-		c.Directory.ForgetStoreAddresses(ctx) // nothing shows that they lead to this store
+	if awaited == "" && ctx.Err() == nil {
+		c.Directory.ForgetStoreAddresses(ctx, unproved) // nothing shows that they lead to this store
 	}
 	return awaited, ctx.Err()
 }

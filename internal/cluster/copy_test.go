@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -174,5 +175,72 @@ func TestASoundNodeStartsBesideSickOnes(t *testing.T) {
 	r.nodes["c"].inbound.Cut()
 	if err := r.start("z", "secret"); err != nil {
 		t.Error(err)
+	}
+}
+
+// at is a bucket with an address of its own. It calls challenged, unless that is nil, before its node compares stores.
+type at struct {
+	objstore.Bucket
+	address    string
+	challenged func()
+}
+
+func (b at) Address() string { return b.address }
+
+func (b at) Create(ctx context.Context, name string, data []byte) error {
+	if b.challenged != nil && strings.HasPrefix(name, "probe/") && strings.Contains(string(data), "@127.0.0.1:") {
+		b.challenged()
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+func TestNodesThatStartTogetherKeepEachOthersAddresses(t *testing.T) {
+	const quick, slow = "z", "y" // by its name, z is the home of the system database, and so can start without y
+	r := newRig(t, nil)
+	r.silence()
+	old := maps.Clone(r.nodes)
+	var bothHaveAsked sync.WaitGroup
+	bothHaveAsked.Add(2)
+	quickHasAsked, slowHasAsked, quickServes := sync.OnceFunc(bothHaveAsked.Done), sync.OnceFunc(bothHaveAsked.Done), make(chan struct{})
+	holdSlow := func() {
+		slowHasAsked()
+		<-quickServes
+	}
+	buckets := map[string]at{
+		quick:   {r.store.Bucket(quick), "zone 1", quickHasAsked},
+		slow:    {r.store.Bucket(slow), "zone 2", holdSlow},
+		"again": {r.store.Bucket("again"), "zone 1", nil},
+	}
+	r.edit = func(cfg *server.Config) { cfg.Bucket = buckets[cfg.Cluster.Name] }
+	outcomes := make(chan error, 2)
+	for _, name := range []string{quick, slow} {
+		go func() { outcomes <- r.start(name, "secret") }()
+	}
+	bothHaveAsked.Wait()
+	for name, m := range old {
+		r.store.SetOutage(name, simstore.Refuse)
+		m.inbound.Reject()
+	}
+	first := <-outcomes
+	time.Sleep(time.Second) // for its address to reach etcd
+	close(quickServes)
+	if err := errors.Join(first, <-outcomes); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Second) // and the other's
+
+	for _, name := range []string{quick, slow} { // they lose power
+		r.store.SetOutage(name, simstore.Refuse)
+		r.nodes[name].inbound.Cut()
+		r.nodes[name].toEtcd.Cut()
+	}
+	go func() { outcomes <- r.start("again", "secret") }()
+	select {
+	case err := <-outcomes:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(20 * failureTimeout):
+		t.Error("a node waits for silent members, though one of them has served by its address")
 	}
 }

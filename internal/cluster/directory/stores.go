@@ -2,9 +2,8 @@ package directory
 
 import (
 	"context"
+	"maps"
 	"slices"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/varvedb/varve/internal/cluster/placement"
 )
@@ -12,11 +11,14 @@ import (
 // Each address by which a node has served the store has a key, which outlasts the node. Builds that lack these keys ignore them.
 const storesKey = "/stores/"
 
-// StoreAddress says whether a node has served by this node's address of the store.
-func (d *Directory) StoreAddress() placement.Address {
+// OtherStoreAddresses returns those on record, or none if this node's own is among them.
+func (d *Directory) OtherStoreAddresses() map[string]bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.storeAddressLocked()
+	if d.storeAddressLocked() != placement.NewAddress {
+		return nil
+	}
+	return maps.Clone(d.addresses)
 }
 
 func (d *Directory) storeAddressLocked() placement.Address {
@@ -29,11 +31,13 @@ func (d *Directory) storeAddressLocked() placement.Address {
 }
 
 // ForgetStoreAddresses deletes the record of them, if etcd answers.
-func (d *Directory) ForgetStoreAddresses(ctx context.Context) {
+func (d *Directory) ForgetStoreAddresses(ctx context.Context, addresses map[string]bool) {
 	if client := d.client.Load(); client != nil {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()
-		client.Delete(ctx, d.cfg.Prefix+storesKey, clientv3.WithPrefix())
+		for address := range addresses {
+			client.Delete(ctx, d.cfg.Prefix+storesKey+address)
+		}
 	}
 }
 
