@@ -70,3 +70,9 @@ So the column follows the session, and only a write from another zone is refused
 
 - That `DEFAULT_GENERATED` could be hidden from mydumper by its query's text. By then the constants are placeholders, so backups lost columns until `make clients` was run. A scenario now checks it.
 - That MySQL would be a cleaner control than MariaDB. It differs from the right answer in about one random statement in 230, and one of our scenarios crashes it.
+
+## A forgiveness that went too far
+
+A write that joins was made to forgive a bad value in any row that a condition rejected, since the plan may test a row that the join would never select. A later review showed the cost:
+under `LEFT JOIN ... ON` or `NOT EXISTS`, the rejection is what gets a row deleted, so a division by zero deleted it in silence, where MySQL fails. Forgiveness now needs a plan of only inner joins, filters and projections,
+in which a rejection can only write less. Other plans get the needless error back, which is a known issue again: an error is the safer of the two faults.

@@ -90,7 +90,7 @@ func TakeBadLogarithm(env *Env) bool {
 func Selects(env *Env, condition Expr) (bool, error) {
 	before := env.badValue
 	holds, err := Holds(env, condition)
-	if !holds && env.Joins {
+	if !holds && env.Forgives {
 		env.badValue = before
 	}
 	return holds, err

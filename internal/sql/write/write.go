@@ -40,7 +40,7 @@ type Program struct {
 	input   Input
 	targets []target
 
-	joins       bool
+	forgives    bool // see expr.Selects
 	readsFirst  bool // every row is prepared before any is applied
 	readsAhead  bool // preparing a row early changes nothing
 	repeatsRows bool // a join may find one row many times
@@ -70,7 +70,7 @@ func Compile(n *plan.Write, input Input) *Program {
 		p.targets = append(p.targets, made)
 	}
 	scans, scansTarget := p.countScans()
-	p.joins = scans > 1
+	p.forgives = scans > 1 && onlyDropsRows(n)
 	first := p.targets[0]
 	switch n.Kind {
 	case plan.Insert, plan.Replace:
@@ -112,6 +112,25 @@ func (p *Program) countScans() (scans int, scansTarget bool) {
 		}
 	})
 	return scans, scansTarget
+}
+
+// onlyDropsRows reports whether a condition that rejects a row can have no effect but that fewer rows are written.
+// Under an outer join, a NOT EXISTS or a count, the rejection itself would decide what is written.
+func onlyDropsRows(write *plan.Write) bool {
+	only := true
+	plan.Walk(write, func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Write, *plan.Scan, *plan.Values, *plan.Filter, *plan.Project, *plan.Sort, *plan.Distinct, *plan.Prefetch, *plan.Materialize:
+		case *plan.Join:
+			only = only && (n.Kind == plan.InnerJoin || n.Kind == plan.SemiJoin)
+		default:
+			only = false
+		}
+		for _, e := range n.Exprs() {
+			plan.EachSubquery(*e, func(*plan.Subquery) { only = false })
+		}
+	})
+	return only
 }
 
 func sameTable(a, b plan.Table) bool {
@@ -166,7 +185,7 @@ type run struct {
 // Run writes, and calls yield for each row of RETURNING. limit is the count of the Write's Limit, if it has one.
 func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() error) error {
 	r := &run{Program: p, env: env, ctx: env.Ctx, memory: memory, left: limit, yield: yield}
-	r.edits, env.Joins = r.single[:0], p.joins
+	r.edits, env.Forgives = r.single[:0], p.forgives
 	for i := range p.targets {
 		t := &p.targets[i]
 		if err := cmp.Or(refuseReentry(r.ctx, t.Table), r.checkSpelling(t)); err != nil {
