@@ -75,3 +75,6 @@ which is 885 s. With `prepare`, that makes 17 minutes on an idle machine, which 
   Holding each for a second more failed two scenarios of pipelining, for a reason that was not traced. A stall of a second might do the same.
 - **Many clears** were allowed 20 s, in which a planted quadratic search passed. They now may cost 10 times their control; they cost 1.5 to 2.3 times, and the planted search 75. The first limit, 50, let it through once.
 - **The stopping node** still stages its case with a sleep of 1 s. The plan was to wait until a probe with a short store timeout was refused, but the probe never got that error.
+
+A third cold run, in the present order and on a machine that was as busy, took 1,448 s. `promisecheck` found an interrupted `CALL` that left half its writes, and `seasons` [a log that left the index early](bugs/a-jumping-clock-forgot-a-shared-log.md).
+So the two steps that were added found four real bugs in three runs. Neither is deterministic: the second bug showed in about one run of its seed in a hundred.

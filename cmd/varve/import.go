@@ -39,7 +39,7 @@ resumes it.`,
 	// Off because those values are changed, so the copy differs from its source.
 	// Turn it on after an import has failed on such values, if clipping them is acceptable.
 	// Journal: journal/importing.md, under "Finding the line".
-	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept values that are rounded, or that the dump's sql_mode lets the server change, to make them fit")
+	flags.BoolVar(&cfg.AllowWarnings, "allow-warnings", false, "accept a CSV file's values that must be rounded, or a dump's that its sql_mode lets the server change, to make them fit")
 	flags.StringVar(&csv.Table, "table", "", "the files are CSV, for the `table` of this name")
 	flags.BoolVar(&csv.Header, "header", true, "each CSV file's first line names its columns")
 	flags.StringVar(&csv.Null, "null", `\N`, "the `text` of a CSV field that is NULL, when it is not in quotes")
