@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 // Once a transaction is lost, nothing that uses rows may run, and no commit may succeed, until ROLLBACK or BEGIN.
 // The exception is 1213 from a write, a locking read or a COMMIT, after which MySQL's clients start again at once.
+// It does not cover their prepare, whose error some drivers keep to themselves.
 
 var (
 	mayDeadlock     = regexp.MustCompile(`^(INSERT|UPDATE|DELETE|REPLACE|COMMIT)|FOR (UPDATE|SHARE)`)
@@ -21,7 +23,7 @@ func (s *session) noteLoss(q string, err error) {
 	switch {
 	case err == nil && acknowledgement.MatchString(q):
 		s.lost = false
-	case s.lost, !ended(err), code(err) == 1213 && mayDeadlock.MatchString(q):
+	case s.lost, !ended(err), code(err) == 1213 && mayDeadlock.MatchString(q) && !errors.Is(err, errInPrepare):
 	case slices.ContainsFunc(s.e.Steps, func(step Step) bool { return mayOpen.MatchString(step.SQL) }):
 		s.lost, s.e.Lost = true, s.e.Steps[len(s.e.Steps)-1].End
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/go-sql-driver/mysql"
@@ -18,6 +19,7 @@ func TestAClientKnowsWhenItOwesARollback(t *testing.T) {
 		{"BEGIN", "COMMIT", class40(50002), true},
 		{"SET autocommit = 0", "UPDATE reg", class40(50001), true},
 		{"BEGIN", "UPDATE reg", class40(1213), false},
+		{"BEGIN", "UPDATE reg", errors.Join(class40(1213), errInPrepare), true},
 		{"BEGIN", "SELECT k FROM reg FOR UPDATE", class40(1213), false},
 		{"BEGIN", "COMMIT", class40(1213), false},
 		{"BEGIN", "UPDATE reg", &mysql.MySQLError{Number: 1205}, false},

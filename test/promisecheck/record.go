@@ -185,15 +185,42 @@ func (s *session) note(q string, start int64, reply string, err error) {
 // exec and query use a server-side prepared statement if there are arguments.
 func (s *session) exec(q string, args ...any) (err error) {
 	start := now()
-	s.last, err = s.conn.ExecContext(context.Background(), q, args...)
-	s.note(q, start, "", err)
+	defer func() { s.note(q, start, "", err) }()
+	if len(args) == 0 {
+		s.last, err = s.conn.ExecContext(context.Background(), q)
+		return err
+	}
+	stmt, err := s.prepare(q)
+	if err != nil {
+		return err
+	}
+	defer stmt.Close()
+	s.last, err = stmt.Exec(args...)
 	return err
+}
+
+var errInPrepare = errors.New("in its prepare")
+
+// prepare marks its error, which the driver would report as the statement's own.
+func (s *session) prepare(q string) (*sql.Stmt, error) {
+	stmt, err := s.conn.PrepareContext(context.Background(), q)
+	if err != nil {
+		return nil, fmt.Errorf("%w, %w", err, errInPrepare)
+	}
+	return stmt, nil
 }
 
 func (s *session) query(q string, args ...any) (all [][]string, err error) {
 	start := now()
 	defer func() { s.note(q, start, brief(all), err) }()
-	rows, err := s.conn.QueryContext(context.Background(), q, args...)
+	var rows *sql.Rows
+	var stmt *sql.Stmt
+	if len(args) == 0 {
+		rows, err = s.conn.QueryContext(context.Background(), q)
+	} else if stmt, err = s.prepare(q); err == nil {
+		defer stmt.Close()
+		rows, err = stmt.Query(args...)
+	}
 	if err != nil {
 		return nil, err
 	}
