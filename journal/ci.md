@@ -78,3 +78,5 @@ which is 885 s. With `prepare`, that makes 17 minutes on an idle machine, which 
 
 A third cold run, in the present order and on a machine that was as busy, took 1,448 s. `promisecheck` found an interrupted `CALL` that left half its writes, and `seasons` [a log that left the index early](bugs/a-jumping-clock-forgot-a-shared-log.md).
 So the two steps that were added found four real bugs in three runs. Neither is deterministic: the second bug showed in about one run of its seed in a hundred.
+
+The fourth, at `8c4d80b6`, was the first to pass. It took 1,152 s, from an empty cache, with other tests still running beside it.
