@@ -1,7 +1,7 @@
 # Runs of the promise checker
 
-These are the runs of [`test/promisecheck`](../test/promisecheck/README.md) since [release 0.2.0](promises-in-0.2.0.md). Each had three nodes, a simulated store, and four cores of a busy machine.
-So none came near 5,000 commits a second: the rates were about 200 to 350. A killed node comes back with its disk kept, wiped, corrupt or old, as drawn.
+These are the runs of [`test/promisecheck`](../test/promisecheck/README.md) since [release 0.2.0](promises-in-0.2.0.md). Each had three nodes, a simulated store, and four or eight cores of a busy machine.
+So none of its runs came near 5,000 commits a second: the rates were 350 at most. [The last runs](#the-check-of-030) are of release 0.3.0. A killed node comes back with its disk kept, wiped, corrupt or old, as drawn.
 Every run ends by destroying all but the bucket, which counts as a fault.
 
 | commit | seed | faults | commits | violations |
@@ -38,3 +38,54 @@ after an autocommit statement or a deadlock. For the same reason, every connecti
 - **With `-excuse-provisional`, what a read-write transaction read before it failed, where the operator chose pipelining.** The design allows that, and the judge was stricter, so runs failed by chance.
   Seed 7730115 had 6 such reads, and was run before this. Seeds 7730116 and 7730117 had 4 and 3, which were excused.
   The allowance is a little wider than promise 15: it does not ask whether an ordinary error, such as 1062, had vouched for the read before the transaction failed.
+
+## The check of 0.3.0
+
+These runs were made by somebody who wrote none of the release's code. The last commit's program is that of ea356f23. "Features" is [a script](promise-runs.py) for what the checker does not judge.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| eae07039 | 8841201 | roll from 0a20bc70 | 14 | 49,332 | 222 cases, [all while an old node ran](#the-rolls) |
+| d275fbb8 | 8841202 | features | 20 | 5,991 | 1 torn dump; 64 reads under `READ COMMITTED`, by a rule that lacked its allowance |
+| 3136f5fe | 8841203 | `-overlap 3` | 22 | 34,356 | nothing |
+| 3136f5fe | 8841204 | features | 17 | 8,472 | 1 torn dump |
+| 3136f5fe | 8841205 | `-spares` | 7 | 20,892 | 1 session was refused after 1213 from a prepare; idleness, which promise 59 excepts for spares |
+| 439f25e4 | 8841206 | `-retention 3m -weather 1` | 2 | 18,383 | nothing |
+| **ea356f23** | 8841211 | roll from 0a20bc70 | 11 | 37,659 | 512 cases, all through an old node |
+| **ea356f23** | 8841212 | default | 5 | 13,477 | nothing |
+| **ea356f23** | 8841213 | `-overlap 3` | 13 | 20,360 | nothing |
+| **ea356f23** | 8841214 | `varve verify --rate 5000` | 8 | 130,360 | nothing |
+| **ea356f23** | 8841215 | features | 8 | 3,602 | a dump that exits with 0 is whole (its own node ended) BROKEN 1 times |
+
+The last runs drew faults for only 45 to 90 s. Each run of the checker excused up to nine reads under pipelining or provisional reads. A control of 0a20bc70 with `-spares` was stopped before its verdict.
+
+`varve verify` held about 5,000 commits a second between faults, on eight cores. Over its first 31 s, with two pauses of 2.7 s, the mean was 4,100.
+Then every machine was destroyed, in faults that lasted 30 s, and nothing committed for 38 s. So only half a minute was at that rate, and none in overload.
+
+### The rolls
+
+A roll cannot end with "every rule held", because the judge asks for 0.3.0's behaviour. So each case was matched with the builds that were running. None came after the last old node had stopped.
+
+- **The careless client, always through an old node:** 108 and 156 cases of 0.2.0's half transactions, with 7 and 17 acknowledged commits that lost their write.
+- **A failed `CALL` that was undone whole**, as 0.2.0 documents: 96 and 336. Of these, 55 came through a new node while an old one ran; that the owner was old was not checked.
+- **`@@sql_mode` gained `ERROR_FOR_DIVISION_BY_ZERO`** when an old node's session with `NO_ENGINE_SUBSTITUTION` asked a new owner: 14 and 20. The new build does that, to keep the mode's meaning.
+- **An old node repeated a timeout** at `BEGIN` or `ROLLBACK`: 3 and 0.
+
+In the second roll the builds were mixed for only 43 s, and no node was killed in that time. In the first they were mixed for two minutes.
+
+### The features
+
+The first two runs checked 8,257 transactions with a failed `CALL`, 152 statements after a loss, 12,075 reads of a global variable, 2,488 tries to read from before a grant, 717 reads under a `READ` lock,
+375 changes of a named lock's holder within one database, and 32 tries at a node that had joined with a copy of the store. All held, and so did the global variable after the loss of all.
+
+- **Two of 510 dumps exited with 0 and left views as stubs.** Both were `mariadb-dump`'s, in its last pass, when its own node ended: once by a kill, and once by SIGTERM. The tool ignores the closed connection. The other 508 were whole, and of one moment.
+- **`READ COMMITTED` may miss, for a second, a commit that overlapped an earlier statement.** The first run was judged by a text from before that allowance. By the present rule, all 5,328 reads of the second held, and 43 needed it.
+- **A prepare can get 1213**, which needs `ROLLBACK`, unlike a write's own. The driver reports both alike, so the checker blamed the node. It now prepares by itself, and seed 8841206 had two such errors. That seed and the later ones ran with this change.
+
+### Tests that had been changed
+
+- **Nothing moves in an outage** was weak at either timeout. With an owner that gives its database up without testing the store again, it failed 1 run of 4 at 2 s, and 0 of 4 at 6 s. It now waits after the outage, and fails 4 of 4. Without the bug it passed 20 of 20.
+- **A test of `varve upgrade`** had stopped reading the rebuilt table, and does so again.
+- **The checker's reader now says `READ LOCAL`**, so only the script checks a plain `READ` lock under faults.
+- **CI** has every step, seed and duration that it had, but for the rolls from builds before 0.2.0, which are now refused as peers. MySQL has replaced MariaDB as the fuzzer's judge. 39 tests have gone or been renamed, most with the code for older peers.
+- The other changes were read, and are as strict: the owner that loses etcd, the broken link, `DROP USER`, the clears, the browser's log, the other tests of upgrade, and the checker's `CALL`s.
