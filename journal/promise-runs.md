@@ -55,7 +55,7 @@ These runs were made by somebody who wrote none of the release's code. The last 
 | **ea356f23** | 8841212 | default | 5 | 13,477 | nothing |
 | **ea356f23** | 8841213 | `-overlap 3` | 13 | 20,360 | nothing |
 | **ea356f23** | 8841214 | `varve verify --rate 5000` | 8 | 130,360 | nothing |
-| **ea356f23** | 8841215 | features | 8 | 3,602 | a dump that exits with 0 is whole (its own node ended) BROKEN 1 times |
+| **ea356f23** | 8841215 | features | 8 | 3,602 | 1 torn dump of 92, whose own node had ended |
 
 The last runs drew faults for only 45 to 90 s. Each run of the checker excused up to nine reads under pipelining or provisional reads. A control of 0a20bc70 with `-spares` was stopped before its verdict.
 
