@@ -44,3 +44,5 @@ and removed through another node. All could be removed. Only `sql_select_limit` 
 
 After each of 107 `SET GLOBAL`s, every running node had the value. Each node in turn was paused, and two were killed and restarted, and none showed an old value on its return. The value outlasted a restart of the whole cluster.
 With a node paused or dead the statement takes 33 to 36 s, since it waits for that node's copy of the system database to expire.
+
+The idle spare went back among the known issues. Moving it to the manual had taken an exception in promise 59, and no promise may be weakened.
