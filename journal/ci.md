@@ -68,6 +68,15 @@ which is 885 s. With `prepare`, that makes 17 minutes on an idle machine, which 
 - With only loopback, Chromium's own pages log a slow network, which the test of the status page took for its own.
 - Nodes built with `-race` reported no race. No failure in either run was from starvation.
 
+## A seed that failed once
+
+Seed 4271 of `TestWrongDates` passed in one whole run and failed in the next, on the same commit. We had taken the simulation for deterministic.
+Its time is, but goroutines that are ready at the same instant still race. A `Close` whose context had already ended cancelled the database's context
+in a new goroutine, which sometimes ran before the log refused appends. A merge that was cut short then saw a sound log, and logged an error. No answer was wrong.
+
+Forcing that order by hand failed the seed 5 times in 5, with the same message, and 0 in 5 after the fix. A check of the context in the retry loop would have mended one of
+three places that ask the log whether the database has stopped. Instead the context now ends only after the log has stopped, on every path.
+
 ## Tests that proved less than they seemed to
 
 - **Known bugs** took any failure for the bug, even `create tabel`. Each case now quotes what its final assertion reports. An error of a special type would have meant rewriting the assertions of every package's helpers.

@@ -169,7 +169,7 @@ func (d *DB) closeWith(ctx context.Context, release func(*manifest.Manifest)) er
 		return err
 	}
 	defer d.Abort()
-	defer context.AfterFunc(ctx, func() { d.cancel(base.ErrClosed) })()
+	defer context.AfterFunc(ctx, d.Abort)()
 	d.archiver.releasing.Store(true)
 	if err := d.writer.Close(ctx); err != nil {
 		return fmt.Errorf("waiting for the last commits: %w", err)
@@ -192,14 +192,12 @@ func (d *DB) Abort() {
 }
 
 // supervise shuts the database down when its log has stopped, unless Close has
-// stopped it and still has the release to write.
+// stopped it and still has the release to write. The log always stops before the context ends,
+// so work that the context cuts short can tell from Err that it has not failed.
 func (d *DB) supervise() {
-	select {
-	case <-d.writer.Stopped():
-		if !d.archiver.releasing.Load() {
-			d.cancel(d.Err())
-		}
-	case <-d.ctx.Done():
+	<-d.writer.Stopped()
+	if !d.archiver.releasing.Load() {
+		d.cancel(d.Err())
 	}
 	<-d.ctx.Done()
 	d.writer.Abort(base.ErrClosed)
