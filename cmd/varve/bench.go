@@ -34,7 +34,9 @@ charge the buyer, COMMIT. A few insert an image too. The fifth is an ORM's edit 
 As many reads go alongside: joins, pages of an index, and lookups. All share one pool.
 
 By default a read of that counter waits until the last sale is durable, so one photo sells about ten
-times a second, and the mix cannot keep up. It needs --provisional-reads, or a node that pipelines.
+times a second, and the excess is refused. Bound the retries with --tries, or lift the limit with
+--sale or --hot-rows. What is turned away is reported apart, and counts in no rate and no wait.
+"Cooler sales" are those of all but the 23 most popular photos.
 
 Requests arrive at random whether or not the server keeps up, and each wait counts from when the
 request was due, retries included. Each run makes its own databases from a new seed, checks every
@@ -57,8 +59,9 @@ To test terabytes on a small disk, varve simstore can compute rows instead of st
 stopped, one with --generate-in; then one with --loaded. scripts/bench does all that.
 
 The password is taken from VARVE_ROOT_PASSWORD.`,
-		Example: `  varve bench --provisional-reads --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
-  varve bench --provisional-reads --distance 1ms --tls
+		Example: `  varve bench --sale call --server 127.0.0.1:3306 --metrics 127.0.0.1:8306
+  varve bench --tries 3
+  varve bench --hot-rows pipelined --distance 1ms --tls
   varve bench --workload sales --images 0.01 --json
   varve bench --archive-rows 10000000 --cold 0.05
   varve bench --rate 0 --connections 8000
@@ -116,6 +119,9 @@ func addBenchFlags(flags *pflag.FlagSet, cfg *fernleaf.Config) {
 	flags.IntVar(&cfg.PID, "pid", 0, "process of another kind of server on this machine, to report its CPU")
 
 	flags.StringVar((*string)(&cfg.Workload), "workload", string(cfg.Workload), "`name` of the workload")
+	flags.StringVar((*string)(&cfg.Sale), "sale", string(cfg.Sale), "`form` of a mix's sale: interactive, call (one procedure) or packet (one text, from BEGIN to COMMIT)")
+	flags.IntVar(&cfg.Tries, "tries", 0, "times that a mix offers a transaction which is refused; 0 is no limit")
+	flags.StringVar(&cfg.HotRows, "hot-rows", "", "`level` to give each database, as \"varve hot-rows\" does")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "arrivals a second; 0 keeps every connection busy, to find the ceiling")
 	flags.Float64Var(&cfg.ReadRate, "reads", cfg.ReadRate, "reads a second alongside the transactions; 1000 unless the workload is a mix")
 	flags.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long to measure")

@@ -71,6 +71,13 @@ type Config struct {
 	// uses only Photos of the photos, whose ids are PhotoGap apart, and cold reads go to any.
 	GeneratedPhotos, GeneratedVouchers, PhotoGap int64
 
+	// HotRows, unless it is empty, is given to each database as "varve hot-rows" would.
+	HotRows string
+	// Sale and Tries are for a mix. A transaction that has been refused Tries times is given up.
+	// Zero is no limit, except for images and sales of a flooded row.
+	Sale  SaleForm
+	Tries int
+
 	Workload           Workload
 	Rate               float64 // a second, over all databases; zero is a closed loop
 	ReadRate           float64 // reads a second, alongside the transactions
@@ -102,7 +109,7 @@ func Default(workload Workload) Config {
 		Databases: 1, Photos: 1_000_000, Accounts: 100_000, PhotoGap: 1,
 		Workload: workload, Rate: 5000, ReadRate: 1000, Warmup: 5 * time.Second, Duration: 30 * time.Second, Drain: 10 * time.Second,
 		ImageMin: 100_000, ImageMax: 8_000_000, Interval: 5 * time.Second,
-		FloodRate: 400, FloodHold: 5 * time.Millisecond,
+		Sale: Interactive, FloodRate: 400, FloodHold: 5 * time.Millisecond,
 	}
 	if workload.isMix() {
 		cfg.ReadRate, cfg.ImageShare = 5000, 0.002
@@ -131,6 +138,26 @@ func (c Config) Validate() error {
 		return errors.New("a flood needs a rate for the other transactions")
 	case c.ArchiveRows == 0 && (c.ColdShare > 0 && c.GeneratedPhotos == 0 || c.Workload == Scans):
 		return errors.New("cold reads and scans need an archive: give it some rows")
+	}
+	return errors.Join(c.validateSales(), c.validateGenerated())
+}
+
+func (c Config) validateSales() error {
+	switch {
+	case !slices.Contains(saleForms, c.Sale):
+		return fmt.Errorf("unknown form of sale %q: want one of %v", c.Sale, saleForms)
+	case c.Tries < 0:
+		return errors.New("the tries cannot be negative")
+	case !c.Workload.isMix() && c.Workload != Load && (c.Sale != Interactive || c.Tries > 0):
+		return errors.New("only a mix has forms of sale, and a limit on tries")
+	case c.Sale != Interactive && (c.ColdShare > 0 || c.Workload == FloodedRow):
+		return errors.New("cold reads and a flooded row need the interactive sale")
+	}
+	return nil
+}
+
+func (c Config) validateGenerated() error {
+	switch {
 	case c.PhotoGap < 1 || c.PhotoGap > 1 && c.GeneratedPhotos == 0:
 		return errors.New("the gap between photos must be 1, or more if they are generated")
 	case c.GeneratedPhotos != 0 && c.GeneratedPhotos/c.PhotoGap < c.Photos:

@@ -142,7 +142,8 @@ func newPool(cfg Config, database string, distance *load.Distance) (*pool, error
 		c := mysql.NewConfig()
 		c.Addr, c.User, c.Passwd, c.DBName = address, cfg.User, cfg.Password, database
 		c.ReadTimeout, c.WriteTimeout, c.MaxAllowedPacket = cfg.Timeout, cfg.Timeout, maxPacket
-		c.InterpolateParams, c.Logger = cfg.Text, &mysql.NopLogger{}
+		c.MultiStatements = cfg.Sale == OnePacket
+		c.InterpolateParams, c.Logger = cfg.Text || c.MultiStatements, &mysql.NopLogger{}
 		c.TLS = cfg.TLS
 		if distance != nil {
 			c.DialFunc = dialAt(distance)

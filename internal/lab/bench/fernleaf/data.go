@@ -45,6 +45,7 @@ const (
 // world makes up the data. Ids start at 1.
 type world struct {
 	Config
+	hottest                       map[int64]bool // the ids of the hottestPhotos
 	words                         []string
 	photoOf, galleryOf, databases *load.Zipf
 	// Images are cut from the pool, since making 8 MB of random bytes would add
@@ -58,6 +59,10 @@ func newWorld(cfg Config) *world {
 	w := &world{Config: cfg, photoOf: load.NewZipf(uint64(cfg.Photos), skew), databases: load.NewZipf(uint64(cfg.Databases), skew)}
 	if cfg.Workload.isMix() {
 		w.photoOf, w.galleryOf = load.NewZipf(uint64(cfg.Photos), mixSkew), load.NewZipf(uint64(w.galleries()), mixSkew)
+	}
+	w.hottest = map[int64]bool{}
+	for rank := range uint64(hottestPhotos) {
+		w.hottest[1+int64(w.photoOf.OfRank(1+rank))] = true
 	}
 	w.unshuffle = unshuffle(cfg.GeneratedVouchers)
 	random := w.random(poolStream, 0)

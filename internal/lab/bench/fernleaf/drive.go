@@ -13,10 +13,10 @@ import (
 
 // tally counts what has happened since the run began.
 type tally struct {
-	commits, reads               atomic.Int64
-	conflicts, failures, unknown atomic.Int64
-	retried, turnedAway          atomic.Int64
-	lastFailure                  atomic.Pointer[error]
+	commits, reads                atomic.Int64
+	conflicts, failures, unknown  atomic.Int64
+	retried, refusals, turnedAway atomic.Int64
+	lastFailure                   atomic.Pointer[error]
 }
 
 // Counts is what happened in a stretch of time.
@@ -28,14 +28,15 @@ type Counts struct {
 	Unknown   int64 `json:"unknown_outcomes"`
 	// Only a mix counts these.
 	Retried    int64 `json:"retried"`     // commits that took more than one try
-	TurnedAway int64 `json:"turned_away"` // images and sales of a flooded row that the client gave up on
+	Refusals   int64 `json:"refusals"`    // tries that a hot row had no room for
+	TurnedAway int64 `json:"turned_away"` // transactions that the client gave up on
 }
 
 func (t *tally) since(old Counts) Counts {
 	return Counts{
 		t.commits.Load() - old.Commits, t.reads.Load() - old.Reads,
 		t.conflicts.Load() - old.Conflicts, t.failures.Load() - old.Failures, t.unknown.Load() - old.Unknown,
-		t.retried.Load() - old.Retried, t.turnedAway.Load() - old.TurnedAway,
+		t.retried.Load() - old.Retried, t.refusals.Load() - old.Refusals, t.turnedAway.Load() - old.TurnedAway,
 	}
 }
 
@@ -48,6 +49,7 @@ type driver struct {
 	plain, image, cold, flooded, read load.Waits
 	plainOrCold                       load.Waits // only if there are cold reads
 	quiet                             load.Waits // those of plain that were in the quieter half of the databases
+	edit, cooler                      load.Waits // those of plain that were edits, and sales of other than the hottestPhotos
 	recent                            load.Waits // of the workload's main kind, since the last tick
 	unsent                            atomic.Int64
 }
@@ -90,6 +92,7 @@ func (r *run) drive(ctx context.Context) (*Traffic, error) {
 	traffic.Plain, traffic.Images, traffic.Cold = take(&d.plain), take(&d.image), take(&d.cold)
 	traffic.PlainOrCold, traffic.Quiet = take(&d.plainOrCold), take(&d.quiet)
 	traffic.Flooded, traffic.ReadWaits = take(&d.flooded), take(&d.read)
+	traffic.Edits, traffic.Cooler = take(&d.edit), take(&d.cooler)
 	if r.distance != nil {
 		traffic.DistanceMs = milliseconds(r.distance.Mean())
 	}
@@ -176,6 +179,7 @@ func (d *driver) measure(ctx context.Context, traffic *Traffic) error {
 	traffic.Seconds, traffic.Counts = time.Since(start).Seconds(), d.tally.since(counts)
 	traffic.CommitsPerSecond = float64(traffic.Commits) / traffic.Seconds
 	traffic.ReadsPerSecond = float64(traffic.Reads) / traffic.Seconds
+	traffic.TurnedAwayPercent = 100 * float64(traffic.TurnedAway) / float64(max(traffic.Commits+traffic.TurnedAway, 1))
 	after, errAfter := d.measureServers(ctx)
 	units := traffic.Commits
 	if d.Workload == PointReads {

@@ -23,6 +23,8 @@ var mixSchema = []string{
 const (
 	// mixSkew gives the most popular of a million photos 4.9% of the sales.
 	mixSkew = 0.95
+	// hottestPhotos are those that the usual rate offers ten sales a second or more, which is all that durable reads allow.
+	hottestPhotos = 23
 	// editShare of the transactions edit a customer. The rest are sales.
 	editShare = 0.2
 	// featuredPhoto is the row that OneRow and FloodedRow contend for. It is the
@@ -84,7 +86,11 @@ func (w *world) pickGallery(random *rand.Rand) int64 { return int64(w.galleryOf.
 
 // prepareMix adds the mix's own tables to those that every workload has.
 func (r *run) prepareMix(ctx context.Context) error {
-	err := r.forEachTenant(ctx, func(ctx context.Context, t *tenant) error { return r.execute(ctx, t.pool, mixSchema...) })
+	schema := mixSchema
+	if r.Sale == OneCall {
+		schema = append([]string{dropSell, createSell}, schema...)
+	}
+	err := r.forEachTenant(ctx, func(ctx context.Context, t *tenant) error { return r.execute(ctx, t.pool, schema...) })
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package fernleaf
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,7 +14,10 @@ const handlersPerConnection = 10
 func (d *driver) sendTransaction(ctx context.Context, due time.Time) error {
 	tx := d.transaction(d.sales.Add(1))
 	flooding := tx.featured && d.Workload == FloodedRow
-	req := request{sheddable: flooding || tx.image != nil, lastStart: d.to.Add(d.Drain)}
+	req := request{maxTries: d.Tries, lastStart: d.to.Add(d.Drain)}
+	if flooding || tx.image != nil {
+		req.maxTries = cmp.Or(d.Tries, sheddableTries)
+	}
 	if err := d.transact(ctx, tx, &req); err != nil {
 		return d.countDropped(err)
 	}
@@ -30,8 +34,21 @@ func (d *driver) sendTransaction(ctx context.Context, due time.Time) error {
 		d.record(&d.cold, due)
 	default:
 		d.recent.Record(d.record(&d.plain, due))
+		d.recordKind(tx, due)
 	}
 	return nil
+}
+
+// recordKind counts a plain transaction's wait among those of its kind.
+func (d *driver) recordKind(tx transaction, due time.Time) {
+	if !tx.isSale() {
+		d.record(&d.edit, due)
+	} else if !tx.featured && !d.hottest[tx.photoID] {
+		d.record(&d.cooler, due)
+	}
+	if d.tenants[tx.database].quiet {
+		d.record(&d.quiet, due)
+	}
 }
 
 func (d *driver) sendView(ctx context.Context, due time.Time) error {

@@ -37,6 +37,9 @@ func (r *run) transact(ctx context.Context, tx transaction, req *request) error 
 	}
 	count.begun.Add(1)
 	err := r.serve(ctx, t.pool, req, func(c *conn) error {
+		if tx.isSale() && r.Sale != Interactive {
+			return r.sellWhole(c, t, tx, &req.inDoubt)
+		}
 		return r.commitOnce(c, &req.inDoubt, func() error { return statements(c, t, tx) })
 	})
 	if err != nil {

@@ -38,6 +38,8 @@ type Traffic struct {
 	CommitsPerSecond float64 `json:"commits_per_second"`
 	ReadsPerSecond   float64 `json:"reads_per_second"`
 	Counts
+	// TurnedAwayPercent is of the transactions that ended. Those are in no rate, and among no waits.
+	TurnedAwayPercent float64 `json:"turned_away_percent"`
 	// Unsent arrivals were still in the backlog when the run gave up on it. If
 	// there are any, the waits are too low.
 	Unsent int64 `json:"unsent"`
@@ -45,6 +47,8 @@ type Traffic struct {
 	DistanceMs float64 `json:"distance_ms,omitzero"` // the mean that was in fact added to a round trip
 
 	Plain       Waits  `json:"sales,omitzero"` // transactions with no image, no cold read and no flooded row
+	Edits       Waits  `json:"edits,omitzero"`
+	Cooler      Waits  `json:"sales_of_cooler_rows,omitzero"` // all but the hottestPhotos
 	Images      Waits  `json:"sales_with_image,omitzero"`
 	Cold        Waits  `json:"sales_with_cold_read,omitzero"`
 	PlainOrCold Waits  `json:"sales_cold_or_not,omitzero"`
@@ -126,6 +130,8 @@ func (t *Traffic) printWaits(out io.Writer, workload Workload) {
 		plain, reads = "transactions", "reads"
 	}
 	t.Plain.print(out, plain)
+	t.Edits.print(out, "edits")
+	t.Cooler.print(out, "cooler sales")
 	t.Quiet.print(out, "quieter half")
 	t.Flooded.print(out, "flooded row")
 	t.Images.print(out, "with image")
@@ -135,7 +141,8 @@ func (t *Traffic) printWaits(out io.Writer, workload Workload) {
 	fmt.Fprintf(out, "retries         %d after conflicts (%.2f%% of commits), %d after failures, %d unknown outcomes resolved\n",
 		t.Conflicts, 100*float64(t.Conflicts)/float64(max(t.Commits, 1)), t.Failures, t.Unknown)
 	if workload.isMix() {
-		fmt.Fprintf(out, "retried         %.2f%% of commits; %d others were turned away\n", 100*float64(t.Retried)/float64(max(t.Commits, 1)), t.TurnedAway)
+		fmt.Fprintf(out, "retried         %.2f%% of commits\n", 100*float64(t.Retried)/float64(max(t.Commits, 1)))
+		fmt.Fprintf(out, "turned away     %d transactions (%.2f%%), which count in no figure above; hot rows refused %d tries\n", t.TurnedAway, t.TurnedAwayPercent, t.Refusals)
 	}
 }
 

@@ -17,14 +17,13 @@ var (
 	errTurnedAway = errors.New("the server kept refusing it")
 )
 
-// sheddableTries is how often an application offers work that it can tell its user to bring back later.
+// sheddableTries is how often an application offers work that it can tell its user to bring back later:
+// images, and sales of a flooded row.
 const sheddableTries = 3
 
 // request is one read or transaction of the mix, through all its tries.
 type request struct {
-	// sheddable requests are those that a server may rightly have no room for:
-	// images, and sales of a flooded row. Any other is tried until it succeeds.
-	sheddable bool
+	maxTries  int       // after which a refusal is final; zero is no limit
 	lastStart time.Time // after which the run no longer wants it
 	tries     int
 	inDoubt   bool // a try may have committed, so it cannot be dropped
@@ -40,10 +39,13 @@ func (r *run) serve(ctx context.Context, p *pool, req *request, try func(*conn) 
 			return err
 		}
 		refused := isRefusal(err)
+		if isShed(err) {
+			r.tally.refusals.Add(1)
+		}
 		switch {
 		case !refused && remedyFor(err) == giveUp:
 			return err
-		case refused && req.sheddable && req.tries >= sheddableTries && !req.inDoubt:
+		case refused && req.maxTries > 0 && req.tries >= req.maxTries && !req.inDoubt:
 			r.tally.lastFailure.Store(&err)
 			return errTurnedAway
 		case time.Since(start) > r.Patience:

@@ -117,6 +117,11 @@ func (r *run) perform(ctx context.Context, report *Report) (err error) {
 }
 
 func (r *run) trade(ctx context.Context, report *Report) (err error) {
+	if r.HotRows != "" {
+		if err := r.forEachTenant(ctx, r.setHotRows); err != nil {
+			return err
+		}
+	}
 	if r.Workload.isMix() {
 		if err := r.prepareMix(ctx); err != nil {
 			return err
@@ -140,6 +145,13 @@ func (r *run) trade(ctx context.Context, report *Report) (err error) {
 	err = r.audit(ctx)
 	report.Audited, report.AuditSeconds = r.sales.Load(), time.Since(start).Seconds()
 	return err
+}
+
+func (r *run) setHotRows(ctx context.Context, t *tenant) error {
+	return r.retry(ctx, r.admin, func(c *conn) error {
+		_, err := c.exec("CALL varve.set_hot_rows(?, ?)", t.name, r.HotRows)
+		return err
+	})
 }
 
 // connectAll opens the connections beforehand, as an application's pool would have.
@@ -167,7 +179,11 @@ func (r *run) addConnection(ctx context.Context, p *pool) error {
 		return err
 	}
 	if r.Workload.isMix() {
-		if err := c.prepare(mixStatements); err != nil {
+		statements := mixStatements
+		if r.Sale == OneCall {
+			statements = append([]string{callSell}, statements...)
+		}
+		if err := c.prepare(statements); err != nil {
 			c.raw.Close()
 			return err
 		}

@@ -66,22 +66,31 @@ func (r *run) commitOnce(c *conn, inDoubt *bool, statements func() error) error 
 	}
 	err := statements()
 	if codeOf(err) == duplicateKey {
-		if !*inDoubt {
-			return wrong("it is there, though every try was refused: %v", err)
-		}
-		_, err = c.exec("ROLLBACK") // what a transaction saw is provisional until it has ended
-		return err
+		return resolveDoubt(c, *inDoubt, err)
 	} else if err != nil {
 		return err
 	}
-	_, err = c.exec("COMMIT")
+	if _, err = c.exec("COMMIT"); err != nil {
+		r.noteDoubt(inDoubt, err)
+		return err
+	}
+	return c.wrongIfCommitted
+}
+
+// noteDoubt hears the error of a statement that may commit.
+func (r *run) noteDoubt(inDoubt *bool, err error) {
 	if mayHaveCommitted(err) {
 		*inDoubt = true
 		r.tally.unknown.Add(1)
 	}
-	if err == nil {
-		return c.wrongIfCommitted
+}
+
+// resolveDoubt ends a try that has found its transaction's number taken.
+func resolveDoubt(c *conn, inDoubt bool, duplicate error) error {
+	if !inDoubt {
+		return wrong("it is there, though every try was refused: %v", duplicate)
 	}
+	_, err := c.exec("ROLLBACK") // what a transaction saw is provisional until it has ended
 	return err
 }
 
