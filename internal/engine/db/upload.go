@@ -152,17 +152,15 @@ func (d *DB) abandon(ref base.BlobRef) {
 // uploadsInLocked returns the uploads that a batch refers to. A commit must
 // never be durable before its blobs are, so they must all have succeeded.
 func (d *DB) uploadsInLocked(b kv.Batch) (uploads []*Upload, _ error) {
-	for _, w := range b.Writes {
-		for _, ref := range w.Value.Blobs() {
-			u := d.uploads[ref.ID]
-			if u == nil {
-				continue // copied from a value that is already committed
-			}
-			if _, pending := u.Pending(); pending || u.err != nil {
-				return nil, fmt.Errorf("blob %v is not uploaded", ref.ID)
-			}
-			uploads = append(uploads, u)
+	for ref := range b.Blobs {
+		u := d.uploads[ref.ID]
+		if u == nil {
+			continue // copied from a value that is already committed
 		}
+		if _, pending := u.Pending(); pending || u.err != nil {
+			return nil, fmt.Errorf("blob %v is not uploaded", ref.ID)
+		}
+		uploads = append(uploads, u)
 	}
 	return uploads, nil
 }

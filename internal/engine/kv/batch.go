@@ -67,6 +67,22 @@ func AppendMerged(dst, older, newer []Write) []Write {
 type Batch struct {
 	Clears []Span
 	Writes []Write // in key order, each key once
+	// LogData goes into the log with the changes, and never into a memtable. The engine does not look at its data.
+	// Its blobs are stored before the commit, and are kept for as long as its archive.
+	LogData Value
+}
+
+// Blobs yields every blob that the batch refers to, some perhaps twice.
+func (b Batch) Blobs(yield func(base.BlobRef) bool) {
+	for i := range len(b.Writes) + 1 {
+		v := b.LogData
+		if i < len(b.Writes) {
+			v = b.Writes[i].Value
+		}
+		if v.HasBlobs() && slices.ContainsFunc(v.Blobs(), func(ref base.BlobRef) bool { return !yield(ref) }) {
+			return
+		}
+	}
 }
 
 // Check reports whether every write is valid and in order.
@@ -79,12 +95,12 @@ func (b Batch) Check() error {
 			return fmt.Errorf("key %q is out of order", w.Key)
 		}
 	}
-	return nil
+	return b.LogData.Check()
 }
 
 // Encode returns the payload of a log record. Each string follows its length:
 //
-//	| clear count uvarint | start, end ... | write count uvarint | key, value ... |
+//	| clear count uvarint | start, end ... | write count uvarint | key, value ... | log data, if any |
 func (b Batch) Encode() []byte {
 	out := binary.AppendUvarint(make([]byte, 0, b.EncodedBytes()), uint64(len(b.Clears)))
 	for _, span := range b.Clears {
@@ -93,6 +109,9 @@ func (b Batch) Encode() []byte {
 	out = binary.AppendUvarint(out, uint64(len(b.Writes)))
 	for _, w := range b.Writes {
 		out = codec.AppendBytes(codec.AppendBytes(out, w.Key), w.Value)
+	}
+	if b.LogData.Exists() {
+		out = codec.AppendBytes(out, b.LogData)
 	}
 	return out
 }
@@ -108,6 +127,9 @@ func (b Batch) EncodedBytes() int {
 	for _, w := range b.Writes {
 		total += field(w.Key) + field(w.Value)
 	}
+	if b.LogData.Exists() {
+		total += field(b.LogData)
+	}
 	return total
 }
 
@@ -121,6 +143,9 @@ func DecodeBatch(payload []byte) (Batch, error) {
 	b.Writes = make([]Write, r.Count())
 	for i := range b.Writes {
 		b.Writes[i] = Write{Key: r.Bytes(), Value: r.Bytes()}
+	}
+	if r.Len() > 1 { // a lone length of zero is a trailing byte
+		b.LogData = r.Bytes()
 	}
 	if err := r.Finish(); err != nil {
 		return Batch{}, err

@@ -48,9 +48,9 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 	t.list.growHints()
 	for _, w := range b.Writes {
 		t.list.put(&f, w.Key, w.Value, seq)
-		if w.Value.HasBlobs() {
-			t.blobs = append(t.blobs, w.Value.Blobs()...)
-		}
+	}
+	for ref := range b.Blobs {
+		t.blobs = append(t.blobs, ref)
 	}
 	if invariants.Enabled {
 		invariants.Must("memtable", t.checkApplied(seq, b))

@@ -44,9 +44,9 @@ func (g *gatherer) add(commit base.Commit, b kv.Batch) {
 	}
 	for _, w := range b.Writes {
 		g.latest[string(w.Key)] = gathered{w.Value, len(g.Clears)}
-		if w.Value.HasBlobs() {
-			g.Blobs = append(g.Blobs, w.Value.Blobs()...)
-		}
+	}
+	for ref := range b.Blobs {
+		g.Blobs = append(g.Blobs, ref)
 	}
 }
 

@@ -91,6 +91,8 @@ type Writer struct {
 	// waitSets cover the records that are not yet durable, in order. The last one
 	// covers the queue.
 	waitSets []*waitSet
+	// wanted is closed at the next append. It is nil unless a reader of the log waits for that.
+	wanted chan struct{}
 	// won is a slot of the database's own log whose records are all unmerged or archived.
 	won base.Slot
 	// lastOwnSlot is the last slot that finished stays in the database's own log have sent.
@@ -224,6 +226,10 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 		w.waitSets = append(w.waitSets, &waitSet{durable: make(chan struct{})})
 		w.stay.Load().route.wake()
 	}
+	if w.wanted != nil {
+		close(w.wanted)
+		w.wanted = nil
+	}
 	w.usage.Commits++
 	w.usage.Bytes += int64(e.payloadBytes)
 	w.queue = append(w.queue, e)
@@ -231,6 +237,27 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	m.through = e.commit.Seq
 	m.backlogBytes += e.backlogBytes
 	return e.commit, nil
+}
+
+// AwaitAppend waits until a record after the given one has been appended.
+func (w *Writer) AwaitAppend(ctx context.Context, after base.Seq) error {
+	w.mu.Lock()
+	if w.appended.Seq > after {
+		w.mu.Unlock()
+		return nil
+	} else if w.wanted == nil {
+		w.wanted = make(chan struct{})
+	}
+	appended := w.wanted
+	w.mu.Unlock()
+	select {
+	case <-appended:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-w.stopped:
+		return w.Err()
+	}
 }
 
 // SetPace changes the budget of the database's own log from the next segment on.

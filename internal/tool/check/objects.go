@@ -195,12 +195,7 @@ func (p *part) checkArchive(ctx context.Context, ref base.ArchiveRef) error {
 		if err != nil {
 			return p.log.Corrupted(r.Seq, err)
 		}
-		for _, w := range batch.Writes {
-			if err := p.checkRefs(ctx, w.Value.Blobs()); err != nil {
-				return err
-			}
-		}
-		return nil
+		return p.checkRefs(ctx, slices.Collect(batch.Blobs))
 	})
 	return err
 }
