@@ -60,6 +60,9 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 
 func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	batch := t.writes.batch()
+	if err := t.writes.notes.addTo(&batch); err != nil {
+		return base.Commit{}, err
+	}
 	if err := t.awaitUploads(ctx, batch); err != nil {
 		return base.Commit{}, err
 	}

@@ -21,6 +21,7 @@ type Manager struct {
 	recent    recentCommits
 	appending atomic.Bool   // a commit may have its time, and not yet be in recent
 	barriers  atomic.Uint64 // how often Barrier has been called
+	noting    atomic.Int32  // see MayNote
 	schema    atomic.Pointer[schemaCache]
 	onRelease atomic.Pointer[func(context.Context) error]
 

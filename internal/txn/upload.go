@@ -152,10 +152,8 @@ func (t *Txn) locksRowWithBlob(batch kv.Batch) bool {
 
 func (t *Txn) uploadsIn(batch kv.Batch) []*upload {
 	used := map[base.ObjectID]bool{}
-	for _, w := range batch.Writes {
-		for _, ref := range w.Value.Blobs() {
-			used[ref.ID] = true
-		}
+	for ref := range batch.Blobs {
+		used[ref.ID] = true
 	}
 	return slices.DeleteFunc(slices.Clone(t.uploads), func(u *upload) bool { return !used[u.Ref.ID] })
 }

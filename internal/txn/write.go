@@ -84,6 +84,7 @@ func (t *Txn) RollbackTo(sp Savepoint) {
 type writeSet struct {
 	writes *btree.BTreeG[kv.Write] // nil if there are none
 	clears []kv.Span
+	notes  *notes         // nil if there are none
 	bytes  int            // at least the batch's encoded size
 	frozen bool           // writes is shared, and must be copied before it changes
 	near   btree.PathHint // the key last used, which the next is often beside
