@@ -1,6 +1,7 @@
 package lockset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -79,7 +80,7 @@ func (f lockFunction) call(a *expr.Arguments) any {
 	if len(name.Lock) > namedlock.MaxNameBytes {
 		return a.Fail(sqlerr.BadLockName.New("Incorrect user-level lock name '%.64s...': it is too long", name.Lock))
 	}
-	name.Lock = strings.Clone(name.Lock) // it may have been cut from a long string
+	name = l.nameIn(name.Database, strings.Clone(name.Lock)) // it may have been cut from a long string
 	v, err := f.eval(l, ctx, name, seconds)
 	if err != nil {
 		return a.Fail(err)
@@ -156,8 +157,8 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if err != nil {
 		return nil, err
 	}
-	main, rows := l.cfg.Host.Main()
-	acquired, err := l.named.Acquire(ctx, name, seconds, rows)
+	main, d := l.cfg.Host.Main()
+	acquired, err := l.acquire(ctx, name, seconds, cmp.Or(d, l.tablesIn))
 	if err != nil {
 		return nil, err
 	}
@@ -213,10 +214,9 @@ func (l *Set) noteGrant(name namedlock.Name, home *txn.Manager) {
 	}
 }
 
-// releaseLock falls back on a global lock of the same name, since a tool that takes one goes on to choose a database.
 func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any, error) {
-	global := slices.Index(l.global, name.Lock)
-	if global < 0 && l.named.Times(name) == 0 {
+	own, held := l.findOwn(name)
+	if !held {
 		owner, err := l.owner(ctx, name)
 		if owner == nil {
 			return nil, err
@@ -227,14 +227,15 @@ func (l *Set) releaseLock(ctx *sql.Context, name namedlock.Name, _ float64) (any
 		return nil, err
 	}
 	l.Check()
-	if name.Database == "" || !l.releaseHere(name) {
-		l.global = slices.Delete(l.global, global, global+1)
-		l.releaseHere(namedlock.Name{Lock: name.Lock})
+	if own.Database == "" {
+		i := slices.Index(l.global, own.Lock)
+		l.global = slices.Delete(l.global, i, i+1)
 	}
+	l.releaseHere(own)
 	return int8(1), nil
 }
 
-// owner returns the connection that holds a lock, or nil. It falls back as releaseLock does.
+// owner returns the connection that holds a lock, or nil.
 func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ error) {
 	home, err := l.findHome(ctx, name)
 	if err == nil {
@@ -247,11 +248,14 @@ func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ er
 		owner, held, err := l.named.Owner(ctx, name)
 		if held {
 			connection = owner
-		} else if slices.Contains(l.global, name.Lock) {
+		} else if _, own := l.findOwn(name); own {
 			connection = l.cfg.Process.ID
 		}
 		return err
 	})
+	if err == nil && connection == nil {
+		connection, err = l.rival(ctx, name)
+	}
 	if err != nil {
 		return nil, err
 	}

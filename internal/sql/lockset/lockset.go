@@ -4,12 +4,14 @@
 //
 // Invariants:
 //   - A lock is granted only under its home's lease, and after the grace period of any earlier owner: see db.Grace.
+//   - A named lock has a claim for as long as it is held or pinned, and its session is killed if that lapses.
 //   - From its grant to its release a lock has a watch, which kills the session when the home closes or its grace
 //     period runs out. That is how a MySQL client expects to lose a lock.
 package lockset
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,6 +19,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
 	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -31,17 +34,20 @@ import (
 
 // Node is what the sessions of one node share.
 type Node struct {
-	Table   namedlock.Table
-	Catalog *tenant.Catalog
-	Peers   *rpc.Network // nil outside a cluster
+	Table     namedlock.Table
+	Catalog   *tenant.Catalog
+	Processes *process.List
+	Peers     *rpc.Network // nil outside a cluster
 
+	claims lockclaim.Node
 	loans  sync.Map // a *loan by connection, while that has a statement on another node
 	offers sync.Map // a *statementLocks by system.NamedLocks.Statement, while that runs
 }
 
-// Serve lets other nodes, and the owner of the system database, pin this node's locks.
-func (n *Node) Serve(names *system.Cache) {
+// Serve lets other nodes, and the owner of the system database, pin this node's locks. It also has the node arbitrate claims.
+func (n *Node) Serve(names *system.Cache, isPreviousRelease func(rpc.ID) bool) {
 	n.Peers.HandleStreams(pinService, n.servePin)
+	n.claims.Join(n.Peers, n.openSeat, isPreviousRelease)
 	names.SetPinner(n.pinForChange)
 }
 
@@ -55,8 +61,8 @@ type Host interface {
 	Follow(*base.Elsewhere) error
 	// Prepare comes before a function answers or, unless it only asks, changes a lock. After undo, the statement can still go to another node.
 	Prepare(onlyAsks bool) (undo func(), _ error)
-	// Main returns the transaction on the database whose rows are in use, and its manager, or nils.
-	Main() (*txn.Txn, *txn.Manager)
+	// Main returns the transaction on the database whose rows are in use, and that database, or nils.
+	Main() (*txn.Txn, *storage.Database)
 }
 
 // Config is what a Set needs of its session.
@@ -147,7 +153,7 @@ func (l *Set) Check() {
 
 // lost reports whether a lock that this node has granted may have passed on. It never waits.
 func (l *Set) lost() bool {
-	return l.anyHome(func(home *txn.Manager) bool { return home.DB().CheckGrace() != nil })
+	return l.named.Lapsed() || l.anyHome(func(home *txn.Manager) bool { return home.DB().CheckGrace() != nil })
 }
 
 // KeepsGlobal reports whether this node has the session's global locks.
@@ -161,12 +167,33 @@ func (l *Set) KeepsOthers() bool {
 // KeepOnly takes in which global locks the session still has, after a statement that ran on another node.
 func (l *Set) KeepOnly(global []string) {
 	for _, lock := range l.global {
-		name, times := namedlock.Name{Lock: lock}, count(global, lock)
+		name, times := l.nameIn("", lock), count(global, lock)
 		for l.named.Times(name) > times {
 			l.releaseHere(name)
 		}
 	}
 	l.global = slices.Clone(global)
+}
+
+// nameIn returns the name of a lock whose home is a database or, if that is empty, of a global lock.
+func (l *Set) nameIn(database, lock string) namedlock.Name {
+	if database == "" {
+		return namedlock.Name{Lock: lock, Connection: l.cfg.Process.ID}
+	}
+	return namedlock.Name{Database: database, Lock: lock}
+}
+
+// findOwn returns the name under which the session holds a lock, which it may have taken with another current database.
+func (l *Set) findOwn(name namedlock.Name) (_ namedlock.Name, held bool) {
+	if name.Database != "" && l.named.Times(name) > 0 {
+		return name, true
+	}
+	for _, database := range slices.Sorted(maps.Keys(l.namedWatches)) {
+		if other := l.nameIn(database, name.Lock); database != "" && l.named.Times(other) > 0 {
+			return other, true
+		}
+	}
+	return l.nameIn("", name.Lock), slices.Contains(l.global, name.Lock)
 }
 
 func count(list []string, wanted string) (n int) {

@@ -186,7 +186,7 @@ func (n *Node) findLocks(ctx context.Context, request pinRequest) (*loan, error)
 	}
 	names := make([]namedlock.Name, len(request.Locks))
 	for i, lock := range request.Locks {
-		names[i].Lock = string(lock)
+		names[i] = namedlock.Name{Lock: string(lock), Connection: request.Connection}
 	}
 	return &loan{names: names, homes: []*txn.Manager{home}}, nil
 }
@@ -221,6 +221,10 @@ func (n *Node) pinLoan(ctx context.Context, locks *loan, connection uint32) (unp
 			unpin()
 			return nil, fmt.Errorf("%w: %v", rpc.ErrNotSent, err)
 		}
+	}
+	if n.Table.LeasedUntil(locks.names).Sub(clock.System{}.Now()) < pinLife {
+		unpin()
+		return nil, fmt.Errorf("%w: %w", rpc.ErrNotSent, errPinLapsed)
 	}
 	return unpin, nil
 }

@@ -13,7 +13,8 @@ import (
 // rowCyclePoll is how often a transaction that waits for a named lock looks for a cycle through row locks.
 const rowCyclePoll = 100 * time.Millisecond
 
-func errDeadlock() error {
+// Deadlock returns the error of a GET_LOCK that would wait for ever.
+func Deadlock() error {
 	return sqlerr.UserLockDeadlock.New("Deadlock found when trying to get user-level lock; try rolling back transaction/releasing locks and restarting lock acquisition")
 }
 
@@ -37,16 +38,16 @@ func (h *Holder) await(ctx context.Context, wanted *entry, timeout <-chan time.T
 		case <-poll:
 		}
 		// The search reads one wait at a time, so it may join waits that were never there together. A deadlock lasts.
-		found := h.table.WaitsForItself(h.session, rows, nil)
+		found := h.table.WaitsFor(h.session, h.session, rows, nil)
 		if found && suspected {
-			return false, errDeadlock()
+			return false, Deadlock()
 		}
 		suspected = found
 	}
 }
 
-// WaitsForItself follows a session's waits for named locks, and for the rows and tables of one database. tables may be nil.
-func (t *Table) WaitsForItself(origin lock.Label, rows *txn.Manager, tables *tablelock.Manager) bool {
+// WaitsFor follows a session's waits for named locks, and for the rows and tables of one database. tables may be nil.
+func (t *Table) WaitsFor(origin, target lock.Label, rows *txn.Manager, tables *tablelock.Manager) bool {
 	visited := map[lock.Label]bool{}
 	for queue := []lock.Label{origin}; len(queue) > 0; queue = queue[1:] {
 		blockers := append(rows.Blockers(queue[0]), t.blockers(queue[0])...)
@@ -54,7 +55,7 @@ func (t *Table) WaitsForItself(origin lock.Label, rows *txn.Manager, tables *tab
 			blockers = append(blockers, tables.Blockers(queue[0])...)
 		}
 		for _, blocker := range blockers {
-			if blocker == origin {
+			if blocker == target {
 				return true
 			}
 			if !visited[blocker] {
@@ -71,8 +72,24 @@ func (t *Table) blockers(waiter lock.Label) []lock.Label {
 	defer t.mu.Unlock()
 	if wanted := t.awaited[waiter]; wanted != nil && !wanted.given {
 		return []lock.Label{wanted.owner}
+	} else if rival, waits := t.behind[waiter]; waits {
+		return []lock.Label{rival}
 	}
 	return nil
+}
+
+// WaitFor records whose claim the session is waiting for, or with 0 that it no longer is.
+func (h *Holder) WaitFor(rival lock.Label) {
+	t := h.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.behind == nil {
+		t.behind = map[lock.Label]lock.Label{}
+	}
+	t.behind[h.session] = rival
+	if rival == 0 {
+		delete(t.behind, h.session)
+	}
 }
 
 // beginWait records that a session waits for a named lock, unless that would complete a cycle of such waits.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/sql/workmem"
 	"github.com/varvedb/varve/internal/txn"
 	"github.com/varvedb/varve/internal/txn/lock"
@@ -31,23 +32,34 @@ const (
 type Table struct {
 	mu      sync.Mutex
 	held    map[Name]*entry
-	awaited map[lock.Label]*entry // by the session that waits
+	awaited map[lock.Label]*entry     // by the session that waits
+	behind  map[lock.Label]lock.Label // the same for claims
 }
 
 // Name is private to a database, or one tenant could hold up another by using the same framework.
-// Database is empty for a lock that was taken with no current database.
-type Name struct{ Database, Lock string }
+// That of a lock which was taken with no current database is private to its Connection instead.
+type Name struct {
+	Database, Lock string
+	Connection     uint32
+}
+
+// A Lease keeps out those who know a lock by another Name. It ends when the lock is free.
+type Lease interface {
+	Until() clock.Instant
+	End() // may wait for another node
+}
 
 type entry struct {
 	owner    lock.Label
+	lease    Lease
 	released chan struct{}
-	// claims counts the holder and the pins. The lock is free when none is left.
-	claims int
-	given  bool // up, by its holder, whom a waiter therefore no longer waits for
+	// users counts the holder and the pins. The lock is free when none is left.
+	users int
+	given bool // up, by its holder, whom a waiter therefore no longer waits for
 }
 
 // take returns the lock that is in the way, if there is one.
-func (t *Table) take(name Name, owner lock.Label) *entry {
+func (t *Table) take(name Name, owner lock.Label, lease Lease) *entry {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	other := t.held[name]
@@ -55,7 +67,7 @@ func (t *Table) take(name Name, owner lock.Label) *entry {
 		if t.held == nil {
 			t.held = map[Name]*entry{}
 		}
-		t.held[name] = &entry{owner: owner, released: make(chan struct{}), claims: 1}
+		t.held[name] = &entry{owner: owner, lease: lease, released: make(chan struct{}), users: 1}
 	}
 	return other
 }
@@ -66,20 +78,30 @@ func (t *Table) find(name Name) *entry {
 	return t.held[name]
 }
 
-func (t *Table) free(name Name) {
+// drop undoes a pin or, for the holder, the grant.
+func (t *Table) drop(name Name, byHolder bool) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.held[name].given = true
-	t.dropClaimLocked(name)
-}
-
-func (t *Table) dropClaimLocked(name Name) {
 	lock := t.held[name]
-	lock.claims--
-	if lock.claims == 0 {
+	lock.given = lock.given || byHolder
+	lock.users--
+	free := lock.users == 0
+	if free {
 		close(lock.released)
 		delete(t.held, name)
 	}
+	t.mu.Unlock()
+	if free {
+		lock.lease.End()
+	}
+}
+
+// LeasedUntil returns when the first lease runs out, of some locks that are held or pinned.
+func (t *Table) LeasedUntil(names []Name) clock.Instant {
+	until := clock.Instant(math.MaxInt64)
+	for _, name := range names {
+		until = min(until, t.find(name).lease.Until())
+	}
+	return until
 }
 
 // Pin keeps a connection's locks from passing to anybody else until unpin is called, even if it
@@ -93,13 +115,11 @@ func (t *Table) Pin(names []Name, connection uint32) (unpin func(), held bool) {
 		}
 	}
 	for _, name := range names {
-		t.held[name].claims++
+		t.held[name].users++
 	}
 	return func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
 		for _, name := range names {
-			t.dropClaimLocked(name)
+			t.drop(name, false)
 		}
 	}, true
 }
@@ -112,6 +132,7 @@ type Holder struct {
 	stalls  base.StallObserver
 	held    map[Name]int32 // how often it has taken each
 	heldIn  map[string]int // how many names it has in each database
+	leased  clock.Instant  // no lease of its locks runs out before this
 }
 
 // NewHolder returns a holder that has no locks. stalls is told when it waits for one.
@@ -121,6 +142,18 @@ func (t *Table) NewHolder(session lock.Label, memory *workmem.Account, stalls ba
 
 // HoldsAny reports whether the session holds a lock.
 func (h *Holder) HoldsAny() bool { return len(h.held) > 0 }
+
+// Lapsed reports whether the lease of one of the session's locks has run out.
+func (h *Holder) Lapsed() bool {
+	if !h.HoldsAny() {
+		return false
+	}
+	now := clock.System{}.Now()
+	if now >= h.leased {
+		h.leased = h.table.LeasedUntil(h.Names())
+	}
+	return now >= h.leased
+}
 
 // HoldsIn reports whether the session holds a lock whose name belongs to a database.
 func (h *Holder) HoldsIn(database string) bool { return h.heldIn[database] > 0 }
@@ -147,28 +180,32 @@ func (h *Holder) Owner(ctx context.Context, name Name) (connection uint32, held 
 	}
 }
 
-// Acquire returns false if it times out. It waits for ever if seconds is negative.
+// Acquire returns false if it times out. It takes over the lease, which is nil if the session has the lock already.
 // rows has the row locks of the session's transaction, and is nil if there is none.
-func (h *Holder) Acquire(ctx context.Context, name Name, seconds float64, rows *txn.Manager) (acquired bool, _ error) {
+func (h *Holder) Acquire(ctx context.Context, name Name, lease Lease, deadline time.Time, rows *txn.Manager) (acquired bool, _ error) {
+	defer func() {
+		if !acquired && lease != nil {
+			h.stalled(lease.End)
+		}
+	}()
 	if err := h.memory.Afford(ctx, entryBytes); err != nil {
 		return false, err
 	}
-	if seconds < 0 || seconds > math.MaxInt32 {
-		seconds = math.MaxInt32
-	}
-	timeout := time.After(time.Duration(seconds * float64(time.Second)))
+	limit := time.Until(deadline)
+	timeout := time.After(limit)
 	defer h.table.endWait(h.session)
 	h.stalls.StallBegan()
 	defer h.stalls.StallEnded()
 	for h.held[name] == 0 {
-		other := h.table.take(name, h.session)
+		other := h.table.take(name, h.session, lease)
 		if other == nil {
 			h.memory.Keep(entryBytes)
 			h.heldIn[name.Database]++
+			h.leased = min(h.leased, lease.Until())
 			break
 		}
-		if seconds > 0 && !h.table.beginWait(h.session, other) {
-			return false, errDeadlock()
+		if limit > 0 && !h.table.beginWait(h.session, other) {
+			return false, Deadlock()
 		}
 		if released, err := h.await(ctx, other, timeout, rows); !released {
 			return false, err
@@ -176,6 +213,12 @@ func (h *Holder) Acquire(ctx context.Context, name Name, seconds float64, rows *
 	}
 	h.held[name]++
 	return true, nil
+}
+
+func (h *Holder) stalled(wait func()) {
+	h.stalls.StallBegan()
+	defer h.stalls.StallEnded()
+	wait()
 }
 
 // Release undoes one Acquire. It returns false if the session does not hold the lock.
@@ -204,7 +247,7 @@ func (h *Holder) release(name Name, times int32) {
 		if h.heldIn[name.Database] == 0 {
 			delete(h.heldIn, name.Database)
 		}
-		h.table.free(name)
+		h.stalled(func() { h.table.drop(name, true) })
 		h.memory.Keep(-entryBytes)
 	}
 }

@@ -51,7 +51,7 @@ func (e *Engine) servePeers() {
 		s.vars.ResetToDefaults()
 		return s
 	})
-	e.locks.Serve(e.system)
+	e.locks.Serve(e.system, isPreviousRelease)
 	fetchOutline.ServeQuery(e.cluster.Peers, func(ctx context.Context, _ rpc.ID, request outlineRequest) (*storage.Outline, error) {
 		return e.outlineHere(system.WithStoreTimeout(ctx, request.StoreTimeout), request.Database)
 	})

@@ -44,9 +44,9 @@ func (l *lockHost) Prepare(onlyAsks bool) (undo func(), _ error) {
 	return func() { l.run.Effects = before }, l.tx.awaitPending() // the lock's next holder must see what a procedure did under it
 }
 
-func (l *lockHost) Main() (*txn.Txn, *txn.Manager) {
+func (l *lockHost) Main() (*txn.Txn, *storage.Database) {
 	if l.tx.main == nil {
 		return nil, nil
 	}
-	return l.tx.main.Txn, l.tx.main.database.Manager()
+	return l.tx.main.Txn, l.tx.main.database
 }

@@ -169,12 +169,16 @@ var overAllData = []sql.PrivilegeType{
 	sql.PrivilegeType_CreateRoutine, sql.PrivilegeType_AlterRoutine,
 }
 
+// OpensAll reports whether some privileges let a session use every database.
+func OpensAll(privileges mysql_db.PrivilegeSet) bool {
+	return slices.ContainsFunc(overAllData, func(p sql.PrivilegeType) bool { return privileges.Has(p) })
+}
+
 // Find hides a database from a session that has no privilege on it. go-mysql-server
 // would refuse it too, but only after it had been opened.
 func (c *Catalog) Find(ctx *sql.Context, name string) (system.Database, error) {
 	privileges := ctx.Session.(Session).Principal().Privileges()
-	if name == "" || !slices.ContainsFunc(overAllData, func(p sql.PrivilegeType) bool { return privileges.Has(p) }) &&
-		!privileges.Database(name).HasPrivileges() {
+	if name == "" || !OpensAll(privileges) && !privileges.Database(name).HasPrivileges() {
 		return system.Database{}, sql.ErrDatabaseNotFound.New(name)
 	}
 	if entry, ok := c.state.Load().Lookup(name); ok {

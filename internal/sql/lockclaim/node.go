@@ -1,0 +1,113 @@
+package lockclaim
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/txn/lock"
+)
+
+// A session that waits asks again this often. The end of a rival's claim wakes it at once.
+const (
+	pollInterval  = time.Second
+	probeInterval = 100 * time.Millisecond
+)
+
+// ErrDeadlock says that a claim would never be granted.
+var ErrDeadlock = errors.New("the name's holder waits for this session")
+
+// Node makes the claims of one node's sessions, and is at times the arbiter. The zero Node is outside any cluster.
+type Node struct {
+	peers             *rpc.Network
+	open              func(context.Context) (Seat, error)
+	isPreviousRelease func(rpc.ID) bool
+
+	mu       sync.Mutex
+	seat     Seat
+	registry *registry
+	leases   map[uint64]*Lease // nil unless keepLeases is running
+}
+
+// Wish is a session's interest in a name.
+type Wish struct {
+	Lock    string
+	Scope   Scope
+	Session lock.Label
+	// Patience bounds each wait for the arbiter's store, unless it is zero.
+	Patience time.Duration
+	// Probe is nil unless the session has rows or tables. It is told whom the session
+	// waits for, and returns those of some connections that wait for the session.
+	Probe func(rival Party, connections []uint32) []uint32
+	// Lost is called if the claim lapses.
+	Lost func()
+}
+
+// Self is the Node of this node's parties.
+func (n *Node) Self() rpc.ID {
+	if n.peers == nil {
+		return ""
+	}
+	return n.peers.Self()
+}
+
+func (n *Node) newClaim(w Wish) claim {
+	return claim{ID: rand.Uint64(), Lock: []byte(w.Lock), Scope: w.Scope, Party: Party{n.Self(), w.Session}}
+}
+
+func (n *Node) callFor(ctx context.Context, w Wish, req request) (reply, error) {
+	if w.Patience > 0 && n.peers != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, life+pollInterval+w.Patience)
+		defer cancel()
+	}
+	return n.call(ctx, req)
+}
+
+// Holder returns another connection that has the name, if there is one.
+func (n *Node) Holder(ctx context.Context, w Wish) (connection uint32, held bool, _ error) {
+	answer, err := n.callFor(ctx, w, request{Ask: new(n.newClaim(w))})
+	return answer.Rival.Label.Connection(), err == nil && answer.Rival != Party{}, err
+}
+
+// Take returns nil if a rival still has the name at the deadline.
+func (n *Node) Take(ctx context.Context, w Wish, deadline time.Time) (*Lease, error) {
+	p, interval := poll{Claim: n.newClaim(w), Probes: w.Probe != nil}, pollInterval
+	if p.Probes {
+		interval = probeInterval
+	}
+	for {
+		p.Wait = max(0, min(interval, time.Until(deadline)))
+		p.Last = p.Wait == 0
+		asked := now()
+		answer, err := n.callFor(ctx, w, request{Take: &p})
+		until := asked.Add(answer.Waited*9/10 + reliance)
+		switch {
+		case err != nil:
+			n.abandon(p.Claim.ID)
+			return nil, err
+		case answer.Deadlock:
+			return nil, ErrDeadlock
+		case answer.Granted:
+			if until.Sub(now()) > reliance/2 { // or else the answer came too late to be of use
+				return n.keep(p.Claim, until, w.Lost), nil
+			}
+		case p.Last:
+			return nil, nil
+		case p.Probes:
+			p.HoldsUp = w.Probe(answer.Rival, answer.Awaited)
+		}
+	}
+}
+
+// abandon ends claims that nobody relies on. If the arbiter is slow to hear of it, they lapse.
+func (n *Node) abandon(ids ...uint64) { n.end(pollInterval, ids...) }
+
+func (n *Node) end(limit time.Duration, ids ...uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	n.call(ctx, request{End: ids})
+}

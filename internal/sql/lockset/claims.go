@@ -1,0 +1,111 @@
+package lockset
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/sql/lockclaim"
+	"github.com/varvedb/varve/internal/sql/namedlock"
+	"github.com/varvedb/varve/internal/sql/privilege"
+	"github.com/varvedb/varve/internal/sql/storage"
+	"github.com/varvedb/varve/internal/sql/tenant"
+	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/lock"
+)
+
+// A lock's home keeps out only those who have the same home. Its claim keeps out the rest: see package lockclaim.
+
+func (n *Node) openSeat(ctx context.Context) (lockclaim.Seat, error) {
+	home, err := n.Catalog.OpenSystem(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return home.DB(), nil
+}
+
+// scope returns the databases that the session's account can use, and the lock's own.
+func (l *Set) scope(name namedlock.Name) lockclaim.Scope {
+	principal := l.cfg.Process.Principal
+	privileges, account := principal.Privileges(), principal.Identity()
+	scope := lockclaim.Scope{Account: account.User + "\x00" + account.Host, All: tenant.OpensAll(privileges)}
+	if scope.All {
+		return scope
+	}
+	for _, d := range privileges.GetDatabases() {
+		if privilege.IsStored(d.Name()) {
+			scope.Databases = append(scope.Databases, system.Fold(d.Name()))
+		}
+	}
+	if name.Database != "" {
+		scope.Databases = append(scope.Databases, name.Database)
+	}
+	slices.Sort(scope.Databases)
+	scope.Databases = slices.Compact(scope.Databases)
+	return scope
+}
+
+func (l *Set) wish(name namedlock.Name) lockclaim.Wish {
+	return lockclaim.Wish{Lock: name.Lock, Scope: l.scope(name), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
+}
+
+// rival returns another connection that has a claim on the name, or nil.
+func (l *Set) rival(ctx context.Context, name namedlock.Name) (any, error) {
+	l.cfg.StoreWaits.StallBegan()
+	defer l.cfg.StoreWaits.StallEnded()
+	connection, held, err := l.node.claims.Holder(ctx, l.wish(name))
+	if !held {
+		return nil, err
+	}
+	return connection, nil
+}
+
+// acquire takes a name's claim, and then its lock. It returns false if it times out, and waits for ever if seconds is negative.
+// d is the database whose rows or tables the session has, or nil.
+func (l *Set) acquire(ctx context.Context, name namedlock.Name, seconds float64, d *storage.Database) (bool, error) {
+	if seconds < 0 || seconds > math.MaxInt32 {
+		seconds = math.MaxInt32
+	}
+	deadline := time.Now().Add(time.Duration(seconds * float64(time.Second)))
+	if l.named.Times(name) > 0 {
+		return l.named.Acquire(ctx, name, nil, deadline, nil)
+	}
+	wish := l.wish(name)
+	var rows *txn.Manager
+	if d != nil {
+		rows, wish.Probe = d.Manager(), l.probe(d)
+	}
+	l.cfg.LockWaits.StallBegan()
+	claim, err := l.node.claims.Take(ctx, wish, deadline)
+	l.cfg.LockWaits.StallEnded()
+	l.named.WaitFor(0)
+	if errors.Is(err, lockclaim.ErrDeadlock) {
+		return false, namedlock.Deadlock()
+	} else if claim == nil {
+		return false, err
+	}
+	return l.named.Acquire(ctx, name, claim, deadline, rows)
+}
+
+// probe returns a lockclaim.Wish's Probe.
+func (l *Set) probe(d *storage.Database) func(lockclaim.Party, []uint32) []uint32 {
+	n := l.node
+	return func(rival lockclaim.Party, connections []uint32) []uint32 {
+		labelHere := func(connection uint32) lock.Label {
+			if connection == rival.Label.Connection() && rival.Node == n.claims.Self() {
+				return rival.Label // which a cut link may have left behind
+			} else if p := n.Processes.Find(connection); p != nil {
+				return p.Label
+			}
+			return 0
+		}
+		l.named.WaitFor(labelHere(rival.Label.Connection()))
+		return slices.DeleteFunc(connections, func(connection uint32) bool {
+			waiter := labelHere(connection)
+			return waiter == 0 || !n.Table.WaitsFor(waiter, l.cfg.Process.Label, d.Manager(), &d.TableLocks)
+		})
+	}
+}
