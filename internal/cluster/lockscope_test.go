@@ -37,8 +37,10 @@ func TestADeadlockAcrossTwoDatabasesIsDetected(t *testing.T) {
 }
 
 // withTenants adds a database e on c, and the accounts ud, ue and ude, which can use the databases in their names.
+// ur can use e and, through a role, one table of d.
 func (r *rig) withTenants() *rig {
-	r.dial("a", "root@/").must("create database e", "call varve.move('e', 'c')", "create user ud, ue, ude", "grant all on d.* to ud, ude", "grant all on e.* to ue, ude")
+	r.dial("a", "root@/").must("create database e", "call varve.move('e', 'c')", "create user ud, ue, ude", "grant all on d.* to ud, ude", "grant all on e.* to ue, ude",
+		"create role idle", "grant select on d.t to idle", "create user ur", "grant all on e.* to ur", "grant idle to ur")
 	return r
 }
 
@@ -87,4 +89,24 @@ func TestANamedLockInADatabaseOutlastsAMoveOfTheSystemDatabase(t *testing.T) {
 	tenant.must("update t set v = 0").expect("(1)", "select release_lock('x')")
 	another.expect("(1)", "select release_lock('y')")
 	rival.expect("(1 1)", "select get_lock('x', 0), get_lock('y', 0)")
+}
+
+// The first lock in a database that only its tenant uses is granted under a delegation, of which the arbiter knows no more.
+func TestATenantsLockExcludesAnAccountThatComesLaterFromElsewhere(t *testing.T) {
+	for _, ask := range []string{"select get_lock('job', 0)", "select is_free_lock('job')"} {
+		t.Run(ask, func(t *testing.T) {
+			r := newRig(t, nil).withTenants()
+			holder, waiter := r.dial("a", "ud@/d").must("select get_lock('job', 0)"), r.dial("b", "ud@/d")
+			gets := waiter.start("select get_lock('job', 600)")
+			other := r.dial("c", "ur@/e").must("set role none")
+			other.expect("(0)", ask)
+			holder.must("update t set v = 0", "select release_lock('job')")
+			if got := <-gets; got != "(1)" {
+				t.Errorf("the waiter got %s", got)
+			}
+			other.expect("(0)", ask)
+			waiter.must("select release_lock('job')")
+			other.expect("(1)", ask)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package lockclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type request struct {
 	Renew   []uint64 `json:",omitempty"`
 	Restate []claim  `json:",omitempty"`
 	End     []uint64 `json:",omitempty"`
+	// Recall goes the other way, and names a database that is delegated.
+	Recall string `json:",omitempty"`
 }
 
 type reply struct {
@@ -42,9 +45,13 @@ type Seat interface {
 // Join makes the node one of a cluster. open returns the system database, or a *base.Elsewhere.
 func (n *Node) Join(peers *rpc.Network, open func(context.Context) (Seat, error), isPreviousRelease func(rpc.ID) bool) {
 	n.peers, n.open, n.isPreviousRelease = peers, open, isPreviousRelease
+	n.delegations = map[string]*delegation{}
 	peers.HandleStreams(service, func(ctx context.Context, stream *rpc.Stream) {
 		var req request
 		if stream.ReceiveJSON(&req) != nil {
+			return
+		} else if req.Recall != "" {
+			n.heedRecall(req.Recall)
 			return
 		}
 		answer, err := n.arbitrate(ctx, req)
@@ -112,7 +119,7 @@ func (n *Node) arbitrate(ctx context.Context, req request) (reply, error) {
 	if len(req.End) > 0 {
 		return answer, nil
 	}
-	return answer, seat.Confirm(ctx, 0) // so no successor's grace period has begun
+	return answer, cmp.Or(seat.Confirm(ctx, 0), ctx.Err()) // so no successor's grace period has begun
 }
 
 // registryOf returns the claims that this node has heard of since it opened the system database.
@@ -127,6 +134,7 @@ func (n *Node) registryOf(seat Seat) *registry {
 		return newRegistry(0, nil)
 	default:
 		n.seat, n.registry = seat, newRegistry(life, seat)
+		n.registry.recall = n.recall
 	}
 	return n.registry
 }
@@ -136,7 +144,7 @@ func (r *registry) answer(ctx context.Context, req request) (answer reply) {
 	case req.Take != nil:
 		answer.verdict = r.take(ctx, *req.Take)
 	case req.Ask != nil:
-		answer.Rival = r.holder(*req.Ask)
+		answer.Rival = r.holder(ctx, *req.Ask)
 	case len(req.End) > 0:
 		r.end(req.End...)
 	default:

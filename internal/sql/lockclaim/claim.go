@@ -5,6 +5,7 @@
 // Invariants:
 //   - No two claims on a name are held at once if their scopes overlap, unless they are one client's.
 //   - A claim is a lease. Its node relies on it for db.Grace from when it asked, and the arbiter keeps it for longer.
+//   - The arbiter grants and tells nothing about a database that it has delegated.
 //   - A new arbiter grants and tells nothing for db.Grace, in which the holders' nodes state their claims again.
 package lockclaim
 
@@ -17,7 +18,7 @@ import (
 
 // Scope is what a session's lock could guard.
 type Scope struct {
-	Account   string
+	Account   string   // empty in a delegation
 	All       bool     `json:",omitempty"` // it can use every database
 	Databases []string `json:",omitempty"` // folded and sorted
 }
@@ -25,7 +26,7 @@ type Scope struct {
 func (s Scope) any() bool { return s.All || len(s.Databases) > 0 }
 
 func (s Scope) overlaps(other Scope) bool {
-	if s.Account == other.Account || s.All && other.any() || other.All && s.any() {
+	if s.Account != "" && s.Account == other.Account || s.All && other.any() || other.All && s.any() {
 		return true
 	}
 	return slices.ContainsFunc(s.Databases, func(name string) bool {
@@ -51,4 +52,6 @@ type claim struct {
 	Lock  []byte // a name need not be UTF-8
 	Scope Scope
 	Party Party
+	// Delegation says that it is for every name in one database: see delegation.go.
+	Delegation bool `json:",omitempty"`
 }

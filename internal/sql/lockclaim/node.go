@@ -26,10 +26,11 @@ type Node struct {
 	open              func(context.Context) (Seat, error)
 	isPreviousRelease func(rpc.ID) bool
 
-	mu       sync.Mutex
-	seat     Seat
-	registry *registry
-	leases   map[uint64]*Lease // nil unless keepLeases is running
+	mu          sync.Mutex
+	seat        Seat
+	registry    *registry
+	leases      map[uint64]*Lease      // nil unless keepLeases is running
+	delegations map[string]*delegation // by database
 }
 
 // Wish is a session's interest in a name.
@@ -42,6 +43,8 @@ type Wish struct {
 	// Probe is nil unless the session has rows or tables. It is told whom the session
 	// waits for, and returns those of some connections that wait for the session.
 	Probe func(rival Party, connections []uint32) []uint32
+	// HomeClosed is closed when the lock's database leaves this node. It is nil for a lock that has none.
+	HomeClosed <-chan struct{}
 	// Lost is called if the claim lapses.
 	Lost func()
 }
@@ -75,30 +78,52 @@ func (n *Node) Holder(ctx context.Context, w Wish) (connection uint32, held bool
 
 // Take returns nil if a rival still has the name at the deadline.
 func (n *Node) Take(ctx context.Context, w Wish, deadline time.Time) (*Lease, error) {
-	p, interval := poll{Claim: n.newClaim(w), Probes: w.Probe != nil}, pollInterval
+	return n.take(ctx, w, n.newClaim(w), deadline)
+}
+
+func (n *Node) take(ctx context.Context, w Wish, c claim, deadline time.Time) (*Lease, error) {
+	p, interval := poll{Claim: c, Probes: w.Probe != nil}, pollInterval
 	if p.Probes {
 		interval = probeInterval
 	}
-	for {
+	for d := n.delegationFor(ctx, w); ; {
 		p.Wait = max(0, min(interval, time.Until(deadline)))
 		p.Last = p.Wait == 0
+		var v verdict
+		var l *Lease
+		var err error
+		void := true
+		if d != nil {
+			v, l, void = d.take(ctx, p, w.Lost)
+		}
+		if void {
+			d = nil
+			v, l, err = n.pollArbiter(ctx, w, p)
+		}
+		switch {
+		case v.Deadlock:
+			return nil, ErrDeadlock
+		case l != nil || err != nil || p.Last:
+			return l, err
+		case p.Probes:
+			p.HoldsUp = w.Probe(v.Rival, v.Awaited)
+		}
+	}
+}
+
+func (n *Node) pollArbiter(ctx context.Context, w Wish, p poll) (verdict, *Lease, error) {
+	for {
 		asked := now()
 		answer, err := n.callFor(ctx, w, request{Take: &p})
 		until := asked.Add(answer.Waited*9/10 + reliance)
 		switch {
 		case err != nil:
 			n.abandon(p.Claim.ID)
-			return nil, err
-		case answer.Deadlock:
-			return nil, ErrDeadlock
-		case answer.Granted:
-			if until.Sub(now()) > reliance/2 { // or else the answer came too late to be of use
-				return n.keep(p.Claim, until, w.Lost), nil
-			}
-		case p.Last:
-			return nil, nil
-		case p.Probes:
-			p.HoldsUp = w.Probe(answer.Rival, answer.Awaited)
+			return verdict{}, nil, err
+		case !answer.Granted:
+			return answer.verdict, nil, nil
+		case isOfUse(until):
+			return answer.verdict, n.keep(n.newLease(p.Claim, until, w.Lost)), nil
 		}
 	}
 }

@@ -14,11 +14,13 @@ const suspicionsOfDeadlock = 3
 type registry struct {
 	life    time.Duration // of a claim that is not heard of again; zero is for ever
 	holders holderCount   // may be nil
+	recall  func(claim)   // of a delegation
 
-	mu    sync.Mutex
-	byID  map[uint64]*entry
-	held  map[string][]*entry // by name
-	waits map[uint32][]*entry // by connection
+	mu          sync.Mutex
+	byID        map[uint64]*entry
+	held        map[string][]*entry // by name
+	waits       map[uint32][]*entry // by connection
+	delegations map[uint64]*entry
 }
 
 // holderCount is the database whose next owner must leave time for the claims to be stated again.
@@ -29,9 +31,10 @@ type holderCount interface {
 
 type entry struct {
 	claim
-	granted bool
-	ended   chan struct{}
-	expiry  *time.Timer
+	granted  bool
+	ended    chan struct{}
+	expiry   *time.Timer
+	recalled time.Time // when a delegation last was
 
 	// These are for one that waits.
 	behind     uint32   // the connection that was in its way
@@ -39,7 +42,7 @@ type entry struct {
 	suspicions int
 }
 
-// poll asks for a claim. The first poll for one never waits, so no poll that is waiting can bring back a claim that has ended.
+// poll asks for a claim. The first poll for one does not wait for a rival, so that it finds a deadlock at once.
 type poll struct {
 	Claim claim
 	Wait  time.Duration `json:",omitempty"`
@@ -57,14 +60,19 @@ type verdict struct {
 }
 
 func newRegistry(life time.Duration, holders holderCount) *registry {
-	return &registry{life: life, holders: holders, byID: map[uint64]*entry{}, held: map[string][]*entry{}, waits: map[uint32][]*entry{}}
+	return &registry{life: life, holders: holders, byID: map[uint64]*entry{}, delegations: map[uint64]*entry{}, held: map[string][]*entry{}, waits: map[uint32][]*entry{}}
 }
 
 func (r *registry) take(ctx context.Context, p poll) verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.awaitRecalls(ctx, p.Claim) {
+		return verdict{}
+	}
 	e := r.touch(p.Claim.ID)
-	if e == nil {
+	if e == nil && p.Claim.Delegation && r.touches(p.Claim.Scope) {
+		return verdict{}
+	} else if e == nil {
 		e = r.add(p.Claim)
 	} else if !e.granted && !r.await(ctx, e, p) {
 		return verdict{}
@@ -98,10 +106,39 @@ func (r *registry) await(ctx context.Context, e *entry, p poll) (wanted bool) {
 	return r.touch(e.ID) == e && ctx.Err() == nil
 }
 
+// awaitRecalls gives up the mutex until no database of a claim's is delegated. It returns false if ctx ends first.
+func (r *registry) awaitRecalls(ctx context.Context, c claim) bool {
+	for ctx.Err() == nil {
+		var ended chan struct{}
+		for _, d := range r.delegations {
+			if d.ID == c.ID || !d.Scope.overlaps(c.Scope) {
+				continue
+			}
+			ended = d.ended
+			if time.Since(d.recalled) >= pollInterval {
+				d.recalled = time.Now()
+				go r.recall(d.claim)
+			}
+		}
+		if ended == nil {
+			return true
+		}
+		r.mu.Unlock()
+		select {
+		case <-ended:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+		}
+		r.mu.Lock()
+	}
+	return false
+}
+
 // holder returns a party of another connection that has the name, or the zero Party.
-func (r *registry) holder(c claim) Party {
+func (r *registry) holder(ctx context.Context, c claim) Party {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.awaitRecalls(ctx, c)
 	for _, rival := range r.rivals(c) {
 		if rival.Party.Label.Connection() != c.Party.Label.Connection() {
 			return rival.Party
@@ -154,6 +191,15 @@ func (r *registry) rivals(c claim) (found []*entry) {
 	return found
 }
 
+func (r *registry) touches(scope Scope) bool {
+	for _, e := range r.byID {
+		if e.Scope.overlaps(scope) {
+			return true
+		}
+	}
+	return false
+}
+
 // add enters a claim as waiting.
 func (r *registry) add(c claim) *entry {
 	e, connection := &entry{claim: c, ended: make(chan struct{})}, c.Party.Label.Connection()
@@ -181,11 +227,16 @@ func (r *registry) touch(id uint64) *entry {
 }
 
 func (r *registry) grant(e *entry) bool {
-	if e.granted || len(r.rivals(e.claim)) > 0 {
+	if e.granted || !e.Delegation && len(r.rivals(e.claim)) > 0 {
 		return e.granted
 	}
 	unlist(r.waits, e.Party.Label.Connection(), e)
-	e.granted, r.held[string(e.Lock)] = true, append(r.held[string(e.Lock)], e)
+	e.granted = true
+	if e.Delegation {
+		r.delegations[e.ID] = e
+	} else {
+		r.held[string(e.Lock)] = append(r.held[string(e.Lock)], e)
+	}
 	if r.holders != nil {
 		r.holders.AddHolder()
 	}
@@ -194,6 +245,7 @@ func (r *registry) grant(e *entry) bool {
 
 func (r *registry) remove(e *entry) {
 	delete(r.byID, e.ID)
+	delete(r.delegations, e.ID)
 	unlist(r.waits, e.Party.Label.Connection(), e)
 	unlist(r.held, string(e.Lock), e)
 	close(e.ended)

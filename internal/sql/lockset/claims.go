@@ -7,8 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
+
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/lockclaim"
 	"github.com/varvedb/varve/internal/sql/namedlock"
+	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/privilege"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/tenant"
@@ -27,29 +31,37 @@ func (n *Node) openSeat(ctx context.Context) (lockclaim.Seat, error) {
 	return home.DB(), nil
 }
 
-// scope returns the databases that the session's account can use, and the lock's own.
-func (l *Set) scope(name namedlock.Name) lockclaim.Scope {
-	principal := l.cfg.Process.Principal
-	privileges, account := principal.Privileges(), principal.Identity()
-	scope := lockclaim.Scope{Account: account.User + "\x00" + account.Host, All: tenant.OpensAll(privileges)}
-	if scope.All {
-		return scope
+// attainable returns the privileges that an account has with all its roles active. One that was dropped is nil.
+func (n *Node) attainable(user *mysql_db.User) mysql_db.PrivilegeSet {
+	if user == nil {
+		return mysql_db.NewPrivilegeSet()
 	}
+	accounts := n.Grants.Reader()
+	defer accounts.Close()
+	return account.Privileges(accounts, user, parse.Roles{AllBut: true}.String())
+}
+
+// scope returns the databases that the session's account can use, with any of its roles.
+func (l *Set) scope() lockclaim.Scope {
+	principal := l.cfg.Process.Principal
+	version := principal.Version()
+	if l.lastScope.Account != "" && l.scopeVersion == version {
+		return l.lastScope
+	}
+	privileges, own := l.node.attainable(principal.Account()), principal.Identity()
+	scope := lockclaim.Scope{Account: own.User + "\x00" + own.Host, All: tenant.OpensAll(privileges)}
 	for _, d := range privileges.GetDatabases() {
-		if privilege.IsStored(d.Name()) {
+		if !scope.All && privilege.IsStored(d.Name()) {
 			scope.Databases = append(scope.Databases, system.Fold(d.Name()))
 		}
 	}
-	if name.Database != "" {
-		scope.Databases = append(scope.Databases, name.Database)
-	}
 	slices.Sort(scope.Databases)
-	scope.Databases = slices.Compact(scope.Databases)
+	l.lastScope, l.scopeVersion = scope, version
 	return scope
 }
 
 func (l *Set) wish(name namedlock.Name) lockclaim.Wish {
-	return lockclaim.Wish{Lock: name.Lock, Scope: l.scope(name), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
+	return lockclaim.Wish{Lock: name.Lock, Scope: l.scope(), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
 }
 
 // rival returns another connection that has a claim on the name, or nil.
@@ -65,7 +77,7 @@ func (l *Set) rival(ctx context.Context, name namedlock.Name) (any, error) {
 
 // acquire takes a name's claim, and then its lock. It returns false if it times out, and waits for ever if seconds is negative.
 // d is the database whose rows or tables the session has, or nil.
-func (l *Set) acquire(ctx context.Context, name namedlock.Name, seconds float64, d *storage.Database) (bool, error) {
+func (l *Set) acquire(ctx context.Context, name namedlock.Name, home *txn.Manager, seconds float64, d *storage.Database) (bool, error) {
 	if seconds < 0 || seconds > math.MaxInt32 {
 		seconds = math.MaxInt32
 	}
@@ -74,6 +86,9 @@ func (l *Set) acquire(ctx context.Context, name namedlock.Name, seconds float64,
 		return l.named.Acquire(ctx, name, nil, deadline, nil)
 	}
 	wish := l.wish(name)
+	if name.Database != "" && slices.Contains(wish.Scope.Databases, name.Database) {
+		wish.HomeClosed = home.DB().Done()
+	}
 	var rows *txn.Manager
 	if d != nil {
 		rows, wish.Probe = d.Manager(), l.probe(d)

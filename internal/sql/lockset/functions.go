@@ -150,7 +150,8 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 	if name.Database == "" && len(l.global) >= maxGlobalLocks {
 		return nil, sqlerr.TooLarge.New("A session can take at most %d named locks with no current database", maxGlobalLocks)
 	}
-	if _, err := l.findHome(ctx, name); err != nil {
+	home, err := l.findHome(ctx, name)
+	if err != nil {
 		return nil, err
 	}
 	undo, err := l.cfg.Host.Prepare(false)
@@ -158,11 +159,11 @@ func (l *Set) getLock(ctx *sql.Context, name namedlock.Name, seconds float64) (a
 		return nil, err
 	}
 	main, d := l.cfg.Host.Main()
-	acquired, err := l.acquire(ctx, name, seconds, cmp.Or(d, l.tablesIn))
+	acquired, err := l.acquire(ctx, name, home, seconds, cmp.Or(d, l.tablesIn))
 	if err != nil {
 		return nil, err
 	}
-	home, err := l.findHome(ctx, name) // it may have moved during the wait
+	home, err = l.findHome(ctx, name) // it may have moved during the wait
 	if err == nil && !acquired {
 		return int8(0), l.confirmLease(ctx, home)
 	}

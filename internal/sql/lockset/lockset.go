@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
@@ -36,6 +37,7 @@ import (
 type Node struct {
 	Table     namedlock.Table
 	Catalog   *tenant.Catalog
+	Grants    *mysql_db.MySQLDb
 	Processes *process.List
 	Peers     *rpc.Network // nil outside a cluster
 
@@ -93,6 +95,9 @@ type Set struct {
 	global []string
 	// Borrowed says that this is a forwarded session, whose client's node keeps named locks in a database.
 	Borrowed bool
+
+	lastScope    lockclaim.Scope
+	scopeVersion system.Version // of the accounts
 
 	tables      *tablelock.Lock // nil unless LOCK TABLES has asked for WRITE
 	tablesIn    *storage.Database

@@ -166,7 +166,7 @@ func NewEngine(cfg Config) *Engine {
 	e.grants = mysql_db.CreateEmptyMySQLDb()
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	e.plans = planner.NewCache(e.catalog, cacheBytes(cfg.WorkBytes))
-	e.locks.Catalog, e.locks.Processes, e.locks.Peers = e.catalog, e.processes, cfg.Cluster.Peers
+	e.locks.Catalog, e.locks.Grants, e.locks.Processes, e.locks.Peers = e.catalog, e.grants, e.processes, cfg.Cluster.Peers
 	if cfg.Cluster.Roster != nil {
 		// A node may draw the number of one that has died, whose forwarded writes still pin locks by their connection IDs.
 		e.lastID.Store(rand.Uint32())

@@ -193,7 +193,9 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 func (l *lockHost) waiter(d *storage.Database) tablelock.Waiter {
 	return tablelock.Waiter{
 		Session: l.process.Label, Timeout: l.vars.SchemaLockTimeout, Database: d.Manager().DB(),
-		WaitsForItself: func() bool { return l.engine.locks.Table.WaitsFor(l.process.Label, l.process.Label, d.Manager(), &d.TableLocks) },
+		WaitsForItself: func() bool {
+			return l.engine.locks.Table.WaitsFor(l.process.Label, l.process.Label, d.Manager(), &d.TableLocks)
+		},
 	}
 }
 
