@@ -89,3 +89,6 @@ A third cold run, in the present order and on a machine that was as busy, took 1
 So the two steps that were added found four real bugs in three runs. Neither is deterministic: the second bug showed in about one run of its seed in a hundred.
 
 The fourth, at `8c4d80b6`, was the first to pass. It took 1,152 s, from an empty cache, with other tests still running beside it.
+
+Two scenarios of `pipeline.txt` failed when a pause of a second followed each `blocks` line, which looked like a bug in pipelining. Both set `innodb_lock_wait_timeout = 1`, and got the
+documented 1205 and 50001. With a timeout of 3 s and the same pauses, every scenario passes.
