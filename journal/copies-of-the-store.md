@@ -22,7 +22,7 @@ To the joining node, members that are paused and members that have lost power lo
 ## The rule
 
 etcd keeps a hash of every endpoint, bucket and prefix by which a node has served. The joining node asks the members, and then the nodes of the roster that are no longer members. One serving node that loses the contest
-admits it, and any node that wins refuses it. Otherwise it goes on asking, with limits that double, until each node has answered or is excused (`placement.Witness`).
+admits it, and any node that wins refuses it. Otherwise it goes on asking until each node has answered or is excused (`placement.Witness`).
 
 | the other node | this address has served | it has not | none is on record |
 |---|---|---|---|
@@ -34,7 +34,7 @@ admits it, and any node that wins refuses it. Otherwise it goes on asking, with 
 So a restart waits for no dead node, and a cluster whose processes have all ended can be started from a backup. A node that is admitted by a new address with no serving witness erases the earlier addresses,
 since it is now those that may lead to the wrong store. To start from a backup while the old machines are silent takes a new `--etcd-prefix`, which the log says.
 
-A healthy join costs what it did, two PUTs. There is no new message and no cluster version: 0.2.0 answers contests already, and ignores the new keys.
+A healthy join costs what it did, two PUTs. 0.2.0 answers contests already, and ignores the new keys.
 
 ## Traps
 
@@ -44,10 +44,34 @@ A healthy join costs what it did, two PUTs. There is no new message and no clust
 - A new address at first erased all the others, even those that nodes starting beside it had just recorded. Of four first starts of three nodes with an endpoint each, on a store with slow requests, two lost an address.
   Its node, restarted while the others were paused, then waited for them. Now only addresses that were on record before the round are erased, and not those of nodes that lost the contest. None was lost in 42 starts.
 
+## Kin: a proof for each pair
+
+If no other node can answer, the joining node has only etcd's record to go by. So it serves a copy that has the very address of the original, or if etcd has been emptied, or if a firewall rejects
+its connections to nodes that have also lost etcd. Each of those is just what a node sees that must start after a disaster. When the silent nodes came back, nothing compared their stores with its own,
+and databases moved between the two. The mistake was to make the comparison an event at the start, when it is a property of each pair of processes.
+
+So `rpc` now asks, at both ends of every connection, whether the peer is **kin**: proved to have this store. Forwarding, moves, locks, the system database and gossip needed no change. The end that is called asks too, since 0.2.0 does not.
+
+| how to prove it | cost when 400 nodes start (computed) | why not |
+|---|---|---|
+| A contest for each pair, when they first talk | up to 160,000 PUTs | A node that has lost the store could not forward to a peer that it had yet to call. |
+| A contest for each pair, at the start | 160,000 PUTs on one prefix: 46 s at S3's 3,500 a second | Too slow. |
+| One challenge for each process, which every peer contests | 160,000 | A copy that is made later holds the challenge. |
+| **A contest leaves a random mark, which is passed only to kin** | about 800, and one call for each pair | Chosen. "Has the same store" is transitive. |
+
+**Who stops.** The node whose kin began to serve later. A node inherits that date with the marks, so a cluster keeps its date through any number of rolling restarts, and a node that has yet to serve always yields.
+I rejected the larger side, since a drill may have more nodes than production, and "whoever was admitted without a proof", since so was the first node of every cluster. The loser hands nothing over, logs an error and exits with 1.
+Each node also compares itself with one stranger every `--patience`, so a copy is found even if the two sides have no business with each other.
+
+**What needs no proof.** Heartbeats, relaying, and the three calls by which a node that has lost the store is relieved of its databases. Such a node can hold no contest. A false answer to those closes a database, and damages nothing.
+
+A serving node of 0.2.0 gives no date and cannot be told to stop, so the newer node stops, even if it has the original.
+
+I expected this to make the table above needless. It does not: the proof keeps two stores apart, but only the wait keeps a copy from acknowledging commits by itself. What went is the doubling of limits, since a comparison now outlives its caller.
+
 ## What is assumed
 
-If no other node can answer, the joining node has only etcd's record to go by. So it still serves a copy if that has the very address of the original, if etcd has been emptied or has seen only 0.2.0,
-or if a firewall rejects its connections to nodes that have also lost etcd. Each of those is just what a node sees that must start after a disaster. If the silent nodes then come back, nothing compares their stores with its own.
-A contest at that moment could stop one side, and has not been built.
+A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is only in the copy. If the others return as new processes, it is they that are refused.
+A replica that receives each object within the milliseconds of a contest passes for the original.
 
-The tests are in `internal/cluster/copy_test.go`.
+The tests are in `internal/cluster/copy_test.go` and `internal/cluster/kin`.

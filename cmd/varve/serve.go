@@ -185,8 +185,11 @@ func runServe(ctx context.Context, out io.Writer, options serveOptions) (err err
 		return err
 	}
 	fmt.Fprintf(out, "varve: serving MySQL on %v and HTTP on %v\n", process.MySQLAddr, process.HTTPAddr)
-	<-ctx.Done()
-	return stopInTime(process.Close)
+	select {
+	case <-ctx.Done():
+	case <-process.Ousted().Done():
+	}
+	return errors.Join(stopInTime(process.Close), context.Cause(process.Ousted()))
 }
 
 // stopLimit keeps a node within the 90 s that it has to end in. Each step of stopping has a limit, but

@@ -27,6 +27,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/cluster/takeover"
@@ -69,6 +70,8 @@ type Cluster struct {
 	invalidator *system.Invalidator
 
 	arbiter *takeover.Arbiter
+	kin     *kin.Prover
+	ousted  context.Context
 	start   startGate
 	joined  chan struct{} // closed once Directory is set
 	running context.Context
@@ -115,21 +118,23 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, FailureTimeout: cfg.FailureTimeout, Relay: c.relay})
-	contestName.Serve(c.Peers, c.contest) // before any node can find this one in the directory
+	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, FailureTimeout: cfg.FailureTimeout, Relay: c.relay, Admit: c.admit})
+	c.running, c.stop = context.WithCancel(context.Background())
+	c.startProver() // before any node can find this one in the directory
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
+		c.stop()
 		c.Peers.Close()
 		return nil, err
 	}
 	close(c.joined)
 	if err := c.checkAdmission(ctx); err != nil {
+		c.stop()
 		c.Directory.Close()
 		c.Peers.Close()
 		return nil, err
 	}
-	c.running, c.stop = context.WithCancel(context.Background())
 	c.patient, c.losePatience = context.WithCancel(c.running)
 	cfg.Node.Open = c.take
 	c.Node = hosting.New(cfg.Node)
@@ -147,16 +152,18 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)
 	c.workers.Go(c.reachLoop)
+	c.workers.Go(c.compareLoop)
 	return c, nil
 }
 
 // Serve tells the others that this node is ready for databases.
 func (c *Cluster) Serve() {
+	c.kin.BeginServing()
 	c.Directory.Announce(func(n *placement.Node) { n.Draining, n.Starting = false, false })
 }
 
 // ErrWrongStore means that a node and the cluster that it would join have different stores.
-var ErrWrongStore = errors.New("it serves another store: check --store, or give each store its own --etcd-prefix")
+var ErrWrongStore = kin.ErrWrongStore
 
 // checkAdmission makes the quick checks first, since the last may wait for the other nodes.
 func (c *Cluster) checkAdmission(ctx context.Context) error {

@@ -2,44 +2,84 @@ package cluster
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
-// A copy of a store has the original's identity. But in one store only one create of a name wins, so a node that
-// is joining creates a new name, and asks another node to create it too. No listing and no 404 has a say in the verdict.
+// Two nodes work together only once package kin has proved that they have one store.
 //
-// The joining node waits until a serving node has lost such a contest, or until every other node has either lost
-// one or is excused by placement.Witness. Meanwhile it serves no client and takes no database.
+// A node with a copy should not serve by itself either. So a joining node waits until a serving node is its kin, or until
+// every other node is either its kin or excused by placement.Witness. Meanwhile it serves no client and takes no database.
 
-// contestName has a node create a probe's name, and answers whether it won.
-const contestName rpc.Method[string, bool] = "store.contest/1"
-
+// These are in failure timeouts.
 const (
-	// contestLimit is how many failure timeouts each step of a contest may take at first.
-	contestLimit = 4
-	// longestContestLimit is as far as that doubles, for a store that is only slow.
-	longestContestLimit = 64
+	comparisonLimit = 128
+	// proofPatience is how long one caller waits for a comparison.
+	proofPatience = 8
 )
 
-func (c *Cluster) contest(ctx context.Context, from rpc.ID, name string) (bool, error) {
-	return c.env.Store.Contest(ctx, name, []byte(from))
+// needsNoProof lists the proof itself, and what it takes to relieve a node that has lost the store, and so can prove
+// nothing. These carry no data: at worst, a false answer closes a database or causes a takeover.
+var needsNoProof = []string{string(kin.Contest), string(kin.Exchange), string(askStoreWorks), string(askHolds), string(evict)}
+
+// Ousted ends if this node proves to have a copy of the cluster's store. It must then be closed, and its cause says why.
+func (c *Cluster) Ousted() context.Context { return c.ousted }
+
+func (c *Cluster) startProver() {
+	ousted, oust := context.WithCancelCause(context.Background())
+	c.ousted = ousted
+	c.kin = kin.Start(c.running, kin.Config{Peers: c.Peers, Store: c.env.Store, Limit: comparisonLimit * c.cfg.FailureTimeout, Oust: oust})
+}
+
+// admit is rpc.Config.Admit.
+func (c *Cluster) admit(ctx context.Context, peer rpc.ID, service string) error {
+	if slices.Contains(needsNoProof, service) {
+		return nil
+	}
+	return c.awaitProof(ctx, peer)
+}
+
+// awaitProof returns nil if a peer is kin. It gives up early if either node has lost the store.
+func (c *Cluster) awaitProof(ctx context.Context, peer rpc.ID) (err error) {
+	for range proofPatience {
+		waiting, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
+		err = c.kin.Prove(waiting, peer)
+		cancel()
+		if !errors.Is(err, kin.ErrPending) || max(c.Peers.Health(peer), c.Peers.Health(c.self)) >= rpc.CutOff {
+			break
+		}
+	}
+	return err
+}
+
+// compareLoop finds a copy even if no client makes the two sides talk. It takes one stranger at a time, at random.
+func (c *Cluster) compareLoop() {
+	for clock.Sleep(c.running, c.cfg.FailureTimeout) == nil {
+		for _, id := range c.sample(directory.MaxNodes, "") {
+			if n, _ := c.Directory.Member(id); !n.Starting && !c.kin.Proved(id) {
+				c.awaitProof(c.running, id)
+				break
+			}
+		}
+	}
 }
 
 // checkNotCopy returns when this node may join, or has proved to have a different store from another node.
 func (c *Cluster) checkNotCopy(ctx context.Context) error {
-	same := map[rpc.ID]bool{}
-	var complained time.Time
-	for limit := time.Duration(contestLimit); ; limit = min(2*limit, longestContestLimit) {
-		awaited, err := c.compareStores(ctx, same, limit*c.cfg.FailureTimeout)
+	complain := time.Now()
+	for {
+		awaited, err := c.compareStores(ctx)
 		if err != nil || awaited == "" {
 			return err
 		}
-		if time.Since(complained) > time.Minute {
-			complained = time.Now()
+		if time.Now().After(complain) {
+			complain = time.Now().Add(time.Minute)
 			c.log.Warn("waiting for a node to confirm that --store is the cluster's, and not a copy; "+
 				"if the cluster's nodes are gone for good, use a new --etcd-prefix", "node", awaited.Address())
 		}
@@ -49,27 +89,22 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 	}
 }
 
-// compareStores asks the other nodes in turn, and notes those that have the same store. It returns one that is still awaited, if any.
-func (c *Cluster) compareStores(ctx context.Context, same map[rpc.ID]bool, limit time.Duration) (awaited rpc.ID, _ error) {
+// compareStores asks the other nodes in turn. It returns one that is still awaited, if any.
+func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 	unproved := c.Directory.OtherStoreAddresses() // first, since nodes that start beside this one add theirs meanwhile
 	for _, w := range c.Directory.Witnesses() {
-		health := rpc.Alive
-		if !same[w.ID] {
-			health, _ = c.Peers.Check(ctx, w.ID)
+		health, _ := c.Peers.Check(ctx, w.ID)
+		if health == rpc.Alive {
+			c.awaitProof(ctx, w.ID)
 		}
-		if !same[w.ID] && health == rpc.Alive {
-			differs, err := c.storeDiffers(ctx, w.ID, limit)
-			if differs {
-				return "", fmt.Errorf("cannot join node %s, as one of the two has a copy of the other's store: %w", w.ID.Address(), ErrWrongStore)
-			}
-			same[w.ID] = err == nil
-		}
-		if same[w.ID] && !w.Starting { // one that is starting may yet be refused itself, so its word is not enough
+		switch same := c.kin.Proved(w.ID); {
+		case c.ousted.Err() != nil:
+			return "", context.Cause(c.ousted)
+		case same && !w.Starting: // one that is starting may yet be refused itself, so its word is not enough
 			return "", nil
-		}
-		if same[w.ID] {
+		case same:
 			delete(unproved, w.StoreAddress)
-		} else if !w.Excused(health) {
+		case !w.Excused(health):
 			awaited = w.ID
 		}
 	}
@@ -77,22 +112,4 @@ func (c *Cluster) compareStores(ctx context.Context, same map[rpc.ID]bool, limit
 		c.Directory.ForgetStoreAddresses(ctx, unproved) // nothing shows that they lead to this store
 	}
 	return awaited, ctx.Err()
-}
-
-// storeDiffers gives each step the whole limit, so that this node's own create takes no time from the other's.
-func (c *Cluster) storeDiffers(ctx context.Context, other rpc.ID, limit time.Duration) (bool, error) {
-	mine := []byte(c.self)
-	creating, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	name, err := c.env.Store.Challenge(creating, mine)
-	if err != nil {
-		return false, err
-	}
-	asking, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	if won, err := contestName.Call(asking, c.Peers, other, name); !won {
-		return false, err
-	}
-	// A node whose clock is far ahead may have deleted the object as litter, between the two creates.
-	return c.env.Store.ChallengeStands(ctx, name, mine)
 }

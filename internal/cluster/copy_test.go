@@ -45,18 +45,22 @@ type elsewhere struct{ objstore.Bucket }
 
 func (elsewhere) Address() string { return "elsewhere" }
 
-// noContests is a bucket that does not answer a member's part in a comparison of stores, while on is set.
+// noContests is a bucket that answers neither of a member's parts in a comparison of stores, while on is set.
 type noContests struct {
 	objstore.Bucket
 	on *atomic.Bool
 }
 
 func (b noContests) Create(ctx context.Context, name string, data []byte) error {
-	if b.on.Load() && strings.HasPrefix(string(data), "contender") {
+	if b.on.Load() && (strings.HasPrefix(string(data), "contender") || isChallenge(name, data)) {
 		<-ctx.Done()
 		return ctx.Err()
 	}
 	return b.Bucket.Create(ctx, name, data)
+}
+
+func isChallenge(name string, data []byte) bool {
+	return strings.HasPrefix(name, "probe/") && strings.Contains(string(data), "@127.0.0.1:")
 }
 
 // wantRefusalOnceMended starts a node during a fault, which outlasts its first round of contests.
@@ -106,11 +110,39 @@ func TestACopyWaitsForMembersThatAreAllSilent(t *testing.T) {
 
 func TestANodeAtTheUsualAddressReplacesMembersThatAreAllSilent(t *testing.T) {
 	r := newRig(t, nil)
-	r.silence()
+	mend := r.silence()
 	if err := r.start("z", "secret"); err != nil {
 		t.Fatal(err)
 	}
-	r.dial("z", "root@/").expect("(1 10)", "select * from d.t")
+	r.dial("z", "root@/").must("update d.t set v = v + 1").expect("(1 11)", "select * from d.t")
+	mend()
+	r.dial("c", "root@/").expect("(1 11)", "select * from d.t")
+}
+
+// To the copy, this is a restart after a loss of power, which must not wait.
+func TestACopyIsOustedWhenSilentMembersReturn(t *testing.T) {
+	r := newRig(t, nil)
+	mend := r.silence()
+	r.edit = func(cfg *server.Config) { cfg.Bucket = r.backup() }
+	if err := r.start("restored", "secret"); err != nil {
+		t.Fatal(err)
+	}
+	r.dial("restored", "root@/").must("update d.t set v = -1")
+	mend()
+	ousted := r.nodes["restored"].Ousted()
+	eventually(t, "the copy is ousted, with no client's help", func() bool { return errors.Is(context.Cause(ousted), cluster.ErrWrongStore) })
+
+	// Even while it runs on, it is handed nothing.
+	admin := r.dial("a", "root@/")
+	eventually(t, "a lists it", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "(restored ") })
+	admin.expect("error 1105", "call varve.move('d', 'restored')")
+	r.nodes["restored"].Close()
+	for _, name := range []string{"a", "b", "c"} {
+		r.dial(name, "root@/").expect("(1 10)", "select * from d.t")
+		if err := context.Cause(r.nodes[name].Ousted()); err != nil {
+			t.Errorf("%s is ousted: %v", name, err)
+		}
+	}
 }
 
 func TestACopyReplacesAClusterThatHasEnded(t *testing.T) {
@@ -145,7 +177,7 @@ type oddProbes struct {
 
 func (b oddProbes) Create(ctx context.Context, name string, data []byte) error {
 	err := b.Bucket.Create(ctx, name, data)
-	if err == nil && strings.HasPrefix(name, "probe/") && strings.Contains(string(data), "@127.0.0.1:") {
+	if err == nil && isChallenge(name, data) {
 		if _, again := b.names.LoadOrStore(name, true); b.deletes && !again {
 			return b.Delete(ctx, []string{name})
 		}
@@ -188,7 +220,7 @@ type at struct {
 func (b at) Address() string { return b.address }
 
 func (b at) Create(ctx context.Context, name string, data []byte) error {
-	if b.challenged != nil && strings.HasPrefix(name, "probe/") && strings.Contains(string(data), "@127.0.0.1:") {
+	if b.challenged != nil && isChallenge(name, data) {
 		b.challenged()
 	}
 	return b.Bucket.Create(ctx, name, data)

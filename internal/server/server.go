@@ -165,7 +165,9 @@ func Start(ctx context.Context, cfg Config) (*Process, error) {
 
 // Close answers the statements that are running, and hands every database back.
 func (p *Process) Close() {
-	if p.ready.Load() {
+	if err := context.Cause(p.Ousted()); err != nil && p.ready.Swap(false) {
+		p.cfg.Logger.Error("stopping at once: this node's --store is a copy of the cluster's, and what it has committed is only in that copy", "err", err)
+	} else if p.ready.Load() {
 		p.cfg.Logger.Info("stopping: handing databases over, and answering the statements under way")
 		defer p.cfg.Logger.Info("stopped")
 		p.windDown()
@@ -174,6 +176,14 @@ func (p *Process) Close() {
 		closer()
 	}
 	p.closers = nil
+}
+
+// Ousted ends if the node must be closed, because it has a copy of its cluster's store. Its cause says so.
+func (p *Process) Ousted() context.Context {
+	if p.cluster == nil {
+		return context.Background()
+	}
+	return p.cluster.Ousted()
 }
 
 func (p *Process) onClose(closer func()) { p.closers = append(p.closers, closer) }
@@ -373,13 +383,17 @@ func (p *Process) probeStore(ctx context.Context, env *db.Env, limit time.Durati
 
 // awaitSystem repeats openSystem. Clients may queue for a node that is about to serve, but not for a spare, whose turn may never come.
 func (p *Process) awaitSystem(ctx context.Context, clients net.Listener) error {
-	return p.persist(ctx, func(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.Ousted(), cancel)()
+	err := p.persist(ctx, func(ctx context.Context) error {
 		err := p.openSystem(ctx)
 		if err != nil && p.solo != nil && p.solo.IsSpare() {
 			hangUp(clients.(*net.TCPListener))
 		}
 		return err
 	})
+	return cmp.Or(context.Cause(p.Ousted()), err)
 }
 
 func (p *Process) openSystem(ctx context.Context) error {

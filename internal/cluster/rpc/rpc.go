@@ -61,6 +61,8 @@ type Config struct {
 	// Turn it on in every node of a cluster, as package cluster does.
 	// Journal: journal/routing.md.
 	Relay func(to ID) ID
+	// Admit, if it is not nil, may delay or refuse each connection, at either end. It is not asked about heartbeats and relaying.
+	Admit func(ctx context.Context, peer ID, service string) error
 }
 
 // Network is one node's connections to the others.
@@ -181,7 +183,7 @@ func (n *Network) serve(c *Conn) {
 		c.SendJSON(n.cfg.Self)
 		return
 	}
-	if !h.open.TryRLock() {
+	if n.admit(c.closed, hello.From, hello.Service) != nil || !h.open.TryRLock() {
 		return
 	}
 	defer h.open.RUnlock()
@@ -191,6 +193,13 @@ func (n *Network) serve(c *Conn) {
 	c.socket.SetDeadline(time.Time{})
 	c.Peer, c.via = hello.From, hello.Via
 	h.serve(c.closed, c)
+}
+
+func (n *Network) admit(ctx context.Context, peer ID, service string) error {
+	if n.cfg.Admit == nil || service == heartbeatService || service == relayService || service == string(finishRelayed) {
+		return nil
+	}
+	return n.cfg.Admit(ctx, peer, service)
 }
 
 // Dial connects to a peer's service. The connection is closed if the peer fails. If the peer is
@@ -206,6 +215,9 @@ func (n *Network) Dial(ctx context.Context, to ID, service string) (*Conn, error
 		return nil, fmt.Errorf("node %s is %v", to, n.Health(to))
 	}
 	defer context.AfterFunc(heard, cancel)()
+	if err := n.admit(ctx, to, service); err != nil {
+		return nil, fmt.Errorf("node %s: %w", to, err)
+	}
 	defer time.AfterFunc(n.cfg.FailureTimeout, func() { n.Doubt(to) }).Stop()
 	c, err := n.dial(ctx, to, via, service)
 	if err != nil {
