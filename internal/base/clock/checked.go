@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,12 +97,16 @@ type Checked struct {
 
 	ntp           ntpWatch
 	leadIsAssumed bool // the dates have been ahead from the start, and NTP has yet to prove them wrong
+	suspicion     suspicion
 }
 
 // belief is immutable.
 type belief struct {
 	estimate
 	lead time.Duration // of the store's dates over the true time; the estimate is net of it
+	// lag is that of dates which the machine's time is upheld against, and lagLeaptAt is when they left it, or zero. See lag.go.
+	lag        offset
+	lagLeaptAt Instant
 	// corroborated says that the machine's time has been near the store's, and that the
 	// store's has kept step with the monotonic clock since.
 	corroborated bool
@@ -157,7 +162,8 @@ func (b *belief) judge(machine reading) Status {
 // machine that was frozen with both of its clocks stopped sees just what it would if the store had jumped ahead.
 func (b belief) mayHaveStopped(machine reading) bool {
 	b.onTrial = false
-	return b.judge(machine).State == Upheld && b.latest.Sub(machine.wall) > MaxError
+	now := b.offsetFrom(machine.wall)
+	return b.judge(machine).State == Upheld && (now.most > MaxError || b.lag.leapsTo(now))
 }
 
 func (b *belief) bearsOutSteady(now Instant) bool {
@@ -177,7 +183,9 @@ type rival struct {
 }
 
 // NewChecked returns a clock that follows machine until it observes the store's time.
-func NewChecked(machine Clock) *Checked { return &Checked{machine: machine} }
+func NewChecked(machine Clock) *Checked {
+	return &Checked{machine: machine, ntp: ntpWatch{lowest: math.MaxInt64}}
+}
 
 // Now implements Clock.
 func (c *Checked) Now() Instant { return c.machine.Now() }
@@ -332,7 +340,7 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	next, accepted := c.reviseLocked(old, reply, wall)
 	if !accepted {
 		if old != nil {
-			c.noteSetAsideLocked(reply, differs)
+			c.noteSetAsideLocked(reply, old.lag, differs)
 			c.reviewLocked()
 		}
 		return
@@ -345,7 +353,8 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	}
 	c.rival, c.thaw.dates = rival{}, 0
 	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
-	c.consultNTPLocked(&next, machine, old == nil)
+	c.consultNTPLocked(&next, machine)
+	c.reviewLagLocked(&next, machine)
 	next.reviewTrial(old, machine, sent)
 	next.seen = machine
 	if now.Sub(sent) <= quickReply && sent >= next.setForward {
@@ -378,9 +387,9 @@ func (b *belief) reviewTrial(old *belief, machine reading, sent Instant) {
 
 // noteSetAsideLocked takes note of a reply that has been set aside. Only one that differs from the run before it
 // can end the hold on commits, since any other bears the freeze out.
-func (c *Checked) noteSetAsideLocked(reply estimate, differs bool) {
-	used := c.Wall()
-	farAhead := reply.earliest.After(used) && reply.latest.Sub(used) > MaxError
+func (c *Checked) noteSetAsideLocked(reply estimate, lag offset, differs bool) {
+	told := reply.offsetFrom(c.Wall())
+	farAhead := told.least > 0 && told.most > MaxError || lag.leapsTo(told)
 	// A reply that begins a new run may be the sign of a second freeze.
 	if farAhead && (c.thaw.dates == 0 || c.rival.replies == 1) {
 		c.leaps.Add(1)
@@ -394,7 +403,11 @@ func (c *Checked) noteSetAsideLocked(reply estimate, differs bool) {
 		return
 	}
 	c.thaw.dates++
-	c.mayHaveThawed.Store(c.thaw.dates < thawDates || reply.at.Sub(c.thaw.began) < thawSpan)
+	wild := c.thaw.dates >= thawDates && reply.at.Sub(c.thaw.began) >= thawSpan
+	if wild && c.ntp.ask(c.machine) { // as many freezes in a row would look the same
+		c.doubtUntilSampledLocked(c.readMachine())
+	}
+	c.mayHaveThawed.Store(!wild)
 }
 
 // reviseLocked returns the belief after a reply, or false if the reply is set aside for now.

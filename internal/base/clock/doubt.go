@@ -37,12 +37,14 @@ func (c *Checked) reviewLocked() (unsettled bool) {
 	if c.vouched.wall.IsZero() {
 		return false
 	}
+	c.reviewSuspicionLocked()
 	b, machine := c.belief.Load(), c.readMachine()
 	status, expected := b.judge(machine), c.vouched.carriedTo(machine.at)
 	if !c.unsettled { // else the allowance would grow to excuse any freeze, while the node waits for its clock to be set
 		c.driftSinceVouched = machine.at.Sub(c.vouched.at) / driftDivisor
 	}
-	c.unsettled = c.leadIsAssumed || c.MayHaveThawed() || (b.onTrial || status.State == Disputed) && b.midpoint(machine.at).After(expected)
+	c.unsettled = c.leadIsAssumed || c.suspicion.open() || c.MayHaveThawed() ||
+		(b.onTrial || status.State == Disputed) && b.midpoint(machine.at).Sub(expected) > b.lag.most
 	if c.unsettled || status.State == Disputed {
 		return c.unsettled
 	}
@@ -51,6 +53,45 @@ func (c *Checked) reviewLocked() (unsettled bool) {
 		c.endDoubtLocked(reading{wall: used, at: machine.at})
 	}
 	return false
+}
+
+// suspicion follows signs of a freeze that are too weak to hold up commits. It keeps a doubt open until NTP has settled them.
+type suspicion struct {
+	first          reading // the machine's time at the first sign, or when part of the doubt was last withdrawn
+	last           Instant
+	unsynchronised bool // the kernel has said so since, as it does while a time daemon slews the clock
+}
+
+func (s suspicion) open() bool { return s.last != 0 }
+
+// doubtUntilSampledLocked takes note of such a sign.
+func (c *Checked) doubtUntilSampledLocked(machine reading) {
+	if !c.suspicion.open() {
+		c.suspicion.first = machine
+	}
+	c.suspicion.last = machine.at
+}
+
+// reviewSuspicionLocked withdraws as much of the doubt as samples have borne out, or leaves it for good if NTP has had to correct the clock.
+func (c *Checked) reviewSuspicionLocked() {
+	s := &c.suspicion
+	if !s.open() {
+		return
+	}
+	synchronised := c.ntp.ask(c.machine)
+	switch machine, proved := c.readMachine(), c.ntp.sampled[0]; {
+	case !synchronised:
+		s.unsynchronised = true
+	case s.unsynchronised || machine.wall.Sub(s.first.carriedTo(machine.at)) >= minStep:
+		c.endDoubtLocked(reading{wall: machine.wall.Round(0), at: machine.at})
+		*s = suspicion{}
+	case proved >= s.first.at:
+		c.vouched = reading{wall: machine.carriedTo(proved), at: proved}
+		c.sure, s.first = c.vouched.wall, machine
+		if proved >= s.last {
+			*s = suspicion{}
+		}
+	}
 }
 
 // endDoubtLocked leaves the time up to now in doubt for good.

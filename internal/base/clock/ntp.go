@@ -34,6 +34,8 @@ type ntpWatch struct {
 	// The dates' lead has been between least and most since leadSince.
 	least, most time.Duration
 	leadSince   Instant
+	// lowest is the least upper bound that the lead has had. Dates within it have not been seen to leap since the node started.
+	lowest time.Duration
 }
 
 // ask reports whether the machine's clock is synchronised.
@@ -65,28 +67,32 @@ func (w *ntpWatch) leadHasMoved(least, most time.Duration, now Instant) bool {
 }
 
 // leadIsProved reports whether NTP has borne the machine's time out since the dates took their lead.
-func (w *ntpWatch) leadIsProved() bool { return w.sampled[0] >= w.leadSince }
+func (w *ntpWatch) leadIsProved() bool { return w.sampledSince(w.leadSince) }
+
+// sampledSince reports whether NTP has borne the machine's time out since an instant.
+func (w *ntpWatch) sampledSince(at Instant) bool { return w.sampled[0] >= at }
 
 // setLead changes what is subtracted from the dates.
 func (b *belief) setLead(lead time.Duration) {
 	b.earliest, b.latest, b.lead = b.earliest.Add(b.lead-lead), b.latest.Add(b.lead-lead), lead
 }
 
-// consultNTPLocked revises a belief that has just taken in a reply, which may be its first.
-func (c *Checked) consultNTPLocked(b *belief, machine reading, first bool) {
-	w := &c.ntp
-	if b.lead == 0 && !c.leadIsAssumed && b.alwaysAdmits(machine.wall, machine.at) && b.judge(machine).State == Agreed {
+// consultNTPLocked revises a belief that has just taken in a reply.
+func (c *Checked) consultNTPLocked(b *belief, machine reading) {
+	w, told := &c.ntp, b.offsetFrom(machine.wall.Add(-b.lead))
+	w.lowest = min(w.lowest, told.most)
+	if b.lead == 0 && !b.lag.lags() && !c.leadIsAssumed && b.alwaysAdmits(machine.wall, machine.at) && b.judge(machine).State == Agreed {
 		w.leadSince, b.synchronised = 0, false
 		return
 	}
 	lead := b.lead + b.midpoint(machine.at).Sub(machine.wall)
-	moved := w.leadHasMoved(lead-b.width()/2, lead+b.width()/2, machine.at)
+	moved := w.leadHasMoved(told.least, told.most, machine.at)
 	b.synchronised = w.ask(c.machine)
 	if c.leadIsAssumed && (moved || !b.synchronised) { // the machine may have been frozen after all
 		b.setLead(0)
 		b.steady, b.storeJumped = reading{}, false
 		c.leadIsAssumed = false
-		c.endDoubtLocked(reading{wall: machine.wall.Round(0).Add(max(lead+b.width()/2, 0)), at: machine.at})
+		c.endDoubtLocked(reading{wall: machine.wall.Round(0).Add(max(told.most, 0)), at: machine.at})
 	}
 	if lead.Abs() < minStep {
 		b.setLead(0)
@@ -105,10 +111,13 @@ func (c *Checked) consultNTPLocked(b *belief, machine reading, first bool) {
 		b.setLead(max(lead, 0))
 	case w.leadIsProved():
 		b.setLead(min(lead, w.most))
-	case first && b.mayHaveStopped(machine):
+	case told.least <= w.lowest && b.mayHaveStopped(machine):
 		// Samples can be half an hour apart, which is too long for every start beside
 		// such a store to wait. So commits go on, and their times are in doubt meanwhile.
 		b.setLead(lead)
-		c.leadIsAssumed, c.vouched, c.sure = true, machine, machine.wall.Round(0)
+		c.leadIsAssumed = true
+		if c.sure.IsZero() {
+			c.vouched, c.sure = machine, machine.wall.Round(0)
+		}
 	}
 }

@@ -201,3 +201,123 @@ func TestANodeThatStartsOnAThawedMachineLetsNoRestoreBeWrong(t *testing.T) {
 		})
 	}
 }
+
+// freezeUnderNTP is freeze for a store whose dates are wrong.
+func (s timed) freezeUnderNTP(d time.Duration) (during base.Timestamp) {
+	s.freeze(d)
+	return base.TimestampOf(time.Now().Add(d / 2))
+}
+
+func TestDatesThatLagHideNoFreeze(t *testing.T) {
+	const lag = 30 * time.Second
+	for _, frozen := range []time.Duration{2500 * time.Millisecond, 10 * time.Second, lag, lag + 1500*time.Millisecond, 2 * lag} {
+		for _, busy := range []time.Duration{0, 3 * sampleEvery} {
+			t.Run(fmt.Sprint(frozen, " after ", busy), func(t *testing.T) {
+				withNTP(t, -lag, func(s timed, _ *kernel) {
+					s.commitExactlyFor(busy, 0)
+					before := s.write("before")
+					leaps := s.env.Store.Clock().Leaps()
+					during := s.freezeUnderNTP(frozen)
+					s.write("thawed")
+					if s.env.Store.Clock().Leaps() == leaps {
+						t.Error("leases from before the freeze are still trusted")
+					}
+					ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Second)
+					defer cancel()
+					if _, err := s.Commit(ctx, kv.Batch{}); frozen != lag && !errors.Is(err, db.ErrClockSkew) {
+						t.Errorf("after the freeze, a commit gave %v", err)
+					}
+					s.machine.Set(frozen, 0) // at NTP's next sample
+					time.Sleep(3 * time.Second)
+					after := s.write("after")
+					if early := s.machine.Wall().Sub(after.Time()); early.Abs() > time.Second {
+						t.Errorf("once the clock was set, a commit was dated %v early", early)
+					}
+					time.Sleep(3 * sampleEvery)
+					s.wantDoubt(during)
+					s.wantAsOf(before, "before")
+					s.wantAsOf(after+1, "after")
+				})
+			})
+		}
+	}
+}
+
+func TestAFreezeAsLongAsTheLagStaysInDoubtIfNTPSlewsTheClock(t *testing.T) {
+	withNTP(t, -30*time.Second, func(s timed, k *kernel) {
+		s.write("before")
+		during := s.freezeUnderNTP(30 * time.Second)
+		s.write("thawed")
+		time.Sleep(5 * time.Second)
+		k.lost.Store(true)
+		time.Sleep(10 * time.Minute)
+		k.lost.Store(false)
+		time.Sleep(3 * sampleEvery)
+		s.wantDoubt(during)
+	})
+}
+
+func TestDatesThatLagNowAndThenStopNoCommitAndLeaveNoDoubt(t *testing.T) {
+	withNTP(t, 0, func(s timed, _ *kernel) {
+		var times []base.Timestamp
+		for i := range 30 {
+			s.store.Set(-30*time.Second, 0)
+			s.commitExactlyFor(10*time.Second, 0)
+			s.store.Set(0, 0)
+			s.commitExactlyFor(10*time.Second, 0)
+			times = append(times, s.write(fmt.Sprint(i)))
+			time.Sleep(time.Millisecond)
+		}
+		for i, at := range times[:10] {
+			_, err := s.restore(at + 1)
+			if err != nil {
+				t.Errorf("long after lag %d, a restore gave %v", i, err)
+			}
+		}
+		s.commitExactlyFor(5*sampleEvery, 0)
+		s.wantExactRestore()
+		if doubts := s.Manifest().Doubts; len(doubts) > 0 {
+			t.Errorf("the manifest has %v", doubts)
+		}
+	})
+}
+
+// No two replies agree, so the node takes the dates for wild, and goes on by its own clock.
+func TestWithNTPSixFreezesInARowLeaveADoubt(t *testing.T) {
+	withNTP(t, 0, func(s timed, _ *kernel) {
+		s.write("before")
+		checked := s.env.Store.Clock()
+		for range 5 {
+			s.freeze(5 * time.Second)
+			checked.Observe(s.store.Wall(), checked.Now())
+			time.Sleep(time.Second)
+		}
+		during := s.freeze(5 * time.Second)
+		s.write("thawed")
+		s.Abort()
+		s.successor(s.ID()).wantDoubt(during)
+	})
+}
+
+func TestWithNTPDatesThatNeverLeapAheadHoldNoCommitUp(t *testing.T) {
+	for _, leads := range [][]time.Duration{{1900 * time.Millisecond}, {30 * time.Second, 15 * time.Second, 3 * time.Second}} {
+		t.Run(fmt.Sprint(leads), func(t *testing.T) {
+			withNTP(t, leads[0], func(s timed, _ *kernel) {
+				for _, lead := range leads {
+					s.store.Set(lead, 0)
+					for range 10 {
+						time.Sleep(2730 * time.Millisecond)
+						began := time.Now()
+						s.commitWithin(0)
+						if waited := time.Since(began); waited > time.Second {
+							s.t.Errorf("with dates %v ahead, a commit waited for %v", lead, waited)
+						}
+						if s.env.Store.Clock().OnTrial() {
+							s.t.Fatalf("dates that are %v ahead hold commits up", lead)
+						}
+					}
+				}
+			})
+		})
+	}
+}
