@@ -58,17 +58,6 @@ type rightClock struct{ clock.Clock }
 
 func (rightClock) jump(dice) {}
 
-// ntpClock is right, and its kernel says so. What errs is the dates that its process gets from the store.
-type ntpClock struct {
-	clock.Sampled
-	dates *clock.Faulty
-}
-
-func (c ntpClock) jump(d dice) {
-	most := oneOf(d, 0, time.Second, 3*time.Second, 50*time.Second)
-	c.dates.Set(d.between(-most, most), 0)
-}
-
 // clocks is which kind a run's processes have.
 type clocks string
 
@@ -95,7 +84,7 @@ func (kind clocks) draw(d dice) (_ machineClock, rate float64) {
 	case right:
 		return rightClock{clock.Runtime()}, 1
 	case synchronised:
-		c := ntpClock{clock.Sampled{Clock: clock.Runtime(), Every: oneOf(d, 2*time.Second, 4*time.Second)}, clock.NewFaulty(clock.Runtime())}
+		c := &ntpClock{Sampled: clock.Sampled{Clock: clock.Runtime(), Every: oneOf(d, 2*time.Second, 4*time.Second)}, dates: clock.NewFaulty(clock.Runtime())}
 		c.jump(d)
 		return c, 1
 	default:
@@ -109,9 +98,16 @@ func (p *process) setClock() {
 	c, ok := p.clock.(*checkedClock)
 	for (ok || p.world.plan.clocks == synchronised) && p.ctx.Err() == nil {
 		vouched, err := p.env.CheckClock()
-		if vouched {
+		switch {
+		case vouched:
 			return
-		} else if err != nil {
+		case err == nil:
+		case !ok:
+			if !p.clock.(*ntpClock).mayHaveHeldSince(time.Now()) {
+				p.world.fail("needless refusal: %s does not start, though its dates show no freeze: %v", p.name, err)
+				return
+			}
+		default:
 			p.world.count("clocks: too wrong to start", 1)
 			c.Set(0, c.rate-1)
 		}

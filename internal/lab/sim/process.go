@@ -93,7 +93,7 @@ func (w *world) start(name, disk string) *process {
 	d := w.dice(name)
 	machine, rate := w.plan.clocks.draw(d)
 	p := &process{world: w, name: name, disk: disk, clock: machine, rate: rate, store: w.store.Bucket(name), sendsLate: d.chance(0.5)}
-	if c, ok := machine.(ntpClock); ok {
+	if c, ok := machine.(*ntpClock); ok {
 		p.store = simstore.Dated{Bucket: p.store, Now: c.dates.Wall}
 	} else if w.plan.clocks != unchecked {
 		p.store = simstore.Dated{Bucket: p.store, Now: time.Now}
@@ -206,7 +206,11 @@ func (p *process) request(ctx context.Context, kind string, send func(context.Co
 	if p.ctx.Err() != nil {
 		return errCrashed
 	}
+	sent := time.Now()
 	err := send(ctx)
+	if c, ok := p.clock.(*ntpClock); ok && (err == nil || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrExists)) {
+		c.noteReply(sent)
+	}
 	if err == nil {
 		p.mu.Lock()
 		p.heard = time.Now()
