@@ -84,7 +84,7 @@ unchanged on the corrected dates, and so still notices a later freeze.
 | Wait for samples at the start too | Beside a store that is 3 s ahead, each start would take two samples: minutes as a rule, and up to 68 with timesyncd. |
 | **Wait after a leap, and commit under a doubt at the start** | Chosen. Two samples withdraw the doubt. If the bound is lost first, or the lead changes, the doubt stays. |
 | Trust NTP at any distance | A wrong time server could then expire all history. Beyond a minute the node still stands down. |
-| Subtract a lag as well as a lead | A store that was behind, and was mended, would look like a freeze. |
+| Subtract a lag as well as a lead | A store that was behind, and was mended, would look like a freeze. [To ignore the lag was wrong too](#dates-that-lag-hid-a-freeze). |
 | Ask a peer whether it saw the same leap | It would end the wait in a round trip, unless the peers were frozen together. It needs a new message, and was not built. |
 
 **The price** is a new assumption. A time server that is wrong by under a minute now shifts commit times by that much, where the store's dates used to correct it. The alert on skew fires in either case. `--ask-ntp=false` gives the old rule.
@@ -98,6 +98,34 @@ unchanged on the corrected dates, and so still notices a later freeze.
 - The project's own systemd unit would have killed the node, since `@system-service` lacks `adjtimex`. The unit now allows the call, and under any other unit with a filter `--ask-ntp` is off by default.
 
 No real time daemon or systemd was run. The tests' kernel is `clock.Sampled`. [Another page](what-a-node-cannot-know.md) says what is left without NTP.
+
+## Dates that lag hid a freeze
+
+A freeze was suspected only if the dates were over 2 s ahead of the *machine*. But NTP upholds a machine against dates that are 30 s behind it. After a freeze of 10 s they were still 20 s behind, so commits were dated early, no doubt was recorded, and leases were trusted.
+The clock now remembers the range of the lag (`lag.go`), and measures leaps from there. The difficulty is that a store which is mended leaps ahead too.
+
+| option | |
+|---|---|
+| Subtract the lag, as a lead is | Simplest. But to mend the store, or to leave its one slow server, would stop all commits for two samples. |
+| Commit under a doubt after any leap that leaves the dates behind | After a real freeze, every commit until the next sample would be dated early. |
+| **Wait, unless the dates now agree with the machine; then commit under a doubt** | Chosen. Only a freeze as long as the lag, to about a second, dates further commits early, and restores among those are refused. |
+
+Two samples withdraw that doubt. It stays for good if NTP steps the clock, or reports it unsynchronised, meanwhile. Each sample also withdraws the part before the previous one, or a server that lags every few seconds would keep one doubt open for ever.
+The same doubt is now raised when six dates in a row disagree and the node goes on by its own clock, which had let the last of six freezes pass.
+
+### The simulation excused every refusal
+
+`TestWrongDates` accepted any error about the time. It now works out, from the true error of each date and its round trip, whether the replies could look like a freeze (`sim/dates.go`), and fails any other refusal.
+Its first version failed 17 of 3,000 seeds, for three reasons.
+
+| what the node saw | verdict |
+|---|---|
+| Dates about 1.9 s ahead from the start. The first estimate was under 2 s, and a later one over. | A bug: commits stopped for two samples, though nothing had leapt. |
+| A lead that shrank, as from 32 s to 17 s, before NTP had proved it. | The same bug. "From the start" had meant "in the first estimate". It now means "never above an earlier estimate". |
+| Dates under a second ahead, on a slow reply. | The checker was wrong: such a reply fits a freeze of over 2 s. It had ignored round trips. |
+
+The next version failed 2 of 20,000 seeds, after leaps of 0.8 and 1.3 s. In the one that was traced, many replies fitted the old dates too, so three never contradicted them in a row, and the estimate crept after them at 5%.
+Meanwhile each reply that was well ahead of it held commits for about a round trip. The checker now counts only replies that can show the leap.
 
 ## What is not covered
 

@@ -1,13 +1,20 @@
 # What a node cannot know
 
-Four known issues that lose data or answer wrongly had fixes proposed for them, after [the kernel had become a third witness of the time](clocks.md#ntp-as-a-third-witness).
-This page says why each remains. None of the proposals was built, so their costs are worked out, unless a measurement is named. [The promises](../docs/promises.md) state the assumptions.
+Some faults lose data or give a wrong answer, and have no fix. This page shows that for each, and [the promises](../docs/promises.md#what-no-node-can-check) state them as assumptions.
+The arguments are on paper, not model-checked. The costs of proposals are worked out, unless a measurement is named.
 
-The argument is the same each time. There are two histories in which a node receives the same bytes at the same readings of its clocks. It must do the same in both, and it must serve in one of them.
+Each argument gives two runs, A and B. In both, a node receives the same bytes at the same readings of its clocks, so it does the same in both. But the promises need different answers.
+To refuse in both would give no wrong answer. But B is a run that Varve promises to serve, so each case also says what refusing would stop.
 
 ## A deleted last segment
 
-In one history the owner dies before it sends its last segment. In the other the segment is acknowledged, the owner dies, and somebody deletes it. [The store is the same in both](bugs/a-deleted-last-segment-went-unnoticed.md).
+| | A | B |
+|---|---|---|
+| the run | Segment 7 lands, and its commits are acknowledged. Every machine is lost. Somebody deletes the segment. | Every machine is lost just before segment 7 is sent. |
+| a new node sees | segments 1 to 6 | the same |
+| it must | report a loss | open the database |
+
+To refuse is never to recover from a crash. The argument holds for any protocol, if A deletes all that was written for the last commit. [A successor that had heard of the segment does report it](bugs/a-deleted-last-segment-went-unnoticed.md).
 
 | proposal | gain | cost |
 |---|---|---|
@@ -16,30 +23,49 @@ In one history the owner dies before it sends its last segment. In the other the
 
 Neither closes the gap. Both fail against the likely culprits, a lifecycle rule or a recursive delete, which take the added object too. The bucket's policy is the defence: only Varve may delete, and versions are kept.
 
-## A clock that is slightly wrong
+## Wrong dates, without NTP
 
-A clock that is 0.9 s ahead before a prompt store sees [the same dates](bugs/a-slightly-wrong-clock-shifted-restores.md) as a right clock before a store that renews its header late.
-Where NTP keeps the clock, the error is now NTP's own, since dates no longer move it. Elsewhere nothing can be added.
+| | A | B |
+|---|---|---|
+| the run | The clock is right. The dates are 30 s ahead from the start. | The clock starts 30 s behind. The dates are right. |
+| the node sees | a commit at 12:00:00 by its clock, and 12:00:30 by the dates | the same |
+| a restore to 12:00:15 must | hold the commit | lack it |
+
+After an idle spell, B is a clock that drifted. B is the commoner fault where there is no NTP, so the node follows the dates. [Refusing was tried](bugs/wrong-dates-outvoted-a-right-clock.md), and stops every node whose clock is over 2 s wrong.
+Peers do not help: give each of them the same clock.
+
+## A clock that is slightly wrong, without NTP
+
+| | A | B |
+|---|---|---|
+| the run | The clock is 0.9 s ahead. The store renews its `Date` on each second. | The clock is right. The store renews its `Date` 0.9 s after each second. |
+| the node sees | dates that tick when its clock shows .9, and a commit at 12:00:00.9 | the same |
+| a restore to 12:00:00.5 must | hold the commit | lack it |
+
+[The page on that bug](bugs/a-slightly-wrong-clock-shifted-restores.md) has the measurements. Where NTP keeps the clock, the error is NTP's own.
 
 - **Not serving without an error bound** would stop every laptop and many containers. The machine on which this was written reports `TIME_ERROR` and a bound of 16 s, and its clock is its host's.
 - **Recording the bound with each commit** changes the log's format, and could only refuse restores to times within the bound of some commit. On a busy database that is every time. A commit's own time is already exact.
 
-## Wrong dates, without NTP
-
-A right clock beside dates that are 30 s ahead looks like a clock that started 30 s behind. The second is the commoner fault where there is no NTP, so the node follows the dates.
-[To refuse in both cases was tried](bugs/wrong-dates-outvoted-a-right-clock.md).
-
 ## A frozen machine
 
-Until a message arrives, a machine that was frozen with both clocks stopped is in the state that it would be in had it not been. Its kernel is too. So it answers from memory, and dates its next commit, as it would have.
-The only cure is a message before each answer.
+In each A, the machine is frozen at time T with both clocks stopped, and takes a request just after the thaw. In each B, no machine is frozen, every node's clock is right, and the request comes at T.
+If the request is a commit, a restore to a moment just after T must lack it in A, and hold it in B.
+
+| case | A | B | refusing would stop |
+|---|---|---|---|
+| The first answers | Meanwhile a successor has committed, or an account was dropped. No message has arrived yet. | Nothing has happened. | every answer from memory, and every commit that has not first asked for the time |
+| The node dies before it records its doubt | The freeze lasts 30 s. The segment, dated T, lands at T + 30 s. The node dies, and has acknowledged nothing. | The commit is dated T, and the store throttles its segment for 30 s. The node dies. The successor sees the same objects, with the same `Last-Modified`. | restores after [46 of about 1,270 takeovers](bugs/a-restore-into-a-freeze-held-later-commits.md) in the simulation, and after a segment has been put back or the bucket copied |
+| A slow store | The freeze lasts 3 s. Each reply takes 4 s, and is dated at the start of that. | Each reply takes 4 s, and is dated 3 s into that. | restores into any slow spell or outage |
+| A freeze of under 2 s | The freeze lasts 1.5 s. Later the clock is set to the right time. | The dates leap 1.5 s ahead. Later the clock is set to match them. For a freeze shorter than a round trip, B has no fault at all. | every restore, since a freeze can be as short as one likes |
+| Six freezes in a row, without NTP | Each lasts 5 s, with one reply after each. | Six replies come from servers that are 5, 10, ... 30 s ahead. | all restores beside a store whose dates are wild, as nothing would ever withdraw the doubt |
+
+Only a message before each answer cures the first case.
 
 - **Asking the store** [was measured](bugs/a-frozen-machine-dated-commits-early.md): 126 ms for a cached read, and twice the commit wait.
 - **Asking a peer** would cost a cached read a round trip between zones. A node that serves alone has no peer, and a peer's word proves nothing unless every takeover has first told that peer. Safety would then rest on a quorum of nodes, and the cluster
   could no longer come back from the bucket alone.
 
-Two narrower cases are not shown to be beyond a fix, and stay open.
-
-- **The node dies before it records its doubt.** The commit was never acknowledged. A successor could compare the segment's `Last-Modified` with the commit's time. But a segment that was retried through an outage looks the same, as does every segment in a store whose
-  clock is ahead, so such takeovers would leave doubts for good. It would also add a request to every takeover.
-- **A freeze of under 2 s** is within the stated error of commit times. A doubt could be recorded when NTP later steps the clock, but a daemon that slews gives no such moment.
+**NTP tells the last two pairs apart, but only at its next samples.** So a doubt could be kept open until then. For six freezes [that is built](clocks.md#dates-that-lag-hid-a-freeze).
+For a short freeze it is not. It would only lower the 2 s to about a round trip, and 2 s is the stated error of commit times. And whenever a store's clock had gained another tenth of a second,
+it would refuse every recent `AS OF` for two samples, which can be 68 minutes.

@@ -1,5 +1,5 @@
 // Package knownbugs holds a reproduction of each bug in docs/known-issues.md, and requires each to fail.
-// "make known-bugs" runs them.
+// So it does for each fault that docs/promises.md says no node can check. "make known-bugs" runs them.
 //
 // A reproduction asserts the right behaviour. Its place under testdata marks it as expected to fail, and says how it is run:
 //

@@ -66,9 +66,12 @@ func TestEveryReproductionSaysHowItsBugShows(t *testing.T) {
 func TestEveryReproductionIsAKnownIssue(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	must(t, err)
+	assumptions, err := os.ReadFile(filepath.Join(root, "docs/promises.md"))
+	must(t, err)
+	page = append(page, assumptions...)
 	for _, path := range reproductions(t) {
 		if !strings.Contains(string(page), "(../test/knownbugs/"+path+")") {
-			t.Errorf("docs/known-issues.md does not link to %s", path)
+			t.Errorf("neither docs/known-issues.md nor docs/promises.md links to %s", path)
 		}
 	}
 }
