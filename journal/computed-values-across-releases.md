@@ -32,7 +32,18 @@ A stored column stood in for its expression in the same way, in a query that nev
 | **List the few that are commonly indexed and did not change** (`expr.IsUnchanged`) | A miss is a slow query. Unlike a classifier it has no history, as it speaks only of the previous release, and the pass does not rely on it. |
 
 We had read the difference between the releases and thought the list exact. Asking both programs 2,472 expressions showed one gap: a number in a document between 1e15 and 2^52, with a fraction, has lost its exponent.
-To leave out `->>` for that would make the commonest such index scan, so it is a known issue.
+That was first left as a known issue.
+
+| option | why not, or why |
+|---|---|
+| Leave out `->>` | Every lookup by the commonest such index would scan. |
+| Keep the old spelling until the table is confirmed | The index would agree with the column, but not with the same expression in a query. |
+| Search for both spellings | Serves only equality, and a covering read returns the old text. |
+| Read the table once at each opening, for such numbers | A scan before the first query after each move. |
+| **Use the index only if the query wants the column to equal constants that cannot hold such a number** (`expr.Respelled`) | A row that is filed wrongly then fails the condition under both spellings, so any route through the index is right. |
+
+A lenient write may have cut the number short, so a constant that fills the column and ends in a number is in doubt too, and so are a few integers after `CAST(... AS SIGNED)`. Functions that hide the number, such as `MD5` and `LEFT`, are not trusted over a document.
+The cost, until `varve upgrade`: ranges, orders and joins on such an index scan, and each lookup is planned for its own value. We did not time that.
 
 With eight writers through a roll, three moves and `varve upgrade`, no row of 120,000 was lost, and each confirmed table agreed with its indexes. A table that is altered without pause fails its rewrite with 1213, and stays listed.
 

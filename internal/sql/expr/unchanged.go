@@ -1,31 +1,89 @@
 package expr
 
 import (
+	"fmt"
+	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // unchangedFunctions are those that applications commonly index, and that answer as in the previous release.
 // One whose answer is corrected must be taken out until the release after.
-var unchangedFunctions = strings.Fields(`cast cast_decimal cast_unsigned lower upper concat concat_ws left right substring substring_index
-	trim ltrim rtrim replace reverse length char_length md5 sha1 sha2 crc32 unhex json_extract json_unquote json_value json_length date year month abs`)
+var unchangedFunctions = append(strings.Fields(`concat concat_ws left right substring substring_index
+	replace reverse length char_length md5 sha1 sha2 crc32 unhex date year month abs trim ltrim rtrim`), numberKeepers...)
 
-// IsUnchanged reports whether one of a table's expressions is known to give every row the value that the previous release gave it.
-// What it leaves out may be unchanged too. It overlooks a few numbers in documents: see docs/known-issues.md.
+// A document's text has changed in one way: the previous release wrote 1234567890123456.5 as 1.2345678901234565e15, and so
+// every number that has 16 digits and a fraction. After the numberKeepers, a value still shows that it has come from one.
+var numberKeepers = strings.Fields("cast cast_decimal cast_unsigned lower upper json_extract json_unquote json_value json_length")
+
+func isOfJSON(e Expr) bool { return kindOf(e.Type()) == kindJSON }
+
+// IsUnchanged reports whether one of a table's expressions is known to give every row the value that the previous
+// release gave it, but for those that Respelled finds. What it leaves out may be unchanged too.
 func IsUnchanged(e Expr) bool {
 	isBytes := func(e Expr) bool { return kindOf(e.Type()) == kindBytes }
+	functions, readsDocument := unchangedFunctions, Contains(e, isOfJSON)
+	if readsDocument {
+		functions = numberKeepers
+	}
 	return !Contains(e, func(e Expr) bool {
 		if kindOf(e.Type()) == kindFloat || slices.ContainsFunc(e.Children(), isBytes) {
 			return true
 		}
 		switch e := e.(type) {
-		case *Column, *Literal, *placeholder:
+		case *Column, *Literal, *placeholder, *once, *shared:
 			return false
-		case *Comparison:
-			return kindOf(e.Left.Type()) == kindJSON // which may stand for a document as a condition
 		case *call:
-			return !slices.Contains(unchangedFunctions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
+			return !slices.Contains(functions, e.name()) && !strings.HasPrefix(e.name(), "cast_string")
 		}
-		return !isOperator(e)
+		return readsDocument || !isOperator(e)
 	})
+}
+
+var (
+	// A collation may take other characters for digits, or pass over them.
+	respelledNumber = regexp.MustCompile(`(?s)\d{16}\.\d|\d\.\d{16}|\pN.*[^ -~]|[^ -~].*\pN|[^\d\PN]`)
+	startOfNumber   = regexp.MustCompile(`(^|[ \[])-?\d[\d.]* *$`)
+)
+
+// Respelled returns a test for the values of a generated column in place of which the previous release may have computed
+// another, or which it may have computed in place of another. It is nil if there is none. The expression must be IsUnchanged.
+func Respelled(e Expr, column sql.Type) func(value any) bool {
+	if !Contains(e, isOfJSON) {
+		return nil
+	}
+	room, parsesInteger := roomIn(column), false
+	Contains(e, func(e Expr) bool {
+		if Contains(e, isOfJSON) {
+			room = min(room, roomIn(e.Type()))
+			parsesInteger = parsesInteger || (kindOf(e.Type()) == kindSigned || kindOf(e.Type()) == kindUnsigned) && !isOfJSON(e.Children()[0])
+		}
+		return false
+	})
+	if _, isText := column.(sql.StringType); !isText && !parsesInteger {
+		return nil
+	}
+	return func(value any) bool {
+		text := fmt.Sprint(value)
+		if raw, ok := value.([]byte); ok {
+			text = string(raw)
+		}
+		if parsesInteger { // that stops at the point, and a lenient write then stores the end of the column's range
+			n, err := strconv.ParseUint(strings.TrimPrefix(text, "-"), 10, 64)
+			return err != nil || n >= 1e15 || n&(n+1) == 0 || n&(n-1) == 0
+		}
+		return value == nil || respelledNumber.MatchString(text) || int64(len(text)) >= room && startOfNumber.MatchString(text)
+	}
+}
+
+// roomIn returns the number of characters at which a lenient write cuts text short.
+func roomIn(t sql.Type) int64 {
+	if text, ok := t.(sql.StringType); ok {
+		return text.MaxCharacterLength()
+	}
+	return math.MaxInt64
 }

@@ -89,13 +89,32 @@ func (a *access) meeting(g goal, routes []route, rows float64) (all []route) {
 
 func (r route) narrows() bool { return !every(r.used, func(t *term) bool { return t.vague }) }
 
-func (o *optimizer) trusts(scan *plan.Scan, index *plan.Index) bool {
+func (o *optimizer) trusts(scan *plan.Scan, index *plan.Index, terms []*term) bool {
 	table, generates := scan.Table.(plan.Generator)
-	return !generates || !table.Distrusts(o.env.Ctx, index)
+	return !generates || !table.Distrusts(o.env.Ctx, index, func(ordinal int) []any { return soughtBy(terms, ordinal) })
+}
+
+// soughtBy returns the constants of which some term wants a column to equal one, or nil. It pins the plan to them.
+func soughtBy(terms []*term, ordinal int) []any {
+	for _, t := range terms {
+		if t.ordinal != ordinal {
+			continue
+		}
+		var values []any
+		for _, p := range t.points {
+			if value, ok := expr.Constant(p.Value); ok {
+				values = append(values, value)
+			}
+		}
+		if len(values) > 0 && len(values) == len(t.points) {
+			return values
+		}
+	}
+	return nil
 }
 
 func (a *access) applyHints() {
-	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible && a.trusts(a.scan, index) })
+	a.allowed, _ = partition(a.schema.Indexes, func(index *plan.Index) bool { return !index.Invisible && a.trusts(a.scan, index, a.terms) })
 	var named, ignored []*plan.Index
 	restricted := false
 	for _, hint := range a.scan.Hints {

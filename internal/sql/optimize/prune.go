@@ -126,7 +126,7 @@ func (o *optimizer) matchesAtMostOnce(join *plan.Join) bool {
 	terms := o.termsOf(scan, join.On)
 	return slices.ContainsFunc(scan.Table.Schema().Indexes, func(index *plan.Index) bool {
 		r, _ := rangeOf(index, terms)
-		return index.FindsOne(r) && !index.MayRepeat && o.trusts(scan, index)
+		return index.FindsOne(r) && !index.MayRepeat && o.trusts(scan, index, nil)
 	})
 }
 

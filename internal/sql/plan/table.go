@@ -46,7 +46,8 @@ type Generator interface {
 	// indexes have. No Path may rely on their keys for a range, an order or a group. None is in a unique index.
 	Unkeyed(ctx *sql.Context) []int
 	// Distrusts reports whether another release may have given an index other keys than its rows have now. No answer may depend on it.
-	Distrusts(ctx *sql.Context, index *Index) bool
+	// sought returns the values of which a column must have one, or nil if it may have any. Only rows that have one count.
+	Distrusts(ctx *sql.Context, index *Index, sought func(ordinal int) []any) bool
 }
 
 // Prefetcher gathers the keys that a scan would read under different outer rows. It adds

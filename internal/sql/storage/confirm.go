@@ -28,18 +28,32 @@ func (l *layout) isUnconfirmed() bool {
 
 // Distrusts implements plan.Generator. While two releases write an index on a virtual column, it may lack an entry or keep one
 // too many. So until it is built anew it serves queries only if its expression is known to be unchanged.
-func (t *Table) Distrusts(ctx *sql.Context, index *plan.Index) bool {
+func (t *Table) Distrusts(ctx *sql.Context, index *plan.Index, sought func(ordinal int) []any) bool {
 	l := t.layout
 	if !l.indexVirtual || !l.isUnconfirmed() {
 		return false
 	}
 	bound, err := l.rules(ctx)
-	return slices.ContainsFunc(index.Parts, func(i int) bool { return l.schema[i].Virtual && (err != nil || bound.mayHaveChanged(i)) })
+	return slices.ContainsFunc(index.Parts, func(i int) bool {
+		if !l.schema[i].Virtual {
+			return false
+		} else if err != nil || l.mayHaveChanged(bound, i) {
+			return true
+		}
+		respelled := l.respelled(bound, i)
+		return respelled != nil && (sought(i) == nil || slices.ContainsFunc(sought(i), respelled))
+	})
 }
 
-// mayHaveChanged reports whether the previous release may compute a generated column otherwise.
-func (r *rules) mayHaveChanged(ordinal int) bool {
-	return slices.ContainsFunc(r.steps[ordinal], func(i int) bool { return !expr.IsUnchanged(r.generated[i]) })
+// mayHaveChanged reports whether the previous release may compute a generated column otherwise, apart from its respelled values.
+func (l *layout) mayHaveChanged(r *rules, ordinal int) bool {
+	return slices.ContainsFunc(r.steps[ordinal], func(i int) bool {
+		return !expr.IsUnchanged(r.generated[i]) || i != ordinal && l.respelled(r, i) != nil
+	})
+}
+
+func (l *layout) respelled(r *rules, ordinal int) func(value any) bool {
+	return expr.Respelled(r.generated[ordinal], l.schema[ordinal].Type)
 }
 
 func validateStatement(t *catalog.Table) string {

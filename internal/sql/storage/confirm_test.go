@@ -123,6 +123,32 @@ func TestTheUsualIndexesOnExpressionsServeThroughoutAnUpgrade(t *testing.T) {
 	}
 }
 
+// Each constant is what release 0.2.0 computes.
+func TestAnIndexFindsANumberThatThePreviousReleaseSpelledOtherwise(t *testing.T) {
+	for _, c := range []struct{ column, theirs, ours, ordinary string }{
+		{"char(30) as (j->>'$.a')", "'1.2345678901234565e15'", "'1234567890123456.5'", "'1234567890123456789'"},
+		{"char(9) as (j->'$.a')", "'1.2345678'", "'123456789'", "'12345'"},
+		{"int as (cast(j->>'$.a' as signed))", "1", "2147483647", "12345"},
+	} {
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, j json, g " + c.column + ", key (g))")
+		ours := ""
+		f.redescribe("t", func(t *catalog.Table) { ours, t.Columns[2].Generated = t.Columns[2].Generated, "("+c.theirs+")" })
+		f.exec(`insert into t (id, j) values (1, '{"a": 1234567890123456.5}')`)
+		f.redescribe("t", func(t *catalog.Table) { t.Semantics, t.Columns[2].Generated = version.DecodedLiterals, ours })
+		const count = "select count(*) from t force index (g) where g "
+		f.expect(count+"= "+c.ordinary, "0") // its plan must not serve the next
+		f.expect(count+"= "+c.ours, "1")
+		f.expect(count+"in ("+c.ordinary+", "+c.ours+")", "1")
+		f.expect(count+">= "+c.ours, "1")
+		f.expect(count+"= "+c.theirs, "0")
+		f.expect("select g from t force index (g) order by g", strings.Trim(c.ours, "'"))
+		if !f.searches("select id from t where g = " + c.ordinary) {
+			t.Errorf("the index on %s is not searched for %s", c.column, c.ordinary)
+		}
+	}
+}
+
 // searches reports whether a query of one table is planned with the index g.
 func (f *fixture) searches(query string) bool {
 	const keyColumn = 6 // of EXPLAIN

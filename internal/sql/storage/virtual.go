@@ -22,7 +22,7 @@ func (t *Table) Generated(ctx *sql.Context, ordinal int) expr.Expr {
 		return nil // it was computed in UTC or in its writer's zone, and the query is computed in the session's
 	} else if bound.mixes[ordinal] {
 		return nil // an earlier build or a lenient write may have kept a value that a query would not compute: see expr.Recheck
-	} else if t.layout.isUnconfirmed() && bound.mayHaveChanged(ordinal) {
+	} else if l := t.layout; l.isUnconfirmed() && (l.mayHaveChanged(bound, ordinal) || !l.schema[ordinal].Virtual && l.respelled(bound, ordinal) != nil) {
 		return nil // and so may the previous release
 	}
 	return bound.generated[ordinal]
