@@ -63,6 +63,7 @@ resumes it.`,
 		cfg.Database, cfg.Paths = args[0], args[1:]
 		cfg.Connect = func() (*sql.DB, error) { return admin.connect(stockSettings) }
 		cfg.Retrying = func(err error) { cmd.PrintErrln("resuming after:", err) }
+		cfg.Changed = func(change importer.Change) { cmd.PrintErrln(change) }
 		return runImport(cmd, admin, cfg)
 	})
 }
@@ -113,7 +114,25 @@ func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any
 		result["empty_rows"] = empty
 		summary += fmt.Sprintf(", and passed over %d empty ones", empty)
 	}
-	return result, summary, nil
+	return result, summary + describeChanges(im, result), nil
+}
+
+// describeChanges also adds them to the result.
+func describeChanges(im *importer.Import, result map[string]any) (text string) {
+	changes, unknown := im.Changes()
+	var listed []map[string]any
+	for _, c := range changes {
+		listed = append(listed, map[string]any{"file": c.File, "line": c.Line, "table": c.Table, "message": c.Message})
+	}
+	if len(changes) > 0 {
+		result["changed_values"] = listed
+		text = fmt.Sprintf("\nvalues were rounded or cut in %d of the columns, as at %v", len(changes), changes[0].Place)
+	}
+	if unknown > 0 && (im.CSV == nil || im.AllowWarnings) {
+		result["rows_of_unknown_rounding"] = unknown
+		text += fmt.Sprintf("\n%d rows were loaded before an interruption, so this run cannot say whether any of their values were rounded", unknown)
+	}
+	return text
 }
 
 func adviseOnImport(im *importer.Import, err error) error {

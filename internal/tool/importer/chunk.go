@@ -43,7 +43,8 @@ type chunk struct {
 	ends  []int  // of each row in rows
 	lines []int  // on which each row begins
 
-	settings settings
+	settings   settings
+	rowsBefore int64 // in the whole input
 }
 
 // insert returns the statement for the chunk's first few rows.

@@ -44,6 +44,8 @@ type Config struct {
 	SmallTableBytes int
 	// Retrying, unless it is nil, hears why the import has to be resumed.
 	Retrying func(error)
+	// Changed, unless it is nil, hears at once of each of the Changes, which a later Import cannot learn of.
+	Changed func(Change)
 }
 
 // maxSetbacks is how often an import is resumed before it gives up.
@@ -72,6 +74,7 @@ type Import struct {
 	rows      atomic.Int64
 	empty     atomic.Int64
 	table     atomic.Pointer[string]
+	changes   changes
 }
 
 // New checks that the input's files exist.
@@ -89,6 +92,7 @@ func New(cfg Config) (*Import, error) {
 		return nil, err
 	}
 	im.table.Store(new(""))
+	im.changes.answered = map[int64]bool{}
 	return im, nil
 }
 

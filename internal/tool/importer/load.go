@@ -158,6 +158,7 @@ func (p *pass) chunk(c *chunk) error {
 			return err
 		}
 	}
+	c.rowsBefore = p.rows.Load()
 	p.rows.Add(int64(len(c.ends)))
 	return p.open.add(c)
 }
@@ -306,7 +307,7 @@ func (t *tableLoad) sendOn(s *session, c *chunk, number int64, earlier []chan st
 	if err != nil {
 		return err
 	}
-	insert := func() error { return s.insert(t.ctx, c, len(c.ends)) }
+	insert := func() error { return t.insertWhole(t.ctx, s, c) }
 	refusal := t.patiently(t.ctx, insert)
 	if isTransient(refusal) && strings.Contains(refusal.Error(), job.ErrChunksMissing.Error()) {
 		if err := t.await(earlier); err != nil {
@@ -423,7 +424,7 @@ func (t *tableLoad) insertInTransaction(s *session) error {
 		if err := s.exec(t.ctx, savepoint); err != nil {
 			return err
 		}
-		if refusal := s.insert(t.ctx, c, len(c.ends)); refusal != nil {
+		if refusal := t.insertWhole(t.ctx, s, c); refusal != nil {
 			return s.locate(t.ctx, c, refusal)
 		}
 	}
