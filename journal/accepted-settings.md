@@ -33,7 +33,7 @@ The old default lacked the mode, and has been copied. Each copy needs to keep it
 | A trigger or a procedure | New ones are stored with `exactMode`. One without it gains the name when it is read, so new dumps have it too. |
 | A session forwarded by 0.2.0 | The same, by a field of the message. Towards 0.2.0 nothing is needed: its own default has the same effect. |
 | An unfinished `ALTER TABLE` | Its digest includes the mode. I had missed this, and the test of old buckets caught it. The default is digested in its old spelling. |
-| A dump made by 0.2.0 | It cannot be told from a chosen mode. Its routines store NULL, as they would in MySQL. The changelog says to dump again. |
+| A dump made by 0.2.0 | It cannot be told from a chosen mode. Its routines store NULL, and did so in MySQL 8.4 when we loaded the same dump there. A new dump, or the old one with the mode added, gave 1365 in both. The manual gives those steps. |
 
 The last row had been the reason to keep the special case. But `STRICT_TRANS_TABLES,NO_ENGINE_SUBSTITUTION` is a mode that many applications choose, and their writes were refused for good.
 
