@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,8 @@ const (
 	clusterSecretVariable = "VARVE_CLUSTER_SECRET"
 	etcdPasswordVariable  = "VARVE_ETCD_PASSWORD"
 )
+
+var zoneName = regexp.MustCompile(`^[\w.-]{0,63}$`)
 
 // clusterOptions are the flags of serve that make a node one of a cluster.
 type clusterOptions struct {
@@ -38,6 +41,12 @@ func (o *clusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.PeerListen, "peer-listen", "127.0.0.1:7306", "`address` for the cluster's other nodes")
 	flags.StringVar(&o.PeerAddress, "peer-advertise", "", "`address` at which they find it (default: that of --peer-listen)")
 	flags.StringVar(&o.Name, "name", "", "`name` of this node, the same after a restart (default: its peer address)")
+	// Gain: no standby is lost with its owner. In a simulation of three zones without it, a third were.
+	// Off because a node cannot tell by itself which others share its power or its network.
+	// Turn it on, on every node, when the cluster spans zones or racks.
+	// Journal: journal/placement-by-capacity.md.
+	flags.StringVar(&o.Zone, "zone", "", "`name` of this node's zone or rack; standbys go in another, and room is kept for the loss of one")
+	flags.Int64Var(&o.LinkMbits, "link-speed", server.DefaultLinkMbits, "`Mbit/s` of this node's network, for placing databases")
 	flags.DurationVar(&o.FailureTimeout, "patience", cluster.DefaultFailureTimeout, "how long a node, or the store, may be silent before a failover")
 	// Gain: a cluster that has a weak secret can be upgraded without stopping every node. Not measured.
 	// Off because whoever reaches the peer port can test guesses offline, and the secret lets them act as any account.
@@ -69,6 +78,10 @@ func (o clusterOptions) load(pairs *keyPairs) (cfg server.ClusterConfig, err err
 			clusterSecretVariable, weakness)
 	case cfg.FailureTimeout <= 0:
 		return cfg, usageError("--patience must be positive")
+	case !zoneName.MatchString(cfg.Zone):
+		return cfg, usageError("--zone takes up to 63 letters, digits, dots, hyphens and underscores")
+	case cfg.LinkMbits < 1 || cfg.LinkMbits > 1e7:
+		return cfg, usageError("--link-speed must be from 1 to 10000000")
 	case o.etcdCA == "" && o.etcdCert == "" && o.etcdKey == "":
 		return cfg, nil
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	FailureTimeout time.Duration
 	// ReportEvery is the unit of all of placement's times. It is a second, unless a test cannot wait for minutes.
 	ReportEvery time.Duration
+	// Effort, if it is not nil, estimates the processor time that each database's statements have taken here so far.
+	Effort func() map[base.DatabaseID]time.Duration
 }
 
 // DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
@@ -151,6 +153,9 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.serveSystem()
 	c.workers.Go(c.reconcileLoop)
 	c.workers.Go(c.reportLoop)
+	c.workers.Go(c.demandLoop)
+	c.workers.Go(c.balanceLoop)
+	c.workers.Go(c.pulseLoop)
 	c.workers.Go(c.reachLoop)
 	c.workers.Go(c.compareLoop)
 	return c, nil

@@ -49,7 +49,7 @@ type adoption struct {
 	DB        base.DatabaseID
 	Pinned    bool
 	WarmLimit time.Duration
-	// Relieves is the owner, if the move is only to even the load.
+	// Relieves is the owner, if the move is the balancer's and no operator's.
 	Relieves rpc.ID `json:",omitempty"`
 }
 
@@ -204,12 +204,14 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 	}
 	// Warming can take half an hour, in which an operator may have placed the database, or dropped it.
 	if now := c.Directory.Assignment(a.DB); a.Relieves != "" && (now.Owner != a.Relieves || !now.Movable) {
-		return errors.New("it is no longer to be moved")
+		return errOverruled
 	}
 	// This node may be wrong about the owner, or be overtaken by another move, in which case it is redirected.
 	redirected := false
 	err := c.Peers.Chase(ctx, c.Locate(a.DB), func(owner rpc.ID) error {
-		if redirected {
+		if a.Relieves != "" && owner != a.Relieves && owner != c.self {
+			return errOverruled
+		} else if redirected {
 			if err := c.askToQuiesce(ctx, a, owner); err != nil {
 				return err
 			}
@@ -224,12 +226,26 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		}
 		return err
 	})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t := c.tenures[a.DB]; t != nil && a.Pinned {
-		t.pinned = true
+	if a.Pinned {
+		c.pin(ctx, a.DB)
 	}
 	return err
+}
+
+var errOverruled = errors.New("it is no longer to be moved")
+
+// pin keeps the balancer from moving a database that is here. It tells the directory at once, since such a move may be warming already.
+func (c *Cluster) pin(ctx context.Context, id base.DatabaseID) {
+	c.mu.Lock()
+	if t := c.tenures[id]; t != nil {
+		t.pinned = true
+	}
+	c.mu.Unlock()
+	if old := c.Directory.Assignment(id); old.Owner == c.self && old.Movable {
+		next := old
+		next.Movable = false
+		c.Directory.Swap(ctx, id, old, next)
+	}
 }
 
 func (c *Cluster) checkFit() error {

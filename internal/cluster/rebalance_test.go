@@ -26,7 +26,7 @@ import (
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// second is a second of placement's time, and settling is how long a database stays put.
+// second is a second of placement's time, and settling is ample for a database to be moved again.
 const (
 	second   = 10 * time.Millisecond
 	settling = 5 * 60 * second
@@ -88,7 +88,7 @@ func newCrowd(t *testing.T) *crowd {
 
 func join(t *testing.T, name, etcd string, bucket objstore.Bucket) *cluster.Cluster {
 	listener, env := rpctest.Listener(t), dbtest.NewEnv(t, bucket)
-	self := placement.Node{ID: rpc.NewID(listener.Addr().String()), Name: name, CacheBytes: 1 << 40}
+	self := placement.Node{ID: rpc.NewID(listener.Addr().String()), Name: name, CacheBytes: 1 << 40, Capacity: placement.Amounts{placement.CPU: 100}}
 	env.Owner, env.Logger = "/"+string(self.ID), slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
 	n, err := cluster.Join(t.Context(), cluster.Config{
 		Node: hosting.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
@@ -170,6 +170,29 @@ func TestAnOverloadedNodeShedsDatabasesAndThenAllStay(t *testing.T) {
 	if moved < 5 || moved > 6 {
 		t.Errorf("%d databases were written on a second node", moved)
 	}
+}
+
+func TestASlowNodeKeepsOnlyWhatAnOperatorPutThere(t *testing.T) {
+	c := newCrowd(t)
+	slow, pinned := c.nodes[0], c.tenants[0].id
+	must(t, slow.Move(t.Context(), pinned, slow.Peers.Self()))
+	slow.Directory.Announce(func(n *placement.Node) { n.Slow = true })
+	eventually(t, "the others have the rest", func() bool { return len(c.nodes[1].All())+len(c.nodes[2].All()) >= 8 })
+	if slow.Opened(pinned) == nil {
+		t.Error("the operator's move was undone")
+	}
+	slow.Directory.Announce(func(n *placement.Node) { n.Slow = false })
+	eventually(t, "it has work again", func() bool { return len(slow.All()) > 1 })
+}
+
+func TestTheDemandOfAClosedDatabaseIsKnownToAll(t *testing.T) {
+	c := newCrowd(t)
+	c.stop()
+	id, demand := base.NewDatabaseID(), placement.Amounts{placement.CPU: 700}
+	eventually(t, "another node knows the demand of a closed database", func() bool {
+		c.nodes[0].Directory.SetDemand(t.Context(), id, demand)
+		return c.nodes[1].Directory.Demand(id) == demand
+	})
 }
 
 // The target of a move to even the load warms first, and an operator may act meanwhile.

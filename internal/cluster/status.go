@@ -14,6 +14,8 @@ import (
 type Status struct {
 	Nodes     []NodeStatus // by name
 	Databases map[base.DatabaseID]placement.Assignment
+	// VitalZones are those whose databases the other zones would have no room for.
+	VitalZones map[string]placement.Pressure
 }
 
 // NodeStatus is a member, or a node that has databases although etcd has lost it.
@@ -21,6 +23,7 @@ type NodeStatus struct {
 	placement.Node
 	State     string
 	Databases int
+	Pressure  placement.Pressure
 	placement.Usage
 }
 
@@ -28,6 +31,7 @@ type NodeStatus struct {
 func (c *Cluster) Status() Status {
 	s := Status{Databases: map[base.DatabaseID]placement.Assignment{}}
 	c.Directory.Read(func(v *placement.View) {
+		s.VitalZones = v.VitalZones(c.judge(""))
 		owned := map[rpc.ID]int{}
 		for id := range v.Nodes {
 			owned[id] = 0
@@ -41,7 +45,7 @@ func (c *Cluster) Status() Status {
 			if !member {
 				n = placement.Node{ID: id, Name: id.Address()}
 			}
-			s.Nodes = append(s.Nodes, NodeStatus{Node: n, State: c.stateOf(n, member), Databases: count, Usage: v.Used(id)})
+			s.Nodes = append(s.Nodes, NodeStatus{Node: n, State: c.stateOf(n, member), Databases: count, Pressure: v.Pressure(id), Usage: v.Used(id)})
 		}
 	})
 	s.sortNodes()
@@ -82,6 +86,8 @@ func (c *Cluster) stateOf(n placement.Node, member bool) string {
 		return "no etcd"
 	case n.Draining:
 		return "draining"
+	case n.Slow:
+		return "slow"
 	}
 	return "up"
 }

@@ -34,10 +34,32 @@ type ClusterConfig struct {
 	// find it, if that is different. Name is by default that address too.
 	PeerListen, PeerAddress, Name string
 	FailureTimeout                time.Duration
+	// Zone names the nodes that may fail together with this one, and LinkMbits is the speed of its network.
+	Zone      string
+	LinkMbits int64
 	// CrashReporter is suspension.Config.Reporter.
 	CrashReporter []string
 	// CrashOn is for fault tests: see suspension.Config.
 	CrashOn string
+}
+
+// DefaultLinkMbits is the speed of a common server's network.
+const DefaultLinkMbits = 10_000
+
+// capacity returns what the node has to give to databases.
+func (p *Process) capacity(memtableBytes int64) placement.Amounts {
+	const openDatabaseBytes = 1 << 20 // see "Idle databases" in journal/placement.md
+	return placement.Amounts{
+		placement.CPU: 1000 * int64(givenCores), placement.Memory: memtableBytes,
+		placement.Link: cmp.Or(p.cfg.Cluster.LinkMbits, DefaultLinkMbits) * (1e6 / 8), placement.Slots: p.cfg.MemoryBytes / openDatabaseBytes,
+	}
+}
+
+func (p *Process) effort() map[base.DatabaseID]time.Duration {
+	if !p.hasSQL.Load() {
+		return nil
+	}
+	return p.engine.Recorder().Effort()
 }
 
 func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error {
@@ -49,9 +71,10 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	address := cmp.Or(cfg.PeerAddress, advertise(listener.Addr()))
 	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
 	self.Store, self.StoreAddress = p.storeID, objstore.AddressHash(p.cfg.Bucket)
+	self.Zone, self.Capacity = cfg.Zone, p.capacity(nodeCfg.Env.MemtableBytes)
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
-		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout,
+		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
 	})
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System

@@ -5,8 +5,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"github.com/varvedb/varve/internal/base"
 )
 
 // A node's work comes in bursts of some tens of microseconds, one for each
@@ -27,6 +28,9 @@ const (
 	// A wait for a processor is long from longWait up. Bursts make a few so.
 	longWait, delayedShare = 2 * time.Millisecond, 0.1
 )
+
+// givenCores is how many processors the process may use, before GovernCores has changed that.
+var givenCores = runtime.GOMAXPROCS(0)
 
 // governor chooses how many processors to run on.
 type governor struct {
@@ -61,22 +65,16 @@ func GovernCores(ctx context.Context) {
 	g := governor{cores: most, most: most}
 	var waits waitCounts
 	ticks := time.Tick(coreCheck)
-	for at, used := time.Now(), processorTime(); ; {
+	for at, used := time.Now(), base.ProcessorTime(); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
-		now, total := time.Now(), processorTime()
+		now, total := time.Now(), base.ProcessorTime()
 		runtime.GOMAXPROCS(g.observe(float64(total-used)/float64(now.Sub(at)), waits.longShare()))
 		at, used = now, total
 	}
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail with these arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // waitCounts is the runtime's sample of waits for a processor, as last read.

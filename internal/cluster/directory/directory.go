@@ -3,6 +3,7 @@
 //
 //	PREFIX/nodes/NUMBER   placement.Node, under that node's lease
 //	PREFIX/databases/ID   placement.Assignment, while the database is open
+//	PREFIX/demands/ID     placement.Amounts, until the database is idle or dropped
 //	PREFIX/roster/NAME    placement.Node, until that node stops in good order or is removed
 //	PREFIX/stores/HASH    nothing: a node has served the store by the address with that hash
 //
@@ -141,13 +142,16 @@ func (d *Directory) Read(look func(*placement.View)) {
 func (d *Directory) ReadShared(look func(*placement.View)) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	if d.Current() || d.listed == d.self {
+	if d.Current() {
 		look(d.view)
 		return
 	}
 	shared := *d.view
-	shared.Nodes = maps.Clone(shared.Nodes)
-	shared.Nodes[d.self.ID] = d.listed
+	shared.Stale = true
+	if d.listed != d.self {
+		shared.Nodes = maps.Clone(shared.Nodes)
+		shared.Nodes[d.self.ID] = d.listed
+	}
 	look(&shared)
 }
 

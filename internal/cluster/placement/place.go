@@ -2,25 +2,12 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
-)
-
-// A node is given nothing when its load is highLoad times the mean, and gives some
-// away when it is overloaded times that. The gap keeps noise from moving databases.
-const (
-	highLoad   = 1.25
-	overloaded = 1.45
-	loadSlack  = 200 // transactions a second, which are never worth acting on
-	// A cache counts as full above fullShare, and a move must leave its target below roomyShare.
-	fullShare  = 0.9
-	roomyShare = 0.6
 )
 
 // Fitness is how good a home a node would make, as far as the caller knows better
@@ -48,33 +35,42 @@ func (j Judge) of(n Node) Fitness {
 	return j(n.ID)
 }
 
-// Place returns the node that should take a database, or "" if all are unfit.
+// welcomes reports whether there is nothing against giving a node work.
+func (j Judge) welcomes(n Node) bool { return n.ID != "" && !n.Slow && j.of(n) == Fit }
+
+// Place returns the node that should take a database, or "" if all are unfit. No node is too full for that.
 //
-// That is its standby, if it has one. Otherwise each database ranks the nodes by
-// a hash, weighted by their caches, and takes the first that has room. So a
-// database that was closed comes back to the disk that has its pages, a dead
-// node's databases scatter, and a new node changes few answers.
+// It is the database's standby, if it has one. Otherwise each database draws lots among the nodes, by a hash that
+// is weighted by the room that each has. So a database that was closed comes back to the disk that has
+// its pages, a dead node's databases scatter, and a new node changes few answers.
 func (v *View) Place(id base.DatabaseID, judge Judge) (rpc.ID, Fitness) {
-	a := v.Databases[id]
-	if standby, ok := v.Nodes[a.Standby]; ok && judge.of(standby) == Fit {
+	if standby := v.Nodes[v.Databases[id].Standby]; judge.welcomes(standby) {
 		return standby.ID, Fit
 	}
+	return v.draw(id, judge, func(n Node) int {
+		switch {
+		case !n.statesCapacity():
+			// It draws by other weights, and might send the database back for ever. So requests only pass from such nodes to the rest.
+			return 2
+		case n.Slow:
+			return 1
+		}
+		return 0
+	})
+}
+
+// draw chooses among the fittest nodes, and of those among the ones with the least handicap.
+func (v *View) draw(id base.DatabaseID, judge Judge, handicap func(Node) int) (rpc.ID, Fitness) {
 	type rank struct {
-		fitness Fitness
-		penalty int
-		ticket  float64
-		node    rpc.ID
+		fitness  Fitness
+		handicap int
+		ticket   float64
+		node     rpc.ID
 	}
-	best, seed := rank{fitness: Unfit}, xxh3.Hash(id[:])
+	best, seed, demand := rank{fitness: Unfit}, xxh3.Hash(id[:]), v.demand(id)
 	for _, n := range v.Nodes {
-		r := rank{fitness: judge.of(n), ticket: ticket(seed, n), node: n.ID}
-		if v.exceeds(highLoad, n.ID, 0) {
-			r.penalty += 2
-		}
-		if v.cacheShare(n, 0) > fullShare {
-			r.penalty++
-		}
-		order := cmp.Or(int(r.fitness-best.fitness), r.penalty-best.penalty, cmp.Compare(r.ticket, best.ticket), cmp.Compare(r.node, best.node))
+		r := rank{judge.of(n), handicap(n), ticket(seed, n) / v.weight(n, demand), n.ID}
+		order := cmp.Or(int(r.fitness-best.fitness), r.handicap-best.handicap, cmp.Compare(r.ticket, best.ticket), cmp.Compare(r.node, best.node))
 		if r.fitness != Unfit && order < 0 {
 			best = r
 		}
@@ -82,71 +78,28 @@ func (v *View) Place(id base.DatabaseID, judge Judge) (rpc.ID, Fitness) {
 	return best.node, best.fitness
 }
 
-// ticket draws from an exponential distribution, so a node has the lowest with a
-// probability in proportion to its cache.
+// ticket draws from an exponential distribution. Once each is divided by a weight, a node has the lowest
+// with a probability in proportion to that.
 func ticket(seed uint64, n Node) float64 {
-	uniform := (float64(xxh3.HashStringSeed(n.Name, seed)>>11) + 0.5) / (1 << 53)
-	return -math.Log(uniform) / float64(max(n.CacheBytes, 1))
+	return -math.Log((float64(xxh3.HashStringSeed(n.Name, seed)>>11) + 0.5) / (1 << 53))
 }
 
-func (v *View) exceeds(factor float64, node rpc.ID, more int64) bool {
-	mean := float64(v.total.Load) / float64(len(v.Nodes))
-	return float64(v.used[node].Load+more) > factor*mean+loadSlack
-}
-
-func (v *View) cacheShare(n Node, more int64) float64 {
-	return float64(v.used[n.ID].Bytes+more) / float64(max(n.CacheBytes, 1))
-}
-
-// Relieve returns a move that would ease a node that is overloaded or whose cache
-// is full, or no target if there is none worth making.
-//
-// The k-th busiest node gives only to the k-th quietest, so all can act at once
-// without piling onto one. A move never leaves its target wanting to give the
-// database back, so with steady loads the moves come to an end.
-func (v *View) Relieve(node rpc.ID, judge Judge) (id base.DatabaseID, target rpc.ID) {
-	nodes := slices.DeleteFunc(slices.Collect(maps.Values(v.Nodes)), func(n Node) bool { return judge.of(n) != Fit })
-	if v.exceeds(overloaded, node, 0) {
-		to, ok := partner(nodes, node, func(n Node) float64 { return float64(v.used[n.ID].Load) })
-		gap := v.used[node].Load - v.used[to.ID].Load
-		id, found := v.largest(node, func(u Usage) int64 { return u.Load }, func(u Usage) bool {
-			return gap/20 < u.Load && u.Load <= gap/2
-		})
-		if ok && found {
-			return id, to.ID
-		}
+// weight is a node's size, times the share of it that would be free with one more database. That share
+// goes in steps, and counts only from a quarter full, so that a change of load seldom changes an answer.
+func (v *View) weight(n Node, demand Amounts) float64 {
+	const steps, fullCacheFactor = 8, 0.25
+	capacity := n.capacity()
+	weight := math.Cbrt(float64(max(capacity[CPU], 1)) * float64(max(capacity[Memory], 1)) * float64(max(capacity[Cache], 1)))
+	if v.Stale { // views that differ in their last loads would disagree for as long as they are stale
+		return weight
 	}
-	if v.cacheShare(v.Nodes[node], 0) > fullShare {
-		to, ok := partner(nodes, node, func(n Node) float64 { return v.cacheShare(n, 0) })
-		id, found := v.largest(node, func(u Usage) int64 { return u.Bytes }, func(u Usage) bool {
-			return u.Bytes > v.used[node].Bytes/20 && v.cacheShare(to, u.Bytes) <= roomyShare && !v.exceeds(highLoad, to.ID, u.Load)
-		})
-		if ok && found {
-			return id, to.ID
-		}
+	used := v.used[n.ID].demand
+	if used.share(capacity, Cache) > fullShare {
+		weight *= fullCacheFactor
 	}
-	return id, ""
-}
-
-// partner returns the node that is as far from the bottom as node is from the top.
-func partner(nodes []Node, node rpc.ID, burden func(Node) float64) (Node, bool) {
-	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(burden(b), burden(a)), cmp.Compare(a.ID, b.ID)) })
-	k := slices.IndexFunc(nodes, func(n Node) bool { return n.ID == node })
-	if k < 0 || k >= len(nodes)/2 {
-		return Node{}, false
+	taken := max(math.Floor(steps*used.plus(demand, +1).pressure(capacity).Share)/steps, 0.125)
+	if taken >= 1 {
+		return weight / (8 * steps * math.Pow(taken, 4))
 	}
-	return nodes[len(nodes)-1-k], true
-}
-
-// largest returns the largest of a node's movable databases that suits.
-func (v *View) largest(node rpc.ID, size func(Usage) int64, suits func(Usage) bool) (best base.DatabaseID, found bool) {
-	for id, a := range v.Databases {
-		if a.Owner != node || !a.Movable || !suits(a.Usage) {
-			continue
-		}
-		if !found || cmp.Or(cmp.Compare(size(a.Usage), size(v.Databases[best].Usage)), slices.Compare(id[:], best[:])) > 0 {
-			best, found = id, true
-		}
-	}
-	return best, found
+	return weight * (1 - taken)
 }

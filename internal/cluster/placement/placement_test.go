@@ -3,7 +3,8 @@ package placement
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
+	"maps"
+	"math"
 	"testing"
 
 	"github.com/varvedb/varve/internal/base"
@@ -30,63 +31,48 @@ func database(i int) (id base.DatabaseID) {
 	return id
 }
 
-func clusterOf(nodes int) *View {
+// server is a node of ten cores.
+func server(i int, zone string) Node {
+	return Node{
+		ID: nodeID(i), Name: string(nodeID(i)), Zone: zone, CacheBytes: cacheBytes,
+		Capacity: Amounts{CPU: 10_000, Memory: 4 << 30, Link: 1 << 30, Slots: 32_000},
+	}
+}
+
+func clusterOf(nodes int, zones ...string) *View {
 	v := NewView()
 	for i := range nodes {
-		v.Nodes[nodeID(i)] = Node{ID: nodeID(i), Name: string(nodeID(i)), CacheBytes: cacheBytes}
+		v.Nodes[nodeID(i)] = server(i, "")
+		if len(zones) > 0 {
+			v.Nodes[nodeID(i)] = server(i, zones[i%len(zones)])
+		}
 	}
 	return v
 }
 
-// fill places databases, in random order, with a Zipf load that is capped as a database's is.
-func fill(v *View, databases int, seed uint64) {
-	for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(databases) {
-		owner, _ := v.Place(database(i), allFit)
-		load := min(5000, int64(40_000/(i+1)))
-		v.Assign(database(i), Assignment{Owner: owner, Usage: Usage{Load: load, Bytes: load << 20}, Movable: true})
-	}
+func put(v *View, i int, owner rpc.ID, demand Amounts) {
+	v.Assign(database(i), Assignment{Owner: owner, Usage: Usage{Bytes: demand[Cache]}, Movable: true})
+	demand[Cache] = 0
+	v.SetDemand(database(i), demand)
 }
 
-func busiest(v *View) (load int64) {
-	for id := range v.Nodes {
-		load = max(load, v.Used(id).Load)
-	}
-	return load
-}
-
-// settle lets every node act at once on the same view, until none wants to.
-func settle(t *testing.T, v *View) (rounds, moves int) {
-	for ; rounds < 100; rounds++ {
-		planned := map[base.DatabaseID]rpc.ID{}
-		for node := range v.Nodes {
-			if id, target := v.Relieve(node, allFit); target != "" {
-				planned[id] = target
-			}
-		}
-		if len(planned) == 0 {
-			return rounds, moves
-		}
-		for id, target := range planned {
-			a := v.Databases[id]
-			a.Owner = target
-			v.Assign(id, a)
-		}
-		moves += len(planned)
-	}
-	t.Fatal("the moves never end")
-	return
-}
-
-func TestShareFollowsCacheSize(t *testing.T) {
-	v := clusterOf(3)
-	v.Nodes["n0"] = Node{ID: "n0", Name: "n0", CacheBytes: 2 * cacheBytes}
-	counts := map[rpc.ID]int{}
+// shares returns the percentage of closed databases that each node would be given.
+func shares(v *View, judge Judge) map[rpc.ID]float64 {
+	percent := map[rpc.ID]float64{}
 	for i := range 4000 {
-		owner, _ := v.Place(database(i), allFit)
-		counts[owner]++
+		owner, _ := v.Place(database(1e6+i), judge)
+		percent[owner] += 0.025
 	}
-	if counts["n0"] < 1850 || counts["n0"] > 2150 || counts["n1"] < 850 || counts["n2"] < 850 {
-		t.Error(counts)
+	return percent
+}
+
+func TestShareFollowsSize(t *testing.T) {
+	v := clusterOf(3)
+	double := v.Nodes["n0"]
+	double.Capacity, double.CacheBytes = double.Capacity.plus(double.Capacity, +1), 2*cacheBytes
+	v.Nodes["n0"] = double
+	if s := shares(v, allFit); s["n0"] < 46.25 || s["n0"] > 53.75 || s["n1"] < 21.25 || s["n2"] < 21.25 {
+		t.Error(s)
 	}
 }
 
@@ -106,22 +92,48 @@ func TestOnlyTheDeadNodesDatabasesMoveAndTheyScatter(t *testing.T) {
 	}
 }
 
+func TestDatabasesPlacedAtOnceAreSpreadByRoom(t *testing.T) {
+	v := clusterOf(3)
+	for i, millicores := range []int64{2500, 5000, 7500} {
+		put(v, i, nodeID(i), Amounts{CPU: millicores})
+	}
+	if s := shares(v, allFit); math.Abs(s["n0"]-50) > 3 || math.Abs(s["n1"]-33) > 3 || math.Abs(s["n2"]-17) > 3 {
+		t.Error(s)
+	}
+}
+
+func TestAFullNodeGetsLittleButNoDatabaseGoesWithoutAnOwner(t *testing.T) {
+	for r, most := range map[Resource]float64{CPU: 1.5, Memory: 1.5, Link: 1.5, Cache: 13} {
+		v := clusterOf(3)
+		var all Amounts
+		all[r] = v.Nodes["n0"].capacity()[r]
+		put(v, 0, "n0", all)
+		if s := shares(v, allFit); s["n0"] > most {
+			t.Errorf("with its %v full: %v", r, s)
+		}
+		for i := 1; i <= 4; i++ {
+			put(v, i, nodeID(1+i%2), all)
+		}
+		if s := shares(v, allFit); s[""] > 0 || r != Cache && s["n0"] < 85 {
+			t.Errorf("with the others' %v twice as full: %v", r, s)
+		}
+	}
+}
+
 func TestPreferences(t *testing.T) {
 	id := database(0)
 	favourite, _ := clusterOf(3).Place(id, allFit)
-	for name, spoil := range map[string]func(*View, *Node){
-		"draining":   func(_ *View, n *Node) { n.Draining = true },
-		"cut off":    func(_ *View, n *Node) { n.CutOff = true },
-		"overloaded": func(v *View, n *Node) { v.Assign(database(1), Assignment{Owner: n.ID, Usage: Usage{Load: 1000}}) },
-		"full": func(v *View, n *Node) {
-			v.Assign(database(1), Assignment{Owner: n.ID, Usage: Usage{Bytes: cacheBytes}})
-		},
+	for name, spoil := range map[string]func(*Node){
+		"draining": func(n *Node) { n.Draining = true },
+		"cut off":  func(n *Node) { n.CutOff = true },
+		"slow":     func(n *Node) { n.Slow = true },
+		"of 0.2.0": func(n *Node) { n.Capacity = Amounts{} },
 	} {
 		v := clusterOf(3)
 		n := v.Nodes[favourite]
-		spoil(v, &n)
+		spoil(&n)
 		v.Nodes[favourite] = n
-		if got, _ := v.Place(id, allFit); got == favourite {
+		if shares(v, allFit)[favourite] > 0 {
 			t.Errorf("a node that is %s was chosen", name)
 		}
 		onlyIt := func(id rpc.ID) Fitness { return Unfit - without(favourite)(id) }
@@ -141,83 +153,65 @@ func TestPreferences(t *testing.T) {
 	}
 }
 
-func TestMovesEvenTheLoadAndThenStop(t *testing.T) {
-	for _, nodes := range []int{3, 40, 400} {
-		v := clusterOf(nodes)
-		fill(v, 400, 1)
-		placed := busiest(v)
-		rounds, moves := settle(t, v)
-		mean := v.total.Load / int64(nodes)
-		t.Logf("%d nodes: mean %d, busiest %d as placed and %d after %d moves in %d rounds", nodes, mean, placed, busiest(v), moves, rounds)
-		if busiest(v) > max(mean*3/2, 5000+mean) {
-			t.Errorf("%d nodes: the busiest has %d, and the mean is %d", nodes, busiest(v), mean)
-		}
-
-		random, noiseMoves := rand.New(rand.NewPCG(2, 0)), 0
-		steady := map[base.DatabaseID]int64{}
-		for id, a := range v.Databases {
-			steady[id] = a.Load
-		}
-		for round := range 20 {
-			for i := range 400 {
-				a := v.Databases[database(i)]
-				a.Load = steady[database(i)] * int64(85+random.IntN(31)) / 100
-				v.Assign(database(i), a)
-			}
-			_, moves := settle(t, v)
-			if round >= 10 {
-				noiseMoves += moves
-			}
-		}
-		t.Logf("%d nodes: %d moves in the last 10 of 20 rounds of noise", nodes, noiseMoves)
-		if noiseMoves > 4 {
-			t.Errorf("%d nodes: noise of 15%% keeps databases moving", nodes)
-		}
+func TestStaleViewsAgreeWhateverLoadsTheyLastSaw(t *testing.T) {
+	early, late := clusterOf(3), clusterOf(3)
+	put(late, 0, "n0", Amounts{CPU: 9000})
+	early.Stale, late.Stale = true, true
+	if a, b := shares(early, allFit), shares(late, allFit); !maps.Equal(a, b) {
+		t.Error(a, b)
 	}
 }
 
-func TestANewNodeGetsWorkButNothingPinned(t *testing.T) {
+func TestADatabaseRemembersItsDemand(t *testing.T) {
 	v := clusterOf(2)
-	for i := range 6 {
-		v.Assign(database(i), Assignment{Owner: "n0", Usage: Usage{Load: 1000}})
-	}
-	if _, moves := settle(t, v); moves > 0 {
-		t.Fatal("a database that is not movable was moved")
-	}
-	for id, a := range v.Databases {
-		a.Movable = true
-		v.Assign(id, a)
-	}
-	if _, moves := settle(t, v); moves != 2 {
-		t.Errorf("%d moves", moves)
+	put(v, 0, "n0", Amounts{Link: 1 << 29})
+	v.Assign(database(0), Assignment{})
+	v.Assign(database(0), Assignment{Owner: "n1"})
+	if left, joined := v.Pressure("n0"), v.Pressure("n1"); left.Share != 0 || joined != (Pressure{Link, 0.5}) {
+		t.Error(left, joined)
 	}
 }
 
-func TestAFullCacheShedsToAnEmptyOneOnly(t *testing.T) {
-	for othersBytes, want := range map[int64]int{0: 1, cacheBytes / 2: 0} {
-		v := clusterOf(2)
-		v.Assign(database(9), Assignment{Owner: "n1", Usage: Usage{Bytes: othersBytes}})
-		for i := range 4 {
-			v.Assign(database(i), Assignment{Owner: "n0", Usage: Usage{Bytes: cacheBytes / 4}, Movable: true})
+func TestAStandbyIsInAnotherZoneIfItCanBe(t *testing.T) {
+	v, id := clusterOf(4, "a", "a", "a", "b"), database(0)
+	choose := func(judge Judge) rpc.ID {
+		v.Assign(id, Assignment{Owner: "n0", Standby: v.Standby(id, "n0", judge)})
+		return v.Databases[id].Standby
+	}
+	if got := choose(without("n3")); got != "n1" && got != "n2" || choose(without("n3")) != got {
+		t.Errorf("with the other zone down, chose %q", got)
+	}
+	if got := choose(allFit); got != "n3" {
+		t.Errorf("with the other zone back, chose %q", got)
+	}
+	if got := clusterOf(1).Standby(id, "n0", allFit); got != "" {
+		t.Errorf("a lone node chose %q", got)
+	}
+}
+
+func TestAZoneIsVitalOnceTheOthersHaveNoRoomForItsWork(t *testing.T) {
+	for millicores, want := range map[int64]int{6000: 0, 7000: 3} {
+		v := clusterOf(3, "a", "b", "c")
+		for i := range 3 {
+			put(v, i, nodeID(i), Amounts{CPU: millicores})
 		}
-		if _, moves := settle(t, v); moves != want {
-			t.Errorf("%d moves to a node with %d bytes", moves, othersBytes)
+		if got := v.VitalZones(allFit); len(got) != want {
+			t.Errorf("at %d millicores a node: %v", millicores, got)
 		}
 	}
 }
 
 func BenchmarkPlace(b *testing.B) {
-	v := clusterOf(400)
-	fill(v, 4000, 1)
+	w := newWorld(clusterOf(400), zipf(4000, 400))
 	for i := 0; b.Loop(); i++ {
-		v.Place(database(i), allFit)
+		w.Place(database(1e6+i), allFit)
 	}
 }
 
-func BenchmarkRelieve(b *testing.B) {
-	v := clusterOf(400)
-	fill(v, 4000, 1)
+func BenchmarkPlan(b *testing.B) {
+	w := newWorld(clusterOf(400), zipf(4000, 400))
+	w.run(120)
 	for b.Loop() {
-		v.Relieve(v.Databases[database(0)].Owner, allFit)
+		w.balancer.Plan(w.now(), w.View, allFit)
 	}
 }

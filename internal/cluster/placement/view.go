@@ -1,9 +1,12 @@
-// Package placement decides which node should serve which database. It uses weighted rendezvous
-// hashing with bounded loads. It does no I/O, and its choices depend on the View alone, so nodes
-// with the same View agree without talking.
+// Package placement decides which node should serve which database. It does no I/O.
+//
+// A database that has no owner is placed by weighted rendezvous hashing, which depends on the View alone, so nodes
+// agree without talking and a failover waits for nobody. One node's Balancer then corrects what chance has left uneven.
 package placement
 
 import (
+	"time"
+
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
@@ -21,9 +24,24 @@ type Node struct {
 	Starting     bool   `json:"starting,omitempty"` // and so Draining too, for now
 	CutOff       bool   `json:"cutOff,omitempty"`   // from the store
 	Stranded     bool   `json:"stranded,omitempty"` // it cannot reach the owner of the system database
+
+	Zone string `json:"zone,omitempty"`
+	// Capacity leaves out the cache. A node of release 0.2.0 states none.
+	Capacity Amounts `json:"capacity,omitzero"`
+	// Lag is how long its machine has lately kept it from running, and Slow is its Pulse's verdict on that.
+	Lag  time.Duration `json:"lag,omitempty"`
+	Slow bool          `json:"slow,omitempty"`
+}
+
+func (n Node) statesCapacity() bool { return n.Capacity != Amounts{} }
+
+func (n Node) capacity() Amounts {
+	n.Capacity[Cache] = n.CacheBytes
+	return n.Capacity
 }
 
 // Assignment says where an open database is. A closed one has none.
+// It can gain no field: a swap compares encodings, so a build that dropped the field could never take the database.
 type Assignment struct {
 	Owner   rpc.ID `json:"owner"`
 	Standby rpc.ID `json:"standby,omitempty"`
@@ -32,7 +50,7 @@ type Assignment struct {
 	Movable bool `json:"movable,omitempty"`
 }
 
-// Usage is what a database asks of its node.
+// Usage is what an operator is shown of a database.
 type Usage struct {
 	Load  int64 `json:"load,omitempty"`  // transactions a second
 	Bytes int64 `json:"bytes,omitempty"` // cached
@@ -42,42 +60,75 @@ func (u Usage) plus(other Usage, sign int64) Usage {
 	return Usage{u.Load + sign*other.Load, u.Bytes + sign*other.Bytes}
 }
 
-// View is the cluster at one moment. Change Databases only through Assign.
+// View is the cluster at one moment. Change Databases only through Assign, and Demands through SetDemand.
 type View struct {
 	Nodes     map[rpc.ID]Node
 	Databases map[base.DatabaseID]Assignment
+	// Demands has the CPU, memory and link that each database last used, unless that was next to nothing. It outlasts the assignment.
+	Demands map[base.DatabaseID]Amounts
+	// Stale means that it has stopped following the cluster, perhaps at another moment than other nodes' views did.
+	Stale bool
 
-	used  map[rpc.ID]Usage
-	total Usage
+	used map[rpc.ID]burden
+}
+
+// burden is the sum of what a node's databases and standbys ask of it.
+type burden struct {
+	usage  Usage
+	demand Amounts
 }
 
 // NewView returns an empty View.
 func NewView() *View {
-	return &View{Nodes: map[rpc.ID]Node{}, Databases: map[base.DatabaseID]Assignment{}, used: map[rpc.ID]Usage{}}
+	return &View{
+		Nodes: map[rpc.ID]Node{}, Databases: map[base.DatabaseID]Assignment{}, Demands: map[base.DatabaseID]Amounts{}, used: map[rpc.ID]burden{},
+	}
 }
 
 // Assign replaces a database's assignment. The zero Assignment removes it.
 func (v *View) Assign(id base.DatabaseID, a Assignment) {
-	v.count(v.Databases[id], -1)
-	v.count(a, +1)
+	v.count(id, -1)
 	v.Databases[id] = a
 	if a.Owner == "" {
 		delete(v.Databases, id)
 	}
+	v.count(id, +1)
 }
 
-func (v *View) count(a Assignment, sign int64) {
-	add := func(node rpc.ID, u Usage) {
-		v.total = v.total.plus(u, sign)
-		if v.used[node] = v.used[node].plus(u, sign); v.used[node] == (Usage{}) {
+// SetDemand replaces a database's demand. The zero Amounts removes it.
+func (v *View) SetDemand(id base.DatabaseID, demand Amounts) {
+	v.count(id, -1)
+	v.Demands[id] = demand
+	if demand == (Amounts{}) {
+		delete(v.Demands, id)
+	}
+	v.count(id, +1)
+}
+
+// demand returns all that a database asks of its owner.
+func (v *View) demand(id base.DatabaseID) Amounts {
+	demand := v.Demands[id]
+	demand[Cache], demand[Slots] = v.Databases[id].Bytes, 1
+	return demand
+}
+
+func (v *View) count(id base.DatabaseID, sign int64) {
+	add := func(node rpc.ID, usage Usage, demand Amounts) {
+		b := v.used[node]
+		v.used[node] = burden{b.usage.plus(usage, sign), b.demand.plus(demand, sign)}
+		if node == "" || v.used[node] == (burden{}) {
 			delete(v.used, node)
 		}
 	}
-	add(a.Owner, a.Usage)
-	if a.Standby != "" { // it caches as much, but runs no statements
-		add(a.Standby, Usage{Bytes: a.Bytes})
-	}
+	a := v.Databases[id]
+	add(a.Owner, a.Usage, v.demand(id))
+	add(a.Standby, Usage{Bytes: a.Bytes}, Amounts{Cache: a.Bytes}) // it caches as much, but runs no statements
 }
 
-// Used returns the sum of what a node's databases and standbys ask of it.
-func (v *View) Used(node rpc.ID) Usage { return v.used[node] }
+// Used returns the sum of the usage of a node's databases and standbys.
+func (v *View) Used(node rpc.ID) Usage { return v.used[node].usage }
+
+// Pressure returns how full a node is.
+func (v *View) Pressure(node rpc.ID) Pressure {
+	return v.used[node].demand.pressure(v.Nodes[node].capacity())
+}
