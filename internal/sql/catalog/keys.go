@@ -10,6 +10,7 @@ import (
 
 // The keys of a database. Names are in lower case, and IDs are uvarints.
 //
+//	"cb"                    whether the feed is on, and when it has been: a storage.Feed
 //	"cc"                    the database's default collation
 //	"cf" name               exists if a foreign key has this name
 //	"cg" ID                 the Guard of the table whose rows have this ID
@@ -24,6 +25,7 @@ import (
 //	"s"  ID number          a high-water mark of an AUTO_INCREMENT counter; ID 0 counts the IDs themselves
 //	"x"  ID                 how far the table whose rows have this ID has been Stripped
 var (
+	FeedKey           = []byte("cb")
 	CollationKey      = []byte("cc")
 	RoutineVersionKey = []byte("cr")
 	TriggersKey       = []byte("ct")

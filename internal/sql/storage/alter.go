@@ -226,7 +226,10 @@ func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 	switch byDefault := rules.defaults[ordinal]; {
 	case column.Virtual:
 		c.checks = c.checks || !column.Nullable
-	case column.Generated != "" || column.AutoIncrement || byDefault != nil && variesByRow(byDefault):
+	case column.AutoIncrement || byDefault != nil && expr.Volatile(byDefault):
+		c.rewrites = true
+		return c.db.RefuseWithFeed(ctx, "the values of a new column that numbers the rows, or has a default such as UUID()", "add the column, fill it with UPDATE, and then alter it")
+	case column.Generated != "" || byDefault != nil && variesByRow(byDefault):
 		c.rewrites = true
 	default:
 		r := make(sql.Row, len(to.schema))

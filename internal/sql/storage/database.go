@@ -96,6 +96,7 @@ type Database struct {
 	entries   entryCache
 	counters  sync.Map // by catalog.ID, a *sequence.Counter
 	triggers  atomic.Pointer[triggerList]
+	feed      atomic.Pointer[Feed] // the one most recently decoded
 	jobs      jobList
 	stripper  stripper
 	receivers sync.Map // by the catalog.ID of a table's primary index, the *receiver of an import into it

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,6 +15,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/plan"
 	"github.com/varvedb/varve/internal/sql/row"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
+	"github.com/varvedb/varve/internal/sql/subject"
 	"github.com/varvedb/varve/internal/sql/zone"
 )
 
@@ -27,6 +29,7 @@ type layout struct {
 
 	planned *plan.Schema // as the binder and the optimiser see it
 	bound   atomic.Pointer[rules]
+	subject func() []byte // of the notes of its rows
 
 	primary                          *index
 	secondaries                      []*index // as in def, and then the twins
@@ -48,6 +51,7 @@ func newLayout(database string, def *catalog.Table) (l *layout, err error) {
 		return nil, errors.New("table has no index to hold its rows")
 	}
 	l = &layout{def: def, database: database, auto: def.AutoColumn(), guardKey: def.Indexes[0].ID.GuardKey()}
+	l.subject = sync.OnceValue(func() []byte { return subject.EncodeTable(def) })
 	if l.collation, err = catalog.ParseCollation(def.Collation); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -297,14 +298,14 @@ func (w *tableWriter) atomically(change func() error) error {
 	return err
 }
 
-// DeleteAll clears ranges of keys, so its cost to the transaction does not grow with the table.
+// DeleteAll clears ranges of keys, so its cost to the transaction does not grow with the table, unless the feed is on.
 func (w *tableWriter) DeleteAll() (removed int, err error) {
 	if err := w.tx.Lock(w.ctx, w.primary.span(), forWrite); err != nil {
 		return 0, err
 	}
-	err = each(w.tx.Scan(w.ctx, w.primary.span(), kv.Ascending, forWrite), func([]byte, kv.Value) error {
+	err = each(w.tx.Scan(w.ctx, w.primary.span(), kv.Ascending, forWrite), func(_ []byte, stored kv.Value) error {
 		removed++
-		return w.ctx.Err()
+		return cmp.Or(w.ctx.Err(), w.noteRow(w.ctx, nil, stored, nil))
 	})
 	if err != nil {
 		return 0, err
@@ -332,7 +333,10 @@ func (w *tableWriter) Truncate() error {
 				w.database, child.Table, child.Name)
 		}
 	}
-	if err := w.clear(); err != nil || w.auto < 0 {
+	if err := w.clear(); err != nil {
+		return err
+	}
+	if err := w.db.NoteDefinition(w.ctx, "TRUNCATE TABLE "+sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(w.def.Name)); err != nil || w.auto < 0 {
 		return err
 	}
 	now := w.table.Description()

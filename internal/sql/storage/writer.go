@@ -76,6 +76,9 @@ func (w *writer) put(ctx *sql.Context, old storedRow, r sql.Row, held []base.Blo
 		return err
 	}
 	err = w.tx.Change(ctx, key, value, kept, len(writes) == 0 && w.amends(old, value))
+	if err == nil {
+		err = w.noteRow(ctx, key, old.value, value)
+	}
 	if err != nil || w.counter == nil {
 		return err
 	}
@@ -98,7 +101,10 @@ func (w *writer) delete(ctx *sql.Context, old storedRow) error {
 	if err != nil {
 		return err
 	}
-	return w.apply(ctx, append(writes, kv.Write{Key: old.key}))
+	if err := w.apply(ctx, append(writes, kv.Write{Key: old.key})); err != nil {
+		return err
+	}
+	return w.noteRow(ctx, old.key, old.value, nil)
 }
 
 func (w *writer) apply(ctx *sql.Context, writes []kv.Write) (err error) {
