@@ -62,6 +62,7 @@ var (
 	NeedsPrivilege     = Code{1227, "42000"}
 	WrongSetting       = Code{1231, "42000"}
 	Unsupported        = Code{1235, "42000"}
+	NoBinaryLog        = Code{1381, "HY000"}
 	NoFileAccess       = Code{1290, "HY000"}
 	ReadOnlyServer     = Code{1290, "HY000"}
 	ResultTooLarge     = Code{1301, "HY000"}
