@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -13,6 +14,8 @@ import (
 
 const service = "lock-claims/1"
 
+var errTimedOut = fmt.Errorf("%w: %w", base.ErrNoLease, context.DeadlineExceeded)
+
 // request is all that a node can say to the arbiter. It is safe to repeat.
 type request struct {
 	Take    *poll    `json:",omitempty"`
@@ -20,6 +23,8 @@ type request struct {
 	Renew   []uint64 `json:",omitempty"`
 	Restate []claim  `json:",omitempty"`
 	End     []uint64 `json:",omitempty"`
+	// Patience bounds the wait for the arbiter's store, unless it is zero.
+	Patience time.Duration `json:",omitempty"`
 	// Recall goes the other way, and names a database that is delegated.
 	Recall string `json:",omitempty"`
 }
@@ -30,6 +35,7 @@ type reply struct {
 	// Waited is how long the arbiter had the request before it granted the claim.
 	Waited time.Duration `json:",omitempty"`
 
+	TimedOut  bool            `json:",omitempty"` // the store, so the rest is void
 	Elsewhere *base.Elsewhere `json:",omitempty"`
 	Error     string          `json:",omitempty"`
 }
@@ -82,6 +88,9 @@ func (n *Node) call(ctx context.Context, req request) (answer reply, err error) 
 		}
 		return err
 	})
+	if err == nil && answer.TimedOut {
+		err = errTimedOut
+	}
 	return answer, err
 }
 
@@ -119,7 +128,13 @@ func (n *Node) arbitrate(ctx context.Context, req request) (reply, error) {
 	if len(req.End) > 0 {
 		return answer, nil
 	}
-	return answer, cmp.Or(seat.Confirm(ctx, 0), ctx.Err()) // so no successor's grace period has begun
+	patient, cancel := context.WithTimeout(ctx, cmp.Or(req.Patience, math.MaxInt64))
+	defer cancel()
+	err = cmp.Or(seat.Confirm(patient, 0), ctx.Err()) // so no successor's grace period has begun
+	if err != nil && errors.Is(patient.Err(), context.DeadlineExceeded) {
+		return reply{TimedOut: true}, nil
+	}
+	return answer, err
 }
 
 // registryOf returns the claims that this node has heard of since it opened the system database.

@@ -45,13 +45,16 @@ func (n *Node) delegationFor(ctx context.Context, w Wish) *delegation {
 	n.mu.Unlock()
 	select {
 	case <-d.decided:
-		if d.active.Err() == nil && isOfUse(d.lease.Until()) {
+		if d.isInForce() {
 			return d
 		}
+	case <-time.After(pollInterval):
 	case <-ctx.Done():
 	}
 	return nil
 }
+
+func (d *delegation) isInForce() bool { return d.active.Err() == nil && isOfUse(d.lease.Until()) }
 
 func (n *Node) runDelegation(d *delegation, database string, homeClosed <-chan struct{}) {
 	defer func() {
@@ -122,7 +125,7 @@ func (d *delegation) take(ctx context.Context, p poll, lost func()) (_ verdict, 
 	v, n := d.registry.take(ctx, p), d.lease.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if d.active.Err() != nil || ctx.Err() != nil || !isOfUse(d.lease.Until()) {
+	if ctx.Err() != nil || !d.isInForce() {
 		d.registry.end(p.Claim.ID)
 		return verdict{}, nil, true
 	} else if v.Granted {

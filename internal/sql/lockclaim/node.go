@@ -63,6 +63,7 @@ func (n *Node) newClaim(w Wish) claim {
 
 func (n *Node) callFor(ctx context.Context, w Wish, req request) (reply, error) {
 	if w.Patience > 0 && n.peers != nil {
+		req.Patience = w.Patience
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, life+pollInterval+w.Patience)
 		defer cancel()
@@ -72,7 +73,13 @@ func (n *Node) callFor(ctx context.Context, w Wish, req request) (reply, error) 
 
 // Holder returns another connection that has the name, if there is one.
 func (n *Node) Holder(ctx context.Context, w Wish) (connection uint32, held bool, _ error) {
-	answer, err := n.callFor(ctx, w, request{Ask: new(n.newClaim(w))})
+	c := n.newClaim(w)
+	if d := n.delegationFor(ctx, w); d != nil {
+		if rival := d.registry.holder(ctx, c); d.isInForce() {
+			return rival.Label.Connection(), rival != Party{}, nil
+		}
+	}
+	answer, err := n.callFor(ctx, w, request{Ask: &c})
 	return answer.Rival.Label.Connection(), err == nil && answer.Rival != Party{}, err
 }
 
@@ -112,10 +119,13 @@ func (n *Node) take(ctx context.Context, w Wish, c claim, deadline time.Time) (*
 }
 
 func (n *Node) pollArbiter(ctx context.Context, w Wish, p poll) (verdict, *Lease, error) {
-	for {
+	for began := now(); ; {
 		asked := now()
 		answer, err := n.callFor(ctx, w, request{Take: &p})
 		until := asked.Add(answer.Waited*9/10 + reliance)
+		if err == nil && answer.Granted && !isOfUse(until) && w.Patience > 0 && now().Sub(began) > w.Patience {
+			err = errTimedOut
+		}
 		switch {
 		case err != nil:
 			n.abandon(p.Claim.ID)

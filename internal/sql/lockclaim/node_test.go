@@ -15,12 +15,18 @@ import (
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
-type fakeSeat struct{ graceEnd time.Time }
+type fakeSeat struct {
+	graceEnd   time.Time
+	storeDelay time.Duration
+}
 
-func (*fakeSeat) AddHolder()                              {}
-func (*fakeSeat) RemoveHolder()                           {}
-func (*fakeSeat) Err() error                              { return nil }
-func (*fakeSeat) Confirm(context.Context, base.Seq) error { return nil }
+func (*fakeSeat) AddHolder()    {}
+func (*fakeSeat) RemoveHolder() {}
+func (*fakeSeat) Err() error    { return nil }
+
+func (s *fakeSeat) Confirm(ctx context.Context, _ base.Seq) error {
+	return clock.Sleep(ctx, s.storeDelay)
+}
 
 func (s *fakeSeat) AwaitGrace(ctx context.Context) error {
 	return clock.Sleep(ctx, max(0, time.Until(s.graceEnd)))
@@ -89,6 +95,29 @@ func TestAClaimOutlastsAShortFailoverAndIsLostInALongOne(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestANewArbiterLeavesTimeToStateClaimsAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		defer r.try(admin, "job").End()
+		r.failOver(0)
+		if r.isFree(admin, "job") {
+			r.Error("the name has two holders")
+		}
+	})
+}
+
+func TestAClaimWaitsForTheArbitersStoreOnlyAsLongAsItsSessionAllows(t *testing.T) {
+	for _, delay := range []time.Duration{time.Hour, reliance - time.Second} {
+		withRig(t, func(r *rig) {
+			r.current.Store(&fakeSeat{storeDelay: delay})
+			began := time.Now()
+			_, err := r.Take(r.Context(), Wish{Scope: admin, Patience: 10 * time.Second}, began)
+			if !errors.Is(err, errTimedOut) || time.Since(began) > 10*time.Second+reliance {
+				r.Errorf("got %v after %v", err, time.Since(began))
+			}
+		})
 	}
 }
 

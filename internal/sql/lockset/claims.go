@@ -60,15 +60,19 @@ func (l *Set) scope() lockclaim.Scope {
 	return scope
 }
 
-func (l *Set) wish(name namedlock.Name) lockclaim.Wish {
-	return lockclaim.Wish{Lock: name.Lock, Scope: l.scope(), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
+func (l *Set) wish(name namedlock.Name, home *txn.Manager) lockclaim.Wish {
+	wish := lockclaim.Wish{Lock: name.Lock, Scope: l.scope(), Session: l.cfg.Process.Label, Patience: l.cfg.Vars.StoreTimeout, Lost: l.cfg.Process.Kill}
+	if name.Database != "" && slices.Contains(wish.Scope.Databases, name.Database) {
+		wish.HomeClosed = home.DB().Done()
+	}
+	return wish
 }
 
 // rival returns another connection that has a claim on the name, or nil.
-func (l *Set) rival(ctx context.Context, name namedlock.Name) (any, error) {
+func (l *Set) rival(ctx context.Context, name namedlock.Name, home *txn.Manager) (any, error) {
 	l.cfg.StoreWaits.StallBegan()
 	defer l.cfg.StoreWaits.StallEnded()
-	connection, held, err := l.node.claims.Holder(ctx, l.wish(name))
+	connection, held, err := l.node.claims.Holder(ctx, l.wish(name, home))
 	if !held {
 		return nil, err
 	}
@@ -85,10 +89,7 @@ func (l *Set) acquire(ctx context.Context, name namedlock.Name, home *txn.Manage
 	if l.named.Times(name) > 0 {
 		return l.named.Acquire(ctx, name, nil, deadline, nil)
 	}
-	wish := l.wish(name)
-	if name.Database != "" && slices.Contains(wish.Scope.Databases, name.Database) {
-		wish.HomeClosed = home.DB().Done()
-	}
+	wish := l.wish(name, home)
 	var rows *txn.Manager
 	if d != nil {
 		rows, wish.Probe = d.Manager(), l.probe(d)

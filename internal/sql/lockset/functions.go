@@ -255,7 +255,7 @@ func (l *Set) owner(ctx *sql.Context, name namedlock.Name) (connection any, _ er
 		return err
 	})
 	if err == nil && connection == nil {
-		connection, err = l.rival(ctx, name)
+		connection, err = l.rival(ctx, name, home)
 	}
 	if err != nil {
 		return nil, err
