@@ -96,9 +96,10 @@ func TestATenantsLockExcludesAnAccountThatComesLaterFromElsewhere(t *testing.T) 
 	for _, ask := range []string{"select get_lock('job', 0)", "select is_free_lock('job')"} {
 		t.Run(ask, func(t *testing.T) {
 			r := newRig(t, nil).withTenants()
-			holder, waiter := r.dial("a", "ud@/d").must("select get_lock('job', 0)"), r.dial("b", "ud@/d")
+			holder, waiter := r.dial("a", "ud@/d").must("select get_lock('job', 0), get_lock('unwanted', 0)"), r.dial("b", "ud@/d")
 			gets := waiter.start("select get_lock('job', 600)")
 			other := r.dial("c", "ur@/e").must("set role none")
+			other.expect("(0)", strings.Replace(ask, "job", "unwanted", 1))
 			other.expect("(0)", ask)
 			holder.must("update t set v = 0", "select release_lock('job')")
 			if got := <-gets; got != "(1)" {

@@ -75,7 +75,8 @@ func (n *Node) callFor(ctx context.Context, w Wish, req request) (reply, error) 
 func (n *Node) Holder(ctx context.Context, w Wish) (connection uint32, held bool, _ error) {
 	c := n.newClaim(w)
 	if d := n.delegationFor(ctx, w); d != nil {
-		if rival := d.registry.holder(ctx, c); d.isInForce() {
+		rival := d.registry.holder(ctx, c)
+		if d.isInForce() {
 			return rival.Label.Connection(), rival != Party{}, nil
 		}
 	}
@@ -93,7 +94,8 @@ func (n *Node) take(ctx context.Context, w Wish, c claim, deadline time.Time) (*
 	if p.Probes {
 		interval = probeInterval
 	}
-	for d := n.delegationFor(ctx, w); ; {
+	d := n.delegationFor(ctx, w)
+	for {
 		p.Wait = max(0, min(interval, time.Until(deadline)))
 		p.Last = p.Wait == 0
 		var v verdict
