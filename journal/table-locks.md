@@ -64,4 +64,4 @@ so no single key gives it: a lock needs (database, name) at the database's owner
 - A move of the system database would disconnect every holder in the cluster, and waits for the second key would be outside every search for deadlocks.
 
 A single key, the one database on which the account has privileges, is cheap. But it parts that account from root when neither has a current database, and a `GRANT` would
-change the key under a holder. It trades one pair of holders for another. Neither was built or timed, and the bug is open.
+change the key under a holder. It trades one pair of holders for another. Neither was built or timed. [An arbiter that compares accounts](named-lock-scope.md) ended the bug.

@@ -8,4 +8,6 @@ Three remedies were weighed, and none was built.
 - **Fail a waiter that holds up another database's lock holder.** That needs no messages, but reports deadlocks that are not there.
 - **Send probes along the waits, between nodes** (edge chasing). That is the cure. It needs a new message and a cluster version.
 
-To forbid a lock's holder to write on another node would remove the cycle, but [applications do that](a-holder-of-a-named-lock-could-not-write-on-another-node.md). The README's known issues have the bug.
+To forbid a lock's holder to write on another node would remove the cycle, but [applications do that](a-holder-of-a-named-lock-could-not-write-on-another-node.md).
+
+It has since been fixed: [the arbiter of named locks](../named-lock-scope.md#deadlocks) sees every wait.
