@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/invariants"
@@ -50,7 +51,9 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 
 	ctx, cancel := t.withStoreTimeout(ctx)
 	defer cancel()
+	began := time.Now()
 	err = t.m.db.WaitDurable(ctx, commit.Seq)
+	t.scheduler.StoreWaitEnded(began)
 	t.countCommit(err)
 	if err != nil {
 		return base.Commit{}, err

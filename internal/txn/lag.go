@@ -73,6 +73,6 @@ func (t *Txn) noteLaggingKey(key []byte, unused Parts) {
 
 func (t *Txn) noteLaggingSpan(span kv.Span, unused Parts) {
 	if t.lags() {
-		t.lag.reads.add(span, unused)
+		t.lag.reads.add(shownRead{span: span, unused: unused})
 	}
 }

@@ -25,6 +25,9 @@ type overload struct {
 	retry       retryPolicy
 	orm         bool // a sale reads the photo plainly, and not for update
 	patient     bool
+	durable     bool // replies wait for the commits that they show, so a photo sells about eight times a second
+	seasoned    bool // the connections have done other work before the run, and so are known to be shared
+	siblings    int  // more hot photos, of which the nth gets 1/(n+1) as many sales
 	// extra, if it is not nil, runs beside the arrivals from the start of the measurement.
 	extra func(*application)
 }
@@ -87,7 +90,11 @@ func (o overload) start(w *world, seed uint64, length time.Duration) (*applicati
 		rng: rand.New(rand.NewPCG(seed, 0)), waits: map[bool][]time.Duration{},
 	}
 	for range o.pool {
-		a.idle <- &Client{Patient: o.patient, Connections: func() int { return o.pool + o.elsewhere }}
+		c := &Client{Patient: o.patient, Connections: func() int { return o.pool + o.elsewhere }}
+		for i := 0; o.seasoned && i < 10; i++ {
+			w.Begin(Options{Client: c}).Abort()
+		}
+		a.idle <- c
 	}
 	a.end = a.begin.Add(length)
 	var cancel context.CancelFunc
@@ -101,12 +108,15 @@ func (o overload) start(w *world, seed uint64, length time.Duration) (*applicati
 func (o overload) run(w *world, seed uint64, length time.Duration) containment {
 	a, cancel := o.start(w, seed, length)
 	defer cancel()
-	a.running.Go(func() { a.offer(false, o.others, a.end) })
+	a.running.Go(func() { a.offer(nil, o.others, a.end) })
 	time.Sleep(time.Until(a.begin))
 	if o.extra != nil {
 		a.running.Go(func() { o.extra(a) })
 	}
-	a.offer(true, o.hot, a.end)
+	for n := 1; n <= o.siblings; n++ {
+		a.running.Go(func() { a.offer(rowKey('p', 1e6+n), o.hot/float64(n+1), a.end) })
+	}
+	a.offer(hotPhoto, o.hot, a.end)
 	shed := w.Stats().Shed
 	a.running.Wait()
 	checkBooks(w)
@@ -123,8 +133,8 @@ func (a *application) newRand() (id int, _ *rand.Rand) {
 	return a.sales, rand.New(rand.NewPCG(a.rng.Uint64(), 0))
 }
 
-// offer starts sales at random times.
-func (a *application) offer(hot bool, perSecond float64, until time.Time) {
+// offer starts sales at random times, of a hot photo or, if that is nil, of any.
+func (a *application) offer(hot []byte, perSecond float64, until time.Time) {
 	_, rng := a.newRand()
 	for perSecond > 0 && time.Now().Before(until) {
 		time.Sleep(time.Duration(rng.ExpFloat64() / perSecond * float64(time.Second)))
@@ -133,16 +143,16 @@ func (a *application) offer(hot bool, perSecond float64, until time.Time) {
 	time.Sleep(time.Until(until))
 }
 
-func (a *application) newSale(hot bool) *sale {
+func (a *application) newSale(hot []byte) *sale {
 	id, rng := a.newRand()
-	photo, account, access := hotPhoto, rowKey('a', rng.IntN(1e6)), explicit
-	if !hot {
+	photo, account, access := hot, rowKey('a', rng.IntN(1e6)), explicit
+	if hot == nil {
 		photo = rowKey('p', 1+rng.IntN(1e6))
 	}
 	if a.orm {
 		access = Access{}
 	}
-	return &sale{roundTrip: a.roundTrip, cores: a.cores, rng: rng, statements: []statement{
+	return &sale{roundTrip: a.roundTrip, durable: a.durable, cores: a.cores, rng: rng, statements: []statement{
 		func(context.Context, *Txn) (uint64, error) { return 0, nil }, // BEGIN
 		func(ctx context.Context, t *Txn) (uint64, error) {
 			v, err := t.Get(ctx, photo, access)
@@ -170,7 +180,7 @@ func (a *application) try(s *sale, c *Client) error {
 	return a.ctx.Err()
 }
 
-func (a *application) sell(hot bool) {
+func (a *application) sell(hot []byte) {
 	s, start, c := a.newSale(hot), time.Now(), <-a.idle
 	err := a.try(s, c)
 	for tries, pause := 1, 20*ms; errors.Is(err, ErrShed) && tries != a.retry.tries; tries++ {
@@ -187,7 +197,7 @@ func (a *application) sell(hot bool) {
 		err = a.try(s, c)
 	}
 	a.idle <- c
-	a.record(hot, start, err)
+	a.record(hot != nil, start, err)
 }
 
 func (a *application) record(hot bool, start time.Time, err error) {
@@ -217,10 +227,10 @@ func workers(n int, interval time.Duration, othersPerTurn func(*rand.Rand) int) 
 			a.running.Go(func() {
 				for time.Now().Before(a.end) {
 					start := time.Now()
-					err := a.try(a.newSale(true), c)
+					err := a.try(a.newSale(hotPhoto), c)
 					a.record(true, start, err)
 					for i := othersPerTurn(rng); i > 0 && err == nil; i-- {
-						err = a.try(a.newSale(false), c)
+						err = a.try(a.newSale(nil), c)
 					}
 				}
 			})
@@ -235,7 +245,7 @@ func borrowers(n int) func(*application) {
 		for range n {
 			a.running.Go(func() {
 				for time.Now().Before(a.end) {
-					a.sell(true)
+					a.sell(hotPhoto)
 				}
 			})
 		}
@@ -245,7 +255,7 @@ func borrowers(n int) func(*application) {
 func always(n int) func(*rand.Rand) int { return func(*rand.Rand) int { return n } }
 
 func burst(sales int, over time.Duration) func(*application) {
-	return func(a *application) { a.offer(true, float64(sales)/over.Seconds(), time.Now().Add(over)) }
+	return func(a *application) { a.offer(hotPhoto, float64(sales)/over.Seconds(), time.Now().Add(over)) }
 }
 
 func holdFor(d time.Duration) func(*application) {

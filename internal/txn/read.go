@@ -31,7 +31,7 @@ func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access 
 		}
 		return nil, err
 	}
-	t.shown.addKey(key, access.Unused)
+	t.noteShownKey(writes, key, access)
 	t.scheduler.NoteLockedRead(key, value, access)
 	return value, nil
 }

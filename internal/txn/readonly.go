@@ -49,7 +49,7 @@ func (t *Txn) awaitDurable(ctx context.Context, span kv.Span, unused Parts) erro
 	if span.Empty() || span.IsPoint() && !t.m.recent.lastWrites.mayFollow(span.Start, durable) {
 		return nil
 	}
-	read, suspects := shownRead{span, unused}, summaryOfSpan(span)
+	read, suspects := shownRead{span: span, unused: unused}, summaryOfSpan(span)
 	last := t.m.recent.load().lastOf(durable, t.snap.Seq(), func(f *footprint) bool {
 		return f.summary&suspects != 0 && f.changes(read)
 	})

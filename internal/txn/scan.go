@@ -248,7 +248,7 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 	t := s.t
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
-			t.shown.add(span, s.access.Unused)
+			t.noteShownSpan(&s.writes, span, s.access)
 			t.noteLaggingSpan(span, s.access.Unused)
 			return true, nil
 		}

@@ -63,6 +63,8 @@ type (
 	Extrapolator = contention.Extrapolator
 	// HotRow is a key whose queue is standing.
 	HotRow = contention.HotRow
+	// Refusal is an ErrShed that tells of its row.
+	Refusal = contention.Refusal
 	// Statement is what is known of the statement that a transaction is running.
 	Statement = contention.Statement
 	// LockWaits counts waits for locks, and for admission.
@@ -86,7 +88,7 @@ const (
 func (o *Options) scheduling() contention.Options {
 	return contention.Options{
 		ReadOnly: o.ReadOnly, OneShot: o.OneShot, Wary: o.Wary, KeepsLocks: o.KeepsLocks,
-		Pipelined: o.Pipelined, Extrapolate: o.Extrapolate, Client: o.Client,
+		Pipelined: o.Pipelined, LockedReads: o.LockedReads, Extrapolate: o.Extrapolate, Client: o.Client,
 		LockTimeout: o.LockTimeout, Queues: o.Queues, LockWaits: o.LockWaits, Label: o.Label,
 		ImplicitLockBytes: o.ImplicitLockBytes,
 	}

@@ -32,13 +32,15 @@ const maxShownReads, maxPartialWrites = 64, 64
 
 // shownReads is what has been read since the last ConfirmShown.
 type shownReads struct {
-	reads []shownRead
-	all   bool // reads is incomplete, so the read set must stand in for it
+	reads    []shownRead
+	all      bool // reads is incomplete, so the read set must stand in for it
+	ownWrite bool // see lockedreads.go
 }
 
 type shownRead struct {
 	span   kv.Span
 	unused Parts
+	locked bool // see lockedreads.go
 }
 
 // partialWrite is a write that has left some parts of a value as they were.
@@ -47,20 +49,26 @@ type partialWrite struct {
 	kept Parts
 }
 
-func (s *shownReads) addKey(key []byte, unused Parts) {
-	covers := func(r shownRead) bool { return r.unused&^unused == 0 && r.span.Contains(key) }
+func (s *shownReads) addKey(key []byte, unused Parts) { s.addKeyAs(key, shownRead{unused: unused}) }
+
+// addKeyAs adds a read whose span is yet to be made, since that allocates.
+func (s *shownReads) addKeyAs(key []byte, read shownRead) {
+	covers := func(r shownRead) bool {
+		return r.unused&^read.unused == 0 && (read.locked || !r.locked) && r.span.Contains(key)
+	}
 	if !s.all && !slices.ContainsFunc(s.reads, covers) {
-		s.add(kv.Point(key), unused)
+		read.span = kv.Point(key)
+		s.add(read)
 	}
 }
 
-func (s *shownReads) add(span kv.Span, unused Parts) {
-	if s.all || span.Empty() {
+func (s *shownReads) add(read shownRead) {
+	if s.all || read.span.Empty() {
 		return
 	}
 	for i, r := range slices.Backward(s.reads) {
-		if r.unused == unused && r.span.Touches(span) {
-			s.reads[i].span = r.span.Hull(span)
+		if r.unused == read.unused && r.locked == read.locked && r.span.Touches(read.span) {
+			s.reads[i].span = r.span.Hull(read.span)
 			return
 		}
 	}
@@ -68,11 +76,13 @@ func (s *shownReads) add(span kv.Span, unused Parts) {
 		*s = shownReads{all: true}
 		return
 	}
-	s.reads = append(s.reads, shownRead{span, unused})
+	s.reads = append(s.reads, read)
 }
 
-// Use says that the reply depends on some parts of a value that has been read, after all.
-func (t *Txn) Use(key []byte, parts Parts) { t.shown.addKey(key, AllParts&^parts) }
+// Use says that the reply depends on some parts of a value that has been read in order to change it, after all.
+func (t *Txn) Use(key []byte, parts Parts) {
+	t.noteShownKey(&t.writes, key, Access{Mode: Update, Unused: AllParts &^ parts})
+}
 
 // Change is Put for a key that exists and has been read, where the new value has some parts as they were.
 // If alone is true it is also an Amend.
@@ -107,6 +117,9 @@ func keptIn(writes []partialWrite, key []byte) Parts {
 	return 0
 }
 
+// shows reports whether a read can tell of a write that kept some parts. One that kept none may have made the key.
+func shows(kept, unused Parts) bool { return kept == 0 || kept|unused != AllParts }
+
 // changes reports whether f changed anything that a read has used.
 func (f *footprint) changes(r shownRead) bool {
 	if slices.ContainsFunc(f.clears, r.span.Overlaps) {
@@ -114,7 +127,7 @@ func (f *footprint) changes(r shownRead) bool {
 	}
 	i, _ := slices.BinarySearchFunc(f.keys, r.span.Start, bytes.Compare)
 	for ; i < len(f.keys) && r.span.EndsAfter(f.keys[i]); i++ {
-		if kept := keptIn(f.partial, f.keys[i]); kept == 0 || kept|r.unused != AllParts {
+		if shows(keptIn(f.partial, f.keys[i]), r.unused) {
 			return true
 		}
 	}
@@ -123,27 +136,35 @@ func (f *footprint) changes(r shownRead) bool {
 
 // ConfirmShown is Confirm for only those parts of values that reads have used.
 func (t *Txn) ConfirmShown(ctx context.Context) error {
-	if t.shown.all {
+	if t.shown.all || t.Pipelined() {
 		return t.ConfirmReads(ctx)
 	}
+	return t.confirmShown(ctx, false)
+}
+
+// confirmShown leaves in the record the locked reads that it has skipped, unless they are known to be durable.
+func (t *Txn) confirmShown(ctx context.Context, skipLocked bool) error {
 	durable := t.m.db.Durable()
+	awaited := func(r shownRead) bool { return !skipLocked || !r.locked }
 	var suspects summary
 	reads := slices.DeleteFunc(t.shown.reads, func(r shownRead) bool {
 		return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, durable)
 	})
 	t.shown.reads = reads
 	for _, r := range reads {
-		suspects |= summaryOfSpan(r.span)
+		if awaited(r) {
+			suspects |= summaryOfSpan(r.span)
+		}
 	}
 	var last base.Seq
-	if len(reads) > 0 {
+	if suspects != 0 {
 		last = t.m.recent.load().lastOf(durable, t.seen, func(f *footprint) bool {
-			return f.summary&suspects != 0 && slices.ContainsFunc(reads, f.changes)
+			return f.summary&suspects != 0 && slices.ContainsFunc(reads, func(r shownRead) bool { return awaited(r) && f.changes(r) })
 		})
 	}
 	err := t.confirm(ctx, last)
 	if err == nil {
-		t.shown.reads = reads[:0]
+		t.shown.reads, t.shown.ownWrite = slices.DeleteFunc(reads, awaited), false
 	}
 	return err
 }
@@ -153,6 +174,10 @@ func (t *Txn) ConfirmReads(ctx context.Context) error {
 	if err := t.SettleReads(ctx); err != nil {
 		return err
 	}
+	return t.confirmReadSet(ctx)
+}
+
+func (t *Txn) confirmReadSet(ctx context.Context) error {
 	last := t.seen
 	if !t.opts.ReadOnly && t.snap != nil {
 		last = t.reads.lastChange(t.m.recent.load(), t.m.db.Durable(), t.seen)
@@ -166,7 +191,7 @@ func (t *Txn) ConfirmReads(ctx context.Context) error {
 
 // shownReads returns an empty record, which stays empty in a transaction that is not confirmed statement by statement.
 func (o *Options) shownReads() shownReads {
-	return shownReads{all: o.ReadOnly || o.OneShot || o.Pipelined}
+	return shownReads{all: o.ReadOnly || o.OneShot || o.Pipelined && !o.LockedReads}
 }
 
 // lastChange returns a commit in (after, upTo] that no change to the set follows, or 0 if there was none.

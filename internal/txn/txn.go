@@ -54,7 +54,7 @@ var (
 	// ErrLocked means that a NoWait access would have had to wait. The transaction may go on.
 	ErrLocked = lock.ErrLocked
 
-	// ErrShed means that the transaction was turned away from a hot row. End it, and run it again after a pause.
+	// ErrShed means that the transaction was turned away from a hot row, by a *Refusal. End it, and run it again after a pause.
 	ErrShed = contention.ErrShed
 
 	// ErrGaveWay is an ErrConflict which means that the transaction let go of its Explicit locks during a wait
@@ -113,8 +113,11 @@ type Options struct {
 	// Pipelined lets the transaction hand a key on as soon as it has amended it, and take one from
 	// another that does. It may then read a write that never commits, and lose an Explicit lock.
 	// ReadOnly and OneShot override it.
-	// Off by default: see pipelineVariable in internal/sql/variable/define.go.
+	// Off by default: see hotrows.Pipelined.
 	Pipelined bool
+	// LockedReads prepares the transaction for ConfirmUnlocked. If it is Pipelined too, its plain reads follow no leader.
+	// Off by default: see hotrows.Locked.
+	LockedReads bool
 	// Extrapolate, if it is not nil, lets a Pipelined transaction hand a key on even before it has
 	// amended it, with a predicted value: see contention/predict.go.
 	// Sessions always give one, so it is on just when Pipelined is. Its gain is in journal/predicted-writes.md.
@@ -251,6 +254,11 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	if t.m.db.Confirm(noWait, seq) == nil {
 		return nil
 	}
+	began := time.Now()
+	if !t.ended && seq > t.m.db.Durable() {
+		t.scheduler.StoreWaitBegan(began)
+	}
+	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)
 	defer cancel()
 	return t.m.db.Confirm(ctx, seq)

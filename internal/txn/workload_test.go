@@ -125,6 +125,7 @@ type sale struct {
 	stalls      bool
 	browses     bool
 	quits       bool
+	durable     bool // each reply waits for the commits that it shows
 	rollsBack   bool
 	pipelined   bool
 	extrapolate Extrapolator
@@ -249,6 +250,9 @@ func (s *sale) attempt(ctx context.Context, t *Txn) error {
 			s.compute()
 			if err == nil {
 				err = t.EndStatement(ctx)
+			}
+			if err == nil && s.durable && next == sent-1 {
+				err = t.ConfirmShown(ctx)
 			}
 		}
 		switch {

@@ -122,7 +122,7 @@ func (s *Scheduler) AnticipateWrite(ctx context.Context, span kv.Span) (advance 
 	if g.hot {
 		r.Mode, r.Grace, r.HolderTimeout = lock.Exclusive, r.HolderTimeout, gracesToWait*r.HolderTimeout
 	}
-	r.Follows = s.mayFollow(r)
+	r.Follows = s.mayFollow(r) && !s.opts.LockedReads // the guess may be wrong, and then the read must be durable
 	var err error
 	g.waited = !s.locks.TryAcquire(r)
 	if g.waited {

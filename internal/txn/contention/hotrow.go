@@ -12,9 +12,9 @@ import (
 const (
 	// A queue is watched from this length. Shorter ones cannot take much of any pool.
 	minStandingWaiters = 16
-	// It is judged in windows, each of which lasts for windowTime and for windowTurns. So
-	// a queue that does not move, as behind one long holder, is never judged at all.
-	windowTime, windowTurns = 200 * time.Millisecond, 16
+	// It is judged in windows, each of which lasts for windowTime, for windowEvents arrivals or turns, and for
+	// minWindowTurns. So a queue that does not move, as behind one long holder, is never judged at all.
+	windowTime, windowEvents, minWindowTurns = 200 * time.Millisecond, 16, 2
 	// It is standing after this many windows in a row in which it has not been draining.
 	windowsToStand = 3
 	// targetWait is the wait that a standing queue must exceed, and that shedding cuts it down to.
@@ -22,12 +22,15 @@ const (
 
 	// A standing queue is a threat once one in threatShare of the database's connections waits for a lock,
 	// there or elsewhere. The pool that it starves may be a small part of those, so it is also one after threatTime.
+	// If it is swelling, and would already take that long to drain, one in keptShare is enough.
 	threatShare, threatTime = 3, 5 * time.Second
 	// It is never one while its wait is under threatWait, which is what a closed loop of a few hundred clients makes.
 	threatWait = 250 * time.Millisecond
-	// The queue that is left has no more than one in keptShare of the connections, but always
-	// room for minKeptWaiters, so that random gaps between arrivals do not leave the row idle.
-	keptShare, minKeptWaiters = 8, 8
+	// The queue that is left has no more than one in keptShare of the connections, but room for usualKeptWaiters,
+	// so that random gaps between arrivals do not leave the row idle. A slow row keeps as few as minKeptWaiters.
+	keptShare, usualKeptWaiters, minKeptWaiters = 8, 8, 2
+	// Of those who are waiting when shedding begins, this many times that length keep their places.
+	trimSlack = 4
 	// Its connections count as shared if one arrival in sharedEvery shows signs of that.
 	sharedEvery = 8
 	// A row is forgotten, and shedding ends, when its queue has been short for this long.
@@ -63,14 +66,20 @@ type hotRow struct {
 	lastGap  int
 
 	// From the windows that have closed.
-	undrained int                 // how many of the latest, in a row
-	lengths   [windowsToStand]int // of the queue at their ends, the oldest first
-	grown     bool                // it is no shorter than it was before those windows
-	perSecond float64             // turns
-	unshed    float64             // a moving average of perSecond, from when there was no shedding
-	shared    bool
+	undrained       int                 // how many of the latest, in a row
+	lengths         [windowsToStand]int // of the queue at their ends, the oldest first
+	swelling        bool                // the latest had twice as many arrivals as turns
+	grown           bool                // it is no shorter than it was before those windows
+	served, seconds float64             // turns and their time: of the last window, or if that had few, of the last several
+	perSecond       float64             // their ratio
+	unshed          float64             // a moving average of perSecond, from when there was no shedding
+	shared          bool
 
-	shedding bool
+	storeBound bool // at the latest arrival
+
+	refusal  *Refusal      // nil unless it is shedding
+	proven   bool          // its own queue began that, and not a sibling's
+	trimmed  bool          // the excess that had queued by then has been turned away
 	interval time.Duration // between errors, while it is shedding
 	nextShed time.Time
 	trial    trial
@@ -97,36 +106,56 @@ type arrival struct {
 	gap         int // see Client.gap
 	connections int
 	expendable  bool
+	storeBound  bool
+	recovering  bool // from an outage
+	// siblingPerSecond, unless it is zero, says that this row and another are store-bound, and that the other is overloaded at this rate.
+	siblingPerSecond float64
 }
 
 // admit reports whether an arrival may join the queue.
 func (h *hotRow) admit(now time.Time, a arrival) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now.Sub(h.lastLong) > forgetTime || !h.shedding && a.Waiters < minStandingWaiters {
+	if now.Sub(h.lastLong) > forgetTime || h.refusal == nil && a.Waiters < minStandingWaiters {
 		h.resetLocked(now, a.Queue)
 	}
 	h.countLocked(now, a)
-	if !h.shedding && a.expendable && h.threatensLocked(now, a) {
-		h.shedding, h.trial, h.interval = true, trial{began: now}, shedInterval
-	}
-	full := h.shedding && a.Waiters >= h.limitLocked(a.connections)
-	if full || !h.shedding && a.Waiters >= minStandingWaiters {
+	h.decideLocked(now, a)
+	full := h.refusal != nil && a.Waiters >= h.limitLocked(a)
+	if full || h.refusal == nil && a.Waiters >= minStandingWaiters {
 		h.lastLong = now
 	}
 	return !full || !a.expendable
 }
 
+// decideLocked begins shedding on the row's own evidence or a sibling's, and ends what rested on a sibling's.
+func (h *hotRow) decideLocked(now time.Time, a arrival) {
+	likeSibling := a.siblingPerSecond > 0 && (h.shared || h.seconds == 0)
+	switch {
+	case h.refusal != nil:
+		if !h.proven && !likeSibling {
+			h.refusal = nil
+		}
+	case !a.expendable, a.recovering, now.Before(h.paused):
+	default:
+		if h.proven = h.threatensLocked(now, a); h.proven || likeSibling && a.gap == longGap {
+			h.refusal = &Refusal{key: h.key, StoreBound: a.storeBound}
+			h.trimmed, h.trial, h.interval = false, trial{began: now}, shedInterval
+		}
+	}
+}
+
 func (h *hotRow) resetLocked(now time.Time, q lock.Queue) {
 	h.since, h.window, h.turns = now, queueWindow{began: now}, q.Turns
-	h.undrained, h.lengths, h.unshed, h.shedding = 0, [windowsToStand]int{}, 0, false
+	h.undrained, h.lengths, h.unshed, h.refusal = 0, [windowsToStand]int{}, 0, nil
+	h.served, h.seconds = 0, 0
 }
 
 func (h *hotRow) countLocked(now time.Time, a arrival) {
 	w := &h.window
 	w.arrivals++
 	w.turns += max(0, a.Turns-h.turns) // the count starts again whenever the row falls free
-	h.waiters, h.turns = a.Waiters, a.Turns
+	h.waiters, h.turns, h.storeBound = a.Waiters, a.Turns, a.storeBound
 
 	// A worker's loop comes back to the row after the same number of transactions each time.
 	// A connection from a shared pool comes back at random, or not for a long while.
@@ -136,7 +165,7 @@ func (h *hotRow) countLocked(now time.Time, a arrival) {
 		}
 		h.lastGap = a.gap
 	}
-	if now.Sub(w.began) >= windowTime && w.turns >= windowTurns {
+	if now.Sub(w.began) >= windowTime && w.turns >= minWindowTurns && max(w.turns, w.arrivals) >= windowEvents {
 		h.closeWindowLocked(now)
 	}
 }
@@ -149,10 +178,13 @@ func (h *hotRow) closeWindowLocked(now time.Time) {
 	}
 	// A queue that drains slowly passes that test now and then, but hardly ever this one too.
 	h.grown = h.waiters >= h.lengths[0]
+	h.swelling = w.arrivals >= 2*w.turns
 	copy(h.lengths[:], h.lengths[1:])
 	h.lengths[windowsToStand-1] = h.waiters
 
-	h.perSecond, h.shared = float64(w.turns)/now.Sub(w.began).Seconds(), w.irregular*sharedEvery >= w.arrivals
+	remembered := max(0, 1-float64(w.turns)/windowEvents)
+	h.served, h.seconds = remembered*h.served+float64(w.turns), remembered*h.seconds+now.Sub(w.began).Seconds()
+	h.perSecond, h.shared = h.served/h.seconds, w.irregular*sharedEvery >= w.arrivals
 	h.window = queueWindow{began: now}
 	h.adjustIntervalLocked()
 }
@@ -161,9 +193,9 @@ func (h *hotRow) closeWindowLocked(now time.Time) {
 // who are turned away are taking the processors from the row's holder.
 func (h *hotRow) adjustIntervalLocked() {
 	switch {
-	case !h.shedding:
+	case h.refusal == nil:
 		h.unshed = (cmp.Or(h.unshed, h.perSecond) + h.perSecond) / 2
-	case h.perSecond < h.unshed*3/4:
+	case h.perSecond < h.unshed*3/4 && !h.storeBound: // whose rate is the store's
 		h.interval = min(4*h.interval, maxShedInterval)
 	default:
 		h.interval = max(h.interval-h.interval/8, shedInterval)
@@ -175,15 +207,46 @@ func (h *hotRow) standingLocked() bool {
 }
 
 func (h *hotRow) threatensLocked(now time.Time, a arrival) bool {
-	large := a.AllWaiters*threatShare >= a.connections || now.Sub(h.since) >= threatTime
+	share := threatShare
+	if h.swelling && float64(h.waiters) > h.perSecond*threatTime.Seconds() {
+		share = keptShare
+	}
+	large := a.AllWaiters*share >= a.connections || now.Sub(h.since) >= threatTime
 	slow := float64(h.waiters) > h.perSecond*threatWait.Seconds()
-	return h.standingLocked() && h.grown && large && slow && h.shared && !now.Before(h.paused)
+	return h.standingLocked() && h.grown && large && slow && h.shared
 }
 
 func (h *hotRow) turnsInTargetLocked() int { return int(h.perSecond * targetWait.Seconds()) }
 
-func (h *hotRow) limitLocked(connections int) int {
-	return max(min(h.turnsInTargetLocked(), connections/keptShare), minKeptWaiters)
+func (h *hotRow) limitLocked(a arrival) int {
+	perSecond := h.perSecond
+	if !h.proven { // it may often be idle, and then its turns say little of its speed
+		perSecond = a.siblingPerSecond
+	}
+	inTarget := perSecond * targetWait.Seconds()
+	return max(min(int(inTarget), a.connections/keptShare), min(int(2*inTarget), usualKeptWaiters), minKeptWaiters)
+}
+
+// verdict is what follows from an arrival that was not admitted.
+type verdict struct {
+	refusal *Refusal // nil if shedding has ended meanwhile
+	// places, unless it is zero, is the length to cut the queue to.
+	places int
+	// storeBoundRate, unless it is zero, is the rate of a store-bound row that is known to be overloaded.
+	storeBoundRate float64
+}
+
+func (h *hotRow) verdict(a arrival) verdict {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	v := verdict{refusal: h.refusal}
+	if h.refusal != nil && !h.trimmed {
+		v.places, h.trimmed = trimSlack*h.limitLocked(a), true
+	}
+	if h.proven && h.storeBound {
+		v.storeBoundRate = h.perSecond
+	}
+	return v
 }
 
 // pace returns how long the next transaction that is turned away must wait for its error.
@@ -207,12 +270,12 @@ func (h *hotRow) noteSequel(cameBack bool) {
 	if !cameBack {
 		t.freed++
 	}
-	if !h.shedding || t.sequels < minSequels || t.sequels < maxSequels && now.Sub(t.began) < trialTime {
+	if h.refusal == nil || t.sequels < minSequels || t.sequels < maxSequels && now.Sub(t.began) < trialTime {
 		return
 	}
 	if t.freed*futileEvery < t.sequels {
 		h.pause = min(max(2*h.pause, minFutilePause), maxFutilePause)
-		h.shedding, h.paused = false, now.Add(h.pause)
+		h.refusal, h.paused = nil, now.Add(h.pause)
 	}
 	h.trial = trial{began: now}
 }
@@ -228,6 +291,6 @@ func (h *hotRow) forgotten(now time.Time) bool {
 func (h *hotRow) describe(now time.Time) (HotRow, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return HotRow{Key: h.key, Waiters: h.waiters, PerSecond: h.perSecond, Shedding: h.shedding, Shed: h.shed.Load()},
-		now.Sub(h.lastLong) <= forgetTime && (h.shedding || h.standingLocked())
+	return HotRow{Key: h.key, Waiters: h.waiters, PerSecond: h.perSecond, StoreBound: h.storeBound, Shedding: h.refusal != nil, Shed: h.shed.Load()},
+		now.Sub(h.lastLong) <= forgetTime && (h.refusal != nil && h.proven || h.refusal == nil && h.standingLocked())
 }

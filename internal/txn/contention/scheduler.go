@@ -12,7 +12,7 @@
 //	pipeline.go   releases a lock early, at the end of the statement that wrote the row
 //	predict.go    releases it earlier still, with a predicted value
 //	admission.go  admission control, which bounds the open transactions while they thrash
-//	shed.go       load shedding at a hot row, with hotrow.go and client.go
+//	shed.go       load shedding at a hot row, with hotrow.go, storebound.go and client.go
 //	giveway.go    releases locks rather than hold them through an upload or a wait for memory
 //
 // Invariants:
@@ -32,6 +32,7 @@ package contention
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,7 @@ type SchemaID any
 // Options are those of txn.Options that bear on scheduling. They are described there.
 // For those that are off by default, see txn.Options.
 type Options struct {
-	ReadOnly, OneShot, Wary, KeepsLocks, Pipelined bool
+	ReadOnly, OneShot, Wary, KeepsLocks, Pipelined, LockedReads bool
 
 	Extrapolate Extrapolator
 	Client      *Client
@@ -108,7 +109,7 @@ type Scheduler struct {
 	ticket        ticket
 	admissionWait time.Duration
 
-	shedAtWrite *hotRow // it has read this row without queueing, and may not write it
+	shedAtWrite rejection // it has read this row without queueing, and may not write it
 
 	// An optimistic transaction puts off its implicit locks until Commit.
 	optimistic bool
@@ -174,6 +175,14 @@ func (s *Scheduler) Advise(statement Statement) {
 
 // Final returns the last Statement.Final.
 func (s *Scheduler) Final() bool { return s.statement.Final }
+
+// OnlyReads returns the last Statement.OnlyReads.
+func (s *Scheduler) OnlyReads() bool { return s.statement.OnlyReads }
+
+// AskedToLock reports whether one of this attempt's first Explicit accesses covered key.
+func (s *Scheduler) AskedToLock(key []byte) bool {
+	return slices.ContainsFunc(s.explicit, func(span kv.Span) bool { return span.Contains(key) })
+}
 
 // Stall lets others take the transaction's implicit locks while it waits for the store, unless it
 // is non-preemptible. One that cannot be run again would fail for that, so it does so only

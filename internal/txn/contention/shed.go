@@ -26,31 +26,64 @@ import (
 //   - It has many of the connections, and they are shared with other work.
 //   - Once shedding has begun, the connections that it frees do go on to other work.
 //
-// A transaction is turned away only as it arrives. One that has joined the queue keeps its place.
+// A transaction is turned away as it arrives, or from the back of the queue as shedding begins. Either way
+// it is waiting for a lock in one of its client's statements, and so has appended nothing.
 
 // ErrShed means that the transaction was turned away from a row that is wanted faster than it can
 // be passed on. End the transaction, and run it again after a pause.
 var ErrShed = errors.New("turned away from a hot row")
 
+// Refusal is an ErrShed that tells of its row. All whom the row turns away in one spell get the same Refusal.
+type Refusal struct {
+	// StoreBound says that each of the row's holders waits for the last one's commit to be durable.
+	StoreBound bool
+
+	key   []byte
+	table atomic.Pointer[string]
+}
+
+func (r *Refusal) Error() string { return ErrShed.Error() }
+func (r *Refusal) Unwrap() error { return ErrShed }
+
+// Table returns what find says of the row's key. It keeps the first answer that is not empty, since refusals must be cheap.
+func (r *Refusal) Table(find func(key []byte) string) string {
+	if table := r.table.Load(); table != nil {
+		return *table
+	}
+	table := find(r.key)
+	if table != "" {
+		r.table.Store(&table)
+	}
+	return table
+}
+
+// rejection is a row, and what it says to those whom it turns away. The zero rejection is none.
+type rejection struct {
+	row     *hotRow
+	refusal *Refusal
+}
+
 const (
 	// maxExpendableLocks is the most work that shedding may throw away. A batch or a migration has more.
 	maxExpendableLocks = 64
 	// maxHotRows bounds the rows that are watched at once.
-	maxHotRows = 256
+	maxHotRows = 1024
 )
 
 // HotRow is a key whose queue is standing.
 type HotRow struct {
-	Key       []byte
-	Waiters   int
-	PerSecond float64 // transactions that it serves
-	Shedding  bool
-	Shed      uint64 // transactions that it has turned away
+	Key        []byte
+	Waiters    int
+	PerSecond  float64 // transactions that it serves
+	StoreBound bool    // see Refusal
+	Shedding   bool
+	Shed       uint64 // transactions that it has turned away
 }
 
 // hotRows holds the rows that have lately had long queues.
 type hotRows struct {
-	shed atomic.Uint64
+	shed    atomic.Uint64
+	climate climate
 
 	mu   sync.Mutex // of those who replace rows
 	rows atomic.Pointer[map[rowID]*hotRow]
@@ -98,10 +131,15 @@ func (s *Scheduler) acquireOrShed(ctx context.Context, r lock.Request) error {
 		return s.acquire(ctx, r)
 	}
 	h := s.turnedAwayFrom(r.Span)
-	switch {
-	case h == nil:
-		return s.acquire(ctx, r)
-	case r.Grip == lock.Soft:
+	r.Dismissible = s.arrives(r.Span) && s.expendable()
+	for h.refusal == nil {
+		if err := s.acquire(ctx, r); !errors.Is(err, lock.ErrDismissed) {
+			return err
+		}
+		h = s.shared.hotRows.load()[idOf(r.Span)].rejection()
+		r.Dismissible = false // if shedding has ended already, it queues again
+	}
+	if r.Grip == lock.Soft {
 		// A plain read must not fail on a guess that a write will follow. It goes on without its lock.
 		s.shedAtWrite = h
 		return lock.ErrTimeout
@@ -118,13 +156,14 @@ func (s *Scheduler) noteLock(ctx context.Context, r lock.Request) error {
 	}
 	id := idOf(r.Span)
 	c.noteRow(id, false)
-	if h := s.shedAtWrite; h != nil && h.id == id && s.restarts == 0 && s.expendable() {
+	if h := s.shedAtWrite; h.refusal != nil && h.row.id == id && s.restarts == 0 && s.expendable() {
 		return s.shed(ctx, h)
 	}
 	return nil
 }
 
-func (s *Scheduler) shed(ctx context.Context, h *hotRow) error {
+func (s *Scheduler) shed(ctx context.Context, from rejection) error {
+	h := from.row
 	s.opts.Client.noteShed(h)
 	h.shed.Add(1)
 	s.shared.hotRows.shed.Add(1)
@@ -136,25 +175,54 @@ func (s *Scheduler) shed(ctx context.Context, h *hotRow) error {
 		}
 		_ = clock.Sleep(ctx, delay) // without its locks it must end, even if it is interrupted
 	}
-	return ErrShed
+	return from.refusal
 }
 
-// turnedAwayFrom counts the transaction's arrival at a queue, and returns nil if it may join.
-func (s *Scheduler) turnedAwayFrom(span kv.Span) *hotRow {
-	c := s.opts.Client
-	if c == nil || s.restarts > 0 || !span.IsPoint() {
-		return nil // a replay is no new arrival, and holds the row for no round trip
+// arrives reports whether a wait for span counts as an arrival. A replay is none, and holds the row for no round trip.
+func (s *Scheduler) arrives(span kv.Span) bool {
+	return s.opts.Client != nil && s.restarts == 0 && span.IsPoint()
+}
+
+// turnedAwayFrom counts the transaction's arrival at a queue, and returns no rejection if it may join.
+func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
+	if !s.arrives(span) {
+		return rejection{}
 	}
+	c, all := s.opts.Client, &s.shared.hotRows
 	id, queue, now := idOf(span), s.shared.locks.Queue(span), time.Now()
 	c.noteRow(id, true)
-	h := s.shared.hotRows.load()[id]
-	if h == nil && queue.Waiters >= minStandingWaiters {
-		h = s.shared.hotRows.watch(now, id, span.Start)
+	h := all.load()[id]
+	if h == nil && queue.Waiters < minKeptWaiters {
+		return rejection{}
 	}
-	if h == nil || h.admit(now, arrival{Queue: queue, gap: c.gap(id), connections: c.Connections(), expendable: s.expendable()}) {
-		return nil
+	a := arrival{Queue: queue, gap: c.gap(id), expendable: s.expendable(), storeBound: now.Sub(queue.StoreWait) < storeBoundTime}
+	all.climate.describe(now, &a)
+	if h == nil && (queue.Waiters >= minStandingWaiters || a.siblingPerSecond > 0) {
+		h = all.watch(now, id, span.Start)
 	}
-	return h
+	if h == nil {
+		return rejection{}
+	}
+	if a.connections = c.Connections(); h.admit(now, a) {
+		return rejection{}
+	}
+	v := h.verdict(a)
+	if v.storeBoundRate > 0 {
+		all.climate.noteOverload(now, v.storeBoundRate)
+	}
+	if v.places > 0 {
+		s.shared.locks.Trim(span, v.places)
+	}
+	return rejection{h, v.refusal}
+}
+
+func (h *hotRow) rejection() rejection {
+	if h == nil {
+		return rejection{}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return rejection{h, h.refusal}
 }
 
 // expendable reports whether the transaction may be turned away. An autocommit statement is not the

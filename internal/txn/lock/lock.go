@@ -78,6 +78,8 @@ type Request struct {
 	Postponed bool
 	// Follows lets an Exclusive request for one key be granted behind retired locks: see chain.go.
 	Follows bool
+	// Dismissible lets Table.Trim end the wait.
+	Dismissible bool
 	// Timeout bounds the wait. Zero means no bound.
 	Timeout time.Duration
 

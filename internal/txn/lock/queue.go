@@ -1,6 +1,15 @@
 package lock
 
-import "github.com/varvedb/varve/internal/engine/kv"
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// ErrDismissed means that Trim has ended the wait.
+var ErrDismissed = errors.New("dismissed from the queue")
 
 // Queue describes those who wait for exactly one span.
 type Queue struct {
@@ -9,6 +18,8 @@ type Queue struct {
 	Turns int
 	// AllWaiters counts those who wait for any span in the table.
 	AllWaiters int
+	// StoreWait is when a holder last called NoteStoreWait, since the span was last free.
+	StoreWait time.Time
 }
 
 // Queue returns the queue for span.
@@ -22,5 +33,31 @@ func (t *Table) Queue(span kv.Span) Queue {
 	if e == nil {
 		return Queue{}
 	}
-	return Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting}
+	return Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting, StoreWait: time.Unix(0, e.storeWait)}
+}
+
+// NoteStoreWait marks the queues of all that the owner holds.
+func (o *Owner) NoteStoreWait(now time.Time) {
+	o.table.mu.Lock()
+	defer o.table.unlock()
+	for _, h := range o.holds {
+		if h.entry != nil {
+			h.entry.storeWait = now.UnixNano()
+		}
+	}
+}
+
+// Trim ends the waits of the Dismissible requests for exactly span, apart from those in the first places of its queue.
+func (t *Table) Trim(span kv.Span, places int) {
+	t.mu.Lock()
+	defer t.unlock()
+	e := t.index.find(span)
+	if e == nil || len(e.queue) <= places {
+		return
+	}
+	for _, w := range slices.Clone(e.queue[places:]) {
+		if w.Dismissible {
+			t.dismissLocked(w, ErrDismissed)
+		}
+	}
 }

@@ -61,11 +61,12 @@ func (t *Table) Stats() Stats {
 
 // entry is everything held or awaited on exactly one span. Entries may overlap.
 type entry struct {
-	span    kv.Span
-	holds   []*hold
-	queue   []*waiter // by ticket
-	jumpers []*waiter // those in queue that do not wait their turn
-	turns   int       // how many waiters have been granted it
+	span      kv.Span
+	holds     []*hold
+	queue     []*waiter // by ticket
+	jumpers   []*waiter // those in queue that do not wait their turn
+	storeWait int64     // when a holder last began to wait for the store, in Unix nanoseconds
+	turns     int       // how many waiters have been granted it
 
 	links
 	unsortedAt int      // its place in index.unsorted, from 1
