@@ -25,6 +25,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // rootPasswordVariable is unset by default, which leaves root without a password.
@@ -36,12 +37,12 @@ const rootPasswordVariable = "VARVE_ROOT_PASSWORD"
 
 type serveOptions struct {
 	server.Config
-	store, tlsCert, tlsKey string
-	cluster                clusterOptions
-	logLevel               slog.Level
-	logFormat              string
-	longQueryTime          time.Duration
-	askNTP                 bool
+	store, tlsCert, tlsKey  string
+	cluster                 clusterOptions
+	logLevel                slog.Level
+	logFormat               string
+	longQueryTime           time.Duration
+	askNTP, pipelineHotRows bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -68,7 +69,12 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
   VARVE_CLUSTER_SECRET=... varve serve --store s3://fernleaf/varve --listen :3306 \
       --etcd http://etcd1:2379,http://etcd2:2379 --peer-listen :7306`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runServe(cmd.Context(), cmd.OutOrStdout(), options) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if options.pipelineHotRows && options.HotRows == "" {
+				options.HotRows = hotrows.Pipelined
+			}
+			return runServe(cmd.Context(), cmd.OutOrStdout(), options)
+		},
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
@@ -102,9 +108,9 @@ not wait for their leases. SIGHUP reads the certificates and their keys again.`,
 	flags.Var((*paceFlag)(&options.Options.Pace), "pace", "most log `requests` a second for each database, unless \"varve pace\" has set its own; each is $13 a month")
 	flags.BoolVar(&options.SharedLog, "shared-log", true, "let the node's quiet databases write to one log, which is quicker and cheaper than one each")
 	flags.UintVar(&options.RacedReads, "raced-reads", objstore.DefaultRacedReads, "most extra `requests` a second that each database may spend to shorten cache misses; each is $1 a month")
-	// Off by default: see pipelineVariable in internal/sql/variable/define.go.
-	flags.BoolVar(&options.PipelineHotRows, "pipeline-hot-rows", false, "hand hot rows on before COMMIT, unless \"varve pipeline\" has chosen for the database; "+
-		"a transaction may then see a write that never commits, and FOR UPDATE is no mutex for work outside the database")
+	// Off by default: see the levels in internal/txn/hotrows.
+	flags.Var((*levelFlag)(&options.HotRows), "hot-rows", "durable (the default), locked or pipelined, for databases with no level of their own; \"varve help hot-rows\" says what each gives up")
+	flags.BoolVar(&options.pipelineHotRows, "pipeline-hot-rows", false, "the same as --hot-rows pipelined, unless that flag is given")
 	flags.IntVar(&options.MaxConnections, "max-connections", 20000, "most clients at once")
 	flags.IntVar(&options.MaxPerDatabase, "max-database-connections", 10000, "most of them, and of other nodes' clients, on one database")
 	// Off by default: see shedVariable in internal/sql/variable/define.go.

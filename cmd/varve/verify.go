@@ -72,6 +72,10 @@ In the partial ones, a node fails only in part: ` + strings.Join(nemesis.Drills(
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
 	// Off by default, as on a node: see DurableReadsOff in internal/sql/variable/define.go.
 	flags.BoolVar(&cfg.Provisional, "provisional-reads", false, "have most sessions set varve_durable_reads = 0, as --pipelined also does")
+	// Off by default, as on a node: see the levels in internal/txn/hotrows.
+	flags.Var((*levelFlag)(&cfg.HotRows), "hot-rows", "give the databases this level, add transactions that queue for a few rows, and hold plain reads to be durable")
+	cmd.MarkFlagsMutuallyExclusive("hot-rows", "pipelined")
+	cmd.MarkFlagsMutuallyExclusive("hot-rows", "provisional-reads")
 	flags.BoolVar(&cfg.Crowded, "crowded", false, "keep to a few thousand keys, instead of more at higher rates")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "seed of the faults and the load (default random)")
 	flags.StringSliceVar(&cfg.Faults, "faults", nil, "`names` of the faults to draw from, or none (default all but long-outage)")

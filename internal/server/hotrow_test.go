@@ -74,7 +74,7 @@ func (f *flood) request(ctx context.Context, c *sql.Conn) error {
 	}
 	err := c.QueryRowContext(ctx, "select sold from photos where name = 'heron' for update").Scan(&n)
 	time.Sleep(10 * time.Millisecond)
-	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok && refusal.Number == 1213 && strings.Contains(refusal.Message, "after a pause") {
+	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok && refusal.Number == 1213 && strings.Contains(refusal.Message, "row of `photos`") {
 		f.shed.Add(1)
 		err = c.QueryRowContext(ctx, fmt.Sprintf("select count(*) from attempts where id = %d", id)).Scan(&n)
 		if n > 0 {
@@ -98,7 +98,8 @@ func (f *flood) awaitWarning(t *testing.T, about string) {
 func TestAFloodedRowIsShedAndNamed(t *testing.T) {
 	t.Parallel()
 	f := startFlood(t, false, "")
-	f.awaitWarning(t, "have been turned away; hold it for fewer round trips, or set varve_pipeline_hot_rows")
+	f.awaitWarning(t, "have been turned away; hold it for fewer round trips, or run")
+	f.awaitWarning(t, "varve hot-rows DB pipelined")
 	eventually(t, "the error", func() bool { return f.shed.Load() > 0 })
 	_, metrics := get(t, site(f.Process)+"/metrics", "")
 	if !strings.Contains(metrics, "\nvarve_database_hot_row_waiters{") || strings.Contains(metrics, "shop") || strings.Contains(metrics, "photos") {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/server"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 func TestWhoDecidesOnPipelining(t *testing.T) {
@@ -27,7 +28,9 @@ func TestWhoDecidesOnPipelining(t *testing.T) {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			cfg := config(simstore.NewMemory(), "127.0.0.1:0", "")
-			cfg.PipelineHotRows = c.node
+			if c.node {
+				cfg.HotRows = hotrows.Pipelined
+			}
 			p, err := startWith(t.Context(), t, cfg)
 			must(t, err)
 			must(t, exec(p, "root", "create database d; create table d.t (id int primary key, n int); insert into d.t values (1, 0)"))

@@ -39,6 +39,7 @@ import (
 	"github.com/varvedb/varve/internal/tenant/lifecycle"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 const (
@@ -70,9 +71,9 @@ type Config struct {
 	// SharedLog lets the node's quiet databases write to one log.
 	// The flag is on by default: see db.EnvConfig.Sharing.
 	SharedLog bool
-	// PipelineHotRows is for the databases that have no such setting of their own.
-	// Off by default: see pipelineVariable in internal/sql/variable/define.go.
-	PipelineHotRows bool
+	// HotRows is for the databases that have no level of their own.
+	// Off by default: see package hotrows.
+	HotRows hotrows.Level
 
 	RootPassword   string // for a new store
 	TLS            *tls.Config
@@ -440,9 +441,9 @@ func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err erro
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
 		Shares: p.startSharing(), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
-		PipelineHotRows: cfg.PipelineHotRows,
-		QueueHotRows:    cfg.QueueHotRows,
-		Activity:        p.gatherer.Activity, StatisticsBytes: shares.statistics,
+		HotRows:      cfg.HotRows,
+		QueueHotRows: cfg.QueueHotRows,
+		Activity:     p.gatherer.Activity, StatisticsBytes: shares.statistics,
 		Spill: openSpill(cfg),
 	})
 	p.onClose(p.engine.Close)

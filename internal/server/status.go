@@ -71,6 +71,7 @@ func (p *Process) addOperatorCommands(commands map[string]session.Command) map[s
 	commands["status"] = session.Command{Columns: []string{"json"}, Run: p.describe}
 	commands["top"] = session.Command{Args: 2, Columns: []string{"json"}, Run: p.top}
 	commands["set_pace"] = session.Command{Args: 2, Run: coded(p.setPace)}
+	commands["set_hot_rows"] = session.Command{Args: 2, Run: coded(p.setHotRows)}
 	commands["set_pipeline_hot_rows"] = session.Command{Args: 2, Run: coded(p.setPipelineHotRows)}
 	return commands
 }

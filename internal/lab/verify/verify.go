@@ -26,6 +26,7 @@ import (
 	"github.com/varvedb/varve/internal/lab/verify/record"
 	"github.com/varvedb/varve/internal/lab/verify/timeline"
 	"github.com/varvedb/varve/internal/lab/verify/workload"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Config describes a run.
@@ -42,7 +43,8 @@ type Config struct {
 	Shops       int
 	Crowded     bool
 	Pipelined   bool
-	Provisional bool // most sessions set varve_durable_reads = 0, as they also do with Pipelined
+	Provisional bool          // most sessions set varve_durable_reads = 0, as they also do with Pipelined
+	HotRows     hotrows.Level // of the databases, if the sessions choose nothing
 	Faults      []string
 	Drills      []string // if any, they take the place of the load and the faults
 	Lease       time.Duration
@@ -132,7 +134,7 @@ func (r *run) perform(ctx context.Context, header record.Header) error {
 	}
 	load, err := workload.New(workload.Config{
 		Nodes: nodes, Password: r.Password, Database: r.database, Rate: r.Rate, Crowded: r.Crowded, Duration: r.Duration,
-		Pipelined: r.Pipelined, Provisional: r.Provisional || r.Pipelined,
+		Pipelined: r.Pipelined, Provisional: r.Provisional || r.Pipelined, HotRows: r.HotRows,
 		Seed: r.Seed, Patience: r.Patience, Record: r.record,
 	})
 	if err != nil {

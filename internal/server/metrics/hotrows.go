@@ -17,8 +17,10 @@ const (
 	// namingLimit bounds the time that one sample spends on reading the names of rows.
 	namingLimit = Step / 4
 
-	hotRowAdvice = "hold it for fewer round trips, or set varve_pipeline_hot_rows; " +
-		"without that or varve_durable_reads = 0, each read of it waits until its last commit is durable"
+	storeBoundAdvice = `each waits until the last is in the store, so send the transaction as one CALL, or run "varve hot-rows DB locked", ` +
+		"after which a transaction that fails may have seen, in a row that it has locked, a commit that a crash undid"
+	lockBoundAdvice = `hold it for fewer round trips, or run "varve hot-rows DB pipelined", ` +
+		"after which a transaction that fails may have seen a write that never committed, and FOR UPDATE is no mutex"
 )
 
 // HotRow is a row whose queue is standing.
@@ -30,6 +32,16 @@ type HotRow struct {
 	PerSecond float64 `json:"served_per_second"`
 	Shedding  bool    `json:"shedding"`
 	Shed      uint64  `json:"shed"`
+	// StoreBound says that each holder waits for the last one's commit to be durable.
+	StoreBound bool `json:"store_bound"`
+}
+
+// advice names the cures, and what the database's setting would give up.
+func (r HotRow) advice() string {
+	if r.StoreBound {
+		return storeBoundAdvice
+	}
+	return lockBoundAdvice
 }
 
 // String says what is wrong, and what to do.
@@ -39,7 +51,7 @@ func (r HotRow) String() string {
 		excess = fmt.Sprintf(", and %d have been turned away", r.Shed)
 	}
 	return fmt.Sprintf("row (%s) of table %q is wanted faster than the %.0f times a second that it can be passed on: %d transactions are waiting%s; %s",
-		r.Row, r.Table, r.PerSecond, r.Waiters, excess, hotRowAdvice)
+		r.Row, r.Table, r.PerSecond, r.Waiters, excess, r.advice())
 }
 
 // findHotRows may wait for the store, so it must not be called with the mutex held.
@@ -59,7 +71,7 @@ func (m *Monitor) findHotRows(ctx context.Context) map[base.DatabaseID][]HotRow 
 }
 
 func (m *Monitor) name(ctx context.Context, manager *txn.Manager, r txn.HotRow) (_ HotRow, err error) {
-	named := HotRow{Waiters: r.Waiters, PerSecond: float64(int(r.PerSecond)), Shedding: r.Shedding, Shed: r.Shed}
+	named := HotRow{Waiters: r.Waiters, PerSecond: float64(int(r.PerSecond)), Shedding: r.Shedding, Shed: r.Shed, StoreBound: r.StoreBound}
 	named.Table, named.Row, err = m.nameKey(ctx, manager, r.Key)
 	return named, err
 }
@@ -84,7 +96,7 @@ func (m *Monitor) noteHotRows(w *watched, rows []HotRow, now time.Time) {
 	w.hotRowLogged = now
 	r := rows[0]
 	m.cfg.Env.Logger.Warn("a row is wanted faster than it can be passed on", "db", w.manager.DB().ID(), "table", r.Table, "row", r.Row,
-		"waiters", r.Waiters, "per_second", r.PerSecond, "shed", r.Shed, "next", hotRowAdvice)
+		"waiters", r.Waiters, "per_second", r.PerSecond, "shed", r.Shed, "next", r.advice())
 }
 
 func (m *Monitor) hotRowsOf(id base.DatabaseID) []HotRow {

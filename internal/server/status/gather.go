@@ -105,7 +105,7 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 		d := all[name]
 		s.addDatabase(d, cmp.Or(state.Settings[d.ID].Pace, g.Pace), members, reports)
 		added := &s.Databases[len(s.Databases)-1]
-		added.ReadOnly, added.PipelineHotRows = state.Settings[d.ID].ReadOnly, string(state.Settings[d.ID].PipelineHotRows)
+		added.takeSettings(state.Settings[d.ID])
 		added.Size, added.StorageDollarsPerMonth = sizes[d.ID], round(storageDollars(sizes[d.ID]))
 		s.StoredBytes += ownBytes(added.Size)
 	}

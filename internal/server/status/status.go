@@ -71,7 +71,8 @@ type Database struct {
 	CachedBytes int64  `json:"cached_bytes"`
 	Pace        int    `json:"pace"`
 	ReadOnly    bool   `json:"read_only,omitempty"`
-	// PipelineHotRows is "on" or "off" if the database has that setting of its own.
+	// HotRowsLevel is set if the database has one of its own. PipelineHotRows is then "on" or "off".
+	HotRowsLevel    string `json:"hot_rows_level,omitempty"`
 	PipelineHotRows string `json:"pipeline_hot_rows,omitempty"`
 	Figures
 	activity.Size

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Store is what the system database says of the whole store.
@@ -54,9 +55,23 @@ func formatRetention(retention time.Duration) string {
 	return retention.String()
 }
 
-func (d Database) stateAndMode() string {
-	if d.ReadOnly {
-		return d.State + ", read-only"
+func (d *Database) takeSettings(settings system.Settings) {
+	level := settings.HotRows.Level()
+	d.ReadOnly, d.HotRowsLevel = settings.ReadOnly, string(level)
+	if level == hotrows.Pipelined {
+		d.PipelineHotRows = "on"
+	} else if level != "" {
+		d.PipelineHotRows = "off"
 	}
-	return d.State
+}
+
+func (d Database) stateAndMode() string {
+	text := d.State
+	if d.ReadOnly {
+		text += ", read-only"
+	}
+	if d.HotRowsLevel != "" {
+		text += ", hot rows " + d.HotRowsLevel
+	}
+	return text
 }

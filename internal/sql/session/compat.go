@@ -90,9 +90,9 @@ func (h *hotRowPolicy) mayReadProvisionally() bool {
 		return h.vars.Pipeline == variable.PipelineOn
 	}
 	for _, settings := range h.engine.system.Last().Settings {
-		if settings.PipelineHotRows.Or(false) {
+		if settings.HotRows.Level().Policy().Pipelined {
 			return true
 		}
 	}
-	return h.engine.pipelineHotRows
+	return h.engine.hotRows.Policy().Pipelined
 }

@@ -9,14 +9,24 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/variable"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Nothing that depends on data reaches the client until it has been confirmed: the lease holds, and what it shows is durable.
 
-// provisional reports whether the settings let a reply show commits that are not durable.
-func (tx *txnManager) provisional() bool {
-	reads := tx.vars.DurableReads
-	return reads == variable.DurableReadsOff || reads == variable.DurableReadsAuto && tx.main != nil && tx.pipelined()
+// provisional returns the reads whose replies the settings let show commits that are not durable.
+func (tx *txnManager) provisional() hotrows.Reads {
+	switch main := tx.main; {
+	case tx.vars.DurableReads == variable.DurableReadsOff:
+		return hotrows.AllReads
+	case main == nil || main.policy == hotrows.Policy{}:
+		return hotrows.NoReads
+	}
+	// A transaction has kept only the records that its first policy needs.
+	if now := tx.hotRows.on(tx.main.database); now == tx.main.policy || now.Pipelined && tx.main.policy.Pipelined {
+		return now.Provisional
+	}
+	return hotrows.NoReads
 }
 
 // validateError returns a statement's error once it is known not to rest on a leader's write that will
@@ -42,14 +52,19 @@ func (tx *txnManager) unanswerable(err error) error {
 }
 
 // confirm returns nil if what the running statement has read may be told to the
-// client, with the statement's error if it has failed. Only a client that has asked
-// for provisional reads is shown a commit that is not durable, and never by an error.
+// client, with the statement's error if it has failed. Only a provisional read
+// may show a commit that is not durable, and an error never does.
 func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 	if err := tx.confirmAuxiliary(ctx); err != nil {
 		return err
 	}
 	tx.tracker.StallBegan()
 	defer tx.tracker.StallEnded()
+	provisional := tx.provisional()
+	if tx.run.Has(rerun.AskedDurable) {
+		provisional = hotrows.NoReads
+	}
+	wholeValues := tx.warnings.Telling() || tx.run.Has(rerun.Raised) // either may rest on any value that was read
 	switch main := tx.main; {
 	case main == nil || !tx.run.Has(rerun.Touched):
 		return nil
@@ -57,10 +72,14 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 		return main.Confirm(ctx)
 	case failed:
 		return main.ConfirmReads(ctx)
-	case tx.provisional() && !tx.run.Has(rerun.AskedDurable):
+	case provisional == hotrows.AllReads:
 		tx.showedProvisional = true
 		return main.ConfirmLease(ctx)
-	case tx.warnings.Telling(), tx.run.Has(rerun.Raised): // either may rest on any value that was read
+	case provisional == hotrows.LockedReads:
+		showed, err := main.ConfirmUnlocked(ctx, wholeValues)
+		tx.showedProvisional = tx.showedProvisional || showed
+		return err
+	case wholeValues:
 		return main.ConfirmReads(ctx)
 	default:
 		return main.ConfirmShown(ctx)

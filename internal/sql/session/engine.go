@@ -42,6 +42,7 @@ import (
 	"github.com/varvedb/varve/internal/tenant/activity"
 	"github.com/varvedb/varve/internal/tenant/quota"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Config is what an Engine needs.
@@ -50,9 +51,9 @@ type Config struct {
 	System *system.Cache
 	// Retention is how far back AS OF reaches, in a database that has none of its own.
 	Retention time.Duration
-	// PipelineHotRows is varve_pipeline_hot_rows where neither the session nor the database has chosen.
-	// Off by default: see pipelineVariable in internal/sql/variable/define.go.
-	PipelineHotRows bool
+	// HotRows is the level where neither the session nor the database has chosen.
+	// Off by default: see package hotrows.
+	HotRows hotrows.Level
 	// ReplayBytes bounds the memory, over all sessions, that keeps large
 	// statements for replay. A transaction that gets none cannot be replayed.
 	ReplayBytes int64
@@ -110,7 +111,7 @@ type Engine struct {
 	queueHotRows  bool
 	snapshots     past.Cache
 
-	pipelineHotRows bool
+	hotRows hotrows.Level
 
 	recorder *activity.Recorder
 	activity *activityReader
@@ -139,19 +140,19 @@ func NewEngine(cfg Config) *Engine {
 	variable.Define()
 	variable.ShowReadOnlyFrom(cfg.System)
 	e := &Engine{
-		retention:       cfg.Retention,
-		now:             cfg.Now,
-		log:             cfg.Logger,
-		system:          cfg.System,
-		globals:         variable.NewGlobals(cfg.System, cfg.Logger),
-		cluster:         cfg.Cluster,
-		shares:          cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
-		memory:          sql.NewMemoryManager(sql.ProcessMemory),
-		pipelineHotRows: cfg.PipelineHotRows,
-		queueHotRows:    cfg.QueueHotRows,
-		replayBudget:    semaphore.NewWeighted(cfg.ReplayBytes),
-		workMemory:      workmem.NewPool(cfg.WorkBytes),
-		replyMemory:     workmem.NewPool(cfg.WorkBytes / 2),
+		retention:    cfg.Retention,
+		now:          cfg.Now,
+		log:          cfg.Logger,
+		system:       cfg.System,
+		globals:      variable.NewGlobals(cfg.System, cfg.Logger),
+		cluster:      cfg.Cluster,
+		shares:       cmp.Or(cfg.Shares, quota.New(quota.Limits{})),
+		memory:       sql.NewMemoryManager(sql.ProcessMemory),
+		hotRows:      cfg.HotRows,
+		queueHotRows: cfg.QueueHotRows,
+		replayBudget: semaphore.NewWeighted(cfg.ReplayBytes),
+		workMemory:   workmem.NewPool(cfg.WorkBytes),
+		replyMemory:  workmem.NewPool(cfg.WorkBytes / 2),
 	}
 	if e.now == nil {
 		e.now = sql.Now

@@ -30,6 +30,9 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 		s.tx.handover.release()
 		s.locks.Check()
 		if sqlerr.EndsTransaction(err) {
+			if main := s.tx.main; main != nil {
+				err = main.database.ExplainRefusal(ctx, err)
+			}
 			s.tx.abort()
 			req.Statement, req.Using = sent, nil // an EXECUTE has been replaced by what it names
 			// The watcher would do this once the database has closed. Until then the statement

@@ -1,4 +1,9 @@
 package session
 
+import "github.com/varvedb/varve/internal/txn/hotrows"
+
 // CutLink breaks the session's link to the node that runs its statements.
 func (s *Session) CutLink() { s.router.remote.link.Close() }
+
+// SetHotRows changes Config.HotRows, while no statement is running.
+func (e *Engine) SetHotRows(level hotrows.Level) { e.hotRows = level }

@@ -24,6 +24,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 const maxProcedureDepth = 64
@@ -230,7 +231,8 @@ func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) er
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
 	provisional := h.tx.provisional()
 	err := step(ctx)
-	h.run.AddIf((provisional || h.tx.main != nil) && !h.tx.provisional(), rerun.AskedDurable)
+	now := h.tx.provisional()
+	h.run.AddIf(now < provisional || h.tx.main != nil && now == hotrows.NoReads, rerun.AskedDurable)
 	h.run.AddIf(err != nil || h.warnings.Telling(), rerun.Raised)
 	if sqlerr.EndsTransaction(err) {
 		h.run.fatal = err

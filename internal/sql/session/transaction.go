@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/tablelock"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // transaction is the session's open transaction or, between transactions, the
@@ -45,6 +46,7 @@ type dbTxn struct {
 	*txn.Txn
 	database *storage.Database
 	origin   txn.Savepoint
+	policy   hotrows.Policy // when it began
 
 	described     bool // more of its schema has been read than the default collation
 	schemaChecked bool // against transaction.schemas, in this attempt

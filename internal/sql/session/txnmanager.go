@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/txnmode"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // txnManager owns the session's transaction. It begins a txn.Txn on each database as that is first used,
@@ -107,12 +108,17 @@ func (tx *txnManager) advise(t *dbTxn) {
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	tx.lastOpened = d
+	var policy hotrows.Policy
+	if tx.mode.Open() && !tx.mode.OnSnapshot() {
+		policy = tx.hotRows.on(d)
+	}
 	t := d.Manager().Begin(txn.Options{
 		ReadOnly:     tx.mode.OnSnapshot(),
 		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
 		OneShot:      !tx.mode.Open(),
 		Wary:         tx.replayFailed,
-		Pipelined:    tx.mode.Open() && tx.hotRows.pipelines(d),
+		Pipelined:    policy.Pipelined,
+		LockedReads:  policy.Provisional == hotrows.LockedReads,
 		Extrapolate:  row.Extrapolate,
 		KeepsLocks:   tx.vars.KeepLocks,
 		Client:       tx.hotRows.shedClient(),
@@ -128,7 +134,7 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 
 		ImplicitLockBytes: tx.engine.workMemory.Bytes() / implicitLocksInWorkBytes,
 	})
-	return &dbTxn{Txn: t, database: d, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
+	return &dbTxn{Txn: t, database: d, policy: policy, origin: t.Savepoint(), tableReleases: d.TableLocks.Releases()}
 }
 
 // upgrade empties a transaction that has only read a snapshot, and makes it one that may write to the same database.
@@ -151,7 +157,7 @@ func (tx *txnManager) lockTimeout() time.Duration {
 
 // pipelined reports whether the main transaction began pipelined, and the settings still allow that.
 func (tx *txnManager) pipelined() bool {
-	return tx.main.Pipelined() && tx.hotRows.pipelines(tx.main.database)
+	return tx.main.Pipelined() && tx.hotRows.on(tx.main.database).Pipelined
 }
 
 // obeyPipelineSetting stops the main transaction's pipelining, if the settings no longer allow it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/tenant/system"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // The bounds on a pace. Below the least, readers would wait for the lease to be
@@ -54,9 +55,9 @@ func (s *Manager) SetPace(ctx context.Context, name string, pace int) error {
 	return s.configure(ctx, name, func(settings *system.Settings) { settings.Pace = pace })
 }
 
-// SetPipelineHotRows gives a database that setting of its own, or with an empty one the node's.
-func (s *Manager) SetPipelineHotRows(ctx context.Context, name string, setting system.Switch) error {
-	return s.configure(ctx, name, func(settings *system.Settings) { settings.PipelineHotRows = setting })
+// SetHotRows gives a database a level of its own, or with an empty one the node's.
+func (s *Manager) SetHotRows(ctx context.Context, name string, level hotrows.Level) error {
+	return s.configure(ctx, name, func(settings *system.Settings) { settings.HotRows = system.StoreLevel(level) })
 }
 
 func (s *Manager) configure(ctx context.Context, name string, edit func(*system.Settings)) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/txn"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Version counts the changes made to the system database. Zero is a new store.
@@ -61,23 +62,41 @@ const (
 // Settings are one database's own. A zero field leaves the choice to the cluster or the node.
 //
 // ReadOnly is off by default: see ClusterSettings.ReadOnly, its counterpart for the whole cluster.
-// For PipelineHotRows, also off, see pipelineVariable in internal/sql/variable/define.go.
+// For HotRows, see package hotrows.
 // For Pace, see --pace in cmd/varve/serve.go.
 type Settings struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	Pace      int           `json:"pace,omitempty"` // the most log requests a second
 	ReadOnly  bool          `json:"readOnly,omitempty"`
 
-	PipelineHotRows Switch `json:"pipelineHotRows,omitempty"`
+	HotRows StoredLevel `json:"pipelineHotRows,omitempty"`
 }
 
-// Switch is a setting that is On, Off, or if it is empty left to the node.
-type Switch string
+// StoredLevel is a hotrows.Level as it is stored, and as "varve pipeline" spells it. Release 0.2.0
+// keeps any word here and takes all but "on" for "off", so a new level needs no cluster version.
+type StoredLevel string
 
-const On, Off Switch = "on", "off"
+// StoreLevel is the inverse of StoredLevel.Level.
+func StoreLevel(level hotrows.Level) StoredLevel {
+	switch level {
+	case hotrows.Pipelined:
+		return "on"
+	case hotrows.Durable:
+		return "off"
+	}
+	return StoredLevel(level)
+}
 
-// Or reports whether the switch is on, given what the node would choose.
-func (s Switch) Or(node bool) bool { return s == On || s == "" && node }
+// Level returns what the word means.
+func (s StoredLevel) Level() hotrows.Level {
+	switch s {
+	case "on":
+		return hotrows.Pipelined
+	case "off":
+		return hotrows.Durable
+	}
+	return hotrows.Level(s)
+}
 
 // Accounts holds every account and grant, in a form that only SQL understands.
 type Accounts struct {

@@ -119,6 +119,7 @@ var stories = []struct {
 	{"invented", func(s *story) { s.Lists[1] = []ID{0} }, []string{"nothing invented"}},
 	{"a provisional read may be undone", func(s *story) { s.op(0, 1, Refused, saw(1, 7)) }, nil},
 	{"unless ROLLBACK succeeded", func(s *story) { s.op(0, 1, RolledBack, saw(1, 7)) }, []string{"reads are durable"}},
+	{"or that read was", func(s *story) { s.op(0, 1, Refused, saw(1, 7)).Reads[0].Firm = true }, []string{"reads are durable"}},
 	{"or it was firm", func(s *story) { s.op(0, 1, Refused, saw(1, 7)).Firm = true }, []string{"reads are durable"}},
 	{"reordered", func(s *story) {
 		s.write(0, 9, OK, 1)

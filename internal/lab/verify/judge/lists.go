@@ -86,7 +86,7 @@ func (j *judge) checkReads() {
 			if read.Wrote != read.SawOwn {
 				j.breach(ownWrites, "%s read list %d: %+v", op, read.Key, read)
 			}
-			if !j.answerable(at) {
+			if !j.answerable(at) && !read.Firm {
 				continue
 			}
 			l := j.list(read.Key)

@@ -104,6 +104,8 @@ type Read struct {
 	// Wrote says that the reader had appended to this list; SawOwn, that it saw so.
 	Wrote  bool `json:",omitzero"`
 	SawOwn bool `json:",omitzero"`
+	// Firm is Op.Firm for this read alone.
+	Firm bool `json:",omitzero"`
 }
 
 // Summarize returns the Read of a list.

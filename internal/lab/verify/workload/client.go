@@ -86,7 +86,7 @@ func (c *client) connect() (err error) {
 	} else if c.w.Provisional && !c.scripted {
 		err = c.say("SET varve_durable_reads = 0")
 	} else {
-		c.durable = true // by default
+		c.durable = !c.w.lockedReads()
 	}
 	if err == nil && c.w.Pipelined && !c.scripted && c.random.Float64() < pipelinedSessions {
 		err = c.say("SET varve_pipeline_hot_rows = ON")

@@ -24,13 +24,14 @@ func parseList(items string) (list []record.ID) {
 func (c *client) item() string { return fmt.Sprint(" ", int64(c.op.ID)) }
 
 // saw notes a list that was read.
-func (c *client) saw(key record.Key, list []record.ID) {
+func (c *client) saw(key record.Key, list []record.ID, locking bool) {
 	own := len(list) > 0 && list[len(list)-1] == c.op.ID
 	if own {
 		list = list[:len(list)-1]
 	}
 	read := record.Summarize(key, list)
 	read.Wrote, read.SawOwn = slices.Contains(c.op.Appends, key), own
+	read.Firm = !locking && c.plainReadIsFirm(key)
 	c.op.Reads = append(c.op.Reads, read)
 }
 
@@ -39,7 +40,7 @@ func (c *client) read(key record.Key, clause string) error {
 	var items string
 	err := c.query("SELECT items FROM lists WHERE id = ?"+clause, []any{key}, []any{&items}, nil)
 	if err == nil {
-		c.saw(key, parseList(items))
+		c.saw(key, parseList(items), clause == " FOR UPDATE")
 	}
 	return err
 }
@@ -73,7 +74,7 @@ func (c *client) fetch(from, to record.Key) (map[record.Key][]record.ID, error) 
 func (c *client) scan(from, to record.Key) error {
 	lists, err := c.fetch(from, to)
 	for key := from; key < to && err == nil; key++ {
-		c.saw(key, lists[key])
+		c.saw(key, lists[key], false)
 	}
 	return err
 }
@@ -101,7 +102,7 @@ func (c *client) extend(key record.Key) (found bool, _ error) {
 	changed, err := c.exec("UPDATE lists SET items = CONCAT(items, ?), tail = ? WHERE id = ?", c.item(), c.op.ID, key)
 	if err == nil && changed == 0 {
 		c.op.Appends = c.op.Appends[:len(c.op.Appends)-1]
-		c.saw(key, nil)
+		c.saw(key, nil, true)
 	}
 	return changed > 0, err
 }

@@ -30,7 +30,7 @@ var mix = []struct {
 const writingShare = 0.79
 
 func (c *client) doSomething() {
-	if c.w.Pipelined && c.random.Float64() < salesShare {
+	if (c.w.Pipelined || c.w.lockedReads()) && c.random.Float64() < salesShare {
 		c.sell()
 		return
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/lab/bench/load"
 	"github.com/varvedb/varve/internal/lab/verify/record"
+	"github.com/varvedb/varve/internal/txn/hotrows"
 )
 
 // Node is a server that clients can reach.
@@ -33,6 +34,7 @@ type Config struct {
 	Rate        float64
 	Crowded     bool          // keep to a few thousand keys, whatever the rate
 	Pipelined   bool          // see pipeline.go
+	HotRows     hotrows.Level // of the database; not with Pipelined or Provisional
 	Provisional bool          // most sessions ask for provisional reads; otherwise every read is held to be durable
 	Duration    time.Duration // roughly
 	Seed        uint64
@@ -106,6 +108,9 @@ func (w *Workload) Prepare(ctx context.Context) error {
 		"CREATE TABLE IF NOT EXISTS images (list BIGINT, writer BIGINT, bytes LONGBLOB NOT NULL, PRIMARY KEY (list, writer))",
 		"CREATE TABLE IF NOT EXISTS accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL)",
 		"INSERT IGNORE INTO accounts VALUES " + strings.Join(rows, ","),
+	}
+	if w.HotRows != "" {
+		statements = append(statements, fmt.Sprintf("CALL varve.set_hot_rows('%s', '%s')", w.Database, w.HotRows))
 	}
 	return w.persist(ctx, func() error {
 		err := c.connect()
