@@ -157,7 +157,7 @@ func (r *router) loseLink(cause error, lost rerun.Facts) error {
 	outcome := base.ErrNotCommitted
 	switch rerun.Decide(lost) {
 	case rerun.StartOver:
-		return fmt.Errorf("%w: %v", rpc.ErrNotSent, cause)
+		return fmt.Errorf("%w: %w", rpc.ErrNotSent, cause)
 	case rerun.FailInDoubt:
 		outcome = base.ErrUnknownOutcome
 	}
