@@ -428,19 +428,30 @@ func (p *Process) checkRootPassword(accounts system.Accounts) error {
 	return err
 }
 
-func (p *Process) startSharing() *quota.Shares {
+func (p *Process) startSharing() (*quota.Shares, error) {
+	machine, err := quota.OpenRuntime()
+	if err != nil {
+		return nil, err
+	}
 	shares := quota.New(quota.Limits{Sessions: p.cfg.MaxPerDatabase})
 	ctx, stop := context.WithCancel(context.Background())
 	p.onClose(stop)
-	go shares.Regulate(ctx)
-	return shares
+	go func() {
+		defer machine.Close()
+		shares.Dispatch(ctx, machine)
+	}()
+	return shares, nil
 }
 
 func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err error) {
 	cfg := p.cfg
+	tenants, err := p.startSharing()
+	if err != nil {
+		return err
+	}
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
-		Shares: p.startSharing(), Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
+		Shares: tenants, Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 		HotRows:      cfg.HotRows,
 		QueueHotRows: cfg.QueueHotRows,
 		Activity:     p.gatherer.Activity, StatisticsBytes: shares.statistics,

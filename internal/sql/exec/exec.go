@@ -106,7 +106,7 @@ func (x *execution) step() error {
 	if x.steps%stepsBetweenChecks != 0 {
 		return nil
 	}
-	return x.Ctx.Err()
+	return expr.Proceed(x.Ctx)
 }
 
 // stop is how one operator ends its input early.

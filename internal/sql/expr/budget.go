@@ -39,7 +39,7 @@ type Budget interface {
 func (env *Env) afford(bytes int64) error {
 	if bytes < smallBytes {
 		return nil
-	} else if err := env.Ctx.Err(); err != nil {
+	} else if err := Proceed(env.Ctx); err != nil {
 		return err
 	}
 	if env.waitingBytes+bytes > 3*MaxValueBytes {

@@ -137,7 +137,7 @@ func (a *Arguments) Fail(err error) any {
 
 // proceeds is for a loop that may be long. It reports whether the call has neither failed nor been interrupted.
 func (a *Arguments) proceeds() bool {
-	a.Fail(a.Env.Ctx.Err())
+	a.Fail(Proceed(a.Env.Ctx))
 	return a.err == nil
 }
 

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"context"
 	"math"
 	"time"
 
@@ -130,9 +129,8 @@ func sleep(a *Arguments) any {
 	if seconds < 0 {
 		return a.Fail(sqlerr.WrongArguments.New("Incorrect arguments to sleep"))
 	}
-	if sleeper, ok := a.Env.Ctx.Session.(Sleeper); ok {
-		end := sleeper.BeginSleep()
-		defer end(a.Env.Ctx)
+	if session, ok := a.Env.Ctx.Session.(Sharer); ok {
+		defer session.BeginSleep()()
 	}
 	select {
 	case <-time.After(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second))):
@@ -140,9 +138,4 @@ func sleep(a *Arguments) any {
 	case <-a.Env.Ctx.Done():
 		return a.Fail(a.Env.Ctx.Err())
 	}
-}
-
-// Sleeper is a session that wants to know when SLEEP keeps its statement off the processors.
-type Sleeper interface {
-	BeginSleep() (end func(context.Context))
 }

@@ -197,7 +197,7 @@ func (s *searcher) occurrence(a *Arguments, text string, n int) []int {
 func (s *searcher) matches(a *Arguments, text string) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		for at := 0; at <= len(text); {
-			if err := a.Env.Ctx.Err(); err != nil {
+			if err := Proceed(a.Env.Ctx); err != nil {
 				a.Fail(err)
 				return
 			}

@@ -118,6 +118,7 @@ type Request struct {
 	Statement *parse.Statement
 	Args      []sqltypes.Value
 	Describe  bool
+	Spared    bool // it must not be refused for overload. Release 0.2.0 ignores this.
 	Counts    Counts
 	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
 	RowCount *int64
@@ -133,6 +134,7 @@ const (
 	hasCounts         // they follow the flags
 	hasRowCount       // it follows those
 	hasOp             // it follows that
+	spared
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -300,7 +302,7 @@ func (f frame) request(o *Request) frame {
 		f = f.state(o.State)
 	}
 	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
 	}
@@ -335,7 +337,7 @@ func (r reader) request() (o Request, statement []byte) {
 		}
 		return o, nil
 	}
-	o.Describe, o.Progress, o.Args = flags.Has(describes), r.progress(), r.values()
+	o.Describe, o.Spared, o.Progress, o.Args = flags.Has(describes), flags.Has(spared), r.progress(), r.values()
 	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it
 		o.Args[i] = sqltypes.MakeTrusted(arg.Type(), bytes.Clone(arg.Raw()))
 	}

@@ -41,7 +41,7 @@ func (c *call) runAll(s *scope, statements sqlparser.Statements) error {
 		at, c.wayBack = c.wayBack[0], c.wayBack[1:]
 	}
 	depth := len(c.path)
-	err := c.ctx.Err() // a loop may have no statement that would look
+	err := expr.Proceed(c.ctx) // a loop may have no statement that would look
 	for ; err == nil; at.rest = at.rest[1:] {
 		c.path = append(c.path[:depth], at)
 		c.markRetryPoint(at) // at the end of the list too, since a loop's condition may come next

@@ -128,5 +128,5 @@ func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Resu
 	tx.run.Add(rerun.Streamed)
 	tx.meter.work.RowsReturned += int64(len(batch.Wire.Rows))
 	tx.process.NoteRowsSent()
-	return tx.admission.AwaitClient(ctx, func() error { return stream(batch) })
+	return stream(batch)
 }

@@ -88,8 +88,7 @@ func (s *Session) transact(ctx context.Context, req *request, stream func(*Resul
 func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	s.beginExecution(req, planning, s.run.Effects&rerun.CommittedFirst)
 	out := output.NewBuffer(s.memory.Account, output.Options{Stream: stream, Sender: s.tx, WireOnly: stream != nil, Hashed: s.tx.mode.Open() && !s.tx.log.lost})
-	holdsLocks := s.tx.main != nil && !s.tx.mode.OnSnapshot() || s.locks.HoldsUpOthers()
-	if err := s.admission.Begin(ctx, !holdsLocks); err != nil {
+	if err := s.awaitTurn(ctx, req); err != nil {
 		return nil, err
 	}
 	err := s.step(ctx, &out)

@@ -24,6 +24,8 @@ type request struct {
 	followed int  // how often Follows has changed
 	allHeard bool // see router.mayBeMistaken
 	answered bool // by another node
+	spared   bool // no node may refuse it for overload
+	admitted bool // it has had a turn on this node
 
 	time time.Time // for NOW()
 	surroundings

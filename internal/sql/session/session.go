@@ -88,8 +88,9 @@ type Session struct {
 	descriptions *descriptionHost
 	admin        *administrator
 
-	router router
-	loss   loss // what ended the transaction, if its mode is a failed one
+	router   router
+	loss     loss // what ended the transaction, if its mode is a failed one
+	underway workUnderway
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
@@ -258,6 +259,7 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	} else {
 		s.ClearWarnings()
 	}
+	req.spared = s.continuesWork(req) || req.spared
 	run := (*Session).runUnlessLost
 	if s.dumping() && !s.process.Forwarded {
 		run = (*Session).runForDump

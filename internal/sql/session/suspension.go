@@ -89,7 +89,7 @@ func (s *Session) BeginRoutineWork() (end func()) {
 }
 
 // idleWaits is told when the session waits without using a processor, as for a lock. That time is not
-// the statement's own work, and another statement of its database may have its turn.
+// the statement's own work, and its database does not pay for it.
 type idleWaits struct {
 	admission *quota.Seat
 	tracker   *workTracker
@@ -103,12 +103,6 @@ func (w *idleWaits) StallBegan() {
 func (w *idleWaits) StallEnded() {
 	w.admission.StallEnded()
 	w.tracker.StallEnded()
-}
-
-// BeginSleep implements expr.Sleeper.
-func (s *Session) BeginSleep() (end func(context.Context)) {
-	s.admission.StallBegan()
-	return s.admission.Requeue
 }
 
 // storeWaits is idleWaits for the store or another node, and also counts those waits.

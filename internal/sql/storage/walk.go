@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/sortkey"
 	"github.com/varvedb/varve/internal/txn"
 )
@@ -148,7 +149,7 @@ func (w *indexWalk) readLoosely(s *indexSpan, visit func(found) error) error {
 func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found) error) (first []byte, err error) {
 	err = each(w.view.Scan(w.ctx, span, dir, w.access), func(key []byte, value kv.Value) error {
 		if !w.index.wants(&w.rest[0], key) {
-			return w.ctx.Err()
+			return expr.Proceed(w.ctx)
 		}
 		first = bytes.Clone(key)
 		return cmp.Or(w.step(found{key, value}, visit), errStop)
@@ -159,7 +160,7 @@ func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found)
 func (w *indexWalk) step(f found, visit func(found) error) (err error) {
 	const stepsBetweenChecks = 64
 	w.steps++
-	if w.steps%stepsBetweenChecks == 0 && w.ctx.Err() != nil {
+	if w.steps%stepsBetweenChecks == 0 && expr.Proceed(w.ctx) != nil {
 		return w.ctx.Err()
 	}
 	if !w.index.wants(&w.rest[0], f.key) {

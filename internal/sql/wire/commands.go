@@ -101,6 +101,7 @@ func (c *client) query(text string) (err error) {
 		} else if len(text) < whole/2 { // or a later statement that is kept would keep the earlier ones
 			text, whole = strings.Clone(text), len(text)
 		}
+		c.session.Load().ContinuePacket()
 	}
 }
 

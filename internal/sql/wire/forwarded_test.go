@@ -36,6 +36,7 @@ func TestForwarded(t *testing.T) {
 		"ClientThatReadsOneResult":         TestAClientThatReadsOneResultIsSentNoMore,
 		"Cursors":                          TestCursors,
 		"ParametersKeepTheirTypes":         TestParametersKeepTheirTypes,
+		"Overload":                         TestOverloadRefusesOnlyWhatCanBeSentAgain,
 		"Images":                           TestImages,
 	} {
 		t.Run(name, test)

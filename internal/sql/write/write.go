@@ -251,7 +251,7 @@ func (r *run) prepareAll() (err error) {
 
 // apply is the second stage of a row.
 func (r *run) apply(p *pending) (err error) {
-	if err := r.ctx.Err(); err != nil {
+	if err := expr.Proceed(r.ctx); err != nil {
 		return err
 	}
 	r.applying = p.number

@@ -2,12 +2,13 @@
 // memory for large statements, or its processors. The store client, the memtables
 // and the cache each see to their own sharing.
 //
-// This is admission control. Connections and memory have fixed limits. The limit on a
-// tenant's running statements is set by feedback, and only while the processors are
-// saturated and several tenants are active.
+// Connections and memory have fixed limits. Statements have none until the processors are saturated.
+// Then each waits in a queue for a turn (turn.go), which it gets when a processor has nothing else to do
+// (dispatch.go). The queue is fair to tenants (queue.go), and refuses new transactions if it stays long (overload.go).
 //
-// The invariant is that a statement whose transaction holds locks never waits for a
-// turn, since the statements ahead of it may be waiting for those locks.
+// Invariants:
+//   - Turns are not counted, so a statement that blocks in its turn, for any reason, holds up no other.
+//   - Only a Refusable statement is refused, and only before it has run.
 package quota
 
 import (
@@ -29,31 +30,58 @@ type Limits struct {
 // Shares is a node's tenants: each database that is some session's current one,
 // and "" for the sessions that have none.
 type Shares struct {
-	limits Limits
+	limits  Limits
+	started time.Time
+	arrived chan struct{} // wakes the dispatcher
 
-	mu      sync.Mutex
-	tenants map[string]*tenant
+	// These two are all that a statement touches while there are processors to spare. They seldom change.
+	saturated atomic.Bool // changes under mu
+	active    atomic.Bool // a statement has run since the dispatcher last looked
+
+	mu       sync.Mutex
+	tenants  map[string]*tenant
+	queue    queue
+	overload overload
+	stats    Stats
+	// spareUntil is the end of a round that found the queue empty. Statements that arrive before then may use it.
+	spareUntil time.Duration
+	slow       bool // a statement has waited for longer than saturatedAfter, since the dispatcher last looked
 }
 
 type tenant struct {
-	name   string
-	seats  int // guarded by Shares.mu
-	gate   gate
-	active atomic.Bool // it has begun a statement since the regulator last looked
+	name  string
+	seats int
+	backlog
 }
 
-// New returns Shares that hold back no statement until Regulate runs.
-func New(limits Limits) *Shares { return &Shares{limits: limits, tenants: map[string]*tenant{}} }
+// Stats describes the queue for the processors.
+type Stats struct {
+	Waiting int           // statements
+	Waited  time.Duration // by all that have had a turn
+	Refused uint64        // transactions
+}
+
+// New returns Shares that hold back no statement until Dispatch runs.
+func New(limits Limits) *Shares {
+	return &Shares{limits: limits, started: time.Now().Add(-1), arrived: make(chan struct{}, 1), tenants: map[string]*tenant{}}
+}
+
+// now is never zero.
+func (s *Shares) now() time.Duration { return time.Since(s.started) }
+
+// Stats returns the present figures.
+func (s *Shares) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stats.Waiting = s.queue.waiting
+	return s.stats
+}
 
 // Seat is one session's place among its tenant's.
 type Seat struct {
 	shares *Shares
 	tenant *tenant
-
-	mu    sync.Mutex
-	state seatState
-	since time.Time     // when it began to run, if its tenant then had a limit
-	ran   time.Duration // under a limit, since its last turn; Begin needs no lock for it, as nothing adds to it while idle
+	usage
 }
 
 // NewSeat returns a seat with the tenant "". End it with Close.

@@ -1,0 +1,24 @@
+package expr
+
+import (
+	"context"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// Sharer is a session that shares the processors with others.
+type Sharer interface {
+	// Yield waits for another turn, if the statement has used up its own.
+	Yield(ctx context.Context)
+	// BeginSleep is told when SLEEP keeps the statement off the processors.
+	BeginSleep() (end func())
+}
+
+// Proceed is for any loop that can make a statement long. It lets other statements run, if
+// they are waiting to, and returns an error if this one has been interrupted. Hold no mutex.
+func Proceed(ctx *sql.Context) error {
+	if session, ok := ctx.Session.(Sharer); ok {
+		session.Yield(ctx)
+	}
+	return ctx.Err()
+}

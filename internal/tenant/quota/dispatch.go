@@ -1,0 +1,127 @@
+package quota
+
+import (
+	"context"
+	"time"
+
+	"github.com/varvedb/varve/internal/base/clock"
+)
+
+// Go's scheduler is fair to goroutines, and has no priorities. So on a saturated node a quiet tenant, an
+// open transaction and the renewal of a lease would each wait behind every statement of a flood. The
+// dispatcher keeps that backlog out of Go's queues. It waits until a processor has nothing to do, and then begins
+// a round: it calls the next statement, which passes its turn on when it ends or waits, until the round's time is up.
+// Whatever is not a statement never enters the queue, and so goes first. See journal/overload.md.
+const (
+	// The processors are saturated when it takes saturatedAfter for one to fall idle, in so many probes in a row.
+	saturatedAfter  = 5 * time.Millisecond
+	saturatedProbes = 3
+	// reviewEvery is the time between two probes, or two reviews of the queue. An idle node looks less often.
+	reviewEvery, idleEvery = 10 * time.Millisecond, 100 * time.Millisecond
+	// calmAfter is how long the processors must have had room for the queue to be given up.
+	calmAfter = 500 * time.Millisecond
+	// maxRound is short, or a round would begin so many transactions that their later statements filled Go's queues.
+	maxRound = 3 * slice
+)
+
+// Dispatch shares the processors until ctx ends.
+func (s *Shares) Dispatch(ctx context.Context, m Machine) {
+	for pause, slow := reviewEvery, 0; clock.Sleep(ctx, pause) == nil; {
+		if !s.active.Swap(false) {
+			pause, slow = min(2*pause, idleEvery), 0
+			continue
+		}
+		if pause, slow = reviewEvery, slow+1; s.awaitIdle(m) < saturatedAfter {
+			slow = 0
+		} else if slow >= saturatedProbes {
+			s.dispatchUntilCalm(ctx, m)
+		}
+	}
+}
+
+// awaitIdle returns how long it has waited.
+func (s *Shares) awaitIdle(m Machine) time.Duration {
+	began := s.now()
+	m.AwaitIdle()
+	return s.now() - began
+}
+
+func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
+	reviewed, worked := s.now(), m.Worked()
+	s.setSaturated(true, worked)
+	defer s.setSaturated(false, 0)
+	calm := time.NewTicker(calmAfter)
+	defer calm.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-calm.C:
+			before := worked
+			if worked = m.Worked(); !s.wasSlow() && worked-before < calmAfter*3/4 {
+				return
+			}
+		case <-s.arrived:
+			// If other work, such as a checkpoint, keeps every processor for long, rounds are few, and so must be longer.
+			s.beginRound(min(max(s.awaitIdle(m)/2, slice), maxRound))
+			if now := s.now(); now-reviewed >= reviewEvery {
+				s.review(now, m.Worked(), m.Processors()*int((now-reviewed)/refusalEvery))
+				reviewed = now
+			}
+		}
+	}
+}
+
+// setSaturated lets all that are waiting run.
+func (s *Shares) setSaturated(saturated bool, work time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.saturated.Store(saturated)
+	s.overload = overload{work: work, deadline: maxWait}
+	for s.queue.waiting > 0 {
+		s.callNextLocked(s.now(), 0)
+	}
+}
+
+func (s *Shares) wasSlow() (slow bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slow, s.slow = s.slow, false
+	return slow || s.queue.waiting > smallPool
+}
+
+func (s *Shares) beginRound(length time.Duration) {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.callNextLocked(now, now+length); s.queue.waiting > 0 {
+		s.wakeDispatcher()
+	}
+}
+
+func (s *Shares) wakeDispatcher() {
+	select {
+	case s.arrived <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Shares) callNextLocked(now, roundEnds time.Duration) {
+	w := s.queue.next(s.overload.shedding)
+	if w == nil {
+		s.spareUntil = max(s.spareUntil, roundEnds)
+		return
+	}
+	waited := max(now-w.arrived, 0)
+	s.stats.Waited += waited
+	s.slow = s.slow || waited > saturatedAfter
+	w.seat.roundEnds = roundEnds
+	w.called <- nil
+}
+
+func (s *Shares) review(now, work time.Duration, mostRefusals int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.overload.review(&s.queue, now, work)
+	s.stats.Refused += uint64(s.overload.shed(&s.queue, mostRefusals))
+}

@@ -1,0 +1,181 @@
+package quota
+
+import (
+	"container/heap"
+	"container/list"
+	"time"
+)
+
+// The queue decides who is next, and does no I/O. Between tenants it is start-time fair
+// queueing: the one that has used least goes first. Each tenant has four lanes, in two pairs.
+//
+//	short, for 3/4 of the tenant's time if both pairs want it:  admitted, then newShort
+//	long, for the rest:                                         yielded in rotation, joined by one newLong at a time
+//
+// In each pair what has begun goes before what has not. So under overload the
+// backlog gathers in the two new lanes, where it has cost nothing, and can be refused.
+type lane int
+
+const (
+	admitted lane = iota // has not run, but cannot be refused
+	newShort
+	newLong // the last statement of its shape was long
+	yielded
+	lanes
+)
+
+const (
+	// credit is how far a tenant that has used less than its share may get ahead of the others.
+	credit = 20 * time.Millisecond
+	// shortWeight is how much more time short statements get than long ones.
+	shortWeight = 3
+	// A statement is long once it has yielded longSlices times, and young until it has youngSlices times.
+	longSlices, youngSlices = 2, 100
+	// maxPasses is how many turns in a row may go past a tenant's newShort lane.
+	maxPasses = 64
+	// maxYoung is how many young statements hold back newShort too. That is for long ones which no shape foretells, as in mid-transaction.
+	maxYoung      = 64
+	maxLongShapes = 256
+)
+
+func (l lane) isNew() bool { return l == newShort || l == newLong }
+
+// ticket is a statement's place in the queue.
+type ticket struct {
+	seat            *Seat
+	tenant          *tenant
+	lane            lane
+	young, foreseen bool // of a yielded one
+	arrived         time.Duration
+	arrivedAtWork   time.Duration // by Machine.Worked
+	place           *list.Element // nil once it has left
+	called          chan error    // gets nil for a turn, or ErrOverloaded
+}
+
+// backlog is a tenant's part of the queue.
+type backlog struct {
+	lanes           [lanes]list.List // of *ticket, oldest first
+	waiting         int
+	young, foreseen int // how many of those are
+	longShapes      map[uint64]bool
+
+	used      time.Duration // its virtual time
+	shortLead time.Duration // how far the short lanes are ahead of their share
+	passes    int
+	index     int // in queue.tenants, if any is waiting
+}
+
+type queue struct {
+	tenants byUse // those that have a statement waiting
+	waiting int
+	// level is the virtual time. A tenant that has used less is under its share.
+	level time.Duration
+}
+
+func (q *queue) add(w *ticket) {
+	t := w.tenant
+	if t.waiting == 0 {
+		// What it used while nobody else was waiting is no debt.
+		t.used = min(max(t.used, q.level-credit), q.level+credit)
+		heap.Push(&q.tenants, t)
+	}
+	w.place = t.lanes[w.lane].PushBack(w)
+	q.count(w, 1)
+}
+
+func (q *queue) remove(w *ticket) {
+	t := w.tenant
+	t.lanes[w.lane].Remove(w.place)
+	w.place = nil
+	if q.count(w, -1); t.waiting == 0 {
+		heap.Remove(&q.tenants, t.index)
+	}
+}
+
+func (q *queue) count(w *ticket, change int) {
+	q.waiting += change
+	w.tenant.waiting += change
+	if w.young {
+		w.tenant.young += change
+	}
+	if w.foreseen {
+		w.tenant.foreseen += change
+	}
+}
+
+// next removes the statement whose turn it is, if there is any. While the node is shedding, the newest of a
+// crowd goes first. The oldest are about to be refused, and otherwise all would wait for almost that long.
+func (q *queue) next(shedding bool) *ticket {
+	if q.waiting == 0 {
+		return nil
+	}
+	t := q.tenants[0]
+	q.level = max(q.level, t.used)
+	lane := t.nextLane()
+	if t.passes++; lane == newShort || !t.has(newShort) {
+		t.passes = 0
+	}
+	place := t.lanes[lane].Front()
+	if shedding && t.crowded() && lane.isNew() {
+		place = t.lanes[lane].Back()
+	}
+	w := place.Value.(*ticket)
+	q.remove(w)
+	return w
+}
+
+func (b *backlog) has(l lane) bool { return b.lanes[l].Len() > 0 }
+
+func (b *backlog) nextLane() lane {
+	short, long := admitted, yielded
+	if b.has(newShort) && (b.passes >= maxPasses || !b.has(admitted) && b.young <= maxYoung) {
+		short = newShort
+	}
+	if b.has(newLong) && b.foreseen == 0 {
+		long = newLong
+	}
+	if b.has(short) && (!b.has(long) || b.shortLead <= 0) {
+		return short
+	}
+	return long
+}
+
+func (q *queue) charge(t *tenant, used time.Duration, long bool) {
+	t.used += used
+	if t.waiting > 0 {
+		heap.Fix(&q.tenants, t.index)
+	}
+	if long {
+		used *= -shortWeight
+	}
+	t.shortLead = min(max(t.shortLead+used, -credit), slice)
+}
+
+func (b *backlog) noteLong(shape uint64) {
+	if b.longShapes == nil || len(b.longShapes) == maxLongShapes {
+		b.longShapes = map[uint64]bool{}
+	}
+	b.longShapes[shape] = true
+}
+
+// byUse implements heap.Interface.
+type byUse []*tenant
+
+func (h byUse) Len() int           { return len(h) }
+func (h byUse) Less(i, j int) bool { return h[i].used < h[j].used }
+
+func (h byUse) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *byUse) Push(t any) {
+	t.(*tenant).index = len(*h)
+	*h = append(*h, t.(*tenant))
+}
+
+func (h *byUse) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

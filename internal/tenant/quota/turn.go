@@ -1,0 +1,197 @@
+package quota
+
+import (
+	"context"
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// slice is how long a statement runs before it yields.
+	slice = time.Millisecond
+	// maxCharge bounds what one turn costs a tenant. A turn is timed by the wall, so it may include a wait that nobody reported.
+	maxCharge = 10 * slice
+)
+
+// Statement is what the queue needs to know of one. Those with the same fingerprint are expected to take about as long.
+type Statement interface{ Fingerprint() string }
+
+var shapeSeed = maphash.MakeSeed()
+
+// Standing says whether a statement may be refused.
+type Standing bool
+
+const (
+	// Admitted belongs to work that has begun, or that its client could not repeat.
+	Admitted Standing = false
+	// Refusable would be the first of its transaction to have an effect.
+	Refusable Standing = true
+)
+
+// usage is what a seat's statement has had of saturated processors.
+type usage struct {
+	since atomic.Int64 // when it last began to run, or zero if it is not being timed
+	ran   atomic.Int64 // before that, since it last waited in the queue
+	timed atomic.Bool  // End has something to do
+
+	// Shares.mu guards the rest.
+	shape     uint64        // zero if it began before the processors were saturated
+	slices    int           // how often it has yielded
+	foreseen  bool          // it waited as a long statement before it began
+	roundEnds time.Duration // until when it may pass its turn on
+}
+
+// Begin waits for a statement's turn, if the processors are saturated. End must follow, unless it fails.
+func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error {
+	all := s.shares
+	if all.hasRoom() {
+		return nil
+	}
+	shape, now := maphash.String(shapeSeed, st.Fingerprint()), all.now()
+	all.mu.Lock()
+	lane := admitted
+	if standing == Refusable && s.tenant.longShapes[shape] {
+		lane = newLong
+	} else if standing == Refusable {
+		lane = newShort
+	}
+	s.shape, s.slices, s.foreseen, s.roundEnds = shape, 0, lane == newLong, 0
+	if lane != newLong && now < all.spareUntil {
+		all.mu.Unlock()
+		s.beginSlice(now)
+		return nil
+	}
+	return s.waitAndUnlock(ctx, lane, now)
+}
+
+// hasRoom is the whole cost of a statement while the processors are not saturated.
+func (s *Shares) hasRoom() bool {
+	if !s.active.Load() {
+		s.active.Store(true)
+	}
+	return !s.saturated.Load()
+}
+
+// Yield is for every loop that can make a statement long. If the statement has used its slice
+// of saturated processors, it waits for another turn, or until ctx ends. Any goroutine may call it.
+func (s *Seat) Yield(ctx context.Context) {
+	all := s.shares
+	if all.hasRoom() {
+		return
+	}
+	now, since := all.now(), time.Duration(s.since.Load())
+	if since == 0 {
+		s.resume(now)
+		return
+	} else if time.Duration(s.ran.Load())+now-since < slice {
+		return
+	}
+	all.mu.Lock()
+	if s.tenant == nil { // a job has outlived its session
+		all.mu.Unlock()
+		return
+	}
+	s.chargeLocked(now)
+	s.slices++
+	if s.slices == longSlices {
+		s.tenant.noteLong(s.shape)
+	}
+	s.waitAndUnlock(ctx, yielded, now)
+}
+
+func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) error {
+	all := s.shares
+	if !all.saturated.Load() {
+		all.mu.Unlock()
+		return nil
+	}
+	w := &ticket{seat: s, tenant: s.tenant, lane: lane, arrived: now, arrivedAtWork: all.overload.work, called: make(chan error, 1)}
+	w.young = lane == yielded && s.slices < youngSlices
+	w.foreseen = w.young && s.foreseen
+	s.since.Store(0)
+	all.queue.add(w)
+	s.passOnLocked(now)
+	all.mu.Unlock()
+	all.wakeDispatcher()
+
+	select {
+	case err := <-w.called:
+		if err == nil {
+			s.beginSlice(all.now())
+		}
+		return err
+	case <-ctx.Done():
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if w.place != nil {
+			all.queue.remove(w)
+			all.overload.noteAbandoned(w)
+		}
+		return ctx.Err()
+	}
+}
+
+func (s *Seat) beginSlice(now time.Duration) {
+	s.ran.Store(0)
+	s.resume(now)
+}
+
+func (s *Seat) resume(now time.Duration) {
+	s.timed.Store(true)
+	s.since.Store(int64(now))
+}
+
+// End ends the statement.
+func (s *Seat) End() {
+	if !s.timed.Load() {
+		return
+	}
+	s.timed.Store(false)
+	now := s.shares.now()
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	if s.slices < longSlices {
+		delete(s.tenant.longShapes, s.shape)
+	}
+	s.chargeLocked(now)
+	s.passOnLocked(now)
+	s.shape, s.slices, s.foreseen = 0, 0, false
+	s.ran.Store(0)
+}
+
+// StallBegan implements base.StallObserver. A tenant does not pay for the time in which its statement waits.
+func (s *Seat) StallBegan() {
+	if s.since.Load() == 0 {
+		return
+	}
+	now := s.shares.now()
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	s.chargeLocked(now)
+	s.passOnLocked(now)
+}
+
+// StallEnded implements base.StallObserver. The statement goes on with what is left of its slice, as it may have just been given a lock.
+func (s *Seat) StallEnded() {
+	if s.timed.Load() {
+		s.resume(s.shares.now())
+	}
+}
+
+// chargeLocked stops timing the statement, and makes its tenant pay.
+func (s *Seat) chargeLocked(now time.Duration) {
+	if since := time.Duration(s.since.Swap(0)); since != 0 && s.tenant != nil {
+		used := min(max(now-since, 0), maxCharge)
+		s.ran.Add(int64(used))
+		s.shares.queue.charge(s.tenant, used, s.slices > 0 || s.foreseen)
+	}
+}
+
+// passOnLocked gives what is left of the statement's round to the next in the queue.
+func (s *Seat) passOnLocked(now time.Duration) {
+	ends := s.roundEnds
+	if s.roundEnds = 0; now < ends {
+		s.shares.callNextLocked(now, ends)
+	}
+}
