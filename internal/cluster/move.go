@@ -72,6 +72,7 @@ func (c *Cluster) serveMoves() {
 	quiesce.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (struct{}, error) {
 		return struct{}{}, c.quiesce(ctx, id)
 	})
+	askTrip.Serve(c.Peers, c.timeTrip)
 	release.Serve(c.Peers, c.leaveTo)
 	drain.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, draining bool) (struct{}, error) {
 		c.drained.Store(draining)

@@ -283,6 +283,9 @@ func (c *Client) send(ctx context.Context, r *request, t *ticket) reply {
 	watched.ended(r.kind, sent, got, givenUp)
 	if got.answered() {
 		c.silence.answered()
+		if r.isProbe() {
+			c.scheduler.lastCreate.Store(int64(time.Since(sent)))
+		}
 		for _, l := range c.lags(r.kind) {
 			l.answered(time.Since(sent))
 		}

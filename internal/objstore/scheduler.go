@@ -23,8 +23,9 @@ type scheduler struct {
 	outageUntil time.Time
 
 	// These need no lock.
-	lags     [kinds]lag
-	sounding [kinds]atomic.Bool // one is under way
+	lags       [kinds]lag
+	lastCreate atomic.Int64       // see Client.TakeCreateTime
+	sounding   [kinds]atomic.Bool // one is under way
 }
 
 // tenant is one user of the store.

@@ -19,6 +19,9 @@ func (s *silence) answered()  { s.since.Store(0) }
 // anything, for any tenant. A request that was given up counts until the next answer.
 func (c *Client) Silence() time.Duration { return c.silence.length() }
 
+// TakeCreateTime returns how long the last write of a log took, or zero if there has been none since the last call.
+func (c *Client) TakeCreateTime() time.Duration { return time.Duration(c.scheduler.lastCreate.Swap(0)) }
+
 // WriteStall is Silence for creates alone, except that a rejection does not end it.
 func (c *Client) WriteStall() time.Duration { return c.writeStall.length() }
 

@@ -21,6 +21,25 @@ const (
 	firstProbation, longestProbation = 20, 3600
 )
 
+// HarmfulTrip is the time for a request to the store from which a node should compare itself with others.
+const HarmfulTrip = 400 * time.Millisecond
+
+// FarFromStore reports whether a node's request to the store took much longer than those that most of some peers sent
+// at the same moment. Single requests vary so widely that a path ten times slower often shows only a factor of four.
+func FarFromStore(own time.Duration, peers []time.Duration) bool {
+	return len(peers) > 0 && own >= max(HarmfulTrip, 4*median(peers))
+}
+
+// median takes the greater of two.
+func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
+
+// Signs are what a node has measured of itself in the last second or so.
+type Signs struct {
+	Lag          time.Duration // for which it was kept from running
+	CPUShare     float64       // that it used
+	FarFromStore bool
+}
+
 // Pulse decides whether a node is so much slower than its peers that they should have its databases.
 // The peers are the measure, so a cluster that is slow all over has no slow node. Its caller serializes calls.
 type Pulse struct {
@@ -34,12 +53,11 @@ type Pulse struct {
 	probation int
 }
 
-// Beat takes in the last second or so: how long the node was kept from running, and what share
-// of its processors it used.
-func (p *Pulse) Beat(v *View, self rpc.ID, lag time.Duration, cpuShare float64) {
+// Beat takes in the latest signs.
+func (p *Pulse) Beat(v *View, self rpc.ID, s Signs) {
 	usual, known := v.usualLag(self)
 	p.bad, p.healthy = p.bad<<1&(1<<recentBeats-1), p.healthy+1
-	if known && cpuShare < busyShare && lag >= max(harmfulLag, slowFactor*usual) {
+	if known && s.CPUShare < busyShare && (s.FarFromStore || s.Lag >= max(harmfulLag, slowFactor*usual)) {
 		p.bad, p.healthy = p.bad|1, 0
 	}
 	switch {
@@ -50,7 +68,7 @@ func (p *Pulse) Beat(v *View, self rpc.ID, lag time.Duration, cpuShare float64) 
 	case p.healthy > p.probation+longestProbation:
 		p.probation = 0
 	}
-	p.state(lag)
+	p.state(s.Lag)
 }
 
 // state changes Lag only when several beats in a row are far from it, since every node hears of each change.
@@ -66,7 +84,7 @@ func (p *Pulse) state(lag time.Duration) {
 	}
 }
 
-// usualLag returns the median lag of the other nodes that serve, or the greater of two.
+// usualLag returns the median lag of the other nodes that serve.
 func (v *View) usualLag(self rpc.ID) (_ time.Duration, known bool) {
 	var lags []time.Duration
 	for id, n := range v.Nodes {
@@ -77,6 +95,5 @@ func (v *View) usualLag(self rpc.ID) (_ time.Duration, known bool) {
 	if len(lags) == 0 || v.Stale {
 		return 0, false
 	}
-	slices.Sort(lags)
-	return lags[len(lags)/2], true
+	return median(lags), true
 }

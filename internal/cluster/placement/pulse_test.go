@@ -19,7 +19,7 @@ func (w *ward) beat(times int, cpuShare float64, lags ...time.Duration) (most in
 		slow := 0
 		for i, lag := range lags {
 			p, n := &w.pulses[i], w.Nodes[nodeID(i)]
-			p.Beat(w.View, n.ID, lag*time.Millisecond, cpuShare)
+			p.Beat(w.View, n.ID, Signs{Lag: lag * time.Millisecond, CPUShare: cpuShare})
 			n.Lag, n.Slow = p.Lag, p.Slow
 			w.Nodes[n.ID] = n
 			if n.Slow {
@@ -51,6 +51,28 @@ func TestOnlyANodeThatIsFarSlowerThanItsPeersIsSlow(t *testing.T) {
 	} {
 		if got := newWard(len(c.lags)).beat(c.beats, c.cpuShare, c.lags...); got != c.want {
 			t.Errorf("%s: %d were slow", name, got)
+		}
+	}
+}
+
+func TestASlowPathToTheStoreCountsButASlowStoreDoesNot(t *testing.T) {
+	const quick, slow = 120 * time.Millisecond, 1200 * time.Millisecond
+	for _, c := range []struct {
+		own   time.Duration
+		peers []time.Duration
+		want  bool
+	}{
+		{slow, []time.Duration{quick, slow, quick}, true},
+		{slow, []time.Duration{slow, quick, slow}, false},
+		{slow, nil, false},
+		{quick, []time.Duration{time.Millisecond}, false},
+	} {
+		var p Pulse
+		for range badBeats {
+			p.Beat(clusterOf(4), "n0", Signs{FarFromStore: FarFromStore(c.own, c.peers)})
+		}
+		if p.Slow != c.want {
+			t.Errorf("%v against %v: slow is %v", c.own, c.peers, p.Slow)
 		}
 	}
 }
