@@ -90,6 +90,10 @@ func (g *Gatherer) gather(ctx context.Context) Status {
 	if g.Notices != nil {
 		s.Warnings = append(s.Warnings, g.Notices()...)
 	}
+	for _, zone := range slices.Sorted(maps.Keys(members.VitalZones)) {
+		p := members.VitalZones[zone]
+		s.warn("there is no room for the loss of zone %s: the other nodes would need %.0f%% of their %v", zone, 100*p.Share, p.Scarcest)
+	}
 	var timeline metrics.Timeline
 	for _, n := range members.Nodes {
 		r, answered := reports[n.ID]
@@ -149,6 +153,7 @@ func (s *Status) addNode(n cluster.NodeStatus, r Report, answered bool) {
 	node := Node{
 		Name: n.Name, State: n.State, MySQL: n.MySQL, Peer: n.ID.Address(), Databases: n.Databases, Load: n.Load,
 		CacheBytes: n.CacheBytes, Version: r.Version, Connections: r.Connections, Figures: currentFigures(r.Timeline),
+		Zone: n.Zone, Pressure: round(n.Pressure.Share), Scarcest: n.Pressure.Scarcest.String(),
 	}
 	for _, bytes := range r.CachedBytes {
 		node.CachedBytes += bytes
@@ -163,6 +168,8 @@ func (s *Status) addNode(n cluster.NodeStatus, r Report, answered bool) {
 		s.warn("%s has lately been cut off from the store", n.Name)
 	case n.State == "no peers":
 		s.warn("%s cannot reach the owner of the system database, and has given up its databases", n.Name)
+	case n.State == "slow":
+		s.warn("%s has lately been far slower than the other nodes, and keeps only databases that an operator moved there", n.Name)
 	case n.State == "no etcd":
 		s.warn("%s is out of touch with etcd", n.Name)
 	}

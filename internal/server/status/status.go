@@ -54,6 +54,10 @@ type Node struct {
 	Load        int64  `json:"load"`
 	CachedBytes int64  `json:"cached_bytes"`
 	CacheBytes  int64  `json:"cache_bytes"`
+	Zone        string `json:"zone"`
+	// Pressure is the share that its databases use of its scarcest resource.
+	Pressure float64 `json:"pressure"`
+	Scarcest string  `json:"scarcest"`
 	// The rest is zero if it did not answer.
 	Version     string `json:"version"`
 	Connections int    `json:"connections"`

@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -93,4 +94,24 @@ func TestAnOpenPageRarelyReadsTheWindows(t *testing.T) {
 			t.Error("a change to the databases was not followed")
 		}
 	})
+}
+
+func TestStatusShowsZonesAndPressureAndWarnsOfTooLittleRoom(t *testing.T) {
+	members := cluster.Status{
+		Nodes: []cluster.NodeStatus{{Node: placement.Node{ID: "n", Name: "n", Zone: "west"}, State: "slow", Pressure: placement.Pressure{Scarcest: placement.Link, Share: 0.7}}},
+
+		VitalZones: map[string]placement.Pressure{"west": {Scarcest: placement.CPU, Share: 1.05}},
+	}
+	g := &Gatherer{Sources: Sources{
+		Cluster: func() cluster.Status { return members }, System: system.NewCache(nil, clock.Runtime()),
+		Ask:     func(context.Context, rpc.ID) (Report, error) { return Report{}, nil },
+		Size:    func(context.Context, base.DatabaseID) (activity.Size, error) { return activity.Size{}, nil },
+		Windows: func(context.Context) ([]lifecycle.Window, error) { return nil, nil },
+	}}
+	text := g.Gather(t.Context()).String()
+	for _, want := range []string{"west  70% link", "no room for the loss of zone west: the other nodes would need 105% of their cpu", "n has lately been far slower"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("%q is not in:\n%s", want, text)
+		}
+	}
 }

@@ -19,10 +19,11 @@ func (s Status) String() string {
 	var text strings.Builder
 	s.writeSummary(&text)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nNODE\tSTATE\tVERSION\tMYSQL\tDATABASES\tCLIENTS\tCOMMITS/S\tP50\tP99\t$/MONTH\tCACHED")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tVERSION\tMYSQL\tDATABASES\tCLIENTS\tCOMMITS/S\tP50\tP99\t$/MONTH\tCACHED\tZONE\tPRESSURE")
 	for _, n := range s.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s of %s\n",
-			n.Name, n.State, cmp.Or(n.Version, "-"), cmp.Or(n.MySQL, "-"), n.Databases, n.Connections, n.cells(), size(n.CachedBytes), size(n.CacheBytes))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s of %s\t%s\t%s\n",
+			n.Name, n.State, cmp.Or(n.Version, "-"), cmp.Or(n.MySQL, "-"), n.Databases, n.Connections, n.cells(), size(n.CachedBytes), size(n.CacheBytes),
+			cmp.Or(n.Zone, "-"), n.pressure())
 	}
 	table.Flush()
 
@@ -61,6 +62,13 @@ func (s Status) writeSummary(out io.Writer) {
 	}
 	fmt.Fprintln(out)
 	s.Store.write(out)
+}
+
+func (n Node) pressure() string {
+	if n.Pressure < 0.005 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f%% %s", 100*n.Pressure, n.Scarcest)
 }
 
 func (f Figures) cells() string {

@@ -83,6 +83,8 @@ function showNodes(s) {
   table($("nodes"), [
     ["Name", "", (node) => node.name],
     ["State", "", state],
+    ["Zone", "", (node) => node.zone || "–"],
+    ["Pressure", "number", (node) => (node.pressure >= 0.005 ? `${Math.round(100 * node.pressure)}% ${node.scarcest}` : "–")],
     ["MySQL address", "", (node) => node.mysql || "–"],
     ["Version", "", (node) => node.version.replace(/^v0\.0\.0-\d+-/, "") || "–"],
     ["Databases", "number", (node) => amount(node.databases)],
