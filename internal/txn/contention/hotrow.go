@@ -148,7 +148,7 @@ func (h *hotRow) decideLocked(now time.Time, a arrival) {
 func (h *hotRow) resetLocked(now time.Time, q lock.Queue) {
 	h.since, h.window, h.turns = now, queueWindow{began: now}, q.Turns
 	h.undrained, h.lengths, h.unshed, h.refusal = 0, [windowsToStand]int{}, 0, nil
-	h.served, h.seconds = 0, 0
+	h.served, h.seconds, h.swelling = 0, 0, false
 }
 
 func (h *hotRow) countLocked(now time.Time, a arrival) {
@@ -224,7 +224,11 @@ func (h *hotRow) limitLocked(a arrival) int {
 		perSecond = a.siblingPerSecond
 	}
 	inTarget := perSecond * targetWait.Seconds()
-	return max(min(int(inTarget), a.connections/keptShare), min(int(2*inTarget), usualKeptWaiters), minKeptWaiters)
+	kept := max(min(int(2*inTarget), usualKeptWaiters), minKeptWaiters)
+	if h.storeBound && h.swelling { // the next arrival will come before the row could fall idle
+		kept = 1
+	}
+	return max(min(int(inTarget), a.connections/keptShare), kept)
 }
 
 // verdict is what follows from an arrival that was not admitted.
