@@ -4,6 +4,8 @@ Four hundred tenants, most of them idle most of the time, have to be spread over
 with an etcd that may be down or wiped. Every figure here is from one shared 32-core machine, whose
 load average was between 20 and 150 at the time.
 
+The weights and the rule for moves have since been [replaced](placement-by-capacity.md).
+
 ## No coordinator
 A leader that assigns databases was the obvious design, and was rejected without being built. It is
 one more thing to fail over, and its election waits for an etcd lease, whose shortest is 2 s. After a
