@@ -51,7 +51,8 @@ func TestStoreBoundQueuesThatHarmNobodyGetNoError(t *testing.T) {
 	} {
 		t.Run(o.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				if got := o.run(w, 1, 20*time.Second); w.Stats().Shed > 0 {
+				got := o.run(w, 1, 20*time.Second)
+				if w.Stats().Shed > 0 {
 					w.Error(got, w.Stats().Shed)
 				}
 			})

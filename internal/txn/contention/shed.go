@@ -203,7 +203,8 @@ func (s *Scheduler) turnedAwayFrom(span kv.Span) rejection {
 	if h == nil {
 		return rejection{}
 	}
-	if a.connections = c.Connections(); h.admit(now, a) {
+	a.connections = c.Connections()
+	if h.admit(now, a) {
 		return rejection{}
 	}
 	v := h.verdict(a)
