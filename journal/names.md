@@ -53,5 +53,26 @@ Wrong guesses:
 - That grants and their object agree in spelling. Release 0.2.0 listed the view `Recent` as `recent`, so that database's own dump dropped the view and was refused its `CREATE`. Now the session that took a name away may give it again, and so may an import
   that replaces it. Respelling the grants at the upgrade would not cover the roll or a later `RENAME`, and an old view has two spellings in use: its dump's and its script's.
 
-Left open: a table's name and the grants on it are in different databases, so a `GRANT` that races a `CREATE TABLE` is not ordered, and a database that takes a name
-by a rename or a restore is not searched for tables that are spelled otherwise than that name's grants. Stored grants still cover every spelling.
+## Grants are matched with the stored spelling
+
+The guards above could not be complete. A table's name and the grants on it are in different databases, so a `GRANT` that races a `CREATE TABLE` is not ordered, and a
+renamed, restored or branched database brings its tables all at once. A grant on `users` then read `Users`.
+
+| option | against it |
+|---|---|
+| Search each arriving database for twins | One more guard, which leaves the race, and can refuse a restore in an emergency. |
+| Compare every grant exactly | Release 0.2.0 stored `GRANT ... ON USERS` for the table `users`. Those accounts would be locked out by the first new node. |
+| Compare new grants exactly, and old ones never | The leak would stay for good in every store that has been upgraded. |
+| Respell old grants at the upgrade | An old view has two spellings in use, and new grants would fold until then. |
+| **Pin each grant to the spellings that it covers: a new one at once, an old one at the upgrade** | Chosen. |
+
+Pins are in the account's attributes, which 0.2.0 does not read, so no format is gated. Old grants are pinned in the transaction that finalises the store. Until then they mean what they
+meant when they were made, as they do on any old node. The library merges an account's grants with its roles' by folded name, which would lend the role's spelling to the account's privileges, so `account.Held` keeps them apart.
+A session with a grant on the whole database never reaches that lookup.
+
+The check takes the name from the catalog, not from the statement. Six statements that only mention a table, such as `LOCK TABLES` and `CREATE TABLE ... LIKE`, had checked the name as typed. They now share `spelling.Authorize`.
+
+We had hoped to delete the guard in `ddl/granted.go`. It has to stay while unpinned grants can exist, which is until the release after this one.
+An account still has one entry for all of a name's spellings, so it must lose its grant on `users` before it is given one on `Users`.
+
+With the program of 0.2.0 we stored grants on `USERS`, on a view made as `Recent`, and on a table that did not exist. The first two worked before and after the upgrade, also once the view had been made again. After it the third did not open `Users`.

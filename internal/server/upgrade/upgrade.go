@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/cluster"
 	"github.com/varvedb/varve/internal/cluster/rpc"
-	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -94,8 +94,7 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 				d.Unqualify = storage.UpdateCodeStatement(entry.Name)
 			}
 			if err != nil {
-				// Not %w: a session would follow a *base.Elsewhere, and run the whole command there.
-				return fmt.Errorf("reading the schema of database %s: %v", entry.Name, err)
+				return errUnread(entry, err)
 			}
 			return nil
 		})
@@ -104,6 +103,11 @@ func (u Upgrader) survey(ctx context.Context, state *system.State) ([]Database, 
 	return slices.DeleteFunc(surveyed, func(d Database) bool {
 		return len(d.Stale)+len(d.Outdated)+len(d.Unconfirmed)+len(d.Expressions)+len(d.Unqualify) == 0
 	}), err
+}
+
+func errUnread(entry system.Database, err error) error {
+	// Not %w: a session would follow a *base.Elsewhere, and run the whole command there.
+	return fmt.Errorf("reading the schema of database %s: %v", entry.Name, err)
 }
 
 // olderNodes lists those that are members, or answer although etcd has lost them.
@@ -122,10 +126,19 @@ func (u Upgrader) Finalise(ctx context.Context) error {
 	if older := u.olderNodes(); len(older) > 0 {
 		return fmt.Errorf("%w: %s", version.ErrOlderNode, strings.Join(older, ", "))
 	}
+	// The schemas are read beforehand, so that the change itself is quick, and seldom has to be made again.
+	outlines := map[base.DatabaseID]*storage.Outline{}
+	state, err := u.System.Refresh(ctx)
+	if err == nil {
+		err = u.readGranted(ctx, state, outlines)
+	}
+	if err != nil {
+		return err
+	}
 	return u.System.Update(ctx, func(state *system.State) (change system.Change, err error) {
 		change.Finalise = version.Latest
 		if !state.Active(version.Release030) {
-			if change.Accounts, err = account.Redated(state.Accounts, u.System.Now()); err != nil {
+			if change.Accounts, err = u.upgradedAccounts(ctx, state, outlines); err != nil {
 				return change, err
 			}
 		}

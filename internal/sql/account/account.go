@@ -96,6 +96,7 @@ func edited(accounts system.Accounts, now time.Time, edit func(*mysql_db.MySQLDb
 	editor := scratch.Editor()
 	defer editor.Close()
 	dateGrants(editor, now)
+	editor.VisitUsers(forgetRevokedPins)
 	return next, scratch.Persist(nil, editor)
 }
 

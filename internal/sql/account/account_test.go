@@ -55,7 +55,7 @@ func (s *store) run(statement string) {
 	s.must(err)
 	scratch, err := copyOf(s.stored, time.Now())
 	s.must(err)
-	e := &edit{scratch.Editor(), Actor{Privileges: mysql_db.NewPrivilegeSetWithAllPrivileges()}}
+	e := &edit{tables: scratch.Editor(), actor: Actor{Privileges: Held{PrivilegeSet: mysql_db.NewPrivilegeSetWithAllPrivileges()}}}
 	s.must(e.apply(ast))
 	s.save(scratch, e.tables)
 }

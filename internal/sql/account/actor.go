@@ -13,12 +13,11 @@ import (
 
 // Actor is the session that runs a statement on accounts.
 type Actor struct {
-	User, Host string                // of its account
-	Privileges mysql_db.PrivilegeSet // with those of its roles
+	User, Host string // of its account
+	Privileges Held   // with those of its roles
 	Roles      []*mysql_db.RoleEdge
-	Database   string // the current one
-	// StoredName, unless it is nil, returns how a table or a view is spelled, or "" if there is none.
-	StoredName func(database, table string) (string, error)
+	Database   string    // the current one
+	StoredName Spellings // may be nil
 }
 
 // has reports whether the actor has SUPER, or any of some privileges, on everything.
@@ -32,9 +31,21 @@ func (a Actor) editsGrantTables() bool {
 }
 
 func (a Actor) mayPassOn(g grant) bool {
-	here, wider := g.heldIn(a.Privileges)
+	here, wider := g.heldIn(a.Privileges.PrivilegeSet)
+	if g.table != "" {
+		here = slices.DeleteFunc(here, func(p sql.PrivilegeType) bool { return !a.Privileges.OnTable(g.database, g.table, p) })
+	}
 	lacks := func(p sql.PrivilegeType) bool { return !slices.Contains(here, p) && !slices.Contains(wider, p) }
 	return a.editsGrantTables() || !lacks(sql.PrivilegeType_GrantOption) && !slices.ContainsFunc(g.static, lacks) && a.Privileges.HasDynamic(g.dynamic...)
+}
+
+// mayTakeFrom follows mayPassOn for a REVOKE, which takes away a grant on any spelling of its table.
+func (a Actor) mayTakeFrom(user *mysql_db.User, g grant) bool {
+	held := tableGrantOf(user, attributesOf(user), g.database, g.table)
+	if !held.covers(g.table) {
+		g.table = held.Name()
+	}
+	return a.mayPassOn(g)
 }
 
 func (a Actor) require(choices ...sql.PrivilegeType) error {

@@ -70,14 +70,21 @@ func dateGrants(tables *mysql_db.Editor, now time.Time) {
 	})
 }
 
-// Redated returns the next version of the accounts, in which every grant dates from now. An earlier build
-// may have revoked a grant and made it again without touching its date, so none is kept past the last such node.
-func Redated(accounts system.Accounts, now time.Time) (*system.Accounts, error) {
-	return edited(accounts, now, func(tables *mysql_db.MySQLDb) error {
+// Upgraded returns the next version of the accounts, in which every grant is pinned, and dates from now. An earlier
+// build may have revoked a grant and made it again without touching its date, so none is kept past the last such node.
+func Upgraded(accounts system.Accounts, now time.Time, spellingsOf Spellings) (*system.Accounts, error) {
+	return edited(accounts, now, func(tables *mysql_db.MySQLDb) (err error) {
 		editor := tables.Editor()
 		defer editor.Close()
-		editor.VisitUsers(func(user *mysql_db.User) { attributes{ID: attributesOf(user).ID}.storeIn(user) })
-		return nil
+		editor.VisitUsers(func(user *mysql_db.User) {
+			was := attributesOf(user)
+			kept := attributes{ID: was.ID, Pins: was.Pins}
+			if err == nil {
+				err = pinAll(user, &kept, spellingsOf)
+			}
+			kept.storeIn(user)
+		})
+		return err
 	})
 }
 
@@ -90,9 +97,12 @@ func HeldSince(accounts *mysql_db.Reader, user *mysql_db.User, privilege sql.Pri
 		if holder.PrivilegeSet.Has(sql.PrivilegeType_Super) {
 			return 0
 		}
-		dates := attributesOf(holder).Since
-		for _, key := range []string{privilegeKey(privilege, "", ""), privilegeKey(privilege, database, ""), privilegeKey(privilege, database, table)} {
-			earliest = min(earliest, max(since, cmp.Or(dates[key], Never)))
+		stored, keys := attributesOf(holder), []string{privilegeKey(privilege, "", ""), privilegeKey(privilege, database, "")}
+		if tableGrantOf(holder, stored, database, table).covers(table) {
+			keys = append(keys, privilegeKey(privilege, database, table))
+		}
+		for _, key := range keys {
+			earliest = min(earliest, max(since, cmp.Or(stored.Since[key], Never)))
 		}
 	}
 	return earliest

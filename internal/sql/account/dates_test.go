@@ -40,7 +40,7 @@ func TestAGrantOfAnEarlierBuildCountsFromTheUpgrade(t *testing.T) {
 	s.must(err)
 	expect(*changed, hour(3), hour(2))
 
-	upgraded, err := Redated(*changed, hour(4))
+	upgraded, err := Upgraded(*changed, hour(4), nil)
 	s.must(err)
 	if expect(*upgraded, hour(5), hour(4)) != identity {
 		t.Error("the account has a new identity, which would end its sessions")

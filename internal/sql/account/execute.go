@@ -27,19 +27,19 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 	if actor.has(sql.PrivilegeType_CreateUser) {
 		maxBytes = maxBytesByAdmins
 	}
-	granted, storedTable, err := actor.grantedBy(ast)
+	granted, spellings, err := actor.grantedBy(ast)
 	if err != nil {
 		return err
 	}
 	err = change(ctx, cache, maxBytes, granted.database, func(state *system.State, scratch *mysql_db.MySQLDb) error {
-		if err := granted.checkSpelling(cache, state, storedTable); err != nil {
+		if err := granted.checkSpelling(cache, state, spellings); err != nil {
 			return err
 		}
 		if err := state.ClusterVersion().Require(version.Release030, "DEFAULT ROLE"); err != nil && setsDefaultRoles(ast) {
 			return err
 		}
 		before := countObjectGrants(scratch)
-		e := &edit{scratch.Editor(), actor}
+		e := &edit{scratch.Editor(), actor, spellings}
 		err := e.apply(ast)
 		e.tables.Close()
 		if err != nil {
@@ -56,8 +56,9 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 
 // edit is one statement's change to a scratch copy of the tables, which is dropped if that fails half way.
 type edit struct {
-	tables *mysql_db.Editor
-	actor  Actor
+	tables    *mysql_db.Editor
+	actor     Actor
+	spellings []string // of the table that a GRANT names, if it exists
 }
 
 func (e *edit) apply(ast sqlparser.Statement) error {

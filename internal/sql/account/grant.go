@@ -191,6 +191,9 @@ func (e *edit) grant(ast *sqlparser.GrantPrivilege) error {
 	}
 	users, err := e.find(ast.To, false)
 	for _, user := range users {
+		if g.table != "" {
+			err = cmp.Or(err, pinGranted(user, g.level, e.spellings))
+		}
 		g.add(user.PrivilegeSet, g.static)
 		user.PrivilegeSet.AddGlobalDynamic(ast.WithGrantOption, g.dynamic...)
 	}
@@ -207,6 +210,9 @@ func (e *edit) revoke(ast *sqlparser.RevokePrivilege) error {
 	}
 	users, err := e.find(ast.From, ast.IgnoreUnknownUser)
 	for _, user := range users {
+		if !e.actor.mayTakeFrom(user, g) {
+			return e.actor.deniedOn(g.level)
+		}
 		// To revoke what is simply not held succeeds, so that a REVOKE whose outcome is unknown can be repeated.
 		here, wider := g.heldIn(user.PrivilegeSet)
 		if isPattern(g.database) && len(here) == 0 { // an earlier release stored such names; otherwise the databases that are meant would stay granted

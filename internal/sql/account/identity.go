@@ -23,6 +23,8 @@ type attributes struct {
 	Since map[string]base.Timestamp `json:"since,omitempty"` // see dateGrants
 	// DefaultRoles has their roleKeys. Nil, unlike none, stands for all.
 	DefaultRoles []string `json:"defaultRoles,omitzero"`
+	// Pins has, for each grant on a table, the spellings that it covers beside its own. See Held.
+	Pins map[string][]string `json:"pins,omitempty"`
 }
 
 func attributesOf(user *mysql_db.User) (stored attributes) {

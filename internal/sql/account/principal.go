@@ -34,7 +34,7 @@ type standing struct {
 	roles      string         // see ChooseRoles
 	seen       bool           // this node has had the account, at this version or an earlier one
 	user       *mysql_db.User // nil if there is no such account
-	privileges mysql_db.PrivilegeSet
+	privileges Held
 }
 
 // NewPrincipal returns the principal of a session. The identity is zero for a session inside this
@@ -61,7 +61,10 @@ func (p *Principal) Dropped() bool {
 func (p *Principal) Version() system.Version { return p.current().version }
 
 // Privileges returns the account's, with those of its active roles. The caller must not change them.
-func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.current().privileges }
+func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.Held().PrivilegeSet }
+
+// Held is Privileges for those who ask about tables.
+func (p *Principal) Held() Held { return p.current().privileges }
 
 // ChooseRoles puts a value of parse.RolesVariable in force.
 func (p *Principal) ChooseRoles(choice string) {
@@ -87,11 +90,11 @@ func (p *Principal) current() *standing {
 }
 
 func (p *Principal) lookUp(last *standing, version system.Version) *standing {
-	next := &standing{version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: mysql_db.NewPrivilegeSet()}
+	next := &standing{version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: NothingHeld()}
 	accounts := p.source.Grants().Reader()
 	defer accounts.Close()
 	if next.user = next.identity.find(accounts); next.user != nil {
-		next.seen, next.privileges = true, Privileges(accounts, next.user, next.roles)
+		next.seen, next.privileges = true, HeldBy(accounts, next.user, next.roles)
 	}
 	return next
 }

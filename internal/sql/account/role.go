@@ -7,10 +7,16 @@ import (
 
 // Privileges returns an account's privileges, together with those of its ActiveRoles and of all their roles.
 func Privileges(accounts *mysql_db.Reader, user *mysql_db.User, choice string) mysql_db.PrivilegeSet {
-	all := user.PrivilegeSet.Copy()
+	return HeldBy(accounts, user, choice).PrivilegeSet
+}
+
+// HeldBy is Privileges for those who ask about tables.
+func HeldBy(accounts *mysql_db.Reader, user *mysql_db.User, choice string) Held {
+	all := NothingHeld()
+	all.add(user)
 	for _, edge := range withTheirRoles(accounts, user.User, user.Host, ActiveRoles(accounts, user, choice)) {
 		if role, exists := accounts.GetUser(mysql_db.UserPrimaryKey{User: edge.FromUser, Host: edge.FromHost}); exists {
-			all.UnionWith(role.PrivilegeSet)
+			all.add(role)
 		}
 	}
 	return all

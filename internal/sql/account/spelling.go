@@ -2,6 +2,7 @@ package account
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/mysql_db/serial"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -40,6 +41,16 @@ func GrantedDatabases(accounts system.Accounts) iter.Seq[string] {
 	}
 }
 
+// WithTableGrants returns the databases on whose tables there are grants. It may repeat some.
+func WithTableGrants(accounts system.Accounts) (names []string) {
+	for database := range storedGrants(accounts) {
+		if database.TablesLength() > 0 {
+			names = append(names, string(database.Name()))
+		}
+	}
+	return names
+}
+
 // CheckTableName refuses a name that no table has, if there are grants on another spelling of it.
 func CheckTableName(accounts system.Accounts, database, name string) error {
 	table := new(serial.PrivilegeSetTable)
@@ -58,27 +69,29 @@ func CheckTableName(accounts system.Accounts, database, name string) error {
 }
 
 // grantedBy returns what a GRANT names, and how the table is spelled if that is one. For any other statement it returns nothing.
-func (a Actor) grantedBy(ast sqlparser.Statement) (l level, storedTable string, err error) {
+func (a Actor) grantedBy(ast sqlparser.Statement) (l level, spellings []string, err error) {
 	grant, ok := ast.(*sqlparser.GrantPrivilege)
 	if !ok {
-		return l, "", nil
+		return l, nil, nil
 	}
 	if l, err = a.levelOf(grant.PrivilegeLevel, grant.ObjectType); err == nil && l.table != "" && a.StoredName != nil {
-		storedTable, err = a.StoredName(l.database, l.table)
+		spellings, err = a.StoredName(l.database, l.table)
 	}
-	return l, storedTable, err
+	return l, spellings, err
 }
 
-// checkSpelling refuses to grant on a name that has another spelling. storedTable is empty if no table has the name.
-func (l level) checkSpelling(cache *system.Cache, state *system.State, storedTable string) error {
+// checkSpelling refuses to grant on a name that has another spelling. There are no spellings if no table has the name.
+func (l level) checkSpelling(cache *system.Cache, state *system.State, spellings []string) error {
 	if l.database == "" {
 		return nil
 	}
 	if err := cache.CheckName(state, l.database); err != nil || l.table == "" {
 		return err
 	}
-	if storedTable != "" {
-		return spelling.Check(l.table, storedTable)
+	if slices.Contains(spellings, l.table) {
+		return nil
+	} else if len(spellings) > 0 {
+		return spelling.Check(l.table, spellings[0])
 	}
 	return CheckTableName(state.Accounts, l.database, l.table)
 }

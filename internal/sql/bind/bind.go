@@ -55,6 +55,7 @@ type Relation struct {
 
 // View is a stored query.
 type View struct {
+	Name    string // as it is stored
 	Query   sqlparser.SelectStatement
 	Columns sqlparser.Columns // none, if they are named by the query
 	// Invoker is SQL SECURITY INVOKER: its user needs privileges on its tables too. Otherwise its Definer does.
@@ -180,7 +181,7 @@ func (b *binder) statement(top *scope, ast sqlparser.Statement) {
 	}
 	for _, source := range b.sources {
 		if source.read || !source.written {
-			b.needs(plan.Privilege{Type: sql.PrivilegeType_Select, Database: source.database, Table: source.table, Past: source.moment})
+			b.needs(plan.Privilege{Type: sql.PrivilegeType_Select, Database: source.database, Table: source.stored, Past: source.moment})
 		}
 	}
 }

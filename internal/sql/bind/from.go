@@ -181,16 +181,20 @@ func (b *binder) namedTable(s *scope, table sqlparser.TableName, alias string, a
 		b.needIn(asOfFrom, plan.Privilege{Type: sql.PrivilegeType_Select, Database: name.Database, Past: relation.Past})
 	}
 	var found *source
+	stored := name
 	if relation.View != nil {
-		b.needToExplain(sql.PrivilegeType_ShowView, name)
+		stored.Table = relation.View.Name
+		b.needToExplain(sql.PrivilegeType_ShowView, stored)
 		found = b.expandView(s, name, asOfFrom, relation.View, alias)
 	} else {
+		stored.Table = relation.Table.Schema().Name
 		found = b.scan(relation.Table, alias)
 	}
+	found.stored = stored.Table
 	found.database, found.table, found.past, found.moment = name.Database, name.Table, name.AsOf != nil, relation.Past
 	if s.trusted {
-		b.needIn(s.namespace, plan.Privilege{Type: sql.PrivilegeType_Select, Database: name.Database, Table: name.Table, Past: relation.Past})
-		b.needToExplain(sql.PrivilegeType_Select, name)
+		b.needIn(s.namespace, plan.Privilege{Type: sql.PrivilegeType_Select, Database: name.Database, Table: stored.Table, Past: relation.Past})
+		b.needToExplain(sql.PrivilegeType_Select, stored)
 	} else {
 		b.sources = append(b.sources, found)
 	}
@@ -346,7 +350,7 @@ func (b *binder) lock(in *namespace, clause *sqlparser.Lock, sources []*source) 
 		if s.table != "" && !s.past && (len(clause.Tables) == 0 || slices.ContainsFunc(clause.Tables, s.names)) {
 			lockScans(s.node, access)
 			if access.Mode == txn.Update {
-				b.needIn(in, plan.Privilege{Type: sql.PrivilegeType_Update, Database: s.database, Table: s.table, ToLock: true})
+				b.needIn(in, plan.Privilege{Type: sql.PrivilegeType_Update, Database: s.database, Table: s.stored, ToLock: true})
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type column struct {
 type source struct {
 	alias           string
 	database, table string // if it is in the catalog
+	stored          string // the catalog's spelling of table, which is the one that grants are matched with
 	columns         []*column
 
 	scan    *plan.Scan // nil unless it is a table, or a view that is written

@@ -38,9 +38,9 @@ type target struct {
 func (b *binder) target(found *source, kind plan.WriteKind, privileges ...sql.PrivilegeType) *target {
 	table := writable(found, kind)
 	for _, privilege := range privileges {
-		b.need(privilege, found.database, found.table)
+		b.need(privilege, found.database, found.stored)
 		if found.under != nil { // the view's maker was checked only for SELECT
-			b.needs(plan.Privilege{Type: privilege, Database: found.under.database, Table: found.under.table, UnderView: true})
+			b.needs(plan.Privilege{Type: privilege, Database: found.under.database, Table: found.under.stored, UnderView: true})
 		}
 	}
 	found.written = true
@@ -88,7 +88,7 @@ func writable(found *source, kind plan.WriteKind) plan.Writable {
 // rowOf returns new columns for a whole row of a table, which have the same names. Any may
 // be NULL for a time, since NOT NULL is checked only after the triggers.
 func (b *binder) rowOf(found *source) (first expr.ColumnID, row *source) {
-	row = &source{alias: found.alias, database: found.database, table: found.table, written: true}
+	row = &source{alias: found.alias, database: found.database, table: found.table, stored: found.stored, written: true}
 	table := found.scan.Table
 	for i, described := range table.Schema().Columns {
 		c := b.newColumn(found.alias+"."+described.Name, described.Type, true)

@@ -14,6 +14,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -122,6 +123,13 @@ func (r *runner) qualify(n name, privileges ...sql.PrivilegeType) name {
 	return n
 }
 
+// authorizeMention checks a privilege on a table that the statement may spell as it likes.
+func (r *runner) authorizeMention(d *storage.Database, named string, p sql.PrivilegeType) {
+	check(spelling.Authorize(r.ctx, d, named, func(table string) error {
+		return r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: p, Database: d.Name(), Table: table})
+	}))
+}
+
 // open returns the database that the statement changes, which it must spell as it is stored.
 func (r *runner) open(n name) *storage.Database { return must(r.tryOpen(n)) }
 
@@ -136,7 +144,7 @@ func (r *runner) tryOpen(n name) (*storage.Database, error) {
 // entry returns what has a name that the statement defines, which it must spell as it is stored.
 func (r *runner) entry(d *storage.Database, named string) catalog.Entry {
 	e := must(d.Entry(r.ctx, named))
-	if err := spelling.Check(named, e.Name()); err != nil && (e.View == nil || !wasTypedAs(e.View, named)) {
+	if err := spelling.Check(named, e.Name()); err != nil && !slices.Contains(storage.SpellingsOf(e), named) {
 		fail(err)
 	}
 	return e

@@ -63,10 +63,12 @@ func (e *edit) described(table string) *catalog.Table {
 }
 
 func (e *edit) addForeignKey(clause *parse.ForeignKeyClause) {
-	parent := e.qualify(name{Database: cmp.Or(clause.Parent.Database, e.db.Name()), Name: clause.Parent.Name}, sql.PrivilegeType_References)
+	parent := e.qualify(name{Database: cmp.Or(clause.Parent.Database, e.db.Name()), Name: clause.Parent.Name})
 	if !system.SameName(parent.Database, e.db.Name()) {
+		e.qualify(parent, sql.PrivilegeType_References) // a lack of privileges is the first error
 		refuse("Foreign keys between databases are not supported")
 	}
+	e.authorizeMention(e.db, parent.Name, sql.PrivilegeType_References)
 	key := catalog.ForeignKey{
 		Name: e.foreignKeyName(clause.Name), Table: e.To.Name, Parent: parent.Name, ParentColumns: slices.Clone(clause.ParentColumns),
 		OnUpdate: cmp.Or(clause.OnUpdate, "DEFAULT"), OnDelete: cmp.Or(clause.OnDelete, "DEFAULT"),

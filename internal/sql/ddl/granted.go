@@ -1,14 +1,16 @@
 package ddl
 
 import (
+	"slices"
+
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
 
-// Grants may be spelled otherwise than the table or view that they cover: release 0.2.0 took any spelling, and RENAME
-// can change one. What replaces such an object under its very name opens nothing new to them, so that is let through.
+// A grant of release 0.2.0 covers every spelling until the upgrade pins it: see account.Held. So no table or view is given
+// another spelling than a grant's. What replaces an object under its very name opens nothing new, so that is let through.
 
 func grantedOtherwise(sources storage.Sources, d *storage.Database, named string) error {
 	return account.CheckTableName(sources.State.Accounts, system.FinalName(d.Name()), named)
@@ -22,7 +24,7 @@ func (r *runner) checkGrants(d *storage.Database, named string) {
 		return
 	}
 	replaced, exists := sources.State.Lookup(system.FinalName(d.Name())) // by an import
-	if !exists || replaced.Name == d.Name() || must(must(sources.Outline(r.ctx, replaced)).StoredName(named)) != named {
+	if !exists || replaced.Name == d.Name() || !slices.Contains(must(must(sources.Outline(r.ctx, replaced)).Spellings(named)), named) {
 		fail(err)
 	}
 }

@@ -133,7 +133,7 @@ func (c *storedCode) options() bind.Options {
 
 func (r *runner) createView(ast *sqlparser.DDL) {
 	spec := ast.ViewSpec
-	n := r.qualify(name{Database: nameOf(spec.ViewName).Database, Name: typedName(r.st)}, sql.PrivilegeType_CreateView)
+	n := r.qualify(name{Database: nameOf(spec.ViewName).Database, Name: storage.TypedName(r.st)}, sql.PrivilegeType_CreateView)
 	if ast.OrReplace {
 		r.qualify(n, sql.PrivilegeType_Drop)
 	}
@@ -205,18 +205,6 @@ func (c *storedCode) dropModes() {
 			c.edits[at] = quoteName(t.Value())
 		}
 	}
-}
-
-// typedName returns the name in a CREATE VIEW as it is spelled there. The tree has it in lower case.
-func typedName(st *parse.Statement) string {
-	end := st.Header().Name.End
-	return st.Tokens[slices.IndexFunc(st.Tokens, func(t parse.Token) bool { return t.End() == end })].Value()
-}
-
-// wasTypedAs reports whether a view was made under a spelling. Release 0.2.0 listed every view in lower case.
-func wasTypedAs(view *catalog.View, named string) bool {
-	st, err := parse.ParseOne(view.Create, sql.NewSqlModeFromString(view.SQLMode).ParserOptions())
-	return err == nil && typedName(st) == named
 }
 
 // renameView puts the new name in the view's text too, which is what a dump has.

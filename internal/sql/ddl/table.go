@@ -22,15 +22,16 @@ import (
 
 func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 	n := r.qualify(ast.Table, sql.PrivilegeType_Create)
-	var original name
+	var ofOriginal *storage.Database
 	var selected []plan.Result
-	if ast.Like != nil {
-		original = r.qualify(*ast.Like, sql.PrivilegeType_Select)
-	} else if ast.Query != nil {
+	if ast.Query != nil {
 		r.qualify(n, sql.PrivilegeType_Insert)
 	}
 	d := r.open(n)
-	if ast.Query != nil {
+	if ast.Like != nil {
+		ofOriginal = must(r.host.Look(r.ctx, r.qualify(*ast.Like).Database))
+		r.authorizeMention(ofOriginal, ast.Like.Name, sql.PrivilegeType_Select)
+	} else if ast.Query != nil {
 		query := must(r.host.Bind(r.ctx, ast.Query, bind.Options{Database: r.ctx.GetCurrentDatabase()}, nil))
 		check(r.host.Authorize(r.ctx, catalog.Account{}, query.Privileges...))
 		selected = query.Results
@@ -43,7 +44,7 @@ func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 	r.checkGrants(d, n.Name)
 	to := &catalog.Table{Collation: d.GetCollation(r.ctx).Name(), Indexes: []catalog.Index{{Name: catalog.PrimaryName, Unique: true}}}
 	if ast.Like != nil {
-		to = emptyCopy(r.mentioned(must(r.host.Look(r.ctx, original.Database)), original.Name), n.Name)
+		to = emptyCopy(r.mentioned(ofOriginal, ast.Like.Name), n.Name)
 	}
 	to.Name = n.Name
 	e := r.newEdit(d, &catalog.Table{}, to)

@@ -22,10 +22,12 @@ func (r *runner) createTrigger(ast *sqlparser.DDL) {
 	spec, table := ast.TriggerSpec, nameOf(ast.Table)
 	named, database := spec.TrigName.Name.String(), spec.TrigName.Qualifier.String()
 	table.Database = cmp.Or(table.Database, database)
-	table = r.qualify(table, sql.PrivilegeType_Trigger)
+	table = r.qualify(table)
 	if !system.SameName(cmp.Or(database, r.ctx.GetCurrentDatabase(), table.Database), table.Database) {
+		r.qualify(table, sql.PrivilegeType_Trigger) // a lack of privileges is the first error
 		fail(errTriggerElsewhere.New("Trigger in wrong schema"))
 	}
+	r.authorizeMention(r.open(table), table.Name, sql.PrivilegeType_Trigger)
 	c := r.newStoredCode(table)
 	checkName(errRoutineName, parse.TriggerObject, named)
 	t, all := r.mentioned(c.db, table.Name), must(c.db.Triggers(r.ctx))
@@ -221,7 +223,7 @@ func (r *runner) dropTrigger(n name, ifExists bool) {
 		r.failUnless(ifExists, errNoTrigger.New("Trigger does not exist"))
 		return
 	}
-	check(r.host.Authorize(r.ctx, catalog.Account{}, plan.Privilege{Type: sql.PrivilegeType_Trigger, Database: n.Database, Table: all[i].Table}))
+	r.authorizeMention(d, all[i].Table, sql.PrivilegeType_Trigger)
 	check(d.UseForWrite(r.ctx, all[i].Table))
 	check(d.SetTriggers(r.ctx, slices.Delete(slices.Clone(all), i, i+1)))
 }

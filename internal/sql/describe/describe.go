@@ -42,7 +42,7 @@ func hostOf(ctx *sql.Context) Host { return ctx.Session.(Session).DescriptionHos
 type Host interface {
 	// Grants returns all accounts.
 	Grants() *mysql_db.MySQLDb
-	// Actor returns the account whose privileges count, and those privileges.
+	// Actor returns the account whose privileges count, and those privileges, which are an account.Held.
 	Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet)
 	// Confinement returns the database of the trigger or procedure that is running, if one is.
 	// A trigger has every privilege there.

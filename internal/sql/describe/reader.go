@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
@@ -64,7 +65,7 @@ func (r *reader) has(database, table string, anyOf ...sql.PrivilegeType) bool {
 	}
 	own := r.privileges.Database(database)
 	return slices.ContainsFunc(anyOf, func(p sql.PrivilegeType) bool {
-		return r.privileges.Has(p) || own.Has(p) || table != "" && own.Table(table).Has(p)
+		return r.privileges.Has(p) || own.Has(p) || table != "" && r.privileges.(account.Held).OnTable(database, table, p)
 	})
 }
 

@@ -302,18 +302,22 @@ func (s *showBuilder) createRoutine(d *database) error {
 	return nil
 }
 
-// object returns the table or view that the statement names. It checks privileges first, so that its error reveals nothing.
+// object returns the table or view that the statement names. A lack of privileges is its first error, so that it reveals nothing.
 func (s *showBuilder) object() (*object, error) {
 	d, err := s.open(s.Name)
 	if err != nil {
 		return nil, err
 	}
-	if s.Subject == "columns" && !s.has(d.name, s.Name, columnPrivileges...) {
+	found, err := d.objects([]string{strings.ToLower(s.Name)})
+	stored := s.Name
+	if len(found) > 0 {
+		stored = found[0].name
+	}
+	if s.Subject == "columns" && !s.has(d.name, stored, columnPrivileges...) {
 		return nil, s.deniedTable("SELECT", s.Name)
-	} else if !s.has(d.name, s.Name, tablePrivileges...) {
+	} else if !s.has(d.name, stored, tablePrivileges...) {
 		return nil, s.deniedTable("SHOW", s.Name)
 	}
-	found, err := d.objects([]string{strings.ToLower(s.Name)})
 	if err != nil || len(found) == 0 {
 		return nil, cmp.Or(err, error(sqlerr.Code{Number: 1146, State: "42S02"}.New("Table '%s.%s' doesn't exist", d.name, s.Name)))
 	}

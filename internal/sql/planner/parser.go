@@ -198,7 +198,7 @@ func (p *Parser) View(ctx *sql.Context, d *storage.Database, name string) (bind.
 		return bind.Relation{}, err
 	}
 	view := bind.ViewOf(definition.ViewSpec, stored.Collations)
-	view.Definer = plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}
+	view.Name, view.Definer = stored.Name, plan.Definer{Account: stored.Definer, MadeIn: stored.MadeIn}
 	return bind.Relation{View: view}, nil
 }
 

@@ -26,7 +26,7 @@ var (
 type holder struct {
 	catalog.Account
 	user       *mysql_db.User // nil if there is no such account
-	privileges mysql_db.PrivilegeSet
+	privileges account.Held
 }
 
 // original is the database in which a trigger or a procedure was made.
@@ -44,9 +44,9 @@ func (c *Checker) lookUp(name catalog.Account) *holder {
 	if c.definers[name] == nil {
 		accounts := c.grants.Reader()
 		defer accounts.Close()
-		found := &holder{name, account.Find(accounts, name.User, name.Host), mysql_db.NewPrivilegeSet()}
+		found := &holder{name, account.Find(accounts, name.User, name.Host), account.NothingHeld()}
 		if found.user != nil {
-			found.privileges = account.Privileges(accounts, found.user, "")
+			found.privileges = account.HeldBy(accounts, found.user, "")
 		}
 		c.definers[name] = found
 	}
@@ -54,7 +54,7 @@ func (c *Checker) lookUp(name catalog.Account) *holder {
 }
 
 // PrivilegesOf returns an account's privileges, including those of its default roles. The caller must not change them.
-func (c *Checker) PrivilegesOf(name catalog.Account) (_ mysql_db.PrivilegeSet, exists bool) {
+func (c *Checker) PrivilegesOf(name catalog.Account) (_ account.Held, exists bool) {
 	found := c.lookUp(name)
 	return found.privileges, found.user != nil
 }

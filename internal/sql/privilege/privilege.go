@@ -8,16 +8,20 @@
 // Invariants:
 //   - While a trigger or a procedure runs, the session can open no other database, and has no global privilege.
 //   - Without SUPER, an account reads only the times at which it already had the grant.
+//   - A grant on a table is matched with the stored spelling of its name, however a statement spells that.
 //   - A name is checked before it is looked up, so a refusal does not reveal whether the name exists.
 package privilege
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
+	"github.com/varvedb/varve/internal/sql/spelling"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -151,6 +155,17 @@ func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
 	return nil
 }
 
+// AuthorizeMention checks some privileges on a table that a statement may spell as it likes.
+func (c *Checker) AuthorizeMention(ctx *sql.Context, in spelling.Schema, on plan.Privilege, types ...sql.PrivilegeType) error {
+	return spelling.Authorize(ctx, in, on.Table, func(table string) error {
+		needed := slices.Repeat([]plan.Privilege{on}, len(types))
+		for i := range needed {
+			needed[i].Table, needed[i].Type = table, types[i]
+		}
+		return c.Authorize(ctx, needed)
+	})
+}
+
 // refuse says why a privilege is not held.
 func (c *Checker) refuse(ctx *sql.Context, p plan.Privilege) error {
 	who := c.holder()
@@ -164,7 +179,11 @@ func (c *Checker) refuse(ctx *sql.Context, p plan.Privilege) error {
 	case p.Table == "":
 		return sqlerr.DatabaseDenied.New("Access denied for user '%s' to database '%s'; that needs the %s privilege on all of it", who.User, p.Database, p.Type)
 	}
-	return sqlerr.TableDenied.New("%s command denied to user '%s' for table '%s'", commandOf(p), who.User, p.Table)
+	const denied = "%s command denied to user '%s' for table '%s'"
+	if who.privileges.Database(p.Database).Table(p.Table).Has(p.Type) {
+		return spelling.Refusal(sqlerr.TableDenied.New(denied+"; the grant is on a name that differs in case", commandOf(p), who.User, p.Table))
+	}
+	return sqlerr.TableDenied.New(denied, commandOf(p), who.User, p.Table)
 }
 
 func commandOf(p plan.Privilege) string {
@@ -188,7 +207,7 @@ func (c *Checker) grantedTo(who holder, p plan.Privilege) bool {
 }
 
 // holds reports whether a privilege is in a set, whenever it was granted.
-func holds(all mysql_db.PrivilegeSet, p plan.Privilege) bool {
+func holds(all account.Held, p plan.Privilege) bool {
 	if all.Has(p.Type) || all.Has(sql.PrivilegeType_Super) {
 		return true
 	}
@@ -199,7 +218,7 @@ func holds(all mysql_db.PrivilegeSet, p plan.Privilege) bool {
 	instead := func(other sql.PrivilegeType) bool {
 		return holds(all, plan.Privilege{Type: other, Database: p.Database, Table: p.Table})
 	}
-	return own.Has(p.Type) || own.Table(p.Table).Has(p.Type) || p.ToLock && (instead(sql.PrivilegeType_Delete) || instead(sql.PrivilegeType_LockTables))
+	return own.Has(p.Type) || all.OnTable(p.Database, p.Table, p.Type) || p.ToLock && (instead(sql.PrivilegeType_Delete) || instead(sql.PrivilegeType_LockTables))
 }
 
 // AuthorizeCall checks the privilege to call a procedure.
@@ -222,7 +241,7 @@ func (c *Checker) holder() holder {
 	if c.scope.definer != nil {
 		return *c.scope.definer
 	}
-	own := holder{catalog.Account{User: c.client.User}, c.own.Account(), c.own.Privileges()}
+	own := holder{catalog.Account{User: c.client.User}, c.own.Account(), c.own.Held()}
 	if own.user != nil {
 		own.Account = catalog.Account{User: own.user.User, Host: own.user.Host}
 	}
@@ -230,7 +249,7 @@ func (c *Checker) holder() holder {
 }
 
 // Privileges returns those that count.
-func (c *Checker) Privileges(ctx *sql.Context) mysql_db.PrivilegeSet { return c.holder().privileges }
+func (c *Checker) Privileges(ctx *sql.Context) account.Held { return c.holder().privileges }
 
 // Actor returns the account in whose name the statement runs. Code that borrows still runs in its
 // definer's name, or else what it creates would have the privileges of its user as definer.

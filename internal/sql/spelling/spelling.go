@@ -47,6 +47,27 @@ func CheckGranted(given, granted string) error {
 	return twinError{errTwin.New("Name '%s' differs only in case from '%s', on which there are grants. Spell it so, choose another name, or revoke those grants", given, granted)}
 }
 
+// Refusal marks an error as one that Remember is to note.
+func Refusal(err error) error { return twinError{err} }
+
+// Schema finds tables and views by any spelling.
+type Schema interface {
+	Entry(ctx *sql.Context, name string) (catalog.Entry, error)
+}
+
+// Authorize calls authorize with the stored spelling of a table that a statement may spell as it likes.
+// A refusal has the name as it was typed if it can, so as not to reveal that the table exists.
+func Authorize(ctx *sql.Context, in Schema, typed string, authorize func(table string) error) error {
+	e, err := in.Entry(ctx, typed)
+	if err == nil {
+		err = authorize(cmp.Or(e.Name(), typed))
+	}
+	if err != nil {
+		return cmp.Or(authorize(typed), err)
+	}
+	return nil
+}
+
 // CheckTable is Check for a table and its database.
 func CheckTable(givenDatabase, given, storedDatabase, stored string) error {
 	return cmp.Or(system.CheckSpelling(givenDatabase, storedDatabase), Check(given, stored))

@@ -188,7 +188,9 @@ func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
 			return nil, trigger.Unparsable
 		default:
 			at := plan.Moment{After: trigger.Time == sqlparser.AfterStr, Event: triggerEvents[trigger.Event]}
-			own.byMoment[at] = append(own.byMoment[at], trigger)
+			firing := *trigger
+			firing.Table = t.Table.Name // its text may spell that otherwise than its definer's grants
+			own.byMoment[at] = append(own.byMoment[at], &firing)
 		}
 	}
 	if len(own.byMoment) == 0 {

@@ -24,17 +24,17 @@ func (c *Catalog) Select(ctx *sql.Context, name string) error {
 }
 
 // StoredNames returns an account.Actor's StoredName. reach returns a database or, if it is on another node, its stand-in.
-func (c *Catalog) StoredNames(ctx context.Context, reach func(context.Context, system.Database) (*storage.Database, error)) func(database, table string) (string, error) {
-	return func(database, table string) (string, error) {
+func (c *Catalog) StoredNames(ctx context.Context, reach func(context.Context, system.Database) (*storage.Database, error)) func(database, table string) ([]string, error) {
+	return func(database, table string) ([]string, error) {
 		named, err := c.Names(ctx, []string{database})
 		entry, exists := named[system.Fold(database)]
 		if !exists {
-			return "", err
+			return nil, err
 		}
 		d, err := reach(ctx, entry)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
-		return d.StoredName(ctx, table)
+		return d.Spellings(ctx, table)
 	}
 }
