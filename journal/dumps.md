@@ -63,6 +63,20 @@ The two parts were not measured apart. With `--skip-lock-tables` there is no sna
 - **We hid the database `mysql`**, whose tables cannot be loaded. Oracle's tool then dumped nothing at all, and exited with 0: it holds the other databases back until it has met that one. It had always done so for an account that cannot see `mysql`, which now gets 1044.
   When we listed it, empty, MariaDB's tool failed for want of `general_log`. So it is listed to one and not to the other, by the login's `_client_name`.
 
+## A planned stop of the tool's own node
+
+SIGTERM refused the next statement of every client, wherever a dump was. Now a stopping node refuses new dumps, fails a running one at its next `SELECT` of rows, which the tools do notice, and otherwise serves it for up to 30 s.
+To let every dump run on would only have moved the cut to the end of that time, and held up each stop during a backup.
+
+On a lone node, we sent SIGTERM half a second before each packet of the tool in turn, with `--single-transaction`. The figures are whole / error / **torn with exit 0**.
+
+| tool | before | after |
+|---|---|---|
+| `mariadb-dump` | 3 / 45 / **5** | 31 / 22 / 0 |
+| `mysqldump` 8.4 | 3 / 52 / **5** | 37 / 23 / 0 |
+
+A node must stop within 90 s, so a tool that is still in its last pass after the 30 s, as behind a blocked pipe, is cut off as by a death.
+
 ## What is left
 
 If the node that the tool is connected to dies during the last pass, the tool exits with 0 and lacks views. It does so with MySQL too, and no server can answer then.

@@ -39,13 +39,18 @@ func (p *Process) windDown() {
 		}
 	})
 	p.ready.Store(false)
+	p.server.EndDumps()
 	if p.cluster != nil {
 		p.cluster.Leave(patience) // while it can still forward its own clients
 	}
+	deadline, _ := patience.Deadline()
+	lastAccepted := deadline.Add(-refusalLimit)
 	if p.node.Len() > 0 || p.cluster == nil { // nobody else can serve its databases until it has stopped
-		deadline, _ := patience.Deadline()
-		p.serveWhileWaiting(signalled, deadline.Add(-refusalLimit))
+		p.serveWhileWaiting(signalled, lastAccepted)
 		defer time.AfterFunc(refusalLimit, losePatience).Stop()
+	}
+	for p.server.HasDumps() && time.Now().Before(lastAccepted) {
+		time.Sleep(stopPoll)
 	}
 	var draining sync.WaitGroup // both at once, or the second would accept statements that it has no time for
 	draining.Go(func() { p.server.Drain(patience) })
@@ -53,10 +58,10 @@ func (p *Process) windDown() {
 	draining.Wait()
 }
 
-// serveWhileWaiting goes on accepting statements until those that were running at the signal have ended, or until limit.
+// serveWhileWaiting goes on accepting statements until those that were running at the signal have ended, and so have dumps, or until limit.
 func (p *Process) serveWhileWaiting(signalled, limit time.Time) {
 	defer p.ready.Store(false)
-	for time.Now().Before(limit) && p.engine.Processes().AnyRunningSince(signalled) {
+	for time.Now().Before(limit) && (p.engine.Processes().AnyRunningSince(signalled) || p.server.HasDumps()) {
 		p.ready.Store(true) // or a load balancer would send it no clients
 		time.Sleep(stopPoll)
 	}

@@ -29,7 +29,8 @@ type client struct {
 	program, library string          // see claim
 	collation        sql.CollationID // that the client named
 	account          *mysql_db.User  // as it was when the password was checked
-	holder           string          // the user whose place it has, which COM_CHANGE_USER does not change
+	isDump           bool
+	holder           string // the user whose place it has, which COM_CHANGE_USER does not change
 
 	session       atomic.Pointer[session.Session] // nil until it has logged in
 	answering     atomic.Bool                     // a statement is running, or its reply is being sent
@@ -84,6 +85,9 @@ func (c *client) hangUp() {
 	c.socket.Close()
 	c.server.clients.Delete(c)
 	c.server.connected.Add(-1)
+	if c.isDump {
+		c.server.dumps.Add(-1)
+	}
 }
 
 // kill is for any goroutine.

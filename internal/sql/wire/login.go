@@ -67,8 +67,14 @@ func (c *client) logIn() error {
 		return sqlerr.TooManyConnections.New("Too many connections")
 	}
 	c.socket.trust()
+	s := c.startSession()
+	if c.program == "mysqldump" || c.program == "mariadb-dump" {
+		if err := c.beginDump(); err != nil {
+			return err
+		}
+	}
 	// The global value may have changed since the greeting. Some drivers believe that, and send no SET if it suits them.
-	if s := c.startSession(); s.Autocommit() != autocommit {
+	if s.Autocommit() != autocommit {
 		if err := s.SetSessionVariable(nil, "autocommit", autocommit); err != nil {
 			return sqlerr.Translate(err)
 		}

@@ -29,7 +29,7 @@ type reply struct {
 // execute runs a statement and answers it. An error ends the reply, even in the middle of a result set.
 func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) error {
 	c.answering.Store(true)
-	if c.server.stopping.Load() {
+	if c.server.stopping.Load() || c.endsDumpAt(st) {
 		c.turnedAway = true
 		return errStopping
 	}

@@ -64,6 +64,9 @@ type Server struct {
 	connected atomic.Int64
 	sockets   sync.WaitGroup
 
+	dumps       atomic.Int64 // how many clients are dump tools
+	endingDumps atomic.Bool
+
 	stopping   atomic.Bool // statements are refused
 	stop       context.CancelFunc
 	background sync.WaitGroup
