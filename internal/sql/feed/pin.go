@@ -27,7 +27,7 @@ func AsksForPin(st *parse.Statement) bool {
 }
 
 // On returns what to run in place of a statement that asks for the pin, or that is sent while it is held.
-func (p *Pin) On(st *parse.Statement) (*parse.Statement, error) {
+func (p *Pin) On(st *parse.Statement, autocommit bool) (*parse.Statement, error) {
 	const nothing = "/* */"
 	instead := nothing
 	switch st.AST.(type) {
@@ -36,7 +36,7 @@ func (p *Pin) On(st *parse.Statement) (*parse.Statement, error) {
 	case *parse.End:
 		*p = pinned
 	case *sqlparser.UnlockTables:
-		if *p == pinned {
+		if *p == pinned && autocommit { // otherwise the transaction is the client's to end
 			instead = "ROLLBACK"
 		}
 		*p = Unpinned

@@ -47,7 +47,8 @@ func (s *Service) Serve() {
 		}()
 		err := s.publish(ctx, sub, peer{conn})
 		elsewhere, _ := errors.AsType[*base.Elsewhere](err)
-		peer{conn}.send(endFrame, end{elsewhere, err == errOwnerLost || ctx.Err() != nil, errFatal.Is(err), sqlerr.Translate(err).Message})
+		lost := err == errOwnerLost || ctx.Err() != nil || errors.Is(err, base.ErrClosed) || errors.Is(err, base.ErrFenced)
+		peer{conn}.send(endFrame, end{elsewhere, lost, errFatal.Is(err), sqlerr.Translate(err).Message})
 	})
 }
 

@@ -40,6 +40,8 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	switch {
 	case flushes && !slices.Contains([]string{"privileges", "table", "tables", "binary logs", "engine logs"}, strings.ToLower(flush.Option.Name)):
 		return sqlerr.Unsupported.New("FLUSH %.40s is not supported", flush.Option.Name)
+	case flushes && a.feedDatabase() != "": // as a dump does before it asks for its position
+		return nil
 	case flushes:
 		return a.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Reload}})
 	case req.Describe:

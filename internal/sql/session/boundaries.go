@@ -115,9 +115,9 @@ func (b *boundaries) releaseTables() {
 	b.locks.ReleaseTables()
 }
 
-// takeSnapshot begins the transaction on the current database, if there is one, now.
+// takeSnapshot begins the transaction now, on the current database or else that of the account's feed, if there is one.
 func (b *boundaries) takeSnapshot(ctx *sql.Context) error {
-	d, err := b.engine.catalog.Open(ctx, b.state.GetCurrentDatabase())
+	d, err := b.engine.catalog.Open(ctx, b.snapshotDatabase())
 	if sql.ErrDatabaseNotFound.Is(err) {
 		return nil
 	} else if err != nil {

@@ -50,7 +50,7 @@ const dumpRetryPause = 100 * time.Millisecond
 // runForDump is runUnlessLost on the node that a dump tool is connected to.
 func (s *Session) runForDump(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
 	use, _ := req.Statement.AST.(*sqlparser.Use)
-	if moment := s.tx.snapshotMoment(); use != nil && moment != 0 && !system.SameName(use.DBName.String(), s.GetCurrentDatabase()) {
+	if moment := s.tx.snapshotMoment(); use != nil && moment != 0 && !system.SameName(use.DBName.String(), s.snapshotDatabase()) {
 		s.tx.abort()
 		s.router.leaveLink()
 		s.tx.mode, s.tx.moment = txnmode.Past, moment

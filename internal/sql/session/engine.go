@@ -29,6 +29,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/lockset"
 	"github.com/varvedb/varve/internal/sql/past"
@@ -120,6 +121,7 @@ type Engine struct {
 	lastID    atomic.Uint32
 	swept     atomic.Uint64 // the catalog's version when sessions were last checked against accounts
 
+	feeds  feed.Service
 	counts counts
 }
 
@@ -168,12 +170,14 @@ func NewEngine(cfg Config) *Engine {
 	e.catalog = tenant.NewCatalog(cfg.Host, cfg.System, e.Grants())
 	e.plans = planner.NewCache(e.catalog, cacheBytes(cfg.WorkBytes))
 	e.locks.Catalog, e.locks.Grants, e.locks.Processes, e.locks.Peers = e.catalog, e.grants, e.processes, cfg.Cluster.Peers
+	e.feeds = feed.Service{Catalog: e.catalog, System: e.system, Grants: e.grants, Memory: e.workMemory, Peers: cfg.Cluster.Peers, Retention: cfg.Retention, Logger: e.log}
 	if cfg.Cluster.Roster != nil {
 		// A node may draw the number of one that has died, whose forwarded writes still pin locks by their connection IDs.
 		e.lastID.Store(rand.Uint32())
 	}
 	if cfg.Cluster.Peers != nil {
 		e.servePeers()
+		e.feeds.Serve()
 	}
 	return e
 }

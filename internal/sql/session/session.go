@@ -17,6 +17,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/expr"
+	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/output"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
@@ -88,6 +89,7 @@ type Session struct {
 	descriptions *descriptionHost
 	admin        *administrator
 
+	pin      feed.Pin
 	router   router
 	loss     loss // what ended the transaction, if its mode is a failed one
 	underway workUnderway
@@ -260,6 +262,12 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 		s.ClearWarnings()
 	}
 	req.spared = s.continuesWork(req) || req.spared
+	if (s.pin != feed.Unpinned || feed.AsksForPin(req.Statement)) && !s.process.Forwarded && !req.Describe {
+		if err := s.applyPin(req); err != nil {
+			s.noteError(err)
+			return nil, err
+		}
+	}
 	run := (*Session).runUnlessLost
 	if s.dumping() && !s.process.Forwarded {
 		run = (*Session).runForDump

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/varvedb/varve/internal/sql/feed"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
@@ -25,7 +26,6 @@ var (
 	errUnknownCommand = sqlerr.Code{Number: 1047, State: "08S01"}.New("Unknown command")
 	errShuttingDown   = sqlerr.Code{Number: 1053, State: "08S01"}.New("Server shutdown in progress")
 	errEmptyQuery     = sqlerr.Code{Number: 1065, State: "42000"}.New("Query was empty")
-	errNoBinaryLog    = sqlerr.Code{Number: 1236, State: "HY000"}.New("Varve has no binary log")
 )
 
 // command is what the first byte of a client's message asks for.
@@ -55,9 +55,9 @@ var commands = [256]command{
 	mysql.ComStmtReset:        {run: (*client).resetPrepared, least: statementIDBytes},
 	mysql.ComStmtClose:        {run: (*client).closePrepared, least: statementIDBytes},
 	mysql.ComStmtFetch:        {run: (*client).fetch, least: statementIDBytes + 4, most: statementIDBytes + 4},
-	mysql.ComRegisterReplica:  {run: refuseReplica},
-	mysql.ComBinlogDump:       {run: refuseReplica},
-	mysql.ComBinlogDumpGTID:   {run: refuseReplica},
+	mysql.ComRegisterReplica:  {run: func(c *client, _ []byte) error { return c.acknowledge(nil) }},
+	mysql.ComBinlogDump:       {run: dumpFeed(feed.ByPosition), most: loginBytes},
+	mysql.ComBinlogDumpGTID:   {run: dumpFeed(feed.ByGTID), most: 1 << 20},
 }
 
 // runCommand waits for the next command, and runs it.
@@ -90,8 +90,6 @@ func (c *client) runCommand() error {
 }
 
 var unknownCommand = command{run: func(*client, []byte) error { return errUnknownCommand }}
-
-func refuseReplica(*client, []byte) error { return errNoBinaryLog }
 
 // query runs the statements of a text. The first to fail is the last to run.
 func (c *client) query(text string) (err error) {

@@ -52,7 +52,6 @@ func TestARowMayEndAnywhereNearThePacketsEnd(t *testing.T) {
 func TestARefusedCommandLeavesTheConnectionOpen(t *testing.T) {
 	c := newRig(t, wire.Config{}).dialRaw()
 	for command, number := range map[string]uint16{
-		"\x15" + strings.Repeat("\x00", 17): 1236, // COM_REGISTER_REPLICA
 		"\x12" + strings.Repeat("\x00", 10): 1236, // COM_BINLOG_DUMP
 		"\x1e" + strings.Repeat("\x00", 22): 1236, // COM_BINLOG_DUMP_GTID
 		"\x04missing\x00":                   1146, // COM_FIELD_LIST
