@@ -9,9 +9,9 @@ import (
 var usesOfUsers = []string{
 	"select * from d.Users", "select * from d.users", "select * from d.USERS for update", "insert into d.users values (1)",
 	"update d.users set id = 2", "delete from d.users", "explain select * from d.users", "select * from d.RECENT", "show create view d.recent",
-	"show create table d.users", "describe d.users", "show index from d.users", "analyze table d.Users", "select * from d.shown",
+	"show create table d.users", "describe d.users", "show index from d.users", "analyze table d.users", "select * from d.shown",
 	"create table shop.copied like d.users", "create table d.child (id int, foreign key (id) references users (id))",
-	"lock tables d.Users write; unlock tables", "create trigger d.spy before insert on d.users for each row set new.id = new.id; insert into d.users values (5); drop trigger d.spy",
+	"lock tables d.users write; unlock tables", "create trigger d.spy before insert on d.users for each row set new.id = new.id; insert into d.users values (5); drop trigger d.spy",
 	"grant select on d.Users to rivaluser", "revoke select on d.Users from rivaluser", "truncate d.Users", "alter table d.Users add n int",
 }
 

@@ -17,7 +17,7 @@ type Actor struct {
 	Privileges Held   // with those of its roles
 	Roles      []*mysql_db.RoleEdge
 	Database   string    // the current one
-	StoredName Spellings // may be nil
+	Spellings  Spellings // may be nil
 }
 
 // has reports whether the actor has SUPER, or any of some privileges, on everything.

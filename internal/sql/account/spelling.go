@@ -74,8 +74,8 @@ func (a Actor) grantedBy(ast sqlparser.Statement) (l level, spellings []string, 
 	if !ok {
 		return l, nil, nil
 	}
-	if l, err = a.levelOf(grant.PrivilegeLevel, grant.ObjectType); err == nil && l.table != "" && a.StoredName != nil {
-		spellings, err = a.StoredName(l.database, l.table)
+	if l, err = a.levelOf(grant.PrivilegeLevel, grant.ObjectType); err == nil && l.table != "" && a.Spellings != nil {
+		spellings, err = a.Spellings(l.database, l.table)
 	}
 	return l, spellings, err
 }

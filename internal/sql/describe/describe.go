@@ -24,6 +24,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -42,8 +43,8 @@ func hostOf(ctx *sql.Context) Host { return ctx.Session.(Session).DescriptionHos
 type Host interface {
 	// Grants returns all accounts.
 	Grants() *mysql_db.MySQLDb
-	// Actor returns the account whose privileges count, and those privileges, which are an account.Held.
-	Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet)
+	// Actor returns the account whose privileges count, and those privileges.
+	Actor(ctx *sql.Context) (catalog.Account, account.Held)
 	// Confinement returns the database of the trigger or procedure that is running, if one is.
 	// A trigger has every privilege there.
 	Confinement() (database string, inTrigger bool)

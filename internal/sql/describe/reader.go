@@ -25,7 +25,7 @@ type reader struct {
 	ctx        *sql.Context
 	session    Host
 	actor      catalog.Account
-	privileges sql.PrivilegeSet
+	privileges account.Held
 	within     string // the only database that it may see, if it is stored code that reads
 	inTrigger  bool
 
@@ -65,7 +65,7 @@ func (r *reader) has(database, table string, anyOf ...sql.PrivilegeType) bool {
 	}
 	own := r.privileges.Database(database)
 	return slices.ContainsFunc(anyOf, func(p sql.PrivilegeType) bool {
-		return r.privileges.Has(p) || own.Has(p) || table != "" && r.privileges.(account.Held).OnTable(database, table, p)
+		return r.privileges.Has(p) || own.Has(p) || table != "" && r.privileges.OnTable(database, table, p)
 	})
 }
 

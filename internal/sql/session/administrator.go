@@ -58,7 +58,7 @@ func (a *administrator) administer(ctx *sql.Context, req *request, out *output.B
 	}
 	return account.Execute(ctx, a.engine.system, ast, account.Actor{
 		User: own.User, Host: own.Host, Privileges: a.access.Privileges(ctx), Roles: roles, Database: a.state.GetCurrentDatabase(),
-		StoredName: a.engine.catalog.StoredNames(ctx, a.engine.reach),
+		Spellings: a.engine.catalog.Spellings(ctx, a.engine.reach),
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/account"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/describe"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -133,7 +134,7 @@ func (h *descriptionHost) OpenPast(ctx *sql.Context, d *storage.Database, asOf a
 	if err != nil {
 		return nil, err
 	}
-	return then, h.access.Authorize(ctx, []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: d.Name(), Table: table, Past: moment}})
+	return then, h.access.AuthorizeMention(ctx, then, plan.Privilege{Database: d.Name(), Table: table, Past: moment}, sql.PrivilegeType_Select)
 }
 
 // Databases implements describe.Host.
@@ -141,7 +142,7 @@ func (h *descriptionHost) Databases() map[string]system.Database {
 	return h.engine.system.Last().Databases
 }
 
-func (h *descriptionHost) Actor(ctx *sql.Context) (catalog.Account, sql.PrivilegeSet) {
+func (h *descriptionHost) Actor(ctx *sql.Context) (catalog.Account, account.Held) {
 	return h.access.Actor(), h.access.Privileges(ctx)
 }
 

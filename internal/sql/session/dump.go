@@ -44,6 +44,9 @@ func dumpToolIn(flags forward.Flags) describe.DumpTool {
 
 func (c *core) dumping() bool { return c.dumpTool != describe.NoDumpTool }
 
+// IsDump reports whether the client is a dump tool.
+func (s *Session) IsDump() bool { return s.dumping() }
+
 // dumpRetryPause keeps a statement that fails at once from spinning.
 const dumpRetryPause = 100 * time.Millisecond
 

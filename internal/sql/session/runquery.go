@@ -248,12 +248,13 @@ func (r *queryRunner) maintain(ctx *sql.Context, req *request, ast *parse.Mainta
 		if database == "" {
 			return sqlerr.Code{Number: 1046, State: "3D000"}.New("No database selected")
 		}
-		err := r.access.Authorize(ctx, []plan.Privilege{
-			{Type: sql.PrivilegeType_Select, Database: database, Table: name}, {Type: sql.PrivilegeType_Insert, Database: database, Table: name}})
-		if err != nil {
+		if err := r.access.CheckVisible(ctx, database, name); err != nil {
 			return err
 		}
 		d, err := r.databases.Open(ctx, database)
+		if err == nil {
+			err = r.access.AuthorizeMention(ctx, d, plan.Privilege{Database: database, Table: name}, sql.PrivilegeType_Select, sql.PrivilegeType_Insert)
+		}
 		if err != nil {
 			return err
 		}

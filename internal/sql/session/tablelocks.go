@@ -85,14 +85,17 @@ func (l *lockHost) claimsOf(ctx *sql.Context, lock *sqlparser.LockTables) (d *st
 		case d != nil && !system.SameName(d.Name(), database):
 			return nil, nil, sqlerr.TwoDatabases.New("LOCK TABLES cannot span databases")
 		}
-		needed := []plan.Privilege{{Type: sql.PrivilegeType_Select, Database: database, Table: table}}
+		needed := []sql.PrivilegeType{sql.PrivilegeType_Select}
 		if holdsOff {
-			needed = append(needed, plan.Privilege{Type: sql.PrivilegeType_LockTables, Database: database, Table: table})
+			needed = append(needed, sql.PrivilegeType_LockTables)
 		}
-		if err := l.access.Authorize(ctx, needed); err != nil {
+		if err := l.access.CheckVisible(ctx, database, table); err != nil {
 			return nil, nil, err
 		}
 		if d, err = l.databases.Open(ctx, database); err != nil {
+			return nil, nil, err
+		}
+		if err := l.access.AuthorizeMention(ctx, d, plan.Privilege{Database: database, Table: table}, needed...); err != nil {
 			return nil, nil, err
 		}
 		more, err := l.claim(ctx, d, table, locked)

@@ -23,8 +23,8 @@ func (c *Catalog) Select(ctx *sql.Context, name string) error {
 	return spelling.Remember(ctx, err)
 }
 
-// StoredNames returns an account.Actor's StoredName. reach returns a database or, if it is on another node, its stand-in.
-func (c *Catalog) StoredNames(ctx context.Context, reach func(context.Context, system.Database) (*storage.Database, error)) func(database, table string) ([]string, error) {
+// Spellings returns those of an account.Actor. reach returns a database or, if it is on another node, its stand-in.
+func (c *Catalog) Spellings(ctx context.Context, reach func(context.Context, system.Database) (*storage.Database, error)) func(database, table string) ([]string, error) {
 	return func(database, table string) ([]string, error) {
 		named, err := c.Names(ctx, []string{database})
 		entry, exists := named[system.Fold(database)]

@@ -68,7 +68,7 @@ func (c *client) logIn() error {
 	}
 	c.socket.trust()
 	s := c.startSession()
-	if c.program == "mysqldump" || c.program == "mariadb-dump" {
+	if s.IsDump() {
 		if err := c.beginDump(); err != nil {
 			return err
 		}
