@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,13 +14,22 @@ import (
 // ChaseLimit is how long a request waits for some node to serve its database.
 const ChaseLimit = 30 * time.Second
 
+// stoppingLimit is ChaseLimit when both nodes are stopping. Each may be waiting for its own clients, who wait for the other.
+const stoppingLimit = time.Second
+
+// ErrStopping is the ErrNotSent of a node that takes no more requests.
+var ErrStopping = fmt.Errorf("%w: it is stopping", ErrNotSent)
+
+// BeginRefusing notes that this node now answers requests with ErrStopping.
+func (n *Network) BeginRefusing() { n.refusing.Store(true) }
+
 // Chase tries a request at one node after another, starting at first. It follows
 // each *base.Elsewhere, and after ErrNotSent comes back to ask this node again.
 // Nodes disagree for a moment when a database moves, so it keeps trying for up to ChaseLimit.
 // That begins again when a node says that it was serving the request until the database left.
 func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) error {
 	const freeHops, pauseStep, longestPause = 2, 5 * time.Millisecond, 100 * time.Millisecond
-	var began time.Time
+	var began, bothStopping time.Time
 	for at, hops := first, 0; ; hops++ {
 		err := try(at)
 		if err == nil {
@@ -33,6 +43,11 @@ func (n *Network) Chase(ctx context.Context, first ID, try func(at ID) error) er
 			at = n.cfg.Self
 		} else {
 			return err
+		}
+		if n.refusing.Load() && errors.Is(err, ErrStopping) {
+			if bothStopping = cmp.Or(bothStopping, time.Now()); time.Since(bothStopping) > stoppingLimit {
+				return fmt.Errorf("%w: this node is stopping, and so is the database's", base.ErrNotCommitted)
+			}
 		}
 		if hops == 0 {
 			began = time.Now()

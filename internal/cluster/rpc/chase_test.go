@@ -28,3 +28,18 @@ func TestAChaseIsTimedFromWhenItsRequestWasLastServed(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyANodeThatIsStoppingGivesUpEarlyOnAnotherThatIs(t *testing.T) {
+	for _, stopping := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			n, began := new(rpc.Network), time.Now()
+			if stopping {
+				n.BeginRefusing()
+			}
+			err := n.Chase(t.Context(), "a", func(rpc.ID) error { return rpc.ErrStopping })
+			if took := time.Since(began); !errors.Is(err, base.ErrNotCommitted) || stopping != (took < 2*time.Second) {
+				t.Errorf("stopping: %t; got %v after %v", stopping, err, took)
+			}
+		})
+	}
+}

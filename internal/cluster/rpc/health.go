@@ -208,7 +208,7 @@ func (w *watch) run() {
 				w.cut()
 				settled = time.Now()
 			}
-			if !errors.Is(err, errReplaced) {
+			if !isReplaced(err) {
 				c = w.detour()
 			}
 		}
@@ -225,7 +225,7 @@ func (w *watch) run() {
 
 func verdict(dialing error, hungUp bool) Health {
 	switch refused := errors.Is(dialing, syscall.ECONNREFUSED); {
-	case errors.Is(dialing, errReplaced), refused && hungUp:
+	case isReplaced(dialing), refused && hungUp:
 		return Gone
 	case refused:
 		return Refusing

@@ -44,8 +44,12 @@ func (id ID) Versions() version.Range { return version.RangeOf(string(id)) }
 // Those may be sent to it before c is finalised, if they lead to nothing being stored.
 func (id ID) Supports(c version.Cluster) bool { return id.Versions().Latest >= c }
 
-// errReplaced means that another process now listens at a peer's address.
-var errReplaced = errors.New("it has been replaced by another process")
+// Replaced means that another process now listens at a peer's address.
+type Replaced struct{ By ID }
+
+func (*Replaced) Error() string { return "it has been replaced by another process" }
+
+func isReplaced(err error) bool { return errors.As(err, new(*Replaced)) }
 
 // Config is what a Network needs.
 type Config struct {
@@ -71,6 +75,7 @@ type Network struct {
 	connect  func(ctx context.Context, address string) (net.Conn, error)
 	services sync.Map    // name to *handler
 	complete atomic.Bool // see Complete
+	refusing atomic.Bool // see BeginRefusing
 	leaving  atomic.Bool // see StopRelaying
 	relayed  sync.Map    // the set of *Conn that this node is relaying
 	requests sync.Map    // the set of *request
@@ -254,7 +259,7 @@ func (n *Network) dial(ctx context.Context, to, via ID, service string) (*Conn, 
 	} else if err == nil && c.Peer == noSuchService {
 		err = fmt.Errorf("%w: its build, which supports %v, has no service %q", version.ErrIncompatible, to.Versions(), service)
 	} else if err == nil && c.Peer != to {
-		err = errReplaced
+		err = &Replaced{By: c.Peer}
 	}
 	if err != nil {
 		c.Close()

@@ -122,7 +122,7 @@ func (l *Link) Run(ctx context.Context, request *Request, client Client) (Reply,
 				err = client.Stream(&rows)
 			}
 		case goodbyeTag:
-			err = fmt.Errorf("%w: it is stopping", rpc.ErrNotSent)
+			err = rpc.ErrStopping
 		case refusedTag:
 			err = &Refusal{r.sqlError()}
 		case wantFileTag:

@@ -61,6 +61,7 @@ func Serve(peers *rpc.Network, limits Limits, start func(*Inbound) Session) *Ser
 // It leaves idle links open, and the locks that they hold. It still runs a KILL, which may end what the node waits for.
 func (s *Server) Drain(ctx context.Context) {
 	s.draining.Store(true)
+	s.peers.BeginRefusing()
 	for s.answering.Load() > 0 && clock.Sleep(ctx, drainPoll) == nil {
 	}
 }
