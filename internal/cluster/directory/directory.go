@@ -56,6 +56,8 @@ type Config struct {
 	Prefix         string
 	TLS            *tls.Config
 	User, Password string
+	// Patience, unless it is zero, is how long Join waits for etcd.
+	Patience time.Duration
 }
 
 // Directory is one node's copy, and its entry.
@@ -66,6 +68,7 @@ type Directory struct {
 	number    atomic.Uint32
 	changed   chan struct{}
 	announced chan struct{}
+	full      chan struct{} // see noteFull
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -83,11 +86,18 @@ type Directory struct {
 	advanced  chan struct{} // closed and replaced when revision changes
 }
 
-// Join returns when self is a member, however long etcd takes to answer. It stays one until Close.
+// Join returns when self is a member, which it stays until Close. After cfg.Patience it returns
+// anyway, with a copy that has only self in it until etcd answers.
 func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger) (*Directory, error) {
 	d := &Directory{
 		cfg: cfg, log: log, self: self, listed: self, view: placement.NewView(), advanced: make(chan struct{}),
-		changed: make(chan struct{}, 1), announced: make(chan struct{}, 1), done: make(chan struct{}),
+		changed: make(chan struct{}, 1), announced: make(chan struct{}, 1), full: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	d.view.Nodes[self.ID] = self
+	d.number.Store(randomNumber())
+	var impatient <-chan time.Time
+	if cfg.Patience > 0 {
+		impatient = time.After(cfg.Patience)
 	}
 	var running context.Context
 	running, d.stop = context.WithCancel(context.Background())
@@ -96,6 +106,7 @@ func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger
 	var err error
 	select {
 	case err = <-joined:
+	case <-impatient:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -129,6 +140,13 @@ func (d *Directory) Changed() <-chan struct{} { return d.changed }
 
 // Current reports whether the copy is following etcd.
 func (d *Directory) Current() bool { return d.client.Load() != nil }
+
+// Loaded reports whether the copy has ever followed etcd. Until then it shows no other node.
+func (d *Directory) Loaded() bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.revision > 0
+}
 
 // Read calls look with the copy, which it must neither change nor keep.
 func (d *Directory) Read(look func(*placement.View)) {
@@ -205,6 +223,7 @@ func (d *Directory) Swap(ctx context.Context, id base.DatabaseID, old, new place
 	}
 	response, err := client.Txn(ctx).If(condition).Then(change).Commit()
 	if err != nil {
+		d.noteFull(err)
 		return fmt.Errorf("%w: %v", ErrAway, err)
 	}
 	d.await(ctx, func() bool { return d.revision >= response.Header.Revision || d.view.Databases[id] != old })

@@ -105,6 +105,7 @@ func (d *Directory) session(ctx context.Context, onJoin func()) error {
 	}
 	d.client.Store(client)
 	defer d.client.Store(nil)
+	go d.compactLoop(watching, client)
 	onJoin()
 	ring(d.changed)
 	return d.follow(ctx, client, lease.ID, beats, events)
@@ -127,6 +128,8 @@ func (d *Directory) follow(ctx context.Context, client *clientv3.Client, lease c
 				return cmp.Or(batch.Err(), errors.New("the watch has ended"))
 			}
 			d.apply(batch)
+		case <-d.full:
+			return errFull
 		case <-d.announced:
 			request, cancel := context.WithTimeout(ctx, requestLimit)
 			_, err := client.Put(request, d.nodeKey(d.Number()), d.entry(), clientv3.WithLease(lease))
@@ -159,12 +162,14 @@ func (d *Directory) entry() string {
 	return encode(d.self)
 }
 
+func randomNumber() uint32 { return 1 + rand.Uint32N(MaxNodes-1) }
+
 // enter creates this node's entry, under the number that it had if that is still to be had.
 func (d *Directory) enter(ctx context.Context, client *clientv3.Client, lease clientv3.LeaseID) error {
 	number, revision := d.Number(), int64(0)
 	for range 10 * MaxNodes {
 		if number == 0 {
-			number = 1 + rand.Uint32N(MaxNodes-1)
+			number = randomNumber()
 		}
 		key := d.nodeKey(number)
 		response, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).
