@@ -107,7 +107,10 @@ type hint struct {
 // hintLife is short because, while etcd is away, nothing else corrects a hint.
 const hintLife = 2 * time.Second
 
-// Join returns when this node is a member. That may have to wait for the other nodes: see checkNotCopy.
+// etcdPatience is how many failure timeouts a node waits for etcd, before it starts without.
+const etcdPatience = 6
+
+// Join returns when this node is a member, or has given up waiting for etcd. That may have to wait for the other nodes: see checkNotCopy.
 func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	cfg.FailureTimeout, cfg.ReportEvery = cmp.Or(cfg.FailureTimeout, DefaultFailureTimeout), cmp.Or(cfg.ReportEvery, time.Second)
 	env := cfg.Node.Env
@@ -125,6 +128,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.startProver() // before any node can find this one in the directory
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
+	cfg.Etcd.Patience = etcdPatience * cfg.FailureTimeout
 	if c.Directory, err = directory.Join(ctx, cfg.Etcd, cfg.Self, c.log); err != nil {
 		c.stop()
 		c.Peers.Close()
@@ -158,6 +162,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.pulseLoop)
 	c.workers.Go(c.reachLoop)
 	c.workers.Go(c.compareLoop)
+	c.workers.Go(c.beaconLoop)
 	return c, nil
 }
 
@@ -172,6 +177,9 @@ var ErrWrongStore = kin.ErrWrongStore
 
 // checkAdmission makes the quick checks first, since the last may wait for the other nodes.
 func (c *Cluster) checkAdmission(ctx context.Context) error {
+	if !c.Directory.Loaded() {
+		return c.checkLastOwner(ctx)
+	}
 	if err := cmp.Or(c.checkStore(ctx), c.checkVersions(ctx), c.checkSecret(ctx)); err != nil {
 		return err
 	}

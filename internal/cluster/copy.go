@@ -1,15 +1,20 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // Two nodes work together only once package kin has proved that they have one store.
@@ -34,7 +39,10 @@ func (c *Cluster) Ousted() context.Context { return c.ousted }
 func (c *Cluster) startProver() {
 	ousted, oust := context.WithCancelCause(context.Background())
 	c.ousted = ousted
-	c.kin = kin.Start(c.running, kin.Config{Peers: c.Peers, Store: c.env.Store, Limit: comparisonLimit * c.cfg.FailureTimeout, Oust: oust})
+	c.kin = kin.Start(c.running, kin.Config{
+		Peers: c.Peers, Store: c.env.Store, Limit: comparisonLimit * c.cfg.FailureTimeout,
+		Stalled: c.probeObjects, Patience: c.cfg.FailureTimeout, Oust: oust,
+	})
 }
 
 // admit is rpc.Config.Admit.
@@ -48,9 +56,7 @@ func (c *Cluster) admit(ctx context.Context, peer rpc.ID, service string) error 
 // awaitProof returns nil if a peer is kin. It gives up early if either node has lost the store.
 func (c *Cluster) awaitProof(ctx context.Context, peer rpc.ID) (err error) {
 	for range proofPatience {
-		waiting, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
-		err = c.kin.Prove(waiting, peer)
-		cancel()
+		err = c.proveBriefly(ctx, peer)
 		if !errors.Is(err, kin.ErrPending) || max(c.Peers.Health(peer), c.Peers.Health(c.self)) >= rpc.CutOff {
 			break
 		}
@@ -58,12 +64,18 @@ func (c *Cluster) awaitProof(ctx context.Context, peer rpc.ID) (err error) {
 	return err
 }
 
+func (c *Cluster) proveBriefly(ctx context.Context, peer rpc.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
+	defer cancel()
+	return c.kin.Prove(ctx, peer)
+}
+
 // compareLoop finds a copy even if no client makes the two sides talk. It takes one stranger at a time, at random.
 func (c *Cluster) compareLoop() {
 	for clock.Sleep(c.running, c.cfg.FailureTimeout) == nil {
 		for _, id := range c.sample(directory.MaxNodes, "") {
 			if n, _ := c.Directory.Member(id); !n.Starting && !c.kin.Proved(id) {
-				c.awaitProof(c.running, id)
+				c.proveBriefly(c.running, id)
 				break
 			}
 		}
@@ -72,7 +84,7 @@ func (c *Cluster) compareLoop() {
 
 // checkNotCopy returns when this node may join, or has proved to have a different store from another node.
 func (c *Cluster) checkNotCopy(ctx context.Context) error {
-	complain := time.Now()
+	complain := time.Now().Add(proofPatience * c.cfg.FailureTimeout)
 	for {
 		awaited, err := c.compareStores(ctx)
 		if err != nil || awaited == "" {
@@ -95,7 +107,7 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 	for _, w := range c.Directory.Witnesses() {
 		health, _ := c.Peers.Check(ctx, w.ID)
 		if health == rpc.Alive {
-			c.awaitProof(ctx, w.ID)
+			c.proveBriefly(ctx, w.ID)
 		}
 		switch same := c.kin.Proved(w.ID); {
 		case c.ousted.Err() != nil:
@@ -112,4 +124,31 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 		c.Directory.ForgetStoreAddresses(ctx, unproved) // nothing shows that they lead to this store
 	}
 	return awaited, ctx.Err()
+}
+
+// checkLastOwner is checkAdmission for a node that starts without etcd. The store names the last
+// owner of the system database, and whichever process now runs at its address speaks for the cluster.
+func (c *Cluster) checkLastOwner(ctx context.Context) error {
+	c.log.Warn("starting without etcd; until it answers, owners are found from the store")
+	claim, err := db.LastOwner(ctx, c.env, base.SystemDatabase)
+	for id := failover.Claimant(claim.Owner); err == nil && id != "" && !c.kin.Proved(id); {
+		health, why := c.Peers.Check(ctx, id)
+		if replaced, ok := errors.AsType[*rpc.Replaced](why); ok {
+			id = replaced.By
+			continue
+		}
+		if !errors.Is(why, rpc.ErrWrongSecret) {
+			if health != rpc.Alive {
+				return ctx.Err()
+			}
+			why = c.self.Versions().CheckPeer(id.Versions())
+		}
+		if why != nil {
+			return fmt.Errorf("cannot join node %s: %w", id.Address(), why)
+		}
+		if c.awaitProof(ctx, id) != nil {
+			err = cmp.Or(context.Cause(c.ousted), clock.Sleep(ctx, c.cfg.FailureTimeout/2))
+		}
+	}
+	return err
 }

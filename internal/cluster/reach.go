@@ -23,6 +23,8 @@ const (
 	stallToProbe  = 3
 	probeLimit    = 2
 	stallToCutOff = 8
+	// slowProbeLimit is for a store that takes longer than probeLimit. An idle node has no other request to end its stall.
+	slowProbeLimit = 128
 	// probeBytes needs several packets, since a path may lose only the large ones.
 	probeBytes = 4 << 10
 )
@@ -33,7 +35,7 @@ const lossesWhenThrottled = 6
 // The keys of jobs.
 type (
 	probing        struct{}
-	probingObjects struct{}
+	probingObjects time.Duration // its limit
 	deletingProbe  string
 )
 
@@ -50,7 +52,7 @@ func (c *Cluster) reachLoop() {
 			c.job(probing{}, failureTimeout/8, func(ctx context.Context) { c.storeAnswers(ctx) })
 		}
 		if silence < failureTimeout && c.stall() > stallToProbe*failureTimeout {
-			c.job(probingObjects{}, failureTimeout/2, func(ctx context.Context) { c.storeWorks(ctx, c.env.Store.Create) })
+			c.probeObjects()
 		}
 		if paused := time.Since(last) > failureTimeout/2; paused {
 			clock.Sleep(c.running, failureTimeout/2) // the silence was this process's own
@@ -77,6 +79,13 @@ func (c *Cluster) reachLoop() {
 	}
 }
 
+// probeObjects tests the store in the background, which ends a stall or begins one.
+func (c *Cluster) probeObjects() {
+	for _, limit := range []time.Duration{probeLimit, slowProbeLimit} {
+		c.job(probingObjects(limit), c.cfg.FailureTimeout/2, func(ctx context.Context) { c.storeWorks(ctx, c.env.Store.Create, limit) })
+	}
+}
+
 func (c *Cluster) storeAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityLog), c.cfg.FailureTimeout/2)
 	defer cancel()
@@ -94,20 +103,16 @@ func (c *Cluster) stalled() bool { return c.stall() > stallToCutOff*c.cfg.Failur
 // createFunc is objstore.Client's Create or TryCreate.
 type createFunc func(ctx context.Context, name string, data []byte, check func([]byte) error) error
 
-// storeWorks writes an object, and reads it back.
-func (c *Cluster) storeWorks(ctx context.Context, create createFunc) bool {
-	limit, name, data := probeLimit*c.cfg.FailureTimeout, objstore.ProbeName(), make([]byte, probeBytes)
+// storeWorks writes an object, and reads it back. Each step has some failure timeouts.
+func (c *Cluster) storeWorks(ctx context.Context, create createFunc, timeouts time.Duration) bool {
+	limit, name, data := timeouts*c.cfg.FailureTimeout, objstore.ProbeName(), make([]byte, probeBytes)
 	ctx = objstore.WithPriority(ctx, objstore.PriorityLog)
 	writing, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if create(writing, name, data, nil) != nil {
 		return false
 	}
-	defer c.job(deletingProbe(name), 0, func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		_ = c.env.Store.Delete(ctx, []string{name}) // the next node to start deletes what is left
-	})
+	defer c.job(deletingProbe(name), 0, func(ctx context.Context) { c.deleteProbe(ctx, name) })
 	reading, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_, err := c.env.Store.Peek(reading, name, objstore.Range{}, func(stored []byte) error {
@@ -119,9 +124,15 @@ func (c *Cluster) storeWorks(ctx context.Context, create createFunc) bool {
 	return err == nil
 }
 
+func (c *Cluster) deleteProbe(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit*c.cfg.FailureTimeout)
+	defer cancel()
+	_ = c.env.Store.Delete(ctx, []string{name}) // the next node to start deletes what is left
+}
+
 // passesStoreTest is the test for a node that would be preferred to another. It gets one try at the write.
 func (c *Cluster) passesStoreTest(ctx context.Context) bool {
-	return c.storeAnswers(ctx) && c.storeWorks(ctx, c.env.Store.TryCreate)
+	return c.storeAnswers(ctx) && c.storeWorks(ctx, c.env.Store.TryCreate, probeLimit)
 }
 
 // stillCutOff tests the store again. A late answer to any other request counts too.
@@ -129,7 +140,7 @@ func (c *Cluster) stillCutOff(ctx context.Context) bool {
 	if !c.storeAnswers(ctx) && c.env.Store.Silence() >= c.cfg.FailureTimeout {
 		return true
 	}
-	return c.stalled() && !c.storeWorks(ctx, c.env.Store.Create) && c.stalled()
+	return c.stalled() && !c.storeWorks(ctx, c.env.Store.Create, probeLimit) && c.stalled()
 }
 
 // losingStreak counts the tests that other nodes have passed during one stall of this node's.
@@ -186,7 +197,9 @@ func (c *Cluster) evict(ctx context.Context, successor rpc.ID, id base.DatabaseI
 		return false, nil
 	}
 	if h, given := c.hint(id); given && h.node != successor && h.node != c.self {
-		return false, nil
+		if health, _ := c.Peers.Check(ctx, h.node); health < rpc.CutOff { // or else that rescuer needs rescuing
+			return false, nil
+		}
 	}
 	c.fitness.loseStore()
 	c.setHint(id, hint{node: successor}, hintLife)

@@ -103,9 +103,9 @@ func (c *Cluster) reconcileOrphan(v *placement.View, id base.DatabaseID, a place
 // inherit does what failover.Orphan says for a database whose owner is in trouble. If that is not a member, owner is the zero Node.
 func (c *Cluster) inherit(ctx context.Context, id base.DatabaseID, a placement.Assignment, owner placement.Node) {
 	health, _ := c.Peers.Check(ctx, a.Owner)
-	// A node also counts as draining while it starts, stops or cannot commit, and is then no better than the owner.
+	// A node also counts as draining while it stops or cannot commit, and is then no better than the owner.
 	self, _ := c.Directory.Member(c.self)
-	fit := !self.CutOff && !self.Stranded && (!self.Draining || c.drained.Load())
+	fit := !self.CutOff && !self.Stranded && (!self.Draining || self.Starting || c.drained.Load())
 	orphan := failover.Orphan{Health: health, CutOff: owner.CutOff, Member: owner.ID != "", SuccessorFit: fit}
 	switch orphan.Care() {
 	case failover.Open:

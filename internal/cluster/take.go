@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -21,8 +20,6 @@ import (
 const (
 	// askHolds asks whether a node has a database open, or is opening it.
 	askHolds rpc.Method[base.DatabaseID, bool] = "holds/1"
-	// askWitness asks whether a node finds another down. The witness starts to watch the other if it was not doing so.
-	askWitness rpc.Method[rpc.ID, bool] = "witness/1"
 
 	// swapLimit is how long a takeover waits for etcd before it goes on without.
 	swapLimit = 300 * time.Millisecond
@@ -33,18 +30,6 @@ func (c *Cluster) serveTakeovers() {
 		return c.Holds(id), nil
 	})
 	askWitness.Serve(c.Peers, c.witnessPeer)
-}
-
-// witnessPeer reports whether this node finds the suspect down. If it cannot hear the caller either,
-// which is plainly alive, then its own network is at fault, and the suspect's silence proves nothing.
-func (c *Cluster) witnessPeer(ctx context.Context, caller, suspect rpc.ID) (bool, error) {
-	c.Peers.Watch(caller) // so that the two checks overlap
-	if health, _ := c.Peers.Check(ctx, suspect); !health.Down() {
-		c.Peers.Doubt(suspect) // the caller will ask again
-		return false, nil
-	}
-	health, _ := c.Peers.Check(ctx, caller)
-	return !health.Down(), nil
 }
 
 // take opens a database on this node, or says where it should be.
@@ -159,7 +144,9 @@ func (t *opening) askPeers(ctx context.Context, step failover.Step, in *failover
 	case failover.AskHolds:
 		in.Holds = failover.AnswerOf(askHolds.Call(ctx, t.c.Peers, in.Peer, t.id))
 	case failover.PollWitnesses:
-		in.Witnessed = failover.AnswerOf(t.c.witnessesAgree(ctx, in.Peer), nil)
+		in.Witnessed = t.c.pollWitnesses(ctx, in.Peer)
+	case failover.AskStore:
+		in.Deserted = failover.AnswerOf(t.c.noBeacon(ctx))
 	default:
 		panic(fmt.Sprintf("cluster: cannot %v", step))
 	}
@@ -182,25 +169,11 @@ func (c *Cluster) standingOf(ctx context.Context, id rpc.ID) failover.Standing {
 	bystanders := c.sample(directory.MaxNodes, id)
 	if health.Down() && !c.Directory.Current() {
 		c.job(timingSilence(id), 0, func(ctx context.Context) { c.timeSilence(ctx, id) })
-		if failover.WitnessesEnded(health, c.healthOf(ctx, bystanders)) { // etcd would have struck them off
-			bystanders = nil
-		}
 	}
 	_, member := c.Directory.Member(id)
 	return failover.Standing{
 		Health: health, DownFor: c.Peers.DownFor(id), Expelled: !member && c.Directory.Current(), TooOld: c.tooOld(id),
 		Bystanders: len(bystanders), NoEtcd: !c.Directory.Current(),
-	}
-}
-
-// healthOf checks each of the nodes as it is asked for.
-func (c *Cluster) healthOf(ctx context.Context, nodes []rpc.ID) iter.Seq[rpc.Health] {
-	return func(yield func(rpc.Health) bool) {
-		for _, id := range nodes {
-			if health, _ := c.Peers.Check(ctx, id); !yield(health) {
-				return
-			}
-		}
 	}
 }
 
@@ -212,28 +185,4 @@ func (c *Cluster) timeSilence(ctx context.Context, id rpc.ID) {
 	for c.Peers.Health(id).Down() && !c.Directory.Current() && clock.Sleep(ctx, reconcileAtLeast) == nil {
 		c.Peers.Watch(id)
 	}
-}
-
-// witnessesAgree returns as soon as enough of a few members have found a node down.
-func (c *Cluster) witnessesAgree(ctx context.Context, suspect rpc.ID) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.FailureTimeout)
-	defer cancel()
-	witnesses := c.sample(failover.MaxWitnesses, suspect)
-	answers := make(chan bool, len(witnesses))
-	for _, witness := range witnesses {
-		go func() {
-			down, err := askWitness.Call(ctx, c.Peers, witness, suspect)
-			answers <- down && err == nil
-		}()
-	}
-	agreed := 0
-	for range witnesses {
-		if <-answers {
-			agreed++
-		}
-		if failover.Majority(agreed, len(witnesses)) {
-			return true
-		}
-	}
-	return false
 }

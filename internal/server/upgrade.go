@@ -9,6 +9,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/server/upgrade"
 	"github.com/varvedb/varve/internal/sql/session"
+	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/tenant/system"
 )
@@ -34,6 +35,9 @@ func (p *Process) addUpgradeCommands(commands map[string]session.Command) {
 		return [][]string{{string(text)}}, err
 	}}
 	commands["finalise_upgrade"] = session.Command{Run: func(ctx context.Context, _ []string) ([][]string, error) {
+		if p.cluster != nil && !p.cluster.Directory.Loaded() {
+			return nil, sqlerr.Failed.New("This node has started without etcd, and so cannot tell whether older nodes are running")
+		}
 		return nil, u.Finalise(ctx)
 	}}
 }

@@ -26,8 +26,10 @@ const (
 	CheckHealth
 	// AskHolds asks a peer whether it has the database open, or is opening it.
 	AskHolds
-	// PollWitnesses asks up to MaxWitnesses bystanders whether they find the peer down. See Majority.
+	// PollWitnesses asks up to MaxWitnesses bystanders whether they find the peer down. See Poll.
 	PollWitnesses
+	// AskStore asks whether the store lacks any sign that the cluster is at work without this node.
+	AskStore
 	// AskServes asks a node whether it is claiming the database, or can prove that it holds the lease.
 	AskServes
 	// ConfirmSystem asks the same of this node, about the system database.
@@ -43,7 +45,7 @@ func (s Step) IsVerdict() bool { return s <= Abstain }
 
 func (s Step) String() string {
 	return [...]string{
-		"take", "defer", "abstain", "find the newest claim", "check its health", "ask if it holds the database", "poll witnesses",
+		"take", "defer", "abstain", "find the newest claim", "check its health", "ask if it holds the database", "poll witnesses", "ask the store",
 		"ask if it serves the database", "confirm our system database", "ask if it serves the system database", "back off",
 	}[s]
 }
@@ -54,6 +56,31 @@ const MaxWitnesses = 5
 // Majority reports whether enough of the witnesses that were asked find a peer down. The node
 // that asks counts for that and the peer against, so neither half of an even split prevails.
 func Majority(agreed, asked int) bool { return 2*(agreed+1) > asked+2 }
+
+// Poll counts the answers of witnesses.
+type Poll struct {
+	Asked             int
+	agreed, disagreed int
+}
+
+// Add counts one answer.
+func (p *Poll) Add(a Answer) {
+	if a == Yes {
+		p.agreed++
+	} else if a == No {
+		p.disagreed++
+	}
+}
+
+// Result is NoAnswer if too few have answered, and none of them has disagreed.
+func (p Poll) Result() Answer {
+	if Majority(p.agreed, p.Asked) {
+		return Yes
+	} else if p.disagreed > 0 {
+		return No
+	}
+	return NoAnswer
+}
 
 // Next returns what to do now. It first forgets findings that are too old to act on.
 func (a *Attempt) Next(now clock.Instant) Step {
@@ -95,8 +122,8 @@ func (a *Attempt) judgePeer(in *Incumbent) Step {
 	case standing.Health == rpc.Gone && a.Retakes(in.Name()) == 0:
 		// A firewall that resets connections looks the same. So a peer that has to be replaced twice needs witnesses.
 		return Take
-	case standing.unwitnessable() && !a.tookBackUnheard(in) && standing.DownFor >= a.silenceNeeded(in):
-		return a.takeAfterPause(in)
+	case in.unwitnessable():
+		return a.judgeUnwitnessed(in)
 	case in.Witnessed == Unasked:
 		return PollWitnesses
 	case in.Witnessed != Yes:
@@ -104,6 +131,21 @@ func (a *Attempt) judgePeer(in *Incumbent) Step {
 	case standing.Health == rpc.Silent && standing.Bystanders > MaxWitnesses:
 		// The witnesses were only a sample, so the other side of a split may find its own.
 		return a.takeAfterPause(in)
+	}
+	return Take
+}
+
+// judgeUnwitnessed is for a peer that is down, when only the store can say whether it is this node that is cut off.
+func (a *Attempt) judgeUnwitnessed(in *Incumbent) Step {
+	switch {
+	case a.tookBackUnheard(in) || in.Standing.DownFor < a.silenceNeeded(in):
+		return Defer
+	case a.takeAfterPause(in) == BackOff:
+		return BackOff
+	case in.Deserted == Unasked:
+		return AskStore
+	case in.Deserted != Yes:
+		return Defer
 	}
 	return Take
 }
@@ -186,7 +228,7 @@ func (a *Attempt) Pause() (pause time.Duration) {
 	if signs := in.Claim.Unfinished + a.Retakes(in.Name()); signs > 0 {
 		pause = pauseUnit << min(signs-1, maxDoubling)
 	}
-	if in.Standing.unwitnessable() {
+	if in.Standing.alone() {
 		pause += factLife // so the peer must be found down twice, that far apart
 	}
 	return pause

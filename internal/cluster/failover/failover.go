@@ -10,12 +10,11 @@
 //     would replace, so it never replaces a successor that it has not asked.
 //  2. Facts expire, so a node that wakes from a pause looks again.
 //  3. That this node cannot hear the incumbent is not enough, as the fault may be its own.
-//     In a cluster it needs witnesses. If there can be none, it waits longer for each sign of a duel.
+//     In a cluster it needs witnesses. If there are none, it asks the store, and waits longer for each sign of a duel.
 package failover
 
 import (
 	"cmp"
-	"iter"
 	"strings"
 	"time"
 
@@ -26,6 +25,10 @@ import (
 
 // factLife is how long a takeover acts on what it has found out about a node.
 const factLife = 5 * time.Second
+
+// witnessPatience is how long a peer must have been down before a node that has no etcd stops waiting for witnesses.
+// If it is this node that is cut off, the others have by then noticed, and said so in the store.
+const witnessPatience = 8 * time.Second
 
 // Claim is what a manifest says of a database's writer.
 type Claim struct {
@@ -82,6 +85,7 @@ type Findings struct {
 	Standing  Standing // from CheckHealth
 	Holds     Answer   // from AskHolds
 	Witnessed Answer   // from PollWitnesses
+	Deserted  Answer   // from AskStore
 
 	Serves       Answer // from AskServes
 	OwnSystem    Answer // from ConfirmSystem, which is about this node
@@ -103,27 +107,19 @@ type Standing struct {
 	Expelled bool
 	// TooOld means that its build cannot serve the store any more.
 	TooOld bool
-	// Bystanders counts the members other than the peer and this node. It is 0 if all of those have exited while etcd is away.
+	// Bystanders counts the members other than the peer and this node.
 	Bystanders int
 	// NoEtcd means that this node is not in touch with etcd.
 	NoEtcd bool
 }
 
-// unwitnessable reports whether neither a witness nor etcd could confirm that the peer is down.
-func (s Standing) unwitnessable() bool { return s.Bystanders == 0 && s.NoEtcd }
+// alone reports whether this node knows of no witness, and has no etcd.
+func (s Standing) alone() bool { return s.Bystanders == 0 && s.NoEtcd }
 
-// WitnessesEnded reports whether all who could confirm that a peer is down seem to have exited. A node that is itself cut off
-// finds its peers all silent, or all refusing, and must not take their databases. So the peer must be silent, and they must not.
-func WitnessesEnded(peer rpc.Health, witnesses iter.Seq[rpc.Health]) bool {
-	if peer != rpc.Silent {
-		return false
-	}
-	for health := range witnesses {
-		if health != rpc.Gone && health != rpc.Refusing {
-			return false
-		}
-	}
-	return true
+// unwitnessable reports whether neither the witnesses nor etcd can say if the peer is down.
+func (f Findings) unwitnessable() bool {
+	s := f.Standing
+	return s.alone() || s.NoEtcd && f.Witnessed == NoAnswer && s.DownFor >= witnessPatience
 }
 
 // Attempt is one node's attempt to open one database.

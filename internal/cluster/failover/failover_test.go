@@ -18,7 +18,7 @@ import (
 //
 //	directory NODE, yielded NODE              the directory names an owner, or one has let go
 //	claim|newest NODE EPOCH [released|UNFINISHED]
-//	health HEALTH [expelled] [too-old] [no-etcd] [BYSTANDERS]
+//	health HEALTH [expelled] [too-old] [no-etcd] [long] [BYSTANDERS]
 //	yes|no|no-answer                          the reply to the last question
 //	wait DURATION                             time passes, in a back-off or otherwise
 //
@@ -82,6 +82,9 @@ func (s *script) apply(t *testing.T, words []string) {
 		line := strings.Join(words, " ")
 		in.Standing = Standing{Health: healths[words[1]], Expelled: strings.Contains(line, "expelled"), TooOld: strings.Contains(line, "too-old")}
 		in.Standing.NoEtcd = strings.Contains(line, "no-etcd")
+		if strings.Contains(line, "long") {
+			in.Standing.DownFor = witnessPatience
+		}
 		in.Standing.Bystanders, _ = strconv.Atoi(last)
 	case "wait":
 		d, _ := time.ParseDuration(last)
@@ -90,6 +93,7 @@ func (s *script) apply(t *testing.T, words []string) {
 	default:
 		questions := map[Step]*Answer{
 			AskHolds: &in.Holds, PollWitnesses: &in.Witnessed, AskServes: &in.Serves, ConfirmSystem: &in.OwnSystem, AskServesSystem: &in.ServesSystem,
+			AskStore: &in.Deserted,
 		}
 		if questions[s.step] == nil || answers[verb] == Unasked {
 			t.Fatalf("%q does not follow %q", verb, s.step)

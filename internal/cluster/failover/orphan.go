@@ -8,7 +8,7 @@ type Orphan struct {
 	Health rpc.Health
 	CutOff bool
 	Member bool
-	// SuccessorFit means that this node could serve the database. One that an operator has drained could.
+	// SuccessorFit means that this node could serve the database. One that is starting could, and so could one that an operator has drained.
 	SuccessorFit bool
 }
 

@@ -66,7 +66,7 @@ func (r *Retakes) Add(now clock.Instant, id base.DatabaseID, in *Incumbent) {
 		r.from, r.latest = map[string]*retakes{}, map[base.DatabaseID]Takeover{}
 	}
 	latest := Takeover{From: from, Epoch: in.Claim.Epoch, At: now}
-	if in.Standing.unwitnessable() {
+	if in.unwitnessable() {
 		latest.Unwitnessed = r.latest[id].unwitnessedBefore(in) + 1
 	}
 	r.latest[id] = latest

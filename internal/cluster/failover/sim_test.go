@@ -244,6 +244,8 @@ func (w *world) judge(p *process, db int, a *Attempt) bool {
 			in.Holds = w.ask(p, other, func() bool { return other.tenures[db] != closed })
 		case PollWitnesses:
 			in.Witnessed = w.poll(p, other)
+		case AskStore:
+			in.Deserted = w.askStore(p)
 		case AskServes:
 			in.Serves = w.ask(p, other, func() bool { return w.serves(other, db) })
 		case ConfirmSystem:

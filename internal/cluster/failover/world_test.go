@@ -31,6 +31,7 @@ type world struct {
 	processes   []*process
 	inCluster   bool
 	ownersWrite bool
+	beacons     bool // or else every one is missed
 	nodes       []*node
 	isCut       map[[2]string]bool
 	manifests   [databases][]manifest
@@ -242,19 +243,24 @@ func (w *world) poll(p *process, suspect *node) Answer {
 	witnesses := w.bystanders(p.node, suspect)
 	w.random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
 	witnesses = witnesses[:min(len(witnesses), MaxWitnesses)]
-	agreed := 0
+	poll := Poll{Asked: len(witnesses)}
 	for _, witness := range witnesses {
-		if w.hears(p.node, witness) && !w.hears(witness, suspect) {
-			agreed++
+		if w.hears(p.node, witness) {
+			poll.Add(AnswerOf(!w.hears(witness, suspect), nil))
 		}
 	}
 	p.sleep(w.between(0, failureTimeout))
-	return AnswerOf(Majority(agreed, len(witnesses)), nil)
+	return poll.Result()
 }
 
 // The store.
 
 func (w *world) roundTrip(p *process) { p.sleep(w.between(50*time.Millisecond, 400*time.Millisecond)) }
+
+func (w *world) askStore(p *process) Answer {
+	worksUnheard := func(n *node) bool { return w.beacons && w.runs(n) && w.isMember(n) && !w.hears(p.node, n) }
+	return AnswerOf(!slices.ContainsFunc(w.nodes, worksUnheard), nil)
+}
 
 func (w *world) newest(db int) manifest { return w.manifests[db][len(w.manifests[db])-1] }
 

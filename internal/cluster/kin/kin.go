@@ -73,6 +73,10 @@ type Config struct {
 	Store *objstore.Client
 	// Limit bounds one comparison. It should be enough for a store that is only slow.
 	Limit time.Duration
+	// Stalled is called if the store has not answered a peer's contest within Patience. An idle node would
+	// not otherwise notice that it has lost the store, and the peer would go on waiting for it.
+	Stalled  func()
+	Patience time.Duration
 	// Oust is called if this node proves to have the copy.
 	Oust func(error)
 }
@@ -93,6 +97,7 @@ func Start(running context.Context, cfg Config) *Prover {
 	p := &Prover{cfg: cfg, running: running, proved: map[rpc.ID]bool{}}
 	Exchange.Serve(cfg.Peers, p.answer)
 	Contest.Serve(cfg.Peers, func(ctx context.Context, from rpc.ID, name string) (bool, error) {
+		defer time.AfterFunc(cfg.Patience, cfg.Stalled).Stop()
 		return cfg.Store.Contest(ctx, name, []byte(from))
 	})
 	return p

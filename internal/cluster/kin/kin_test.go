@@ -38,7 +38,7 @@ func start(t *testing.T, bucket objstore.Bucket, day int, careless bool) *node {
 	store := objstore.NewClient(bucket, objstore.Config{})
 	t.Cleanup(store.Close)
 	t.Cleanup(peers.Close)
-	n.Prover = Start(t.Context(), Config{Peers: peers, Store: store, Limit: time.Hour, Oust: oust})
+	n.Prover = Start(t.Context(), Config{Peers: peers, Store: store, Limit: time.Hour, Patience: time.Hour, Oust: oust})
 	if day > 0 {
 		n.merge(family{Since: time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC)})
 	}
