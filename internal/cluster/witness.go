@@ -53,7 +53,8 @@ func (c *Cluster) pollWitnesses(ctx context.Context, suspect rpc.ID) failover.An
 	}
 	poll := failover.Poll{Asked: len(witnesses)}
 	for range witnesses {
-		if poll.Add(<-answers); poll.Result() == failover.Yes {
+		poll.Add(<-answers)
+		if poll.Result() == failover.Yes {
 			break
 		}
 	}
