@@ -65,6 +65,10 @@ type runner struct {
 	ctx  *sql.Context
 	host Host
 	st   *parse.Statement
+
+	opened    *storage.Database // the one that it changes, once that is known
+	feedText  string            // what a replica is to run
+	announced bool
 }
 
 func fail(err error) { sqlerr.Abort(err) }
@@ -86,27 +90,33 @@ func refuse(format string, args ...any) { fail(sqlerr.Unsupported.New(format, ar
 func Run(ctx *sql.Context, host Host, st *parse.Statement) (result types.OkResult, err error) {
 	defer func() { err = spelling.Remember(ctx, err) }()
 	defer sqlerr.Catch(&err)
-	r := &runner{ctx, host, st}
-	switch ast := st.AST.(type) {
+	r := &runner{ctx: ctx, host: host, st: st, feedText: st.Text}
+	result = r.run()
+	r.announce(r.feedText)
+	return result, nil
+}
+
+func (r *runner) run() (result types.OkResult) {
+	switch ast := r.st.AST.(type) {
 	case *parse.DefineDatabase:
 		r.defineDatabase(ast)
-		return types.NewOkResult(1), nil
+		return types.NewOkResult(1)
 	case *parse.CreateTable:
-		return r.createTable(ast), nil
+		return r.createTable(ast)
 	case *parse.AlterTable:
-		return r.alterTable(ast), nil
+		return r.alterTable(ast)
 	case *parse.Import:
-		return r.importStep(ast), nil
+		return r.importStep(ast)
 	case *parse.RenameTables:
 		r.renameTables(ast)
 	case *parse.Drop:
-		return r.drop(ast), nil
+		return r.drop(ast)
 	case *sqlparser.DDL:
 		r.createStoredCode(ast)
 	default:
-		refuse("This statement is not supported: %.80s", st.Text)
+		refuse("This statement is not supported: %.80s", r.st.Text)
 	}
-	return result, nil
+	return result
 }
 
 // name is an ObjectName that has its database.
@@ -138,6 +148,8 @@ func (r *runner) tryOpen(n name) (*storage.Database, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.opened = d
+	r.refuseUnrepeatable()
 	return d, system.CheckSpelling(n.Database, d.Name())
 }
 

@@ -62,6 +62,7 @@ func (r *runner) newStoredCode(n name) *storedCode {
 	default:
 		fail(sqlerr.NeedsPrivilege.New("Access denied; you need the SUPER privilege to name another account as DEFINER. Leave the clause out to be the definer yourself"))
 	}
+	r.nameDefiner(c.definer)
 	return c
 }
 

@@ -51,6 +51,9 @@ func (r *runner) createTable(ast *parse.CreateTable) (result types.OkResult) {
 	e.selected = selected
 	e.apply(ast.Clauses)
 	check(d.CreateTable(r.ctx, e.To, e.NextAutoValue))
+	if ast.Query != nil || ast.Like != nil && !system.SameName(r.qualify(*ast.Like).Database, n.Database) {
+		r.announceTable(n.Name)
+	}
 	if ast.Query == nil {
 		return result
 	}

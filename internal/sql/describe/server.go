@@ -154,14 +154,13 @@ func variables(ctx *sql.Context, global bool) (rows []row, _ error) {
 	if !global {
 		maps.Copy(all, ctx.GetAllSessionVariables())
 	}
-	for name, v := range all {
-		definition, ofServer, _ := sql.SystemVariables.GetGlobal(name)
-		var err error
+	for name := range all {
+		definition, _, _ := sql.SystemVariables.GetGlobal(name)
 		if global && expr.IsSessionOnly(definition) {
 			continue
-		} else if global || definition.IsGlobalOnly() {
-			v = ofServer
-		} else if v, err = ctx.GetSessionVariable(ctx, name); sqlerr.Unsupported.Is(err) { // it awaits an upgrade
+		}
+		v, err := expr.SystemValue(ctx, name, global || definition.IsGlobalOnly())
+		if sqlerr.Unsupported.Is(err) || sqlerr.NoBinaryLog.Is(err) || sql.ErrDatabaseNotFound.Is(err) { // it awaits an upgrade, or a feed
 			continue
 		} else if err != nil {
 			return nil, err

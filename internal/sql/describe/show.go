@@ -19,7 +19,6 @@ var (
 	errNoRoutine  = sqlerr.Code{Number: 1305, State: "42000"}
 	errNotView    = sqlerr.Code{Number: 1347, State: "HY000"}
 	errNoTrigger  = sqlerr.Code{Number: 1360, State: "HY000"}
-	errNoBinlog   = sqlerr.Code{Number: 1381, State: "HY000"}
 	errNoEvent    = sqlerr.Code{Number: 1539, State: "HY000"}
 )
 
@@ -107,8 +106,8 @@ func (s *showBuilder) fill() (err error) {
 		return errNoRoutine.New("FUNCTION %s does not exist", s.Name)
 	case "create event":
 		return errNoEvent.New("Unknown event '%s'", s.Name)
-	case "binary logs":
-		return errNoBinlog.New("You are not using binary logging")
+	case "binary logs", "master status":
+		return s.aboutFeed()
 	default:
 		s.set(alwaysEmpty[s.Subject])
 	}
@@ -119,7 +118,6 @@ func (s *showBuilder) fill() (err error) {
 var alwaysEmpty = map[string]string{
 	"profiles":       "Query_ID:int Duration:real Query:text",
 	"plugins":        "Name Status Type Library License",
-	"master status":  "File Position:uint Binlog_Do_DB Binlog_Ignore_DB Executed_Gtid_Set",
 	"replica status": "Replica_IO_State Source_Host Source_User Source_Port:int Replica_IO_Running Replica_SQL_Running Seconds_Behind_Source:int",
 	"replicas":       "Server_Id:int Host Port:int Source_Id:int Replica_UUID",
 	"open tables":    "Database Table In_use:int Name_locked:int",

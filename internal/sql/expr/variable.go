@@ -202,12 +202,28 @@ func IsSessionOnly(declared sql.SystemVariable) bool {
 	return ok && v.Scope.Type == sql.SystemVariableScope_Session
 }
 
-func (s *SystemVariable) Eval(env *Env) (v any, err error) {
-	if s.Global {
-		_, v, _ = sql.SystemVariables.GetGlobal(s.Name)
-	} else {
-		v, err = env.Ctx.GetSessionVariable(env.Ctx, s.Name)
+// AccountVariables is a session in which some system variables, such as server_uuid, depend on the account.
+type AccountVariables interface {
+	// AccountVariable returns nil for any other.
+	AccountVariable(ctx *sql.Context, name string) (any, error)
+}
+
+// SystemValue returns that of a system variable, given its name in lower case.
+func SystemValue(ctx *sql.Context, name string, global bool) (any, error) {
+	if session, ok := ctx.Session.(AccountVariables); ok {
+		if v, err := session.AccountVariable(ctx, name); v != nil || err != nil {
+			return v, err
+		}
 	}
+	if !global {
+		return ctx.GetSessionVariable(ctx, name)
+	}
+	_, v, _ := sql.SystemVariables.GetGlobal(name)
+	return v, nil
+}
+
+func (s *SystemVariable) Eval(env *Env) (any, error) {
+	v, err := SystemValue(env.Ctx, s.Name, s.Global)
 	if err != nil || v == nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ var table = []group{
 	{harmless, "it could change a plan, but not an answer", `
 		disable_merge_join eq_range_index_dive_limit inmemory_joins innodb_stats_auto_recalc join_complexity_limit
 		max_seeks_for_key optimizer_prune_level optimizer_search_depth range_optimizer_max_mem_size`},
-	{harmless, "it only says what a binary log would record, there is none, and dumps set it", `
+	{harmless, "dumps set it, and a feed has every change in full whatever it says", `
 		binlog_checksum binlog_format binlog_row_image binlog_row_metadata gtid_domain_id gtid_purged gtid_seq_no
 		immediate_server_version original_server_version pseudo_slave_mode server_id skip_parallel_replication
 		sql_log_bin`},
@@ -87,7 +87,7 @@ var table = []group{
 		log_timestamps optimizer_trace optimizer_trace_features optimizer_trace_limit optimizer_trace_max_mem_size
 		optimizer_trace_offset slow_launch_time slow_query_log slow_query_log_file syseventlog.facility
 		syseventlog.include_pid syseventlog.tag`},
-	{refused, "there is no binary log and no replication; history is kept for the retention", `
+	{refused, "a binary log is turned on by varve feed, and kept for the retention", `
 		binlog_expire_logs_seconds enforce_gtid_consistency gtid_executed_compression_period gtid_mode gtid_next log_bin
 		log_replica_updates log_slave_updates max_binlog_size rbr_exec_mode require_row_format server_uuid`},
 }

@@ -1,0 +1,67 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/describe"
+	"github.com/varvedb/varve/internal/sql/parse"
+)
+
+// announce puts the statement in its database's feed, once, as a text that has the same effect in MySQL.
+func (r *runner) announce(text string) {
+	if r.opened != nil && !r.announced {
+		r.announced = true
+		check(r.opened.NoteDefinition(r.ctx, text))
+	}
+}
+
+// announceTable stands a table's whole definition for a statement that took it from other tables, which a replica may lack.
+func (r *runner) announceTable(named string) {
+	if must(r.opened.FeedIsOn(r.ctx)) {
+		r.announce(must(describe.CreateTable(r.ctx, r.opened, named)))
+	}
+}
+
+// nameDefiner has the feed say who the definer is. A replica insists on one, and it may not be the one that the statement named.
+func (r *runner) nameDefiner(definer catalog.Account) {
+	place := r.st.Header().Definer
+	if place.End == 0 {
+		next := r.st.Tokens[slices.IndexFunc(r.st.Tokens, func(t parse.Token) bool { return t.Is("sql", "view", "trigger", "procedure") })]
+		place = parse.Extent{Start: next.Start, End: next.Start}
+	}
+	r.feedText = parse.Edits{place: "DEFINER=" + quoteName(definer.User) + "@" + quoteName(definer.Host) + " "}.Apply(r.st.Text)
+}
+
+// refuseUnrepeatable refuses, before any work is done, the statements that the feed cannot carry.
+func (r *runner) refuseUnrepeatable() {
+	var clauses []parse.Clause
+	mariaDBs := false
+	switch ast := r.st.AST.(type) {
+	case *parse.Import:
+		if ast.Verb != "cancel" {
+			check(r.opened.RefuseWithFeed(r.ctx, "an import, whose rows are not in the log", "use INSERT or LOAD DATA"))
+		}
+	case *parse.CreateTable:
+		clauses = ast.Clauses
+	case *parse.AlterTable:
+		clauses = ast.Clauses
+	case *sqlparser.DDL:
+		mariaDBs = ast.ViewSpec != nil && r.st.Header().IfNotExists.End > 0
+	}
+	if mariaDBs || slices.ContainsFunc(clauses, isConditional) {
+		check(r.opened.RefuseWithFeed(r.ctx, "IF EXISTS or IF NOT EXISTS where MySQL has none", "leave those words out"))
+	}
+}
+
+func isConditional(clause parse.Clause) bool {
+	switch c := clause.(type) {
+	case *parse.IndexClause:
+		return c.IfNotExists
+	case *parse.DropClause:
+		return c.IfExists
+	}
+	return false
+}
