@@ -51,12 +51,13 @@ func (n naming) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // queries are the commands that change nothing, and are polled.
-var queries = []string{"status", "top", "nodes", "owners", "suspensions", "history", "database_id", "restore_progress", "upgrade_plan"}
+var queries = []string{"status", "top", "nodes", "owners", "suspensions", "history", "database_id", "restore_progress", "upgrade_plan", "list_commits"}
 
 // commands returns every administrative procedure. Those that change anything leave a line in the log.
 func (p *Process) commands() map[string]session.Command {
 	commands := p.addOperatorCommands(p.addSuspensionCommands(p.addClusterCommands(historyCommands(p.lifecycleManager))))
 	p.addUpgradeCommands(commands)
+	p.addFeedCommands(commands)
 	for name, command := range commands {
 		if run := command.Run; !slices.Contains(queries, name) {
 			command.Run = func(ctx context.Context, args []string) ([][]string, error) {

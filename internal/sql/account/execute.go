@@ -38,6 +38,9 @@ func Execute(ctx context.Context, cache *system.Cache, ast sqlparser.Statement, 
 		if err := state.ClusterVersion().Require(version.Release030, "DEFAULT ROLE"); err != nil && setsDefaultRoles(ast) {
 			return err
 		}
+		if err := state.ClusterVersion().Require(version.Release030, "REPLICATION SLAVE on a database"); err != nil && grantsFeed(ast, granted) {
+			return err
+		}
 		before := countObjectGrants(scratch)
 		e := &edit{scratch.Editor(), actor, spellings}
 		err := e.apply(ast)

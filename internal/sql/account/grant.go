@@ -77,6 +77,19 @@ func (l level) possible() []sql.PrivilegeType {
 	return onAll
 }
 
+// isFeed reports whether a privilege at this level is the one to read a database's feed. GRANT ALL
+// leaves that out, since it changes what an account's variables and dumps say, and must be on just one database.
+func (l level) isFeed(p sqlparser.Privilege) bool {
+	return p.Type == sqlparser.PrivilegeType_ReplicationSlave && l.isDatabase()
+}
+
+func (l level) isDatabase() bool { return l.database != "" && l.table == "" && l.procedure == "" }
+
+func grantsFeed(ast sqlparser.Statement, on level) bool {
+	grant, ok := ast.(*sqlparser.GrantPrivilege)
+	return ok && slices.ContainsFunc(grant.Privileges, on.isFeed)
+}
+
 // heldIn returns the privileges of a set that are at just this level, and those at the wider ones.
 func (l level) heldIn(set mysql_db.PrivilegeSet) (here, wider []sql.PrivilegeType) {
 	switch database := set.Database(l.database); {
@@ -159,7 +172,7 @@ func (a Actor) grantOf(named []sqlparser.Privilege, on sqlparser.PrivilegeLevel,
 			return g, unsupported(fmt.Sprintf("The privilege %.64s", strings.ToUpper(name)))
 		case p.Type == sqlparser.PrivilegeType_Dynamic && g.level == level{}:
 			g.dynamic = append(g.dynamic, name)
-		case isStatic && (static == sql.PrivilegeType_GrantOption || slices.Contains(g.possible(), static)):
+		case isStatic && (static == sql.PrivilegeType_GrantOption || slices.Contains(g.possible(), static)), g.isFeed(p):
 			g.static = append(g.static, static)
 		default:
 			return g, errIllegalGrant
@@ -207,6 +220,9 @@ func (e *edit) revoke(ast *sqlparser.RevokePrivilege) error {
 	}
 	if g.isAll {
 		g.static = append(g.static, sql.PrivilegeType_GrantOption)
+	}
+	if g.isAll && g.isDatabase() {
+		g.static = append(g.static, sql.PrivilegeType_ReplicationSlave)
 	}
 	users, err := e.find(ast.From, ast.IgnoreUnknownUser)
 	for _, user := range users {
