@@ -6,7 +6,7 @@ GO_TEST := go test -vet=off -tags $(TAGS),invariants
 # Every target compiles in the same way, so that they share compiled packages. Tracebacks need no DWARF, and lint runs vet.
 export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
-CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools)$$
+CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*)$$
 LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
 
 .PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys
@@ -19,6 +19,7 @@ build:
 prepare: compile previous bin/versitygw bin/staticcheck
 	go mod download
 	go -C test/testdata/apps/with_gorm mod download
+	go -C test/testdata/apps/with_canal build -o /dev/null .
 
 compile: build
 	go list -test -export -tags $(TAGS),invariants ./... >/dev/null
