@@ -31,7 +31,8 @@ func (s *Shares) Dispatch(ctx context.Context, m Machine) {
 			pause, slow = min(2*pause, idleEvery), 0
 			continue
 		}
-		if pause, slow = reviewEvery, slow+1; s.awaitIdle(m) < saturatedAfter {
+		pause, slow = reviewEvery, slow+1
+		if s.awaitIdle(m) < saturatedAfter {
 			slow = 0
 		} else if slow >= saturatedProbes {
 			s.dispatchUntilCalm(ctx, m)
@@ -94,7 +95,8 @@ func (s *Shares) beginRound(length time.Duration) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.callNextLocked(now, now+length); s.queue.waiting > 0 {
+	s.callNextLocked(now, now+length)
+	if s.queue.waiting > 0 {
 		s.wakeDispatcher()
 	}
 }

@@ -34,7 +34,8 @@ func simulate(t *testing.T, test func(*node)) {
 		defer stop()
 		test(n)
 		n.clients.Wait()
-		if time.Sleep(3 * calmAfter); n.shares.saturated.Load() || n.shares.Stats().Waiting != 0 {
+		time.Sleep(3 * calmAfter)
+		if n.shares.saturated.Load() || n.shares.Stats().Waiting != 0 {
 			t.Error("an idle node still has a queue")
 		}
 	})

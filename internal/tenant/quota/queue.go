@@ -87,7 +87,8 @@ func (q *queue) remove(w *ticket) {
 	t := w.tenant
 	t.lanes[w.lane].Remove(w.place)
 	w.place = nil
-	if q.count(w, -1); t.waiting == 0 {
+	q.count(w, -1)
+	if t.waiting == 0 {
 		heap.Remove(&q.tenants, t.index)
 	}
 }
@@ -112,7 +113,8 @@ func (q *queue) next(shedding bool) *ticket {
 	t := q.tenants[0]
 	q.level = max(q.level, t.used)
 	lane := t.nextLane()
-	if t.passes++; lane == newShort || !t.has(newShort) {
+	t.passes++
+	if lane == newShort || !t.has(newShort) {
 		t.passes = 0
 	}
 	place := t.lanes[lane].Front()

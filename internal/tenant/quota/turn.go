@@ -191,7 +191,8 @@ func (s *Seat) chargeLocked(now time.Duration) {
 // passOnLocked gives what is left of the statement's round to the next in the queue.
 func (s *Seat) passOnLocked(now time.Duration) {
 	ends := s.roundEnds
-	if s.roundEnds = 0; now < ends {
+	s.roundEnds = 0
+	if now < ends {
 		s.shares.callNextLocked(now, ends)
 	}
 }

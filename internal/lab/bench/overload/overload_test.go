@@ -89,7 +89,8 @@ func BenchmarkOverload(b *testing.B) {
 }
 
 func check(b *testing.B, err error) {
-	if b.Helper(); err != nil {
+	b.Helper()
+	if err != nil {
 		b.Fatal(err)
 	}
 }
@@ -168,7 +169,8 @@ func (p *pool) serve(b *testing.B, c *client, due time.Time) {
 	case err == nil:
 		p.waits.Record(time.Since(due))
 	case answered && (failure.Number == 50001 || failure.Number == 1213):
-		if p.refused.Add(1); p.statements[0] == "BEGIN" {
+		p.refused.Add(1)
+		if p.statements[0] == "BEGIN" {
 			c.run(b.Context(), "ROLLBACK")
 		}
 	case time.Since(due) >= *timeout:
