@@ -182,6 +182,11 @@ func TestNobodyIsRefusedWithoutLastingOverload(t *testing.T) {
 		"a small pool":               func(n *node) { n.traffic("d", 0, 100*ms).loop(smallPool, 20*time.Second) },
 		"a few of many sessions":     func(n *node) { n.traffic("d", 1000, 500*ms).loop(16, 20*time.Second) },
 		"a large pool that is quick": func(n *node) { n.traffic("d", 0, ms/2).loop(500, 5*time.Second) },
+		"a short queue that gathers in one database": func(n *node) {
+			for tenant, clients := range map[string]int{"a": 500, "b": 5, "c": 5, "d": 5} {
+				n.traffic(tenant, 100, ms/2).loop(clients, 10*time.Second)
+			}
+		},
 		"a burst that drains": func(n *node) {
 			n.traffic("d", 100, ms).offer(2*ms, 10*time.Second).loop(3000, 1)
 		},
@@ -271,6 +276,27 @@ func TestAStatementThatBlocksInItsTurnHoldsUpNobody(t *testing.T) {
 		}
 		if done := len(others.after(time.Second).waits); done < 1900 {
 			n.Errorf("only %d were done", done)
+		}
+	})
+}
+
+func TestATenantDoesNotPayForItsWaits(t *testing.T) {
+	simulate(t, func(n *node) {
+		n.traffic("busy", 0, ms/2).loop(20, 10*time.Second).after(time.Second)
+		for _, seat := range seatsOf(n.T, n.shares, "cold", 20) {
+			n.clients.Go(func() {
+				began := time.Now()
+				for range 50 {
+					seat.Begin(n.Context(), cost(0), Refusable)
+					seat.StallBegan()
+					time.Sleep(100 * ms)
+					seat.StallEnded()
+					seat.End()
+				}
+				if each := time.Since(began) / 50; each > 105*ms {
+					n.Errorf("a read of 100 ms took %v", each)
+				}
+			})
 		}
 	})
 }

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 )
@@ -63,27 +64,39 @@ func (o *overload) late(t *tenant, l lane) *ticket {
 	return nil
 }
 
+// measure counts the transactions that could be refused, and reports whether the node is behind by lateAfter. That some are late is
+// not enough: the clients of a pool gather in whichever database is slowest, and while the newest go first the oldest are always late.
+func (o *overload) measure(q *queue) (length int, behind bool) {
+	var owed time.Duration
+	var lateShort, lateLong bool
+	for _, t := range q.tenants {
+		if t.crowded() {
+			length += t.lanes[newShort].Len() + t.lanes[newLong].Len()
+			owed += time.Duration(t.lanes[newShort].Len()) * t.cost
+			lateShort, lateLong = lateShort || o.late(t, newShort) != nil, lateLong || o.late(t, newLong) != nil
+		}
+	}
+	if o.shedding { // refusals keep the queue short
+		owed += owed / 3
+	}
+	return length, lateLong || lateShort && owed > q.charged
+}
+
 // review begins or ends the shedding.
 func (o *overload) review(q *queue, now, work time.Duration) {
 	if !o.shedding {
 		o.deadline = min(o.deadline+(work-o.work)/8, maxWait)
 	}
+	q.charged = time.Duration(float64(q.charged) * math.Exp(float64(o.work-work)/float64(lateAfter)))
 	o.work = work
-	length, anyLate := 0, false
-	for _, t := range q.tenants {
-		for _, l := range newLanes {
-			if t.crowded() {
-				length, anyLate = length+t.lanes[l].Len(), anyLate || o.late(t, l) != nil
-			}
-		}
-	}
-	if anyLate {
+	length, behind := o.measure(q)
+	if behind {
 		o.lastLate = now
 	}
 	switch {
 	case o.shedding:
 		o.shedding, o.length = now-o.lastLate < relief, 0
-	case !anyLate || length <= smallPool:
+	case !behind || length <= smallPool:
 		o.length = 0
 	case o.length == 0 || length < o.length*9/10:
 		o.stoodSince, o.length = work, length

@@ -36,6 +36,7 @@ const (
 	// maxYoung is how many young statements hold back newShort too. That is for long ones which no shape foretells, as in mid-transaction.
 	maxYoung      = 64
 	maxLongShapes = 256
+	costSamples   = 128
 )
 
 func (l lane) isNew() bool { return l == newShort || l == newLong }
@@ -61,6 +62,7 @@ type backlog struct {
 
 	used      time.Duration // its virtual time
 	shortLead time.Duration // how far the short lanes are ahead of their share
+	cost      time.Duration // a moving average of what it is charged for each new transaction
 	passes    int
 	index     int // in queue.tenants, if any is waiting
 }
@@ -70,6 +72,8 @@ type queue struct {
 	waiting int
 	// level is the virtual time. A tenant that has used less is under its share.
 	level time.Duration
+	// charged is what all tenants were charged, in about the last lateAfter of work.
+	charged time.Duration
 }
 
 func (q *queue) add(w *ticket) {
@@ -117,6 +121,9 @@ func (q *queue) next(shedding bool) *ticket {
 	if lane == newShort || !t.has(newShort) {
 		t.passes = 0
 	}
+	if lane.isNew() {
+		t.cost -= t.cost / costSamples
+	}
 	place := t.lanes[lane].Front()
 	if shedding && t.crowded() && lane.isNew() {
 		place = t.lanes[lane].Back()
@@ -144,6 +151,8 @@ func (b *backlog) nextLane() lane {
 
 func (q *queue) charge(t *tenant, used time.Duration, long bool) {
 	t.used += used
+	t.cost += used / costSamples
+	q.charged += used
 	if t.waiting > 0 {
 		heap.Fix(&q.tenants, t.index)
 	}
