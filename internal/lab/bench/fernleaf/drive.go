@@ -114,6 +114,9 @@ func (d *driver) streams() []stream {
 		return []stream{{d.Rate, d.sendVoucher}}
 	case Mix, OneRow:
 		main.send, reads.send = d.sendTransaction, d.sendView
+		if d.Rate == 0 && d.ReadRate > 0 { // or a faster server's commits would each bear the cost of fewer reads
+			return []stream{{0, d.sendTransactionAndView}}
+		}
 	case FloodedRow:
 		main, reads.send = stream{d.Rate + d.FloodRate, d.sendTransaction}, d.sendView
 	}
@@ -121,6 +124,13 @@ func (d *driver) streams() []stream {
 		return []stream{main}
 	}
 	return []stream{main, reads}
+}
+
+func (d *driver) sendTransactionAndView(ctx context.Context, due time.Time) error {
+	if err := d.sendTransaction(ctx, due); err != nil {
+		return err
+	}
+	return d.sendView(ctx, time.Now())
 }
 
 func (d *driver) sendSale(ctx context.Context, due time.Time) error {
