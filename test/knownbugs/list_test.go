@@ -62,16 +62,26 @@ func TestEveryReproductionSaysHowItsBugShows(t *testing.T) {
 	}
 }
 
+// unfixable are the reproductions that journal/what-a-node-cannot-know.md argues have no fix, and how many cases it covers in each.
+var unfixable = map[string]int{
+	"testdata/go/engine/db/deleted_last_segment_goes_unnoticed_test.go":   1,
+	"testdata/go/engine/db/wrong_dates_shift_commit_times_test.go":        1,
+	"testdata/go/engine/db/slightly_wrong_clock_shifts_a_restore_test.go": 1,
+	"testdata/go/engine/db/frozen_machine_test.go":                        6,
+	"testdata/go/tenant/system/frozen_machine_trusts_its_cache_test.go":   1,
+}
+
 // The test of the documents' links checks the converse.
 func TestEveryReproductionIsAKnownIssue(t *testing.T) {
-	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
-	must(t, err)
-	assumptions, err := os.ReadFile(filepath.Join(root, "docs/promises.md"))
-	must(t, err)
-	page = append(page, assumptions...)
 	for _, path := range reproductions(t) {
+		name := "docs/known-issues.md"
+		if len(casesIn(t, path)) <= unfixable[path] {
+			name = "docs/promises.md"
+		}
+		page, err := os.ReadFile(filepath.Join(root, name))
+		must(t, err)
 		if !strings.Contains(string(page), "(../test/knownbugs/"+path+")") {
-			t.Errorf("neither docs/known-issues.md nor docs/promises.md links to %s", path)
+			t.Errorf("%s does not link to %s", name, path)
 		}
 	}
 }
