@@ -76,6 +76,9 @@ func (c *cluster) start(p *process) {
 	must(err)
 	cmd := c.command(p.name, p.args...)
 	cmd.Path, cmd.Stdout, cmd.Stderr = p.program(), out, out
+	if *fileStore && strings.HasPrefix(p.name, "node") {
+		c.trace(cmd)
+	}
 	must(cmd.Start())
 	save(&Entry{Type: "start", Kind: p.name, Start: now(), Got: cmd.Path})
 	done, expected := make(chan struct{}), new(atomic.Bool)
@@ -135,7 +138,7 @@ func newCluster(dir string) *cluster {
 		name, peer := fmt.Sprint("node", i+1), freeAddr()
 		n := &node{sql: freeAddr(), http: freeAddr(), cache: cmp.Or(*cacheRoot, dir) + "/" + name, peers: newProxy(peer, c.caller), etcd: newProxy(etcdAddr, func(net.Conn) int { return stranger })}
 		n.name, n.gateway = name, newGateway(c.storeAddr)
-		n.args = append([]string{"serve", "--store", "s3://check/v", "--name", name, "--listen", n.sql, "--http", n.http,
+		n.args = append([]string{"serve", "--store", c.storeURL(), "--name", name, "--listen", n.sql, "--http", n.http,
 			"--cache-dir", n.cache, "--cache-size", *cacheSize, "--memory", *memory, "--spill-size", "1GiB", "--idle-after", "8s",
 			"--retention", retention.String(), "--clock-file", n.cache + ".clock",
 			"--etcd", "http://" + n.etcd.addr, "--peer-listen", peer, "--peer-advertise", n.peers.addr}, strings.Fields(*serveFlags)...)

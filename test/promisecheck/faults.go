@@ -239,6 +239,10 @@ func (f nemesis) strike(kind string) {
 			[]func(string){func(dir string) { os.RemoveAll(dir) }, scribble}[f.IntN(2)](n.cache)
 		}
 		f.wait(2, 5)
+	case "hung-disk": // not a default, since it needs root
+		f.hangCache(n)
+	case "power-cut":
+		f.cutPower()
 	case "cut-etcd":
 		n.etcd.setAll(mode)
 		f.wait(3, 12)
@@ -388,6 +392,13 @@ func keepStacks() {
 
 // recovers requires a commit in each of some databases, through some nodes, within a minute.
 func recovers(after string, dbs []string, nodes ...int) bool {
+	return serves(after, anyCommit, dbs, nodes...)
+}
+
+const anyCommit = "INSERT INTO auto (id, i) VALUES (0, 0)"
+
+// serves requires the same of any statement.
+func serves(after, q string, dbs []string, nodes ...int) bool {
 	start := time.Now()
 	var all sync.WaitGroup
 	defer time.AfterFunc(15*time.Second, keepStacks).Stop()
@@ -399,7 +410,7 @@ func recovers(after string, dbs []string, nodes ...int) bool {
 		}
 		all.Go(func() {
 			for {
-				_, err := once(i%3, dbs[i/3], "INSERT INTO auto (id, i) VALUES (0, 0)")
+				_, err := once(i%3, dbs[i/3], q)
 				if err == nil && time.Since(start) < time.Minute {
 					return
 				} else if time.Since(start) > time.Minute {

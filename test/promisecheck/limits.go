@@ -144,7 +144,7 @@ func checkStrangers() {
 	if !*spares {
 		etcd := "http://" + the.nodes[0].etcd.addr
 		serve("other-store", "store", nil, "--store", "s3://check/other", "--etcd", etcd, "--peer-listen", freeAddr())
-		serve("other-secret", "secret", []string{"VARVE_CLUSTER_SECRET=another-0123456789abcdef-secret"}, "--store", "s3://check/v", "--etcd", etcd, "--peer-listen", freeAddr())
+		serve("other-secret", "secret", []string{"VARVE_CLUSTER_SECRET=another-0123456789abcdef-secret"}, "--store", the.storeURL(), "--etcd", etcd, "--peer-listen", freeAddr())
 	}
 	var stores []*process
 	for _, flaw := range []string{"ignore-conditions", "racy-creates"} {

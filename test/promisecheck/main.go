@@ -29,6 +29,8 @@ var (
 	retention  = flag.Duration("retention", 14*24*time.Hour, "the store's retention; a few minutes makes the collector work")
 	spares     = flag.Bool("spares", false, "run without etcd: one node serves, and two wait")
 	overlap    = flag.Int("overlap", 1, "how many faults strike at once")
+	overload   = flag.Int("overload", 0, "how many more clients send without rest")
+	fileStore  = flag.Bool("file-store", false, "keep the data in a directory, under strace, as power-cut needs; faults of the store then miss")
 	older      = flag.String("older", "", "the path of an older build, which the nodes roll forward from and back to")
 	cacheRoot  = flag.String("cache-root", "", "keep the nodes' caches in this directory, such as one on a disk that is too small")
 	serveFlags = flag.String("serve", "", "more flags for varve serve")
@@ -138,7 +140,9 @@ func startLoad() {
 	}
 	for _, db := range []string{"main", databases[2], databases[3]} {
 		spawn(3, db, 100*ms, (*worker).ids)
-		spawn(3, db, 100*ms, func(w *worker) { w.locked("by_name", namedK, "SELECT GET_LOCK('m', 5)", "SELECT RELEASE_LOCK('m')") })
+		spawn(3, db, 100*ms, func(w *worker) {
+			w.locked("by_name", namedK, "SELECT GET_LOCK('m-"+db+"', 5)", "SELECT RELEASE_LOCK('m-"+db+"')")
+		})
 		spawn(3, db, 100*ms, func(w *worker) { w.locked("by_table", tableK, "LOCK TABLES by_table WRITE", "UNLOCK TABLES") })
 	}
 	spawn(1, "", 100*ms, (*worker).interrupt)
@@ -156,6 +160,7 @@ func startLoad() {
 	spawn(2, "main", 100*ms, (*worker).failedCall)
 	spawn(2, databases[2], 100*ms, (*worker).failedCall)
 	startShapes()
+	startOverload()
 }
 
 // readEverything records what each database holds once all but the bucket has been destroyed.
@@ -213,7 +218,7 @@ func checkBucketAndLogs() {
 	for _, db := range append(databases[:5:5], work) {
 		all.Go(func() {
 			got := "sound"
-			if out, err := the.command("check", "check", db, "--store", "s3://check/v").CombinedOutput(); err != nil {
+			if out, err := the.command("check", "check", db, "--store", the.storeURL()).CombinedOutput(); err != nil {
 				got = string(out[max(0, len(out)-600):])
 			}
 			observe("varve check passes", db, got, "sound")

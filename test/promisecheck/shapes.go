@@ -27,7 +27,7 @@ func startShapes() {
 	}
 	spawn(2, work, 200*ms, (*worker).writeBesideSwap)
 	spawn(1, work, 1500*ms, (*worker).swapTables)
-	spawn(1, "main", 500*ms, func(w *worker) { w.hangUp("by_name", namedK, "SELECT GET_LOCK('m', 5)") })
+	spawn(1, "main", 500*ms, func(w *worker) { w.hangUp("by_name", namedK, "SELECT GET_LOCK('m-"+w.db+"', 5)") })
 	spawn(1, "main", 500*ms, func(w *worker) { w.hangUp("by_table", tableK, "LOCK TABLES by_table WRITE") })
 	spawn(1, "", 500*ms, func(w *worker) {
 		w.db = work // for the record only, as in startWork

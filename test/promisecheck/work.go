@@ -60,6 +60,10 @@ func startWork() {
 		w.db = work // for the record only: the session has no current database, so its lock is global
 		w.locked("work.by_global", globalK, "SELECT GET_LOCK('g', 5)", "SELECT RELEASE_LOCK('g')")
 	})
+	if *older == "" { // release 0.2.0 kept the names of each database apart
+		spawn(1, "main", 100*ms, (*worker).rival)
+		spawn(1, "piped", 100*ms, (*worker).rival)
+	}
 	spawn(2, "main", 1000*ms, (*worker).lockedReader)
 	spawn(1, "main", 300*ms, (*worker).preparedElsewhere)
 	spawn(1, "", 6000*ms, (*worker).replace)
@@ -97,6 +101,25 @@ func (w *worker) pause(upTo time.Duration) func() error {
 		rest(time.Duration(w.Int64N(int64(upTo))))
 		return nil
 	}
+}
+
+// rival takes the global lock's name in its own database. It holds that for as long as its reads succeed.
+func (w *worker) rival() {
+	hold := w.begin("other", "work.by_global")
+	defer save(hold)
+	if v, err := w.value("SELECT GET_LOCK('g', 5)"); v != "1" {
+		w.dead = err != nil
+		return
+	}
+	hold.Type, hold.DB, hold.Start = "hold", work, now()
+	hold.End = hold.Start
+	for range 1 + w.IntN(6) {
+		rest(time.Duration(w.IntN(400)) * time.Millisecond)
+		if sent := now(); w.exec("SELECT k FROM reg WHERE k = 0") == nil {
+			hold.End = sent
+		}
+	}
+	w.dead = w.dead || w.exec("SELECT RELEASE_LOCK('g')") != nil
 }
 
 // crowd raises the tally. A named-lock function keeps some of its transactions from being replayed.
