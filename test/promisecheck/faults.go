@@ -239,8 +239,8 @@ func (f nemesis) strike(kind string) {
 			[]func(string){func(dir string) { os.RemoveAll(dir) }, scribble}[f.IntN(2)](n.cache)
 		}
 		f.wait(2, 5)
-	case "hung-disk": // not a default, since it needs root
-		f.hangCache(n)
+	case "hung-disk", "hung-restart": // not defaults, since they need root
+		f.hangCache(n, kind == "hung-restart")
 	case "power-cut":
 		f.cutPower()
 	case "cut-etcd":

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 )
 
 // hangCache hangs a node's cache disk. All that is on it is in the store too, so every node must serve while that lasts.
-func (f nemesis) hangCache(n *node) {
+func (f nemesis) hangCache(n *node, restart bool) {
 	var mends []func() bool
 	must(filepath.WalkDir(n.cache, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || !d.IsDir() {
@@ -18,6 +19,10 @@ func (f nemesis) hangCache(n *node) {
 		return err
 	}))
 	f.wait(12, 18)
+	if restart {
+		n.end(syscall.SIGTERM)
+		f.start(&n.process)
+	}
 	if *overlap == 1 {
 		serves("the hang of the disk of "+n.name, coldRead+"; "+anyCommit, watched(), 0, 1, 2)
 	}
