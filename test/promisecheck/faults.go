@@ -21,7 +21,7 @@ const allFaults = "kill,kill,kill-twice,term,pause,pause,cut-store,cut-peers,cut
 	"forbidden,false-replies,narrow-link,no-reads,no-writes,cut-keeper,healed-relay,long-outage,slow-store,slow-move,slow-kill"
 
 // needEtcd are the faults that mean nothing to spares.
-var needEtcd = []string{"move", "move-and-kill", "drain", "cut-peers", "cut-pair", "cut-keeper", "healed-relay", "slow-move"}
+var needEtcd = []string{"move", "move-and-kill", "drain", "cut-peers", "cut-pair", "cut-keeper", "healed-relay", "slow-move", "kill-without-etcd"}
 
 // sideFaults start and end no process, so they can overlap any other.
 var sideFaults = []string{"pause", "cut-store", "cut-peers", "cut-pair", "cut-etcd", "isolate", "move", "move", "drain", "forbidden", "false-replies", "narrow-link"}
@@ -277,6 +277,15 @@ func (f nemesis) strike(kind string) {
 		n.signal(syscall.SIGSTOP)
 		f.wait(0, 7)
 		n.signal(syscall.SIGCONT)
+		f.start(&f.etcd)
+	case "kill-without-etcd": // not a default, since it takes most of a short run
+		f.etcd.end(syscall.SIGKILL)
+		f.wait(1, 8)
+		n.end(syscall.SIGKILL)
+		recovers("a kill without etcd", watched(), (i+1)%3, (i+2)%3)
+		f.revive(n)
+		recovers("a start without etcd", watched(), 0, 1, 2)
+		f.wait(3, 6)
 		f.start(&f.etcd)
 	case "old-etcd": // it comes back with the data that it had the last time this happened
 		f.etcd.end(syscall.SIGKILL)

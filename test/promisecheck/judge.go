@@ -477,6 +477,9 @@ func (h *history) reads(e *Entry) {
 		suffix = " (pipelined" + excusable
 	}
 	sure := vouchedByAnError(e)
+	if plain := min(e.Plain, len(e.Reads)); !e.Hasty && plain > len(sure) { // no level of an operator's weakens those
+		sure = e.Reads[:plain]
+	}
 	for i, r := range e.Reads {
 		suffix := suffix
 		if i < len(sure) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -190,8 +191,13 @@ func (w *worker) read(q string, args ...any) error {
 			observe("intact images", fmt.Sprint(w.db, " read ", w.e.ID), fmt.Sprintf("%x", md5.Sum([]byte(r[3]))), fmt.Sprintf("%x", md5.Sum(image(num(r[2])))))
 		}
 	}
+	if *older == "" && !slices.ContainsFunc(w.e.Steps, func(s Step) bool { return mayLock.MatchString(s.SQL) }) {
+		w.e.Plain = len(w.e.Reads) // which release 0.2.0 pipelined too
+	}
 	return err
 }
+
+var mayLock = regexp.MustCompile(`UPDATE|INSERT|DELETE|CALL|FOR SHARE`)
 
 func (w *worker) readSome() error {
 	a, b := w.twoKeys()

@@ -46,6 +46,7 @@ type Entry struct {
 	After      int64    `json:",omitempty"` // the transaction that the same CALL committed before this one, or that a witness saw
 	Rows       int64    `json:",omitempty"` // how many rows a batch adds
 	Reads      []Read   `json:",omitempty"`
+	Plain      int      `json:",omitempty"` // how many of the reads came before any lock or write
 	Writes     []int64  `json:",omitempty"`
 	Got        string   `json:",omitempty"`
 	Want       []string `json:",omitempty"`
