@@ -239,10 +239,6 @@ func (f nemesis) strike(kind string) {
 			[]func(string){func(dir string) { os.RemoveAll(dir) }, scribble}[f.IntN(2)](n.cache)
 		}
 		f.wait(2, 5)
-	case "hung-disk", "hung-restart": // not defaults, since they need root
-		f.hangCache(n, kind == "hung-restart")
-	case "power-cut":
-		f.cutPower()
 	case "cut-etcd":
 		n.etcd.setAll(mode)
 		f.wait(3, 12)
@@ -277,15 +273,6 @@ func (f nemesis) strike(kind string) {
 		n.signal(syscall.SIGSTOP)
 		f.wait(0, 7)
 		n.signal(syscall.SIGCONT)
-		f.start(&f.etcd)
-	case "kill-without-etcd": // not a default, since it takes most of a short run
-		f.etcd.end(syscall.SIGKILL)
-		f.wait(1, 8)
-		n.end(syscall.SIGKILL)
-		recovers("a kill without etcd", watched(), (i+1)%3, (i+2)%3)
-		f.revive(n)
-		recovers("a start without etcd", watched(), 0, 1, 2)
-		f.wait(3, 6)
 		f.start(&f.etcd)
 	case "old-etcd": // it comes back with the data that it had the last time this happened
 		f.etcd.end(syscall.SIGKILL)
@@ -375,13 +362,34 @@ func (f nemesis) strike(kind string) {
 		f.destroy()
 		f.startNodes()
 	default:
-		must(fmt.Errorf("no such fault: %s", kind))
+		f.strikeOnRequest(kind, i)
 	}
 	if e.Got != "" {
 		f.wait(0, 6)
 		f.setStore(fairWeather)
 	}
 	save(e)
+}
+
+// strikeOnRequest has the faults that are no defaults, since they need root or strace, or take most of a short run.
+func (f nemesis) strikeOnRequest(kind string, i int) {
+	switch n := f.nodes[i]; kind {
+	case "hung-disk", "hung-restart":
+		f.hangCache(n, kind == "hung-restart")
+	case "power-cut":
+		f.cutPower()
+	case "kill-without-etcd":
+		f.etcd.end(syscall.SIGKILL)
+		f.wait(1, 8)
+		n.end(syscall.SIGKILL)
+		recovers("a kill without etcd", watched(), (i+1)%3, (i+2)%3)
+		f.revive(n)
+		recovers("a start without etcd", watched(), 0, 1, 2)
+		f.wait(3, 6)
+		f.start(&f.etcd)
+	default:
+		must(fmt.Errorf("no such fault: %s", kind))
+	}
 }
 
 // keepStacks saves what every node is doing, beside its log.

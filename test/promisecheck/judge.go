@@ -476,10 +476,7 @@ func (h *history) reads(e *Entry) {
 	} else if !vouched && e.DB == "piped" {
 		suffix = " (pipelined" + excusable
 	}
-	sure := vouchedByAnError(e)
-	if plain := min(e.Plain, len(e.Reads)); !e.Hasty && plain > len(sure) { // no level of an operator's weakens those
-		sure = e.Reads[:plain]
-	}
+	sure := sureReads(e)
 	for i, r := range e.Reads {
 		suffix := suffix
 		if i < len(sure) {
@@ -516,6 +513,15 @@ func (h *history) reads(e *Entry) {
 	if suffix != "" {
 		h.fractures(e, sure, "")
 	}
+}
+
+// sureReads returns the first reads of a transaction, which hold even if it fails. No operator's level weakens plain ones.
+func sureReads(e *Entry) []Read {
+	sure := vouchedByAnError(e)
+	if plain := min(e.Plain, len(e.Reads)); !e.Hasty && plain > len(sure) {
+		return e.Reads[:plain]
+	}
+	return sure
 }
 
 // vouchedByAnError returns the reads that came before an error about data, which waits until they are certain.

@@ -12,8 +12,8 @@ func startOverload() {
 
 // flood inserts rows that nobody else wants, so that it waits for cores and for the log, and never for a lock.
 func (w *worker) flood() {
-	if w.one(2) {
-		w.finish(w.do("INSERT INTO marks VALUES (?, 0)", w.batch("flood", 1).ID))
+	if w.one(2) { // the join costs the node far more than the client, so that it is the node that saturates
+		w.finish(w.do("INSERT INTO marks SELECT ?, MIN(CRC32(a.n * b.n)) MOD 1 FROM nums a, nums b", w.batch("flood", 1).ID))
 		return
 	}
 	e := w.batch("flood in a transaction", 2)

@@ -92,7 +92,9 @@ func (c *cluster) takeTraces() string {
 			all.Write(text)
 			must(os.Remove(paths[0]))
 			paths = paths[1:]
-		} else if time.Sleep(20 * time.Millisecond); time.Since(start) > time.Minute {
+		} else if time.Since(start) < time.Minute {
+			time.Sleep(20 * time.Millisecond)
+		} else {
 			must(fmt.Errorf("%s has no end", paths[0]))
 		}
 	}

@@ -26,6 +26,8 @@ var workSchema = []string{
 	"CREATE TABLE photo (n BIGINT PRIMARY KEY, id BIGINT, data LONGBLOB)",
 	"CREATE TABLE front (id BIGINT, n INT, PRIMARY KEY (id, n))",
 	"CREATE TABLE back LIKE front",
+	"CREATE TABLE nums (n INT PRIMARY KEY)",
+	"INSERT INTO nums SELECT n FROM bulk WHERE n <= 300",
 	"CREATE TABLE mutex (k INT PRIMARY KEY)",
 	"INSERT INTO mutex VALUES (0)",
 	"CREATE PROCEDURE slow(w BIGINT, s INT) BEGIN INSERT INTO marks VALUES (w, 0); SELECT SLEEP(s) INTO @slept; INSERT INTO marks VALUES (w, 1); END",
@@ -115,7 +117,8 @@ func (w *worker) rival() {
 	hold.End = hold.Start
 	for range 1 + w.IntN(6) {
 		rest(time.Duration(w.IntN(400)) * time.Millisecond)
-		if sent := now(); w.exec("SELECT k FROM reg WHERE k = 0") == nil {
+		sent := now()
+		if w.exec("SELECT k FROM reg WHERE k = 0") == nil {
 			hold.End = sent
 		}
 	}
