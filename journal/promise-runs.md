@@ -89,3 +89,57 @@ The first two runs checked 8,257 transactions with a failed `CALL`, 152 statemen
 - **The checker's reader now says `READ LOCAL`**, so only the script checks a plain `READ` lock under faults.
 - **CI** has every step, seed and duration that it had, but for the rolls from builds before 0.2.0, which are now refused as peers. MySQL has replaced MariaDB as the fuzzer's judge. 39 tests have gone or been renamed, most with the code for older peers.
 - The other changes were read, and are as strict: the owner that loses etcd, the broken link, `DROP USER`, the clears, the browser's log, the other tests of upgrade, and the checker's `CALL`s.
+
+## Overload, a hung disk and a cut of the power
+
+These runs were made by a model that wrote none of the code. Up to four ran at once on four cores, so none came near 5,000 commits a second. Each drew faults for 25 to 100 s.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| 475b357f | 9152701 | `-overlap 2` | 11 | 17,235 | nothing |
+| c223615f | 9152702 | `-file-store`, five cuts of the power | 8 | 7,093 | nothing |
+| c223615f | 9152703 | `hung-disk` | 4 | 13,994 | a starting node was refused for another's store |
+| c223615f | 9152704 | `-overload 4000`, before admission | 3 | 140,894 | nothing |
+| a2fbc66f | 9152707 | `-overload 4000` | 4 | 430,463 | 122 statements had no reply in 150 s |
+| cef375bf | 9152708 | `hung-restart`; the stop took 32 s | 2 | 9,710 | nothing |
+| cef375bf | 9152709 | `-serve=--hot-rows=locked -overlap 2` | 7 | 10,336 | 2 reads of a lost commit, both `FOR UPDATE` in a failed transaction, as that level allows; the judge does not know the level |
+| cef375bf | 9152710 | `varve verify --solo --hot-rows locked` | 9 | 22,629 | nothing |
+| 5f3be538 | 9152711 | `kill-without-etcd` | 7 | 15,899 | nothing |
+| 5f3be538 | 9152712 | `-file-store`, two cuts among other faults | 9 | 11,691 | nothing |
+| c235660b | 9152713 | `-overload 1000`, with 2,644 refusals for overload | 3 | 5,406 | one lost transaction did not stay lost; 701 errors 1054, from a slip in the flood's SQL |
+
+- **A loss was forgotten.** Under `autocommit = 0`, a forwarded transaction's first `UPDATE` got 1317. Its owner was killed, and `SELECT 1` got 50001. A second `UPDATE` then committed with no `ROLLBACK`. No write of it had been lost.
+- **Waits for locks outlast their timeout in overload.** A thousand clients wanted 60 rows. Most of the 122 were `CALL`s, but one-row `UPDATE`s also waited three times `innodb_lock_wait_timeout`.
+  One was `varve.move`, which probably waited for those `CALL`s. The cause was not traced. The run also had `-duration 70s -faults none,kill,pause,move -tenants 4 -weather 0`, and a flood of plain inserts.
+- **A node with the wrong store can make another exit at its start.** `checkStore` counts a peer that is itself starting, and about to be refused. Here the victim had the wrong secret, and was told that it had the wrong store.
+
+| new promise | how it was judged |
+|---|---|
+| A name has one holder, whatever the current database | Clients in two databases and in none take one name. All are root, so names between tenants were not checked. |
+| A refusal for a hot row or for overload had no effect | As for every refused writer. How soon it comes was not judged. |
+| No operator's level weakens a plain read | Reads before the first lock or write are no longer excused. Later plain reads still are. |
+| Nodes fail over and start without etcd | Both survivors, and then all three, must commit while etcd is down. |
+| Placement leaves no database without an owner | Service must return after each fault. Zones, capacity and evenness were not checked, nor was the feed. |
+
+### How the faults are made
+
+- **The disk hangs through fanotify**, which blocks opens and reads in one directory, and lets go if the checker dies. A frozen file system would stay frozen. Unlinks, and writes to files that are open, do not hang.
+- **The cut is worked out from a trace** of links, new directories and syncs. Each took 3 to 22 names. It does not bring back a deleted file.
+  With a planted bug, a create that returns before its directory is synced, three cuts lost 7 acknowledged commits (seed 9152705).
+- **A flood of plain inserts** was no test of admission, so half of them now have a costly join.
+- **A mistake.** Seeds 9152702 and 9152703 first reported lost updates under `GET_LOCK`: the lock had been renamed for all its clients but one. Another new client got the documented 1235. The table has the runs with the mended load.
+
+### Two tests that had been changed
+
+- **The list of reproductions** accepted a link from anywhere in the promises. It now names the five files that may be there, and counts their cases.
+- **`TestWrongDates` is stricter than it was, but looser than [the manual](../docs/history.md#wrong-clocks).** `looksFrozen` excuses dates that never leapt, if they are ahead and one reply takes half a second.
+  With `if leap == 0` in place of `if leap == 0 && ahead <= 0`, seed 2083 fails in about two runs of three: its dates are 17.6 s ahead from the start and never change, and commits stop. Trusting any first date too fails 5 seeds of 2,817.
+  The stricter rule is not committed, since the clock must be mended first. The excuse is rarely used: 8 times in 100 seeds.
+
+### The faults that are said to have no fix
+
+Of [the arguments](what-a-node-cannot-know.md), these hold: the deleted segment, the slightly wrong clock, dates that are wrong from the start, the first answers after a freeze, a freeze shorter than a round trip, and six freezes without NTP. These show a cost, and not that there is no fix:
+
+- **Wrong dates after an idle spell.** Run B needs a clock that drifts 30 s in 15 minutes. Varve chose to serve that by allowing 5%, and could refuse it.
+- **A node that dies before it records its doubt, and a slow store.** The successor sees that a segment landed long after its date. It could refuse restores into that gap alone, which is a clear error in place of a wrong answer.
+- **A freeze of between a round trip and 2 s, under NTP.** The page itself names the fix.
