@@ -221,8 +221,23 @@ func (c *Checked) read() (wall time.Time, _ Status) {
 	if b == nil {
 		return c.machine.Wall(), Status{}
 	}
-	machine := c.readMachine()
+	machine := c.glance()
 	return machine.wall, b.judge(machine)
+}
+
+// pairedClock is a Clock that can usually tell both times at once, for less than Now costs.
+type pairedClock interface {
+	readBoth() (_ reading, ok bool)
+}
+
+// glance is readMachine for the path of every statement. No lease may be measured by it.
+func (c *Checked) glance() reading {
+	if paired, ok := c.machine.(pairedClock); ok {
+		if r, ok := paired.readBoth(); ok {
+			return r
+		}
+	}
+	return c.readMachine()
 }
 
 // readMachine reads both of the machine's clocks. A pause between the two would look like a step.
@@ -251,8 +266,8 @@ func (c *Checked) MayHaveThawed() bool { return c.mayHaveThawed.Load() }
 // Leaps returns a count that rises at each sign that the monotonic clock has missed some time: the machine's time
 // of day has been set forward, or a reply's date is far ahead. No lease from before a leap can be relied on.
 func (c *Checked) Leaps() uint64 {
-	now := c.machine.Now()
-	origin := c.machine.Wall().UnixNano() - int64(now)
+	machine := c.glance()
+	origin := machine.wall.UnixNano() - int64(machine.at)
 	if step := time.Duration(origin - c.origin.Load()); step.Abs() >= minStep {
 		if step > 0 {
 			c.leaps.Add(1)
@@ -274,7 +289,7 @@ func Leaps(c Clock) uint64 {
 // It is negative once one is overdue. A clock that has never had a reply needs none.
 func (c *Checked) FreshFor() time.Duration {
 	if b := c.belief.Load(); b != nil {
-		if b.step(c.readMachine()) >= minStep {
+		if b.step(c.glance()) >= minStep {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			b = c.beliefLocked(c.readMachine())
