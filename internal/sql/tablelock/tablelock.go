@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/roster"
 	"github.com/varvedb/varve/internal/txn/lock"
 )
 
@@ -62,8 +63,12 @@ type Waiter struct {
 
 // Manager has the table locks of one database. The zero Manager is ready for use.
 type Manager struct {
+	// A transaction takes mu only while there are locks. It joins the users and then looks for locks,
+	// and LOCK TABLES does the reverse, so at least one of them sees the other.
+	users    roster.Roster[Uses]
+	anyLocks atomic.Bool
+
 	mu       sync.Mutex
-	users    map[*Uses]struct{}                 // those that are not empty
 	locks    []*Lock                            // granted or waiting
 	waits    map[lock.Label]func() []lock.Label // by session, a function that lists the sessions in its way
 	releases atomic.Uint64                      // of granted locks
@@ -85,6 +90,7 @@ func (m *Manager) Lock(ctx context.Context, claims []Claim, w Waiter) (*Lock, er
 	l := &Lock{manager: m, session: w.Session, claims: claims}
 	m.mu.Lock()
 	m.locks = append(m.locks, l)
+	m.anyLocks.Store(true)
 	err := m.awaitLocked(ctx, w, func() []lock.Label { return m.blockersOfLockLocked(l) })
 	l.granted = err == nil
 	m.mu.Unlock()
@@ -104,10 +110,12 @@ func (m *Manager) blockersOfLockLocked(l *Lock) (blockers []lock.Label) {
 			blockers = append(blockers, other.session)
 		}
 	}
-	for u := range m.users {
+	for u := range m.users.All() {
+		u.mu.Lock()
 		if slices.ContainsFunc(u.claims, l.conflictsWith) {
 			blockers = append(blockers, u.session)
 		}
+		u.mu.Unlock()
 	}
 	return blockers
 }
@@ -128,6 +136,7 @@ func (l *Lock) Release() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.locks = slices.DeleteFunc(m.locks, func(other *Lock) bool { return other == l })
+	m.anyLocks.Store(len(m.locks) > 0)
 	if l.granted {
 		m.releases.Add(1)
 	}
@@ -137,15 +146,35 @@ func (l *Lock) Release() {
 // Uses is the tables that one transaction has used. The zero Uses is empty.
 type Uses struct {
 	session lock.Label
-	claims  []Claim  // changed only under the manager's mutex
-	few     [4]Claim // the first backing array of claims
+	place   roster.Place
+	mu      sync.Mutex // held to change claims, and by others to read them
+	claims  []Claim    // nil unless it is among the users
+	few     [4]Claim   // the first backing array of claims
 }
 
 // Has reports whether the transaction has made a use already.
 func (u *Uses) Has(c Claim) bool { return slices.Contains(u.claims, c) }
 
+// TryUse is Use if the database has no locks at all, and otherwise returns false.
+func (m *Manager) TryUse(u *Uses, c Claim, session lock.Label) bool {
+	if u.claims == nil {
+		u.session, u.claims = session, u.few[:0]
+		u.place = m.users.Join(u, uint64(session))
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if m.anyLocks.Load() {
+		return false
+	}
+	u.claims = append(u.claims, c)
+	return true
+}
+
 // Use waits until no lock but own, which may be nil, is in the way of a new use, and adds that to a transaction's.
 func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter) error {
+	if m.TryUse(u, c, w.Session) {
+		return nil
+	}
 	if own != nil && c.Mode == Write && own.conflictsWith(c) && !slices.Contains(own.claims, c) {
 		return ErrLockedForRead
 	}
@@ -168,26 +197,24 @@ func (m *Manager) Use(ctx context.Context, u *Uses, c Claim, own *Lock, w Waiter
 			return err
 		}
 	}
-	if m.users == nil {
-		m.users = map[*Uses]struct{}{}
-	}
-	if u.claims == nil {
-		u.session, u.claims, m.users[u] = w.Session, u.few[:0], struct{}{}
-	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	u.claims = append(u.claims, c)
 	return nil
 }
 
 // Finish forgets a transaction's uses.
 func (m *Manager) Finish(u *Uses) {
-	if len(u.claims) == 0 {
+	if u.claims == nil {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	delete(m.users, u)
+	m.users.Leave(u.place)
 	u.claims = nil
-	m.wakeLocked()
+	if m.anyLocks.Load() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.wakeLocked()
+	}
 }
 
 // Releases counts the locks that have been given up. If it has changed since a snapshot was taken,
