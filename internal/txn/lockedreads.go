@@ -35,7 +35,7 @@ func (t *Txn) noteShownSpan(writes *writeSet, span kv.Span, access Access) {
 	if t.opts.LockedReads && !locked && !t.Pipelined() && writes.overlaps(span) {
 		t.noteOwnWriteShown()
 	}
-	t.shown.add(shownRead{span, access.Unused, locked})
+	t.shown.add(shownRead{span: span, unused: access.Unused, locked: locked})
 }
 
 // noteOwnWriteShown ignores a statement that writes, or a foreign key to a row that was just inserted would cost a wait.

@@ -96,8 +96,8 @@ func (m *Manager) Stats() Stats {
 // Begin starts a transaction. It takes no snapshot until its first read.
 func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
-	m.begun.Add(1)
 	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load()}
+	t.reads.number = m.begun.Add(1)
 	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t
 }

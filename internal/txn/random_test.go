@@ -398,8 +398,8 @@ func fuzzWith(w *world, seed uint64, with fuzzOptions) {
 	if !slices.Equal(got, want) {
 		w.Errorf("the database holds %v, not %v", got, want)
 	}
-	if stats := w.Stats(); stats.Locks.Spans != 0 || len(w.recent.readers) != 0 {
-		w.Errorf("left %d readers and %+v", len(w.recent.readers), stats)
+	if stats := w.Stats(); stats.Locks.Spans != 0 || len(slices.Collect(w.recent.readers.All())) != 0 {
+		w.Errorf("left %d readers and %+v", len(slices.Collect(w.recent.readers.All())), stats)
 	}
 }
 

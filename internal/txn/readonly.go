@@ -46,13 +46,10 @@ func (t *Txn) fetchDurable(ctx context.Context, key []byte, unused Parts) (kv.Va
 // awaitDurable waits for the last commit in the snapshot that changed a used part of span.
 func (t *Txn) awaitDurable(ctx context.Context, span kv.Span, unused Parts) error {
 	durable := t.m.db.Durable()
-	if span.Empty() || span.IsPoint() && !t.m.recent.lastWrites.mayFollow(span.Start, durable) {
+	if span.Empty() {
 		return nil
 	}
-	read, suspects := shownRead{span: span, unused: unused}, summaryOfSpan(span)
-	last := t.m.recent.load().lastOf(durable, t.snap.Seq(), func(f *footprint) bool {
-		return f.summary&suspects != 0 && f.changes(read)
-	})
+	last := t.m.recent.lastChange(shownRead{span: span, unused: unused}, durable, t.snap.Seq())
 	if last <= durable {
 		return nil
 	}

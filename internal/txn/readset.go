@@ -1,9 +1,11 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/roster"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
@@ -12,6 +14,9 @@ import (
 //
 // Invariant: unless it is stale, no commit in (at, checked] touched the spans.
 type readSet struct {
+	number uint64       // of its transaction
+	place  roster.Place // among the readers
+
 	mu      sync.Mutex
 	spans   spanSet
 	at      base.Seq // the snapshot that reads come from
@@ -46,18 +51,27 @@ func (r *readSet) validateLocked(recent *recentCommits, upTo base.Seq) bool {
 	if r.stale || upTo <= r.checked {
 		return !r.stale
 	}
-	var buf [maxRecentSpans]kv.Span
-	if suspects := recent.lastWrites.suspects(&r.spans, r.checked, buf[:0]); !suspects.empty() {
-		// The window is loaded under mu, so it cannot have been trimmed past checked.
-		commits := recent.load().between(r.checked, upTo)
-		for i := range commits {
-			if r.blame, r.stale = suspects.touchedBy(&commits[i]); r.stale {
-				return false
-			}
-		}
+	// The window is loaded under mu, so it cannot have been trimmed past checked.
+	if r.blame, r.stale = recent.touched(&r.spans, r.checked, upTo); r.stale {
+		return false
 	}
 	r.checked = upTo
 	return true
+}
+
+// touched returns a member of s that a commit in (after, upTo] has changed.
+func (c *recentCommits) touched(s *spanSet, after, upTo base.Seq) (member kv.Span, ok bool) {
+	changed := func(span kv.Span) bool { return c.lastChange(shownRead{span: span, anyWrite: true}, after, upTo) != 0 }
+	if s.older == nil && !slices.ContainsFunc(s.recent, changed) {
+		return kv.Span{}, false
+	}
+	commits := c.load().between(after, upTo)
+	for i := range commits {
+		if member, ok = s.touchedBy(&commits[i]); ok {
+			return member, true
+		}
+	}
+	return kv.Span{}, false
 }
 
 // move makes seq the snapshot, if all that was read is still true there.

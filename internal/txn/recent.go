@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,13 +10,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/varvedb/varve/internal/base"
-	"github.com/varvedb/varve/internal/base/spinlock"
+	"github.com/varvedb/varve/internal/base/roster"
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // recentCommitsBytes holds some ten thousand small commits. Transactions that outlast
 // it are not harmed: it decides only who does the work of validating them.
-const recentCommitsBytes = 4 << 20
+const recentCommitsBytes = 6 << 20
 
 // footprint is what one commit changed.
 type footprint struct {
@@ -26,6 +25,7 @@ type footprint struct {
 	keys    [][]byte // in order
 	clears  []kv.Span
 	partial []partialWrite // those of the keys whose values have kept some parts
+	links   []link         // one for each key, unless there are over maxLinkedKeys
 	bytes   int
 }
 
@@ -34,7 +34,9 @@ type summary uint64
 
 const anyKey = ^summary(0)
 
-func summaryOf(key []byte) summary { return 1 << (xxh3.Hash(key) % 64) }
+func summaryOf(key []byte) summary { return summaryOfHash(xxh3.Hash(key)) }
+
+func summaryOfHash(hash uint64) summary { return 1 << (hash % 64) }
 
 func summaryOfSpan(span kv.Span) summary {
 	if span.IsPoint() {
@@ -45,7 +47,7 @@ func summaryOfSpan(span kv.Span) summary {
 
 // footprintOf copies the keys, so that recentCommits keeps no values alive.
 func footprintOf(batch kv.Batch) footprint {
-	const footprintOverheadBytes, keyOverheadBytes = 96, 24
+	const footprintOverheadBytes, keyOverheadBytes, linkBytes = 120, 24, 32
 
 	keyBytes := 0
 	for _, w := range batch.Writes {
@@ -54,10 +56,17 @@ func footprintOf(batch kv.Batch) footprint {
 	f := footprint{keys: make([][]byte, len(batch.Writes)), clears: batch.Clears}
 	f.bytes = footprintOverheadBytes + keyBytes + keyOverheadBytes*len(f.keys)
 	buf := make([]byte, 0, keyBytes)
+	if len(f.keys) <= maxLinkedKeys {
+		f.links, f.bytes = make([]link, len(f.keys)), f.bytes+linkBytes*len(f.keys)
+	}
 	for i, w := range batch.Writes {
 		buf = append(buf, w.Key...)
 		f.keys[i] = buf[len(buf)-len(w.Key):]
-		f.summary |= summaryOf(w.Key)
+		hash := xxh3.Hash(w.Key)
+		f.summary |= summaryOfHash(hash)
+		if f.links != nil {
+			f.links[i].hash = hash
+		}
 	}
 	for _, span := range f.clears {
 		f.summary = anyKey
@@ -70,6 +79,9 @@ func footprintOf(batch kv.Batch) footprint {
 func (f *footprint) notePartial(writes []partialWrite) {
 	const overheadBytes = 32
 	f.partial = writes
+	for i := range f.links {
+		f.links[i].kept = keptIn(writes, f.keys[i])
+	}
 	for _, w := range writes {
 		f.bytes += overheadBytes + len(w.key)
 	}
@@ -117,6 +129,14 @@ func (w *window) between(after, upTo base.Seq) []footprint {
 	return w.commits[w.countUpTo(after):w.countUpTo(upTo)]
 }
 
+// commit returns one that is in the window.
+func (w *window) commit(seq base.Seq) *footprint {
+	if i := len(w.commits) - 1 - int(w.last-seq); i >= 0 && w.commits[i].seq == seq { // unless there are gaps
+		return &w.commits[i]
+	}
+	return &w.commits[w.countUpTo(seq)-1]
+}
+
 func (w *window) countUpTo(seq base.Seq) int {
 	from := len(w.commits) - int(min(w.last-seq, base.Seq(len(w.commits)))) // most ask about the last few
 	n, _ := slices.BinarySearchFunc(w.commits[from:], seq+1, func(f footprint, seq base.Seq) int { return cmp.Compare(f.seq, seq) })
@@ -147,34 +167,24 @@ type recentCommits struct {
 	current    atomic.Pointer[window]
 	trimming   atomic.Bool
 	lastWrites lastWrites
-
-	mu      spinlock.Mutex
-	readers map[*readSet]struct{}
+	readers    roster.Roster[readSet]
 }
 
 func (c *recentCommits) init(maxBytes int) {
-	c.maxBytes, c.readers = maxBytes, map[*readSet]struct{}{}
+	c.maxBytes = maxBytes
 	c.current.Store(&window{})
 }
 
 func (c *recentCommits) load() *window { return c.current.Load() }
 
 // join must come before the reader takes its first snapshot.
-func (c *recentCommits) join(r *readSet) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.readers[r] = struct{}{}
-}
+func (c *recentCommits) join(r *readSet) { r.place = c.readers.Join(r, r.number) }
 
-func (c *recentCommits) leave(r *readSet) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.readers, r)
-}
+func (c *recentCommits) leave(r *readSet) { c.readers.Leave(r.place) }
 
 func (c *recentCommits) recordLocked(f footprint) {
-	c.lastWrites.note(&f)
 	w := *c.load()
+	c.lastWrites.noteLocked(&f, &w)
 	w.commits, w.last, w.bytes = append(w.commits, f), f.seq, w.bytes+f.bytes
 	c.current.Store(&w)
 }
@@ -198,10 +208,7 @@ func (c *recentCommits) trim(commitMu sync.Locker) {
 	for ; w.bytes-droppedBytes > c.maxBytes/2; dropped++ {
 		floor, droppedBytes = w.commits[dropped].seq, droppedBytes+w.commits[dropped].bytes
 	}
-	c.mu.Lock()
-	readers := slices.Collect(maps.Keys(c.readers))
-	c.mu.Unlock()
-	for _, r := range readers {
+	for _, r := range slices.Collect(c.readers.All()) {
 		r.validate(c, floor)
 	}
 

@@ -38,10 +38,13 @@ type shownReads struct {
 }
 
 type shownRead struct {
-	span   kv.Span
-	unused Parts
-	locked bool // see lockedreads.go
+	span     kv.Span
+	unused   Parts
+	locked   bool // see lockedreads.go
+	anyWrite bool // counts even a write that has changed no part, as validation does
 }
+
+func (r *shownRead) shows(kept Parts) bool { return r.anyWrite || shows(kept, r.unused) }
 
 // partialWrite is a write that has left some parts of a value as they were.
 type partialWrite struct {
@@ -127,7 +130,7 @@ func (f *footprint) changes(r shownRead) bool {
 	}
 	i, _ := slices.BinarySearchFunc(f.keys, r.span.Start, bytes.Compare)
 	for ; i < len(f.keys) && r.span.EndsAfter(f.keys[i]); i++ {
-		if shows(keptIn(f.partial, f.keys[i]), r.unused) {
+		if r.shows(keptIn(f.partial, f.keys[i])) {
 			return true
 		}
 	}
@@ -146,22 +149,15 @@ func (t *Txn) ConfirmShown(ctx context.Context) error {
 func (t *Txn) confirmShown(ctx context.Context, skipLocked bool) error {
 	durable := t.m.db.Durable()
 	awaited := func(r shownRead) bool { return !skipLocked || !r.locked }
-	var suspects summary
+	var last base.Seq
 	reads := slices.DeleteFunc(t.shown.reads, func(r shownRead) bool {
-		return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, durable)
+		if !awaited(r) {
+			return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, durable)
+		}
+		last = max(last, t.m.recent.lastChange(r, max(durable, last), t.seen))
+		return false
 	})
 	t.shown.reads = reads
-	for _, r := range reads {
-		if awaited(r) {
-			suspects |= summaryOfSpan(r.span)
-		}
-	}
-	var last base.Seq
-	if suspects != 0 {
-		last = t.m.recent.load().lastOf(durable, t.seen, func(f *footprint) bool {
-			return f.summary&suspects != 0 && slices.ContainsFunc(reads, func(r shownRead) bool { return awaited(r) && f.changes(r) })
-		})
-	}
 	err := t.confirm(ctx, last)
 	if err == nil {
 		t.shown.reads, t.shown.ownWrite = slices.DeleteFunc(reads, awaited), false
