@@ -107,11 +107,11 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 var errPostponed = errors.New("the commit has been postponed")
 
 func (t *Txn) prepare(ctx context.Context, batch kv.Batch) (*db.Prepared, error) {
-	ctx, cancel := t.withStoreTimeout(ctx)
-	defer cancel()
+	bounded := &lazyTimeout{lazyContext{Context: ctx}, t.opts.StoreTimeout}
+	defer bounded.close()
 	t.stopwatch.start()
 	defer t.stopwatch.lap(ForBackpressure)
-	return t.m.db.Prepare(ctx, batch)
+	return t.m.db.Prepare(bounded, batch)
 }
 
 func (t *Txn) appendWithPermit(ctx context.Context, prepared *db.Prepared, changes footprint) (_ base.Commit, err error) {

@@ -182,6 +182,10 @@ func (t *Txn) fetch(ctx context.Context, key []byte) (value kv.Value, err error)
 	if value, ok := t.schemaCacheOf(key).get(key); ok {
 		return value, nil
 	}
+	if value, ok := t.snap.GetCached(key); ok {
+		t.schemaCacheOf(key).put(key, value)
+		return value, nil
+	}
 	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
 		if value, err = t.snap.Get(ctx, key); err == nil {
 			t.schemaCacheOf(key).put(key, value)
@@ -234,7 +238,15 @@ func (t *Txn) start(ctx context.Context) error {
 
 // advance moves to the newest state, unless the read set is stale.
 func (t *Txn) advance() error {
-	if t.snap.Seq() >= t.m.recent.load().last || t.stale() {
+	last := t.m.recent.load().last
+	if t.snap.Seq() >= last || t.stale() {
+		return nil
+	}
+	if seq, ok := t.snap.Reach(last); ok && seq == last && len(t.scans) == 0 {
+		if t.reads.move(&t.m.recent, seq) {
+			t.snap.MoveTo(seq)
+			t.seen = seq
+		}
 		return nil
 	}
 	return t.takeSnapshot()

@@ -10,20 +10,25 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 )
 
+// lazyContext is the common part of contexts that make nothing cancellable until somebody
+// asks for Done. Nearly all calls are served from memory, and never do.
+type lazyContext struct {
+	context.Context
+
+	mu     sync.Mutex
+	inner  context.Context
+	cancel context.CancelCauseFunc
+}
+
 // watch is the context of a call that may have to wait for the store. While it
 // does wait, the transaction's locks may be taken and StoreTimeout runs.
-//
-// Nearly all calls are served from memory, so it makes nothing cancellable until
-// somebody asks for Done.
 type watch struct {
-	context.Context
+	lazyContext
 	t        *Txn
 	observed context.Context // the one to pass down
 	upload   bool            // the call waits for large values to be uploaded
 
-	mu      sync.Mutex
-	inner   context.Context
-	cancel  context.CancelCauseFunc
+	// Guarded by mu.
 	stalls  int
 	yielded bool // whether the lock table was told of this stall
 	timer   *time.Timer
@@ -33,7 +38,7 @@ type watch struct {
 func (t *Txn) Stalls() int64 { return t.stalls.Load() }
 
 func (t *Txn) watch(ctx context.Context) *watch {
-	w := &watch{Context: ctx, t: t}
+	w := &watch{lazyContext: lazyContext{Context: ctx}, t: t}
 	w.observed = base.WithStallObserver(w, w)
 	return w
 }
@@ -45,7 +50,7 @@ func (w *watch) innerLocked() context.Context {
 	return w.inner
 }
 
-func (w *watch) current() context.Context {
+func (w *lazyContext) current() context.Context {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.inner == nil {
@@ -60,8 +65,9 @@ func (w *watch) Done() <-chan struct{} {
 	return w.innerLocked().Done()
 }
 
-func (w *watch) Err() error        { return w.current().Err() }
-func (w *watch) Value(key any) any { return w.current().Value(key) }
+func (w *lazyContext) Deadline() (time.Time, bool) { return w.current().Deadline() }
+func (w *lazyContext) Err() error                  { return w.current().Err() }
+func (w *lazyContext) Value(key any) any           { return w.current().Value(key) }
 
 // StallBegan implements base.StallObserver.
 func (w *watch) StallBegan() {
@@ -114,12 +120,31 @@ func (w *watch) explain(err error) error {
 	return err
 }
 
-func (w *watch) close() {
+func (w *lazyContext) close() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.cancel != nil {
 		w.cancel(nil)
 	}
+}
+
+// lazyTimeout is a context.WithTimeout that is made only when somebody is about to wait.
+type lazyTimeout struct {
+	lazyContext
+	timeout time.Duration // zero means none
+}
+
+func (l *lazyTimeout) Done() <-chan struct{} {
+	if l.timeout <= 0 {
+		return l.Context.Done()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.inner == nil {
+		inner, cancel := context.WithTimeout(l.Context, l.timeout)
+		l.inner, l.cancel = inner, func(error) { cancel() }
+	}
+	return l.inner.Done()
 }
 
 func (t *Txn) withStoreTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -45,6 +45,12 @@ func (t Tree) Get(ctx context.Context, key []byte) (kv.Value, error) {
 	return value, nil
 }
 
+// GetCached is Get if that needs only what is in memory, and succeeds.
+func (t Tree) GetCached(key []byte) (_ kv.Value, ok bool) {
+	value, err := t.get(pack.MemoryOnly, key)
+	return value, err == nil
+}
+
 func (t Tree) get(ctx context.Context, key []byte) (kv.Value, error) {
 	if t.root.IsZero() {
 		return nil, nil

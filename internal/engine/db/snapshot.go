@@ -110,12 +110,26 @@ func (d *DB) currentSnapshot(limit base.Seq) (*Snapshot, error) {
 	for d.Err() == nil {
 		// In this order: a version is installed before any commit goes into it,
 		// so it holds seq, unless a checkpoint has overtaken us in between.
-		seq := min(base.Seq(d.applied.Load()), max(limit, d.writer.Durable()))
+		seq := d.latestSeq(limit)
 		if v := d.current.Load(); v.checkpoint.Commit.Seq <= seq && v.tryRef() {
 			return &Snapshot{version: v, seq: seq, explains: true}, nil
 		}
 	}
 	return nil, d.Err()
+}
+
+// Reach returns the commit that LatestUpTo would stop at, and whether MoveTo can take the snapshot there.
+func (s *Snapshot) Reach(limit base.Seq) (_ base.Seq, ok bool) {
+	d := s.version.db
+	seq := d.latestSeq(limit)
+	return seq, d.current.Load() == s.version && seq >= s.seq && !s.lasts && d.Err() == nil
+}
+
+// MoveTo saves taking a new snapshot and closing this one. Reach must have allowed it, and no read may be running.
+func (s *Snapshot) MoveTo(seq base.Seq) { s.seq = seq }
+
+func (d *DB) latestSeq(limit base.Seq) base.Seq {
+	return min(base.Seq(d.applied.Load()), max(limit, d.writer.Durable()))
 }
 
 // MakeLasting has a snapshot from Latest outlast its memtables, as one from Snapshot does. It may have expired already, but no read may be running.
@@ -175,6 +189,18 @@ func (s *Snapshot) Get(ctx context.Context, key []byte) (kv.Value, error) {
 	}
 	value, err := l.tree.Get(ctx, key)
 	return value, s.explain(ctx, err)
+}
+
+// GetCached is Get if that needs only what is in memory, and succeeds. It spares the caller the preparations for a wait.
+func (s *Snapshot) GetCached(key []byte) (_ kv.Value, ok bool) {
+	l := s.version.layers.Load()
+	if l == nil || len(key) == 0 {
+		return nil, false
+	}
+	if value, decided := l.fromMemory(key, s.seq); decided {
+		return value, true
+	}
+	return l.tree.GetCached(key)
 }
 
 // Scan returns the keys in span. Close the iterator before the snapshot.

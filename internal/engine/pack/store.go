@@ -2,6 +2,7 @@ package pack
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -77,10 +78,20 @@ func (s *Store) Heat(ptr Pointer) cache.Heat { return s.cache.Heat(s.key(ptr)) }
 // Capacity returns the most bytes that the cache can hold of pages of a heat.
 func (s *Store) Capacity(h cache.Heat) int64 { return s.cache.Capacity(h) }
 
+// MemoryOnly is a context with which Read fails with ErrNotInMemory rather than wait.
+var MemoryOnly context.Context = memoryOnly{context.Background()}
+
+type memoryOnly struct{ context.Context }
+
+// ErrNotInMemory is for a Read with MemoryOnly.
+var ErrNotInMemory = errors.New("the page is not in memory")
+
 // Read returns one page for a query. It does not allocate if the page is in memory.
 func (s *Store) Read(ctx context.Context, ptr Pointer) (page.Page, error) {
 	if p := s.Cached(ptr); p != nil {
 		return p, nil
+	} else if ctx == MemoryOnly {
+		return nil, ErrNotInMemory
 	}
 	return s.get(ctx, ptr, cache.Point, nil, true)
 }

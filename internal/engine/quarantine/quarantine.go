@@ -86,6 +86,12 @@ func (t Tree) Get(ctx context.Context, key []byte) (kv.Value, error) {
 	return nil, nil
 }
 
+// GetCached is Get if that needs only what is in memory, and succeeds.
+func (t Tree) GetCached(key []byte) (_ kv.Value, ok bool) {
+	value, ok := t.open(t.main).GetCached(key)
+	return value, ok && (t.loaded == nil || value.Exists())
+}
+
 // Scan returns the keys of span in order. The caller must Close it.
 func (t Tree) Scan(ctx context.Context, span kv.Span, dir kv.Direction) kv.Iterator {
 	main := t.open(t.main).Scan(ctx, span, dir)
