@@ -107,8 +107,10 @@ These runs were made by a model that wrote none of the code. Up to four ran at o
 | 5f3be538 | 9152711 | `kill-without-etcd` | 7 | 15,899 | nothing |
 | 5f3be538 | 9152712 | `-file-store`, two cuts among other faults | 9 | 11,691 | nothing |
 | c235660b | 9152713 | `-overload 1000`, with 2,644 refusals for overload | 3 | 5,406 | one lost transaction did not stay lost; 701 errors 1054, from a slip in the flood's SQL |
+| ab80e049 | 9152713 | the same without the slip, and 15,794 such refusals | 4 | 12,486 | nothing, though the loss had not been fixed |
 
 - **A loss was forgotten.** Under `autocommit = 0`, a forwarded transaction's first `UPDATE` got 1317. Its owner was killed, and `SELECT 1` got 50001. A second `UPDATE` then committed with no `ROLLBACK`. No write of it had been lost.
+  By the code, the node probably counted no transaction as open, and then either the error or the checker's rule is wrong.
 - **Waits for locks outlast their timeout in overload.** A thousand clients wanted 60 rows. Most of the 122 were `CALL`s, but one-row `UPDATE`s also waited three times `innodb_lock_wait_timeout`.
   One was `varve.move`, which probably waited for those `CALL`s. The cause was not traced. The run also had `-duration 70s -faults none,kill,pause,move -tenants 4 -weather 0`, and a flood of plain inserts.
 - **A node with the wrong store can make another exit at its start.** `checkStore` counts a peer that is itself starting, and about to be refused. Here the victim had the wrong secret, and was told that it had the wrong store.
