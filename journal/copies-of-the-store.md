@@ -61,6 +61,7 @@ So `rpc` now asks, at both ends of every connection, whether the peer is **kin**
 
 **Who stops.** The node whose kin began to serve later. A node inherits that date with the marks, so a cluster keeps its date through any number of rolling restarts, and a node that has yet to serve always yields.
 I rejected the larger side, since a drill may have more nodes than production, and "whoever was admitted without a proof", since so was the first node of every cluster. The loser hands nothing over, logs an error and exits with 1.
+At first it stayed in etcd until it had closed, and the others went on sending it statements that it could not be given. It now leaves at once.
 Each node also compares itself with one stranger every `--patience`, so a copy is found even if the two sides have no business with each other.
 
 **What needs no proof.** Heartbeats, relaying, and the three calls by which a node that has lost the store is relieved of its databases. Such a node can hold no contest. A false answer to those closes a database, and damages nothing.

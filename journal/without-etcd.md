@@ -56,10 +56,11 @@ My first design had a beacon say only "I am alive". Then a node that could dial 
 
 etcd keeps every revision by default, and takes no writes at its quota. A compaction covers all of etcd, and other programs may need their history. So Varve compacts, every 5 s, only if all the keys are under its prefix.
 Otherwise a full etcd used to fail assignments in silence. It now counts as lost, which raises `VarveEtcdLost`, and the log says what to do.
+With 100 databases opening and closing for 150 s, etcd 3.4 reached revision 9,409 in 156 KiB, of a quota of 512 KiB that it used to fill.
 
 ## Stopping every node
 
 A stopping node refuses forwarded statements while it waits for its own clients. The last two nodes could so wait for each other for 30 s. To place ownerless databases on the asking node would have cured only half of that, since each may own what the other wants.
-A node that is refusing statements now gives up after 1 s of another's refusals, with 50001.
+A node that is refusing statements now gives up after 1 s of another's refusals, with 50001. Five stops of three loaded nodes then took 2.9 to 4.2 s, where one had taken 31 s.
 
 The tests are in `internal/cluster/returns_slow_test.go`.

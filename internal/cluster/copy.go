@@ -71,7 +71,9 @@ func (c *Cluster) proveBriefly(ctx context.Context, peer rpc.ID) error {
 }
 
 // compareLoop finds a copy even if no client makes the two sides talk. It takes one stranger at a time, at random.
+// A node that is ousted leaves the directory at once, so that the others take back the databases that are listed as its own.
 func (c *Cluster) compareLoop() {
+	defer context.AfterFunc(c.ousted, c.Directory.Close)()
 	for clock.Sleep(c.running, c.cfg.FailureTimeout) == nil {
 		for _, id := range c.sample(directory.MaxNodes, "") {
 			if n, _ := c.Directory.Member(id); !n.Starting && !c.kin.Proved(id) {

@@ -132,11 +132,12 @@ func TestACopyIsOustedWhenSilentMembersReturn(t *testing.T) {
 	ousted := r.nodes["restored"].Ousted()
 	eventually(t, "the copy is ousted, with no client's help", func() bool { return errors.Is(context.Cause(ousted), cluster.ErrWrongStore) })
 
-	// Even while it runs on, it is handed nothing.
+	// It does not hold the others up until it has been closed.
 	admin := r.dial("a", "root@/")
-	eventually(t, "a lists it", func() bool { return strings.Contains(admin.run("call varve.nodes()"), "(restored ") })
-	admin.expect("error 1105", "call varve.move('d', 'restored')")
-	r.nodes["restored"].Close()
+	eventually(t, "a has dropped it", func() bool {
+		nodes := admin.run("call varve.nodes()")
+		return strings.Count(nodes, " up ") == 3 && !strings.Contains(nodes, "(restored ")
+	})
 	for _, name := range []string{"a", "b", "c"} {
 		r.dial(name, "root@/").expect("(1 10)", "select * from d.t")
 		if err := context.Cause(r.nodes[name].Ousted()); err != nil {
@@ -234,16 +235,25 @@ func TestNodesThatStartTogetherKeepEachOthersAddresses(t *testing.T) {
 	var bothHaveAsked sync.WaitGroup
 	bothHaveAsked.Add(2)
 	quickHasAsked, slowHasAsked, quickServes := sync.OnceFunc(bothHaveAsked.Done), sync.OnceFunc(bothHaveAsked.Done), make(chan struct{})
+	holdQuick := func() { // or its contest might spare the other the need for one
+		quickHasAsked()
+		bothHaveAsked.Wait()
+	}
 	holdSlow := func() {
 		slowHasAsked()
 		<-quickServes
 	}
 	buckets := map[string]at{
-		quick:   {r.store.Bucket(quick), "zone 1", quickHasAsked},
+		quick:   {r.store.Bucket(quick), "zone 1", holdQuick},
 		slow:    {r.store.Bucket(slow), "zone 2", holdSlow},
 		"again": {r.store.Bucket("again"), "zone 1", nil},
 	}
-	r.edit = func(cfg *server.Config) { cfg.Bucket = buckets[cfg.Cluster.Name] }
+	r.edit = func(cfg *server.Config) {
+		cfg.Bucket = buckets[cfg.Cluster.Name]
+		if cfg.Cluster.Name != "again" {
+			withLongFailureTimeout(cfg) // which is how long a contest holds up its round
+		}
+	}
 	outcomes := make(chan error, 2)
 	for _, name := range []string{quick, slow} {
 		go func() { outcomes <- r.start(name, "secret") }()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,11 +24,12 @@ import (
 // rig is a cluster inside the test's process, with wires that can be cut. What
 // needs a process to be killed or paused is in the top-level package test.
 type rig struct {
-	t     *testing.T
-	store *simstore.Store
-	etcd  string
-	nodes map[string]*member
-	edit  func(*server.Config)
+	t      *testing.T
+	store  *simstore.Store
+	etcd   string
+	nodes  map[string]*member
+	edit   func(*server.Config)
+	adding sync.Mutex // for nodes that start together
 }
 
 type member struct {
@@ -80,6 +82,8 @@ func (r *rig) start(name, secret string) (err error) {
 		r.edit(&cfg)
 	}
 	if m.Process, err = server.Start(r.t.Context(), cfg); err == nil {
+		r.adding.Lock()
+		defer r.adding.Unlock()
 		r.nodes[name] = m
 		r.t.Cleanup(func() {
 			r.store.SetOutage(name, simstore.NoOutage)

@@ -27,7 +27,7 @@ const (
 
 func (c *Cluster) serveTakeovers() {
 	askHolds.Serve(c.Peers, func(_ context.Context, _ rpc.ID, id base.DatabaseID) (bool, error) {
-		return c.Holds(id), nil
+		return c.Holds(id) && c.ousted.Err() == nil, nil
 	})
 	askWitness.Serve(c.Peers, c.witnessPeer)
 }
