@@ -1,5 +1,7 @@
 # Sharing the processors
 
+[One queue](overload.md) has since replaced the regulator that this page describes.
+
 The store client and the memtables already took turns between tenants, so we expected a neighbour to be
 safe. It was not. Go is fair to goroutines, and a quiet tenant's statement waits behind every one of a
 busy tenant's, six times in each transaction.

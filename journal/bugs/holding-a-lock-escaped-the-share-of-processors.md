@@ -9,3 +9,5 @@ On two cores, 150 connections ran long reads in one database. A neighbour's poin
 - **Still open.** Nothing stops a statement once it runs, so long statements that start together within their allowances still slow the neighbour until they end. The README's known issues have that.
 
 No small cure for that was found. To queue every statement of an open transaction would make the holders of locks wait behind those who want their locks. The cure is for the executor's loops to give up their turn, which was not tried.
+
+[A queue](../overload.md) whose turns are not counted, and whose statements yield, has since replaced this fix and its tests.

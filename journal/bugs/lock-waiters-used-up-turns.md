@@ -8,3 +8,5 @@ Waits for named locks, for rows and for admission now give the turn up too, and 
 The tests are `TestAStatementThatWaitsGivesUpItsTurn` and `TestTheHolderOfANamedLockDoesNotWaitForATurn`.
 
 At first that let a session [escape its database's limit](holding-a-lock-escaped-the-share-of-processors.md) by holding a named lock.
+
+[A queue](../overload.md) whose turns are not counted, and whose statements yield, has since replaced this fix and its tests.

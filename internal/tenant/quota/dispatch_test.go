@@ -45,7 +45,7 @@ func (n *node) Worked() time.Duration { return time.Duration(n.worked.Load()) }
 func (n *node) Processors() int       { return 1 }
 
 func (n *node) AwaitIdle() {
-	time.Sleep(1) // those that are ready go first
+	time.Sleep(time.Nanosecond) // those that are ready go first
 	n.compute(0)
 }
 
@@ -78,6 +78,9 @@ type outcome struct {
 }
 
 func (o outcome) p99() time.Duration {
+	if len(o.waits) == 0 {
+		return time.Hour
+	}
 	return slices.Sorted(slices.Values(o.waits))[len(o.waits)*99/100]
 }
 

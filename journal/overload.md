@@ -1,0 +1,82 @@
+# Overload: one queue for the processors
+
+A node that was offered twice its ceiling answered nothing in time, and refused nothing. Go shared the cores among every statement that had arrived, so all were late.
+The [regulator](noisy-neighbours.md) limited only the busiest of several tenants, and put that tenant's lookups in one line with its scans: beside eight reports they took 6 s.
+Nothing stopped a statement that had begun.
+
+Package `tenant/quota` now has one queue in place of the regulator. `scripts/bench-overload` measures it.
+
+## Who decides that a core is free
+
+| option | verdict |
+|---|---|
+| As many turns as cores | Rejected on paper. Every wait must give its turn back, and we had already fixed two that did not ([locks](bugs/lock-waiters-used-up-turns.md), [slow readers](bugs/a-slow-reader-kept-its-turn.md)). The count is also a shared write in every statement. |
+| A number of turns that feedback adjusts | That was the regulator. It left cores idle, or else lookups waited for Go's 10 ms slices. |
+| A dispatcher that calls `runtime.Gosched` between rounds | Built. Lookups beside scans had a p99 of 19.6 ms. A goroutine that yields so is found again before Go polls the network, so new requests lie unread. |
+| **A dispatcher that waits for the network poller** | 6.8 ms, side by side. It writes to a pipe and waits to hear of it, which Go notices when a core has nothing else to do. That costs 4.5 µs for each round of 1 to 3 ms. |
+
+So turns are not counted. A statement that blocks frees its core, and the dispatcher runs. Leases, takeovers and checkpoints need no exemption: whatever is not in the queue goes first.
+Until the cores are saturated there is no queue, and a statement pays three atomic loads, about 3 ns.
+
+## What each part gains by itself
+
+One core, offered five times its ceiling. Each pair ran side by side, once, on a machine with a load of 40.
+
+| part | without it | with it |
+|---|---|---|
+| A statement waits as a long one if the last of its shape was long | 63 reports/s, p99 1,330 ms: each gets a first slice, and then cannot be refused | 69/s, 43 ms |
+| The newest first, while shedding | 3,309 sales/s, p50 1,549 ms, p99 1,693 | 2,711/s, p50 169 ms, p99 1,233 |
+| At most 667 refusals a second for each core | **239** sales/s, and 10,506 refusals | 3,028/s, and 638 |
+
+Each loser differs by a line, so we kept no patches.
+
+**A refusal is not cheap.** With its `BEGIN` and `ROLLBACK` it is three round trips: about 90 µs, by the last row, where a sale takes 320. So a core that refuses all of the excess
+promptly has 61% of its goodput at twice the ceiling, and none at 3.6 times. The only way to keep 90% is to make the refused wait, so that their pool runs out. A refusal
+therefore takes up to 10 s. But a client that gives up and connects again costs more still. So the node notes how long those waited who hung up, and from then on refuses at three quarters of that.
+
+## Results
+
+An idle machine of 32 cores, with the node on one of them, and a store of 50 to 200 ms. Ranges are of three runs, each of 4 s after 3 s at the new rate. That is only 160 reports, so their rates are rough.
+Sales have 6,000 connections, and reports 1,000. An arrival that finds none free is dropped.
+
+| flood | | ceiling/s | at 2 times: done/s | p99 ms | at 5 times: done/s | p99 ms |
+|---|---|---|---|---|---|---|
+| reports, timeout 2 s | before | 40-44 | 9-16 | 2,000 | 0 | |
+| | after | 36-42 | 39-47 | 111-173 | 40-44 | 62-70 |
+| the same in 10 databases | before | 42-45 | 11-22 | 1,900-2,000 | | |
+| | after | 34-45 | 40-47 | **592-1,804** | | |
+| sales, patient clients | before | 2,050-2,776 | 1,227-2,333 | 3,059-5,115 | 1,395-2,060 | 4,188-4,423 |
+| | after | 2,807-3,070 | 2,466-2,633 | 329-396 | 2,241-2,677 | 355-495 |
+| sales in 10 databases, timeout 2 s | before | 2,420-2,618 | 0-2 | | | |
+| | after | 2,290-2,713 | **837-1,439** | 293-455 | | |
+
+| p99 of quiet traffic, ms (alone: sales 245-297, lookups 1.4-6.9) | sales before | after | lookups before | after |
+|---|---|---|---|---|
+| beside 8 scans of its own database, on two cores | 448-489 | 271-282 | 76-89 | 2.4-2.7 |
+| beside reports at 5 times | 417-429 | 282-289 | 33-40 | 6.1-7.1 |
+| beside 800 clients' lookups | 580-814 | 272-286 | 106-169 | 5.1-7.7 |
+| beside sales at 5 times | 3,688-3,964 | 301-327 | 742-1,065 | **25-39** |
+
+MORE
+
+## What misses
+
+The targets were 90% of the ceiling with a p99 of 400 ms, and 10 ms for a quiet tenant's reads.
+
+- Patient sales keep 78 to 95%. With a timeout of 2 s, 6,000 connections force 3,000 refusals a second, and the first wave of them connects again: 37 to 62% in those seconds.
+- A quiet tenant's reads take 25 to 39 ms beside a flood of sales. We think that is the work which does not queue: `BEGIN`, `COMMIT`, parsing, and the burst of replies that follows each segment of the log. We did not trace it. Logins do not queue either.
+- Ten flooded databases each run one report at a time, so each report takes ten times as long.
+- Eight scans of a table that is being written made 25 to 30 a second on two cores, and 40 to 44 before. Without the writes we saw no loss (100 and 120, against 101 and 128, on a busy machine). We have not found the cause.
+
+## Wrong guesses
+
+- **That refusing early is enough.** The first build refused up to 3,200 a second, after 2 s of patience. Clients timed out first, their logins took the core, and 156 sales a second were left of 3,023.
+- **That rounds should grow with the time between them,** up to 100 ms, to keep a share against other work. One round then began thousands of transactions, which moved in a convoy, and made the next gap longer. The median sale took 1.4 s. With rounds of at most 1 or 5 ms, and paced refusals, it took 140 or 220 ms.
+- **That the oldest waiter measures the queue.** 800 clients in a closed loop over ten databases got 600 refusals a second from a node that was 200 ms behind. They had gathered in one database, and with the newest first the oldest stayed late. The node now also adds up the work that is waiting. The tables above are from before that change.
+- **That the learnt deadline should creep back up during an overload.** Each time that it passed the clients' timeout, some hung up again.
+
+## When not to refuse
+
+An error is worse than a short wait, so the delay is measured in the process's CPU time for each core. A pause, or a host that gives the node a fiftieth of a core, makes nobody late.
+A queue that shrinks by a tenth each second is left to drain. A database of up to 64 connections is never refused: so a thousand such databases can still make a long queue, though a fair one.
+A large pool with a backlog of its own, as after an outage, looks just like overload, and is refused if it keeps 400 ms of work waiting for a second.
