@@ -48,9 +48,9 @@ So the one rule was changed instead, and it keeps those tests.
 |---|---|
 | A window closes after 16 arrivals **or** turns, and at least 2 turns. | Arrivals are evidence too. The hottest row proves itself in about 0.7 s. A burst still fails the third window. |
 | A holder that waits for the store marks its locks. One such row's proof counts for all of them. | A row that is offered 13 a second takes many seconds to prove anything: alone, its p99 over 20 s was 3.8 to 4.4 s. Only a row that has proved itself keeps this going, or warm rows would keep each other shedding for ever. |
-| The back of the queue is dismissed as shedding begins. | A hundred waiters are ten seconds of work. |
+| The back of the queue is dismissed as shedding begins. | A hundred waiters are ten seconds of work. In virtual time this alone took the row's p99 from over 7 s to 2. |
 | A slow row keeps two waiters, not eight, and a flooded one keeps one. | Each waiter adds a write to the store to every wait. |
-| No shedding begins for twice as long as an outage lasted. | Its backlog looks like an overload. |
+| No shedding begins for twice as long as an outage lasted. | Its backlog looks like an overload. Without this, 50 sales were refused after an outage of 15 s, and with it none. |
 
 The mark is on the lock and not on the key that was read, because the queue may form at the entry of a unique index.
 
@@ -82,3 +82,24 @@ But nobody knows that at the time of the reply. The scheduler's guess would show
 So the promise won, and such an application must say `FOR UPDATE`, or ask for provisional reads in its session.
 
 The level is stored as a third word in the field that held `on` and `off`. Release 0.2.0 keeps any word there and takes it for `off`, so no cluster version is needed, and a rollback is safe.
+
+## Results
+
+`scripts/bench` offered 5,000 commits and 5,000 reads a second on an idle machine of 32 cores, for 15 s on the defaults and 9 s with `locked`. Every audit balanced. The host took processors away during the second run on the defaults.
+
+| | `--tries 3` | target | `--hot-rows locked` | target |
+|---|---|---|---|---|
+| committed, % | 88.2, **87.7**, 88.3 | 88 | 100, 100, 100 | 100 |
+| p99 ms | 357, 428, 353 | 450 | 164, 164, 158 | 165 |
+| edits' p99 | 163, **199**, 161 | 170 | 164, 163, 158 | |
+| p99 without the 23 hottest rows | **290, 383, 285** | 250 | 164, 163, 157 | |
+| reads' p99 | 109, 118, 110 | 130 | 128, 126, 124 | |
+
+The cooler sales miss their target. Our guess is the rows just under the limit, which keep two waiters; keeping one would refuse more, and there is no room for that under 88%.
+
+On a loaded machine, once each:
+
+- A hundred tenants with 3,000 commits and 300 reads a second in all, and three tries, had a p99 of 340 ms, and 167 in the quieter half. 1.9% were turned away. The p99.9 was 1.8 s, since a tenant with one slightly overloaded row is slow to prove it.
+- `pipelined` from 1 ms away, with 400 sales a second of one row, had a p99 of 220 ms, beside 221 for 0.2.0. It was not measured at the full rate.
+
+A first try ran four cases at once, on eight cores each, while the host was starving them. All four fell behind, at 1,300 to 2,600 commits/s with waits of seconds. Shedding hot rows does nothing for a node that lacks CPU.

@@ -1,5 +1,7 @@
 # Load shedding: a hot row must not take the pool
 
+[A later page](hot-row-bound.md) extends this to rows that wait for the store.
+
 ## The problem
 A sale that says `FOR UPDATE` and goes on for four round trips of 1 ms lets its row take 235 sales a second. Offered 470, the
 queue grows by 235 a second, and each waiter holds a connection. When the application's pool is empty, everything waits for it,
