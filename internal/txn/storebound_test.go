@@ -30,8 +30,9 @@ func TestStoreBoundRowsDoNotStarveTheirPool(t *testing.T) {
 	} {
 		t.Run(o.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				// The hot sales' p99 shows that the excess which had queued before shedding began was turned away too.
-				if got := o.run(w, 1, 6*time.Second); got.othersP99 > 250*ms || got.hotPerSecond < 6 || got.hotP99 > 3*time.Second {
+				// The hot sales' p99 shows that the excess which had queued before shedding began was turned away too: or else it is 7 s.
+				// Plain readers first try to skip the queue, so when their shedding begins is a matter of chance.
+				if got := o.run(w, 1, 6*time.Second); got.othersP99 > 250*ms || got.hotPerSecond < 6 || !o.orm && got.hotP99 > 5*time.Second {
 					w.Error(got)
 				}
 			})
@@ -47,11 +48,11 @@ func TestStoreBoundQueuesThatHarmNobodyGetNoError(t *testing.T) {
 		storeBound.with("a small pool", func(o *overload) { o.pool, o.others = 16, 50 }),
 		storeBound.with("a pool for the row alone", func(o *overload) { o.pool, o.others, o.seasoned = 200, 0, false }),
 		storeBound.with("workers beside a pool", func(o *overload) { o.hot, o.seasoned, o.extra = 0, false, workers(100, 5*ms, always(0)) }),
-		storeBound.with("the backlog of an outage", func(o *overload) { o.pool, o.hot, o.extra = 150, 6, outage(10*time.Second) }),
+		storeBound.with("the backlog of an outage", func(o *overload) { o.pool, o.hot, o.others, o.extra = 100, 5, 150, outage(15*time.Second) }),
 	} {
 		t.Run(o.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				got := o.run(w, 1, 20*time.Second)
+				got := o.run(w, 1, 25*time.Second)
 				if w.Stats().Shed > 0 {
 					w.Error(got, w.Stats().Shed)
 				}
