@@ -107,8 +107,8 @@ func (s *Session) runNotingLoss(ctx context.Context, req *request, stream func(*
 		return result, err
 	}
 	st := s.prepared.named(req.Statement)
-	opens := (st.Kind == parse.Read || st.Kind == parse.Write) && !st.Is(parse.StandsAlone) && s.eventOf(req) != txnmode.Aside
-	if !before.Open() && opens { // with autocommit off, the statement that failed was the transaction's first
+	// With autocommit off, a client is always in a transaction. The mode does not show one whose statements have all failed early.
+	if !before.Open() && !st.Is(parse.StandsAlone) {
 		before = txnmode.Default(s.vars.Autocommit, false)
 	}
 	after, action := before.On(failureEvent(st, req.Describe, err))

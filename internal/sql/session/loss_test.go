@@ -86,3 +86,25 @@ func TestTheSecondHalfOfALostTransactionDoesNotCommit(t *testing.T) {
 		}
 	}
 }
+
+// The client takes its transaction for begun, though no statement has reached a row.
+func TestWithAutocommitOffALossLastsThoughTheFirstWriteHadFailed(t *testing.T) {
+	s, names, store := forwardedSession(t)
+	run := runnerOn(t, s)
+	run("create database d", "use d", "create table t (id int)", "select * from t", "set autocommit = 0")
+	s.Query("insert int t values (1)")
+	store.cut.Store(true)
+	names.CatchUp(t.Context())
+	if _, err := s.Query("show warnings"); !sqlerr.NotCommitted.Is(err) {
+		t.Fatalf("got %v", err)
+	}
+	store.cut.Store(false)
+	for _, query := range []string{"insert into t values (2)", "set autocommit = 1"} {
+		if _, err := s.Query(query); !sqlerr.NotCommitted.Is(err) {
+			t.Errorf("%s gives %v", query, err)
+		}
+	}
+	if rows := run("rollback", "select * from t").Wire.Rows; len(rows) > 0 {
+		t.Errorf("there are %v", rows)
+	}
+}
