@@ -87,6 +87,9 @@ type Checked struct {
 	thaw struct {
 		began Instant // when that first one came
 		dates int     // it, and each that has since contradicted the run before it
+		// hinted is when a reply came that fits unchanged dates as well as a freeze, or zero.
+		// It holds up no commit, but keeps a doubt open until a later request has been answered.
+		hinted Instant
 	}
 	// vouched is the last time of day, as this clock told it, that a later reply bore out.
 	vouched           reading
@@ -355,7 +358,7 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	next, accepted := c.reviseLocked(old, reply, wall)
 	if !accepted {
 		if old != nil {
-			c.noteSetAsideLocked(reply, old.lag, differs)
+			c.noteSetAsideLocked(reply, old, differs)
 			c.reviewLocked()
 		}
 		return
@@ -367,6 +370,9 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 		return
 	}
 	c.rival, c.thaw.dates = rival{}, 0
+	if sent >= c.thaw.hinted {
+		c.thaw.hinted = 0
+	}
 	next.corroborated = next.corroborated || wall.Sub(next.midpoint(now)).Abs() <= MaxUnexplained
 	c.consultNTPLocked(&next, machine)
 	c.reviewLagLocked(&next, machine)
@@ -402,15 +408,19 @@ func (b *belief) reviewTrial(old *belief, machine reading, sent Instant) {
 
 // noteSetAsideLocked takes note of a reply that has been set aside. Only one that differs from the run before it
 // can end the hold on commits, since any other bears the freeze out.
-func (c *Checked) noteSetAsideLocked(reply estimate, lag offset, differs bool) {
+func (c *Checked) noteSetAsideLocked(reply estimate, old *belief, differs bool) {
 	told := reply.offsetFrom(c.Wall())
-	farAhead := told.least > 0 && told.most > MaxError || lag.leapsTo(told)
+	farAhead := told.least > 0 && told.most > MaxError || old.lag.leapsTo(told)
 	// A reply that begins a new run may be the sign of a second freeze.
 	if farAhead && (c.thaw.dates == 0 || c.rival.replies == 1) {
 		c.leaps.Add(1)
 	}
 	if c.thaw.dates == 0 {
 		if !farAhead {
+			return
+		}
+		if told.least+old.lead <= c.ntp.lowest && c.ntp.ask(c.machine) {
+			c.thaw.hinted = reply.at
 			return
 		}
 		c.thaw.began = reply.at

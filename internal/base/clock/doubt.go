@@ -43,7 +43,7 @@ func (c *Checked) reviewLocked() (unsettled bool) {
 	if !c.unsettled { // else the allowance would grow to excuse any freeze, while the node waits for its clock to be set
 		c.driftSinceVouched = machine.at.Sub(c.vouched.at) / driftDivisor
 	}
-	c.unsettled = c.leadIsAssumed || c.suspicion.open() || c.MayHaveThawed() ||
+	c.unsettled = c.leadIsAssumed || c.suspicion.open() || c.MayHaveThawed() || c.thaw.hinted != 0 ||
 		(b.onTrial || status.State == Disputed) && b.midpoint(machine.at).Sub(expected) > b.lag.most
 	if c.unsettled || status.State == Disputed {
 		return c.unsettled

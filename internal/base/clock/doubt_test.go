@@ -105,3 +105,40 @@ func TestASilentStoreDoesNotWearOutADoubt(t *testing.T) {
 		})
 	}
 }
+
+// The first dates show their lead only to half a second, so a later one can seem ahead though nothing has changed.
+func TestUnderNTPASlowReplyHoldsUpCommitsOnlyIfTheDatesHaveLeapt(t *testing.T) {
+	for _, leap := range []time.Duration{0, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := NewChecked(Sampled{Clock: Runtime(), Every: time.Minute})
+			date := func() time.Time { return time.Now().Add(17900 * time.Millisecond).Truncate(time.Second) }
+			for range rivalReplies {
+				c.Observe(date(), c.Now())
+			}
+			sent := c.Now()
+			time.Sleep(2100 * time.Millisecond)
+			c.Observe(date().Add(leap), sent)
+			if c.MayHaveThawed() != (leap > 0) {
+				t.Errorf("after a leap of %v, MayHaveThawed is %v", leap, c.MayHaveThawed())
+			}
+		})
+	}
+}
+
+func TestUnderNTPASlowReplyThatFitsAFreezeStillOpensADoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewChecked(Sampled{Clock: Runtime(), Every: time.Minute})
+		date := func() time.Time { return time.Now().Add(50 * time.Millisecond).Truncate(time.Second) }
+		c.Observe(date(), c.Now())
+		sent := c.Now()
+		time.Sleep(2500 * time.Millisecond)
+		c.Observe(date().Add(time.Second), sent)
+		if c.MayHaveThawed() || len(c.Doubts()) == 0 {
+			t.Errorf("MayHaveThawed is %v, and the doubts are %v", c.MayHaveThawed(), c.Doubts())
+		}
+		c.Observe(date(), c.Now())
+		if len(c.Doubts()) > 0 {
+			t.Error("a later reply did not withdraw the doubt")
+		}
+	})
+}

@@ -34,7 +34,8 @@ type ntpWatch struct {
 	// The dates' lead has been between least and most since leadSince.
 	least, most time.Duration
 	leadSince   Instant
-	// lowest is the least upper bound that the lead has had. Dates within it have not been seen to leap since the node started.
+	// lowest is the least upper bound that the lead has had. Dates within it have not been seen to leap
+	// since the node started, or since NTP last proved a greater lead.
 	lowest time.Duration
 }
 
@@ -111,6 +112,9 @@ func (c *Checked) consultNTPLocked(b *belief, machine reading) {
 		b.setLead(max(lead, 0))
 	case w.leadIsProved():
 		b.setLead(min(lead, w.most))
+		if told.least > w.lowest {
+			w.lowest = min(told.most, w.most)
+		}
 	case told.least <= w.lowest && b.mayHaveStopped(machine):
 		// Samples can be half an hour apart, which is too long for every start beside
 		// such a store to wait. So commits go on, and their times are in doubt meanwhile.

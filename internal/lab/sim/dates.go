@@ -86,7 +86,7 @@ func (c *ntpClock) hidesLeap(ahead, roundTrip time.Duration) bool {
 // a second and its round trip, and the process knows the error of earlier dates only to half a second.
 func (c *ntpClock) looksFrozen(ahead, roundTrip time.Duration) bool {
 	leap := ahead - c.trusted
-	if leap == 0 && ahead <= 0 {
+	if leap == 0 {
 		return false
 	}
 	if c.trusted != 0 {
