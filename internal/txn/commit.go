@@ -62,8 +62,8 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 }
 
 func (t *Txn) append(ctx context.Context) (base.Commit, error) {
-	batch := t.writes.batch()
-	if err := t.writes.notes.addTo(&batch); err != nil {
+	batch, kept, err := t.record()
+	if err != nil {
 		return base.Commit{}, err
 	}
 	if err := t.awaitUploads(ctx, batch); err != nil {
@@ -75,15 +75,21 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 	if err := t.settle(ctx); err != nil {
 		return base.Commit{}, err
 	}
+	rebased, err := t.rebaseIncrements(ctx)
+	if rebased {
+		batch, kept, err = t.record()
+	}
+	if err != nil {
+		return base.Commit{}, err
+	}
 	prepared, err := t.prepare(ctx, batch)
 	if err != nil {
 		return base.Commit{}, err
 	}
 	defer prepared.Discard()
-	changes := footprintOf(batch)
-	changes.notePartial(t.partial)
+	changes := footprintOf(batch, kept)
 	if t.opts.Neutral {
-		changes = footprintOf(kv.Batch{})
+		changes = footprintOf(kv.Batch{}, nil)
 	}
 	if t.scheduler.Overruns(changes.keys, changes.clears) {
 		prepared.Discard() // whoever has the lock may need the room
@@ -101,6 +107,13 @@ func (t *Txn) append(ctx context.Context) (base.Commit, error) {
 		return t.append(ctx)
 	}
 	return commit, err
+}
+
+// record returns the batch to append, and what each of its writes has kept.
+func (t *Txn) record() (kv.Batch, []Parts, error) {
+	batch, kept := t.writes.batch()
+	err := t.writes.notes.addTo(&batch)
+	return batch, kept, err
 }
 
 // errPostponed means that the commit must first wait for a SkipLocked scan: see scan.postponeInserts.

@@ -16,13 +16,20 @@ func (r *readSet) checkCurrent(w *window) error {
 	if r.spans.older != nil {
 		spans = append(spans, r.spans.older.Items()...)
 	}
-	if len(spans) == 0 || r.spans.coarse { // a coarse set has grown since it was validated
+	reads := make([]shownRead, 0, len(spans)+len(r.points))
+	for _, span := range spans {
+		reads = append(reads, shownRead{span: span, anyWrite: true})
+	}
+	for i := range r.points {
+		reads = append(reads, r.points[i].read())
+	}
+	if len(reads) == 0 || r.spans.coarse { // a coarse set has grown since it was validated
 		return nil
 	}
 	commits := w.between(min(max(r.at, w.floor), w.last), w.last)
-	for _, commit := range commits[max(0, len(commits)-1-maxComparisons/len(spans)):] {
-		if i := slices.IndexFunc(spans, commit.touches); i >= 0 {
-			return fmt.Errorf("a transaction that read %v at commit %d is valid, though commit %d changed it", spans[i], r.at, commit.seq)
+	for _, commit := range commits[max(0, len(commits)-1-maxComparisons/len(reads)):] {
+		if i := slices.IndexFunc(reads, commit.changes); i >= 0 {
+			return fmt.Errorf("a transaction that read %v at commit %d is valid, though commit %d changed it", reads[i].span, r.at, commit.seq)
 		}
 	}
 	return nil

@@ -67,7 +67,7 @@ func (t *Txn) lags() bool { return t.lag.due != 0 && t.snap != nil && t.snap.Seq
 
 func (t *Txn) noteLaggingKey(key []byte, unused Parts) {
 	if t.lags() && t.m.recent.lastWrites.mayFollow(key, t.snap.Seq()) {
-		t.lag.reads.addKey(key, unused)
+		t.lag.reads.addKey(shownRead{span: kv.Point(key), unused: unused})
 	}
 }
 

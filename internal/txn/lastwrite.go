@@ -66,7 +66,11 @@ func (f *footprint) lastUnlike(next *link) (seq base.Seq) {
 
 // mayFollow reports whether a commit after seq may have written key.
 func (l *lastWrites) mayFollow(key []byte, seq base.Seq) bool {
-	return base.Seq(max(l.broad.Load(), l.byHash[xxh3.Hash(key)%writeSlots].Load())) > seq
+	return l.hashMayFollow(xxh3.Hash(key), seq)
+}
+
+func (l *lastWrites) hashMayFollow(hash uint64, seq base.Seq) bool {
+	return base.Seq(max(l.broad.Load(), l.byHash[hash%writeSlots].Load())) > seq
 }
 
 // lastChange returns the last commit in (after, upTo] that changed what a read has used, or 0.

@@ -27,20 +27,17 @@ func TestChainsOfWritesAgreeWithAWalkOfAllCommits(t *testing.T) {
 	recent.init(1 << 15)
 	for seq := base.Seq(1); seq < 20_000; seq += 1 + base.Seq(random.IntN(20)/19) {
 		var batch kv.Batch
-		var partial []partialWrite
+		var kept []Parts
 		for i, key := range keys {
 			if random.IntN(2+6*i) == 0 {
 				batch.Writes = append(batch.Writes, kv.Write{Key: key})
-				if random.IntN(8) > 0 {
-					partial = append(partial, partialWrite{key, AllParts &^ Part(random.IntN(6)/4)})
-				}
+				kept = append(kept, (AllParts&^Part(random.IntN(6)/4))*Parts(min(random.IntN(8), 1)))
 			}
 		}
 		if random.IntN(200) == 0 {
 			batch.Clears = []kv.Span{kv.Point(keys[0])}
 		}
-		f := footprintOf(batch)
-		f.notePartial(partial)
+		f := footprintOf(batch, kept)
 		f.seq = seq
 		recent.recordLocked(f)
 		recent.trim(new(sync.Mutex))

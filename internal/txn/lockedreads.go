@@ -20,13 +20,14 @@ func (t *Txn) noteShownKey(writes *writeSet, key []byte, access Access) {
 	locked := t.opts.LockedReads && access.Mode == Update
 	if t.opts.LockedReads && !locked {
 		_, own := writes.get(key)
+		latest, _ := t.writes.find(key)
 		if t.Pipelined() {
 			locked = own || t.assumptionOf(key) != nil || access.Mode == Plain && t.scheduler.AskedToLock(key)
-		} else if own && shows(keptIn(t.partial, key), access.Unused) {
+		} else if own && shows(latest.kept, access.Unused) {
 			t.noteOwnWriteShown()
 		}
 	}
-	t.shown.addKeyAs(key, shownRead{unused: access.Unused, locked: locked})
+	t.show(key, shownRead{unused: access.Unused, locked: locked})
 }
 
 // noteShownSpan records a part of a scan. The writes must be frozen. A SkipLocked scan shows gaps that it has not locked for writing.

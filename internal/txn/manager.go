@@ -98,6 +98,9 @@ func (m *Manager) Begin(opts Options) *Txn {
 	opts.ReadOnly = opts.ReadOnly || m.view != nil
 	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load()}
 	t.reads.number = m.begun.Add(1)
+	if !opts.ReadOnly {
+		t.takeWorkspace()
+	}
 	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t
 }

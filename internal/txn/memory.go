@@ -3,9 +3,6 @@ package txn
 import (
 	"context"
 	"slices"
-	"unsafe"
-
-	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // A transaction may stay open for as long as its client likes. So whatever it holds that grows
@@ -13,7 +10,7 @@ import (
 
 const (
 	// entryBytes is what a write takes besides its key and value, in a tree whose nodes are not full.
-	entryBytes = 96
+	entryBytes = 112
 	// pathBytes is the nodes of that tree that one write may have to copy, if a savepoint shares them.
 	pathBytes = 4 << 10
 	// runsOfWrites is how many ascending runs of keys, one for each index, a transaction may take turns to extend and still be seen to.
@@ -43,15 +40,15 @@ func (s *writeSet) bytesNotIn(later *writeSet) int64 {
 }
 
 // noteNeighbour notices a write that extends a run, as in a load. A whole run copies each of its nodes only once.
-func (s *writeSet) noteNeighbour(w kv.Write) {
+func (s *writeSet) noteNeighbour(w write) {
 	const negligibleWrites = 256
 
-	if s.writes.Len() < negligibleWrites {
+	if s.entries() < negligibleWrites {
 		return
 	}
-	key := unsafe.SliceData(w.Key)
-	s.writes.DescendHint(w, func(before kv.Write) bool {
-		other := unsafe.SliceData(before.Key)
+	key := &w.Key[0]
+	s.tree.DescendHint(w, func(before write) bool {
+		other := &before.Key[0]
 		if other != key && slices.Contains(s.latest[:], other) {
 			s.neighbourly++
 		}
@@ -60,12 +57,7 @@ func (s *writeSet) noteNeighbour(w kv.Write) {
 	s.latest[s.changes%runsOfWrites] = key
 }
 
-func (s *writeSet) treeBytes() int {
-	if s.writes == nil {
-		return 0
-	}
-	return entryBytes * s.writes.Len()
-}
+func (s *writeSet) treeBytes() int { return entryBytes * s.entries() }
 
 func (t *Txn) afford(ctx context.Context) error {
 	if t.opts.Afford == nil {

@@ -43,6 +43,15 @@ func (t *Txn) Note(ctx context.Context, n Note) error {
 	return t.afford(ctx)
 }
 
+// rebase corrects the note of an increment, which is the only write of its key. Only a commit may change the list in place.
+func (list *notes) rebase(key []byte, before, after kv.Value) {
+	for n := list; n != nil; n = n.earlier {
+		if bytes.Equal(n.Key, key) {
+			n.Before, n.After = before, after
+		}
+	}
+}
+
 // Noted reports whether the transaction has any note.
 func (t *Txn) Noted() bool { return t.writes.notes != nil }
 

@@ -71,9 +71,9 @@ func previewSpan(ctx context.Context, snap *db.Snapshot, span kv.Span, dir kv.Di
 
 // CountWrites returns how many keys of span the transaction has put or deleted.
 func (t *Txn) CountWrites(span kv.Span) int {
-	writes := t.writes.writes
+	writes := t.writes.tree
 	if writes == nil {
-		return 0
+		return len(t.writes.sortLog(make([]write, 0, maxLoggedWrites), span))
 	}
 	rank := func(key []byte) int {
 		return sort.Search(writes.Len(), func(i int) bool {

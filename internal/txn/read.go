@@ -43,7 +43,7 @@ func (t *Txn) recordIfAbsent(ctx context.Context, key []byte) error {
 			return err
 		}
 		if t.reads.add(kv.Point(key)) {
-			t.shown.addKey(key, 0)
+			t.show(key, shownRead{})
 			return nil
 		}
 		if err := t.advance(); err != nil {
@@ -69,7 +69,19 @@ func (t *Txn) excuseOwnInsert(ctx context.Context, writes *writeSet, key []byte,
 
 func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	t.scheduler.NoteShown(key, access)
+	if access.Explicit || t.Pipelined() {
+		access.Ignored = 0
+	}
+	read := t.reads.point(key)
+	if read != nil && read.ignored&^access.Ignored != 0 {
+		if err := t.fixIncrement(read); err != nil {
+			return nil, err
+		}
+	}
 	if value, ok := writes.get(key); ok {
+		if read != nil {
+			read.ignoredBefore = 0 // only a key's first write can be an increment
+		}
 		if access.Explicit && access.Mode != Plain {
 			return value, t.excuseOwnInsert(ctx, writes, key, t.scheduler.Lock(ctx, kv.Point(key), access))
 		}
@@ -78,14 +90,41 @@ func (t *Txn) get(ctx context.Context, writes *writeSet, key []byte, access Acce
 	if a := t.assumptionOf(key); a != nil {
 		return t.getAssumed(ctx, *a, access)
 	}
-	if read := t.readCache.find(key); read != nil {
-		if access = t.scheduler.Escalated(read.span, access); access.Mode == Plain {
-			return read.value, nil
-		}
-		t.scheduler.NoteFound(read.value)
-		return read.value, t.lockToRead(ctx, read.span, access)
+	if read != nil && read.cached {
+		return t.getAgain(ctx, read, access)
 	}
 	return t.getAnew(ctx, key, access)
+}
+
+func (t *Txn) getAgain(ctx context.Context, read *pointRead, access Access) (kv.Value, error) {
+	if access := t.scheduler.Escalated(read.span, access); access.Mode != Plain {
+		t.scheduler.NoteFound(read.value)
+		if err := t.lockToRead(ctx, read.span, access); err != nil {
+			return nil, err
+		}
+	}
+	if t.reads.reread(read, access.Ignored) {
+		return read.value, nil
+	}
+	if _, err := t.recordPoint(read.span, access.Ignored); err != nil {
+		return nil, err
+	}
+	value, err := t.fetch(ctx, read.span.Start)
+	if err == nil {
+		t.cacheRead(read, value)
+	}
+	return value, err
+}
+
+// recordPoint adds a key to the read set. That may move the snapshot.
+func (t *Txn) recordPoint(span kv.Span, ignored Parts) (*pointRead, error) {
+	for {
+		if read, ok := t.reads.addPoint(span, ignored); ok {
+			return read, nil
+		} else if err := t.advance(); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value, error) {
@@ -94,7 +133,7 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 	if err != nil {
 		return nil, err
 	}
-	span, fetchedAt := kv.Point(key), t.snap.Seq()
+	span, fetchedAt, ignored := t.spanOf(key), t.snap.Seq(), access.Ignored
 	if access = t.scheduler.Escalated(span, access); access.Mode == Plain {
 		err = t.awaitPlainRead(ctx, span)
 	} else {
@@ -108,19 +147,19 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 			return inherited, nil
 		}
 	}
-	for err == nil && !t.reads.add(span) {
-		err = t.advance()
-	}
 	if err != nil {
 		return nil, err
 	}
-	const maxCommitsToSearch = 16 // beyond which it is quicker to read again
-	if now := t.snap.Seq(); now-fetchedAt > maxCommitsToSearch || t.m.recent.load().unchanged(span, kv.Ascending, fetchedAt, now).Empty() {
+	read, err := t.recordPoint(span, ignored)
+	if err != nil {
+		return nil, err
+	}
+	if t.m.recent.lastChange(shownRead{span: span, anyWrite: true}, fetchedAt, t.snap.Seq()) != 0 {
 		if value, err = t.fetch(ctx, key); err != nil {
 			return nil, err
 		}
 	}
-	t.cacheRead(span, value)
+	t.cacheRead(read, value)
 	return value, nil
 }
 
@@ -128,13 +167,13 @@ func (t *Txn) getAnew(ctx context.Context, key []byte, access Access) (kv.Value,
 // on its answer alone. As after Get, a reply waits until that answer is durable.
 func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
 	if value, ok := t.writes.get(key); ok {
-		return value, nil
+		return value, t.fixIncrement(t.reads.point(key))
 	}
 	t.noteLaggingKey(key, 0)
 	if t.opts.ReadOnly {
 		return t.fetchDurable(ctx, key, 0)
 	}
-	t.shown.addKey(key, 0)
+	defer t.show(key, shownRead{})
 	return t.fetch(ctx, key)
 }
 

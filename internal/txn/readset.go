@@ -18,7 +18,8 @@ type readSet struct {
 	place  roster.Place // among the readers
 
 	mu      sync.Mutex
-	spans   spanSet
+	points  []pointRead
+	spans   spanSet  // all that is not in points
 	at      base.Seq // the snapshot that reads come from
 	checked base.Seq
 	stale   bool    // a commit after at touched the spans, so at can never move
@@ -55,6 +56,12 @@ func (r *readSet) validateLocked(recent *recentCommits, upTo base.Seq) bool {
 	if r.blame, r.stale = recent.touched(&r.spans, r.checked, upTo); r.stale {
 		return false
 	}
+	for i := range r.points {
+		if p := &r.points[i]; !p.survives(recent, r.checked, upTo) {
+			r.blame, r.stale = p.span, true
+			return false
+		}
+	}
 	r.checked = upTo
 	return true
 }
@@ -85,6 +92,28 @@ func (r *readSet) move(recent *recentCommits, seq base.Seq) bool {
 	return true
 }
 
+// fail makes the set stale.
+func (r *readSet) fail(blame kv.Span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.blame, r.stale = blame, true
+}
+
+// overlaps is for the owner.
+func (r *readSet) overlaps(span kv.Span) bool {
+	if _, ok := r.spans.overlapping(span); ok {
+		return true
+	} else if span.IsPoint() {
+		return r.point(span.Start) != nil
+	}
+	for i := range r.points {
+		if span.Contains(r.points[i].span.Start) {
+			return true
+		}
+	}
+	return false
+}
+
 // conflict returns the span that made the set stale, if it is known to be.
 func (r *readSet) conflict() (kv.Span, bool) {
 	r.mu.Lock()
@@ -103,11 +132,16 @@ func (r *readSet) coarse() bool {
 func (r *readSet) outline(n int) []kv.Span {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for i := range r.points {
+		r.spans.add(r.points[i].span)
+	}
 	return r.spans.outline(n)
 }
 
 func (r *readSet) reset() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	clear(r.points)
+	r.points = r.points[:0]
 	r.spans, r.at, r.checked, r.stale, r.blame = spanSet{}, 0, 0, false, kv.Span{}
 }

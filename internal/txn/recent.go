@@ -24,8 +24,8 @@ type footprint struct {
 	summary summary
 	keys    [][]byte // in order
 	clears  []kv.Span
-	partial []partialWrite // those of the keys whose values have kept some parts
-	links   []link         // one for each key, unless there are over maxLinkedKeys
+	kept    []Parts // of each key's value; nil if none has kept any
+	links   []link  // one for each key, unless there are over maxLinkedKeys
 	bytes   int
 }
 
@@ -46,15 +46,15 @@ func summaryOfSpan(span kv.Span) summary {
 }
 
 // footprintOf copies the keys, so that recentCommits keeps no values alive.
-func footprintOf(batch kv.Batch) footprint {
+func footprintOf(batch kv.Batch, kept []Parts) footprint {
 	const footprintOverheadBytes, keyOverheadBytes, linkBytes = 120, 24, 32
 
 	keyBytes := 0
 	for _, w := range batch.Writes {
 		keyBytes += len(w.Key)
 	}
-	f := footprint{keys: make([][]byte, len(batch.Writes)), clears: batch.Clears}
-	f.bytes = footprintOverheadBytes + keyBytes + keyOverheadBytes*len(f.keys)
+	f := footprint{keys: make([][]byte, len(batch.Writes)), clears: batch.Clears, kept: kept}
+	f.bytes = footprintOverheadBytes + keyBytes + keyOverheadBytes*len(f.keys) + 8*len(kept)
 	buf := make([]byte, 0, keyBytes)
 	if len(f.keys) <= maxLinkedKeys {
 		f.links, f.bytes = make([]link, len(f.keys)), f.bytes+linkBytes*len(f.keys)
@@ -65,7 +65,7 @@ func footprintOf(batch kv.Batch) footprint {
 		hash := xxh3.Hash(w.Key)
 		f.summary |= summaryOfHash(hash)
 		if f.links != nil {
-			f.links[i].hash = hash
+			f.links[i] = link{hash: hash, kept: f.keptOf(i)}
 		}
 	}
 	for _, span := range f.clears {
@@ -75,16 +75,11 @@ func footprintOf(batch kv.Batch) footprint {
 	return f
 }
 
-// notePartial keeps writes.
-func (f *footprint) notePartial(writes []partialWrite) {
-	const overheadBytes = 32
-	f.partial = writes
-	for i := range f.links {
-		f.links[i].kept = keptIn(writes, f.keys[i])
+func (f *footprint) keptOf(key int) Parts {
+	if f.kept == nil {
+		return 0
 	}
-	for _, w := range writes {
-		f.bytes += overheadBytes + len(w.key)
-	}
+	return f.kept[key]
 }
 
 // untouched returns what a scan of span would pass before it met a change.

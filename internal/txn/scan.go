@@ -279,6 +279,9 @@ func (s *scan) openSource() error {
 	if err := t.settleToScan(s.ctx, s.rest, s.access); err != nil {
 		return err
 	}
+	if err := t.fixIncrementsIn(s.rest); err != nil {
+		return err
+	}
 	snap, w := t.snap, t.watch(s.ctx)
 	s.snap, s.watch, s.trusted = snap, w, s.rest
 	if s.writes.empty() {

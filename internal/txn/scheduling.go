@@ -27,7 +27,7 @@ func (v view) OutlineWrites(spans int) []kv.Span {
 		return nil
 	}
 	var written spanSet
-	batch := v.t.writes.batch()
+	batch, _ := v.t.writes.batch()
 	for _, span := range batch.Clears {
 		written.add(span)
 	}
@@ -38,8 +38,7 @@ func (v view) OutlineWrites(spans int) []kv.Span {
 }
 
 func (v view) HasRead(span kv.Span) bool {
-	_, read := v.t.reads.spans.overlapping(span)
-	return read
+	return v.t.reads.overlaps(span)
 }
 
 func (v view) Schema() (_ contention.SchemaID, current bool) {

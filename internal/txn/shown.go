@@ -27,8 +27,8 @@ const AllParts = ^Parts(0) >> 1
 // Part returns the set of one part. Those with high numbers cannot be told apart.
 func Part(n int) Parts { return 1 << min(n, 62) }
 
-// Beyond these, reads and changes count as being of whole values, which can only make a wait longer.
-const maxShownReads, maxPartialWrites = 64, 64
+// Beyond this, reads count as being of whole values, which can only make a wait longer.
+const maxShownReads = 64
 
 // shownReads is what has been read since the last ConfirmShown.
 type shownReads struct {
@@ -46,22 +46,22 @@ type shownRead struct {
 
 func (r *shownRead) shows(kept Parts) bool { return r.anyWrite || shows(kept, r.unused) }
 
-// partialWrite is a write that has left some parts of a value as they were.
-type partialWrite struct {
-	key  []byte
-	kept Parts
+// addKey is add for a read of one key.
+func (s *shownReads) addKey(read shownRead) {
+	covers := func(r shownRead) bool {
+		return r.unused&^read.unused == 0 && (read.locked || !r.locked) && r.span.Contains(read.span.Start)
+	}
+	if !slices.ContainsFunc(s.reads, covers) {
+		s.add(read)
+	}
 }
 
-func (s *shownReads) addKey(key []byte, unused Parts) { s.addKeyAs(key, shownRead{unused: unused}) }
-
-// addKeyAs adds a read whose span is yet to be made, since that allocates.
-func (s *shownReads) addKeyAs(key []byte, read shownRead) {
-	covers := func(r shownRead) bool {
-		return r.unused&^read.unused == 0 && (read.locked || !r.locked) && r.span.Contains(key)
-	}
-	if !s.all && !slices.ContainsFunc(s.reads, covers) {
-		read.span = kv.Point(key)
-		s.add(read)
+// show records a read of key, whose span is yet to be made. It must follow the read, so that the snapshot is in lastWrites.
+// Most keys have no write on its way to the store, and need no record.
+func (t *Txn) show(key []byte, read shownRead) {
+	if !t.shown.all && (t.Pipelined() || t.m.recent.lastWrites.mayFollow(key, t.m.db.Durable())) {
+		read.span = t.spanOf(key)
+		t.shown.addKey(read)
 	}
 }
 
@@ -87,39 +87,6 @@ func (t *Txn) Use(key []byte, parts Parts) {
 	t.noteShownKey(&t.writes, key, Access{Mode: Update, Unused: AllParts &^ parts})
 }
 
-// Change is Put for a key that exists and has been read, where the new value has some parts as they were.
-// If alone is true it is also an Amend.
-func (t *Txn) Change(ctx context.Context, key []byte, value kv.Value, kept Parts, alone bool) error {
-	if _, written := t.writes.get(key); written {
-		kept &= keptIn(t.partial, key)
-	}
-	put := t.Put
-	if alone {
-		put = t.Amend
-	}
-	if err := put(ctx, key, value); err != nil {
-		return err
-	}
-	if kept != 0 && len(t.partial) < maxPartialWrites {
-		t.partial = append(t.partial, partialWrite{bytes.Clone(key), kept & AllParts})
-	}
-	return nil
-}
-
-// forgetPartial has the writes to span count as changing whole values. A rollback to a savepoint does not undo that.
-func (t *Txn) forgetPartial(span kv.Span) {
-	t.partial = slices.DeleteFunc(t.partial, func(w partialWrite) bool { return span.Contains(w.key) })
-}
-
-func keptIn(writes []partialWrite, key []byte) Parts {
-	for _, w := range writes {
-		if bytes.Equal(w.key, key) {
-			return w.kept
-		}
-	}
-	return 0
-}
-
 // shows reports whether a read can tell of a write that kept some parts. One that kept none may have made the key.
 func shows(kept, unused Parts) bool { return kept == 0 || kept|unused != AllParts }
 
@@ -130,7 +97,7 @@ func (f *footprint) changes(r shownRead) bool {
 	}
 	i, _ := slices.BinarySearchFunc(f.keys, r.span.Start, bytes.Compare)
 	for ; i < len(f.keys) && r.span.EndsAfter(f.keys[i]); i++ {
-		if r.shows(keptIn(f.partial, f.keys[i])) {
+		if r.shows(f.keptOf(i)) {
 			return true
 		}
 	}
@@ -176,7 +143,7 @@ func (t *Txn) ConfirmReads(ctx context.Context) error {
 func (t *Txn) confirmReadSet(ctx context.Context) error {
 	last := t.seen
 	if !t.opts.ReadOnly && t.snap != nil {
-		last = t.reads.lastChange(t.m.recent.load(), t.m.db.Durable(), t.seen)
+		last = t.reads.lastChange(&t.m.recent, t.m.db.Durable(), t.seen)
 	}
 	err := t.confirm(ctx, last)
 	if err == nil {
@@ -191,16 +158,23 @@ func (o *Options) shownReads() shownReads {
 }
 
 // lastChange returns a commit in (after, upTo] that no change to the set follows, or 0 if there was none.
-func (r *readSet) lastChange(w *window, after, upTo base.Seq) base.Seq {
+func (r *readSet) lastChange(recent *recentCommits, after, upTo base.Seq) base.Seq {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stale { // it has stopped recording reads
 		return upTo
 	}
-	return w.lastOf(after, upTo, func(f *footprint) bool {
-		_, touched := r.spans.touchedBy(f)
-		return touched
-	})
+	var last base.Seq
+	if !r.spans.empty() {
+		last = recent.load().lastOf(after, upTo, func(f *footprint) bool {
+			_, touched := r.spans.touchedBy(f)
+			return touched
+		})
+	}
+	for i := range r.points {
+		last = max(last, recent.lastChange(shownRead{span: r.points[i].span, anyWrite: true}, max(after, last), upTo))
+	}
+	return last
 }
 
 // lastOf returns the last commit in (after, upTo] that matches, or 0. Any that has left the window is taken to match.

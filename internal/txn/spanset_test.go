@@ -35,7 +35,7 @@ func TestSpanSetHoldsExactlyWhatWasAddedAndItsOutlineNoLess(t *testing.T) {
 			if probe.IsPoint() {
 				batch = kv.Batch{Writes: []kv.Write{{Key: probe.Start}}}
 			}
-			changes, want := footprintOf(batch), slices.ContainsFunc(added, probe.Overlaps)
+			changes, want := footprintOf(batch, nil), slices.ContainsFunc(added, probe.Overlaps)
 			if _, got := set.touchedBy(&changes); got != want {
 				t.Fatalf("%v touches the set: %v", probe, got)
 			}

@@ -10,7 +10,8 @@
 //   - The read set covers every key, and every gap between keys, that the transaction has read from
 //     its snapshot (read.go, scan.go). Peek, Preview, Estimate and the locked keys that SkipLocked leaves out
 //     are the stated exceptions.
-//   - The snapshot moves forward only if no commit in between touched the read set (readset.go).
+//   - The snapshot moves forward only if no commit in between touched the read set (readset.go). A change to
+//     parts of a value that were ignored (pointreads.go), or only added to (increment.go), does not touch it.
 //   - Every commit that an open transaction has yet to be validated against is in recentCommits (recent.go).
 //     A Neutral one is there with no keys.
 //   - The last validation, the append and the record of the commit's keys are one step, under
@@ -197,14 +198,14 @@ type Txn struct {
 	seen      base.Seq       // of the newest snapshot that any attempt has had
 	scans     []*scan        // those that have a source open
 	reads     readSet
-	readCache readCache
+	workspace *workspace // nil if it is read-only, or has ended
+	keys      []byte     // what is left of the arena of spanOf
 	assumed   []assumption
 	outwaited bool // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
 	lag       lag
 	overlap   overlap
 	writes    writeSet
-	partial   []partialWrite // at most one for each key
 	uploads   []*upload
 
 	stalls    atomic.Int64
@@ -302,6 +303,7 @@ func (t *Txn) end(appended bool) {
 	t.m.ended.Add(1)
 	t.scheduler.End(appended)
 	t.forget()
+	t.returnWorkspace()
 	t.m.uploads.finish(t.uploads, appended)
 	t.uploads = nil
 }
@@ -318,8 +320,7 @@ func (t *Txn) forget() {
 		}
 	}
 	t.reads.reset()
-	t.readCache, t.assumed = readCache{}, nil
-	t.writes, t.partial, t.shown = writeSet{}, nil, t.opts.shownReads()
+	t.assumed, t.writes, t.shown = nil, writeSet{}, t.opts.shownReads()
 }
 
 // Wall returns the node's time of day.

@@ -16,6 +16,9 @@ type Access struct {
 	OnlyGaps bool
 	// Unused is the parts of the value on which nothing that the client is told depends. It does not affect scheduling.
 	Unused uint64
+	// Ignored is the parts of the value that the caller does not look at, or copy, at all. A Get may return them out of date,
+	// and a change to them need not be a conflict. It does not affect scheduling either.
+	Ignored uint64
 
 	temporary bool // see lock.Request.Temporary
 }

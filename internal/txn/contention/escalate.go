@@ -93,9 +93,7 @@ func (s *Scheduler) Restart() {
 func (s *Scheduler) assignBlame() {
 	if span, ok := s.txn.Conflict(); ok {
 		s.blamed = append(s.blamed, blame{span, Share})
-		if crowds := &s.shared.heat.crowds; s.optimism != nil && crowds.has(span) {
-			crowds.note(span)
-		}
+		s.noteStillCrowded(span)
 	}
 	// Two who shared a key and then both wrote it would deadlock.
 	for i, b := range s.blamed {

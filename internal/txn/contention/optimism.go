@@ -138,6 +138,19 @@ func (s *Scheduler) tryOptimism(span kv.Span, reads bool) bool {
 	return s.optimistic
 }
 
+// NoteRebase hears that the commit has added an increment to a newer value of a key, which has saved it a replay.
+func (s *Scheduler) NoteRebase(span kv.Span) {
+	s.rebased = true
+	s.noteStillCrowded(span)
+}
+
+// noteStillCrowded hears that another has changed what the transaction read.
+func (s *Scheduler) noteStillCrowded(span kv.Span) {
+	if crowds := &s.shared.heat.crowds; s.optimism != nil && crowds.has(span) {
+		crowds.note(span)
+	}
+}
+
 // passIfCrowded turns to optimism at the head of a queue that became a crowd
 // during the wait. Otherwise each who had joined by then would still hold the row
 // through its round trips, with the optimists' replays waiting behind them all.

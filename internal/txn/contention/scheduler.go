@@ -114,6 +114,7 @@ type Scheduler struct {
 	// An optimistic transaction puts off its implicit locks until Commit.
 	optimistic bool
 	optimism   *optimism // that allowed it, if it has ever been optimistic
+	rebased    bool      // its commit has done a replay's work
 	deferred   []lock.Request
 
 	newKeys  int  // how many of the statement's latest locking reads, in a row, found no value
@@ -225,7 +226,7 @@ func (s *Scheduler) End(appended bool) {
 	s.shared.admission.leave(s.ticket)
 	if s.optimism != nil {
 		// One that was rolled back before its replay has shown nothing.
-		s.optimism.learn(appended && s.restarts > 0, !appended && s.restarts > 0)
+		s.optimism.learn(appended && (s.restarts > 0 || s.rebased), !appended && s.restarts > 0)
 	} else if failed && !s.opts.OneShot {
 		s.shared.heat.readers.doubt()
 	}
