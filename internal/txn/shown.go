@@ -24,7 +24,10 @@ type Parts = uint64
 // AllParts is every part.
 const AllParts = ^Parts(0) >> 1
 
-// Part returns the set of one part. Those with high numbers cannot be told apart.
+// LastPart stands for all the parts with high numbers, which cannot be told apart.
+const LastPart = Parts(1) << 62
+
+// Part returns the set of one part.
 func Part(n int) Parts { return 1 << min(n, 62) }
 
 // Beyond this, reads count as being of whole values, which can only make a wait longer.

@@ -52,6 +52,9 @@ func (d *DB) Prepare(ctx context.Context, b kv.Batch) (*Prepared, error) {
 		p.Discard()
 		return nil, notCommitted(err)
 	}
+	if l := d.current.Load().layers.Load(); l != nil {
+		l.active.Rehearse(b)
+	}
 	return p, nil
 }
 

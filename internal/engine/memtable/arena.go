@@ -39,7 +39,7 @@ type Space [][]byte
 
 // NewSpace returns Space for a commit, or none for a small one.
 func NewSpace(b kv.Batch) (s Space) {
-	cost := Cost(kv.Batch{Writes: b.Writes})
+	cost := Cost(kv.Batch{Writes: b.Writes}) - indexBytes*int64(len(b.Writes))
 	for _, w := range b.Writes {
 		if size := versionHeaderBytes + len(w.Value); size > maxSharedBytes {
 			cost -= int64(size)

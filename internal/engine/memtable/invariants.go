@@ -9,7 +9,7 @@ import (
 )
 
 // checkApplied verifies that a commit is later than the one before. It also verifies that a search from the
-// head of the list, which uses neither the finger nor the hints that put did, finds each of the commit's writes as the newest version.
+// head of the list, which uses neither the finger nor the index that put did, finds each of the commit's writes as the newest version.
 func (t *Table) checkApplied(seq base.Seq, b kv.Batch) error {
 	if seq <= t.last {
 		return fmt.Errorf("commit %d is applied after commit %d", seq, t.last)

@@ -57,7 +57,7 @@ func (v version) value() kv.Value {
 type skiplist struct {
 	arena arena
 	head  [maxHeight]atomic.Uint32
-	hints atomic.Pointer[hints] // nil while the list is small
+	index index
 }
 
 func (s *skiplist) nextLink(n node, level int) *atomic.Uint32 {
@@ -100,7 +100,7 @@ type finger [maxHeight]node
 
 // put adds a version of key, which must be above the finger's last key.
 func (s *skiplist) put(f *finger, key []byte, value kv.Value, seq base.Seq) {
-	if n := s.hinted(key); n != nil {
+	if n := s.indexed(key); n != nil {
 		s.addVersion(n, value, seq)
 		return
 	}
@@ -134,6 +134,7 @@ func (s *skiplist) put(f *finger, key []byte, value kv.Value, seq base.Seq) {
 		previous.Store(uint32(at))
 		f[level] = n
 	}
+	s.addToIndex(key, at)
 }
 
 func (s *skiplist) addVersion(n node, value kv.Value, seq base.Seq) {

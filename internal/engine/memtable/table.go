@@ -45,7 +45,6 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 		t.clears.Store(&clears)
 	}
 	var f finger
-	t.list.growHints()
 	for _, w := range b.Writes {
 		t.list.put(&f, w.Key, w.Value, seq)
 	}
@@ -58,6 +57,20 @@ func (t *Table) Apply(seq base.Seq, b kv.Batch) {
 	t.last = seq
 }
 
+// Rehearse searches for the places of a small commit's new keys. Everyone waits for an Apply, and
+// most of its time would go on bringing those nodes to the processor's cache.
+func (t *Table) Rehearse(b kv.Batch) {
+	const maxWrites = 16
+	if len(b.Writes) > maxWrites {
+		return
+	}
+	for _, w := range b.Writes {
+		if t.list.indexed(w.Key) == nil {
+			t.list.seek(w.Key)
+		}
+	}
+}
+
 // ApplyIn is Apply for a commit that may have brought Space.
 func (t *Table) ApplyIn(space Space, seq base.Seq, b kv.Batch) {
 	t.list.arena.lent = loan{pieces: space}
@@ -67,7 +80,7 @@ func (t *Table) ApplyIn(space Space, seq base.Seq, b kv.Batch) {
 
 // Cost estimates how much applying b adds to Bytes.
 func Cost(b kv.Batch) int64 {
-	const perWrite = nodeHeaderBytes + versionHeaderBytes + 3*wordBytes
+	const perWrite = nodeHeaderBytes + versionHeaderBytes + 3*wordBytes + indexBytes
 	// Every read looks at every clear, so they count for far more than their
 	// size, and a run of them brings on a checkpoint.
 	const perClear = 64 << 10

@@ -162,9 +162,8 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
-// There are as many keys as hints, so many a hint leads to another key.
-func TestHintsLeadOnlyToTheirOwnKeys(t *testing.T) {
-	const keys = len(hints{})
+func TestIndexFindsExactlyTheKeysThatWereWritten(t *testing.T) {
+	const keys = 1 << 16
 	var table Table
 	write := func(i int, seq base.Seq) {
 		table.Apply(seq, kv.Batch{Writes: []kv.Write{{Key: numbered(i), Value: kv.NewValue(fmt.Append(nil, seq))}}})
@@ -187,8 +186,8 @@ func TestHintsLeadOnlyToTheirOwnKeys(t *testing.T) {
 			t.Fatalf("found key %d, which was never written", keys+i)
 		}
 	}
-	if table.list.hints.Load() == nil {
-		t.Error("the table is too small to have hints")
+	if table.list.index.partial.Load() {
+		t.Error("some keys are not in the index")
 	}
 }
 
