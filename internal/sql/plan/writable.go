@@ -48,6 +48,8 @@ type Writer interface {
 	// Insert and Update return a *Duplicate if another row has one of the unique keys.
 	Insert(row sql.Row) error
 	Update(old StoredRow, row sql.Row) error
+	// Incremented may follow an Update. It says that the statement used some columns of the old row only to add exact numbers to them.
+	Incremented(key []byte, counters txn.Parts)
 	Delete(old StoredRow) error
 	// DeleteAll follows no foreign key. It returns how many rows there were.
 	DeleteAll() (int, error)

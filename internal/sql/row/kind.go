@@ -133,6 +133,17 @@ func (k kind) fromNumber(n int64) any {
 	return n
 }
 
+// decimalBytes returns the stored form of a decimal:
+//
+//	| exponent*2, plus 1 if negative: varint | coefficient, big-endian |
+func decimalBytes(v *apd.Decimal) []byte {
+	head := int64(v.Exponent) << 1
+	if v.Sign() < 0 {
+		head |= 1
+	}
+	return append(binary.AppendVarint(make([]byte, 0, 16), head), v.Coeff.Bytes()...)
+}
+
 // toBytes returns the stored form of a value that is no number. It may alias v.
 func toBytes(ctx context.Context, v any) ([]byte, error) {
 	switch v := v.(type) {
@@ -141,12 +152,7 @@ func toBytes(ctx context.Context, v any) ([]byte, error) {
 	case []byte:
 		return v, nil
 	case *apd.Decimal:
-		// | exponent*2, plus 1 if negative: varint | coefficient, big-endian |
-		head := int64(v.Exponent) << 1
-		if v.Sign() < 0 {
-			head |= 1
-		}
-		return append(binary.AppendVarint(make([]byte, 0, 16), head), v.Coeff.Bytes()...), nil
+		return decimalBytes(v), nil
 	case interface{ blob() *large }:
 		return v.blob().read(ctx)
 	case sql.JSONWrapper:

@@ -113,7 +113,7 @@ func TestLoadDataCommitsBesideABusyParent(t *testing.T) {
 
 func TestALongTransactionOutlastsManyReplays(t *testing.T) {
 	withSlowLog(t, func(l *slowLog) {
-		s, writer := l.connect("use d", "begin", "select id from t where id = 1"), l.connect("use d", "set innodb_lock_wait_timeout = 1")
+		s, writer := l.connect("use d", "begin", "select id from t where id = 1 and n >= 0"), l.connect("use d", "set innodb_lock_wait_timeout = 1")
 		for i := range 110 {
 			l.must(writer, "update t set n = n + 1 where id = 1")
 			l.must(s, fmt.Sprintf("insert into child values (%d, null)", i))
@@ -130,7 +130,7 @@ func TestASlowReplayMakesNoWriterTimeOut(t *testing.T) {
 	const update = "update t set n = n + 1 where id = 1"
 	for name, timeouts := range map[string][]int{"one writer": {1}, "two": {50, 2}} {
 		runWithSlowLog(t, name, func(l *slowLog) {
-			reader := l.connect("use d", "begin", "select id from t where id = 1", "select sleep(5) from t where id = 1")
+			reader := l.connect("use d", "begin", "select id from t where id = 1 and n >= 0", "select sleep(5) from t where id = 1")
 			l.must(l.connect("use d"), "update t set n = 100 where id = 1")
 			replayed := l.start(reader, "insert into child values (1, null)")
 			time.Sleep(time.Second)

@@ -90,6 +90,9 @@ func (t *Table) newReader(scan *plan.Scan) *reader {
 		for _, c := range scan.Columns {
 			r.access.Unused &^= txn.Part(c.Ordinal)
 		}
+		if r.paths[0].point {
+			r.access.Ignored = r.access.Unused // it does not even decode them
+		}
 	}
 	r.decoder = l.format.DecoderFrom(int(first), ordinals)
 	for _, path := range r.paths {

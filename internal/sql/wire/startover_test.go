@@ -55,7 +55,7 @@ func TestStatementThatStartsOverForgetsItsNumbers(t *testing.T) {
 	r, c := withTable(t, wire.Config{})
 	other := r.dial("root@/d")
 	closeAfterNextInsert(r, c, func() { other.expect("ok", "insert into items (parent) values (2)") })
-	c.must("begin", "insert into items (parent) select id from t where id = 1")
+	c.must("begin", "insert into items (parent) select id from t where id = 1 and v >= 0")
 	other.must("update t set v = 11 where id = 1")
 	c.must("commit")
 	c.expect("(500 2) (501 1)", "select * from items")
@@ -97,7 +97,7 @@ func TestRunningProcedureKeepsItsDatabaseBusy(t *testing.T) {
 func TestReplayedTransactionIsToldWhenADeadlockTakesItsLock(t *testing.T) {
 	r, other := withTable(t, wire.Config{})
 	other.must("create table mutex (id int primary key)", "insert into mutex values (1)")
-	a := r.dial("root@/d").must("begin", "select id from t where id = 1", "select id from mutex where id = 1 for update")
+	a := r.dial("root@/d").must("begin", "select id from t where id = 1 and v >= 0", "select id from mutex where id = 1 for update")
 	other.must("update t set v = v + 1 where id = 1")
 	a.must("update t set v = v + 1 where id = 1") // a harmless replay
 

@@ -23,6 +23,8 @@ import (
 type exposure struct {
 	unused   txn.Parts
 	counters []int // the columns that are incremented, and assigned nothing else
+	// commuting is those counters whose sums are exact, and which no other assignment reads.
+	commuting txn.Parts
 }
 
 func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
@@ -47,6 +49,9 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		}
 		assigned |= txn.Part(set.Ordinal)
 		if amount, ok := expr.Increment(value, t.Row+expr.ColumnID(set.Ordinal)); ok {
+			if sum := value.Type(); n.Kind == plan.Update && len(n.Targets) == 1 && (types.IsInteger(sum) || types.IsDecimal(sum)) {
+				x.commuting |= txn.Part(set.Ordinal)
+			}
 			value, x.counters = amount, append(x.counters, set.Ordinal)
 		}
 		if value != nil {
@@ -62,6 +67,7 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		copied := indexed && (!assigns(i) || slices.Contains(x.counters, i) || t.Table.Referenced()) // into an index, or a child
 		if copied || t.Row != 0 && read.Has(t.Row+expr.ColumnID(i)) {
 			x.unused &^= txn.Part(i)
+			x.commuting &^= txn.Part(i)
 		}
 	}
 	return x

@@ -180,6 +180,9 @@ func (e *edit) update(old plan.StoredRow, values sql.Row) error {
 	if err := e.rows.Update(old, values); err != nil {
 		return r.skip(err)
 	}
+	if e.commuting != 0 {
+		e.rows.Incremented(old.Key, e.commuting)
+	}
 	r.changed++
 	return e.fireAfter(plan.Update, old.Values, values)
 }
