@@ -104,7 +104,7 @@ func TestTheStatementsOfASaleAllocateLittle(t *testing.T) {
 				}
 			}
 		})
-		if allocations > 8 {
+		if allocations > 9 { // 7, but under the race detector a sync.Pool drops a quarter of what it is given
 			w.Errorf("they make %v allocations", allocations)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -201,12 +202,37 @@ func (o *Owner) Acquire(ctx context.Context, r Request) error {
 	return err
 }
 
+// Most locks are never wanted by anybody else. Their memory is reused while it is still in the processor's cache.
+var (
+	spareEntries = sync.Pool{New: func() any { return new(entry) }}
+	spareHolds   = sync.Pool{New: func() any { return new(hold) }}
+)
+
+// solitary reports whether nothing but the index and its owner's lists can point to a hold and its entry.
+func (h *hold) solitary() bool {
+	return h.expiry == nil && h.owner.links == nil && len(h.entry.holds) == 1 && h.entry.queue == nil
+}
+
+// dropped is a solitary hold that has been released, and the entry that it had.
+type dropped struct {
+	hold  *hold
+	entry *entry
+}
+
+func recycle(all []dropped) {
+	for _, d := range all {
+		*d.hold, *d.entry = hold{}, entry{}
+		spareHolds.Put(d.hold)
+		spareEntries.Put(d.entry)
+	}
+}
+
 func (o *Owner) allocate() {
 	if o.spareEntry == nil {
-		o.spareEntry = new(entry)
+		o.spareEntry = spareEntries.Get().(*entry)
 	}
 	if o.spareHold == nil {
-		o.spareHold = new(hold)
+		o.spareHold = spareHolds.Get().(*hold)
 	}
 }
 
@@ -319,11 +345,16 @@ func (o *Owner) Release(upTo Grip) {
 	if len(o.holds) == 0 {
 		return // it is not waiting, so nobody else can be adding to them
 	}
+	reusable := make([]dropped, 0, 16)
+	defer func() { recycle(reusable) }()
 	t := o.table
 	t.mu.Lock()
 	defer t.unlock()
 	for i, h := range o.holds {
 		if h.entry != nil && h.grip <= upTo && (upTo == Firm || !h.chained()) {
+			if len(reusable) < cap(reusable) && h.solitary() {
+				reusable = append(reusable, dropped{h, h.entry})
+			}
 			t.dropLocked(h)
 		}
 		if i%releasesPerTurn == releasesPerTurn-1 {
@@ -331,14 +362,14 @@ func (o *Owner) Release(upTo Grip) {
 			t.mu.Lock()
 		}
 	}
-	dropped := func(h *hold) bool { return h.entry == nil }
-	o.holds = slices.DeleteFunc(o.holds, dropped)
+	gone := func(h *hold) bool { return h.entry == nil }
+	o.holds = slices.DeleteFunc(o.holds, gone)
 	o.holdBytes = 0
 	for _, h := range o.holds {
 		o.holdBytes += bytesOf(h.entry.span)
 	}
-	o.ranges = slices.DeleteFunc(o.ranges, dropped)
-	o.contested = slices.DeleteFunc(o.contested, dropped)
+	o.ranges = slices.DeleteFunc(o.ranges, gone)
+	o.contested = slices.DeleteFunc(o.contested, gone)
 	o.lost, o.last = nil, Request{}
 	o.robbed.Store(false)
 }
