@@ -29,7 +29,8 @@ func (t *Txn) Incremented(key []byte, counters Parts, by Incrementer) {
 		return
 	}
 	w, _ := t.writes.find(key)
-	if counters &= p.ignoredBefore &^ w.kept; counters == 0 || w.kept == 0 {
+	counters &= p.ignoredBefore &^ w.kept
+	if counters == 0 || w.kept == 0 {
 		return
 	}
 	t.reads.mu.Lock()

@@ -75,7 +75,8 @@ func TestIncrementsAreAsIfMadeAtTheirCommits(t *testing.T) {
 				break
 			}
 			a.unlock(d)
-			if overtaking := update(); random.IntN(2) == 0 {
+			overtaking := update()
+			if random.IntN(2) == 0 {
 				f.expect(on("twin", overtaking), f.answer(on("t", overtaking)))
 				story = append(story, "another: "+overtaking)
 			}

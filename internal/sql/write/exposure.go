@@ -49,9 +49,7 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		}
 		assigned |= txn.Part(set.Ordinal)
 		if amount, ok := expr.Increment(value, t.Row+expr.ColumnID(set.Ordinal)); ok {
-			if sum := value.Type(); n.Kind == plan.Update && len(n.Targets) == 1 && (types.IsInteger(sum) || types.IsDecimal(sum)) {
-				x.commuting |= txn.Part(set.Ordinal)
-			}
+			x.commuting |= commutingPart(n, set.Ordinal, value.Type())
 			value, x.counters = amount, append(x.counters, set.Ordinal)
 		}
 		if value != nil {
@@ -71,6 +69,14 @@ func exposureOf(n *plan.Write, t *plan.Target) (x exposure) {
 		}
 	}
 	return x
+}
+
+// commutingPart returns the column of an increment, unless its sum is inexact, or another table's assignments could read it.
+func commutingPart(n *plan.Write, ordinal int, sum sql.Type) txn.Parts {
+	if n.Kind != plan.Update || len(n.Targets) > 1 || !types.IsInteger(sum) && !types.IsDecimal(sum) {
+		return 0
+	}
+	return txn.Part(ordinal)
 }
 
 // showUnlessCounted is for a row whose increments may have come to nothing, since whether it counts as changed
