@@ -127,6 +127,21 @@ Its first version failed 17 of 3,000 seeds, for three reasons.
 The next version failed 2 of 20,000 seeds, after leaps of 0.8 and 1.3 s. In the one that was traced, many replies fitted the old dates too, so three never contradicted them in a row, and the estimate crept after them at 5%.
 Meanwhile each reply that was well ahead of it held commits for about a round trip. The checker now counts only replies that can show the leap.
 
+### A lead is a range
+
+The checker still excused slow replies whose dates were ahead and had never changed. Without that excuse, seed 2083 failed in two runs of three.
+The node subtracted the midpoint of the lead's range, and took any date beyond that for a leap. In the trace, the lead was at most 23.52 s, and was taken for 23.29 s.
+A reply that took 2.8 s then seemed to be 0.11 to 4.02 s ahead, and held commits until a later request was answered.
+
+| option | verdict |
+|---|---|
+| Subtract the top of the range | Every freeze would seem shorter, by up to a second. |
+| Compare the reply with the present estimate | That is wide after an idle spell and a slow reply, and would hide a freeze. |
+| Ignore a reply that fits the least upper bound so far | It fits a freeze too, and a commit would be acknowledged with no doubt on record. |
+| **Let such a reply open a doubt, and hold no commit** | Chosen, under NTP only. The next reply withdraws the doubt. The bound rises once NTP has proved a greater lead. |
+
+Only the last was built. The checker still takes first dates that are under a second ahead for a leap from zero.
+
 ## What is not covered
 
 Three replies in a row may all come from the same wrong server, since connections are reused. They were once taken for the store's time.

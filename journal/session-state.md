@@ -52,6 +52,9 @@ After a class 40 error, nothing that uses rows runs until `ROLLBACK` or `BEGIN`.
 - **A failed `COMMIT` ends the loss.** The plain rule would keep it. But Go's `database/sql` sends no `ROLLBACK` after a failed `COMMIT`, and would put a connection that refuses every
   query back in its pool. No second half can follow a `COMMIT`. The mode `Uncommitted` covers what is left: a client that repeats only the `COMMIT` must not see it succeed.
 - **Wrong guess: a failed first statement loses nothing.** With autocommit off, I left the session idle. The checker of promises showed a failed `UPDATE`, a good one and a `COMMIT`, 18 times. Such a statement now loses its transaction.
+- **Wrong guess: the mode says whether the client has begun.** With autocommit off, a first `UPDATE` got 1317 and left the session idle. `SELECT 1` then got 50001, which was forgotten, and a second `UPDATE` committed (seed 9152713).
+  A flag for "has tried a statement" would need clearing at every boundary. Instead the special case went: with autocommit off, any request's class 40 error counts, but for that of a statement which stands alone, such as DDL.
+  The cost is one `ROLLBACK` after such an error between transactions, which the manual already asks for.
 - **The table was right, and its caller was not.** The statement that leaves `Uncommitted` took a path that noted no new loss, so a retry in an outage could again commit by halves. An independent review on a real cluster found it within the hour. Every request that can begin a transaction now passes through one function.
 - **Wrong guess: `ROLLBACK` may fail whenever reads might be provisional.** Its success vouches for what was read, so it must sometimes fail. But the client's node could only guess, from
   whether any database is pipelined, and under the new rule it failed for sessions that had read nothing of the kind. The owner now says whether it has shown any.

@@ -31,7 +31,7 @@ Neither closes the gap. Both fail against the likely culprits, a lifecycle rule 
 | the node sees | a commit at 12:00:00 by its clock, and 12:00:30 by the dates | the same |
 | a restore to 12:00:15 must | hold the commit | lack it |
 
-After an idle spell, B is a clock that drifted. B is the commoner fault where there is no NTP, so the node follows the dates. [Refusing was tried](bugs/wrong-dates-outvoted-a-right-clock.md), and stops every node whose clock is over 2 s wrong.
+B is the commoner fault where there is no NTP, so the node follows the dates. [Refusing was tried](bugs/wrong-dates-outvoted-a-right-clock.md), and stops every node whose clock is over 2 s wrong.
 Peers do not help: give each of them the same clock.
 
 ## A clock that is slightly wrong, without NTP
@@ -55,8 +55,6 @@ If the request is a commit, a restore to a moment just after T must lack it in A
 | case | A | B | refusing would stop |
 |---|---|---|---|
 | The first answers | Meanwhile a successor has committed, or an account was dropped. No message has arrived yet. | Nothing has happened. | every answer from memory, and every commit that has not first asked for the time |
-| The node dies before it records its doubt | The freeze lasts 30 s. The segment, dated T, lands at T + 30 s. The node dies, and has acknowledged nothing. | The commit is dated T, and the store throttles its segment for 30 s. The node dies. The successor sees the same objects, with the same `Last-Modified`. | restores after [46 of about 1,270 takeovers](bugs/a-restore-into-a-freeze-held-later-commits.md) in the simulation, and after a segment has been put back or the bucket copied |
-| A slow store | The freeze lasts 3 s. Each reply takes 4 s, and is dated at the start of that. | Each reply takes 4 s, and is dated 3 s into that. | restores into any slow spell or outage |
 | A freeze of under 2 s | The freeze lasts 1.5 s. Later the clock is set to the right time. | The dates leap 1.5 s ahead. Later the clock is set to match them. For a freeze shorter than a round trip, B has no fault at all. | every restore, since a freeze can be as short as one likes |
 | Six freezes in a row, without NTP | Each lasts 5 s, with one reply after each. | Six replies come from servers that are 5, 10, ... 30 s ahead. | all restores beside a store whose dates are wild, as nothing would ever withdraw the doubt |
 
@@ -67,5 +65,17 @@ Only a message before each answer cures the first case.
   could no longer come back from the bucket alone.
 
 **NTP tells the last two pairs apart, but only at its next samples.** So a doubt could be kept open until then. For six freezes [that is built](clocks.md#dates-that-lag-hid-a-freeze).
-For a short freeze it is not. It would only lower the 2 s to about a round trip, and 2 s is the stated error of commit times. And whenever a store's clock had gained another tenth of a second,
-it would refuse every recent `AS OF` for two samples, which can be 68 minutes.
+
+## Four cases that were wrongly listed here
+
+[A review](promise-runs.md#the-faults-that-are-said-to-have-no-fix) found that these arguments showed a cost, and not that there is no fix. They are [known issues](../docs/known-issues.md) again. None of the fixes is built.
+
+| case | a fix | what stands in its way |
+|---|---|---|
+| Wrong dates after an idle spell, without NTP | Allow an oscillator's drift, and dispute any more. | The manual serves monotonic clocks that are 5% wrong. Such a node would stop after each idle spell, so it needs a doubt instead. But a doubt covers only commits that are dated early, and these may be dated late. |
+| The node dies before it records its doubt | The successor doubts the gap between the last segment's date and its `Last-Modified`. | A throttled segment looks the same, as in [46 of about 1,270 takeovers](bugs/a-restore-into-a-freeze-held-later-commits.md) in the simulation. So does one that was put back, or a copied bucket. |
+| A slow store hides a freeze | Keep a doubt open from each slow reply until a quick one, or two of NTP's samples. | A takeover makes an open doubt last for good, and slow spells are when takeovers happen. Each would also add a manifest's write before an acknowledgement. |
+| A freeze of between a round trip and 2 s, under NTP | Keep a doubt open from any leap of the dates until two samples. | Whenever a store's clock had gained another tenth of a second, every recent `AS OF` would be refused for up to 68 minutes. |
+
+One rule for the last three was considered: when NTP steps the clock forward, doubt everything since the last samples. It is not sound by itself. A dead node sees no step,
+a daemon that slews makes none, and a restore that comes before the step has already been answered. To be sound, restores would have to wait until NTP had vouched for their moment.

@@ -24,37 +24,6 @@ func TestKnownBugTheFirstCommitAfterAFreezeHasTheTrueTime(t *testing.T) {
 	})
 }
 
-// The node dies before it has recorded its doubt about the commit's time, and so before it has acknowledged the commit.
-func TestKnownBugARestoreToAFreezeLacksTheLastCommitOfANodeThatThenDied(t *testing.T) {
-	// Shows as: the value is "thawed", and not "before"
-	withClocks(t, func(s timed) {
-		during, _ := s.thawAndAppend()
-		s.Abort()
-		s = s.successor(s.ID())
-		if _, err := s.restore(during); err == nil {
-			s.wantAsOf(during, "before")
-		}
-	})
-}
-
-// Each reply takes longer than the freeze did, so its date fits the late clock.
-func TestKnownBugASlowStoreHidesNoFreezeFromARestore(t *testing.T) {
-	// Shows as: the value is "thawed", and not "before"
-	withClocks(t, func(s timed) {
-		s, slow := s.withSlowReplies(4 * time.Second)
-		s.write("before")
-		during := s.freeze(3 * time.Second)
-		slow.Store(true)
-		s.write("thawed")
-		s.Abort()
-		time.Sleep(time.Minute)
-		s = s.successor(s.ID())
-		if _, err := s.restore(during); err == nil {
-			s.wantAsOf(during, "before")
-		}
-	})
-}
-
 // No two replies agree, which is also what a node sees of a store whose dates are wild. So it goes on by its own clock.
 func TestKnownBugARestoreToTheLastOfSixFreezesLacksLaterCommits(t *testing.T) {
 	// Shows as: the value is "thawed", and not "before"

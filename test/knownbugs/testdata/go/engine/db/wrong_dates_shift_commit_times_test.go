@@ -15,30 +15,22 @@ import (
 )
 
 // docs/history.md: "If the nodes' clocks are right, a restore is exact." Here the node's clock is right throughout.
-// The store's dates are ahead for a minute, from the node's start or from the end of an idle spell.
+// The store's dates are ahead for a minute, from the node's start.
 func TestKnownBugARestoreIsExactThoughTheStoresDatesStayWrong(t *testing.T) {
 	// Shows as: after a commit was acknowledged lacks it
 	for _, c := range []struct {
-		name        string
-		idle, ahead time.Duration
+		name  string
+		ahead time.Duration
 	}{
-		{"after an idle spell", 15 * time.Minute, 30 * time.Second},
-		{"from the start", 0, 30 * time.Second},
-		{"slightly, from the start", 0, 700 * time.Millisecond},
+		{"from the start", 30 * time.Second},
+		{"slightly, from the start", 700 * time.Millisecond},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := timed{source: &source{t: t}, store: clock.NewFaulty(clock.Runtime())}
 				s.bucket = simstore.NewMemory()
-				if c.idle == 0 {
-					s.store.Set(c.ahead, 0)
-				}
+				s.store.Set(c.ahead, 0)
 				s = s.takeOver(base.NewDatabaseID())
-				if c.idle > 0 {
-					s.commitWithin(0)
-					time.Sleep(c.idle)
-					s.store.Set(c.ahead, 0)
-				}
 				wrong, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				for wrong.Err() == nil {
