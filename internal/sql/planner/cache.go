@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -37,7 +38,7 @@ type planKey struct {
 	text      string
 	node      any    // in place of text: the address of a part of a routine's syntax tree
 	database  string // the current one
-	settings  string
+	settings  unique.Handle[string]
 	collation sql.CollationID // see ownCollation
 	limit     int32           // @@sql_select_limit, if limited
 	limited   bool            // the query has been given that as its LIMIT

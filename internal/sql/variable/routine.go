@@ -2,6 +2,7 @@ package variable
 
 import (
 	"strings"
+	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -49,7 +50,7 @@ func (s *Set) Collation() sql.CollationID {
 	if s.routine != nil {
 		return s.routine.collation
 	}
-	return s.base.GetCollation()
+	return s.collation
 }
 
 // get may be called on nil.
@@ -86,7 +87,7 @@ func (s *Set) putInRoutine(name string, v any) (err error) {
 func (s *Set) loadDialect() {
 	s.Planning = s.sessionPlanning
 	if r := s.routine; r != nil {
-		s.Planning += r.sqlMode + "\x00" + r.collation.Name()
+		s.Planning = unique.Make(s.Planning.Value() + r.sqlMode + "\x00" + r.collation.Name())
 	}
 	s.TextType = types.CreateLongText(s.Collation())
 	s.Parser = sql.LoadSqlMode(s.ctx).ParserOptions()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -19,7 +20,7 @@ import (
 // Settings are the system variables that every statement consults, decoded once whenever one changes.
 // The varve_ variables that are off by default are explained in define.go.
 type Settings struct {
-	Planning      string // the values of all those that a plan depends on
+	Planning      unique.Handle[string] // the values of all those that a plan depends on
 	SkippedPasses []string
 	Pipeline      string
 	DurableReads  string
@@ -38,7 +39,8 @@ type Settings struct {
 	FileCharset               string // @@character_set_database, if it has been set
 	SelectLimit               int64
 	sqlMode                   any
-	sessionPlanning           string // Planning, outside a routine
+	collation                 sql.CollationID       // of the connection, outside a routine
+	sessionPlanning           unique.Handle[string] // Planning, outside a routine
 	Parser                    sqlparser.ParserOptions
 	TextType                  sql.Type       // of a string constant
 	Location                  *time.Location // nil for UTC
@@ -101,9 +103,11 @@ func (s *Set) load() {
 			s.SkippedPasses = append(s.SkippedPasses, pass.Name)
 		}
 	}
+	planning := make([]byte, 0, 256)
 	for _, name := range planningVariables {
-		s.sessionPlanning += fmt.Sprint(get(name), "\x00")
+		planning = append(fmt.Append(planning, get(name)), 0)
 	}
+	s.sessionPlanning, s.collation = unique.Make(string(planning)), s.base.GetCollation()
 	s.loadDialect()
 	// Gain: max_execution_time ends a SELECT that runs too long, with error 3024. Not measured.
 	// Off because it is 0 in MySQL, and no one limit suits both lookups and reports.
