@@ -63,6 +63,9 @@ func (p *Principal) Version() system.Version { return p.current().version }
 // Privileges returns the account's, with those of its active roles. The caller must not change them.
 func (p *Principal) Privileges() mysql_db.PrivilegeSet { return p.Held().PrivilegeSet }
 
+// Standing is Held, at an address that changes whenever the privileges may have.
+func (p *Principal) Standing() *Held { return &p.current().privileges }
+
 // Held is Privileges for those who ask about tables.
 func (p *Principal) Held() Held { return p.current().privileges }
 

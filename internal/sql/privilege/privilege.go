@@ -32,6 +32,7 @@ type Checker struct {
 	own    *account.Principal
 	client sql.Client
 	scope  Scope
+	known  wholeDatabase
 
 	// The accounts that it has acted as, at one version of the accounts. A trigger asks again for every row.
 	definers map[catalog.Account]*holder
@@ -146,7 +147,7 @@ func (c *Checker) Authorize(ctx *sql.Context, needed []plan.Privilege) error {
 			if err := c.authorizeViewDefiner(ctx, p); err != nil {
 				return err
 			}
-		case c.unchecked() && c.CheckConfinement(p.Database) == nil, c.has(p):
+		case c.unchecked() && c.CheckConfinement(p.Database) == nil, c.hasThroughout(p), c.has(p):
 		case p.Type == sql.PrivilegeType_Select && IsInformationSchema(p.Database): // it shows each account only what that may see
 		default:
 			return c.refuse(ctx, p)
