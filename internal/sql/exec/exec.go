@@ -16,6 +16,8 @@ package exec
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/varvedb/varve/internal/sql/expr"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -56,11 +58,14 @@ func Compile(st *plan.Statement, options *Options) (*Program, error) {
 	return c.program, c.err
 }
 
-// Run yields the statement's rows, each with its Results in env.Columns. It returns yield's error as it is.
+// Run yields the statement's rows, each with its Results in env.Columns, which is gone when Run returns.
+// It returns yield's error as it is.
 func (p *Program) Run(env *expr.Env, yield func() error) error {
-	x := &execution{Env: env, program: p}
+	x := executions.Get().(*execution)
+	defer x.recycle()
+	x.Env, x.program, x.values = env, p, slices.Grow(x.values, p.columns)[:p.columns]
 	x.session, _ = env.Ctx.Session.(Session)
-	env.Columns, env.Executor = make([]any, p.columns), x
+	env.Columns, env.Executor = x.values, x
 	if p.slots > 0 {
 		x.slots = make([]closer, p.slots)
 		defer x.close()
@@ -75,6 +80,17 @@ type execution struct {
 	session Session // nil if there is no limit to memory
 	slots   []closer
 	steps   uint
+	values  []any // Env.Columns
+}
+
+// executions are reused, since the last statement's memory is still in the processor's cache.
+var executions = sync.Pool{New: func() any { return new(execution) }}
+
+func (x *execution) recycle() {
+	x.Columns, x.Executor = nil, nil
+	clear(x.values)
+	*x = execution{values: x.values[:0]}
+	executions.Put(x)
 }
 
 // closer is state that lasts from one run of an operator to the next.

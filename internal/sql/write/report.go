@@ -22,21 +22,20 @@ type counts struct {
 }
 
 // info is the text in the reply to a write. Some drivers parse it.
-type info struct {
-	format  string
-	numbers [4]int
-	n       int
+type info string
+
+func (i info) String() string { return string(i) }
+
+func newInfo(format string, numbers ...any) fmt.Stringer {
+	return info(fmt.Sprintf(format, numbers...))
 }
 
-func newInfo(format string, numbers ...int) *info {
-	i := &info{format: format}
-	i.n = copy(i.numbers[:], numbers)
-	return i
-}
+const (
+	updateInfo  = "Rows matched: %d  Changed: %d  Warnings: %d"
+	recordsInfo = "Records: %d  Duplicates: %d  Warnings: %d"
+)
 
-func (i *info) String() string {
-	return fmt.Sprintf(i.format, []any{i.numbers[0], i.numbers[1], i.numbers[2], i.numbers[3]}[:i.n]...)
-}
+var oneRowUpdated = newInfo(updateInfo, 1, 1, 0)
 
 // report sets the reply, and what ROW_COUNT() and its kin will return.
 func (r *run) report() {
@@ -50,8 +49,10 @@ func (r *run) report() {
 	switch {
 	case r.Kind == plan.Update:
 		last.FoundRows.Store(int64(r.matched))
-		ok.RowsAffected = uint64(touched)
-		ok.Info = newInfo("Rows matched: %d  Changed: %d  Warnings: %d", r.matched, r.changed, r.warned)
+		ok.RowsAffected, ok.Info = uint64(touched), oneRowUpdated
+		if r.matched != 1 || r.changed != 1 || r.warned != 0 {
+			ok.Info = newInfo(updateInfo, r.matched, r.changed, r.warned)
+		}
 	case r.Kind == plan.Delete, r.Kind == plan.Truncate, r.singleRow:
 	case r.File != nil:
 		ok.Info = newInfo("Records: %d  Deleted: %d  Skipped: %d  Warnings: %d", r.records, r.deleted, skipped, r.warned)
@@ -71,5 +72,3 @@ func (r *run) report() {
 	last.RowCount.Store(int64(ok.RowsAffected))
 	r.env.OK = ok
 }
-
-const recordsInfo = "Records: %d  Duplicates: %d  Warnings: %d"

@@ -16,6 +16,7 @@ package write
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -182,9 +183,19 @@ type run struct {
 	numbering
 }
 
+// runs are reused, since the last statement's memory is still in the processor's cache.
+var runs = sync.Pool{New: func() any { return new(run) }}
+
+func (r *run) recycle() {
+	*r = run{}
+	runs.Put(r)
+}
+
 // Run writes, and calls yield for each row of RETURNING. limit is the count of the Write's Limit, if it has one.
 func (p *Program) Run(env *expr.Env, memory Memory, limit int64, yield func() error) error {
-	r := &run{Program: p, env: env, ctx: env.Ctx, memory: memory, left: limit, yield: yield}
+	r := runs.Get().(*run)
+	defer r.recycle()
+	*r = run{Program: p, env: env, ctx: env.Ctx, memory: memory, left: limit, yield: yield}
 	r.edits, env.Forgives = r.single[:0], p.forgives
 	for i := range p.targets {
 		t := &p.targets[i]
