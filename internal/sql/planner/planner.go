@@ -88,7 +88,7 @@ func (pl *Planner) Plan(ctx *sql.Context, in *Input, ast sqlparser.Statement, se
 }
 
 // PlanExpression is Plan for an expression outside any query, as in SET or IF. The input may have no statement.
-// In a routine, the expression's address in the syntax tree is the key of its plan.
+// In a routine or a CALL, the expression's address in the syntax tree is the key of its plan.
 func (pl *Planner) PlanExpression(ctx *sql.Context, in *Input, e *sqlparser.Expr) (_ *Query, _ *expr.Env, err error) {
 	src := source{key: pl.planKey(), locals: in.Locals, reusable: in.Locals != nil}
 	// With an INTO, a quotient keeps its hidden places.
@@ -96,6 +96,7 @@ func (pl *Planner) PlanExpression(ctx *sql.Context, in *Input, e *sqlparser.Expr
 	src.key.node = e
 	if in.Statement != nil {
 		src.key.collation = pl.ownCollation(in.Statement)
+		src.reusable = src.reusable || in.Statement.Is(parse.Calls) && in.Statement.Reusable()
 		if src.values, src.types, err = pl.Arguments(ctx, in); err != nil {
 			return nil, nil, err
 		}

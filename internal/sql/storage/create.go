@@ -163,10 +163,9 @@ func (d *Database) SetView(ctx *sql.Context, name string, v *catalog.View) error
 	return touch(ctx, tx, catalog.RoutineVersionKey)
 }
 
-// Procedure returns the stored procedure of a name, or nil.
-func (d *Database) Procedure(ctx *sql.Context, name string) (p *catalog.Routine, err error) {
-	err = d.read(ctx, catalog.ProcedureKey(name), &p)
-	return p, err
+// Procedure returns the stored procedure of a name, or nil. The caller must not change it.
+func (d *Database) Procedure(ctx *sql.Context, name string) (*catalog.Routine, error) {
+	return d.procedures.read(ctx, d, catalog.ProcedureKey(name))
 }
 
 // SetProcedure stores a procedure, or drops it if p is nil.

@@ -93,14 +93,15 @@ type Database struct {
 	outline   *Outline
 	elsewhere *base.Elsewhere
 
-	entries   entryCache
-	counters  sync.Map // by catalog.ID, a *sequence.Counter
-	triggers  atomic.Pointer[triggerList]
-	feed      atomic.Pointer[Feed] // the one most recently decoded
-	jobs      jobList
-	stripper  stripper
-	receivers sync.Map // by the catalog.ID of a table's primary index, the *receiver of an import into it
-	lastRowID atomic.Uint64
+	entries    entryCache
+	procedures decodedCache[catalog.Routine]
+	counters   sync.Map // by catalog.ID, a *sequence.Counter
+	triggers   atomic.Pointer[triggerList]
+	feed       atomic.Pointer[Feed] // the one most recently decoded
+	jobs       jobList
+	stripper   stripper
+	receivers  sync.Map // by the catalog.ID of a table's primary index, the *receiver of an import into it
+	lastRowID  atomic.Uint64
 
 	mu         sync.Mutex
 	ctx        context.Context // of background work; cancelled under mu
