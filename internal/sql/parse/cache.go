@@ -31,11 +31,13 @@ func NewCache(bytes int64) *Cache { return &Cache{memo.New[cacheKey, *Statement]
 func (c *Cache) Match(text string, options sqlparser.ParserOptions) (*Statement, []sqltypes.Value) {
 	if len(text) > maxCachedBytes {
 		return nil, nil
+	} else if s := usualBoundaries[text]; s != nil {
+		return s, nil
 	}
 	var few [48]Token
 	l := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	tokens, err := tokenize(&l, few[:0])
-	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) || l.wrapped || strings.Trim(text[l.at:], separators) != "" {
+	if err != nil || len(tokens) == 0 || !tokens[0].Is(queriesAndWrites...) && !callsOwnProcedure(tokens) || l.wrapped || strings.Trim(text[l.at:], separators) != "" {
 		return nil, nil
 	}
 	shape, args := template(text, tokens)
@@ -47,7 +49,7 @@ func (c *Cache) Match(text string, options sqlparser.ParserOptions) (*Statement,
 
 // Prepare is the package's Prepare. Some drivers prepare a statement anew each time that they run it.
 func (c *Cache) Prepare(text string, options sqlparser.ParserOptions) (*Statement, error) {
-	if first, _ := newLexer(text, options).next(); len(text) > maxCachedBytes || !first.Is(queriesAndWrites...) {
+	if first, _ := newLexer(text, options).next(); len(text) > maxCachedBytes || !first.Is(queriesAndWrites...) && !first.Is("call") {
 		return Prepare(text, options)
 	}
 	return c.Stored(text, options)
@@ -83,3 +85,19 @@ func (c *Cache) lookUp(text string, options sqlparser.ParserOptions) (*Statement
 }
 
 var queriesAndWrites = []string{"select", "insert", "update", "delete", "replace", "with", "("}
+
+// callsOwnProcedure is false for CALL varve.NAME(...), whose arguments belong in the log and the process list.
+func callsOwnProcedure(tokens []Token) bool {
+	return len(tokens) > 2 && tokens[0].Is("call") && tokens[2].Is("(")
+}
+
+// usualBoundaries are spelled as drivers do.
+var usualBoundaries = func() map[string]*Statement {
+	all := map[string]*Statement{}
+	for _, text := range []string{"begin", startTransaction, "commit", "rollback"} {
+		for _, spelled := range []string{strings.ToLower(text), strings.ToUpper(text)} {
+			all[spelled], _ = parseBoundary(spelled)
+		}
+	}
+	return all
+}()

@@ -15,22 +15,29 @@ const (
 
 // clauseOf returns the clause that a token begins, if it begins one.
 func clauseOf(t, previous Token) (clause, bool) {
-	switch {
-	case t.Kind != Word && !t.Is(";"):
-		return 0, false
-	case t.Is("select", "returning"):
+	var lower [len("returning")]byte
+	if t.Kind != Word || len(t.Text) > len(lower) {
+		return inOther, t.Is(";")
+	}
+	for i := range len(t.Text) {
+		lower[i] = t.Text[i] | ('a' - 'A') // which makes no letter of anything else
+	}
+	switch string(lower[:len(t.Text)]) {
+	case "select", "returning":
 		return inSelectList, true
-	case t.Is("where", "on"):
+	case "where", "on":
 		return inCondition, true
-	case t.Is("values") && previous.Kind != Symbol || t.Is("values") && previous.Is(")"): // and not the function
-		return inValues, true
-	case t.Is("set") && !previous.Is("character"), t.Is("update") && previous.Is("key"):
-		return inSet, true
-	case t.Is("limit"):
+	case "values":
+		return inValues, previous.Kind != Symbol || previous.Is(")") // and not the function
+	case "set":
+		return inSet, !previous.Is("character")
+	case "update":
+		return inSet, previous.Is("key")
+	case "limit":
 		return inLimit, true
-	case t.Is("group", "having", "window", "order"):
+	case "group", "having", "window", "order":
 		return inGrouping, true
-	case t.Is("from", "join", "into", "union", "intersect", "except", "for", "lock", "with", ";"):
+	case "from", "join", "into", "union", "intersect", "except", "for", "lock", "with":
 		return inOther, true
 	}
 	return 0, false

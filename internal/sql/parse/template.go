@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -13,9 +14,9 @@ import (
 func template(text string, tokens []Token) (_ string, args []sqltypes.Value) {
 	var out strings.Builder
 	out.Grow(len(text))
-	done := tokens[0].Start
+	done, isCall := tokens[0].Start, callsOwnProcedure(tokens) && !slices.ContainsFunc(tokens[3:], func(t Token) bool { return t.Is("(") })
 	for i, t := range tokens {
-		if t.Kind != String && t.Kind != Number || t.named || t.clause == inOther || standsOnlyForItself(tokens, i) {
+		if t.Kind != String && t.Kind != Number || t.named || t.clause == inOther && !(isCall && isWholeArgument(tokens, i)) || standsOnlyForItself(tokens, i) {
 			continue
 		}
 		if v, ok := constantOf(t); ok {
@@ -26,6 +27,11 @@ func template(text string, tokens []Token) (_ string, args []sqltypes.Value) {
 	}
 	out.WriteString(text[done:tokens[len(tokens)-1].End()])
 	return out.String(), args
+}
+
+// isWholeArgument reports whether a token is by itself an argument of a CALL, none of whose arguments has parentheses.
+func isWholeArgument(tokens []Token, i int) bool {
+	return tokens[i-1].Is("(", ",") && i+1 < len(tokens) && tokens[i+1].Is(",", ")")
 }
 
 // standsOnlyForItself reports whether a literal is part of the syntax around it, as in
