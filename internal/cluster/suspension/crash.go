@@ -3,11 +3,13 @@ package suspension
 import (
 	"bufio"
 	"context"
+	"hash/maphash"
 	"io"
 	"regexp"
 	"runtime/pprof"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 // While a statement runs, its goroutine carries the account and the shape as profiler labels, which the goroutines that it
@@ -19,6 +21,27 @@ const hugeAllocationBytes = 64 << 20
 
 func crashLabels(account, shape string) context.Context {
 	return pprof.WithLabels(context.Background(), pprof.Labels("account", account, "statement", shape))
+}
+
+// labelCache is direct-mapped. Making labels takes several allocations, and most statements differ from their session's last.
+type labelCache [1024]atomic.Pointer[labelled]
+
+type labelled struct {
+	of     [2]string
+	labels context.Context
+}
+
+var labelSeed = maphash.MakeSeed()
+
+func (c *labelCache) of(account, shape string) context.Context {
+	key := [2]string{account, shape}
+	place := &c[maphash.Comparable(labelSeed, key)%uint64(len(c))]
+	found := place.Load()
+	if found == nil || found.of != key {
+		found = &labelled{key, crashLabels(account, shape)}
+		place.Store(found)
+	}
+	return found.labels
 }
 
 var (

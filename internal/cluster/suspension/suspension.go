@@ -86,6 +86,7 @@ type Monitor struct {
 	cfg      Config
 	trackers sync.Map // the set of *Tracker
 	usual    usualWork
+	labels   labelCache
 	verdict  atomic.Pointer[verdict] // stored under mu
 
 	running context.Context

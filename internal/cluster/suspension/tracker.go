@@ -89,7 +89,7 @@ func (t *Tracker) Begin(shape string) *Hold {
 		return nil
 	}
 	if t.labels == nil || shape != t.shape {
-		t.labels = crashLabels(t.account, shape)
+		t.labels = t.monitor.labels.of(t.account, shape)
 	}
 	pprof.SetGoroutineLabels(t.labels)
 	t.shape, t.seen, t.ticks, t.untried = shape, time.Time{}, 0, false
