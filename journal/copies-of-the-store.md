@@ -59,7 +59,8 @@ So `rpc` now asks, at both ends of every connection, whether the peer is **kin**
 | One challenge for each process, which every peer contests | 160,000 | A copy that is made later holds the challenge. |
 | **A contest leaves a random mark, which is passed only to kin** | about 800, and one call for each pair | Chosen. "Has the same store" is transitive. |
 
-**Who stops.** The node whose kin began to serve later. A node inherits that date with the marks, so a cluster keeps its date through any number of rolling restarts, and a node that has yet to serve always yields.
+**Who stops.** The node whose kin began to serve later. A node inherits that date with the marks, so a cluster keeps its date through any number of rolling restarts, and a node that has yet to serve yields to any that has.
+Nobody yields to a node that is only starting: one with a mistyped `--store` once made a sound node exit that was starting beside it.
 I rejected the larger side, since a drill may have more nodes than production, and "whoever was admitted without a proof", since so was the first node of every cluster. The loser hands nothing over, logs an error and exits with 1.
 At first it stayed in etcd until it had closed, and the others went on sending it statements that it could not be given. It now leaves at once.
 Each node also compares itself with one stranger every `--patience`, so a copy is found even if the two sides have no business with each other.
@@ -70,9 +71,9 @@ A serving node of 0.2.0 gives no date and cannot be told to stop, so the newer n
 
 I expected this to make the table above needless. It does not: the proof keeps two stores apart, but only the wait keeps a copy from acknowledging commits by itself. What went is the doubling of limits, since a comparison now outlives its caller.
 
-## What is assumed
+## What remains
 
-A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is only in the copy. If the others return as new processes, it is they that are refused.
+A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is in the store that it was given, as if it had no `--etcd`, and the original is untouched. If the others return as new processes, it is they that are refused.
 A replica that receives each object within the milliseconds of a contest passes for the original.
 
 The tests are in `internal/cluster/copy_test.go` and `internal/cluster/kin`.

@@ -188,11 +188,13 @@ func (c *Cluster) checkAdmission(ctx context.Context) error {
 
 // checkStore refuses to go on beside a running node that has another store. Whatever
 // one of them committed, the other would not find when it took the database over.
+// A node that has the cluster's store does not yield to one that is only starting, and is about to be refused.
 func (c *Cluster) checkStore(ctx context.Context) error {
 	var mismatched []rpc.ID
+	established := c.Directory.StoreHasServed()
 	c.Directory.Read(func(v *placement.View) {
 		for id, n := range v.Nodes {
-			if n.Store != "" && n.Store != c.cfg.Self.Store {
+			if n.Store != "" && n.Store != c.cfg.Self.Store && !(n.Starting && established) {
 				mismatched = append(mismatched, id)
 			}
 		}

@@ -109,7 +109,9 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 	for _, w := range c.Directory.Witnesses() {
 		health, _ := c.Peers.Check(ctx, w.ID)
 		if health == rpc.Alive {
-			c.proveBriefly(ctx, w.ID)
+			if err := c.proveBriefly(ctx, w.ID); errors.Is(err, ErrWrongStore) && awaited == "" && !w.Excused(health) {
+				return "", err // or two nodes that are starting would wait for each other
+			}
 		}
 		switch same := c.kin.Proved(w.ID); {
 		case c.ousted.Err() != nil:

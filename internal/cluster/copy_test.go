@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"strings"
 	"sync"
@@ -11,6 +12,10 @@ import (
 	"time"
 
 	"github.com/varvedb/varve/internal/cluster"
+	"github.com/varvedb/varve/internal/cluster/directory"
+	"github.com/varvedb/varve/internal/cluster/placement"
+	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/server"
@@ -206,6 +211,19 @@ func TestASoundNodeStartsBesideSickOnes(t *testing.T) {
 	r := newRig(t, nil)
 	r.store.SetOutage("b", simstore.OneWay)
 	r.nodes["c"].inbound.Cut()
+	if err := r.start("z", "secret"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASoundNodeStartsBesideOneThatIsAboutToBeRefused(t *testing.T) {
+	r := newRig(t, nil)
+	entry := placement.Node{ID: rpc.NewID(rpctest.Listener(t).Addr().String()), Name: "mistyped", Store: "another", Starting: true, Draining: true}
+	mistyped, err := directory.Join(t.Context(), directory.Config{Endpoints: []string{r.etcd}, Prefix: "/varve"}, entry, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mistyped.Close()
 	if err := r.start("z", "secret"); err != nil {
 		t.Error(err)
 	}

@@ -21,6 +21,14 @@ func (d *Directory) OtherStoreAddresses() map[string]bool {
 	return maps.Clone(d.addresses)
 }
 
+// StoreHasServed reports whether a node has served by this node's address, or has served a store with its identity.
+func (d *Directory) StoreHasServed() bool {
+	served := slices.ContainsFunc(d.Witnesses(), func(w placement.Witness) bool { return !w.Starting })
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return served || d.storeAddressLocked() == placement.KnownAddress
+}
+
 func (d *Directory) storeAddressLocked() placement.Address {
 	if d.addresses[d.self.StoreAddress] {
 		return placement.KnownAddress

@@ -49,9 +49,9 @@ type family struct {
 	Since time.Time // when the first of them began to serve, if one has
 }
 
-// yieldsTo reports whether f has the copy, given that the two have different stores.
+// yieldsTo reports whether f has the copy, given that the two have different stores. Nobody yields to nodes that have yet to serve.
 func (f family) yieldsTo(other family) bool {
-	return f.Since.IsZero() || !other.Since.IsZero() && !f.Since.Before(other.Since)
+	return !other.Since.IsZero() && (f.Since.IsZero() || !f.Since.Before(other.Since))
 }
 
 type verdict int
@@ -151,7 +151,7 @@ func (p *Prover) compare(id rpc.ID) error {
 		return nil
 	case p.own().yieldsTo(theirs) || errors.Is(untold, version.ErrIncompatible): // a serving node of 0.2.0 cannot be told to stop
 		p.cfg.Oust(mismatch(id))
-	case untold == nil:
+	case untold == nil && theirs.yieldsTo(p.own()):
 		p.tell(ctx, id, receiverHasCopy) // if that is lost, the next comparison says it again
 	}
 	return mismatch(id)

@@ -101,3 +101,13 @@ func TestTheKinOfKinNeedNoContest(t *testing.T) {
 		t.Error("they needed the store")
 	}
 }
+
+func TestAStartingNodeOustsNobody(t *testing.T) {
+	a, b := start(t, simstore.NewMemory(), 0, false), start(t, simstore.NewMemory(), 0, false)
+	if a.worksWith(t, b) || b.worksWith(t, a) {
+		t.Error("nodes with two stores work together")
+	}
+	if err := errors.Join(context.Cause(a.ousted), context.Cause(b.ousted)); err != nil {
+		t.Error(err)
+	}
+}
