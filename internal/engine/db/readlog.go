@@ -1,10 +1,10 @@
 package db
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
@@ -13,23 +13,27 @@ import (
 	"github.com/varvedb/varve/internal/engine/history"
 	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/replay"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
 
 // ErrLogExpired means that a commit is older than the history which is kept.
 var ErrLogExpired = errors.New("that part of the log is outside retention")
 
-// A reader of the log fetches up to so many archives side by side, or fewer once they hold so many bytes.
 const (
-	readLogArchives = 32
-	readLogBytes    = 16 << 20
+	// A reader fetches so many archives beyond the one that it is reading, or fewer once they hold so many bytes.
+	archivesAhead     = 32
+	archiveBytesAhead = 16 << 20
+	// It holds history for as long as it takes to read this many times as much.
+	stridesHeld = 16
 )
 
 // ReadLog visits the next records after a commit, in order, a group at a time. It returns when it has visited all that
-// could be acknowledged, or some megabytes of archives. So it visits none only if there are none.
+// could be acknowledged, or some hundreds of archives. So it visits none only if there are none.
 // The blobs of a record can be read during its visit. afford is told how much memory is about to be in use.
 func (d *DB) ReadLog(ctx context.Context, after base.Seq, afford func(context.Context, int64) error, visit func([]wal.Record) error) error {
 	groups, fetched := d.writer.Unmerged().Groups, int64(0)
+	produce := func(_ context.Context, send func([]wal.Group) error) error { return send(groups) }
 	inMemory := len(groups) > 0 && groups[0].First <= after+1
 	if !inMemory && after < d.chain.Current().Archived.Seq { // in this order, as a manifest has a group before the writer drops it
 		archives, release, err := d.holdArchives(ctx, after)
@@ -37,26 +41,25 @@ func (d *DB) ReadLog(ctx context.Context, after base.Seq, afford func(context.Co
 			return err
 		}
 		defer release()
-		for _, a := range archives {
-			fetched += a.LogBytes()
-		}
-		fetched = min(fetched, 2*readLogBytes) // spilled groups come a few at a time
+		fetched = min(replay.Stretch{Archives: archives}.Bytes(), 2*archiveBytesAhead)
 		if err := afford(ctx, fetched); err != nil {
 			return err
 		}
-		if groups, err = d.readArchives(ctx, archives); err != nil {
-			return err
+		produce = func(ctx context.Context, send func([]wal.Group) error) error {
+			return d.eachArchive(ctx, archives, send)
 		}
 	}
-	groups = groups[sort.Search(len(groups), func(i int) bool { return groups[i].Last().Seq > after }):]
-	if len(groups) == 0 {
-		return nil
-	}
-	if err := d.WaitDurable(ctx, groups[len(groups)-1].Last().Seq); err != nil { // as COMMIT does
-		return err
-	}
-	return d.eachLoaded(ctx, groups, func(ctx context.Context, g wal.Group) error {
-		if err := afford(ctx, fetched+g.DecodedBytes()); err != nil {
+	return d.unlessReplaced(ctx, d.log.Load(ctx, archiveBytesAhead, math.MaxInt64, func(ctx context.Context, send func(wal.Group) error) error {
+		return produce(ctx, func(groups []wal.Group) (err error) {
+			for _, g := range groups {
+				if err == nil && g.Last().Seq > after {
+					err = send(g)
+				}
+			}
+			return err
+		})
+	}, func(ctx context.Context, g wal.Group) error {
+		if err := cmp.Or(d.WaitDurable(ctx, g.Last().Seq), afford(ctx, fetched+g.DecodedBytes())); err != nil { // the wait is that of COMMIT
 			return err
 		}
 		records, err := d.log.Records(ctx, g)
@@ -64,18 +67,7 @@ func (d *DB) ReadLog(ctx context.Context, after base.Seq, afford func(context.Co
 			return err
 		}
 		return visit(records[max(after+1, g.First)-g.First:])
-	})
-}
-
-func (d *DB) eachLoaded(ctx context.Context, groups []wal.Group, use func(context.Context, wal.Group) error) error {
-	return d.unlessReplaced(ctx, d.log.Load(ctx, readLogBytes, math.MaxInt64, func(_ context.Context, send func(wal.Group) error) error {
-		for _, g := range groups {
-			if err := send(g); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, use))
+	}))
 }
 
 // AwaitLog waits until ReadLog has a record after a commit.
@@ -106,7 +98,7 @@ func (d *DB) holdArchives(ctx context.Context, after base.Seq) (archives []base.
 		var bytes int64
 		err := t.Log(ctx, after, func(a base.ArchiveRef) error {
 			archives, bytes = append(archives, a), bytes+a.LogBytes()
-			if len(archives) == readLogArchives || bytes >= readLogBytes {
+			if len(archives) == stridesHeld*archivesAhead || bytes >= stridesHeld*archiveBytesAhead {
 				return ledger.ErrStop
 			}
 			return nil
@@ -119,24 +111,45 @@ func (d *DB) holdArchives(ctx context.Context, after base.Seq) (archives []base.
 	return archives, release, err
 }
 
-func (d *DB) readArchives(ctx context.Context, archives []base.ArchiveRef) ([]wal.Group, error) {
-	reads, reading := errgroup.WithContext(ctx)
-	groups := make([][]wal.Group, len(archives))
-	for i, a := range archives {
-		reads.Go(func() (err error) {
-			groups[i], err = d.log.ReadArchive(reading, a)
-			return err
-		})
-	}
-	err := reads.Wait()
-	return slices.Concat(groups...), d.unlessReplaced(ctx, err)
+// eachArchive visits the groups of each in turn, while the next ones are being fetched.
+func (d *DB) eachArchive(ctx context.Context, archives []base.ArchiveRef, visit func([]wal.Group) error) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() error {
+		var begun []chan []wal.Group
+		for i := range archives {
+			for next := len(begun); next < min(len(archives), i+1+archivesAhead); next++ {
+				if next > i+1 && (replay.Stretch{Archives: archives[i+1 : next+1]}).Bytes() > archiveBytesAhead {
+					break
+				}
+				read := make(chan []wal.Group, 1)
+				begun = append(begun, read)
+				reads.Go(func() error {
+					groups, err := d.log.ReadArchive(ctx, archives[next])
+					if err == nil {
+						read <- groups
+					}
+					return err
+				})
+			}
+			select {
+			case groups := <-begun[i]:
+				if err := visit(groups); err != nil {
+					return err
+				}
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		return nil
+	})
+	return reads.Wait()
 }
 
 // SeqAt returns the last durable commit that is dated at or before a time. If the log
 // after that has expired, it returns the earliest commit after which ReadLog can begin.
 func (d *DB) SeqAt(ctx context.Context, at base.Timestamp) (seq base.Seq, _ error) {
 	groups := d.writer.Unmerged().Groups
-	var across []base.ArchiveRef // the one that has commits on both sides of the time, if any
+	var across *base.ArchiveRef // the one that has commits on both sides of the time, if any
 	release := func() {}
 	err := d.withTimeline(ctx, func(t history.Timeline) error {
 		seq, release = t.From(at).Checkpoints[0].Commit.Seq, d.holds.add(manifest.Onward(t.Checkpoints[0]))
@@ -145,19 +158,19 @@ func (d *DB) SeqAt(ctx context.Context, at base.Timestamp) (seq base.Seq, _ erro
 				seq = a.Last.Seq
 				return nil
 			} else if a.First.Time <= at {
-				across = append(across, a)
+				across = &a
 			}
 			return ledger.ErrStop
 		})
 	})
 	defer release()
 	if err == nil && across != nil {
-		groups, err = d.readArchives(ctx, across)
+		groups, err = d.log.ReadArchive(ctx, *across)
 	}
 	for _, g := range groups {
 		if n := sort.Search(len(g.Times), func(i int) bool { return g.Times[i] > at }); n > 0 {
 			seq = max(seq, g.First+base.Seq(n)-1)
 		}
 	}
-	return seq, err
+	return seq, d.unlessReplaced(ctx, err)
 }
