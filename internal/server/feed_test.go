@@ -161,6 +161,13 @@ func TestTheFeedSendsTheGTIDsThatAReaderLacks(t *testing.T) {
 	}
 }
 
+func TestAnEventOfTheFeedMayTakeSeveralPackets(t *testing.T) {
+	f := startFed(t)
+	file, _ := f.status()
+	f.root.run("INSERT INTO t VALUES (1, REPEAT('a', 9000000)); UPDATE t SET id = 2")
+	f.expect(f.fromFile("f", file, 4, stopsAtTheEnd), "4 insert 5 update")
+}
+
 func TestTheFeedHasNoSilentGap(t *testing.T) {
 	f := startFed(t)
 	before, _ := f.status()
@@ -171,7 +178,7 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 	f.expect(f.fromGTIDs(f.follower.table("SELECT @@server_uuid")+":1-5"), "1236")
 	f.expect(f.fromFile("f", "", 4, stopsAtTheEnd), "7 8 9 delete")
 
-	for _, unrepeatable := range []string{"ADD u CHAR(36) DEFAULT (UUID())", "ADD n INT AUTO_INCREMENT UNIQUE", "START IMPORT 'i'", "DROP COLUMN IF EXISTS v"} {
+	for _, unrepeatable := range []string{"ADD u CHAR(36) DEFAULT (UUID())", "ADD c BIGINT DEFAULT (CONNECTION_ID())", "ADD n INT AUTO_INCREMENT UNIQUE", "START IMPORT 'i'", "DROP COLUMN IF EXISTS v"} {
 		f.root.refused("ALTER TABLE t "+unrepeatable, "a replica could not reproduce")
 	}
 

@@ -30,7 +30,7 @@ const (
 type Encoder struct {
 	Source Source
 	Blobs  row.Blobs
-	// Afford waits until there is room for a row's large values.
+	// Afford waits until there is room for the large values in an event.
 	Afford func(ctx context.Context, bytes int64) error
 	// Emit is given whole events that are not sealed. It may change them, but not keep them.
 	Emit func(events []byte) error
@@ -227,7 +227,7 @@ func (e *Encoder) addRows(ctx context.Context, notes []txn.Note) ([]txn.Note, er
 				large += ref.Bytes
 			}
 			if image.HasBlobs() {
-				err = e.Afford(ctx, copiesOfLargeValues*large)
+				err = e.Afford(ctx, large)
 			}
 			if image.Exists() && err == nil {
 				out, err = t.appendImage(ctx, out, image, e.Blobs)
@@ -240,9 +240,6 @@ func (e *Encoder) addRows(ctx context.Context, notes []txn.Note) ([]txn.Note, er
 	e.end(out)
 	return notes, e.flushIfFull()
 }
-
-// copiesOfLargeValues counts the one that is fetched, and the one in its event.
-const copiesOfLargeValues = 2
 
 func (e *Encoder) table(of []byte) (t *table, err error) {
 	if t = e.tables[string(of)]; t != nil {

@@ -41,7 +41,7 @@ type cursor struct {
 	aheadBytes            int64 // the most that it fetches of those at once
 }
 
-// newCursor calls evict if the node needs the cursor's memory, which the caller must close even after an error.
+// newCursor calls evict if the node needs the cursor's memory, which the caller must close. It returns a cursor even with an error, to explain that.
 func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict context.CancelCauseFunc) (*cursor, error) {
 	c := &cursor{Database: d, db: d.Manager().DB(), logger: s.Logger, memory: s.Memory.NewAccount(func(bool) { evict(workmem.ErrExhausted) })}
 	c.oldest, c.aheadBytes = s.oldest(c.db), min(blobBytesAhead, s.Memory.Bytes()/8)

@@ -35,10 +35,11 @@ func (s *Service) List(ctx context.Context, l Listing) (lines [][]string, _ erro
 		return nil, err
 	}
 	c, err := s.newCursor(ctx, d, evict)
-	defer c.memory.Close()
 	if err != nil {
 		return nil, err
-	} else if len(c.feed.Periods) == 0 {
+	}
+	defer c.memory.Close()
+	if len(c.feed.Periods) == 0 {
 		return nil, sqlerr.NoBinaryLog.New("The feed of '%s' has never been on, so its log does not say what commits did; turn it on with varve feed", d.Name())
 	}
 	c.after, err = c.db.SeqAt(ctx, max(l.Since, c.oldest)-1)

@@ -49,8 +49,8 @@ func (s *Service) publish(ctx context.Context, sub subscription, to sink) error 
 		return err
 	}
 	c, err := s.newCursor(ctx, d, evict)
-	defer c.memory.Close()
 	if err == nil {
+		defer c.memory.Close()
 		err = c.seek(ctx, sub)
 	}
 	if err == nil {
@@ -88,7 +88,12 @@ func (c *cursor) seek(ctx context.Context, sub subscription) (err error) {
 }
 
 func (c *cursor) publish(ctx context.Context, sub subscription, to sink) error {
-	encoder := binlog.Encoder{Source: binlog.Source(c.db.ID()), Blobs: c, Afford: c.affordMore, Emit: to.take}
+	copies := int64(1)
+	if _, remote := to.(peer); remote {
+		copies++ // in a frame
+	}
+	afford := func(ctx context.Context, bytes int64) error { return c.affordMore(ctx, copies*bytes) }
+	encoder := binlog.Encoder{Source: binlog.Source(c.db.ID()), Blobs: c, Afford: afford, Emit: to.take}
 	var allowed []byte // the last origin that was
 	add := func(commit base.Commit, notes []txn.Note) error {
 		switch {

@@ -223,13 +223,17 @@ func (c *change) stamp() {
 // it goes into the description and no row is touched.
 func (c *change) addColumn(ctx *sql.Context, to *layout, ordinal int) error {
 	column, rules := &c.To.Columns[ordinal], to.bound.Load()
-	switch byDefault := rules.defaults[ordinal]; {
+	byDefault := rules.defaults[ordinal]
+	if column.AutoIncrement || byDefault != nil && (expr.Volatile(byDefault) || expr.DescribesConnection(byDefault)) {
+		const what = "the values of a new column that numbers the rows, or has a default such as UUID()"
+		if err := c.db.RefuseWithFeed(ctx, what, "add the column, fill it with UPDATE, and then alter it"); err != nil {
+			return err
+		}
+	}
+	switch {
 	case column.Virtual:
 		c.checks = c.checks || !column.Nullable
-	case column.AutoIncrement || byDefault != nil && expr.Volatile(byDefault):
-		c.rewrites = true
-		return c.db.RefuseWithFeed(ctx, "the values of a new column that numbers the rows, or has a default such as UUID()", "add the column, fill it with UPDATE, and then alter it")
-	case column.Generated != "" || byDefault != nil && variesByRow(byDefault):
+	case column.Generated != "" || column.AutoIncrement || byDefault != nil && variesByRow(byDefault):
 		c.rewrites = true
 	default:
 		r := make(sql.Row, len(to.schema))

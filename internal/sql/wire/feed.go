@@ -25,8 +25,17 @@ func dumpFeed(parse func([]byte) (feed.Request, error)) func(*client, []byte) er
 // follower implements feed.Client.
 type follower struct{ *client }
 
+// Send copies a packet at a time, as an event may have hundreds of megabytes.
 func (f follower) Send(e binlog.Event) {
-	f.endPacket(append(append(f.beginPacket(), mysql.OKPacket), e...))
+	out := append(f.beginPacket(), mysql.OKPacket)
+	for room := mysql.MaxPacketSize - 1; len(e) >= room; room = mysql.MaxPacketSize {
+		out, e = append(out, e[:room]...), e[room:]
+		f.putHeader(out[len(f.out):])
+		f.out = out
+		f.flush()
+		out = f.beginPacket()
+	}
+	f.endPacket(append(out, e...))
 }
 
 func (f follower) Flush() error {
