@@ -15,64 +15,98 @@ import (
 	"github.com/varvedb/varve/internal/sql/variable"
 )
 
+// busyParts are those that every statement touches, in one allocation. A session waits so long between statements
+// that they leave the processor's caches, and neighbours are fetched together, through one entry of the TLB.
+type busyParts struct {
+	Session
+	state      sql.BaseSession
+	access     privilege.Checker
+	vars       variable.Set
+	memory     memoryAccount
+	tracker    workTracker
+	waits      storeWaits
+	reads      readObserver
+	run        execution
+	meter      statementMeter
+	hotRows    hotRowPolicy
+	tx         txnManager
+	retrier    retrier
+	parser     planner.Parser
+	databases  locator
+	locks      lockHost
+	boundaries boundaries
+	prepared   preparedStatements
+	planner    planner.Planner
+	queries    queryRunner
+}
+
+// place is new(part), at a given address.
+func place[T any](at *T, part T) *T {
+	*at = part
+	return at
+}
+
 // newSession takes the node that the client is connected to, if that is another.
 func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Session {
 	if conn.ID == 0 {
 		conn.ID = e.NewConnectionID()
 	}
-	s := &Session{BaseSession: sql.NewBaseSessionWithClientServer("", client, conn.ID), conn: conn}
-	s.core = core{engine: e, origin: origin, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &readObserver{}, run: new(idle), dumpTool: dumpToolOf(conn)}
+	busy := new(busyParts)
+	s := &busy.Session
+	s.BaseSession, s.conn = place(&busy.state, *sql.NewBaseSessionWithClientServer("", client, conn.ID)), conn
+	s.core = core{engine: e, origin: origin, state: s.BaseSession, warnings: output.Warnings{Session: s.BaseSession}, admission: e.shares.NewSeat(), reads: &busy.reads, run: place(&busy.run, idle), dumpTool: dumpToolOf(conn)}
 	s.router.local = s
-	e.addCore(s, client)
-	s.addParts()
+	e.addCore(s, client, busy)
+	s.addParts(busy)
 	e.processes.Add(s.process)
 	return s
 }
 
-func (e *Engine) addCore(s *Session, client sql.Client) {
+func (e *Engine) addCore(s *Session, client sql.Client, busy *busyParts) {
 	forwarded := s.origin != ""
 	principal := account.NewPrincipal(e, s.conn.Account, client, forwarded)
 	s.process = process.New(process.Connection{ID: s.conn.ID, Address: s.conn.Address, Client: client, Principal: principal, Forwarded: forwarded}, s.conn.Close)
-	s.access = privilege.NewChecker(e.grants, principal, client)
+	s.access = place(&busy.access, *privilege.NewChecker(e.grants, principal, client))
 	s.modes = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
 	evict := func(again bool) { s.process.Evict(e.log, again) }
-	s.memory = &memoryAccount{Account: e.workMemory.NewAccount(evict), reply: e.replyMemory.NewAccount(evict)}
+	s.memory = place(&busy.memory, memoryAccount{Account: e.workMemory.NewAccount(evict), reply: e.replyMemory.NewAccount(evict)})
 	s.template = sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),
 		sql.WithProcessList(processList{viewer: s}),
 		sql.WithServices(sql.Services{LoadInfile: s.conn.ReadFile}))
-	s.vars = variable.NewSet(variable.Config{
+	s.vars = place(&busy.vars, *variable.NewSet(variable.Config{
 		Base: s.BaseSession, Context: s.template, Memory: s.memory.Account, Exported: e.clustered(), OnChange: s.settingsChanged,
-	})
+	}))
 	s.vars.Start(s.conn.Collation)
 	onSuspension := func(hold *suspension.Hold) { s.process.Interrupt(suspended(hold)) }
-	s.tracker = &workTracker{e.cluster.Suspension.NewTracker(client.User+"@"+client.Address, onSuspension)}
+	s.tracker = place(&busy.tracker, workTracker{e.cluster.Suspension.NewTracker(client.User+"@"+client.Address, onSuspension)})
 	s.tracker.CountMemory(s.memory.Charged)
-	s.waits = &storeWaits{idleWaits: idleWaits{admission: s.admission, tracker: s.tracker}}
+	s.waits = &busy.waits
+	s.waits.idleWaits = idleWaits{admission: s.admission, tracker: s.tracker}
 }
 
-func (s *Session) addParts() {
+func (s *Session) addParts(busy *busyParts) {
 	c := &s.core
-	s.meter = &statementMeter{core: c}
-	s.hotRows = &hotRowPolicy{core: c}
-	s.tx = &txnManager{core: c, meter: s.meter, hotRows: s.hotRows}
+	s.meter = place(&busy.meter, statementMeter{core: c})
+	s.hotRows = place(&busy.hotRows, hotRowPolicy{core: c})
+	s.tx = place(&busy.tx, txnManager{core: c, meter: s.meter, hotRows: s.hotRows})
 	s.tx.onGrowth = s.tx.afford
-	s.retrier = &retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain}
-	s.parser = &planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account}
-	s.databases = &locator{core: c, tx: s.tx}
-	s.locks = &lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases}
+	s.retrier = place(&busy.retrier, retrier{core: c, meter: s.meter, tx: s.tx, runAgain: s.runAgain})
+	s.parser = place(&busy.parser, planner.Parser{Cache: s.engine.plans, Process: s.process, Vars: s.vars, Memory: s.memory.Account})
+	s.databases = place(&busy.databases, locator{core: c, tx: s.tx})
+	s.locks = place(&busy.locks, lockHost{core: c, tx: s.tx, retrier: s.retrier, parser: s.parser, databases: s.databases})
 	s.locks.Set = s.engine.locks.NewSet(lockset.Config{
 		Host: s.locks, Process: s.process, Vars: s.vars, Memory: s.memory.Account, Origin: s.origin, StoreWaits: s.waits, LockWaits: &s.waits.idleWaits,
 	})
 	if s.engine.clustered() {
 		s.tx.permit = s.locks.Pin
 	}
-	s.boundaries = &boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks}
+	s.boundaries = place(&busy.boundaries, boundaries{core: c, tx: s.tx, retrier: s.retrier, locks: s.locks})
 
-	s.prepared = &preparedStatements{core: c, tx: s.tx, parser: s.parser}
-	s.planner = &planner.Planner{Parser: s.parser, Databases: s.databases, Session: s.state, Access: s.access}
-	s.queries = &queryRunner{core: c, meter: s.meter, tx: s.tx, databases: s.databases, planner: s.planner}
+	s.prepared = place(&busy.prepared, preparedStatements{core: c, tx: s.tx, parser: s.parser})
+	s.planner = place(&busy.planner, planner.Planner{Parser: s.parser, Databases: s.databases, Session: s.state, Access: s.access})
+	s.queries = place(&busy.queries, queryRunner{core: c, meter: s.meter, tx: s.tx, databases: s.databases, planner: s.planner})
 	s.setter = &setter{core: c, tx: s.tx, boundaries: s.boundaries, queries: s.queries}
 	s.routines = &routineHost{
 		core: c, tx: s.tx, parser: s.parser, prepared: s.prepared, databases: s.databases, queries: s.queries, setter: s.setter,
