@@ -2,6 +2,7 @@ package parse
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -97,6 +98,7 @@ var usualBoundaries = func() map[string]*Statement {
 	for _, text := range []string{"begin", startTransaction, "commit", "rollback"} {
 		for _, spelled := range []string{strings.ToLower(text), strings.ToUpper(text)} {
 			all[spelled], _ = parseBoundary(spelled)
+			all[spelled].shape = new(atomic.Pointer[string])
 		}
 	}
 	return all

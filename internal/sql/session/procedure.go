@@ -199,7 +199,7 @@ func (h *routineHost) fire(ctx *sql.Context, d *storage.Database, t *storage.Tri
 // and puts in force the settings that the routine was made under.
 func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine, isTrigger bool) (leave func()) {
 	database, caller := h.state.GetCurrentDatabase(), h.run.frame
-	h.state.SetCurrentDatabase(d.Name())
+	makeCurrent(h.state, d.Name())
 	var outer privilege.Scope
 	if isTrigger {
 		outer, h.run.inTrigger = h.access.EnterTrigger(d.Name(), routine.Definer), true
@@ -210,7 +210,7 @@ func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine
 	restoreSettings := h.vars.EnterRoutine(routine.SQLMode, routine.OfLiterals(h.vars.Collation()))
 	return func() {
 		restoreSettings()
-		h.state.SetCurrentDatabase(database)
+		makeCurrent(h.state, database)
 		h.access.Restore(outer)
 		h.run.leave(caller)
 	}

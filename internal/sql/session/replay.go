@@ -18,6 +18,9 @@ import (
 // freeReplayBytes is what any transaction may keep. Beyond it, the replay log counts against Config.ReplayBytes.
 const freeReplayBytes = 128 << 10
 
+// usualStatements is as many as most transactions have.
+const usualStatements = 8
+
 var (
 	// errDiverged ends a replay in which a procedure, on newer data, reaches something that cannot be replayed.
 	errDiverged = sqlerr.Conflict.New("Another transaction changed what this one read; try restarting transaction (a procedure would now do something else)")
@@ -49,6 +52,9 @@ func (r *retrier) record(req *request, out *output.Buffer, err error) {
 		log.reserved += more
 	}
 	req.digest = r.digestOf(out, err)
+	if log.requests == nil {
+		log.requests = make([]*request, 0, usualStatements)
+	}
 	log.requests = append(log.requests, req)
 	log.locked = log.locked || r.tx.main != nil && r.tx.main.AskedForLocks()
 }

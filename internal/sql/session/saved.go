@@ -41,13 +41,18 @@ func (r *surroundings) capture(s *sql.BaseSession) {
 }
 
 func (r *surroundings) restore(s *sql.BaseSession) {
-	if s.GetCurrentDatabase() != r.database {
-		s.SetCurrentDatabase(r.database)
-	}
+	makeCurrent(s, r.database)
 	info := s.GetLastQueryInfo()
 	info.RowCount.Store(r.previous.rowCount)
 	info.FoundRows.Store(r.previous.foundRows)
 	info.LastInsertId.Store(r.previous.insertID)
+}
+
+// makeCurrent is SetCurrentDatabase, which builds a logger even if nothing changes.
+func makeCurrent(s *sql.BaseSession, database string) {
+	if s.GetCurrentDatabase() != database {
+		s.SetCurrentDatabase(database)
+	}
 }
 
 // bareTransaction is a transaction without its reads and writes. It is all that can move to another node.

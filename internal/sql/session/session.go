@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"math"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -68,6 +69,7 @@ type Session struct {
 	core
 	conn     Conn
 	template *sql.Context // copied for each statement, as sql.NewContext takes a global lock
+	timed    timedContext
 
 	// Its transaction.
 	meter      *statementMeter
@@ -334,8 +336,24 @@ func (s *Session) admit(database string) error {
 	return nil
 }
 
+// timedContext remembers the last result of system.WithStoreTimeout, whose arguments seldom change.
+type timedContext struct {
+	parent, ctx context.Context
+	limit       time.Duration
+}
+
+func (t *timedContext) of(parent context.Context, limit time.Duration) context.Context {
+	if t.parent != parent || t.limit != limit {
+		*t = timedContext{parent, system.WithStoreTimeout(parent, limit), limit}
+	}
+	return t.ctx
+}
+
+// mereOK is every session's reply to BEGIN, COMMIT and their like. It must not be changed.
+var mereOK Result
+
 func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Result) error) (*Result, error) {
-	ctx = system.WithStoreTimeout(ctx, s.vars.StoreTimeout)
+	ctx = s.timed.of(ctx, s.vars.StoreTimeout)
 	if execute, ok := req.Statement.AST.(*sqlparser.Execute); ok && !req.Describe {
 		if err := s.prepared.resolveExecute(req, execute); err != nil {
 			return nil, err
@@ -365,7 +383,7 @@ func (s *Session) dispatch(ctx context.Context, req *request, stream func(*Resul
 			return nil, err
 		}
 		s.GetLastQueryInfo().RowCount.Store(0)
-		return &Result{}, nil
+		return &mereOK, nil
 	}
 	ctx, err := s.modes.GuardSystem(ctx, req.Statement)
 	if err != nil {

@@ -177,8 +177,10 @@ func (l *lockHost) useTable(ctx *sql.Context, d *storage.Database, c tablelock.C
 	if main.uses.Has(c) {
 		return nil
 	}
-	if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
-		return lockError(err, c.Table)
+	if held != nil || !d.TableLocks.TryUse(&main.uses, c, l.process.Label) {
+		if err := d.TableLocks.Use(l.waits.observe(ctx), &main.uses, c, held, l.waiter(d)); err != nil {
+			return lockError(err, c.Table)
+		}
 	}
 	// The snapshot may show the work of a lock's holder half done, or not at all.
 	releases := d.TableLocks.Releases()
