@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // routineSettings are the variables that a running trigger or procedure has for itself. They hide the session's,
@@ -83,12 +84,36 @@ func (s *Set) putInRoutine(name string, v any) (err error) {
 	return s.base.SetSessionVariable(s.ctx, name, own)
 }
 
-// loadDialect decodes the Settings that depend on sql_mode and collation_connection.
+// dialect is the Settings that depend on sql_mode and collation_connection.
+type dialect struct {
+	Planning unique.Handle[string] // the values of all the variables that a plan depends on
+	Parser   sqlparser.ParserOptions
+	TextType sql.Type // of a string constant
+}
+
+// dialects are those that have been decoded since a variable of the session changed. A trigger enters its own for every row.
+type dialects struct {
+	own, ofRoutine dialect
+	routine        routineSettings
+}
+
+// loadDialect puts in force the running routine's, or else the session's.
 func (s *Set) loadDialect() {
-	s.Planning = s.sessionPlanning
-	if r := s.routine; r != nil {
-		s.Planning = unique.Make(s.Planning.Value() + r.sqlMode + "\x00" + r.collation.Name())
+	known := &s.dialects
+	if s.routine == nil {
+		s.dialect = known.own
+		return
 	}
-	s.TextType = types.CreateLongText(s.Collation())
-	s.Parser = sql.LoadSqlMode(s.ctx).ParserOptions()
+	if known.routine != *s.routine || known.ofRoutine.TextType == nil {
+		known.routine, known.ofRoutine = *s.routine, s.routine.dialect(known.own.Planning.Value())
+	}
+	s.dialect = known.ofRoutine
+}
+
+func (r routineSettings) dialect(planning string) dialect {
+	return dialect{
+		Planning: unique.Make(planning + r.sqlMode + "\x00" + r.collation.Name()),
+		Parser:   sql.NewSqlModeFromString(r.sqlMode).ParserOptions(),
+		TextType: types.CreateLongText(r.collation),
+	}
 }

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/varvedb/varve/internal/sql/optimize"
 	"github.com/varvedb/varve/internal/sql/parse"
@@ -20,7 +18,7 @@ import (
 // Settings are the system variables that every statement consults, decoded once whenever one changes.
 // The varve_ variables that are off by default are explained in define.go.
 type Settings struct {
-	Planning      unique.Handle[string] // the values of all those that a plan depends on
+	dialect
 	SkippedPasses []string
 	Pipeline      string
 	DurableReads  string
@@ -39,13 +37,11 @@ type Settings struct {
 	FileCharset               string // @@character_set_database, if it has been set
 	SelectLimit               int64
 	sqlMode                   any
-	collation                 sql.CollationID       // of the connection, outside a routine
-	sessionPlanning           unique.Handle[string] // Planning, outside a routine
-	Parser                    sqlparser.ParserOptions
-	TextType                  sql.Type       // of a string constant
-	Location                  *time.Location // nil for UTC
+	collation                 sql.CollationID // of the connection, outside a routine
+	Location                  *time.Location  // nil for UTC
 	AutoIncrement             sequence.Series
 	Timeouts                  process.Timeouts
+	dialects                  dialects
 }
 
 // Staging describes a session that loads a dump. It is zero for any other.
@@ -107,7 +103,9 @@ func (s *Set) load() {
 	for _, name := range planningVariables {
 		planning = append(fmt.Append(planning, get(name)), 0)
 	}
-	s.sessionPlanning, s.collation = unique.Make(string(planning)), s.base.GetCollation()
+	s.collation = s.base.GetCollation()
+	sqlMode, _ := s.sqlMode.(string)
+	s.dialects.own = routineSettings{sqlMode, s.collation}.dialect(string(planning))
 	s.loadDialect()
 	// Gain: max_execution_time ends a SELECT that runs too long, with error 3024. Not measured.
 	// Off because it is 0 in MySQL, and no one limit suits both lookups and reports.
