@@ -33,7 +33,7 @@ import (
 
 // source is a statement to plan, with the values that it is to run with.
 type source struct {
-	ast      sqlparser.Statement
+	ast      sqlparser.Statement // nil for an expression, until its plan has to be made
 	key      planKey
 	reusable bool // it may well run again, so its plan is worth keeping
 
@@ -91,8 +91,6 @@ func (pl *Planner) Plan(ctx *sql.Context, in *Input, ast sqlparser.Statement, se
 // In a routine or a CALL, the expression's address in the syntax tree is the key of its plan.
 func (pl *Planner) PlanExpression(ctx *sql.Context, in *Input, e *sqlparser.Expr) (_ *Query, _ *expr.Env, err error) {
 	src := source{key: pl.planKey(), locals: in.Locals, reusable: in.Locals != nil}
-	// With an INTO, a quotient keeps its hidden places.
-	src.ast = &sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: *e, InputExpression: "value"}}}
 	src.key.node = e
 	if in.Statement != nil {
 		src.key.collation = pl.ownCollation(in.Statement)
@@ -205,6 +203,9 @@ func (pl *Planner) plan(ctx *sql.Context, src source) (*Query, *expr.Env, error)
 			stale = q
 			break
 		}
+	}
+	if e, ok := src.key.node.(*sqlparser.Expr); ok { // with an INTO, a quotient keeps its hidden places
+		src.ast = &sqlparser.Select{Into: &sqlparser.Into{}, SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: *e, InputExpression: "value"}}}
 	}
 	warnings := pl.Session.WarningCount()
 	q, env, err := pl.makePlan(ctx, src)
