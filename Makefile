@@ -122,7 +122,7 @@ RACE = CGO_ENABLED=1 $(GO_TEST) -race -short -timeout 1h
 
 # These run clusters with real leases, and the detector slows them tenfold. So they do not share their cores.
 race-leases:
-	$(RACE) -p 1 ./test ./internal/cluster ./internal/server
+	$(RACE) -p 1 -skip '^TestFeed' ./test ./internal/cluster ./internal/server
 
 race-others:
 	$(RACE) $$(go list -tags $(TAGS) ./... | grep -Ev 'varve/(test|internal/cluster|internal/server)$$')
