@@ -142,6 +142,10 @@ A reply that took 2.8 s then seemed to be 0.11 to 4.02 s ahead, and held commits
 
 Only the last was built. The checker still takes first dates that are under a second ahead for a leap from zero.
 
+Of 20,000 seeds, 14897 then failed, and the checker was wrong. It counted replies to abandoned requests that were sent after a pause, which the node never reads.
+So it took a run of dates for established before the node could, and counted NTP's samples from too early. It now counts only the replies that the node's clock sees.
+My first guess was the replies to deletes. Those bear no date in the simulation either, but without them the seed still failed 26 runs of 40.
+
 ## What is not covered
 
 Three replies in a row may all come from the same wrong server, since connections are reused. They were once taken for the store's time.
