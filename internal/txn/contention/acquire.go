@@ -3,6 +3,7 @@ package contention
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/txn/lock"
@@ -125,12 +126,21 @@ func (s *Scheduler) acquireOrDefer(ctx context.Context, r lock.Request) error {
 	return nil
 }
 
+// lockTimeout returns how long the next wait may take. As in MySQL, each lock has the whole timeout. But MySQL has no
+// admission and no restarts, so a statement must not get the timeout again for each of those.
+func (s *Scheduler) lockTimeout() time.Duration {
+	return max(s.opts.LockTimeout-s.lostWait, s.opts.LockTimeout/16)
+}
+
+// loseWaits says that the running statement is to ask for its locks from the start.
+func (s *Scheduler) loseWaits() { s.lostWait = s.Waited() - s.answeredWait }
+
 func (s *Scheduler) acquire(ctx context.Context, r lock.Request) error {
 	if queues := s.opts.Queues; queues != nil {
 		queues.StallBegan()
 		defer queues.StallEnded()
 	}
-	r.Timeout, r.Tangled = s.opts.LockTimeout, func() { s.complain(tangleTrouble) }
+	r.Timeout, r.Tangled = s.lockTimeout(), func() { s.complain(tangleTrouble) }
 	acquire := s.locks.Acquire
 	if s.locks.Count() == 0 && !r.NoWait {
 		acquire = s.acquireFirst

@@ -187,6 +187,7 @@ func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 	s.ticket, s.admitted = s.shared.admission.enter(bounded), true
 	waited := time.Since(began)
 	s.admissionWait += waited
+	s.loseWaits()
 	s.noteWait(kv.Span{}, waited)
 	return ctx.Err()
 }
@@ -202,6 +203,7 @@ func (s *Scheduler) acquireFirst(ctx context.Context, r lock.Request) error {
 	if err := s.awaitAdmission(ctx); err != nil {
 		return err
 	}
+	r.Timeout = s.lockTimeout()
 	return s.locks.Acquire(ctx, r)
 }
 

@@ -58,6 +58,9 @@ func (s *Scheduler) Idle() {
 		s.locks.Soften(min(minGrace<<min(s.restarts, 16), maxReadGrace))
 	}
 	s.retrying = false
+	if s.locks != nil {
+		s.answeredWait, s.lostWait = s.Waited(), 0
+	}
 }
 
 // Overruled reports whether a writer has taken a temporary lock rather than time out. A further attempt would hold up writers for as long.
@@ -70,6 +73,7 @@ func (s *Scheduler) Restart() {
 	if s.locks == nil {
 		return
 	}
+	s.loseWaits()
 	s.assignBlame()
 	s.drawOutline()
 	if s.restarts >= restartsBeforeNonPreemptible {

@@ -258,7 +258,7 @@ func (s *Scheduler) AwaitLeaders(ctx context.Context) error {
 	}
 	for _, in := range inheritances {
 		waited := s.locks.Waited()
-		err := s.locks.AwaitLeaders(ctx, in.Span, s.opts.LockTimeout)
+		err := s.locks.AwaitLeaders(ctx, in.Span, s.lockTimeout())
 		s.noteWait(in.Span, s.locks.Waited()-waited)
 		if errors.Is(err, lock.ErrYield) {
 			s.deadlocked = true

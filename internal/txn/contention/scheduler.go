@@ -109,6 +109,9 @@ type Scheduler struct {
 	ticket        ticket
 	admissionWait time.Duration
 
+	answeredWait time.Duration // Waited, when its client was last answered
+	lostWait     time.Duration // see lockTimeout
+
 	shedAtWrite rejection // it has read this row without queueing, and may not write it
 
 	// An optimistic transaction puts off its implicit locks until Commit.
