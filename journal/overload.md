@@ -57,7 +57,16 @@ Sales have 6,000 connections, and reports 1,000. An arrival that finds none free
 | beside 800 clients' lookups | 580-814 | 272-286 | 106-169 | 5.1-7.7 |
 | beside sales at 5 times | 3,688-3,964 | 301-327 | 742-1,065 | **25-39** |
 
-MORE
+The case that took 6 s now has a median of 0.9 ms, and a p99 of 3.4. Three seconds after the flood had fallen to half the ceiling, reports were no longer refused. Sales still were, 58 a second, in the one run that got so far.
+
+MariaDB has no such control. We ran it once, on the busy machine, with a local disk:
+
+| flood | ceiling/s | done/s at 2 times | at 5 times | quiet lookups' p99 at 5 times |
+|---|---|---|---|---|
+| reports, timeout 2 s | 178 | 12 | 22 | 488 ms |
+| sales, patient clients | 1,365 | 84 | 422 | 2,490 ms |
+
+Its lookups beside 8 scans on two cores had a p99 of 11 ms, and it made 262 scans a second there to Varve's 40.
 
 ## What misses
 
@@ -80,3 +89,9 @@ The targets were 90% of the ceiling with a p99 of 400 ms, and 10 ms for a quiet 
 An error is worse than a short wait, so the delay is measured in the process's CPU time for each core. A pause, or a host that gives the node a fiftieth of a core, makes nobody late.
 A queue that shrinks by a tenth each second is left to drain. A database of up to 64 connections is never refused: so a thousand such databases can still make a long queue, though a fair one.
 A large pool with a backlog of its own, as after an outage, looks just like overload, and is refused if it keeps 400 ms of work waiting for a second.
+
+## Waits for locks added up
+
+The promise checker, with `-overload 4000`, found 122 statements with no reply in 150 s. We suspected the new queue. But with the queue off there were 55, in a run of 17,707 commits against 430,463 on another build and other cores.
+The record showed a convoy of row locks, with 1205 coming after 50 s, after 100 s and later. A statement had the whole of `innodb_lock_wait_timeout` for its first lock, for [admission](admission.md), for that lock again, and after each restart.
+Waits for admission, and those of attempts that restart, now count against it. As in MySQL, a statement or `CALL` that needs several locks still has the timeout for each. The convoy itself is not cured.
