@@ -33,6 +33,7 @@ type Collation struct {
 	space     uint16
 	contracts bool
 	spellings func() []spelling
+	ascii     *asciiUnits // may be nil
 }
 
 // weights holds one in each two bytes, big-endian, so they sort as strings do.
@@ -79,6 +80,9 @@ func newCollation(known sql.Collation) *Collation {
 		return nil
 	}
 	c.space, c.spellings = c.weigh(" ").at(0), sync.OnceValue(c.listSpellings)
+	if known.ID == sql.Collation_utf8mb4_0900_ai_ci {
+		c.ascii = c.tabulateASCII()
+	}
 	return c
 }
 

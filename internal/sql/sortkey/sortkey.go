@@ -142,7 +142,7 @@ func appendFloat(dst []byte, f float64) []byte {
 
 func (c Codec) appendString(dst []byte, s string, prefix int) []byte {
 	if c.whole != nil && !c.outdated {
-		return c.whole.appendKey(dst, c.whole.weigh(c.whole.cut(s, prefix)))
+		return c.whole.appendKeyOf(dst, c.whole.cut(s, prefix))
 	} else if c.pads {
 		return c.appendPadded(dst, s, prefix)
 	}
