@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/mysql_db"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/sql/memo"
 )
 
 // Identity tells an account from every other, including those that had its name before it, or will have.
@@ -44,12 +45,28 @@ func (a attributes) storeIn(user *mysql_db.User) {
 // An account that an earlier build created has no stored ID. Its ID is a hash of its password and of when that was set,
 // so an account that such a build drops and creates again has another. ALTER USER stores the ID before it changes those.
 func IdentityOf(user *mysql_db.User) Identity {
-	stored := attributesOf(user)
-	if stored.ID == "" {
+	id := storedID(user)
+	if id == "" {
 		sum := sha256.Sum256(fmt.Append(nil, user.PasswordLastChanged.Unix(), " ", user.AuthString))
-		stored.ID = fmt.Sprintf("%x", sum[:idBytes])
+		id = fmt.Sprintf("%x", sum[:idBytes])
 	}
-	return Identity{User: user.User, Host: user.Host, ID: stored.ID}
+	return Identity{User: user.User, Host: user.Host, ID: id}
+}
+
+// storedIDs is by the text of an account's attributes. A login asks for its ID several times.
+var storedIDs = memo.New[string, string](1 << 20)
+
+func storedID(user *mysql_db.User) string {
+	const entryBytes = 128
+	if user.Attributes == nil {
+		return ""
+	}
+	id, known := storedIDs.Get(*user.Attributes)
+	if !known {
+		id = attributesOf(user).ID
+		storedIDs.Put(*user.Attributes, id, entryBytes+int64(len(*user.Attributes)))
+	}
+	return id
 }
 
 const idBytes = 16

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"hash/maphash"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -27,8 +28,9 @@ type Principal struct {
 	latest    atomic.Pointer[standing]
 }
 
-// standing is a principal at one version of the accounts.
+// standing is a principal at one version of the accounts. It is immutable.
 type standing struct {
+	grants     *mysql_db.MySQLDb
 	version    system.Version
 	identity   Identity       // zero until it is known
 	roles      string         // see ChooseRoles
@@ -92,12 +94,23 @@ func (p *Principal) current() *standing {
 	}
 }
 
+// standings are shared by the sessions of an account, since each is a copy of all its grants. The table is direct-mapped.
+var standings [256]atomic.Pointer[standing]
+
+var standingSeed = maphash.MakeSeed()
+
 func (p *Principal) lookUp(last *standing, version system.Version) *standing {
-	next := &standing{version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: NothingHeld()}
-	accounts := p.source.Grants().Reader()
+	grants := p.source.Grants()
+	place := &standings[maphash.Comparable(standingSeed, last.identity)%uint64(len(standings))]
+	if s := place.Load(); s != nil && s.grants == grants && s.version == version && s.identity == last.identity && s.roles == last.roles {
+		return s
+	}
+	next := &standing{grants: grants, version: version, identity: last.identity, roles: last.roles, seen: last.seen, privileges: NothingHeld()}
+	accounts := grants.Reader()
 	defer accounts.Close()
 	if next.user = next.identity.find(accounts); next.user != nil {
 		next.seen, next.privileges = true, HeldBy(accounts, next.user, next.roles)
+		place.Store(next)
 	}
 	return next
 }
