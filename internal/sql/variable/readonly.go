@@ -35,7 +35,7 @@ func defineReadOnlyVariables() {
 	// Both are off by default: see system.ClusterSettings.
 	define(parse.ReadOnlyVariable, func(c system.ClusterSettings) bool { return c.ReadOnly })
 	define(parse.SuperReadOnlyVariable, func(c system.ClusterSettings) bool { return c.SuperReadOnly })
-	sql.SystemVariables = globalsWithReadOnly{sql.SystemVariables}
+	sql.SystemVariables = globalsWithReadOnly{&clonedGlobals{SystemVariableRegistry: sql.SystemVariables}}
 }
 
 func isReadOnlyVariable(name string) bool {
