@@ -29,6 +29,7 @@ var (
 // statements are those that a connection has prepared.
 type statements struct {
 	byID      map[uint32]*preparedStatement
+	recent    [16]*preparedStatement // some of the same, direct-mapped by id. A search of the map misses the processor's cache thrice.
 	lastID    uint32
 	bytes     int64 // of memory
 	longBytes int   // of long data, which the reservation covers
@@ -62,10 +63,18 @@ func (all *statements) add(st *parse.Statement) *preparedStatement {
 	return added
 }
 
+func (all *statements) placeOf(id uint32) **preparedStatement {
+	return &all.recent[id%uint32(len(all.recent))]
+}
+
 func (all *statements) find(arguments []byte) (*preparedStatement, error) {
 	id := binary.LittleEndian.Uint32(arguments)
-	if st := all.byID[id]; st != nil {
-		return st, nil
+	place := all.placeOf(id)
+	if *place == nil || (*place).id != id {
+		*place = all.byID[id]
+	}
+	if *place != nil {
+		return *place, nil
 	}
 	return nil, errUnknownStatement.New("Unknown prepared statement handler (%d)", id)
 }
@@ -182,6 +191,7 @@ func (c *client) closePrepared(arguments []byte) error {
 	if st, unknown := c.statements.find(arguments); unknown == nil {
 		c.rewind(st)
 		delete(c.statements.byID, st.id)
+		*c.statements.placeOf(st.id) = nil
 		c.statements.bytes -= st.Bytes()
 		c.session.Load().KeepFewerPrepared(c.keptBytes())
 	}
