@@ -20,6 +20,9 @@ func template(text string, tokens []Token) (_ string, args []sqltypes.Value) {
 			continue
 		}
 		if v, ok := constantOf(t); ok {
+			if args == nil {
+				args = make([]sqltypes.Value, 0, min(8, (len(tokens)-i+1)/2)) // no two constants are adjacent
+			}
 			out.WriteString(text[done:t.Start])
 			out.WriteByte('?')
 			done, args = t.End(), append(args, v)
