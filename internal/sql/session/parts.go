@@ -20,6 +20,7 @@ import (
 type busyParts struct {
 	Session
 	state      sql.BaseSession
+	template   sql.Context
 	access     privilege.Checker
 	vars       variable.Set
 	memory     memoryAccount
@@ -70,11 +71,11 @@ func (e *Engine) addCore(s *Session, client sql.Client, busy *busyParts) {
 	s.modes = readonly.NewGuard(e.system, e.log, func() bool { return s.access.HasGlobal(s.template, sql.PrivilegeType_Super) })
 	evict := func(again bool) { s.process.Evict(e.log, again) }
 	s.memory = place(&busy.memory, memoryAccount{Account: e.workMemory.NewAccount(evict), reply: e.replyMemory.NewAccount(evict)})
-	s.template = sql.NewContext(s.process.Context(),
+	s.template = place(&busy.template, *sql.NewContext(s.process.Context(),
 		sql.WithSession(s),
 		sql.WithMemoryManager(e.memory),
 		sql.WithProcessList(processList{viewer: s}),
-		sql.WithServices(sql.Services{LoadInfile: s.conn.ReadFile}))
+		sql.WithServices(sql.Services{LoadInfile: s.conn.ReadFile})))
 	s.vars = place(&busy.vars, *variable.NewSet(variable.Config{
 		Base: s.BaseSession, Context: s.template, Memory: s.memory.Account, Exported: e.clustered(), OnChange: s.settingsChanged,
 	}))

@@ -216,17 +216,23 @@ func (h *routineHost) enterRoutine(d *storage.Database, routine *catalog.Routine
 	}
 }
 
-// nested runs one step of a routine.
+// nested runs one step of a routine. Each of a procedure's has its own NOW().
 func (h *routineHost) nested(ctx *sql.Context, step func(*sql.Context) error) error {
+	return h.nestedUntimed(ctx, func(ctx *sql.Context) error {
+		if !h.run.inTrigger {
+			ctx = ctx.WithContext(ctx.Context)
+			ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
+		}
+		return step(ctx)
+	})
+}
+
+func (h *routineHost) nestedUntimed(ctx *sql.Context, step func(*sql.Context) error) error {
 	if err := cmp.Or(h.run.fatal, h.reads.failure(), ctx.Err()); err != nil {
 		return err
 	}
 	if h.run.depth > maxProcedureDepth {
 		return sqlerr.TooDeep.New("Procedures call each other more than %d deep", maxProcedureDepth)
-	}
-	if !h.run.inTrigger { // each statement of a procedure has its own NOW()
-		ctx = ctx.WithContext(ctx.Context)
-		ctx.SetQueryTime(h.run.stepTime(h.engine.now(), h.tx.mode.Open() && !h.tx.log.lost && !h.run.Has(rerun.Crossed)))
 	}
 	defer h.tx.endPastReads(len(h.tx.pastReads)) // a routine may walk through any number of moments
 	provisional := h.tx.provisional()
@@ -327,11 +333,17 @@ func (h *routineHost) Release(bytes int64) { h.memory.Release(bytes) }
 
 // Evaluate implements procedure.Host.
 func (h *routineHost) Evaluate(ctx *sql.Context, e *sqlparser.Expr, in procedure.Variables, toStore bool) (v procedure.Variable, err error) {
+	evaluate := func(ctx *sql.Context) (err error) {
+		v, err = h.queries.evaluateVariable(ctx, &request{Input: planner.Input{Locals: in}}, e, toStore)
+		return err
+	}
+	if procedure.IsArithmetic(*e, in) { // it needs no transaction
+		defer h.run.leave(h.run.frame)
+		err = h.nestedUntimed(ctx, evaluate)
+		return v, err
+	}
 	err = h.nested(ctx, func(ctx *sql.Context) error {
-		return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() (err error) {
-			v, err = h.queries.evaluateVariable(ctx, &request{Input: planner.Input{Locals: in}}, e, toStore)
-			return err
-		})
+		return h.transact(ctx, parse.Evaluating(&sqlparser.Set{Exprs: sqlparser.SetVarExprs{{Expr: *e}}}), func() error { return evaluate(ctx) })
 	})
 	return v, err
 }
