@@ -1,7 +1,9 @@
 package wire_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -31,5 +33,56 @@ func BenchmarkPoint(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// exchange allocates nothing. It reads until the reply ends with a status, and no warnings.
+func (c *rawClient) exchange(command, reply []byte) {
+	c.Write(command)
+	for n := 0; n < 11 || !bytes.HasSuffix(reply[:n], []byte("Warnings: 0")) && !endsWithStatus(reply[:n]); {
+		more, err := c.Read(reply[n:])
+		if n += more; err != nil || n > 4 && reply[4] == mysql.ErrPacket {
+			c.t.Fatalf("%q was answered %q, %v", command, reply[:n], err)
+		}
+	}
+}
+
+func endsWithStatus(reply []byte) bool {
+	return binary.LittleEndian.Uint32(reply[len(reply)-4:])&^mysql.ServerInTransaction == mysql.ServerStatusAutocommit
+}
+
+// The count is the whole process's, so it is taken from the run that background work has disturbed least.
+func TestPointStatementsAllocateLittle(t *testing.T) {
+	r := newRig(t, wire.Config{})
+	r.dial("root@/d").must("create table photos (id bigint primary key, title varchar(80), sold bigint not null)",
+		"create table licences (id bigint primary key, photo bigint, key (photo))", "insert into photos values (1, 'fern', 1000)",
+		"create procedure sell(p bigint, n bigint) begin declare s bigint; select sold into s from photos where id = p; "+
+			"if n > 0 then update photos set sold = s + n where id = p; end if; end")
+	c, reply := r.dialRaw(), make([]byte, 1024)
+	prepared := func(text string) string { return comExecute + c.prepare(text) + withoutCursor + "\x00\x01\x01\x00\x01" }
+	begin, rollback := []byte(packet(0, "\x03BEGIN")), []byte(packet(0, "\x03ROLLBACK"))
+	for _, kind := range []struct {
+		name, command string
+		most          float64 // with the transaction around it
+	}{
+		{"nothing", "\x0e", 8},
+		{"select", prepared("select title, sold from photos where id = ?"), 40},
+		{"select as text", "\x03select title, sold from photos where id = 1", 42},
+		{"update", prepared("update photos set sold = sold + 1 where id = ?"), 48},
+		{"insert", prepared("insert into licences values (?, 1)"), 38},
+		{"call", prepared("call sell(?, 1)"), 160},
+		{"call as text", "\x03call sell(1, 1)", 164},
+	} {
+		command, least := []byte(packet(0, kind.command)), math.Inf(1)
+		for range 200 {
+			least = min(least, testing.AllocsPerRun(1, func() {
+				c.exchange(begin, reply)
+				c.exchange(command, reply)
+				c.exchange(rollback, reply)
+			}))
+		}
+		if least > kind.most {
+			t.Errorf("%s: %v allocations, want at most %v", kind.name, least, kind.most)
+		}
 	}
 }
