@@ -49,6 +49,7 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 		sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
 		in.ChecksumCRC32C = aws.String(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum)))
 	}
+	growStack(0)
 	_, err := b.client.PutObject(ctx, in, sdk.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	if err == nil {
 		return nil
@@ -65,6 +66,15 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 		}
 	}
 	return classify(err)
+}
+
+// growStack gives a new goroutine at once the stack that the SDK's middleware needs. Go would
+// otherwise copy it at each doubling, and walk a hundred frames to do so.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [36 << 10]byte
+	return frame[i]
 }
 
 func (b *bucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
