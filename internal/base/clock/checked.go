@@ -292,17 +292,26 @@ func Leaps(c Clock) uint64 {
 // It is negative once one is overdue. A clock that has never had a reply needs none.
 func (c *Checked) FreshFor() time.Duration {
 	if b := c.belief.Load(); b != nil {
-		if b.step(c.glance()) >= minStep {
+		machine := c.glance()
+		if b.step(machine) >= minStep {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			b = c.beliefLocked(c.readMachine())
+			machine = c.readMachine()
+			b = c.beliefLocked(machine)
 		}
-		return b.freshUntil.Sub(c.machine.Now())
+		return b.freshUntil.Sub(machine.at)
 	}
 	if c.Contested() {
 		return -time.Nanosecond
 	}
 	return freshFor
+}
+
+// SurelyFreshFor is FreshFor for a commit that is about to be dated. It asks the kernel, so neither it
+// nor a later reading can miss an earlier suspend.
+func (c *Checked) SurelyFreshFor() time.Duration {
+	c.machine.Now()
+	return c.FreshFor()
 }
 
 // beliefLocked returns the belief, once it has taken in any step forward of the machine's time of day. The machine may

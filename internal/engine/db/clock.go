@@ -52,7 +52,7 @@ func (e *Env) syncClock(ctx context.Context) error {
 
 // checkClockIsFresh catches a process that was paused between Prepare and Append.
 func (e *Env) checkClockIsFresh() error {
-	if overdue := -e.Store.Clock().FreshFor(); overdue > appendGrace {
+	if overdue := -e.Store.Clock().SurelyFreshFor(); overdue > appendGrace {
 		return fmt.Errorf("%w by %v", ErrClockOverdue, overdue.Round(time.Second))
 	}
 	if e.Store.Clock().OnTrial() {
