@@ -141,14 +141,14 @@ func (t *Txn) appendWithPermit(ctx context.Context, prepared *db.Prepared, chang
 }
 
 func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint, permit Permit) (base.Commit, error) {
-	m := t.m
+	m, next := t.m, new(window) // an allocation under the mutex might have to help the garbage collector
 	m.commitMu.Lock()
 	defer m.commitMu.Unlock()
 	if !t.valid() || t.barriers != m.barriers.Load() {
 		return base.Commit{}, ErrConflict
 	}
-	m.appending.Store(true) // first, so that a scan which postpones this commit too late waits to see it
-	defer m.appending.Store(false)
+	m.appending.Add(1) // first, so that a scan which postpones this commit too late waits to see it
+	defer m.appending.Add(1)
 	if t.scheduler.Postponed() {
 		return base.Commit{}, errPostponed
 	}
@@ -166,7 +166,7 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint, permit
 		return base.Commit{}, err
 	}
 	changes.seq = commit.Seq
-	m.recent.recordLocked(changes)
+	m.recent.recordLocked(changes, next)
 	m.commits.Add(1)
 	return commit, nil
 }

@@ -39,7 +39,7 @@ func TestChainsOfWritesAgreeWithAWalkOfAllCommits(t *testing.T) {
 		}
 		f := footprintOf(batch, kept)
 		f.seq = seq
-		recent.recordLocked(f)
+		recent.recordLocked(f, new(window))
 		recent.trim(new(sync.Mutex))
 
 		w := recent.load()

@@ -19,7 +19,7 @@ type Manager struct {
 	// commitMu makes the last validation, the append and the record of it in recent one step.
 	commitMu  spinlock.Mutex
 	recent    recentCommits
-	appending atomic.Bool   // a commit may have its time, and not yet be in recent
+	appending atomic.Uint64 // odd while a commit may have its time, and not yet be in recent
 	barriers  atomic.Uint64 // how often Barrier has been called
 	noting    atomic.Int32  // see MayNote
 	schema    atomic.Pointer[schemaCache]
@@ -65,10 +65,15 @@ func (m *Manager) lasting() (*db.Snapshot, error) {
 
 // awaitAppend returns once every commit that already has its commit time is in m.recent.
 func (m *Manager) awaitAppend() {
-	if m.appending.Load() {
-		m.commitMu.Lock()
-		defer m.commitMu.Unlock()
+	const tries = 10_000 // a few microseconds; the mutex would also wait for all that are queueing for it
+	began := m.appending.Load()
+	for range tries {
+		if began%2 == 0 || m.appending.Load() != began {
+			return
+		}
 	}
+	m.commitMu.Lock()
+	defer m.commitMu.Unlock()
 }
 
 // DB returns the database.

@@ -177,11 +177,12 @@ func (c *recentCommits) join(r *readSet) { r.place = c.readers.Join(r, r.number)
 
 func (c *recentCommits) leave(r *readSet) { c.readers.Leave(r.place) }
 
-func (c *recentCommits) recordLocked(f footprint) {
-	w := *c.load()
-	c.lastWrites.noteLocked(&f, &w)
+// recordLocked makes w the window, with f as its last commit.
+func (c *recentCommits) recordLocked(f footprint, w *window) {
+	*w = *c.load()
+	c.lastWrites.noteLocked(&f, w)
 	w.commits, w.last, w.bytes = append(w.commits, f), f.seq, w.bytes+f.bytes
-	c.current.Store(&w)
+	c.current.Store(w)
 }
 
 func (c *recentCommits) skipToLocked(seq base.Seq) {
@@ -207,9 +208,11 @@ func (c *recentCommits) trim(commitMu sync.Locker) {
 		r.validate(c, floor)
 	}
 
+	// The spare room outlasts the next trim, so that no commit has to copy the window under the mutex.
+	kept := append(make([]footprint, 0, len(w.commits)*5/4), w.commits[dropped:]...)
 	commitMu.Lock()
 	defer commitMu.Unlock()
 	w = c.load()
-	kept := append(make([]footprint, 0, len(w.commits)), w.commits[dropped:]...)
+	kept = append(kept, w.commits[dropped+len(kept):]...)
 	c.current.Store(&window{floor: floor, last: w.last, commits: kept, bytes: w.bytes - droppedBytes})
 }
