@@ -49,16 +49,24 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 		return commit, nil
 	}
 
-	ctx, cancel := t.withStoreTimeout(ctx)
-	defer cancel()
-	began := time.Now()
-	err = t.m.db.WaitDurable(ctx, commit.Seq)
-	t.scheduler.StoreWaitEnded(began)
+	err = t.waitDurable(ctx, commit.Seq)
 	t.countCommit(err)
 	if err != nil {
 		return base.Commit{}, err
 	}
 	return commit, nil
+}
+
+func (t *Txn) waitDurable(ctx context.Context, seq base.Seq) error {
+	began, timeout := time.Now(), t.opts.StoreTimeout
+	defer t.scheduler.StoreWaitEnded(began)
+	if timeout > db.BriefWait {
+		t.m.db.WaitBriefly(ctx, seq)
+		timeout = max(timeout-time.Since(began), 1)
+	}
+	bounded := &lazyTimeout{lazyContext{Context: ctx}, timeout}
+	defer bounded.close()
+	return t.m.db.WaitDurable(bounded, seq)
 }
 
 func (t *Txn) append(ctx context.Context) (base.Commit, error) {

@@ -136,6 +136,12 @@ func (d *DB) WaitDurable(ctx context.Context, seq base.Seq) error {
 	return nil
 }
 
+// BriefWait bounds WaitBriefly.
+const BriefWait = wal.BriefWait
+
+// WaitBriefly may precede WaitDurable, which then seldom has to wait, and so needs no timer.
+func (d *DB) WaitBriefly(ctx context.Context, seq base.Seq) { d.writer.WaitBriefly(ctx, seq) }
+
 // Durable returns the last commit that is durable.
 func (d *DB) Durable() base.Seq { return d.writer.Durable() }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -114,6 +115,9 @@ type waitSet struct {
 	through      base.Seq
 	backlogBytes int64
 	durable      chan struct{}
+	// brief also ends after BriefWait, or when the writer stops. It is nil until WaitBriefly needs it.
+	brief    context.Context
+	endBrief context.CancelFunc
 }
 
 // NewWriter starts a writer, in the database's own log. It sends nothing until there is something to do.
@@ -305,12 +309,38 @@ func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
 	return nil
 }
 
+// BriefWait is longer than nearly every commit takes to become durable.
+const BriefWait = time.Second
+
+// WaitBriefly is WaitDurable for BriefWait at most, with no outcome. The commits of a segment share its timer,
+// so only those that are late need one of their own.
+func (w *Writer) WaitBriefly(ctx context.Context, seq base.Seq) {
+	w.mu.Lock()
+	if seq <= w.Durable() {
+		w.mu.Unlock()
+		return
+	}
+	set := w.waitSetLocked(seq)
+	if set.brief == nil {
+		set.brief, set.endBrief = context.WithTimeout(w.ctx, BriefWait)
+	}
+	w.mu.Unlock()
+	select {
+	case <-set.brief.Done():
+	case <-ctx.Done():
+	}
+}
+
+func (w *Writer) waitSetLocked(seq base.Seq) *waitSet {
+	return w.waitSets[slices.IndexFunc(w.waitSets, func(m *waitSet) bool { return m.through >= seq })]
+}
+
 // durableSignal returns a channel that is closed no later than when an appended record is durable.
 func (w *Writer) durableSignal(seq base.Seq) <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if seq > w.Durable() {
-		return w.waitSets[slices.IndexFunc(w.waitSets, func(m *waitSet) bool { return m.through >= seq })].durable
+		return w.waitSetLocked(seq).durable
 	}
 	closed := make(chan struct{})
 	close(closed)
@@ -350,6 +380,9 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	for len(w.waitSets) > 0 && w.waitSets[0].through <= last {
 		w.release(w.waitSets[0].backlogBytes)
 		close(w.waitSets[0].durable)
+		if end := w.waitSets[0].endBrief; end != nil {
+			end()
+		}
 		w.waitSets = w.waitSets[1:]
 	}
 	if invariants.Enabled {
