@@ -31,12 +31,14 @@ func (t *Txn) noteShownKey(writes *writeSet, key []byte, access Access) {
 }
 
 // noteShownSpan records a part of a scan. The writes must be frozen. A SkipLocked scan shows gaps that it has not locked for writing.
-func (t *Txn) noteShownSpan(writes *writeSet, span kv.Span, access Access) {
+func (t *Txn) noteShownSpan(writes *writeSet, span kv.Span, access Access, undurable bool) {
 	locked := t.opts.LockedReads && access.Mode == Update && access.Wait != SkipLocked
 	if t.opts.LockedReads && !locked && !t.Pipelined() && writes.overlaps(span) {
 		t.noteOwnWriteShown()
 	}
-	t.shown.add(shownRead{span: span, unused: access.Unused, locked: locked})
+	if undurable || t.Pipelined() {
+		t.shown.add(shownRead{span: span, unused: access.Unused, locked: locked})
+	}
 }
 
 // noteOwnWriteShown ignores a statement that writes, or a foreign key to a row that was just inserted would cost a wait.

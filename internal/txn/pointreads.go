@@ -115,13 +115,11 @@ func (t *Txn) spanOf(key []byte) kv.Span {
 	} else if t.keys == nil {
 		t.keys = make([]byte, arenaBytes)
 	}
-	n := len(key)
-	if n >= len(t.keys) {
+	if len(key) >= len(t.keys) {
 		return kv.Point(key)
 	}
-	span := kv.Span{Start: t.keys[:n:n], End: t.keys[: n+1 : n+1]}
-	copy(span.Start, key)
-	t.keys = t.keys[n+1:]
+	span, rest := kv.PointIn(t.keys, key)
+	t.keys = rest
 	return span
 }
 

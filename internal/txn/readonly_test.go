@@ -63,3 +63,41 @@ func TestAReaderWaitsForADeletionThatHasItsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAScanWaitsForJustTheCommitsThatItPasses(t *testing.T) {
+	key := func(i int) []byte { return []byte{'k', byte(i)} }
+	changes := map[string]func(*Txn) error{
+		"put":        func(tx *Txn) error { return tx.Put(noWait, key(20), value("new")) },
+		"clear":      func(tx *Txn) error { return tx.Clear(noWait, kv.Span{Start: key(10), End: key(40)}) },
+		"one delete": func(tx *Txn) error { return tx.Delete(noWait, key(20)) },
+		"many deletes": func(tx *Txn) (err error) {
+			for i := 10; i < 40 && err == nil; i++ {
+				err = tx.Delete(noWait, key(i))
+			}
+			return err
+		},
+	}
+	for name, change := range changes {
+		for variant := range 4 {
+			inWorld(t, func(w *world) {
+				for i := range 50 {
+					w.set(string(key(i)), "old")
+				}
+				w.setLatency(100 * time.Millisecond)
+				_, err := w.Manager.Run(w.Context(), Options{Asynchronous: true}, change)
+				w.must(err)
+				tx := w.Begin(Options{ReadOnly: variant < 2})
+				defer tx.Abort()
+				it := tx.Scan(w.Context(), kv.Span{}, []kv.Direction{kv.Ascending, kv.Descending}[variant%2], Access{})
+				for _, steps := range []int{5, 50} {
+					for i := 0; i < steps && it.Next(); i++ {
+					}
+					w.must(tx.ConfirmShown(w.Context()))
+					if waited := w.db.Durable() == w.db.Last().Seq; waited != (steps == 50) {
+						w.Errorf("%s, variant %d: after %d steps, waited = %v", name, variant, steps, waited)
+					}
+				}
+			})
+		}
+	}
+}

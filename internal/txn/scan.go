@@ -62,10 +62,14 @@ type scan struct {
 	value kv.Value
 	err   error
 
-	source  kv.Iterator // over rest; nil when not open
-	snap    *db.Snapshot
-	watch   *watch
-	trusted kv.Span // the first part of rest, where snap agrees with t.snap
+	source    kv.Iterator // over rest; nil when not open
+	snap      *db.Snapshot
+	watch     *watch
+	trusted   kv.Span    // the first part of rest, where snap agrees with t.snap
+	undurable db.Witness // of the source
+	tainted   bool       // see mayShowUndurable
+	steps     int
+	bounds    []byte // room for the bounds of further steps
 
 	// These are for SkipLocked.
 	claimed bool      // it has locked a key
@@ -127,6 +131,7 @@ func (s *scan) step() (bool, error) {
 		return false, err
 	}
 	s.rest, s.done = rest, rest.Empty()
+	s.forgetPassed()
 	if s.dir == kv.Ascending {
 		s.trusted.Start = rest.Start
 	} else {
@@ -137,20 +142,42 @@ func (s *scan) step() (bool, error) {
 
 // awaitDurable ends a step of a read-only transaction, once what the step shows is durable.
 func (s *scan) awaitDurable(found bool) error {
-	if s.snap.Seq() <= s.t.m.db.Durable() && !s.t.lags() {
+	if len(s.undurable.Changed) == 0 && !s.t.lags() {
 		return nil
 	}
-	step := s.rest
+	step := s.rest // which includes the steps that needed no check
 	if found {
 		step, s.rest = s.split(s.key)
 	}
 	s.t.noteLaggingSpan(step, s.access.Unused)
-	return s.t.awaitDurable(s.ctx, step, s.access.Unused)
+	for _, changed := range s.undurable.Changed {
+		if err := s.t.awaitDurable(s.ctx, changed.Intersect(step), s.access.Unused); err != nil {
+			return err
+		}
+	}
+	s.forgetPassed()
+	return nil
+}
+
+func (s *scan) forgetPassed() {
+	s.undurable.Changed = slices.DeleteFunc(s.undurable.Changed, func(changed kv.Span) bool { return !changed.Overlaps(s.rest) })
+}
+
+// point is kv.Point, with ever fewer allocations as the scan goes on.
+func (s *scan) point(key []byte) (point kv.Span) {
+	const maxKeysTogether = 16 // the read set may keep them all alive for the sake of one
+
+	s.steps++
+	if len(key) >= len(s.bounds) {
+		s.bounds = make([]byte, (len(key)+1)*min(s.steps, maxKeysTogether))
+	}
+	point, s.bounds = kv.PointIn(s.bounds, key)
+	return point
 }
 
 // split divides s.rest just beyond key.
 func (s *scan) split(key []byte) (step, rest kv.Span) {
-	point := kv.Point(key)
+	point := s.point(key)
 	if s.dir == kv.Ascending {
 		return kv.Span{Start: s.rest.Start, End: point.End}, kv.Span{Start: point.End, End: s.rest.End}
 	}
@@ -248,7 +275,7 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 	t := s.t
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
-			t.noteShownSpan(&s.writes, span, s.access)
+			t.noteShownSpan(&s.writes, span, s.access, s.mayShowUndurable())
 			t.noteLaggingSpan(span, s.access.Unused)
 			return true, nil
 		}
@@ -257,6 +284,12 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// mayShowUndurable stays true once it is, so that the scan's later steps make one span in the record of shown reads.
+func (s *scan) mayShowUndurable() bool {
+	s.tainted = s.tainted || len(s.undurable.Changed) > 0
+	return s.tainted
 }
 
 // recover returns err, unless opening the source again will cure it.
@@ -284,10 +317,13 @@ func (s *scan) openSource() error {
 	}
 	snap, w := t.snap, t.watch(s.ctx)
 	s.snap, s.watch, s.trusted = snap, w, s.rest
+	s.undurable.After = t.m.db.Durable()
 	if s.writes.empty() {
-		s.source = snap.Scan(w.observed, s.rest, s.dir)
+		s.source = snap.ScanWitnessed(w.observed, s.rest, s.dir, &s.undurable)
 	} else {
-		older := func(span kv.Span, dir kv.Direction) kv.Iterator { return snap.Scan(w.observed, span, dir) }
+		older := func(span kv.Span, dir kv.Direction) kv.Iterator {
+			return snap.ScanWitnessed(w.observed, span, dir, &s.undurable)
+		}
 		s.source = kv.Overlay(s.writes.scan(s.rest, s.dir), s.writes.clears, older, s.rest, s.dir)
 	}
 	t.scans = append(t.scans, s)

@@ -34,6 +34,10 @@ func (s *spanSet) add(span kv.Span) {
 	if span.Empty() {
 		return
 	}
+	if n := len(s.recent); n > 0 && len(span.Start) > 0 && bytes.Equal(s.recent[n-1].End, span.Start) { // the next step of a scan
+		s.summary, s.recent[n-1].End = anyKey, span.End
+		return
+	}
 	s.summary |= summaryOfSpan(span)
 	if s.older != nil && s.addLast(span) {
 		return

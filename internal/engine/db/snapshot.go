@@ -205,7 +205,15 @@ func (s *Snapshot) GetCached(key []byte) (_ kv.Value, ok bool) {
 
 // Scan returns the keys in span. Close the iterator before the snapshot.
 func (s *Snapshot) Scan(ctx context.Context, span kv.Span, dir kv.Direction) kv.Iterator {
-	it := &iterator{snapshot: s, ctx: ctx, span: span, dir: dir}
+	return s.ScanWitnessed(ctx, span, dir, nil)
+}
+
+// Witness is for ScanWitnessed.
+type Witness = memtable.Witness
+
+// ScanWitnessed is Scan before a witness, which hears at least of every change that is not yet durable: those are all in memtables.
+func (s *Snapshot) ScanWitnessed(ctx context.Context, span kv.Span, dir kv.Direction, w *Witness) kv.Iterator {
+	it := &iterator{snapshot: s, ctx: ctx, span: span, dir: dir, witness: w}
 	it.open()
 	return it
 }
@@ -219,6 +227,7 @@ type iterator struct {
 	dir      kv.Direction
 	layers   *layers // that it is reading; nil once it has ended
 	atKey    bool
+	witness  *Witness
 }
 
 func (it *iterator) open() {
@@ -230,9 +239,9 @@ func (it *iterator) open() {
 	}
 	scan := func(span kv.Span, dir kv.Direction) kv.Iterator { return l.tree.Scan(it.ctx, span, dir) }
 	if l.frozen != nil {
-		scan = l.frozen.Over(scan, it.snapshot.seq)
+		scan = l.frozen.Over(scan, it.snapshot.seq, it.witness)
 	}
-	it.Iterator = l.active.Over(scan, it.snapshot.seq)(it.span, it.dir)
+	it.Iterator = l.active.Over(scan, it.snapshot.seq, it.witness)(it.span, it.dir)
 }
 
 // reopen goes on after the current key.

@@ -93,8 +93,15 @@ func (s Span) Clone() Span { return Span{bytes.Clone(s.Start), bytes.Clone(s.End
 
 // Point returns the span that holds key alone. It shares no memory with key.
 func Point(key []byte) Span {
-	end := append(append(make([]byte, 0, len(key)+1), key...), 0)
-	return Span{Start: end[:len(key):len(key)], End: end}
+	point, _ := PointIn(make([]byte, len(key)+1), key)
+	return point
+}
+
+// PointIn is Point in the first bytes of room, which must be longer than key. It returns the rest.
+func PointIn(room, key []byte) (_ Span, rest []byte) {
+	n := copy(room, key)
+	room[n] = 0
+	return Span{Start: room[:n:n], End: room[: n+1 : n+1]}, room[n+1:]
 }
 
 // IsPoint reports whether Start is the only key in the span.

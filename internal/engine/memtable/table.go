@@ -134,10 +134,31 @@ func (t *Table) Get(key []byte, seq base.Seq) (_ kv.Value, decided bool) {
 	return nil, t.clearedAt(key, seq) != 0
 }
 
-// Over returns a scan of older data as changed by the table's commits up to seq.
-func (t *Table) Over(older kv.ScanFunc, seq base.Seq) kv.ScanFunc {
+// A Witness hears what a scan passes of the commits after some point.
+type Witness struct {
+	After base.Seq
+	// Changed has each key that they wrote or deleted, and each span that they cleared, appended no later than when the scan gets there.
+	// If too many gather, the span of all keys takes their place.
+	Changed []kv.Span
+}
+
+func (w *Witness) hear(changed kv.Span) {
+	const maxChanged = 16
+	if len(w.Changed) == maxChanged {
+		w.After, w.Changed, changed = math.MaxUint64, w.Changed[:0], kv.Span{}
+	}
+	w.Changed = append(w.Changed, changed)
+}
+
+// Over returns a scan of older data as changed by the table's commits up to seq. The witness may be nil.
+func (t *Table) Over(older kv.ScanFunc, seq base.Seq, w *Witness) kv.ScanFunc {
 	return func(span kv.Span, dir kv.Direction) kv.Iterator {
-		return kv.Overlay(&iterator{table: t, seq: seq, span: span, dir: dir}, t.clearsUpTo(seq), older, span, dir)
+		for _, c := range t.clearings() {
+			if w != nil && w.After < c.seq && c.seq <= seq && c.span.Overlaps(span) {
+				w.hear(c.span)
+			}
+		}
+		return kv.Overlay(&iterator{table: t, seq: seq, span: span, dir: dir, witness: w}, t.clearsUpTo(seq), older, span, dir)
 	}
 }
 
@@ -210,13 +231,14 @@ func startOf(span kv.Span) []byte {
 
 // iterator yields a table's writes as of one commit, deletions included.
 type iterator struct {
-	table *Table
-	seq   base.Seq
-	span  kv.Span
-	dir   kv.Direction
-	at    node
-	value kv.Value
-	done  bool
+	table   *Table
+	seq     base.Seq
+	span    kv.Span
+	dir     kv.Direction
+	at      node
+	value   kv.Value
+	done    bool
+	witness *Witness
 }
 
 func (it *iterator) Next() bool {
@@ -224,6 +246,9 @@ func (it *iterator) Next() bool {
 		if it.at = it.step(); it.at == nil || !it.span.Contains(it.at.key()) {
 			it.done = true
 		} else if value, ok := it.table.written(it.at, it.seq); ok {
+			if w := it.witness; w != nil && w.After < it.seq && it.table.list.versionAt(it.at, it.seq).seq() > w.After {
+				w.hear(kv.Point(it.Key()))
+			}
 			it.value = value
 			return true
 		}

@@ -98,7 +98,7 @@ func TestEveryVersionMatchesModel(t *testing.T) {
 			}
 			span := anySpan.Draw(t, "span")
 			for _, dir := range []kv.Direction{kv.Ascending, kv.Descending} {
-				got := collect(newer.Over(older.Over(nothing, seq), seq)(span, dir))
+				got := collect(newer.Over(older.Over(nothing, seq, nil), seq, nil)(span, dir))
 				if !slices.Equal(got, want.scan(span, dir)) {
 					t.Fatalf("at %d, scan of %q = %v, want %v", seq, span, got, want.scan(span, dir))
 				}
@@ -123,7 +123,7 @@ func TestReadersSeeWholeCommitsWhileItGrows(t *testing.T) {
 		readers.Go(func() {
 			for seq := uint64(0); seq < commits; {
 				seq = applied.Load()
-				if got := len(collect(table.Over(nothing, base.Seq(seq))(kv.Span{}, kv.Ascending))); got != int(seq) {
+				if got := len(collect(table.Over(nothing, base.Seq(seq), nil)(kv.Span{}, kv.Ascending))); got != int(seq) {
 					t.Errorf("at %d, saw %d keys", seq, got)
 					return
 				}
