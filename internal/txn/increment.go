@@ -82,19 +82,18 @@ func (t *Txn) rebase(ctx context.Context, p *pointRead) error {
 	if _, err := t.recordPoint(p.span, 0); err != nil {
 		return err
 	}
-	w, written := t.writes.find(key)
-	if !written { // it has been rolled back
-		return nil
-	} else if !bytes.Equal(w.Value, p.incremented) {
-		return ErrConflict
-	}
 	current, err := t.fetch(ctx, key)
 	if err != nil {
 		return err
 	}
-	if w.Value = p.increment.Rebase(p.ignoredBefore, p.value, w.Value, current); w.Value == nil {
+	sum := p.increment.Rebase(p.ignoredBefore, p.value, p.incremented, current)
+	w, written := t.writes.find(key)
+	if sum == nil || written && !bytes.Equal(w.Value, p.incremented) {
 		return ErrConflict
+	} else if !written { // it has been rolled back, but its client was told that it succeeded
+		return nil
 	}
+	w.Value = sum
 	t.writes.notes.rebase(key, current, w.Value)
 	t.scheduler.NoteRebase(p.span)
 	return t.writes.put(w)

@@ -34,6 +34,34 @@ func TestAnIncrementThatIsOvertakenIsNotReplayed(t *testing.T) {
 	}
 }
 
+func TestAnOvertakenIncrementThatWouldNowDifferIsReplayed(t *testing.T) {
+	for _, c := range []struct{ statements, overtaking, commit, n string }{
+		{"update t set n = n + 0.5 where id = 1", "n = -3", "error 1213", "-3"},
+		{"update t set n = n + 1.5 where id = 1", "n = -5", "ok 0", "-4"},
+		{"update t set n = n + cast(1 as unsigned) where id = 1", "n = -3", "error 1213", "-3"},
+		{"savepoint s; update t set n = n + 1 where id = 1; rollback to s", "n = null", "error 1213", "NULL"},
+	} {
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, n int)", "insert into t values (1, 4)")
+		a, d := f.connect(), f.database()
+		a.exec(strings.Split("begin; insert into t values (2, 0); "+c.statements, "; ")...)
+		a.unlock(d)
+		f.exec("update t set " + c.overtaking + " where id = 1")
+		a.expect("commit", c.commit)
+		f.expect("select n from t where id = 1", c.n)
+	}
+}
+
+// Columns are told apart by their places, which the writer and the reader then number differently.
+func TestAChangeToAColumnThatWasReadAndHasMovedIsAConflict(t *testing.T) {
+	f := newFixture(t)
+	f.exec("create table t (id int primary key, v int)", "create table u (v int)", "insert into t values (1, 10)")
+	a := f.connect()
+	a.exec("select v from t where id = 1", "begin", "select v from t where id = 1", "insert into u values (10)")
+	f.exec("alter table t add c int first", "update t set v = 11 where id = 1")
+	a.expect("commit", "error 1213")
+}
+
 // Each transaction that commits is run again, alone, on a twin of its table. It must give the same replies, and leave the same rows.
 func TestIncrementsAreAsIfMadeAtTheirCommits(t *testing.T) {
 	assignments := []string{
