@@ -41,7 +41,8 @@ func (c *rawClient) exchange(command, reply []byte) {
 	c.Write(command)
 	for n := 0; n < 11 || !bytes.HasSuffix(reply[:n], []byte("Warnings: 0")) && !endsWithStatus(reply[:n]); {
 		more, err := c.Read(reply[n:])
-		if n += more; err != nil || n > 4 && reply[4] == mysql.ErrPacket {
+		n += more
+		if err != nil || n > 4 && reply[4] == mysql.ErrPacket {
 			c.t.Fatalf("%q was answered %q, %v", command, reply[:n], err)
 		}
 	}
