@@ -49,7 +49,7 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 		return commit, nil
 	}
 
-	err = t.waitDurable(ctx, commit.Seq)
+	err = t.waitVisible(ctx, commit.Seq)
 	t.countCommit(err)
 	if err != nil {
 		return base.Commit{}, err
@@ -57,7 +57,7 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 	return commit, nil
 }
 
-func (t *Txn) waitDurable(ctx context.Context, seq base.Seq) error {
+func (t *Txn) waitVisible(ctx context.Context, seq base.Seq) error {
 	began, timeout := time.Now(), t.opts.StoreTimeout
 	defer t.scheduler.StoreWaitEnded(began)
 	if timeout > db.BriefWait {
@@ -66,7 +66,7 @@ func (t *Txn) waitDurable(ctx context.Context, seq base.Seq) error {
 	}
 	bounded := &lazyTimeout{lazyContext{Context: ctx}, timeout}
 	defer bounded.close()
-	return t.m.db.WaitDurable(bounded, seq)
+	return t.m.db.WaitVisible(bounded, seq)
 }
 
 func (t *Txn) append(ctx context.Context) (base.Commit, error) {
@@ -172,6 +172,10 @@ func (t *Txn) validateAndAppend(prepared *db.Prepared, changes footprint, permit
 	commit, err := m.db.Append(prepared)
 	if err != nil {
 		return base.Commit{}, err
+	}
+	if permit != nil || t.opts.Asynchronous { // what comes after these does not wait for Commit to return
+		m.db.Expose(commit.Seq)
+		m.endLead(time.Now()) // which would only lengthen the readers' waits
 	}
 	changes.seq = commit.Seq
 	m.recent.recordLocked(changes, next)

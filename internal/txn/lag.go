@@ -10,16 +10,16 @@ import (
 
 // A transaction keeps its snapshot once something that it has read has changed, and a read-only one always does. That is
 // serializable, but a client that asked for READ COMMITTED expects each statement to see every acknowledged commit.
-// This file tells whether a statement has missed one. A commit that is not yet durable has not been acknowledged, and
+// This file tells whether a statement has missed one. A commit that is not yet visible has not been acknowledged, and
 // one that changed nothing which the statement used makes no difference, so neither counts.
 
 // lag is what a statement has read from a snapshot that is older than it should be.
 type lag struct {
-	due   base.Seq // the last commit that was durable when the statement began; zero unless ExpectCurrent was called
+	due   base.Seq // the last commit that was visible when the statement began; zero unless ExpectCurrent was called
 	reads shownReads
 }
 
-// A reply may wait for the store, and other commits become durable with the one that it waits for. They overlapped the statement,
+// A reply may wait for the store, and other commits become visible with the one that it waits for. They overlapped the statement,
 // so nothing that its client did has led to them. Counting those at once would fail a tenth of the pages that count the rows of
 // a busy table and then list them. They count only after overlapGrace, so that a poll still ends.
 const overlapGrace = time.Second
@@ -37,13 +37,13 @@ func (t *Txn) NoteAnswered() {
 	}
 }
 
-// ExpectCurrent comes before a statement that should see every durable commit. The next BeginStatement ends that.
+// ExpectCurrent comes before a statement that should see every visible commit. The next BeginStatement ends that.
 func (t *Txn) ExpectCurrent() {
-	t.lag = lag{due: t.m.db.Durable()}
+	t.lag = lag{due: t.m.db.Visible()}
 	t.Refresh()
 }
 
-// MissedCommit reports whether a commit that was durable at ExpectCurrent has changed what has been read since the last call of either.
+// MissedCommit reports whether a commit that was visible at ExpectCurrent has changed what has been read since the last call of either.
 // It errs towards true if there were very many reads, or the snapshot is very old.
 func (t *Txn) MissedCommit() bool {
 	if !t.lags() {

@@ -29,6 +29,7 @@ type Manager struct {
 	holds   *holds // shared with the Managers of its past
 
 	contention contention.Controller
+	lead       leadDemand
 
 	begun, ended, commits, restarts atomic.Uint64
 	waits                           waitCounters
@@ -56,7 +57,7 @@ func (m *Manager) lasting() (*db.Snapshot, error) {
 		return m.view.Snapshot()
 	}
 	m.awaitAppend()
-	snap, err := m.latest()
+	snap, err := m.latestUpTo(m.db.Due(m.recent.load().last))
 	if err == nil {
 		snap.MakeLasting()
 	}
@@ -158,9 +159,14 @@ func (m *Manager) PrepareRelease(ctx context.Context) error {
 func (m *Manager) latest() (*db.Snapshot, error) {
 	// A commit that is between its append and its record is left out. Only a
 	// transaction's first snapshot waits for it, or every statement would queue for commitMu.
-	snap, err := m.db.LatestUpTo(m.recent.load().last)
+	return m.latestUpTo(m.recent.load().last)
+}
+
+// latestUpTo is latest without the commits after limit, unless they are visible.
+func (m *Manager) latestUpTo(limit base.Seq) (*db.Snapshot, error) {
+	snap, err := m.db.LatestUpTo(limit)
 	if err == nil && snap.Seq() > m.recent.load().last {
-		// Either such a commit is already durable, and others may have seen it, or
+		// Either such a commit is already visible, and others may have seen it, or
 		// these are records of the database's own, which change no keys.
 		m.commitMu.Lock()
 		m.recent.skipToLocked(snap.Seq())

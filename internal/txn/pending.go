@@ -67,7 +67,7 @@ func (p *Pending) Wait(ctx context.Context) (committed bool, _ error) {
 		defer cancel()
 	}
 	if due.commits > 0 {
-		if err := due.db.WaitDurable(ctx, due.last); err != nil {
+		if err := due.db.WaitVisible(ctx, due.last); err != nil {
 			return false, err
 		}
 	}

@@ -19,7 +19,7 @@ func (t *Txn) Get(ctx context.Context, key []byte, access Access) (kv.Value, err
 func (t *Txn) getOver(ctx context.Context, writes *writeSet, key []byte, access Access) (kv.Value, error) {
 	t.noteLaggingKey(key, access.Unused)
 	if t.opts.ReadOnly {
-		return t.fetchDurable(ctx, key, access.Unused)
+		return t.fetchVisible(ctx, key, access.Unused)
 	}
 	if err := t.afford(ctx); err != nil {
 		return nil, t.report(err)
@@ -171,7 +171,7 @@ func (t *Txn) Peek(ctx context.Context, key []byte) (kv.Value, error) {
 	}
 	t.noteLaggingKey(key, 0)
 	if t.opts.ReadOnly {
-		return t.fetchDurable(ctx, key, 0)
+		return t.fetchVisible(ctx, key, 0)
 	}
 	defer t.show(key, shownRead{})
 	return t.fetch(ctx, key)
@@ -187,7 +187,7 @@ func (t *Txn) Prefetch(ctx context.Context, keys [][]byte) error {
 func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, err error) {
 	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
 		snap := t.snap
-		if t.opts.ReadOnly && snap.Seq() > t.m.db.Durable() {
+		if t.opts.ReadOnly && snap.Seq() > t.m.db.Visible() {
 			if snap, err = t.m.Snapshot(); err != nil {
 				return err
 			}
@@ -258,6 +258,7 @@ func (t *Txn) start(ctx context.Context) error {
 		return t.startDated()
 	case t.opts.ReadOnly:
 		snap, err := t.m.lasting()
+		t.mayMeet = t.m.recent.load().last
 		if err == nil {
 			t.snap = snap // t.seen stays 0, as each read waits for what it shows
 		}

@@ -7,10 +7,10 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// A commit gets its time when it is appended, and a restore to any later time includes it. So a transaction
+// A restore to a commit's time, or to any later one, includes that commit. So a transaction
 // that begins later must not read the state before that commit, even while the commit is on its way to the
-// store. Nor may it show the commit, which may never be durable. A read-only transaction therefore takes the
-// newest snapshot, and each of its reads waits for just those commits that changed what it uses.
+// store. Nor may it show the commit, which may never be durable. A read-only transaction therefore takes every
+// commit whose time has come, and each of its reads waits for just those commits that changed what it uses.
 
 // Moment returns a time as of which the database is the transaction's snapshot. It is zero without Options.Dated, and before the first read.
 func (t *Txn) Moment() base.Timestamp { return t.moment }
@@ -31,26 +31,33 @@ func (t *Txn) startDated() error {
 	return nil
 }
 
-// fetchDurable reads a key for a read-only transaction.
-func (t *Txn) fetchDurable(ctx context.Context, key []byte, unused Parts) (kv.Value, error) {
+// fetchVisible reads a key for a read-only transaction.
+func (t *Txn) fetchVisible(ctx context.Context, key []byte, unused Parts) (kv.Value, error) {
 	value, err := t.fetch(ctx, key)
-	if err != nil || t.snap.Seq() <= t.m.db.Durable() {
+	if err != nil || max(t.snap.Seq(), t.mayMeet) <= t.m.db.Visible() {
 		return value, err
 	}
-	if err := t.awaitDurable(ctx, kv.Point(key), unused); err != nil {
+	if err := t.awaitVisible(ctx, kv.Point(key), unused); err != nil {
 		return nil, t.report(err)
 	}
 	return value, nil
 }
 
-// awaitDurable waits for the last commit in the snapshot that changed a used part of span.
-func (t *Txn) awaitDurable(ctx context.Context, span kv.Span, unused Parts) error {
-	durable := t.m.db.Durable()
+// awaitVisible waits for the last commit in the snapshot that changed a used part of span.
+func (t *Txn) awaitVisible(ctx context.Context, span kv.Span, unused Parts) error {
+	read, visible := shownRead{span: span, unused: unused}, t.m.db.Visible()
 	if span.Empty() {
 		return nil
 	}
-	last := t.m.recent.lastChange(shownRead{span: span, unused: unused}, durable, t.snap.Seq())
-	if last <= durable {
+	if t.mayMeet != 0 { // which is no earlier than the snapshot
+		if t.m.recent.lastChange(read, visible, t.mayMeet) <= visible {
+			return nil
+		}
+		t.mayMeet = 0
+		t.m.noteMeeting()
+	}
+	last := t.m.recent.lastChange(read, visible, t.snap.Seq())
+	if last <= visible {
 		return nil
 	}
 	if observer := t.opts.Stalls; observer != nil {

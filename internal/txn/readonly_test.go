@@ -58,8 +58,8 @@ func TestAReaderWaitsForADeletionThatHasItsTime(t *testing.T) {
 		w.must(err)
 		reader := w.Begin(Options{ReadOnly: true})
 		defer reader.Abort()
-		if got := drain(reader.Scan(w.Context(), kv.Span{}, kv.Ascending, Access{}), -1); got != "none" || w.db.Durable() < commit.Seq {
-			t.Errorf("a scan gave %s, with commit %d durable of %d", got, w.db.Durable(), commit.Seq)
+		if got := drain(reader.Scan(w.Context(), kv.Span{}, kv.Ascending, Access{}), -1); got != "none" || w.db.Visible() < commit.Seq {
+			t.Errorf("a scan gave %s, with commit %d durable of %d", got, w.db.Visible(), commit.Seq)
 		}
 	})
 }
@@ -93,7 +93,7 @@ func TestAScanWaitsForJustTheCommitsThatItPasses(t *testing.T) {
 					for i := 0; i < steps && it.Next(); i++ {
 					}
 					w.must(tx.ConfirmShown(w.Context()))
-					if waited := w.db.Durable() == w.db.Last().Seq; waited != (steps == 50) {
+					if waited := w.db.Visible() == w.db.Last().Seq; waited != (steps == 50) {
 						w.Errorf("%s, variant %d: after %d steps, waited = %v", name, variant, steps, waited)
 					}
 				}

@@ -66,8 +66,8 @@ type scan struct {
 	snap      *db.Snapshot
 	watch     *watch
 	trusted   kv.Span    // the first part of rest, where snap agrees with t.snap
-	undurable db.Witness // of the source
-	tainted   bool       // see mayShowUndurable
+	invisible db.Witness // of the source
+	tainted   bool       // see mayShowInvisible
 	steps     int
 	bounds    []byte // room for the bounds of further steps
 
@@ -107,7 +107,7 @@ func (s *scan) step() (bool, error) {
 		s.key, s.value = s.source.Key(), s.source.Value()
 	}
 	if s.t.opts.ReadOnly {
-		if err := s.awaitDurable(found); err != nil {
+		if err := s.awaitVisible(found); err != nil {
 			return false, err
 		}
 		s.done = !found
@@ -140,9 +140,9 @@ func (s *scan) step() (bool, error) {
 	return found, nil
 }
 
-// awaitDurable ends a step of a read-only transaction, once what the step shows is durable.
-func (s *scan) awaitDurable(found bool) error {
-	if len(s.undurable.Changed) == 0 && !s.t.lags() {
+// awaitVisible ends a step of a read-only transaction, once what the step shows is visible.
+func (s *scan) awaitVisible(found bool) error {
+	if len(s.invisible.Changed) == 0 && !s.t.lags() {
 		return nil
 	}
 	step := s.rest // which includes the steps that needed no check
@@ -150,8 +150,8 @@ func (s *scan) awaitDurable(found bool) error {
 		step, s.rest = s.split(s.key)
 	}
 	s.t.noteLaggingSpan(step, s.access.Unused)
-	for _, changed := range s.undurable.Changed {
-		if err := s.t.awaitDurable(s.ctx, changed.Intersect(step), s.access.Unused); err != nil {
+	for _, changed := range s.invisible.Changed {
+		if err := s.t.awaitVisible(s.ctx, changed.Intersect(step), s.access.Unused); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func (s *scan) awaitDurable(found bool) error {
 }
 
 func (s *scan) forgetPassed() {
-	s.undurable.Changed = slices.DeleteFunc(s.undurable.Changed, func(changed kv.Span) bool { return !changed.Overlaps(s.rest) })
+	s.invisible.Changed = slices.DeleteFunc(s.invisible.Changed, func(changed kv.Span) bool { return !changed.Overlaps(s.rest) })
 }
 
 // point is kv.Point, with ever fewer allocations as the scan goes on.
@@ -275,7 +275,7 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 	t := s.t
 	for s.trusted.Covers(step) {
 		if t.reads.add(span) {
-			t.noteShownSpan(&s.writes, span, s.access, s.mayShowUndurable())
+			t.noteShownSpan(&s.writes, span, s.access, s.mayShowInvisible())
 			t.noteLaggingSpan(span, s.access.Unused)
 			return true, nil
 		}
@@ -286,9 +286,9 @@ func (s *scan) record(step, span kv.Span) (current bool, err error) {
 	return false, nil
 }
 
-// mayShowUndurable stays true once it is, so that the scan's later steps make one span in the record of shown reads.
-func (s *scan) mayShowUndurable() bool {
-	s.tainted = s.tainted || len(s.undurable.Changed) > 0
+// mayShowInvisible stays true once it is, so that the scan's later steps make one span in the record of shown reads.
+func (s *scan) mayShowInvisible() bool {
+	s.tainted = s.tainted || len(s.invisible.Changed) > 0
 	return s.tainted
 }
 
@@ -317,12 +317,12 @@ func (s *scan) openSource() error {
 	}
 	snap, w := t.snap, t.watch(s.ctx)
 	s.snap, s.watch, s.trusted = snap, w, s.rest
-	s.undurable.After = t.m.db.Durable()
+	s.invisible.After, s.invisible.UpTo = t.m.db.Visible(), t.mayMeet
 	if s.writes.empty() {
-		s.source = snap.ScanWitnessed(w.observed, s.rest, s.dir, &s.undurable)
+		s.source = snap.ScanWitnessed(w.observed, s.rest, s.dir, &s.invisible)
 	} else {
 		older := func(span kv.Span, dir kv.Direction) kv.Iterator {
-			return snap.ScanWitnessed(w.observed, span, dir, &s.undurable)
+			return snap.ScanWitnessed(w.observed, span, dir, &s.invisible)
 		}
 		s.source = kv.Overlay(s.writes.scan(s.rest, s.dir), s.writes.clears, older, s.rest, s.dir)
 	}

@@ -9,13 +9,13 @@ import (
 	"github.com/varvedb/varve/internal/engine/kv"
 )
 
-// A read-write transaction reads commits that are not yet durable, and a crash may undo them. So a reply
+// A read-write transaction reads commits that are not yet visible, and a crash may undo them. So a reply
 // must wait for the commits that it shows. If it waited for the whole snapshot, every statement in a busy
 // database would take as long as a commit, with its locks held. This file finds the last commit that matters.
 //
 // Each read says which parts of a value its caller has no use for (Access.Unused), and each Change says which
 // parts it leaves as they were. A reply shows a commit if that changed a part which a read has used. Once the
-// last such commit is durable, all that the client has been told is true of a durable state.
+// last such commit is visible, all that the client has been told is true of a visible state.
 
 // Parts is a set of the parts of a value, such as the columns of a row. The caller numbers them.
 // Whether the key exists is not among them: every read shows that.
@@ -62,7 +62,7 @@ func (s *shownReads) addKey(read shownRead) {
 // show records a read of key, whose span is yet to be made. It must follow the read, so that the snapshot is in lastWrites.
 // Most keys have no write on its way to the store, and need no record.
 func (t *Txn) show(key []byte, read shownRead) {
-	if !t.shown.all && (t.Pipelined() || t.m.recent.lastWrites.mayFollow(key, t.m.db.Durable())) {
+	if !t.shown.all && (t.Pipelined() || t.m.recent.lastWrites.mayFollow(key, t.m.db.Visible())) {
 		read.span = t.spanOf(key)
 		t.shown.addKey(read)
 	}
@@ -115,16 +115,16 @@ func (t *Txn) ConfirmShown(ctx context.Context) error {
 	return t.confirmShown(ctx, false)
 }
 
-// confirmShown leaves in the record the locked reads that it has skipped, unless they are known to be durable.
+// confirmShown leaves in the record the locked reads that it has skipped, unless they are known to be visible.
 func (t *Txn) confirmShown(ctx context.Context, skipLocked bool) error {
-	durable := t.m.db.Durable()
+	visible := t.m.db.Visible()
 	awaited := func(r shownRead) bool { return !skipLocked || !r.locked }
 	var last base.Seq
 	reads := slices.DeleteFunc(t.shown.reads, func(r shownRead) bool {
 		if !awaited(r) {
-			return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, durable)
+			return r.span.IsPoint() && !t.m.recent.lastWrites.mayFollow(r.span.Start, visible)
 		}
-		last = max(last, t.m.recent.lastChange(r, max(durable, last), t.seen))
+		last = max(last, t.m.recent.lastChange(r, max(visible, last), t.seen))
 		return false
 	})
 	t.shown.reads = reads
@@ -146,7 +146,7 @@ func (t *Txn) ConfirmReads(ctx context.Context) error {
 func (t *Txn) confirmReadSet(ctx context.Context) error {
 	last := t.seen
 	if !t.opts.ReadOnly && t.snap != nil {
-		last = t.reads.lastChange(&t.m.recent, t.m.db.Durable(), t.seen)
+		last = t.reads.lastChange(&t.m.recent, t.m.db.Visible(), t.seen)
 	}
 	err := t.confirm(ctx, last)
 	if err == nil {

@@ -19,7 +19,7 @@
 //   - A read of another transaction's uncommitted write is an assumption, which is checked against
 //     what was committed before a client may rely on it (follow.go).
 //   - Locks are released at the append, before the commit is durable (early lock release). So a
-//     transaction may read a commit that is not yet durable, and Commit, Rollback and Confirm wait until it is.
+//     transaction may read a commit that is not yet visible (db.DB.Visible), and Commit, Rollback and Confirm wait until it is.
 //     ConfirmShown waits for only those commits that a reply shows (shown.go).
 //
 // None of that mentions who holds which lock. Locks and every other heuristic are in package
@@ -201,7 +201,8 @@ type Txn struct {
 	workspace *workspace // nil if it is read-only, or has ended
 	keys      []byte     // what is left of the arena of spanOf
 	assumed   []assumption
-	outwaited bool // its last wait for leaders timed out, and came after the last BeginStatement
+	mayMeet   base.Seq // if read-only, the last commit when it began; zero once noteMeeting has counted it
+	outwaited bool     // its last wait for leaders timed out, and came after the last BeginStatement
 	shown     shownReads
 	lag       lag
 	overlap   overlap
@@ -256,8 +257,8 @@ func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 		return nil
 	}
 	began := time.Now()
-	if !t.ended && seq > t.m.db.Durable() {
-		t.scheduler.StoreWaitBegan(began)
+	if !t.ended && seq > t.m.db.Visible() && t.scheduler.StoreWaitBegan(began) {
+		t.m.endLead(began) // a row that takes one commit for each wait would lose a quarter of its turns to it
 	}
 	defer t.scheduler.StoreWaitEnded(began)
 	ctx, cancel := t.withStoreTimeout(ctx)

@@ -129,6 +129,11 @@ func (a *archiver) merge(edit func(*manifest.Manifest)) error {
 		}
 		archives, archived = append(archives, ref), ref.Last
 	}
+	// Checkpoints, branches, restores and handovers all start from what a manifest has archived. So this one
+	// wait keeps each of them from showing a commit before its date. Writing the archive has taken most of it.
+	if err := a.writer.WaitVisible(a.ctx, archived.Seq); err != nil {
+		return context.Cause(a.ctx)
+	}
 	err := a.update(func(m *manifest.Manifest) {
 		m.Archives, m.Archived = slices.Concat(m.Archives, archives), archived
 		retireLogs(m, u)

@@ -141,7 +141,7 @@ func (c *Changes) add(later kv.Batch) {
 }
 
 func (b *Baseline) archivedChanges(ctx context.Context, span kv.Span, after, atMost, atLeast base.Seq, maxBytes int64) (Changes, error) {
-	if err := b.db.WaitDurable(ctx, atMost); err != nil {
+	if err := b.db.WaitVisible(ctx, atMost); err != nil {
 		return Changes{}, err
 	}
 	stretch, err := b.db.archivedLog(ctx, base.Commit{Seq: after}, atMost)

@@ -212,7 +212,7 @@ func (c *checkpointer) writeWithinBudget(prev ledger.Checkpoint, in checkpoint.I
 
 // archiveThrough returns the log since the last checkpoint, once all up to seq is archived.
 func (c *checkpointer) archiveThrough(seq base.Seq) (log checkpoint.Log, _ error) {
-	if c.writer.WaitDurable(c.ctx, seq) != nil || !c.archiver.mergeUntilDone() {
+	if c.writer.WaitVisible(c.ctx, seq) != nil || !c.archiver.mergeUntilDone() {
 		return log, cmp.Or(c.writer.Err(), base.ErrClosed)
 	}
 	for _, a := range c.chain.Current().Archives {

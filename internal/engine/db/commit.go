@@ -3,6 +3,7 @@ package db
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
@@ -15,7 +16,7 @@ import (
 //
 //	Prepare      waits for room, in memory and in the log
 //	Append       takes a place in the log, and is seen by Latest; never waits
-//	WaitDurable  waits for the store
+//	WaitVisible  waits for the store, and for the commit's date
 
 // Prepared is a batch that has room, and can be appended without waiting.
 type Prepared struct {
@@ -124,10 +125,18 @@ func (d *DB) noteGrowthLocked(active *layer, cost int64) {
 	}
 }
 
-// WaitDurable waits until an appended commit is in the store, with any doubt about its time,
-// after which it may be acknowledged. An error is a base.ErrNotCommitted or a base.ErrUnknownOutcome.
-func (d *DB) WaitDurable(ctx context.Context, seq base.Seq) error {
-	if err := d.writer.WaitDurable(ctx, seq); err != nil {
+// WaitVisible waits until an appended commit is in the store, with any doubt about its time, and that time
+// has come. It may then be acknowledged. An error is a base.ErrNotCommitted or a base.ErrUnknownOutcome.
+//
+// Even an error comes only after the commit's time, so a client that then looks for the commit cannot miss it and find it later.
+func (d *DB) WaitVisible(ctx context.Context, seq base.Seq) error {
+	d.writer.AwaitDate(seq)
+	return d.waitVisible(ctx, seq)
+}
+
+// waitVisible gives up as soon as ctx ends.
+func (d *DB) waitVisible(ctx context.Context, seq base.Seq) error {
+	if err := d.writer.WaitVisible(ctx, seq); err != nil {
 		return err
 	}
 	if err := d.awaitDoubts(ctx, seq); err != nil {
@@ -139,11 +148,20 @@ func (d *DB) WaitDurable(ctx context.Context, seq base.Seq) error {
 // BriefWait bounds WaitBriefly.
 const BriefWait = wal.BriefWait
 
-// WaitBriefly may precede WaitDurable, which then seldom has to wait, and so needs no timer.
+// WaitBriefly may precede WaitVisible, which then seldom has to wait, and so needs no timer.
 func (d *DB) WaitBriefly(ctx context.Context, seq base.Seq) { d.writer.WaitBriefly(ctx, seq) }
 
-// Durable returns the last commit that is durable.
-func (d *DB) Durable() base.Seq { return d.writer.Durable() }
+// Visible returns the last commit that is durable, and whose date has come. No later one may be shown to a client.
+func (d *DB) Visible() base.Seq { return d.writer.Visible() }
+
+// Due returns the last commit, up to an appended one, that a snapshot which is taken now must hold. It may not be visible yet.
+func (d *DB) Due(upTo base.Seq) base.Seq { return d.writer.Due(upTo) }
+
+// Expose makes an appended commit Due, whatever its date.
+func (d *DB) Expose(seq base.Seq) { d.writer.Expose(seq) }
+
+// DateAhead has commits dated ahead for a period from now, or no longer if that is zero: see wal/dates.go.
+func (d *DB) DateAhead(period time.Duration) { d.writer.DateAhead(period) }
 
 // Commit takes a batch through all three steps. If its outcome is unknown, the
 // commit that it may have become is returned with the error.
@@ -156,5 +174,5 @@ func (d *DB) Commit(ctx context.Context, b kv.Batch) (base.Commit, error) {
 	if err != nil {
 		return base.Commit{}, err
 	}
-	return commit, d.WaitDurable(ctx, commit.Seq)
+	return commit, d.WaitVisible(ctx, commit.Seq)
 }

@@ -35,7 +35,7 @@ func TestOnlyLatestSeesWhatIsNotDurable(t *testing.T) {
 		durable, _ := d.Snapshot()
 		latest, _ := d.Latest()
 		before, _ := d.LatestUpTo(commit.Seq - 1)
-		w.must(d.WaitDurable(w.Context(), commit.Seq))
+		w.must(d.WaitVisible(w.Context(), commit.Seq))
 		after, _ := d.LatestUpTo(commit.Seq - 1)
 		w.must(d.Checkpoint(w.Context()))
 		for s, want := range map[*db.Snapshot]bool{durable: false, latest: true, before: false, after: true} {

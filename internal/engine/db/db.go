@@ -9,7 +9,8 @@
 // commit through the code.
 //
 // Invariants:
-//   - checkpointed <= archived <= durable <= appended, as sequence numbers.
+//   - checkpointed <= archived <= visible <= durable <= appended, as sequence numbers. A commit is
+//     visible once it is durable and its date has come (wal/dates.go).
 //   - The large values that a commit refers to are in the store before it is appended.
 //   - Nothing is served until the leases of all earlier writers have run out.
 //
@@ -125,15 +126,15 @@ func (d *DB) Ancestors() (ids []base.DatabaseID) {
 	return ids
 }
 
-// Confirm returns nil if the commits up to seq are durable, and this was still
+// Confirm returns nil if the commits up to seq are visible, and this was still
 // the one writer when it was called. Call it after the last read that a reply
 // depends on, with the Seq of the snapshot that was read.
 func (d *DB) Confirm(ctx context.Context, seq base.Seq) error {
 	if err := d.writer.ConfirmLease(ctx); err != nil {
 		return err
 	}
-	// A reader may have seen any durable commit without naming it.
-	if d.WaitDurable(ctx, max(seq, d.Durable())) == nil {
+	// A reader may have seen any visible commit without naming it.
+	if d.waitVisible(ctx, max(seq, d.Visible())) == nil {
 		return nil
 	}
 	return cmp.Or(d.Err(), fmt.Errorf("%w: %w", base.ErrNoLease, context.Cause(ctx)))
@@ -220,6 +221,9 @@ type Stats struct {
 	// Throttled is the total time that commits have waited for checkpoints.
 	Throttled time.Duration
 	Leased    bool
+	// Lead is how far ahead commits are being dated, and DatedAhead how many have been since it was opened.
+	Lead       time.Duration
+	DatedAhead int64
 	// SharedLog is whether it writes to a shared log now, and SharedSegments its share of
 	// the segments that such logs have sent since it was opened.
 	SharedLog      bool
@@ -236,6 +240,7 @@ func (d *DB) Stats() Stats {
 		Durable: d.writer.Durable(), MemtableBytes: d.room.used.Load(),
 		Throttled: time.Duration(d.room.throttled.Load()), Leased: d.writer.Leased(), Warm: d.warmer.warm.Load(),
 		WarmedBytes: d.warmer.loadedBytes.Load(), SharedLog: d.writer.Stay().Shared(), SharedSegments: d.writer.Usage().SharedSegments,
+		Lead: d.writer.Lead(), DatedAhead: d.writer.Usage().DatedAhead,
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -117,12 +117,12 @@ func (t *tenure) reviewDoubts() (doubts []manifest.Doubt, unrecorded bool) {
 	return doubts, !slices.Equal(doubts, m.Doubts)
 }
 
-// awaitDoubts returns once the manifest has any doubt that there is about the commits up to seq, which are durable.
+// awaitDoubts returns once the manifest has any doubt that there is about the commits up to seq, which are visible.
 func (t *tenure) awaitDoubts(ctx context.Context, seq base.Seq) error {
 	if seq <= base.Seq(t.cleared.Load()) {
 		return nil
 	}
-	durable := t.writer.Durable()
+	visible := t.writer.Visible()
 	latest := t.writer.Last().Time // none of those commits is dated later
 	for {
 		stopped := context.Cause(t.ctx) // from before the manifest is read
@@ -130,7 +130,7 @@ func (t *tenure) awaitDoubts(ctx context.Context, seq base.Seq) error {
 		case seq <= base.Seq(t.cleared.Load()):
 			return nil
 		case t.doubtsAreListed(latest):
-			t.cleared.Store(uint64(durable))
+			t.cleared.Store(uint64(visible))
 			return nil
 		case stopped != nil:
 			return stopped

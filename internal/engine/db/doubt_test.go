@@ -138,7 +138,7 @@ func (s timed) thawAndAppend() (during base.Timestamp, _ base.Commit) {
 	during = s.freeze(30 * time.Second)
 	commit, err := s.Append(s.prepare(s.DB, "thawed"))
 	s.ok(err)
-	for s.Durable() < commit.Seq {
+	for s.Visible() < commit.Seq {
 		time.Sleep(time.Millisecond)
 	}
 	return during, commit
@@ -166,12 +166,12 @@ func TestAnEarlyCommitIsAcknowledgedOnlyIfItsDoubtIsStored(t *testing.T) {
 			withClocks(t, func(s timed) {
 				_, commit := s.thawAndAppend()
 				outcome := make(chan error, 1)
-				go func() { outcome <- s.WaitDurable(s.t.Context(), commit.Seq) }()
+				go func() { outcome <- s.WaitVisible(s.t.Context(), commit.Seq) }()
 				c.stop(s)
 				if err := <-outcome; !errors.Is(err, c.want) {
 					s.t.Errorf("the commit got %v, and not %v", err, c.want)
 				}
-				s.ok(s.WaitDurable(s.t.Context(), commit.Seq-1))
+				s.ok(s.WaitVisible(s.t.Context(), commit.Seq-1))
 			})
 		})
 	}
@@ -223,7 +223,7 @@ func TestAFreezeIsRecordedByEachMemberOfASharedLog(t *testing.T) {
 			commits = append(commits, commit)
 		}
 		for i, d := range node.dbs[1:] {
-			s.ok(d.WaitDurable(s.t.Context(), commits[i].Seq))
+			s.ok(d.WaitVisible(s.t.Context(), commits[i].Seq))
 		}
 		node.crash()
 		s.successor(tenantID(0)).wantAsOf(during, "before")
@@ -329,7 +329,7 @@ func TestDoubtsThatAreSoonWithdrawnCostNoManifest(t *testing.T) {
 			waiters.Go(func() {
 				ctx, cancel := context.WithTimeout(s.t.Context(), 250*time.Millisecond)
 				defer cancel()
-				if err := s.WaitDurable(ctx, commit.Seq); err != nil {
+				if err := s.WaitVisible(ctx, commit.Seq); err != nil {
 					s.t.Errorf("commit %d waited for doubts about later ones: %v", commit.Seq, err)
 				}
 			})

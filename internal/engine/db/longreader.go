@@ -45,7 +45,7 @@ func (s *Snapshot) rebuild(ctx context.Context) (*View, error) {
 	if view := s.rebuilt.Load(); view != nil {
 		return view, nil
 	}
-	if err := d.WaitDurable(ctx, s.seq); err != nil {
+	if err := d.WaitVisible(ctx, s.seq); err != nil {
 		return nil, cmp.Or(d.Err(), context.Cause(ctx))
 	}
 	log, err := d.archivedLog(ctx, s.version.checkpoint.Commit, s.seq)

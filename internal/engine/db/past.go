@@ -119,5 +119,5 @@ func (d *DB) commitPast(ctx context.Context, at base.Timestamp) error {
 			return err
 		}
 	}
-	return d.WaitDurable(ctx, d.Last().Seq)
+	return d.WaitVisible(ctx, d.Last().Seq)
 }

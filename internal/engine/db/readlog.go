@@ -59,7 +59,7 @@ func (d *DB) ReadLog(ctx context.Context, after base.Seq, afford func(context.Co
 			return err
 		})
 	}, func(ctx context.Context, g wal.Group) error {
-		if err := cmp.Or(d.WaitDurable(ctx, g.Last().Seq), afford(ctx, fetched+g.DecodedBytes())); err != nil { // the wait is that of COMMIT
+		if err := cmp.Or(d.WaitVisible(ctx, g.Last().Seq), afford(ctx, fetched+g.DecodedBytes())); err != nil { // the wait is that of COMMIT
 			return err
 		}
 		records, err := d.log.Records(ctx, g)
@@ -75,7 +75,7 @@ func (d *DB) AwaitLog(ctx context.Context, after base.Seq) error {
 	if err := d.writer.AwaitAppend(ctx, after); err != nil {
 		return err
 	}
-	return d.WaitDurable(ctx, after+1)
+	return d.WaitVisible(ctx, after+1)
 }
 
 // withTimeline keeps garbage collection from looking while work runs.

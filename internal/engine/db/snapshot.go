@@ -86,7 +86,7 @@ type Snapshot struct {
 	longReader
 }
 
-// Snapshot returns the durable state, which includes every acknowledged commit.
+// Snapshot returns the visible state, which includes every acknowledged commit.
 // It can be read for as long as the database is open, however short of memory the node becomes.
 func (d *DB) Snapshot() (*Snapshot, error) {
 	s, err := d.LatestUpTo(0)
@@ -97,10 +97,10 @@ func (d *DB) Snapshot() (*Snapshot, error) {
 }
 
 // Latest also includes commits that have their place in the log but are not yet
-// durable, and may never be. It expires if the node needs its memory.
+// visible, and may never be. It expires if the node needs its memory.
 func (d *DB) Latest() (*Snapshot, error) { return d.LatestUpTo(math.MaxUint64) }
 
-// LatestUpTo is Latest without the commits after limit, unless they are durable.
+// LatestUpTo is Latest without the commits after limit, unless they are visible.
 func (d *DB) LatestUpTo(limit base.Seq) (*Snapshot, error) {
 	d.warmer.inUse.notify()
 	return d.currentSnapshot(limit)
@@ -129,7 +129,7 @@ func (s *Snapshot) Reach(limit base.Seq) (_ base.Seq, ok bool) {
 func (s *Snapshot) MoveTo(seq base.Seq) { s.seq = seq }
 
 func (d *DB) latestSeq(limit base.Seq) base.Seq {
-	return min(base.Seq(d.applied.Load()), max(limit, d.writer.Durable()))
+	return min(base.Seq(d.applied.Load()), max(limit, d.Visible()))
 }
 
 // MakeLasting has a snapshot from Latest outlast its memtables, as one from Snapshot does. It may have expired already, but no read may be running.
@@ -211,7 +211,7 @@ func (s *Snapshot) Scan(ctx context.Context, span kv.Span, dir kv.Direction) kv.
 // Witness is for ScanWitnessed.
 type Witness = memtable.Witness
 
-// ScanWitnessed is Scan before a witness, which hears at least of every change that is not yet durable: those are all in memtables.
+// ScanWitnessed is Scan before a witness, which hears at least of every change that is not yet visible: those are all in memtables.
 func (s *Snapshot) ScanWitnessed(ctx context.Context, span kv.Span, dir kv.Direction, w *Witness) kv.Iterator {
 	it := &iterator{snapshot: s, ctx: ctx, span: span, dir: dir, witness: w}
 	it.open()

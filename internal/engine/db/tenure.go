@@ -53,9 +53,13 @@ func startTenure(r *replica, chain *manifest.Chain, tail []wal.Group, opts Optio
 	}
 	t.pages.AddLost(m.Lost...)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	shortestLease := opts.Lease
+	if t.env.pool != nil {
+		shortestLease = min(shortestLease, t.env.pool.Lease)
+	}
 	t.writer = t.log.NewWriter(wal.WriterConfig{
 		Epoch: *m.Find(t.epoch, wal.Stay{}), Last: r.last, Tail: tail,
-		Pace: opts.Pace, Clock: t.env.Clock, NewID: t.newID, Logger: t.logger,
+		Pace: opts.Pace, Clock: t.env.Clock, NewID: t.newID, Logger: t.logger, ShortestLease: shortestLease,
 	})
 	return t
 }
@@ -74,8 +78,8 @@ func (t *tenure) update(edit func(*manifest.Manifest)) error {
 	err := t.chain.Update(t.ctx, func(m *manifest.Manifest) {
 		edit(m)
 		m.Doubts, m.Lost = t.doubtsToRecord(m), t.lostToRecord(m)
-		if durable := t.writer.Durable(); m.Archived.Seq > durable {
-			panic(fmt.Sprintf("db: archiving commit %d, though only %d is durable", m.Archived.Seq, durable))
+		if visible := t.writer.Visible(); m.Archived.Seq > visible {
+			panic(fmt.Sprintf("db: archiving commit %d, though only %d is visible", m.Archived.Seq, visible))
 		}
 	})
 	if errors.Is(err, base.ErrFenced) {

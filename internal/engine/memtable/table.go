@@ -137,6 +137,8 @@ func (t *Table) Get(key []byte, seq base.Seq) (_ kv.Value, decided bool) {
 // A Witness hears what a scan passes of the commits after some point.
 type Witness struct {
 	After base.Seq
+	// UpTo, if it is later than the scan's own commit, has it hear also of commits that the scan leaves out.
+	UpTo base.Seq
 	// Changed has each key that they wrote or deleted, and each span that they cleared, appended no later than when the scan gets there.
 	// If too many gather, the span of all keys takes their place.
 	Changed []kv.Span
@@ -245,10 +247,14 @@ func (it *iterator) Next() bool {
 	for !it.done {
 		if it.at = it.step(); it.at == nil || !it.span.Contains(it.at.key()) {
 			it.done = true
-		} else if value, ok := it.table.written(it.at, it.seq); ok {
-			if w := it.witness; w != nil && w.After < it.seq && it.table.list.versionAt(it.at, it.seq).seq() > w.After {
+			break
+		}
+		if w := it.witness; w != nil && w.After < max(it.seq, w.UpTo) {
+			if v := it.table.list.versionAt(it.at, max(it.seq, w.UpTo)); v != nil && v.seq() > w.After {
 				w.hear(kv.Point(it.Key()))
 			}
+		}
+		if value, ok := it.table.written(it.at, it.seq); ok {
 			it.value = value
 			return true
 		}

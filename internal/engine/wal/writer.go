@@ -49,6 +49,8 @@ type WriterConfig struct {
 	Clock  clock.Clock
 	NewID  func() base.ObjectID
 	Logger *slog.Logger
+	// ShortestLease is that of any log that the writer may come to use.
+	ShortestLease time.Duration
 }
 
 // Writer appends to a database's log in one epoch. Start one only when all earlier
@@ -60,6 +62,7 @@ type Writer struct {
 	log     Log
 	cfg     WriterConfig
 	savings *savings
+	dates   *calendar
 	backlog *semaphore.Weighted
 	// backlogBytes is how much of backlog is taken, which a semaphore does not tell.
 	backlogBytes atomic.Int64
@@ -106,12 +109,14 @@ type Writer struct {
 // Usage counts what a Writer has done since it started.
 type Usage struct {
 	Commits, Bytes int64
+	DatedAhead     int64 // of the commits
 	// SharedSegments is its share of the segments of shared logs, each of which is divided by bytes.
 	SharedSegments float64
 }
 
 // waitSet lets the commits that share a segment wait on one channel.
 type waitSet struct {
+	began        time.Time
 	through      base.Seq
 	backlogBytes int64
 	durable      chan struct{}
@@ -125,7 +130,7 @@ func (l Log) NewWriter(cfg WriterConfig) *Writer {
 	w := &Writer{
 		log: l, cfg: cfg, savings: recoverSavings(cfg.Pace, cfg.Last, cfg.Clock), backlog: semaphore.NewWeighted(maxBacklogBytes),
 		fenced: make(chan struct{}, 1), grown: make(chan struct{}, 1), stopped: make(chan struct{}),
-		pace: cfg.Pace, appended: cfg.Last, unmerged: cfg.Tail,
+		pace: cfg.Pace, appended: cfg.Last, unmerged: cfg.Tail, dates: newCalendar(cfg.Clock, cfg.ShortestLease),
 	}
 	w.cfg.Tail = nil
 	w.leap.Store(&leap{clock.Leaps(cfg.Clock), longAgo})
@@ -222,12 +227,13 @@ func (w *Writer) Append(e *Entry) (base.Commit, error) {
 	if w.err != nil {
 		return base.Commit{}, w.err
 	}
-	// Times rise strictly, whatever the clock does, so that any commit can be
-	// told from its neighbours in a restore.
-	e.commit = base.Commit{Seq: w.appended.Seq + 1, Time: max(base.TimestampOf(w.cfg.Clock.Wall()), w.appended.Time+1)}
+	var ahead bool
+	if e.commit, ahead = w.dates.next(w.appended); ahead {
+		w.usage.DatedAhead++
+	}
 	w.appended = e.commit
 	if len(w.queue) == 0 {
-		w.waitSets = append(w.waitSets, &waitSet{durable: make(chan struct{})})
+		w.waitSets = append(w.waitSets, &waitSet{began: time.Now(), durable: make(chan struct{})})
 		w.stay.Load().route.wake()
 	}
 	if w.wanted != nil {
@@ -312,9 +318,10 @@ func (w *Writer) WaitDurable(ctx context.Context, seq base.Seq) error {
 // BriefWait is longer than nearly every commit takes to become durable.
 const BriefWait = time.Second
 
-// WaitBriefly is WaitDurable for BriefWait at most, with no outcome. The commits of a segment share its timer,
+// WaitBriefly is WaitVisible for BriefWait at most, with no outcome. The commits of a segment share its timer,
 // so only those that are late need one of their own.
 func (w *Writer) WaitBriefly(ctx context.Context, seq base.Seq) {
+	w.AwaitDate(seq) // which is usually the later of the two, so this order costs one wake-up
 	w.mu.Lock()
 	if seq <= w.Durable() {
 		w.mu.Unlock()
@@ -322,7 +329,7 @@ func (w *Writer) WaitBriefly(ctx context.Context, seq base.Seq) {
 	}
 	set := w.waitSetLocked(seq)
 	if set.brief == nil {
-		set.brief, set.endBrief = context.WithTimeout(w.ctx, BriefWait)
+		set.brief, set.endBrief = context.WithTimeout(w.ctx, BriefWait-longestLead)
 	}
 	w.mu.Unlock()
 	select {
@@ -380,6 +387,7 @@ func (w *Writer) publish(last base.Seq, ownSlot base.Slot) {
 	for len(w.waitSets) > 0 && w.waitSets[0].through <= last {
 		w.release(w.waitSets[0].backlogBytes)
 		close(w.waitSets[0].durable)
+		w.dates.noteWait(time.Since(w.waitSets[0].began))
 		if end := w.waitSets[0].endBrief; end != nil {
 			end()
 		}
@@ -437,11 +445,11 @@ func (w *Writer) Merged(u Unmerged, archived base.Seq) {
 func (w *Writer) Grown() <-chan struct{} { return w.grown }
 
 // Close refuses further appends and lease checks, waits for what was appended
-// to be durable, and stops the writer. If it returns nil, the epoch can be
+// to be visible, and stops the writer. If it returns nil, the epoch can be
 // ended without seals: no segment holds a record beyond Durable.
 func (w *Writer) Close(ctx context.Context) error {
 	last := w.refuse(base.ErrClosed)
-	err := w.WaitDurable(ctx, last)
+	err := w.WaitVisible(ctx, last)
 	w.Abort(base.ErrClosed)
 	return err
 }

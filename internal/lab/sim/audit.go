@@ -60,7 +60,7 @@ func (a *auditor) run(t *tenant) error {
 	if err != nil {
 		return err
 	}
-	states := judge(t.history.ops, log, a.plan.keys, a.fail)
+	states := judge(t.history.ops, log, a.plan, a.fail)
 	if len(states) <= len(log) {
 		return nil // the oracle has said why
 	}

@@ -28,10 +28,12 @@ type op struct {
 	id           int
 	node         string
 	epoch        base.Epoch
-	at           time.Time
+	at, endedAt  time.Time
 	began, ended tick
 	// superseded says that a later epoch was already serving when it began.
 	superseded bool
+	// transaction says that it ran in package txn, which promises every commit whose time has come. db.Snapshot does not.
+	transaction bool
 
 	steps   []step
 	outcome outcome
@@ -69,5 +71,5 @@ func (h *history) end(o *op, result outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.now++
-	o.ended, o.outcome = h.now, result
+	o.ended, o.endedAt, o.outcome = h.now, time.Now(), result
 }

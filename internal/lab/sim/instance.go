@@ -85,6 +85,7 @@ func (in *instance) takeOver() bool {
 		stats := opened.Stats()
 		in.db, in.txns, in.epoch = opened, txn.NewManager(opened), stats.Epoch
 		t.history.serving(in.epoch)
+		in.checkInheritedDates()
 		w.tell("%s serves %s in epoch %d, after commit %d", in.name, t.name, in.epoch, stats.Durable)
 		w.count("takeovers: completed", 1)
 	case in.ctx.Err() != nil:
@@ -106,6 +107,8 @@ func (in *instance) serve(d dice) {
 		c.onlyReads = i == 0
 		clients.Go(func() { c.run(ctx) })
 	}
+	leads := d.fork()
+	clients.Go(func() { in.varyLead(ctx, leads) })
 	select {
 	case <-in.db.Done():
 		in.world.tell("%s stops serving %s: %v", in.name, in.tenant.name, in.db.Err())
@@ -115,6 +118,7 @@ func (in *instance) serve(d dice) {
 	stop()
 	clients.Wait()
 	in.world.count("transactions: predicted writes", int(in.txns.Stats().Predictions))
+	in.world.count("commits: dated ahead", int(in.db.Stats().DatedAhead))
 	in.txns.Close()
 }
 

@@ -23,6 +23,8 @@ type logged struct {
 type oracle struct {
 	fail func(format string, args ...any)
 	ops  []*op
+	log  []logged
+	plan plan
 
 	states []state     // after each commit; the first is the empty database
 	order  []*op       // order[i] led to states[i+1]
@@ -30,8 +32,8 @@ type oracle struct {
 }
 
 // judge checks a history against a log, and returns the state after each commit.
-func judge(ops []*op, log []logged, keys int, fail func(string, ...any)) []state {
-	o := &oracle{fail: fail, ops: ops, states: []state{make(state, keys)}, place: map[*op]int{}}
+func judge(ops []*op, log []logged, p plan, fail func(string, ...any)) []state {
+	o := &oracle{fail: fail, ops: ops, log: log, plan: p, states: []state{make(state, p.keys)}, place: map[*op]int{}}
 	if o.checkOutcomes(log) {
 		o.runCommits()
 		o.checkRealTime()
@@ -93,21 +95,24 @@ func (o *oracle) checkRealTime() {
 		}
 		if op.outcome == confirmed {
 			o.placeRead(op, known)
+			o.checkDatesOfRead(op)
 		}
 	}
 }
 
+// fits reports whether an operation's answers are those of a state.
+func (o *op) fits(s state) bool {
+	_, wrong := s.run(o.steps)
+	return wrong == nil
+}
+
 func (o *oracle) placeRead(op *op, known int) {
-	fits := func(s state) bool {
-		_, wrong := s.run(op.steps)
-		return wrong == nil
-	}
-	if i := slices.IndexFunc(o.states[known:], fits); i >= 0 {
+	if i := slices.IndexFunc(o.states[known:], op.fits); i >= 0 {
 		o.place[op] = known + i
 		return
 	}
 	_, wrong := o.states[known].run(op.steps)
-	if slices.ContainsFunc(o.states[:known], fits) {
+	if slices.ContainsFunc(o.states[:known], op.fits) {
 		o.fail("stale read: %v began when commit %d had been seen: %v", op, known, wrong)
 	} else {
 		o.fail("impossible read: %v fits no committed state; after commit %d, %v", op, known, wrong)

@@ -80,7 +80,7 @@ var mustHappen = []string{
 	"ops: acknowledged", "ops: confirmed", "ops: refused", "ops: unknown, and applied", "ops: sent to a zombie",
 	"takeovers: crashed", "takeovers: overtaken", "takeovers: by a standby", "handovers", "trapped at: manifest", "trapped at: seal",
 	"transactions: restarted", "transactions: followed a leader", "log: spills", "names: deleted", "names: written again below a floor",
-	"clocks: too wrong to start", "clocks: checked commits within 1s", "clocks: right commits within 500ms",
+	"clocks: too wrong to start", "clocks: checked commits within 1s", "clocks: right commits within 500ms", "commits: dated ahead",
 }
 
 var mustHappenWithSharing = []string{

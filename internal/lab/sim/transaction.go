@@ -45,6 +45,7 @@ func (c *client) transact(ctx context.Context, writes bool) (err error) {
 }
 
 func (a *attempt) run(ctx context.Context, writes bool) error {
+	a.op.transaction = true
 	commits := writes && a.dice.chance(a.world.plan.commitShare())
 	if a.txn.Pipelined() {
 		useHotKey := a.sell

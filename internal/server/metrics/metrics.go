@@ -99,6 +99,8 @@ func (s Series) database(manager *txn.Manager) {
 
 	d := manager.DB().Stats()
 	s.Gauge("pending_commits", "Commits that are in the log, but not yet in the store.", float64(d.Appended-min(d.Durable, d.Appended)))
+	s.Gauge("commit_lead_seconds", "How far ahead commits are being dated, so that reads of busy rows need not wait. No commit is quicker.", d.Lead.Seconds())
+	s.Counter("commits_dated_ahead_total", "Commits that were dated ahead.", float64(d.DatedAhead))
 	s.Gauge("checkpoint_lag_seconds", "The age of the oldest commit that is in no checkpoint.", d.CheckpointLag.Seconds())
 	s.Gauge("memtable_bytes", "Memory held by commits that are in no checkpoint.", float64(d.MemtableBytes))
 	s.Gauge("epoch", "Rises each time that the database is opened, on any node.", float64(d.Epoch))

@@ -51,7 +51,7 @@ func (s *Service) newCursor(ctx context.Context, d *storage.Database, evict cont
 		return err
 	})
 	if err == nil {
-		err = c.db.WaitDurable(ctx, c.last)
+		err = c.db.WaitVisible(ctx, c.last)
 	}
 	return c, err
 }

@@ -96,7 +96,7 @@ func (c *catalog) sell(r *rig, d *db.DB, n int) {
 	for range n {
 		last = r.send(d, c.nextSale())
 	}
-	r.must(d.WaitDurable(r.ctx, last.Seq))
+	r.must(d.WaitVisible(r.ctx, last.Seq))
 }
 
 // use reads a row of a new copy and commits to it.

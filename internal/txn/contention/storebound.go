@@ -41,11 +41,10 @@ func (c *climate) noteOverload(now time.Time, perSecond float64) {
 	c.overloaded, c.perSecond = now, perSecond
 }
 
-// StoreWaitBegan hears that a reply, with the transaction's locks held, is about to wait for a commit to be durable.
-func (s *Scheduler) StoreWaitBegan(now time.Time) {
-	if s.locks != nil && s.locks.Count() > 0 && s.locks.Count() <= maxExpendableLocks {
-		s.locks.NoteStoreWait(now)
-	}
+// StoreWaitBegan hears that a reply, with the transaction's locks held, is about to wait for a commit to be visible.
+// It reports whether that holds up others.
+func (s *Scheduler) StoreWaitBegan(now time.Time) (storeBound bool) {
+	return s.locks != nil && s.locks.Count() > 0 && s.locks.Count() <= maxExpendableLocks && s.locks.NoteStoreWait(now)
 }
 
 // StoreWaitEnded follows any wait for a commit to be durable, or for the lease.

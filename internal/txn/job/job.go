@@ -229,7 +229,7 @@ func (j *Job) Load(ctx context.Context) error {
 	if err := j.loadByCommits(ctx); err != nil {
 		return err
 	}
-	return j.db.WaitDurable(ctx, j.db.Last().Seq)
+	return j.db.WaitVisible(ctx, j.db.Last().Seq)
 }
 
 func (j *Job) loadSorted(ctx context.Context) error {

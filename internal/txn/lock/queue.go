@@ -36,15 +36,17 @@ func (t *Table) Queue(span kv.Span) Queue {
 	return Queue{Waiters: len(e.queue), Turns: e.turns, AllWaiters: t.stats.Waiting, StoreWait: time.Unix(0, e.storeWait)}
 }
 
-// NoteStoreWait marks the queues of all that the owner holds.
-func (o *Owner) NoteStoreWait(now time.Time) {
+// NoteStoreWait marks the queues of all that the owner holds, and reports whether any has had a waiter since it was last free.
+func (o *Owner) NoteStoreWait(now time.Time) (queued bool) {
 	o.table.mu.Lock()
 	defer o.table.unlock()
 	for _, h := range o.holds {
 		if h.entry != nil {
 			h.entry.storeWait = now.UnixNano()
+			queued = queued || len(h.entry.queue) > 0 || h.entry.turns > 0
 		}
 	}
+	return queued
 }
 
 // Trim ends the waits of the Dismissible requests for exactly span, apart from those in the first places of its queue.

@@ -286,7 +286,7 @@ func (w *world) write(t *tenant, h *held) {
 			sent = append(sent, version{last.Time, c.state})
 			mu.Unlock()
 		}
-		return d.WaitDurable(ctx, last.Seq)
+		return d.WaitVisible(ctx, last.Seq)
 	})
 	mu.Lock()
 	if len(sent) > 0 && sent[0].since <= t.settled {

@@ -1,0 +1,58 @@
+package txn
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Dating commits ahead (wal/dates.go) spares the readers of busy rows a wait for the store, but makes nearly every commit as
+// slow as a slow one. This file decides when that is worth it. No answer depends on it.
+
+const (
+	// The lead is reviewed each time that so many read-only transactions have met a commit that is not yet visible.
+	meetingsPerReview = 32
+	// It is kept if they came within this time, so that a few clients who poll do not slow every writer,
+	maxReviewGap = 640 * time.Millisecond
+	// and if they were at least one in so many of all transactions.
+	transactionsPerMeeting = 200
+	// It then lasts this long, unless the next review renews it.
+	leadPeriod = 2 * time.Second
+)
+
+// leadDemand is what a Manager knows of who would gain by a lead, and who would lose.
+type leadDemand struct {
+	meetings atomic.Uint64
+
+	mu       sync.Mutex
+	reviewed time.Time
+	begun    uint64    // Manager.begun at that review
+	ended    time.Time // the last call of endLead
+}
+
+// noteMeeting hears that a read has waited for a commit, or would have but for the lead.
+func (m *Manager) noteMeeting() {
+	l := &m.lead
+	if l.meetings.Add(1)%meetingsPerReview != 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, begun := time.Now(), m.begun.Load()
+	wanted := now.Sub(l.reviewed) <= maxReviewGap && begun-l.begun <= meetingsPerReview*transactionsPerMeeting
+	if wanted && now.Sub(l.ended) > leadPeriod {
+		m.db.DateAhead(leadPeriod)
+	}
+	l.reviewed, l.begun = now, begun
+}
+
+// endLead keeps the lead at zero for leadPeriod.
+func (m *Manager) endLead(now time.Time) {
+	l := &m.lead
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.ended) > leadPeriod {
+		m.db.DateAhead(0)
+	}
+	l.ended = now
+}
