@@ -5,7 +5,7 @@ store = Store()
 node = Node("n1").ready()
 sql(node.connect(), "create database d", "create table d.t (id int primary key, v int)", "insert into d.t values (1, 10)", "create table d.visits (id int primary key)")
 reader, writer = node.connect(database="d"), node.connect(database="d")
-sql(reader, "begin", "select id from t where id = 1", "select sleep(5) from t where id = 1")
+sql(reader, "begin", "select v > 0 from t where id = 1", "select sleep(5) from t where id = 1")
 sql(writer, "update t set v = v + 1 where id = 1")
 replayed = in_background(lambda: [attempt(reader, "insert into visits values (1)"), attempt(reader, "commit")])
 deadline = time.time() + 20
