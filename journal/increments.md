@@ -33,7 +33,8 @@ The feed's note of an increment is corrected with it, so its images are those at
 
 ## What went wrong on the way
 
-- The columns that a write had changed were listed beside the write set, and savepoints did not restore them. That could only spoil a wait, but now it would have lost an update. They are part of each write.
+- The columns that a write had changed were listed beside the write set, and savepoints did not restore them. That could only spoil a wait, but now it would have lost an update. They are now in the write set.
+  Putting them in each entry of its tree made a large `INSERT` run out of memory sooner, so a short list holds them.
 - An increment that was rolled back to a savepoint was first forgiven any change. But its client had been told of one changed row, which is untrue once the counter is NULL. It is checked like any other.
   A transaction that commits no write is not checked so: each of its replies was true of a state that existed, but that count may be of an earlier one than its later reads.
 - Four tests failed, since they forced a replay by selecting `id` and changing another column. More went on passing with no replay. Printing each change that validation forgave found those, and they now read the column.

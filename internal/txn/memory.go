@@ -3,6 +3,8 @@ package txn
 import (
 	"context"
 	"slices"
+
+	"github.com/varvedb/varve/internal/engine/kv"
 )
 
 // A transaction may stay open for as long as its client likes. So whatever it holds that grows
@@ -10,7 +12,7 @@ import (
 
 const (
 	// entryBytes is what a write takes besides its key and value, in a tree whose nodes are not full.
-	entryBytes = 112
+	entryBytes = 96
 	// pathBytes is the nodes of that tree that one write may have to copy, if a savepoint shares them.
 	pathBytes = 4 << 10
 	// runsOfWrites is how many ascending runs of keys, one for each index, a transaction may take turns to extend and still be seen to.
@@ -40,14 +42,14 @@ func (s *writeSet) bytesNotIn(later *writeSet) int64 {
 }
 
 // noteNeighbour notices a write that extends a run, as in a load. A whole run copies each of its nodes only once.
-func (s *writeSet) noteNeighbour(w write) {
+func (s *writeSet) noteNeighbour(w kv.Write) {
 	const negligibleWrites = 256
 
 	if s.entries() < negligibleWrites {
 		return
 	}
 	key := &w.Key[0]
-	s.tree.DescendHint(w, func(before write) bool {
+	s.tree.DescendHint(w, func(before kv.Write) bool {
 		other := &before.Key[0]
 		if other != key && slices.Contains(s.latest[:], other) {
 			s.neighbourly++

@@ -14,19 +14,21 @@ import (
 // maxLoggedWrites is how many writes are kept in a plain list. Most transactions make no more, and never build a tree.
 const maxLoggedWrites = 16
 
+// Beyond maxPartialWrites, changes count as being of whole values, which can only cost others a wait or a conflict.
+const maxPartialWrites = 64
+
 // write is a kv.Write, with the parts of the committed value that it leaves as they were.
 type write struct {
 	kv.Write
 	kept Parts
 }
 
-func writeAt(key []byte) write { return write{Write: kv.Write{Key: key}} }
-
 // writeSet is a batch in the making: the clears happen first, then the writes.
 type writeSet struct {
 	// The writes are in log until there is a tree. The log is only appended to, so a savepoint is a prefix of it.
+	// A tree's entries are kept small, so the log then has the keys that have kept some parts, once each, with no values.
 	log    []write
-	tree   *btree.BTreeG[write]
+	tree   *btree.BTreeG[kv.Write]
 	clears []kv.Span
 	notes  *notes         // nil if there are none
 	bytes  int            // at least the batch's encoded size
@@ -58,23 +60,43 @@ func (s *writeSet) freeze() writeSet {
 func (s *writeSet) thaw() {
 	switch {
 	case s.tree == nil:
-		less := func(a, b write) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+		less := func(a, b kv.Write) bool { return bytes.Compare(a.Key, b.Key) < 0 }
 		s.tree = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true, Degree: 8})
-		for _, w := range s.log {
-			s.tree.Set(w)
-		}
+		log := s.log
 		s.log = nil
+		for _, w := range log {
+			s.setInTree(w)
+		}
 	case s.frozen:
 		s.tree = s.tree.Copy() // shares nodes until they change
 	}
 	s.frozen = false
 }
 
+func (s *writeSet) setInTree(w write) {
+	sameKey := func(other write) bool { return bytes.Equal(other.Key, w.Key) }
+	if _, replaced := s.tree.SetHint(w.Write, &s.near); replaced && slices.ContainsFunc(s.log, sameKey) {
+		s.log = slices.DeleteFunc(slices.Clone(s.log), sameKey)
+	}
+	if w.kept != 0 && len(s.log) < maxPartialWrites {
+		s.log = append(s.log, write{kv.Write{Key: w.Key}, w.kept})
+	}
+}
+
 // find returns the last write to key since any clear of it.
 func (s *writeSet) find(key []byte) (write, bool) {
-	if s.tree != nil {
-		return s.tree.GetHint(writeAt(key), &s.near)
+	if s.tree == nil {
+		return s.findInLog(key)
 	}
+	w, ok := s.tree.GetHint(kv.Write{Key: key}, &s.near)
+	if !ok {
+		return write{}, false
+	}
+	partial, _ := s.findInLog(key)
+	return write{w, partial.kept}, true
+}
+
+func (s *writeSet) findInLog(key []byte) (write, bool) {
 	for i := len(s.log) - 1; i >= 0; i-- {
 		if bytes.Equal(s.log[i].Key, key) {
 			return s.log[i], true
@@ -107,13 +129,13 @@ func (s *writeSet) put(w write) error {
 	const maxStrandedBytes = 1 << 10 // the log keeps what has been replaced, and no budget counts that
 	if s.tree != nil || len(s.log) == maxLoggedWrites || replaced > maxStrandedBytes {
 		s.thaw()
-		s.tree.SetHint(w, &s.near)
+		s.setInTree(w)
 	} else if len(s.log) == 0 {
 		s.log = append(make([]write, 0, 4), w)
 	} else {
 		s.log = append(s.log, w)
 	}
-	s.noteNeighbour(w)
+	s.noteNeighbour(w.Write)
 	s.changes++
 	s.replacedBytes += replaced
 	return nil
@@ -126,8 +148,9 @@ func (s *writeSet) clear(span kv.Span) error {
 	s.clears = append(slices.Clip(s.clears), span)
 	before := s.freeze()
 	s.thaw()
+	s.log = slices.DeleteFunc(slices.Clone(s.log), func(w write) bool { return span.Contains(w.Key) })
 	for it := before.scan(span, kv.Ascending); it.Next(); {
-		s.tree.Delete(writeAt(it.Key()))
+		s.tree.Delete(kv.Write{Key: it.Key()})
 		replaced := pairBytes(it.Key(), it.Value())
 		s.bytes -= replaced
 		s.changes++
@@ -169,30 +192,27 @@ func (s *writeSet) sortLog(sorted []write, span kv.Span) []write {
 	return sorted
 }
 
-// ascend visits the writes in the order of their keys.
-func (s *writeSet) ascend(visit func(write) bool) {
-	if s.tree != nil {
-		s.tree.Scan(visit)
-		return
-	}
-	for _, w := range s.sortLog(make([]write, 0, maxLoggedWrites), kv.Span{}) {
-		if !visit(w) {
-			return
-		}
-	}
-}
-
 // batch also returns what each write has kept, or nil if none has kept anything.
 func (s *writeSet) batch() (_ kv.Batch, kept []Parts) {
-	writes := make([]kv.Write, 0, s.entries())
-	for w := range s.ascend {
-		if w.kept != 0 {
-			if kept == nil {
-				kept = make([]Parts, cap(writes))
-			}
-			kept[len(writes)] = w.kept
+	var writes []kv.Write
+	logged := s.sortLog(make([]write, 0, maxLoggedWrites), kv.Span{})
+	if s.tree != nil {
+		writes = s.tree.Items()
+	} else {
+		writes = make([]kv.Write, len(logged))
+		for i, w := range logged {
+			writes[i] = w.Write
 		}
-		writes = append(writes, w.Write)
+	}
+	for _, w := range logged {
+		if w.kept == 0 {
+			continue
+		} else if kept == nil {
+			kept = make([]Parts, len(writes))
+		}
+		if i, found := kv.Search(writes, w.Key); found {
+			kept[i] = w.kept
+		}
 	}
 	return kv.Batch{Clears: s.clears, Writes: writes}, kept
 }
@@ -228,7 +248,7 @@ func (it *logIterator) Err() error      { return nil }
 func (it *logIterator) Close()          {}
 
 type writeIterator struct {
-	cursor  btree.IterG[write]
+	cursor  btree.IterG[kv.Write]
 	span    kv.Span
 	dir     kv.Direction
 	started bool
@@ -243,8 +263,8 @@ func (it *writeIterator) move() bool {
 	case it.dir == kv.Ascending && started:
 		return it.cursor.Next()
 	case it.dir == kv.Ascending:
-		return it.cursor.Seek(writeAt(it.span.Start))
-	case started || len(it.span.End) > 0 && it.cursor.Seek(writeAt(it.span.End)):
+		return it.cursor.Seek(kv.Write{Key: it.span.Start})
+	case started || len(it.span.End) > 0 && it.cursor.Seek(kv.Write{Key: it.span.End}):
 		return it.cursor.Prev()
 	}
 	return it.cursor.Last()
