@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Checks both models with Spin: every configuration exhaustively, then that removing each rule breaks
-# the promise it protects, then that each scenario can be reached. The tables are in checks.sh and
-# shared/checks.sh.
+# Checks the models with Spin: every configuration exhaustively, then that removing each rule breaks
+# the promise it protects, then that each scenario can be reached. The tables are in
+# each model's checks.sh.
 #
 #   model/check.sh                       everything
 #   model/check.sh TOO_FEW_SEALS         one line of the tables, printing its counterexample
@@ -88,7 +88,7 @@ if (($# > 0)); then
 fi
 
 checks=()
-for prefix in '' shared/; do
+for prefix in '' shared/ dates/; do
 	source "$root/${prefix}checks.sh"
 	# A switch that the tables forget would never be tried, and one that the model lacks removes nothing.
 	diff <(grep -oh 'BUG_[A-Z0-9_]\+' "$root/$prefix"*.pml | cut -c5- | sort -u) <(names "$rules" | sort)

@@ -71,6 +71,7 @@ In the partial ones, a node fails only in part: ` + strings.Join(nemesis.Drills(
 	// Off by default, as on a node: see pipelineVariable in internal/sql/variable/define.go.
 	flags.BoolVar(&cfg.Pipelined, "pipelined", false, "have most sessions pipeline hot rows, and add transactions that queue for a few")
 	// Off by default, as on a node: see DurableReadsOff in internal/sql/variable/define.go.
+	flags.BoolVar(&cfg.BusyReads, "busy-reads", false, "only append, and read what was just written, so that commits are dated ahead")
 	flags.BoolVar(&cfg.Provisional, "provisional-reads", false, "have most sessions set varve_durable_reads = 0, as --pipelined also does")
 	// Off by default, as on a node: see the levels in internal/txn/hotrows.
 	flags.Var((*levelFlag)(&cfg.HotRows), "hot-rows", "give the databases this level, add transactions that queue for a few rows, and hold plain reads to be durable")

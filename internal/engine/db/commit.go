@@ -161,7 +161,13 @@ func (d *DB) Due(upTo base.Seq) base.Seq { return d.writer.Due(upTo) }
 func (d *DB) Expose(seq base.Seq) { d.writer.Expose(seq) }
 
 // DateAhead has commits dated ahead for a period from now, or no longer if that is zero: see wal/dates.go.
-func (d *DB) DateAhead(period time.Duration) { d.writer.DateAhead(period) }
+func (d *DB) DateAhead(period time.Duration) {
+	before := d.writer.Lead()
+	d.writer.DateAhead(period)
+	if lead := d.writer.Lead(); before == 0 && lead > 0 {
+		d.logger.Debug("dating commits ahead", "lead", lead)
+	}
+}
 
 // Commit takes a batch through all three steps. If its outcome is unknown, the
 // commit that it may have become is returned with the error.

@@ -29,7 +29,14 @@ var mix = []struct {
 // writingShare of the mix commits a write, when all is well.
 const writingShare = 0.79
 
+// busyReadsMix takes the place of mix with Config.BusyReads.
+var busyReadsMix = []func(*client){(*client).appendAlone, (*client).appendAlone, (*client).readNewest, (*client).readLists, (*client).readLists}
+
 func (c *client) doSomething() {
+	if c.w.BusyReads {
+		busyReadsMix[c.random.IntN(len(busyReadsMix))](c)
+		return
+	}
 	if (c.w.Pipelined || c.w.lockedReads()) && c.random.Float64() < salesShare {
 		c.sell()
 		return

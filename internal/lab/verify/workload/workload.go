@@ -34,6 +34,7 @@ type Config struct {
 	Rate        float64
 	Crowded     bool          // keep to a few thousand keys, whatever the rate
 	Pipelined   bool          // see pipeline.go
+	BusyReads   bool          // many reads meet commits, and no row is bound by the store, so the owner dates commits ahead
 	HotRows     hotrows.Level // of the database; not with Pipelined or Provisional
 	Provisional bool          // most sessions ask for provisional reads; otherwise every read is held to be durable
 	Duration    time.Duration // roughly
