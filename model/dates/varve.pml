@@ -59,7 +59,7 @@ active proctype clock() {
 }
 
 active proctype owner() {
-	byte lead;
+	byte lead, shown;
 	do
 	:: atomic { !stopped && appended < COMMITS ->
 		select(lead : 0 .. MAX_LEAD);
@@ -73,12 +73,12 @@ active proctype owner() {
 		appended++; lastSent = now; lead = 0 }
 	:: atomic { !stopped && durable < appended -> durable++ }
 	:: atomic { advance() }
-	:: atomic { answer(visible) } /* COMMIT returns */
+	:: atomic { shown = visible; answer(shown); shown = 0 } /* COMMIT returns */
 	:: atomic { /* a manifest archives the log, for a checkpoint, a branch or a restore */
 #ifdef BUG_ARCHIVE_DURABLE
 		answer(durable)
 #else
-		answer(visible)
+		shown = visible; answer(shown); shown = 0
 #endif
 		}
 	od

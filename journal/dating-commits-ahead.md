@@ -1,0 +1,57 @@
+# Dating commits ahead
+
+## The problem
+
+In the mix, the reads' p99 was 130 ms, though a read from memory takes under one. A restore to T has every commit dated by T,
+so a reader at T must not miss one. Commits were dated as they were appended, a tenth of a second before they were durable.
+A busy row always has a commit in between, so each of its readers waited for the store.
+
+## The options
+
+A commit has one moment before which readers miss it, and after which they see it. A restore agrees with them only if the bucket
+tells that moment, even after a crash. So the moment is fixed before the PUT, or is stored by a second PUT, or is sometimes lost.
+
+| design | reads | commits | after a crash | format |
+|---|---|---|---|---|
+| dated at the append | wait | one trip | exact | |
+| dated when durable, and recorded in later segments | quick | one trip | The last commits have no date. About half a second cannot be restored. | new |
+| the same, but unseen until the date is stored | mostly quick | two trips | exact | new |
+| **dated ahead, with commit-wait** | quick | one trip, but never less than the lead | exact | unchanged |
+
+Dating a commit when it becomes durable is the natural rival, since it costs commits nothing. It was reasoned through, not built.
+It fails a promise and not a benchmark: a commit that was acknowledged just before a crash has no stored date, so a restore near each crash must be refused or be wrong,
+and `LAST_COMMIT_TIME()` could name a time that the log never gets. To mend that takes the second trip, which doubles every commit's wait.
+Either form needs a new segment format, and so does nothing until an upgrade is finalised. Dating ahead stores the same bytes as before.
+
+## How it works
+
+`wal/dates.go` has the rules, and `txn/lead.go` decides when to use them.
+
+- **One notion.** Above the log, `Visible` replaced `Durable`. `db.DB` has no method that waits for mere durability, so no caller can choose the wrong one.
+- **One wait for all that lasts.** Checkpoints, branches, restores, `AS OF` and handovers each start from what a manifest has archived. So the archiver waits for the last date
+  before it creates the manifest. It does so after writing the archive, which has taken about as long.
+- **Successors compare no dates.** The lead is at most a quarter of the shortest lease that the database could come under, which may be the shared log's. An earlier release is therefore a safe successor.
+- **Shared wake-ups.** The commits of 2 ms get consecutive microseconds and one channel, and the log has one timer. A commit waits for its date first and for the store second, so it is usually woken once.
+- **Readers do not trust that timer.** On a busy machine it is late, so a reader looks at the monotonic clock itself. With no lead, that is skipped.
+- **The lead** is the 92nd percentile of the last 256 segments' waits, and 250 ms at most. That is a first choice, not a tuned one: it must be under the 99th to leave the commits' p99 alone.
+- **It is on** while 50 read-only transactions a second, and one in 200 of all transactions, meet a commit that is not visible. A lead removes the waits that called for it,
+  so what is counted is the reads that *would* have waited. It is off for 2 s after the holder of a row with a queue has waited for the store.
+
+## What was nearly wrong
+
+| case | what would have happened | now |
+|---|---|---|
+| A commit's wait times out before its date. | The client looks, finds nothing, and the commit turns up later. The first fix had readers include such a commit. The simulation's old check on commit times still failed, in about 20 seeds of 400: the date lay after the request's end. | Even an error waits for the date. That needed less code. |
+| The holder of a named lock is killed as it commits. | The next holder, whose lock is kept on another node, reads without that commit. | Readers take a commit that was made under a permit at once, and wait for it. So it is with asynchronous commits. |
+| The lead expires while dates are still ahead. | Dates must rise, so the next commits were still dated ahead, but were timed from the present, and returned some microseconds early. Found by reading. | They join the last batch. |
+| Only scans meet commits. | A scan heard only of commits in its snapshot, so the lead would have switched itself off every 2 s. | The memtable also tells it of those that it leaves out. |
+| Three clients saturate a row. | The queue is empty just when each holder begins to wait, so the lead stayed on. | A row counts if it has had a waiter since it was last free. |
+
+Wrong clocks shift dates as they did before. The wait is on the monotonic clock, so setting the time back stalls nothing. If the time leaps forward,
+or the machine is frozen, readers may miss a commit for up to one lead after its date.
+
+## Evidence
+
+`model/dates` checks that nothing is shown before its date or before it is stored, and that no reader misses a commit whose date has come. Removing any of its eight rules breaks one of those.
+In the simulation, half of the owners switch the lead on and off at random, and with right clocks each read must agree with a restore to some moment of its request.
+The planted bugs whose names begin with `dates-` break the code's rules. `varve verify --busy-reads --faults kill,move` runs a real cluster with a lead.
