@@ -146,7 +146,8 @@ func TestADateComesOnTimeThoughTheClockIsSetBack(t *testing.T) {
 		w.set("a", "1")
 		date, done := w.commitAhead(w.Context(), Options{})
 		machine.Set(-time.Hour, 0)
-		if w.must(<-done); time.Since(date) != 0 || w.readOnly("a") != "2" {
+		w.must(<-done)
+		if time.Since(date) != 0 || w.readOnly("a") != "2" {
 			t.Errorf("the commit returned %v after its date, with a=%s", time.Since(date), w.readOnly("a"))
 		}
 	})
@@ -203,8 +204,10 @@ func repeat(clients int, pause time.Duration, work func()) (stop func()) {
 	var all sync.WaitGroup
 	for i := range clients {
 		all.Go(func() {
-			for time.Sleep(time.Duration(i) * 7 * ms); !stopped.Load(); time.Sleep(pause) {
+			time.Sleep(time.Duration(i) * 7 * ms)
+			for !stopped.Load() {
 				work()
+				time.Sleep(pause)
 			}
 		})
 	}
