@@ -2,6 +2,30 @@
 
 The goal was twice MariaDB's commits per core. This page is about all that lies above the engine. **The goal was missed.**
 
+## The result
+
+These are µs for each commit, with the engine's gains included, from three runs of `scripts/bench-cpu` on an idle machine of 32 cores. Twelve servers ran at once, which makes every figure larger.
+In the runs in italics the host took up to a third of the time, and the ratios flatter Varve. A dash is a run in which MariaDB failed to install.
+
+| | release 0.2.0 | 9967f08a | MariaDB 10.11 | MySQL 8.4 | commits per core against MariaDB, in the quiet runs |
+|---|---|---|---|---|---|
+| sale, prepared | *816, 868*, 575 | *575, 553*, 352 | *911, 910*, - | *1,192, 1,311*, 758 | see below |
+| sale, text | *895*, 721, 774 | *591*, 472, 462 | *1,160*, 534, 512 | *1,563*, 949, 935 | 1.13, 1.11 |
+| mix, prepared | *1,413, 1,527*, 809 | *951, 802*, 500 | *1,283*, -, 698 | *1,699, 1,556*, 1,092 | 1.40 |
+| mix, text | *2,235*, 1,033, 1,032 | *867*, 626, 610 | -, 823, 810 | *2,177*, 1,374, 1,228 | 1.31, 1.33 |
+| `CALL`, prepared | *957, 780*, 524 | *498, 474*, 309 | *671, 606*, 354 | *834, 848*, 600 | 1.15 |
+| `CALL`, text | *985*, 689, 616 | *525*, 449, 354 | *635*, 417, 384 | *1,093*, 685, 641 | 0.93, 1.08 |
+
+    --photos 100000 --accounts 20000 --warmup 14s --duration 9s [--text]
+    the mix: --workload mix --images 0, with NODE=--pipeline-hot-rows
+    CALL:    --workload mix --images 0 --sale call --reads 0
+
+The mix has pipelining because, on the defaults, its hottest row is the limit and not the CPU.
+On the busy machine, in pairs, the prepared sale took 314, 377, 316 µs, against MariaDB's 285, 323, 236.
+
+At part load a commit costs more. At 7aa11cd2, the mix with provisional reads at 5,000 a second took 937-941 µs on 8 cores (release 0.2.0: 1,068-1,114).
+Four cores made 4,775-4,803 a second (2,705-3,218), where the goal was 5,000 on two. We did not lower the governor's least number of cores.
+
 ## Where the time goes
 
 One saturated core, 1,000 connections, the simple sale, by `perf` on the real server. These are percentages from part way through the work, at 236 µs a sale.
@@ -37,7 +61,7 @@ These are from a busy machine. "Share" is what the profile gave the code before 
 | A prepared statement is found without a map. | share 0.3% |
 | In a cluster, a statement's profiler labels are kept. | not measured |
 | A `CALL` and the plans of its arguments are cached, as text too. Its procedure is kept decoded. | shares 14.5% and 5.5% of a sale as one `CALL`; with the first four, 417 → 336 µs |
-| A routine's arithmetic gets no transaction, and no `NOW()` of its own. | shares 9% and 33% of a procedure's loop |
+| A routine's arithmetic gets no transaction, and no `NOW()` of its own. | shares 9% and 33% of a procedure's loop, which took 5.7 times MariaDB's CPU; not timed since |
 | ASCII text gets its key in the default collation from a table. | share 15% of sysbench's `oltp_read_only`, which went from 1.23 and 1.38 times MariaDB's CPU to 1.08 |
 | An account's sessions share its privileges and its decoded ID. A session's variables are cloned. | shares about 11% and 7.5% of a connection, which went from 1.66 times MariaDB's CPU to 1.08 |
 
