@@ -16,6 +16,8 @@ const (
 	// The processors are saturated when it takes saturatedAfter for one to fall idle, in so many probes in a row.
 	saturatedAfter  = 5 * time.Millisecond
 	saturatedProbes = 3
+	// They are also saturated while one probe has been out for swampedAfter. Behind a sudden crowd it would not return for seconds.
+	swampedAfter = 50 * time.Millisecond
 	// reviewEvery is the time between two probes, or two reviews of the queue. An idle node looks less often.
 	reviewEvery, idleEvery = 10 * time.Millisecond, 100 * time.Millisecond
 	// calmAfter is how long the processors must have had room for the queue to be given up.
@@ -32,12 +34,28 @@ func (s *Shares) Dispatch(ctx context.Context, m Machine) {
 			continue
 		}
 		pause, slow = reviewEvery, slow+1
-		if s.awaitIdle(m) < saturatedAfter {
-			slow = 0
-		} else if slow >= saturatedProbes {
+		if waited, swamped := s.probe(m); swamped || waited >= saturatedAfter && slow >= saturatedProbes {
 			s.dispatchUntilCalm(ctx, m)
+		} else if waited < saturatedAfter {
+			slow = 0
 		}
 	}
+}
+
+// probe is awaitIdle for a node that has no queue. If it reports swamped, it has begun one, which must be dispatched.
+// Go runs a timer's function ahead of the goroutines that are waiting for a processor.
+func (s *Shares) probe(m Machine) (waited time.Duration, swamped bool) {
+	rung := make(chan struct{})
+	alarm := time.AfterFunc(swampedAfter, func() {
+		s.beginQueue()
+		close(rung)
+	})
+	waited = s.awaitIdle(m)
+	if alarm.Stop() {
+		return waited, false
+	}
+	<-rung
+	return waited, true
 }
 
 // awaitIdle returns how long it has waited.
@@ -49,8 +67,9 @@ func (s *Shares) awaitIdle(m Machine) time.Duration {
 
 func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 	reviewed, worked := s.now(), m.Worked()
-	s.setSaturated(true, worked)
-	defer s.setSaturated(false, 0)
+	workedBefore := worked
+	s.beginQueue()
+	defer s.giveUpQueue()
 	calm := time.NewTicker(calmAfter)
 	defer calm.Stop()
 	for {
@@ -66,19 +85,25 @@ func (s *Shares) dispatchUntilCalm(ctx context.Context, m Machine) {
 			// If other work, such as a checkpoint, keeps every processor for long, rounds are few, and so must be longer.
 			s.beginRound(min(max(s.awaitIdle(m)/2, slice), maxRound))
 			if now := s.now(); now-reviewed >= reviewEvery {
-				s.review(now, m.Worked(), m.Processors()*int((now-reviewed)/refusalEvery))
+				s.review(now, m.Worked()-workedBefore, m.Processors()*int((now-reviewed)/refusalEvery))
 				reviewed = now
 			}
 		}
 	}
 }
 
-// setSaturated lets all that are waiting run.
-func (s *Shares) setSaturated(saturated bool, work time.Duration) {
+func (s *Shares) beginQueue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.saturated.Store(saturated)
-	s.overload = overload{work: work, deadline: maxWait}
+	s.saturated.Store(true)
+	s.overload = overload{deadline: maxWait}
+}
+
+// giveUpQueue lets all that are waiting run.
+func (s *Shares) giveUpQueue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.saturated.Store(false)
 	for s.queue.waiting > 0 {
 		s.callNextLocked(s.now(), 0)
 	}

@@ -334,3 +334,38 @@ func BenchmarkAwaitIdle(b *testing.B) {
 		r.AwaitIdle()
 	}
 }
+
+// A heartbeat is no statement, so it waits only for those that have been let out of the queue.
+func TestACrowdThatWaitedForItsDatabaseDoesNotSilenceTheNode(t *testing.T) {
+	for name, neighbours := range map[string]int{"an idle node": 0, "a saturated node": 20} {
+		simulate(t, func(n *node) {
+			n.traffic("other", 0, ms/2).loop(neighbours, 10*time.Second).after(time.Second)
+			opened := make(chan struct{})
+			for _, seat := range seatsOf(n.T, n.shares, "moved", 2000) {
+				n.clients.Go(func() {
+					seat.Begin(n.Context(), cost(3*slice), Admitted)
+					defer seat.End()
+					seat.StallBegan()
+					<-opened
+					seat.StallEnded()
+					for _, step := range []time.Duration{slice / 10, slice, slice, slice} {
+						n.compute(step)
+						seat.Yield(n.Context())
+					}
+				})
+				time.Sleep(ms / 4)
+			}
+			time.Sleep(2 * longStall)
+			n.traffic("other", 0, ms/10).offer(5*ms, time.Second).after(200 * ms)
+			close(opened)
+			for range 50 {
+				began := time.Now()
+				n.AwaitIdle()
+				if waited := time.Since(began); waited > time.Second {
+					n.Errorf("%s: a heartbeat waited %v", name, waited)
+				}
+				time.Sleep(100 * ms)
+			}
+		})
+	}
+}

@@ -5,9 +5,9 @@ import "context"
 // Overwhelm stands in for Dispatch until ctx ends. It refuses every statement that may be
 // refused, at once, and lets the others run. It is only for the tests of other packages.
 func Overwhelm(ctx context.Context, s *Shares) {
-	s.setSaturated(true, 0)
+	s.beginQueue()
 	go func() {
-		defer s.setSaturated(false, 0)
+		defer s.giveUpQueue()
 		for {
 			select {
 			case <-ctx.Done():
@@ -25,4 +25,10 @@ func Overwhelm(ctx context.Context, s *Shares) {
 			s.mu.Unlock()
 		}
 	}()
+}
+
+// Saturate stands in for Dispatch until relieve is called. A statement gets a turn only from callNext. It is only for the tests of other packages.
+func Saturate(s *Shares) (callNext, relieve func()) {
+	s.beginQueue()
+	return func() { s.beginRound(0) }, s.giveUpQueue
 }

@@ -12,6 +12,8 @@ const (
 	slice = time.Millisecond
 	// maxCharge bounds what one turn costs a tenant. A turn is timed by the wall, so it may include a wait that nobody reported.
 	maxCharge = 10 * slice
+	// longStall is a wait that costs a statement its turn. Thousands may have gathered behind the same thing, such as a database that is opening.
+	longStall = 100 * time.Millisecond
 )
 
 // Statement is what the queue needs to know of one. Those with the same fingerprint are expected to take about as long.
@@ -34,6 +36,9 @@ type usage struct {
 	since atomic.Int64 // when it last began to run, or zero if it is not being timed
 	ran   atomic.Int64 // before that, since it last waited in the queue
 	timed atomic.Bool  // End has something to do
+
+	stalledAt atomic.Int64 // when its present wait began, or zero
+	hasTurn   atomic.Bool  // not if it began before the processors were saturated, or has since had a long stall
 
 	// Shares.mu guards the rest.
 	shape     uint64        // zero if it began before the processors were saturated
@@ -73,18 +78,19 @@ func (s *Shares) hasRoom() bool {
 	return !s.saturated.Load()
 }
 
-// Yield is for every loop that can make a statement long. If the statement has used its slice
-// of saturated processors, it waits for another turn, or until ctx ends. Any goroutine may call it.
+// Yield is for every loop that can make a statement long. If the statement has had no slice
+// of saturated processors, or has used it, it waits for a turn, or until ctx ends. Any goroutine may call it.
 func (s *Seat) Yield(ctx context.Context) {
 	all := s.shares
 	if all.hasRoom() {
 		return
 	}
 	now, since := all.now(), time.Duration(s.since.Load())
-	if since == 0 {
+	hasTurn := s.hasTurn.Load()
+	if hasTurn && since == 0 {
 		s.resume(now)
 		return
-	} else if time.Duration(s.ran.Load())+now-since < slice {
+	} else if hasTurn && time.Duration(s.ran.Load())+now-since < slice {
 		return
 	}
 	all.mu.Lock()
@@ -93,6 +99,10 @@ func (s *Seat) Yield(ctx context.Context) {
 		return
 	}
 	s.chargeLocked(now)
+	if !hasTurn {
+		s.waitAndUnlock(ctx, admitted, now)
+		return
+	}
 	s.slices++
 	if s.slices == longSlices {
 		s.tenant.noteLong(s.shape)
@@ -134,6 +144,8 @@ func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) 
 
 func (s *Seat) beginSlice(now time.Duration) {
 	s.ran.Store(0)
+	s.stalledAt.Store(0)
+	s.hasTurn.Store(true)
 	s.resume(now)
 }
 
@@ -148,6 +160,7 @@ func (s *Seat) End() {
 		return
 	}
 	s.timed.Store(false)
+	s.hasTurn.Store(false)
 	now := s.shares.now()
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
@@ -166,17 +179,23 @@ func (s *Seat) StallBegan() {
 		return
 	}
 	now := s.shares.now()
+	s.stalledAt.Store(int64(now))
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
 	s.chargeLocked(now)
 	s.passOnLocked(now)
 }
 
-// StallEnded implements base.StallObserver. The statement goes on with what is left of its slice, as it may have just been given a lock.
+// StallEnded implements base.StallObserver. After a short wait the statement goes on with what is left of its slice, as it may have just been given a lock.
 func (s *Seat) StallEnded() {
-	if s.timed.Load() {
-		s.resume(s.shares.now())
+	if !s.timed.Load() {
+		return
 	}
+	now := s.shares.now()
+	if began := time.Duration(s.stalledAt.Swap(0)); began != 0 && now-began > longStall {
+		s.hasTurn.Store(false)
+	}
+	s.resume(now)
 }
 
 // chargeLocked stops timing the statement, and makes its tenant pay.
