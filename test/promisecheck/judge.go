@@ -214,6 +214,9 @@ func (v *verdict) replacedEarlier(e *Entry, s Step) bool {
 // turnedAway says whether a statement was sent to a node that had already had SIGTERM, and was refused before it began.
 // Every long statement sleeps for a second or more, so one that waited that long for the refusal may have run.
 func (v *verdict) turnedAway(e *Entry, s Step) bool {
+	if *overload > 0 && s.Code == 50001 && strings.Contains(s.Reply, "the node is overloaded") {
+		return true // so does a flooded node, before the statement has begun
+	}
 	return s.Code == 50003 && strings.Contains(s.Reply, "this node is stopping") && s.End-s.Start < 1e6 &&
 		slices.ContainsFunc(v.faults, func(f *Entry) bool {
 			return f.Kind == "term" && f.Node == e.Node && s.Start > f.Start && s.Start < f.End
