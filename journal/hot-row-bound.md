@@ -80,6 +80,7 @@ A plain query that meets one of the transaction's own writes then waits for thos
 **A plain read under an operator's `pipelined`** is now durable unless the transaction has already locked or written the row. We would have liked to spare a row that it goes on to write, as an ORM does.
 But nobody knows that at the time of the reply. The scheduler's guess would show an uncommitted write to a mere reader of a hot row, which makes the promise untestable.
 So the promise won, and such an application must say `FOR UPDATE`, or ask for provisional reads in its session.
+The scheduler learns which keys are written next, and not which statements write them. Learning statements would not help: an ORM sends the same `SELECT` by primary key to show a row and to change it.
 
 The level is stored as a third word in the field that held `on` and `off`. Release 0.2.0 keeps any word there and takes it for `off`, so no cluster version is needed, and a rollback is safe.
 

@@ -89,6 +89,26 @@ The targets were 90% of the ceiling with a p99 of 400 ms, and 10 ms for a quiet 
 An error is worse than a short wait, so the delay is measured in the process's CPU time for each core. A pause, or a host that gives the node a fiftieth of a core, makes nobody late.
 A queue that shrinks by a tenth each second is left to drain. A database of up to 64 connections is never refused: so a thousand such databases can still make a long queue, though a fair one.
 A large pool with a backlog of its own, as after an outage, looks just like overload, and is refused if it keeps 400 ms of work waiting for a second.
+In effect a backlog is spared if it would drain within about ten seconds. These are the refusals in virtual time, with transactions of 1 ms:
+
+| steady load | backlog of 1 s | 3 s | 6 s |
+|---|---|---|---|
+| 50% | 0 | 0 | 0 |
+| 70% | 0 | 0 | 2,519 |
+| 85% | 0 | 1,871 | 3,911 |
+
+## A crowd that wakes at once
+
+With `-overload 4000` and seed 9152707, the promise checker found 455 commits in doubt after a planned move, each with "the connection has closed". We suspected the forwarding links, which were innocent.
+The logs showed that the new owner opened the database at 31.85 s, and that its peers took it over as silent at 33.04 s. It logged nothing for the next 2.6 s.
+
+The new owner had no queue, so it admitted the statements that followed the database, and they waited for it to open. Then all ran together, and heartbeats waited behind them. Two things let them:
+
+- The queue began after three slow probes, but the first probe was itself behind the crowd. Now a timer begins the queue once a probe has been out for 50 ms.
+- A statement that had begun with no queue, or had waited, was given a whole slice for nothing. Two thousand slices are two seconds. Now one that has had no turn, or has waited for 100 ms, queues when it first yields.
+
+In virtual time, 2,000 such statements delay a heartbeat by about 2 s if either change is left out. On three real nodes sharing four cores, we twice moved a database with 900 joins waiting. Before, one move ended in a takeover, and afterwards neither did. That is one run of each.
+The work before a statement's first yield, such as planning, is still not paced. The crowd has been admitted, so none of it is refused.
 
 ## Waits for locks added up
 

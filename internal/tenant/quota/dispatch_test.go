@@ -347,10 +347,13 @@ func TestACrowdThatWaitedForItsDatabaseDoesNotSilenceTheNode(t *testing.T) {
 					defer seat.End()
 					seat.StallBegan()
 					<-opened
+					n.processor <- struct{}{} // it learns that its wait is over only once it runs
 					seat.StallEnded()
-					for _, step := range []time.Duration{slice / 10, slice, slice, slice} {
-						n.compute(step)
+					time.Sleep(slice / 10)
+					<-n.processor
+					for range 3 {
 						seat.Yield(n.Context())
+						n.compute(slice)
 					}
 				})
 				time.Sleep(ms / 4)
