@@ -162,6 +162,7 @@ type recentCommits struct {
 	current    atomic.Pointer[window]
 	trimming   atomic.Bool
 	lastWrites lastWrites
+	extremes   knownExtremes
 	readers    roster.Roster[readSet]
 }
 

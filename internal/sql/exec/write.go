@@ -9,6 +9,7 @@ import (
 func (c *compiler) write(n *plan.Write, below plan.ColumnSet) operator {
 	var input write.Input
 	if n.Input != nil {
+		plan.MarkGuards(n.Input, below)
 		op := c.compile(n.Input, below)
 		input = func(env *expr.Env, yield func() error) error { return op(env.Executor.(*execution), yield) }
 	}

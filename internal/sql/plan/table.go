@@ -157,6 +157,8 @@ type Scan struct {
 	Demand int64
 	// Considered lists the indexes that could have narrowed it, for EXPLAIN.
 	Considered []*Index
+	// Guards are among the conditions of the Filter above it.
+	Guards []Guard
 }
 
 // Constrained reports whether the scan reads less than a whole index.

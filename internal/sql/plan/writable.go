@@ -50,6 +50,8 @@ type Writer interface {
 	Update(old StoredRow, row sql.Row) error
 	// Incremented may follow an Update. It says that the statement used some columns of the old row only to add exact numbers to them.
 	Incremented(key []byte, counters txn.Parts)
+	// TakesFrom precedes an Update whose success tells that an unsigned integer was at least some amount.
+	TakesFrom(key []byte, ordinal int, amount int64)
 	Delete(old StoredRow) error
 	// DeleteAll follows no foreign key. It returns how many rows there were.
 	DeleteAll() (int, error)

@@ -184,6 +184,9 @@ func (r *reader) readPoint(env *expr.Env, tx *txn.Txn, path *accessPath, yield f
 			return err
 		}
 	}
+	if r.guarded(tx) != 0 {
+		return r.readGuarded(env, tx, key, yield)
+	}
 	value, err := tx.Get(ctx, key, r.access)
 	if err == nil && value.Exists() && path.needsRows {
 		entryKey := key

@@ -81,7 +81,7 @@ func commutingPart(n *plan.Write, ordinal int, sum sql.Type) txn.Parts {
 
 // showUnlessCounted is for a row whose increments may have come to nothing, since whether it counts as changed
 // then depends on the values that it had. So does the success of an increment that is large for its type, or
-// that takes from an unsigned number. Other increments can overflow only from values that a Writer does not hide.
+// that takes from a small unsigned number. Other increments can overflow only from values that a Writer does not hide.
 func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 	moved := func(i int) bool { return !row.Same(e.run.ctx, old.Values[i], values[i]) }
 	mayFail := func(i int) bool {
@@ -91,6 +91,10 @@ func (e *edit) showUnlessCounted(old plan.StoredRow, values sql.Row) error {
 		t := e.columns[i].Type
 		from, room := expr.Approximate(old.Values[i], t), expr.Headroom(t)
 		step := expr.Approximate(values[i], t) - from
+		if types.IsUnsigned(t) && types.IsInteger(t) && -room <= step && step < 0 && from <= room {
+			e.rows.TakesFrom(old.Key, i, int64(-step))
+			return false
+		}
 		return math.Abs(step) > room || types.IsUnsigned(t) && step <= 0 && moved(i)
 	}
 	if e.counters == nil || !e.rounded && slices.ContainsFunc(e.counters, moved) && !slices.ContainsFunc(e.counters, mayFail) {
