@@ -45,8 +45,24 @@ func (b *binder) update(top *scope, ast *sqlparser.Update) {
 		}
 	}
 	refuseMovingTwice(w.Targets)
+	if tellsValues(ast) {
+		for _, t := range targets {
+			t.found.scan.Access.Explicit = true
+		}
+	}
 	w.Input = b.chooseRows(outer.inner(visible), node, ast.Where, ast.OrderBy, ast.Limit)
 	b.out.Root = outer.defineCTEs(w)
+}
+
+// tellsValues reports whether an UPDATE hands a value to its client, through LAST_INSERT_ID(n + 1). It is then a locking
+// read too, and must not skip a crowded row's queue, since no replay would give the same value.
+func tellsValues(ast *sqlparser.Update) (tells bool) {
+	parse.Inspect(ast, func(node any) {
+		if call, ok := node.(sqlparser.FuncExpr); ok && len(call.Exprs) > 0 && call.Name.Lowered() == "last_insert_id" {
+			tells = true
+		}
+	})
+	return tells
 }
 
 // refuseMovingTwice is for a table that is updated under two names. If one changed a row's key, the other would lose it.
