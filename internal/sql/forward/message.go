@@ -61,6 +61,7 @@ const (
 	MariaDBDump       // or that one
 	InPast            // its transaction reads every database as of State.Moment
 	hasMoment         // that follows the schemas
+	Withheld          // a reply to a Request that was Held has yet to be confirmed
 )
 
 // Has reports whether flag is set.
@@ -109,6 +110,8 @@ const (
 	Adopt
 	// Release is Adopt, and then releases every other lock too.
 	Release
+	// Confirm waits for what the Withheld replies show, or rolls back the transaction. It has no State.
+	Confirm
 )
 
 // Request asks a remote session to do one thing.
@@ -119,6 +122,7 @@ type Request struct {
 	Args      []sqltypes.Value
 	Describe  bool
 	Spared    bool // it must not be refused for overload. Release 0.2.0 ignores this.
+	Held      bool // the sender can keep its reply back. Release 0.2.0 ignores this too.
 	Counts    Counts
 	// RowCount is ROW_COUNT(), if the statement before did not reach the other node. It needs version.Release030.
 	RowCount *int64
@@ -135,6 +139,7 @@ const (
 	hasRowCount       // it follows those
 	hasOp             // it follows that
 	spared
+	held
 )
 
 // Progress is how far a statement got on the nodes that it has been to.
@@ -302,7 +307,7 @@ func (f frame) request(o *Request) frame {
 		f = f.state(o.State)
 	}
 	counted := o.Counts != Counts{}
-	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
+	f = f.number(uint64(Flags(0).With(describes, o.Describe).With(spared, o.Spared).With(held, o.Held).With(hasCounts, counted).With(hasRowCount, o.RowCount != nil).With(hasOp, o.Op != Run)))
 	if counted {
 		f = f.number(o.Counts.Conditions).number(o.Counts.Errors)
 	}
@@ -332,12 +337,13 @@ func (r reader) request() (o Request, statement []byte) {
 		o.RowCount = new(int64(r.Uvarint()))
 	}
 	if flags.Has(hasOp) {
-		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Release {
+		if o.Op = Op(r.Byte()); o.Op == Run || o.Op > Confirm {
 			r.Fail(fmt.Errorf("operation %d is unknown", o.Op))
 		}
 		return o, nil
 	}
 	o.Describe, o.Spared, o.Progress, o.Args = flags.Has(describes), flags.Has(spared), r.progress(), r.values()
+	o.Held = flags.Has(held)
 	for i, arg := range o.Args { // a session may keep one, in a variable, and must not keep the whole frame with it
 		o.Args[i] = sqltypes.MakeTrusted(arg.Type(), bytes.Clone(arg.Raw()))
 	}

@@ -85,7 +85,7 @@ func (s *Session) Decode(statement []byte) (*parse.Statement, error) {
 
 // Handle implements forward.Session.
 func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result) error) (reply forward.Reply) {
-	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, Progress: message.Progress}
+	req := &request{Input: planner.Input{Statement: message.Statement, Args: message.Args, Describe: message.Describe}, counts: message.Counts, spared: message.Spared, held: message.Held, Progress: message.Progress}
 	var result *Result
 	var err error
 	if message.State != nil {
@@ -99,6 +99,10 @@ func (s *Session) Handle(message *forward.Request, stream func(*sqltypes.Result)
 		return forward.Reply{Declined: err}
 	case err == nil && message.Op == forward.Run:
 		result, err = s.serve(req, func(batch *Result) error { return stream(&batch.Wire) })
+	case message.Op == forward.Confirm:
+		if err = s.router.confirmWithheld(); err != nil {
+			s.tx.abort()
+		}
 	case message.Op == forward.Release:
 		s.locks.ReleaseTables()
 		s.locks.ReleaseNamed()

@@ -65,6 +65,20 @@ func (tx *txnManager) confirm(ctx context.Context, failed bool) error {
 		provisional = hotrows.NoReads
 	}
 	wholeValues := tx.warnings.Telling() || tx.run.Has(rerun.Raised) // either may rest on any value that was read
+	if tx.run.request.held && !failed && !wholeValues && tx.mayWithhold() && provisional != hotrows.AllReads {
+		tx.withheld = true
+		return nil
+	} else if err := tx.confirmWithheld(); err != nil {
+		return err
+	}
+	return tx.confirmMain(ctx, provisional, failed, wholeValues)
+}
+
+func (tx *txnManager) mayWithhold() bool {
+	return tx.main != nil && tx.mode.Open() && !tx.mode.OnSnapshot() && !tx.run.Has(rerun.Irreversible) && !tx.main.Pipelined()
+}
+
+func (tx *txnManager) confirmMain(ctx context.Context, provisional hotrows.Reads, failed, wholeValues bool) error {
 	switch main := tx.main; {
 	case main == nil || !tx.run.Has(rerun.Touched):
 		return nil
@@ -122,6 +136,7 @@ func (tx *txnManager) Send(ctx context.Context, batch *Result, stream func(*Resu
 	if err := tx.checkCurrent(nil); err != nil {
 		return err
 	}
+	tx.run.request.held = false
 	if err := tx.confirm(ctx, false); err != nil {
 		return err
 	}

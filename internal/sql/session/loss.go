@@ -38,6 +38,9 @@ func (s *Session) runUnlessLost(ctx context.Context, req *request, stream func(*
 		return s.runNotingLoss(ctx, req, stream)
 	}
 	event := s.eventOf(req)
+	if event == txnmode.Aside && before == txnmode.Lost && req.early && s.sentAhead(req) { // its client has not heard of the loss
+		event = txnmode.Step
+	}
 	after, action := before.On(event)
 	s.tx.mode = txnmode.Idle
 	if action == txnmode.RunAside && before == txnmode.Lost && s.loss.moment != 0 {
@@ -111,7 +114,7 @@ func (s *Session) runNotingLoss(ctx context.Context, req *request, stream func(*
 	if !before.Open() && !st.Is(parse.StandsAlone) {
 		before = txnmode.Default(s.vars.Autocommit, false)
 	}
-	after, action := before.On(failureEvent(st, req.Describe, err))
+	after, action := before.On(failureEvent(st, req.Describe, s.sentAhead(req), err))
 	if after.Failed() {
 		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), provisional && !s.reachesApplication(req), moment}
 	}
@@ -120,10 +123,11 @@ func (s *Session) runNotingLoss(ctx context.Context, req *request, stream func(*
 }
 
 // failureEvent says how sure it is that a client takes a statement's error for the end of its transaction.
-func failureEvent(st *parse.Statement, onlyDescribed bool, err error) txnmode.Event {
+func failureEvent(st *parse.Statement, onlyDescribed, sentAhead bool, err error) txnmode.Event {
 	end, _ := st.AST.(*parse.End)
 	switch {
 	case onlyDescribed, end != nil && end.Chain:
+	case sentAhead && end == nil: // what follows would commit alone
 	case sqlerr.Conflict.Is(err) && (st.Kind == parse.Write || end != nil), end != nil && !end.Keep:
 		return txnmode.Expected
 	case end != nil:

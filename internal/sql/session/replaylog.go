@@ -27,6 +27,10 @@ type request struct {
 	spared   bool // no node may refuse it for overload
 	admitted bool // it has had a turn on this node
 
+	early             bool // it was sent before the last one was answered
+	followedByAnother bool // and the next has arrived
+	held              bool // its reply can be kept back: see held.go
+
 	time time.Time // for NOW()
 	surroundings
 	seed  *[32]byte // for RAND() and UUID(), once either is called

@@ -46,6 +46,8 @@ type Conn struct {
 	AwaitHangUp func()
 	// Overtaken is for such a client too. It reports whether an interruption arrived ahead of the running statement.
 	Overtaken func() bool
+	// Pipelines reports whether the client may have sent another command, without waiting for the running one's reply.
+	Pipelines func() bool
 	// ReadFile asks the client for a file, for LOAD DATA LOCAL.
 	ReadFile func(name string) (io.ReadCloser, error)
 	// Collation is the one that the client named as it logged in, if any: see variable.LoginCollation.
@@ -95,6 +97,7 @@ type Session struct {
 	router   router
 	loss     loss // what ended the transaction, if its mode is a failed one
 	underway workUnderway
+	held     heldReplies
 }
 
 // core is what all of a session's parts share: who the client is, what it uses, and the request that is running.
@@ -246,6 +249,7 @@ func (s *Session) Use(name string) error {
 
 func (s *Session) serve(req *request, stream func(*Result) error) (*Result, error) {
 	req.time = s.engine.now()
+	s.held.begin(req)
 	ctx := s.process.BeginStatement(s.prepared.named(req.Statement), s.GetCurrentDatabase())
 	defer func() { s.process.EndStatement(s.GetCurrentDatabase()) }()
 	if s.conn.Overtaken != nil && s.conn.Overtaken() {
@@ -273,6 +277,9 @@ func (s *Session) serve(req *request, stream func(*Result) error) (*Result, erro
 	run := (*Session).runUnlessLost
 	if s.dumping() && !s.process.Forwarded {
 		run = (*Session).runForDump
+	}
+	if s.held.any || req.followedByAnother && !s.dumping() {
+		run = (*Session).runHolding
 	}
 	result, err := run(s, ctx, req, s.tracker.asWait(stream))
 	if _, goesOn := err.(*base.Elsewhere); err != nil && !goesOn {

@@ -22,6 +22,8 @@ type transaction struct {
 	mode txnmode.Mode
 	// showedProvisional says that a reply has not waited for the commits that it showed.
 	showedProvisional bool
+	// withheld says that a reply is being held, and what it shows is not yet confirmed.
+	withheld bool
 	// moment is the time of a dump's snapshot, unless main has that: see snapshotMoment.
 	moment base.Timestamp
 

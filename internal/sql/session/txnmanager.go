@@ -180,7 +180,12 @@ func (tx *txnManager) endStatement(ctx context.Context) error {
 
 // tryCommit commits once. KILL QUERY cannot interrupt it, since that would only
 // turn an outcome that is about to be known into an unknown one.
-func (tx *txnManager) tryCommit() error { return tx.commitWith(nil) }
+func (tx *txnManager) tryCommit() error {
+	if tx.withheld && tx.main.Wrote() {
+		return tx.commitWithheld()
+	}
+	return tx.commitWith(nil)
+}
 
 // commitWith leaves the wait for the store to pending, unless that is nil.
 func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
@@ -268,7 +273,7 @@ func (tx *txnManager) forbidReplay() error {
 	if tx.main != nil {
 		tx.advise(tx.main)
 	}
-	return nil
+	return tx.confirmBeforeEffect()
 }
 
 // failureOf classifies an error that has ended the transaction, and that no replay has cured.

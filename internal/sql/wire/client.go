@@ -36,6 +36,7 @@ type client struct {
 	answering     atomic.Bool                     // a statement is running, or its reply is being sent
 	inTransaction atomic.Bool                     // as of its last reply
 	status        uint16                          // for its next reply
+	sentAhead     bool                            // it has pipelined statements in its present transaction
 	turnedAway    bool                            // a statement was refused because the node is stopping
 
 	reply      reply
@@ -60,6 +61,12 @@ func (c *client) serve() {
 
 // answer ends an exchange. It is the only place where a whole reply leaves, so that a short one is a single write.
 func (c *client) answer(err error) {
+	if c.held.active {
+		err = c.endHeldCommand(err)
+		if c.held.active {
+			return
+		}
+	}
 	if _, coded := errors.AsType[*mysql.SQLError](err); coded || err != nil && c.failed == nil {
 		c.sendError(err)
 	}
@@ -123,6 +130,7 @@ func (c *client) startSession() *session.Session {
 			Account:   user,
 			Address:   c.socket.RemoteAddr().String(),
 			Close:     func() { c.socket.Close() },
+			Pipelines: c.pipelines,
 			ReadFile:  c.readFile,
 			Collation: c.collation,
 			Program:   c.program,

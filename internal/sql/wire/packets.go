@@ -57,6 +57,7 @@ type packets struct {
 	out      []byte  // whole packets that have yet to be written, and the one that is being built
 	lent     *[]byte // what out came from, or nil
 	sequence byte    // of the next packet
+	held     heldOutput
 	// failed is why the connection cannot go on. An error may still be sent, unless it is a write that failed.
 	failed      error
 	writeFailed bool
@@ -197,7 +198,7 @@ func (p *packets) endPacket(out []byte) {
 	}
 	p.putHeader(out[start:])
 	p.out = out
-	if len(out) >= outputBytes {
+	if len(out) >= outputBytes && !p.held.active {
 		p.flush()
 	}
 }

@@ -38,10 +38,17 @@ func (c *client) execute(st *parse.Statement, args []sqltypes.Value, as form) er
 	if r.ofCall {
 		r.cursor = 0
 	}
+	pipelined := c.statementFollows()
+	c.sentAhead = pipelined || c.sentAhead && c.status&mysql.ServerInTransaction != 0
+	if (as.more || pipelined) && r.cursor == 0 {
+		s.OfferToHold()
+	}
 	result, err := s.Execute(st, args, r.stream)
 	err = c.endFile(err)
 	c.updateStatus()
-	if err != nil {
+	if void := c.holdOrRelease(result); void != nil {
+		return void
+	} else if err != nil {
 		return sqlerr.Translate(err)
 	}
 	return c.sendResult(result, s.ReportedWarnings())
