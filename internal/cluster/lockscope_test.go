@@ -101,6 +101,9 @@ func TestATenantsLockExcludesAnAccountThatComesLaterFromElsewhere(t *testing.T) 
 			other := r.dial("c", "ur@/e").must("set role none")
 			other.expect("(0)", strings.Replace(ask, "job", "unwanted", 1))
 			other.expect("(0)", ask)
+			if t.Failed() {
+				other.must("select release_all_locks()") // or the waiter would wait for it until the test timed out
+			}
 			holder.must("update t set v = 0", "select release_lock('job')")
 			if got := <-gets; got != "(1)" {
 				t.Errorf("the waiter got %s", got)
