@@ -74,3 +74,15 @@ The encodings of values were right the first time. The surprises were all around
 - Equal tables prove little about old rows, since a replica finds a row by its key. So one test compares the feed, row by row, with the replica's own binary log. It showed that MySQL strips the padding of `BINARY`.
 - Two failures were the test's. `mysqlbinlog` gives up on an event at a spatial value, in MySQL's own log too. And a dump makes a string of a date in a JSON document, in MySQL too, so a replica cannot find that row in a table without a key.
   A table for each test value showed that no other value does that. The test now lets that value into that table only once the dumps are taken.
+
+## Definitions that changed rows in silence
+
+A review ran about seventy unusual sequences of DDL into a MySQL replica, and compared the tables. A statement's text is enough only if it decides every value. Three kinds did not, and are now refused while the feed is on.
+
+| statement | what went wrong |
+|---|---|
+| `MODIFY n INT AUTO_INCREMENT`, over NULL or 0 | Only a *new* such column was refused. With `auto_increment_increment = 5` Varve gave 1, 6, 11 and the replica 1, 2, 3. Sending the variable would not do: a table without a key was numbered in another order. The refusal follows the scan, since the documented way round must still work. |
+| `ADD d TEXT DEFAULT (DATABASE())`, from another database | The replica filled in the feed's database. |
+| any rewrite of a table whose stored generated values are an earlier release's | It corrects them, with no rows in the feed. This one was found by reading. Noting each correction would need a job to write notes, so the table must be confirmed first. |
+
+The same review sent 24 clients at one row with the feed on, and replayed their transactions in MySQL in the feed's order. Every answer agreed, and each old row was the new row before it.

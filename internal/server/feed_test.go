@@ -190,6 +190,28 @@ func TestTheFeedHasNoSilentGap(t *testing.T) {
 	f.expect(f.fromFile("g", f.root.table("CALL varve.database_id('copy')")+".9", 4, stopsAtTheEnd), "1236")
 }
 
+// A replica runs each definition in the feed's database, whichever was the client's.
+func TestTheFeedRefusesADefaultThatNamesTheCurrentDatabase(t *testing.T) {
+	f := startFed(t)
+	f.root.run("USE mysql")
+	for _, function := range []string{"DATABASE()", "SCHEMA()"} {
+		f.root.refused("ALTER TABLE shop.t ADD d TEXT DEFAULT ("+function+")", "a replica could not reproduce")
+	}
+}
+
+// A replica has its own order of rows, and its own auto_increment_increment.
+func TestTheFeedRefusesToNumberTheRowsOfAnExistingColumn(t *testing.T) {
+	for _, rows := range []int{2, 1100} { // the second takes a job
+		f := startFed(t)
+		f.root.run("CREATE TABLE keyless (n INT); INSERT INTO keyless VALUES (NULL)" + strings.Repeat(", (7)", rows))
+		const alter = "ALTER TABLE keyless MODIFY n INT AUTO_INCREMENT, ADD KEY (n)"
+		f.root.refused(alter, "a replica could not reproduce")
+		f.root.run("UPDATE keyless SET n = 0 WHERE n IS NULL")
+		f.root.refused(alter, "a replica could not reproduce")
+		f.root.run("UPDATE keyless SET n = 1 WHERE n = 0; " + alter)
+	}
+}
+
 func TestTheFeedShowsAnAccountOnlyWhatItWasGranted(t *testing.T) {
 	f := startFed(t)
 	early, _ := f.status()

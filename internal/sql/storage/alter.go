@@ -289,6 +289,8 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 		b.reshaper = newReshaper(c.from, b.to, c.lastAuto())
 		if err := b.reshaper.preserve(c.Changed, c.refreshes); err != nil {
 			return nil, err
+		} else if err := c.refuseCorrections(ctx, b.reshaper); err != nil {
+			return nil, err
 		}
 	}
 	if c.confirms {
@@ -306,9 +308,23 @@ func (c *change) plan(ctx *sql.Context) (b *build, err error) {
 	return b, nil
 }
 
+// refuseCorrections fails if the feed is on, and a rewrite may change stored values that its statement does not mention.
+func (c *change) refuseCorrections(ctx *sql.Context, s *reshaper) error {
+	if !s.stale || !slices.Contains(s.intact, true) {
+		return nil
+	}
+	return c.db.RefuseWithFeed(ctx, "the correction of generated values that an earlier release stored",
+		"first run ALTER TABLE ... WITH VALIDATION, and if that fails, turn the feed off")
+}
+
 func (c *change) apply(ctx *sql.Context, b *build) (err error) {
 	if c.checks || slices.ContainsFunc(c.To.Indexes, func(ix catalog.Index) bool { return ix.ID == 0 }) {
 		if err := b.run(ctx, c.tx); err != nil {
+			return err
+		}
+	}
+	if b.reshaper != nil && b.reshaper.numbered { // only the rows can tell
+		if err := c.db.RefuseWithFeed(ctx, "the numbers that AUTO_INCREMENT gives existing rows", "first replace each NULL and 0 with UPDATE"); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,23 @@ func TestAStoredValueThatThisReleaseComputesDifferentlyIsFoundAndRewritten(t *te
 	}
 }
 
+func TestNoRewriteCorrectsAStoredValueUnseenByTheFeed(t *testing.T) {
+	withFeed := func(kind string) *fixture {
+		f := computedByPreviousRelease(t, kind, 3)
+		if _, err := f.engine.Feeds().Switch(t.Context(), []string{"d", "on"}); err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	f := withFeed("stored")
+	f.expect("alter table t force", "error 1235")
+	f.expect("alter table t modify id varchar(9)", "error 1235")
+	f.expect("select g from t where id = 1", "-1")
+	f.exec("update t set n = 9 where id = 1", "alter table t with validation", "alter table t force")
+
+	withFeed("virtual").exec("alter table t force") // which changes only an index
+}
+
 func TestConfirmingATableCorrectsItsIndexesOnExpressions(t *testing.T) {
 	for _, rows := range []int{3, 1100} {
 		f := computedByPreviousRelease(t, "virtual", rows)

@@ -29,6 +29,7 @@ type reshaper struct {
 
 	stale    bool   // another release computed the generated values
 	numbers  bool   // a column is becoming AUTO_INCREMENT
+	numbered bool   // some row has had no value of its own there
 	lastAuto uint64 // its highest value so far
 
 	roundings roundings
@@ -266,6 +267,7 @@ func (s *reshaper) number(ctx *sql.Context, v *any) {
 	typ := s.to.schema[s.to.auto].Type
 	if *v == nil || isZero(ctx, *v, typ) && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero) {
 		*v, _ = session(ctx).AutoIncrement().After(s.lastAuto, math.MaxUint64) // the column refuses one too large
+		s.numbered = true
 	}
 	s.lastAuto = max(s.lastAuto, counterValue(*v))
 }
