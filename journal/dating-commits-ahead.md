@@ -55,3 +55,19 @@ or the machine is frozen, readers may miss a commit for up to one lead after its
 `model/dates` checks that nothing is shown before its date or before it is stored, and that no reader misses a commit whose date has come. Removing any of its eight rules breaks one of those.
 In the simulation, half of the owners switch the lead on and off at random, and with right clocks each read must agree with a restore to some moment of its request.
 The planted bugs whose names begin with `dates-` break the code's rules. `varve verify --busy-reads --faults kill,move` runs a real cluster with a lead.
+
+## What it gains by itself
+
+One build, with the lead switched off and then on. The mix ran at 2,200 commits and 1,000 reads a second, for 7 s, once each, on four cores of a machine with a load of 60.
+So the tails are noisy. It has not been measured on an idle machine, or at 5,000 a second. Figures are in ms.
+
+| case | commit p50 | commit p99 | read p99 |
+|---|---|---|---|
+| `--hot-rows locked` | 106 to 146 | 173 to 175 | 129 to **6** |
+| `--sale call` | 99 to 147 | 158 to 197 | 122 to 37 |
+| `--hot-rows pipelined` | 101 to 136 | 168 to 175 | 127 to 116 |
+| the same, twice more, with the lead only | 141, 144 | 218, 180 | 26, 7 |
+| `--workload sales`, with the lead only | 141 | 164 | 2 |
+
+The commits' p99 was higher with the lead in all three pairs, and these runs cannot tell that from noise. The 116 is not explained.
+A guess is that one stray wait of a lock's holder ended the lead for 2 s. If so, only a run of such waits should end it.
