@@ -126,6 +126,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.Peers = rpc.Listen(cfg.Listener, rpc.Config{Self: c.self, Key: key, FailureTimeout: cfg.FailureTimeout, Relay: c.relay, Admit: c.admit})
 	c.running, c.stop = context.WithCancel(context.Background())
 	c.startProver() // before any node can find this one in the directory
+	askStanding.Serve(c.Peers, c.tellStanding)
 	// Until Serve, others give this node nothing.
 	cfg.Self.Draining, cfg.Self.Starting = true, true
 	cfg.Etcd.Patience = etcdPatience * cfg.FailureTimeout
@@ -178,7 +179,9 @@ var ErrWrongStore = kin.ErrWrongStore
 // checkAdmission makes the quick checks first, since the last may wait for the other nodes.
 func (c *Cluster) checkAdmission(ctx context.Context) error {
 	if !c.Directory.Loaded() {
-		return c.checkLastOwner(ctx)
+		if admitted, err := c.admitWithoutEtcd(ctx); admitted || err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(c.checkStore(ctx), c.checkVersions(ctx), c.checkSecret(ctx)); err != nil {
 		return err

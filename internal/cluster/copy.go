@@ -1,20 +1,15 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
-	"github.com/varvedb/varve/internal/cluster/failover"
 	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/rpc"
-	"github.com/varvedb/varve/internal/engine/db"
 )
 
 // Two nodes work together only once package kin has proved that they have one store.
@@ -128,31 +123,4 @@ func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 		c.Directory.ForgetStoreAddresses(ctx, unproved) // nothing shows that they lead to this store
 	}
 	return awaited, ctx.Err()
-}
-
-// checkLastOwner is checkAdmission for a node that starts without etcd. The store names the last
-// owner of the system database, and whichever process now runs at its address speaks for the cluster.
-func (c *Cluster) checkLastOwner(ctx context.Context) error {
-	c.log.Warn("starting without etcd; until it answers, owners are found from the store")
-	claim, err := db.LastOwner(ctx, c.env, base.SystemDatabase)
-	for id := failover.Claimant(claim.Owner); err == nil && id != "" && !c.kin.Proved(id); {
-		health, why := c.Peers.Check(ctx, id)
-		if replaced, ok := errors.AsType[*rpc.Replaced](why); ok {
-			id = replaced.By
-			continue
-		}
-		if !errors.Is(why, rpc.ErrWrongSecret) {
-			if health != rpc.Alive {
-				return ctx.Err()
-			}
-			why = c.self.Versions().CheckPeer(id.Versions())
-		}
-		if why != nil {
-			return fmt.Errorf("cannot join node %s: %w", id.Address(), why)
-		}
-		if c.awaitProof(ctx, id) != nil {
-			err = cmp.Or(context.Cause(c.ousted), clock.Sleep(ctx, c.cfg.FailureTimeout/2))
-		}
-	}
-	return err
 }

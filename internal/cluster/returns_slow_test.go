@@ -40,6 +40,7 @@ func (r *rig) losePower(names ...string) {
 
 func TestSlowANodeStartsWithoutEtcd(t *testing.T) {
 	r := newRig(t, nil)
+	r.loseEtcd()
 	open := r.dial("a", "root@/d").must("begin", "update t set v = 11")
 	noEtcd := func(cfg *server.Config) { cfg.Cluster.Etcd.Endpoints = []string{clustertest.FreeAddress(t)} }
 	r.edit = noEtcd
@@ -51,6 +52,13 @@ func TestSlowANodeStartsWithoutEtcd(t *testing.T) {
 	open.must("commit") // so z has left d where it was
 	through.expect("(11)", "select v from t")
 
+	r.edit = func(cfg *server.Config) {
+		noEtcd(cfg)
+		cfg.Bucket = elsewhere{cfg.Bucket}
+	}
+	if err := r.start("x", "secret"); err != nil {
+		t.Errorf("by another address of the same store: %v", err)
+	}
 	if err := r.start("y", "guess"); !errors.Is(err, rpc.ErrWrongSecret) {
 		t.Errorf("with a wrong secret: %v", err)
 	}
@@ -148,6 +156,26 @@ func TestSlowANewNodeRescuesAClusterThatIsCutOff(t *testing.T) {
 			}
 			r.awaitCommit("z", "d")
 		})
+	}
+}
+
+func TestSlowAStartingNodeDoesNotKeepADrainedOneFromRescuing(t *testing.T) {
+	r := newRig(t, nil)
+	names := r.createOn("b")
+	r.dial("c", "root@/").must("call varve.drain('c')", "call varve.move('mysql', 'b')")
+	r.nodes["a"].Close()
+	r.store.SetOutage("b", simstore.NoWrites)
+	var clients []*client
+	for _, name := range names {
+		clients = append(clients, r.dial("c", "root@/"+name))
+	}
+	started := make(chan error, 1)
+	go func() { started <- r.start("a", "secret") }()
+	for i, c := range clients {
+		eventually(t, names[i]+" commits", func() bool { return c.run("update t set v = v + 1") == "ok" })
+	}
+	if err := <-started; err != nil {
+		t.Error(err)
 	}
 }
 

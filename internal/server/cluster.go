@@ -72,7 +72,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	self := placement.Node{ID: rpc.ID(string(p.reader()) + "@" + address), Name: cmp.Or(cfg.Name, address), MySQL: advertise(p.MySQLAddr), CacheBytes: p.cacheBytes}
 	self.Store, self.StoreAddress = p.storeID, objstore.AddressHash(p.cfg.Bucket)
 	self.Zone, self.Capacity = cfg.Zone, p.capacity(nodeCfg.Env.MemtableBytes)
-	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID))
+	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
 	})

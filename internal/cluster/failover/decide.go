@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"path"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
@@ -237,5 +236,5 @@ func (a *Attempt) Pause() (pause time.Duration) {
 // SucceedsIncumbent reports whether the incumbent had this node's address, and so seems to be an earlier run of it.
 func (a *Attempt) SucceedsIncumbent() bool {
 	in := a.Incumbent
-	return in != nil && in.Serves == No && path.Dir(in.URL) == path.Dir(a.Self)
+	return in != nil && in.Serves == No && HostOf(in.URL) == HostOf(a.Self)
 }

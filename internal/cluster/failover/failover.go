@@ -200,3 +200,23 @@ func Claimant(owner string) rpc.ID {
 	}
 	return id
 }
+
+// HostOf returns the HTTP address of the node that signed a claim.
+func HostOf(owner string) string {
+	_, host := authorityOf(owner)
+	return host
+}
+
+// StoreAddressOf returns the hash of the address by which a claim was written, or "" if the claim does not say.
+func StoreAddressOf(owner string) string {
+	user, _ := authorityOf(owner)
+	return user
+}
+
+func authorityOf(owner string) (user, host string) {
+	authority, _, _ := strings.Cut(strings.TrimPrefix(owner, "http://"), "/")
+	if user, host, ok := strings.Cut(authority, "@"); ok {
+		return user, host
+	}
+	return "", authority
+}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -35,16 +34,14 @@ const (
 // NewOwnerURL returns the name by which a node with this HTTP address signs its
 // claims, which is also where others can ask about them. Its random part tells
 // this process from an earlier one on the same address.
-func NewOwnerURL(httpAddress string) string { return OwnerURL(httpAddress, rand.Text()) }
-
-// OwnerURL is NewOwnerURL for a process that has a unique name already.
-func OwnerURL(httpAddress, process string) string {
-	return "http://" + httpAddress + "/claims/" + process
+func NewOwnerURL(httpAddress string) string {
+	return "http://" + httpAddress + "/claims/" + rand.Text()
 }
 
-func hostOf(ownerURL string) string {
-	host, _, _ := strings.Cut(strings.TrimPrefix(ownerURL, "http://"), "/")
-	return host
+// OwnerURL is NewOwnerURL for a member of a cluster, which has a unique name already.
+// The URL's user is the objstore.AddressHash by which it reaches the store.
+func OwnerURL(httpAddress, process, storeAddress string) string {
+	return "http://" + storeAddress + "@" + httpAddress + "/claims/" + process
 }
 
 // ServeClaims answers questions at the owner's URL.

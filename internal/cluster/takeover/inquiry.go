@@ -88,7 +88,7 @@ func (q *Inquiry) Judge(ctx context.Context) error {
 		case step == failover.Defer && in.Peer != "":
 			return &base.Elsewhere{DB: q.id, Node: string(in.Peer)}
 		case step == failover.Defer:
-			return fmt.Errorf("%w: %s serves it", base.ErrFenced, hostOf(in.URL))
+			return fmt.Errorf("%w: %s serves it", base.ErrFenced, failover.HostOf(in.URL))
 		}
 		q.setClaiming(false)
 		if err := q.perform(ctx, step, in); err != nil {
