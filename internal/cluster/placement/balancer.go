@@ -15,11 +15,15 @@ const (
 	surveyUnits = 5
 	// patienceUnits is how long a move must be wanted, without a break. A burst, or the backlog after a stall, does not last so long.
 	patienceUnits = 30
+	// mildPatienceUnits is that time for an excess under graveExcess, which noise can cause, unless nodes have lately come or gone.
+	mildPatienceUnits = 5 * 60
 	// restUnits is how long a database is left alone after it was moved, or failed to move, unless a node arrives.
 	restUnits = 10 * 60
 	// retryUnits is that time for a database that is on a slow node.
 	retryUnits = 2
 )
+
+const graveExcess = 2 * startExcess
 
 // How many databases may be on their way at once.
 const mostArriving, mostLeaving, mostFleeing = 8, 32, 128
@@ -54,6 +58,7 @@ type Balancer struct {
 	unit time.Duration
 
 	nextSurvey time.Time
+	calmFrom   time.Time            // a rest after the hosts last changed
 	hosts      map[rpc.ID]bool      // at the last survey
 	strained   map[rpc.ID]time.Time // since when each has had a database to give
 	underWay   map[base.DatabaseID]Move
@@ -82,7 +87,7 @@ func (b *Balancer) Plan(now time.Time, v *View, judge Judge) []Move {
 		b.strained = nil
 		return moves // nor does it say what its databases use
 	}
-	b.noteArrivals(s)
+	b.noteArrivals(now, s)
 	moves = append(moves, b.even(now, s)...)
 	for _, h := range s.hosts {
 		if _, strained := b.strained[h.ID]; strained {
@@ -123,7 +128,7 @@ func (b *Balancer) free(m Move) bool {
 }
 
 // noteArrivals ends every rest when there is a new node, since a move to that is no flapping.
-func (b *Balancer) noteArrivals(s *survey) {
+func (b *Balancer) noteArrivals(now time.Time, s *survey) {
 	hosts := make(map[rpc.ID]bool, len(s.hosts))
 	for _, h := range s.hosts {
 		hosts[h.ID] = true
@@ -131,7 +136,18 @@ func (b *Balancer) noteArrivals(s *survey) {
 			clear(b.resting)
 		}
 	}
+	if !maps.Equal(hosts, b.hosts) {
+		b.calmFrom = now.Add(restUnits * b.unit)
+	}
 	b.hosts = hosts
+}
+
+// patience returns for how long a host must have been strained before it gives a database away.
+func (b *Balancer) patience(now time.Time, s *survey, h *host, free func(*guest) bool) time.Duration {
+	if d, _ := s.relief(h, graveExcess, free); d == nil && now.After(b.calmFrom) {
+		return mildPatienceUnits * b.unit
+	}
+	return patienceUnits * b.unit
 }
 
 func (b *Balancer) leaving() map[rpc.ID]int {
@@ -165,7 +181,7 @@ func (b *Balancer) even(now time.Time, s *survey) (moves []Move) {
 	var givers []*host
 	for _, h := range s.hosts {
 		since, was := b.strained[h.ID]
-		due, excess := was && now.Sub(since) >= patienceUnits*b.unit, startExcess
+		due, excess := was && now.Sub(since) >= b.patience(now, s, h, free), startExcess
 		if due {
 			excess = stopExcess
 		} else if !was {

@@ -146,16 +146,23 @@ func TestAQuarterMoreNodesGetTheirShareInTwoMinutesAndNoiseThenMovesLittle(t *te
 			w.expectEven(t, CPU, 120)
 
 			clear(w.moves)
-			random, moved := rand.New(rand.NewPCG(2, 0)), 0
-			for range 12 {
-				for i, d := range demands {
-					w.SetDemand(database(i), Amounts{CPU: d[CPU] * (85 + random.Int64N(31)) / 100})
+			random := rand.New(rand.NewPCG(2, 0))
+			noise := func(minutes int) (moved int) {
+				for range minutes {
+					for i, d := range demands {
+						w.SetDemand(database(i), Amounts{CPU: d[CPU] * (85 + random.Int64N(31)) / 100})
+					}
+					moved += w.run(60)
 				}
-				moved += w.run(60)
+				return moved
 			}
+			moved := noise(12)
 			t.Logf("noise of 15%% for 12 minutes made %d moves", moved)
 			if moved > len(w.moves) || moved > max(len(demands)/20, 1) {
 				t.Errorf("%d moves of %d databases", moved, len(w.moves))
+			}
+			if later := noise(10); later > len(demands)/100 {
+				t.Errorf("%d nodes: noise keeps databases moving, %d in ten more minutes", nodes, later)
 			}
 		}
 	}
