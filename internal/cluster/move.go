@@ -72,6 +72,7 @@ func (c *Cluster) serveMoves() {
 	quiesce.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (struct{}, error) {
 		return struct{}{}, c.quiesce(ctx, id)
 	})
+	askAnchored.Serve(c.Peers, c.tellAnchored)
 	askTrip.Serve(c.Peers, c.timeTrip)
 	release.Serve(c.Peers, c.leaveTo)
 	drain.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, draining bool) (struct{}, error) {
@@ -203,8 +204,7 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 			return err
 		}
 	}
-	// Warming can take half an hour, in which an operator may have placed the database, or dropped it.
-	if now := c.Directory.Assignment(a.DB); a.Relieves != "" && (now.Owner != a.Relieves || !now.Movable) {
+	if a.Relieves != "" && c.overruled(ctx, a) {
 		return errOverruled
 	}
 	// This node may be wrong about the owner, or be overtaken by another move, in which case it is redirected.
@@ -234,6 +234,16 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 }
 
 var errOverruled = errors.New("it is no longer to be moved")
+
+// overruled reports whether the balancer's move should be given up. Warming can take half an hour,
+// in which an operator may have placed the database or dropped it, or a client may have anchored it.
+func (c *Cluster) overruled(ctx context.Context, a adoption) bool {
+	if now := c.Directory.Assignment(a.DB); now.Owner != a.Relieves || !now.Movable {
+		return true
+	}
+	stays, _ := askAnchored.Call(ctx, c.Peers, a.Relieves, a.DB) // an owner that does not answer has no clients to save
+	return stays
+}
 
 // pin keeps the balancer from moving a database that is here. It tells the directory at once, since such a move may be warming already.
 func (c *Cluster) pin(ctx context.Context, id base.DatabaseID) {

@@ -53,7 +53,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newCrowd(t *testing.T) *crowd {
+func newCrowd(t *testing.T) *crowd { return newCrowdWith(t, func(int, *txn.Manager) {}) }
+
+// newCrowdWith calls opened for each database, before any can move.
+func newCrowdWith(t *testing.T, opened func(int, *txn.Manager)) *crowd {
 	t.Parallel()
 	server, err := etcd.Start(t.Context(), "127.0.0.1:0", t.TempDir())
 	must(t, err)
@@ -63,11 +66,12 @@ func newCrowd(t *testing.T) *crowd {
 		c.nodes = append(c.nodes, join(t, strconv.Itoa(i), server.URL, bucket))
 	}
 	c.nodes[0].Serve()
-	for range 9 {
+	for i := range 9 {
 		d := &tenant{id: base.NewDatabaseID()}
 		must(t, c.nodes[0].Create(t.Context(), d.id))
-		_, err := c.nodes[0].Open(t.Context(), d.id)
+		manager, err := c.nodes[0].Open(t.Context(), d.id)
 		must(t, err)
+		opened(i, manager)
 		c.tenants = append(c.tenants, d)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -169,6 +173,40 @@ func TestAnOverloadedNodeShedsDatabasesAndThenAllStay(t *testing.T) {
 	}
 	if moved < 5 || moved > 6 {
 		t.Errorf("%d databases were written on a second node", moved)
+	}
+}
+
+func TestTheLoadIsNotEvenedAtAClientsCost(t *testing.T) {
+	t.Parallel()
+	const anchored = 7
+	for name, anchor := range map[string]func(*txn.Manager) (end func()){
+		"a lock": func(m *txn.Manager) func() {
+			m.DB().AddHolder()
+			return m.DB().RemoveHolder
+		},
+		"a dump":      func(m *txn.Manager) func() { return m.Begin(txn.Options{ReadOnly: true, Dated: true}).Abort },
+		"a long read": func(m *txn.Manager) func() { return m.Begin(txn.Options{ReadOnly: true}).Abort },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ends := map[*txn.Manager]func(){}
+			c := newCrowdWith(t, func(i int, m *txn.Manager) {
+				if i < anchored {
+					ends[m] = anchor(m)
+				}
+			})
+			moved := func() int { return len(c.nodes[1].All()) + len(c.nodes[2].All()) }
+			eventually(t, "the free databases have moved", func() bool { return moved() >= len(c.tenants)-anchored })
+			time.Sleep(settling) // in which the others would follow
+			for m := range ends {
+				if err := m.DB().Err(); err != nil {
+					t.Errorf("database %v was taken from its client: %v", m.DB().ID(), err)
+				}
+			}
+			for _, end := range ends {
+				end()
+			}
+			eventually(t, "more follow", func() bool { return moved() > len(c.tenants)-anchored })
+		})
 	}
 }
 

@@ -47,6 +47,8 @@ type tenure struct {
 	bytes    int64
 	begun    uint64 // transactions, when it was last measured
 	lastBusy time.Time
+	// lastAnchored is when a report last found it so. An import has gaps between its locks.
+	lastAnchored time.Time
 }
 
 type reporting base.DatabaseID
@@ -101,9 +103,14 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 		if t.load >= busyLoad {
 			t.lastBusy = time.Now()
 		}
+		if anchored(manager) {
+			t.lastAnchored = time.Now()
+		}
+		manager.AgeReaders()
+		settled := min(time.Since(t.began), time.Since(t.lastAnchored)) > c.reports(settleTime)
 		want := placement.Assignment{
 			Owner: c.self, Usage: placement.Usage{Load: int64(t.load), Bytes: t.bytes},
-			Movable: !t.pinned && (self.Slow || time.Since(t.began) > c.reports(settleTime)) && c.longestHold(id) < c.reports(reliefPatience),
+			Movable: !t.pinned && (self.Slow || settled) && c.longestHold(id) < c.reports(reliefPatience),
 		}
 		if time.Since(t.lastBusy) < c.reports(standbyLinger) {
 			want.Standby = c.self

@@ -27,6 +27,7 @@ type Manager struct {
 
 	uploads uploadPool
 	holds   *holds // shared with the Managers of its past
+	readers readers
 
 	contention contention.Controller
 	lead       leadDemand
@@ -106,6 +107,8 @@ func (m *Manager) Begin(opts Options) *Txn {
 	t.reads.number = m.begun.Add(1)
 	if !opts.ReadOnly {
 		t.takeWorkspace()
+	} else if !opts.OneShot {
+		t.counted = m.readers.add(opts.Dated)
 	}
 	t.scheduler.Begin(&m.contention, view{t}, opts.scheduling())
 	return t

@@ -212,6 +212,8 @@ type Txn struct {
 	stalls    atomic.Int64
 	stopwatch stopwatch
 	scheduler contention.Scheduler
+
+	counted *atomic.Int64 // see readers
 }
 
 // Wrote reports whether Commit would have anything to append.
@@ -302,6 +304,9 @@ func (t *Txn) end(appended bool) {
 	}
 	t.ended = true
 	t.m.ended.Add(1)
+	if t.counted != nil {
+		t.counted.Add(-1)
+	}
 	t.scheduler.End(appended)
 	t.forget()
 	t.returnWorkspace()

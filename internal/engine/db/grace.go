@@ -27,6 +27,9 @@ func (d *DB) AddHolder() { d.holders.Add(1) }
 // RemoveHolder undoes AddHolder.
 func (d *DB) RemoveHolder() { d.holders.Add(-1) }
 
+// HasHolders reports whether a client has a lock here.
+func (d *DB) HasHolders() bool { return d.holders.Load() > 0 }
+
 // awaitHolders is for a database whose log has stopped, which ends every KeepLease. It reports whether
 // all locks have ended, both those that this owner has granted and those of earlier owners.
 func (d *DB) awaitHolders(ctx context.Context) bool {
