@@ -44,6 +44,8 @@ So the arbiter alone adds 0.7 ms, and a delegation takes all of that back. Tenan
 
 Four clients with three different homes incremented a counter under one name, in separate statements, through two moves, three pauses of 9 s and a kill. None of 248 values was written twice.
 A tenant's holder kept its lock through the move, the pause and the kill of the arbiter.
+Later a tenant wrote under a delegated lock while root, at another home, recalled it, through 16 faults with real processes: kills of either node or both, a stop, pauses, held connections, moves, and a store of 2.5 to 5 s.
+No write that was sent after root's grant succeeded.
 
 The price is a new dependence. If the system database has no working owner for 5 s, every holder is disconnected. After it moves or fails over, claims that are not delegated wait up to 5.5 s.
 A longer lease would trade the first for more of the second.

@@ -40,6 +40,16 @@ Then every demand was drawn again, within 15%, each minute for twelve minutes. E
 We had guessed under 1%; a node that is just below the threshold crosses it, and sheds small databases because its large ones are resting.
 One wrong turn: evening out the count of open databases took the many small ones from a node, and left it at half the mean CPU.
 
+Those moves never died down: 11 of 400 databases moved in the next ten minutes, where the first placement's test had allowed 4. A wider threshold would give up the evenness after a node joins.
+So an excess under 30% must now last for five minutes, except within ten minutes of a change of nodes. That meets the old bound, and the 17 of 4,000 became 5.
+
+## What an even load is not worth
+A move disconnects the holders of locks, and ends snapshots. The planner knew only of running statements, so a minute after a node joined it could end a migration's `GET_LOCK`, an import's `LOCK TABLES`, or a dump between two tables.
+To count those as holds would have made every drain wait half an hour for a leader's lock. Instead they **anchor** a database against the planner alone, until 30 s after a report last saw one, since an import has gaps between its locks.
+The target asks the owner once more just before the move. A lock that is taken in the moment after that is still lost, and a slow node is emptied regardless.
+
+Anchoring on every read-only transaction would fix a busy database for good, and a list of their ages would cost each a mutex. So they are counted in two eras, which each report swaps once the older is empty. A dump counts at once.
+
 ## Room for a lost zone
 A busy database fails over to its standby, so the standbys are the plan for a failure, and can be packed at leisure. Three zones at 60%, ten databases a node, the largest a third of a node.
 An even spread would leave each survivor at 90%. The fullest, simulated:

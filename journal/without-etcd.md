@@ -24,7 +24,20 @@ reads the claim, asks the claimant, and forwards to it. It checks its secret, ve
 
 Such a node is a last resort. It takes every closed database that it is asked for, and reads a manifest every 2 s for each that it must find. It refuses `varve upgrade`, since it cannot see older nodes.
 Its number is drawn at random, so one pair in a thousand shares one, and `KILL` does not cross to other nodes. The others do not list it, so nobody rescues it if it then loses the store.
-If nothing answers at that address, it cannot tell a copy of the store, until it meets another node.
+
+### Which nodes may
+
+At first a node started if nothing answered at that address. But etcd had also kept the store's addresses. With real processes, two nodes on a copy of the bucket at another endpoint
+both served after 10 s. The one at the last owner's address needed no proof, and then vouched for the other. A mistyped `--etcd` served too, so a rolling restart could have spread it to every node.
+
+| where to record the address | why not |
+|---|---|
+| An object for each address | A new name in the format, read through stale 404s. Something must delete it when the store moves. |
+| A field of the manifest | 0.2.0 refuses fields that it does not know. |
+| **The user part of the claim's URL** | Chosen. It costs no request, 0.2.0 ignores it, and the newest claim is right. |
+
+So the process at the last owner's address admits the node only if it serves, and lacks etcd too. If none serves there, the claim must have the node's own address of the store. Otherwise the node waits for etcd, and says why.
+The price: where each zone has its own endpoint, a cold start without etcd needs a node of the last owner's zone. A claim of 0.2.0 names no address, and admits nobody.
 
 ## The store as the last witness
 
@@ -63,4 +76,4 @@ With 100 databases opening and closing for 150 s, etcd 3.4 reached revision 9,40
 A stopping node refuses forwarded statements while it waits for its own clients. The last two nodes could so wait for each other for 30 s. To place ownerless databases on the asking node would have cured only half of that, since each may own what the other wants.
 A node that is refusing statements now gives up after 1 s of another's refusals, with 50001. Five stops of three loaded nodes then took 2.9 to 4.2 s, where one had taken 31 s.
 
-The tests are in `internal/cluster/returns_slow_test.go`.
+The tests are in `internal/cluster/returns_slow_test.go` and `internal/cluster/noetcd_slow_test.go`.
