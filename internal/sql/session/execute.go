@@ -131,6 +131,9 @@ func (s *Session) prepareReply(req *request, out *output.Buffer, outcome error) 
 	if outcome != nil && isTransient(outcome) && !s.leftTraces(req) {
 		return outcome // it says nothing about the data
 	}
+	if outcome != nil && tx.showedProvisional && !isTransient(outcome) {
+		s.run.Add(rerun.Touched) // it may rest on a variable that holds a provisional read
+	}
 	if unconfirmed := tx.confirm(ctx, outcome != nil); unconfirmed != nil {
 		return tx.unanswerable(unconfirmed)
 	}

@@ -42,6 +42,8 @@ func TestOnlyLockedReadsAreProvisionalAtADatabasesLevel(t *testing.T) {
 		{count, lock, "commit", "ok 0", always},
 		{count, lock, "rollback", "ok 0", always},
 		{count, copied, "insert into capped values (2, 1)", "error 1062", always},
+		{count, "select n into @n from t where id = 1 for update", "select exp(@n * 1000)", "error 1690", always},
+		{count, "select n into @n from t where id = 1 for update", "signal sqlstate '45000' set message_text = @n", "error 1644", always},
 		{add, "", add, "error 1062", always},
 		{add, "", "insert ignore into t values (9, 0, 0, 9)", "ok 0", always},
 
