@@ -110,6 +110,9 @@ The new owner had no queue, so it admitted the statements that followed the data
 In virtual time, 2,000 such statements delay a heartbeat by about 2 s if either change is left out. On three real nodes sharing four cores, we twice moved a database with 900 joins waiting. Before, one move ended in a takeover, and afterwards neither did. That is one run of each.
 The work before a statement's first yield, such as planning, is still not paced. The crowd has been admitted, so none of it is refused.
 
+The same seed then left nothing in doubt in a move, but it still failed, on four cores that other tests were also using. After a takeover, some 1,200 admitted joins shared the cores for 105 s, and a move waited for them.
+The cure is probably to admit a statement again once its database has opened. Also, 417 statements had no reply in 150 s. The four that were printed were `CALL`s that commit, which suggests the convoy below. We have not traced them.
+
 ## Waits for locks added up
 
 The promise checker, with `-overload 4000`, found 122 statements with no reply in 150 s. We suspected the new queue. But with the queue off there were 55, in a run of 17,707 commits against 430,463 on another build and other cores.
