@@ -241,7 +241,8 @@ func TestCommitsAreDatedAheadOnlyWhileThatSparesReadsAndSlowsNoRow(t *testing.T)
 				readers := func(n int, key string) func() {
 					return repeat(n, 50*ms, func() {
 						began := time.Now()
-						if read(w, key); time.Since(began) > ms {
+						read(w, key)
+						if time.Since(began) > ms {
 							waits.Add(1)
 						}
 					})
