@@ -136,6 +136,9 @@ func (w *world) collectLogs() sharedlog.Report {
 
 func TestQuietDatabasesShareALogAndIdleOnesSendNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
+		steady := simstore.Typical()
+		steady.Latency = simstore.Fixed(125 * time.Millisecond) // so that the log spends no savings on races
+		w.store.SetFaults(steady)
 		a := w.sharing(w.store.Bucket("a"), 20)
 		w.wantShared(true, a.dbs...)
 		before := a.Store.Stats().Creates

@@ -23,6 +23,7 @@ func (w *Writer) ownStayLocked() *stay {
 	own, epoch := &ownLog{writer: w}, w.cfg.Epoch
 	epoch.Floor = w.lastOwnSlot
 	own.sender = newSender(w.ctx, senderConfig{log: w.log, epoch: epoch, feed: own, clock: w.cfg.Clock, logger: w.cfg.Logger}, w.pace, w.Durable())
+	own.sender.pipe.pacer.spare = w.savings
 	for _, g := range w.carried {
 		own.sender.pipe.add(g, false)
 	}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,9 @@ const (
 	// Savings are for a few clients, each of which waits for one commit before it makes the next.
 	// Segments that bring more new commits than this serve a load that pays its own way.
 	fewCommits = 4
+	// A log races only below lightLoad commits a second, and leaves keptSegments of its savings.
+	lightLoad    = 250
+	keptSegments = 1000
 )
 
 // pacer is a token bucket that fills at the rate that its Pace allows.
@@ -49,7 +53,9 @@ type pacer struct {
 	credit    float64       // in segments
 	perSecond float64       // smoothed commit rate
 	perSend   float64       // smoothed number of new commits in a request
-	savings   *savings      // takes the credit that overflows, and makes up what it lacks
+	savings   *savings      // makes up the credit that it lacks
+	spare     *savings      // takes the credit that overflows, and pays for racing; in a database's own log, the same as savings
+	ahead     float64       // how many segments it has sent that Max would not yet have allowed
 }
 
 // setPace empties the savings if the base rate falls. Writer.SetPace has done so too,
@@ -76,16 +82,32 @@ func (p *pacer) next(idle bool) clock.Instant {
 	return p.at.Add(time.Duration(seconds * float64(time.Second)))
 }
 
+// nextSpare returns when spare savings may pay for a segment. Over time those keep to Max, but raceWidth may go together.
+func (p *pacer) nextSpare() clock.Instant {
+	if p.perSecond >= lightLoad || p.spare.balance() < keptSegments+1 {
+		return never
+	}
+	return p.at.Add(time.Duration(max(p.ahead+1-raceWidth, 0) / p.pace.Max * float64(time.Second)))
+}
+
 // spend pays for a request that brings the given number of new commits.
-func (p *pacer) spend(now clock.Instant, commits int) {
+func (p *pacer) spend(now clock.Instant, commits int) { p.pay(now, commits, 1) }
+
+// spendSpare is spend out of spare savings. It leaves the credit for a surge, or for retries.
+func (p *pacer) spendSpare(now clock.Instant, commits int) {
+	p.pay(now, commits, 1-p.spare.withdraw(1))
+}
+
+func (p *pacer) pay(now clock.Instant, commits int, segments float64) {
 	elapsed := now.Sub(p.at).Seconds()
 	p.credit += elapsed * p.rate()
-	p.savings.deposit(now, p.pace, max(p.credit-burstSegments, 0))
-	p.credit = min(p.credit, burstSegments) - 1
+	cmp.Or(p.spare, p.savings).deposit(now, p.pace, max(p.credit-burstSegments, 0))
+	p.credit = min(p.credit, burstSegments) - segments
 	p.credit += p.savings.withdraw(max(-p.credit, 0))
 
 	p.perSecond = p.perSecond*math.Exp(-elapsed/loadHorizon.Seconds()) + float64(commits)/loadHorizon.Seconds()
 	p.perSend += (float64(commits) - p.perSend) / 8
+	p.ahead = min(max(p.ahead-elapsed*p.pace.Max, 0)+1, 2*raceWidth)
 	p.at = now
 }
 

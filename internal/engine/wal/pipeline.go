@@ -48,11 +48,13 @@ type flight struct {
 	slot      base.Slot
 	durable   base.Seq // the last record of the win that it builds on
 	last      base.Seq
+	commits   int // pipeline.commits, when it was first sent
 	trail     []base.Slot
 	data      []byte
 	firstSent clock.Instant
 	tries     int
 	flying    bool // a try is under way
+	raced     bool // it was sent in a race, or just behind one
 	// lost is set if the segment certainly never landed. That takes a seal in
 	// answer to the first try: an earlier try could have landed, been archived
 	// and been deleted, and a slow successor could have sealed the name again.
@@ -68,12 +70,16 @@ type pipeline struct {
 	header Segment // DB, Epoch and Nonce
 	window base.Slot
 	pacer  pacer
+	racer  racer
 
 	groups    []Group
 	uploading []base.Seq // the First of each group whose spill is not yet durable
 	durable   base.Seq
 	sent      base.Seq
 	unpaid    int // commits that the pacer has not heard of
+
+	commits, answered int           // how many have been added, and how many of those are durable
+	gatherUntil       clock.Instant // see gather
 
 	flights  []*flight
 	nextSlot base.Slot
@@ -109,10 +115,17 @@ func (p *pipeline) fits(g Group) bool {
 // is sent until uploaded is called.
 func (p *pipeline) add(g Group, uploading bool) {
 	p.groups = append(p.groups, g)
-	p.unpaid += len(g.Times) + (len(g.Body)+int(g.Spill.Bytes))/bytesPerCommit
+	p.count(len(g.Times))
+	p.unpaid += (len(g.Body) + int(g.Spill.Bytes)) / bytesPerCommit
 	if uploading {
 		p.uploading = append(p.uploading, g.First)
 	}
+}
+
+// count takes in commits that have been added.
+func (p *pipeline) count(commits int) {
+	p.commits += commits
+	p.unpaid += commits
 }
 
 func (p *pipeline) uploaded(first base.Seq) {
@@ -133,7 +146,7 @@ func (p *pipeline) due(queued bool) clock.Instant {
 	if p.fenced || p.flyingBytes() >= maxFlyingBytes || p.windowFull() && p.newestIdle() == nil {
 		return never
 	}
-	at := p.pacer.next(len(p.flights) == 0)
+	at := max(min(p.pacer.next(p.idle()), p.raceFrom()), p.gatherUntil)
 	if p.failures >= failuresBeforeBackoff {
 		if p.flyingBytes() >= maxFlyingBytesInOutage {
 			return never
@@ -144,6 +157,11 @@ func (p *pipeline) due(queued bool) clock.Instant {
 		return at
 	}
 	return max(at, p.wanted())
+}
+
+// idle reports whether nothing that has been sent is still awaited. The losers of a race may be in flight.
+func (p *pipeline) idle() bool {
+	return len(p.flights) == 0 || p.durable == p.sent && p.wonSent >= p.renewFrom
 }
 
 // wanted returns from when another request would do some good.
@@ -163,16 +181,15 @@ func (p *pipeline) wanted() clock.Instant {
 		return 0
 	}
 	// No later commit has come to carry these records again, so hedge.
-	return newest.firstSent.Add(p.latency * 3 / 2)
+	return min(p.copyFrom(), newest.firstSent.Add(p.latency*3/2))
 }
 
 // send returns the flight to try now, if any: a new slot if the window has
 // room, or else one that failed, with the same bytes as before.
 func (p *pipeline) send(now clock.Instant) *flight {
-	worthwhile := p.wanted() <= now
+	worthwhile, raced := p.wanted() <= now, p.raceFrom() <= now
 	if worthwhile || p.unpaid > 0 { // a spill is a request too
-		p.pacer.spend(now, p.unpaid)
-		p.unpaid = 0
+		p.pay(now, raced)
 	}
 	if !worthwhile {
 		return nil
@@ -182,18 +199,29 @@ func (p *pipeline) send(now clock.Instant) *flight {
 		f = p.newFlight(now)
 	}
 	f.tries++
-	f.flying = true
+	f.flying, f.raced = true, now < p.racer.crowdedUntil
 	return f
+}
+
+func (p *pipeline) pay(now clock.Instant, raced bool) {
+	if raced {
+		p.racer.crowdedUntil = now.Add(time.Second)
+		p.pacer.spendSpare(now, p.unpaid)
+	} else {
+		p.pacer.spend(now, p.unpaid)
+	}
+	p.unpaid = 0
 }
 
 func (p *pipeline) newFlight(now clock.Instant) *flight {
 	s := p.header
 	s.Slot, s.Durable, s.Groups, s.Trail = p.nextSlot, p.durable, p.sendable(), p.trail
-	f := &flight{slot: s.Slot, durable: s.Durable, last: s.Last(), trail: s.Trail, data: s.encode(), firstSent: now}
+	f := &flight{slot: s.Slot, durable: s.Durable, last: s.Last(), commits: p.commits, trail: s.Trail, data: s.encode(), firstSent: now}
 	if f.slot > p.won+p.window || f.last < p.sent {
 		panic(fmt.Sprintf("wal: slot %d to record %d, having won slot %d and sent record %d", f.slot, f.last, p.won, p.sent))
 	}
 	p.flights = append(p.flights, f)
+	p.racer.enter(now, f.last > p.sent)
 	p.nextSlot, p.sent = f.slot+1, f.last
 	if invariants.Enabled {
 		invariants.Must("wal", p.check())
@@ -207,6 +235,9 @@ func (p *pipeline) finish(now clock.Instant, f *flight, o outcome) {
 	f.flying = false
 	switch o {
 	case outcomeUnknown:
+		if f.slot+p.window > p.won { // or else it was the sender that gave it up
+			p.racer.pausedUntil = now.Add(racePause)
+		}
 		if f.slot > p.won {
 			p.failures, p.failedAt = p.failures+1, now
 		}
@@ -215,12 +246,25 @@ func (p *pipeline) finish(now clock.Instant, f *flight, o outcome) {
 	case outcomeWon:
 		p.failures = 0
 		if f.tries == 1 {
-			p.latency += (min(now.Sub(f.firstSent), 2*p.latency+time.Millisecond) - p.latency) / 8
+			latency := min(now.Sub(f.firstSent), 2*p.latency+time.Millisecond)
+			p.latency += (latency - p.latency) / 8
+			p.racer.observe(now, latency, f.raced, f.last > p.durable)
 		}
 		if f.slot > p.won {
 			p.advance(f)
+			p.gather(now, f)
 		}
 	}
+}
+
+// gather holds the next segment for a moment, if a win has answered several clients and left none waiting for the store.
+// The first to commit again would otherwise take that segment alone, and the others would wait for the pace.
+// A busier log can afford several segments in flight, and does better to spread its clients over those.
+func (p *pipeline) gather(now clock.Instant, won *flight) {
+	if won.commits > p.answered+1 && p.durable == p.sent && p.pacer.perSecond < 2*lightLoad {
+		p.gatherUntil = now.Add(min(p.latency, 2*now.Sub(won.firstSent)) / 16)
+	}
+	p.answered = won.commits
 }
 
 func (p *pipeline) advance(f *flight) {

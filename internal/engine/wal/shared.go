@@ -69,6 +69,8 @@ func (l Log) NewShared(cfg SharedConfig) *Shared {
 	s := &Shared{changed: make(chan struct{}, 1), lost: make(chan struct{}), departed: make(map[base.DatabaseID]base.Seq)}
 	s.lose = sync.OnceFunc(func() { close(s.lost) })
 	s.sender = newSender(context.Background(), senderConfig{log: l, epoch: cfg.Epoch, feed: s, clock: cfg.Clock, logger: cfg.Logger}, cfg.Pace, 0)
+	// It races out of savings of its own. Its members' together would keep it at its limit for good.
+	s.sender.pipe.pacer.spare = recoverSavings(cfg.Pace, base.Commit{}, cfg.Clock)
 	go s.sender.run()
 	return s
 }
@@ -153,7 +155,7 @@ func (s *Shared) cut() {
 	first := s.durable + base.Seq(len(s.pending)-len(parts)) + 1
 	s.mu.Unlock()
 	s.sender.pipe.add(groupOfParts(first, parts), false)
-	s.sender.pipe.unpaid += commits - len(parts) // the pace follows commits
+	s.sender.pipe.count(commits - len(parts)) // the pace follows commits
 }
 
 // noteEnds gives the next segment its Ends. That segment carries every part that has been cut and is not durable.
