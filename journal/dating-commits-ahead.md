@@ -71,3 +71,31 @@ So the tails are noisy. It has not been measured on an idle machine, or at 5,000
 
 The commits' p99 was higher with the lead in all three pairs, and these runs cannot tell that from noise. The 116 is not explained.
 A guess is that one stray wait of a lock's holder ended the lead for 2 s. If so, only a run of such waits should end it.
+
+## An attempt to break it
+
+**No wrong answer turned up.** Outside the log, only statistics still ask for `Durable`. Guards, witnesses, shown reads, held replies and the feed ask for `Visible`.
+Three suspects were cleared by reading. The schema cache serves no snapshot older than itself. A counter's marks are written only after it is loaded.
+A procedure waits for its pending commits before it opens a snapshot.
+
+One real node then ran for 32 s with a lead of 122 to 174 ms. Each read had to show all that any reply had shown before it began, and all 99,000 did.
+They were autocommit reads and scans, `READ ONLY`, consistent snapshots, plain and locking reads in read-write transactions, 1062, guarded updates, `AS OF NOW(6)`,
+and `information_schema` beside DDL. `varve verify --busy-reads` kept every promise through five kills and four moves, with 24,000 commits and 16 restores and branches.
+The feed and hand-overs of named locks were not tried under a lead on real processes.
+
+A provisional read is now usually ahead of the next autocommit read on another connection: 58% and 82% of those were behind it, in two runs.
+That is allowed, since nothing vouches for a provisional read until its transaction ends.
+
+**The cost falls on a client that commits one thing after another.** A quiet log is quick, but its lead is still the 92nd percentile.
+These are medians in ms, over 7 s each, on a loaded machine. A poller reads the busy row, and sleeps for 10 ms.
+
+| writer | no poller | 1 | 20 | 1 again |
+|---|---|---|---|---|
+| one client's updates | 74 | 77 | 130 | **124** |
+| `CREATE TABLE`, beside those | 105 | 89 | 158 | **133** |
+| three clients who lock and read one row | 246 | 248 | 245 | 241 |
+
+The last column was a bug. With no lead, a poller waits, and so meets ten commits a second. With one, it meets a hundred, and kept the lead for as long as it polled.
+Counting connections would not help: when no read waits, a pool may serve a crowd through one. Only a time without the lead tells them apart.
+So the lead now pauses for a second every five minutes. That bounds the harm, and by arithmetic makes 0.3% of a real crowd's reads wait.
+Pausing every minute would reach their p99. The column for 20 remains the price of quick reads.

@@ -18,6 +18,9 @@ const (
 	transactionsPerMeeting = 200
 	// It then lasts this long, unless the next review renews it.
 	leadPeriod = 2 * time.Second
+	// Under a lead nobody waits, so one client who polls quickly looks like a crowd. After each leadTerm there is therefore
+	// a leadPause, in which only reads that really wait can earn another. It outlasts the longest lead and a review.
+	leadTerm, leadPause = 5 * time.Minute, time.Second
 )
 
 // leadDemand is what a Manager knows of who would gain by a lead, and who would lose.
@@ -28,6 +31,8 @@ type leadDemand struct {
 	reviewed time.Time
 	begun    uint64    // Manager.begun at that review
 	ended    time.Time // the last call of endLead
+	renewed  time.Time
+	term     time.Time // when the present one began, or the next may
 }
 
 // noteMeeting hears that a read has waited for a commit, or would have but for the lead.
@@ -41,9 +46,23 @@ func (m *Manager) noteMeeting() {
 	now, begun := time.Now(), m.begun.Load()
 	wanted := now.Sub(l.reviewed) <= maxReviewGap && begun-l.begun <= meetingsPerReview*transactionsPerMeeting
 	if wanted && now.Sub(l.ended) > leadPeriod {
-		m.db.DateAhead(leadPeriod)
+		m.db.DateAhead(l.renewLocked(now))
 	}
 	l.reviewed, l.begun = now, begun
+}
+
+// renewLocked returns for how long a lead that is wanted may last.
+func (l *leadDemand) renewLocked(now time.Time) time.Duration {
+	if now.Sub(l.renewed) > leadPeriod {
+		l.term = now
+	} else if now.Sub(l.term) > leadTerm {
+		l.term = now.Add(leadPause)
+	}
+	l.renewed = now
+	if now.Before(l.term) {
+		return 0
+	}
+	return leadPeriod
 }
 
 // endLead keeps the lead at zero for leadPeriod.

@@ -271,3 +271,21 @@ func TestCommitsAreDatedAheadOnlyWhileThatSparesReadsAndSlowsNoRow(t *testing.T)
 		})
 	}
 }
+
+func TestOneClientWhoPollsDoesNotKeepTheLeadThatACrowdBegan(t *testing.T) {
+	inSlowWorld(t, func(w *world) {
+		poll := func() { w.readOnly("a") }
+		defer repeat(1, ms, func() { w.set("a", "2") })()
+		defer repeat(1, 15*ms, poll)()
+		stopCrowd := repeat(12, 50*ms, poll)
+		time.Sleep(leadTerm + 5*leadPeriod)
+		if w.db.Stats().Lead == 0 {
+			t.Error("a crowd did not get the lead back after its term")
+		}
+		stopCrowd()
+		time.Sleep(leadTerm + 5*leadPeriod)
+		if lead := w.db.Stats().Lead; lead != 0 {
+			t.Errorf("a term after the crowd left, the lead is still %v", lead)
+		}
+	})
+}
