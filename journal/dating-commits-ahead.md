@@ -81,6 +81,7 @@ A procedure waits for its pending commits before it opens a snapshot.
 One real node then ran for 32 s with a lead of 122 to 174 ms. Each read had to show all that any reply had shown before it began, and all 99,000 did.
 They were autocommit reads and scans, `READ ONLY`, consistent snapshots, plain and locking reads in read-write transactions, 1062, guarded updates, `AS OF NOW(6)`,
 and `information_schema` beside DDL. `varve verify --busy-reads` kept every promise through five kills and four moves, with 24,000 commits and 16 restores and branches.
+So it did through a rolling upgrade from 0.2.0, though that run did not force the old release to succeed an owner with a lead.
 The feed and hand-overs of named locks were not tried under a lead on real processes.
 
 A provisional read is now usually ahead of the next autocommit read on another connection: 58% and 82% of those were behind it, in two runs.
