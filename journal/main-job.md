@@ -110,3 +110,42 @@ A star marks a round in which the host withheld the machine's processors, for 28
 
 The three figures in seconds of the second row are of the last five seconds, as the summary was cut from the output. Only one round of the new build was undisturbed, and it matches the old. So this shows no cost, but is weak evidence.
 It does show how little margin the mix has: when the processors falter, the hottest row's queue grows under either build, and does not drain within the run.
+
+## With early refusals and commits dated ahead
+
+`b1aeb69e` ran in turn with `0a20bc70`, three times each, on an idle machine of 32 cores: `scripts/bench --duration 15s --warmup 8s --drain 3s`, with the newer client for both.
+Cases ran side by side under `taskset`: the defaults on 10 cores beside the two levels on 11 each, then `call` and `packet` on 16 each. So compare CPU only within a wave.
+Waits are in ms, and the server's CPU is in µs a commit, its reads included. The host withheld 31 CPU-seconds in the old build's first run, and under 3 in the others.
+
+| case | commits/s | p50 | p99 | edits' p99 | cooler sales' p99 | reads' p99 | CPU |
+|---|---|---|---|---|---|---|---|
+| `--tries 3` | 4,428, 4,443, 4,418 | 104, 105, 105 | 354, 357, 351 | 161, 164, 165 | 302, 304, 293 | 109, 110, 108 | 943, 961, 955 |
+| `--sale call` | 5,018, 5,002, 5,005 | 138, 140, 137 | 159, 161, 156 | 168, 167, 162 | 156, 159, 155 | 3.6, 3.9, 3.8 | 656, 664, 649 |
+| `--sale packet` | 4,979, 4,986, 4,991 | 142, 142, 141 | 166, 162, 167 | 171, 165, 178 | 164, 161, 164 | 5.3, 4.7, 6.8 | 1,352, 1,389, 1,377 |
+| `--hot-rows locked` | 4,992, 5,014, 5,034 | 137, 143, 142 | 156, 166, 160 | 163, 170, 163 | 154, 165, 158 | 79.7, 2.6, 2.3 | 870, 903, 894 |
+| `--hot-rows pipelined` | 5,029, 5,006, 4,995 | 143, 139, 141 | 164, 159, 160 | 167, 163, 164 | 163, 157, 160 | 2.2, 2.2, 2.2 | 895, 920, 920 |
+| old, `--provisional-reads` | 5,043, 5,028, 5,007 | 106, 103, 100 | 175, 161, 159 | 165, 159, 157 | 170, 160, 159 | 125, 126, 123 | 1,103, 1,094, 1,037 |
+| old, `NODE=--pipeline-hot-rows` | 4,996, 4,969, 4,986 | 108, 102, 102 | 231, 160, 156 | 210, 159, 155 | 229, 160, 156 | 129, 125, 123 | 1,135, 1,104, 1,044 |
+
+Every audit of these balanced. The first row turned away 11.65, 11.51 and 11.52%, the last row one transaction in its first run, and the others none.
+The old build with `--tries 3` did not finish within the 46 s allowed, so it has no summary and no audit. In its 30th second it made 1,192, 1,230 and 1,117 commits/s, with a p99 of 25 s.
+
+Dating ahead moves the commits' median from about 103 ms to 140. Any change in their p99 is within the spread of the runs; the edits' p99 is about 5 ms above that of the old build's undisturbed runs.
+The two builds differ in much else, so this is not its gain by itself. Two things are unexplained: the reads' 80 ms in one run of `locked`, and why a packet costs twice the CPU of a `CALL`.
+
+### The targets for hot rows
+
+The worst run counts. The targets ask for five runs, and these are three.
+
+| case | target | worst run | verdict |
+|---|---|---|---|
+| defaults, three tries | 88% commit; p99 450; edits 170; reads 130 | 88.35%; 357; 165; 110 | met |
+| the same, sales of all but the 23 hottest rows | p99 250 | 304 | **missed** |
+| one `CALL`, from 1 ms away | all commit; p99 165 | all; 161, with no distance | not measured from afar |
+| one packet, from 1 ms away | all commit; p99 165 | all; 167, with no distance | **missed**, even so |
+| a guarded decrement of one row | 3,000/s, never oversold | | not measured here |
+| `locked` | all commit; p99 165 | all; 166.3 | **missed** |
+| `pipelined`, from 1 ms away | p99 170; 300 without a quarter of the CPU | 164, with no distance and all the CPU | not measured |
+| reads beside `CALL`s, packets and `pipelined` | p99 10 | 6.8 | met, with no distance |
+| reads with `locked` | p99 10 | 80 | **missed** |
+| 100 tenants, three tries | p99 450; the quieter half 220 | | not measured here; [one earlier run](hot-row-bound.md#results) had 340 and 167 |
