@@ -153,3 +153,8 @@ Three replies in a row may all come from the same wrong server, since connection
 
 A `file://` store tells no time. `varve verify` makes a clock wrong inside the process, so libraries that read the time
 themselves, such as TLS and etcd's client, do not see its faults.
+
+## A slow reply undid the run that it bore out
+
+Seed 4395 of `TestWrongDates` failed 20 times in 200: commits were held for one NTP sample too many. The dates had leapt by 39 s, and the reply that completed the run of new dates
+had been sent before the leap was seen. Such a reply may be from before a freeze, so the run started again, though this reply had the new date. Now only one that fits the old dates restarts it.

@@ -373,9 +373,11 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 		return
 	}
 	if c.MayHaveThawed() && sent < c.thaw.began {
-		// It may have been dated before a freeze, and so cannot outvote the replies after it. But it
-		// may as well be a right date among wrong ones, so they must start their run again.
-		c.rival = rival{}
+		// It may have been dated before a freeze, and so cannot outvote the replies after it. But if it fits the
+		// old dates, it may as well be a right date among wrong ones, so they must start their run again.
+		if _, fitsOld := old.with(reply); fitsOld {
+			c.rival = rival{}
+		}
 		return
 	}
 	c.rival, c.thaw.dates = rival{}, 0
