@@ -36,7 +36,7 @@ The feed's note of an increment is corrected with it, so its images are those at
 - The columns that a write had changed were listed beside the write set, and savepoints did not restore them. That could only spoil a wait, but now it would have lost an update. They are now in the write set.
   Putting them in each entry of its tree made a large `INSERT` run out of memory sooner, so a short list holds them.
 - An increment that was rolled back to a savepoint was first forgiven any change. But its client had been told of one changed row, which is untrue once the counter is NULL. It is checked like any other.
-  A transaction that commits no write is not checked so: each of its replies was true of a state that existed, but that count may be of an earlier one than its later reads.
+  A transaction that commits no write was at first not checked so, and that count could be of an earlier state than its later reads. A test showed that, and its commit now makes the same check.
 - Four tests failed, since they forced a replay by selecting `id` and changing another column. More went on passing with no replay. Printing each change that validation forgave found those, and they now read the column.
 
 `TestIncrementsAreAsIfMadeAtTheirCommits` runs each random transaction again alone, on a twin table. It caught four planted bugs of five. It missed the rule of signs, which has cases of its own.

@@ -26,7 +26,7 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 		return base.Commit{}, ErrEnded
 	}
 	if !t.Wrote() {
-		return base.Commit{}, t.Rollback(ctx)
+		return base.Commit{}, t.commitReads(ctx)
 	}
 	commit, err := t.append(ctx)
 	if Restartable(err) {
@@ -55,6 +55,17 @@ func (t *Txn) commit(ctx context.Context, wait bool) (base.Commit, error) {
 		return base.Commit{}, err
 	}
 	return commit, nil
+}
+
+// commitReads ends a transaction that has no writes. An increment that it has rolled back was still a read.
+func (t *Txn) commitReads(ctx context.Context) error {
+	_, err := t.rebaseIncrements(ctx)
+	if err == nil {
+		return t.Rollback(ctx)
+	} else if !Restartable(err) {
+		t.Abort()
+	}
+	return err
 }
 
 func (t *Txn) waitVisible(ctx context.Context, seq base.Seq) error {

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/varvedb/varve/internal/engine/kv"
 )
@@ -59,6 +60,10 @@ func (t *Txn) fixIncrementsIn(span kv.Span) error {
 		}
 	}
 	return nil
+}
+
+func (t *Txn) hasIncrements() bool {
+	return slices.ContainsFunc(t.reads.points, func(p pointRead) bool { return p.increment != nil })
 }
 
 // rebaseIncrements fixes them all for the commit, at the latest values. It reports whether that changed any write.

@@ -42,7 +42,7 @@ func (p *Pending) AddReads(t *Txn) {
 
 // Commit is t.Commit without the wait for the store.
 func (p *Pending) Commit(ctx context.Context, t *Txn) (base.Commit, error) {
-	if !t.Wrote() && !t.Follows() && !t.ended {
+	if !t.Wrote() && !t.Follows() && !t.ended && !t.hasIncrements() {
 		p.AddReads(t)
 		t.Abort()
 		return base.Commit{}, nil

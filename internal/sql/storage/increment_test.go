@@ -52,6 +52,22 @@ func TestAnOvertakenIncrementThatWouldNowDifferIsReplayed(t *testing.T) {
 	}
 }
 
+// The update changed a row, so it came before the other transaction. The query saw that transaction's write.
+func TestAnIncrementThatWasRolledBackIsCheckedThoughNothingIsWritten(t *testing.T) {
+	for overtaking, commit := range map[string]string{"null": "error 1213", "n + 1": "ok 0"} {
+		f := newFixture(t)
+		f.exec("create table t (id int primary key, n int)", "insert into t values (1, 4), (2, 0)")
+		a := f.connect()
+		a.exec("begin", "savepoint s")
+		a.expect("update t set n = n + 1 where id = 1", "ok 1")
+		a.exec("rollback to s")
+		a.unlock(f.database())
+		f.exec("begin", "update t set n = "+overtaking+" where id = 1", "update t set n = 7 where id = 2", "commit")
+		a.expect("select n from t where id = 2 for update", "7")
+		a.expect("commit", commit)
+	}
+}
+
 // Columns are told apart by their places, which the writer and the reader then number differently.
 func TestAChangeToAColumnThatWasReadAndHasMovedIsAConflict(t *testing.T) {
 	f := newFixture(t)
