@@ -145,3 +145,44 @@ Of [the arguments](what-a-node-cannot-know.md), these hold: the deleted segment,
 - **Wrong dates after an idle spell.** Run B needs a clock that drifts 30 s in 15 minutes. Varve chose to serve that by allowing 5%, and could refuse it.
 - **A node that dies before it records its doubt, and a slow store.** The successor sees that a segment landed long after its date. It could refuse restores into that gap alone, which is a clear error in place of a wrong answer.
 - **A freeze of between a round trip and 2 s, under NTP.** The page itself names the fix.
+
+## After the last fixes of 0.3.0
+
+These runs were made by a model that wrote none of the code. Each drew faults for 25 to 100 s, at a few hundred commits a second. The first two commits build the same program.
+
+| commit | seed | shape | faults | commits | what broke |
+|---|---|---|---|---|---|
+| b1aeb69e | 9171101 | `-overlap 2` | 7 | 16,211 | nothing |
+| 241977e5 | 9172301 | `-overlap 3` | 10 | 8,884 | nothing |
+| 241977e5 | 9172302 | `kill-without-etcd`, a kill and an isolation | 4 | 21,659 | nothing |
+| 241977e5 | 9172303 | `varve verify --busy-reads` | 10 | 13,585 | nothing |
+| 241977e5 | 9172304 | `varve verify --hot-rows locked` | 8 | 14,014 | nothing |
+| 241977e5 | 9172305 | kills, `-overlap 2` | 5 | 8,334 | nothing |
+| 241977e5 | 9172306 | `varve verify --busy-reads`, moves and a pause | 4 | 8,295 | nothing |
+| **1fb1e0fd** | 9172901 | kills, a move, a pause and an isolation | 8 | 17,298 | nothing |
+| **1fb1e0fd** | 9172902 | `varve verify --busy-reads --faults kill` | 12 | 20,454 | nothing |
+| **1fb1e0fd** | 9173101 | guards and packets, `durable` | 19 | 13,290 | nothing |
+| **1fb1e0fd** | 9173102 | guards and packets, `locked` | 20 | 14,067 | nothing |
+
+The checker excused five reads in all, under pipelining or provisional reads. A first try of seed 9173101 never began its load, since the script had left out the proxies that the nodes advertise.
+
+"Guards and packets" was a throwaway script. Its 32 clients sold items of 15 units by guarded decrements, in autocommit, step by step and in one packet, and raised a counter that they read `FOR UPDATE` in one packet.
+Each fault was a SIGKILL of the owner, which came back with its own, an empty or an old disk. The replies were judged against what was left after the loss of every machine and etcd. The judge noticed a falsified final state.
+
+| new promise | how it was judged |
+|---|---|
+| A guard's answer outlasts a crash | 1,139 items that were reported sold out stayed so, and every stock agreed with its sales. |
+| A transaction in one packet is whole, and its held replies vouch | No reply showed a count that was lost. Of 724 transactions in doubt, in one packet or not, 604 were whole and 120 absent. |
+| An increment is applied once | By those stocks. One that is rolled back to a savepoint was not tried. |
+| A commit that is dated ahead keeps reads fresh and restores exact | By `--busy-reads`, with 31 restores and branches. How many commits were dated ahead was not counted. |
+| `locked` keeps plain reads durable | By seed 9172304. |
+| Nodes fail over without etcd | By one fault of seed 9172302. |
+| Raced commits | Only as any other commit. Races were not counted. |
+| Refusals in overload, and the feed | Not checked. |
+
+### The changed tests
+
+Both were read, and not run against planted bugs.
+
+- **`TestSlowANodeStartsWithoutEtcd`** keeps every assertion, and gains one. Its former case, a node that alone lacks etcd, now waits by design, and `TestSlowANodeThatAloneLacksEtcdWaitsForIt` requires that.
+- **The simulation's judge of dates** (6ab3df0e) leaves out only replies whose dates never reach the node's clock: those to deletes, and to abandoned requests. It is as strict about what a node can know.
