@@ -30,6 +30,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/kin"
 	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/standby"
 	"github.com/varvedb/varve/internal/cluster/takeover"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/hosting"
@@ -62,6 +63,7 @@ type Cluster struct {
 	*hosting.Node
 	Peers     *rpc.Network
 	Directory *directory.Directory
+	Standbys  *standby.Set
 	// System is this node's copy of the system database, wherever that is.
 	System *system.Cache
 
@@ -88,12 +90,11 @@ type Cluster struct {
 	losePatience context.CancelFunc
 	patientUntil time.Time // when that will be; Leave sets it for Close
 
-	mu       sync.Mutex
-	hints    map[base.DatabaseID]hint
-	tenures  map[base.DatabaseID]*tenure
-	standbys map[base.DatabaseID]*standby
-	jobs     map[any]bool
-	streaks  map[any]losingStreak
+	mu      sync.Mutex
+	hints   map[base.DatabaseID]hint
+	tenures map[base.DatabaseID]*tenure
+	jobs    map[any]bool
+	streaks map[any]losingStreak
 }
 
 // hint says where a database is while the directory does not yet show that.
@@ -117,7 +118,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c := &Cluster{
 		cfg: cfg, self: cfg.Self.ID, env: env, log: env.Logger,
 		hints: map[base.DatabaseID]hint{}, tenures: map[base.DatabaseID]*tenure{},
-		standbys: map[base.DatabaseID]*standby{}, jobs: map[any]bool{}, streaks: map[any]losingStreak{}, joined: make(chan struct{}),
+		jobs: map[any]bool{}, streaks: map[any]losingStreak{}, joined: make(chan struct{}),
 	}
 	key, err := rpc.NewKey(cfg.Secret)
 	if err != nil {
@@ -145,6 +146,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.patient, c.losePatience = context.WithCancel(c.running)
 	cfg.Node.Open = c.take
 	c.Node = hosting.New(cfg.Node)
+	c.Standbys = standby.NewSet(c.running, standby.Config{Env: env, Options: cfg.Node.Options, Node: c.Node, Peers: c.Peers, Owner: c.Locate})
 	c.arbiter = &takeover.Arbiter{Node: c.Node, Env: env}
 	c.System = system.NewCache(sharedSystem{c}, env.Clock)
 	c.System.Drive(env.Version)
@@ -152,7 +154,6 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(func() { c.start.run(c.running, c.Directory, c.self, cfg.ReportEvery) })
 	c.serveTakeovers()
 	c.serveMoves()
-	c.Peers.Handle(positionService, c.sendPositions)
 	evict.Serve(c.Peers, c.evict)
 	askStoreWorks.Serve(c.Peers, c.witnessStore)
 	c.serveSystem()
@@ -251,9 +252,7 @@ func (c *Cluster) Close() {
 	c.Peers.StopRelaying(time.Until(c.patientUntil))
 	applySystem.Finish(c.Peers, system.CopyLife) // a change that was made here may still be waiting for others to hear of it
 	c.Peers.Close()
-	for id := range c.standbys {
-		c.dropStandby(id)
-	}
+	c.Standbys.Close()
 }
 
 // Open returns a database that is, or should be, on this node, and otherwise a *base.Elsewhere.

@@ -23,7 +23,6 @@ import (
 // can queue for it. Only then does it ask the owner to close it, which spares the wait for a lease.
 const (
 	adopt   rpc.Method[adoption, struct{}]        = "adopt/1"
-	prepare rpc.Method[base.DatabaseID, struct{}] = "prepare/1"
 	quiesce rpc.Method[base.DatabaseID, struct{}] = "quiesce/1"
 	release rpc.Method[base.DatabaseID, released] = "release/2"
 	// drain empties a node or, with false, has it take databases again.
@@ -62,12 +61,6 @@ type released struct {
 func (c *Cluster) serveMoves() {
 	adopt.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, a adoption) (struct{}, error) {
 		return struct{}{}, c.adopt(ctx, a)
-	})
-	prepare.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (_ struct{}, err error) {
-		if manager := c.Opened(id); manager != nil {
-			err = manager.DB().PrepareHandover(ctx)
-		}
-		return struct{}{}, err
 	})
 	quiesce.Serve(c.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (struct{}, error) {
 		return struct{}{}, c.quiesce(ctx, id)
@@ -195,7 +188,7 @@ func (c *Cluster) adopt(ctx context.Context, a adoption) error {
 		return err
 	}
 	if c.Opened(a.DB) == nil {
-		done, err := c.warm(ctx, a.DB, a.WarmLimit)
+		done, err := c.Standbys.Warm(ctx, a.DB, a.WarmLimit)
 		defer done()
 		if err == nil {
 			err = c.askToQuiesce(ctx, a, c.Locate(a.DB))

@@ -62,7 +62,7 @@ func (c *Cluster) reconcile() {
 			}
 		}
 	})
-	c.keepStandbys(followed)
+	c.Standbys.Keep(followed)
 }
 
 // reconcileOwn withdraws the assignment of a database that has been closed.

@@ -47,8 +47,8 @@ func (c *Cluster) take(ctx context.Context, id base.DatabaseID) (*db.DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	if standby := c.claimStandby(id); standby != nil {
-		return standby.Promote(ctx, last, t.guard)
+	if following := c.Standbys.Claim(id); following != nil {
+		return following.Promote(ctx, last, t.guard)
 	}
 	return db.OpenGuarded(ctx, c.env, id, c.cfg.Node.Options, t.guard)
 }
@@ -93,7 +93,7 @@ func (t *opening) begin(ctx context.Context) (last db.HandoverState, _ error) {
 
 // judgeBeforePromoting asks the claimant first if there is a standby, since a promotion ends that even if it is refused.
 func (t *opening) judgeBeforePromoting(ctx context.Context) error {
-	if !t.c.hasStandby(t.id) {
+	if !t.c.Standbys.Has(t.id) {
 		return nil
 	}
 	claim, err := db.LastOwner(ctx, t.c.env, t.id)

@@ -1,4 +1,4 @@
-package cluster
+package standby
 
 import (
 	"context"
@@ -19,12 +19,12 @@ const (
 )
 
 // sendPositions serves one standby, for as long as the database is open here.
-func (c *Cluster) sendPositions(ctx context.Context, conn *rpc.Conn) {
+func (s *Set) sendPositions(ctx context.Context, conn *rpc.Conn) {
 	var id base.DatabaseID
 	if conn.ReceiveJSON(&id) != nil {
 		return
 	}
-	for manager := c.Opened(id); manager != nil && manager.DB().Err() == nil; {
+	for manager := s.cfg.Node.Opened(id); manager != nil && manager.DB().Err() == nil; {
 		if conn.SendJSON(manager.DB().Position()) != nil || clock.Sleep(ctx, positionEvery) != nil {
 			return
 		}
@@ -32,17 +32,16 @@ func (c *Cluster) sendPositions(ctx context.Context, conn *rpc.Conn) {
 }
 
 // advise passes the owner's positions to a standby until ctx ends.
-func (c *Cluster) advise(ctx context.Context, id base.DatabaseID, following *db.Standby) {
+func (s *Set) advise(ctx context.Context, id base.DatabaseID, following *db.Standby) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, redialAfter) {
-		owner := c.Directory.Assignment(id).Owner
-		if owner != "" && owner != c.self {
-			c.receivePositions(ctx, id, owner, following)
+		if owner, remote := s.owner(id); remote {
+			s.receivePositions(ctx, id, owner, following)
 		}
 	}
 }
 
-func (c *Cluster) receivePositions(ctx context.Context, id base.DatabaseID, owner rpc.ID, following *db.Standby) {
-	conn, err := c.Peers.Dial(ctx, owner, positionService)
+func (s *Set) receivePositions(ctx context.Context, id base.DatabaseID, owner rpc.ID, following *db.Standby) {
+	conn, err := s.cfg.Peers.Dial(ctx, owner, positionService)
 	if err != nil {
 		return
 	}
