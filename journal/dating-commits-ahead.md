@@ -47,8 +47,13 @@ Either form needs a new segment format, and so does nothing until an upgrade is 
 | Only scans meet commits. | A scan heard only of commits in its snapshot, so the lead would have switched itself off every 2 s. | The memtable also tells it of those that it leaves out. |
 | Three clients saturate a row. | The queue is empty just when each holder begins to wait, so the lead stayed on. | A row counts if it has had a waiter since it was last free. |
 
-Wrong clocks shift dates as they did before. The wait is on the monotonic clock, so setting the time back stalls nothing. If the time leaps forward,
-or the machine is frozen, readers may miss a commit for up to one lead after its date.
+Wrong clocks shift dates as they did before. The wait is on the monotonic clock, so setting the time back stalls nothing.
+
+**A leap forward was a bug.** Readers went by the monotonic clock alone, so for up to one lead they missed a commit that a restore to their moment holds.
+They now also take a batch once the time of day has reached its date, or `clock.Leaps` has risen. The time of day is not enough: the checked clock
+believes no large step until the store has confirmed it, and the reader's snapshot is taken before that. Such a reader waits for the rest of the lead.
+Ending the commit's wait too would have let a clock that is wrongly ahead show commits early. The price is two more readings of the clock for each snapshot that leaves
+a commit out, and nothing without a lead. `BenchmarkWall` gave 0.3 µs for one, on a loaded machine.
 
 ## Evidence
 

@@ -21,6 +21,7 @@ import (
 //
 //   - A commit is due once its date has come, and visible once it is durable too. Both are prefixes of the log.
 //   - Only the writer that dated a commit decides that, on its monotonic clock.
+//   - If the time of day leaps past a date, or may have, readers take that commit at once, and wait for it.
 //   - The lead is at most a quarter of the lease, so all that a successor inherits is visible.
 //
 // journal/dating-commits-ahead.md has the other designs, and the measurements.
@@ -43,9 +44,11 @@ type calendar struct {
 	maxLead time.Duration
 
 	// These are written under mu, but may be read without it. While no date is ahead, both are allCommits.
-	mayBeDue  atomic.Uint64 // a base.Seq: no later commit's date can have come before nextDue
+	mayBeDue  atomic.Uint64 // a base.Seq: no later commit's date can have come before nextDue, nextDate or a leap
 	surelyDue atomic.Uint64 // a base.Seq
 	nextDue   atomic.Int64  // a clock.Instant
+	nextDate  atomic.Int64  // a base.Timestamp
+	nextLeaps atomic.Uint64
 	exposed   atomic.Uint64 // a base.Seq: see Writer.Expose
 	lead      atomic.Int64  // a time.Duration
 
@@ -62,9 +65,21 @@ type calendar struct {
 // The two clocks cannot be read at one instant, so there is a short time in which its dates may or may not have
 // come. In that time readers take the batch, and wait for it.
 type dateBatch struct {
-	first       base.Seq
-	from, until clock.Instant
-	due         chan struct{} // closed after until
+	first base.Seq
+	from  onset
+	until clock.Instant
+	due   chan struct{} // closed after until
+}
+
+// onset is when the first date of a batch may have come, by each of the ways in which time passes.
+type onset struct {
+	at    clock.Instant
+	date  base.Timestamp
+	leaps uint64 // clock.Leaps, before the date was chosen
+}
+
+func (c *calendar) reached(o onset, now clock.Instant) bool {
+	return now >= o.at || base.TimestampOf(c.clock.Wall()) >= o.date || clock.Leaps(c.clock) > o.leaps
 }
 
 func newCalendar(c clock.Clock, lease time.Duration) *calendar {
@@ -88,7 +103,7 @@ func (c *calendar) next(last base.Commit) (_ base.Commit, ahead bool) {
 	if wanted <= commit.Time && c.extendLocked() {
 		return commit, true
 	}
-	before, wall, after := c.clock.Now(), c.clock.Wall(), c.clock.Now()
+	leaps, before, wall, after := clock.Leaps(c.clock), c.clock.Now(), c.clock.Wall(), c.clock.Now()
 	if before >= c.leadUntil {
 		lead = 0
 		c.lead.Store(0)
@@ -99,12 +114,8 @@ func (c *calendar) next(last base.Commit) (_ base.Commit, ahead bool) {
 		return commit, true
 	}
 	commit.Time = max(commit.Time, wanted)
-	batch := dateBatch{first: commit.Seq, from: before.Add(lead - time.Microsecond), until: after.Add(lead), due: make(chan struct{})}
-	c.batches = append(c.batches, batch)
-	// The time of day may have leapt forward. Earlier dates come no later than this one.
-	for i := len(c.batches) - 2; i >= 0 && c.batches[i].from > batch.from; i-- {
-		c.batches[i].from = batch.from
-	}
+	from := onset{at: before.Add(lead - time.Microsecond), date: commit.Time, leaps: leaps}
+	c.batches = append(c.batches, dateBatch{first: commit.Seq, from: from, until: after.Add(lead), due: make(chan struct{})})
 	c.advanceLocked(after)
 	return commit, lead > 0
 }
@@ -134,12 +145,16 @@ func (c *calendar) advanceLocked(now clock.Instant) {
 		passed++
 	}
 	begun := passed
-	for begun < len(c.batches) && c.batches[begun].from <= now {
+	for begun < len(c.batches) && c.reached(c.batches[begun].from, now) {
+		c.batches[begun].from.at = now // or it would be taken back if the time of day were
 		begun++
 	}
 	c.mayBeDue.Store(uint64(c.lastBeforeLocked(begun)))
 	if begun < len(c.batches) {
-		c.nextDue.Store(int64(c.batches[begun].from))
+		next := c.batches[begun].from
+		c.nextDue.Store(int64(next.at))
+		c.nextDate.Store(int64(next.date))
+		c.nextLeaps.Store(next.leaps)
 	}
 	c.surelyDue.Store(uint64(c.lastBeforeLocked(passed)))
 	for _, b := range c.batches[:passed] {
@@ -223,8 +238,8 @@ func (w *Writer) Lead() time.Duration {
 // Due returns the last commit, up to one that has been appended, which a reader who begins now must not miss.
 func (w *Writer) Due(upTo base.Seq) base.Seq {
 	c := w.dates
-	next := clock.Instant(c.nextDue.Load()) // first, as it is stored last
-	if upTo > base.Seq(c.mayBeDue.Load()) && c.clock.Now() >= next {
+	next := onset{clock.Instant(c.nextDue.Load()), base.Timestamp(c.nextDate.Load()), c.nextLeaps.Load()} // first, as it is stored last
+	if upTo > base.Seq(c.mayBeDue.Load()) && c.reached(next, c.clock.Now()) {
 		c.advance() // the timer may be late
 	}
 	return min(upTo, base.Seq(max(c.mayBeDue.Load(), c.exposed.Load())))
