@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 )
 
@@ -76,6 +77,9 @@ func (c *Client) persist(ctx context.Context, r *request) reply {
 		}
 		if last != nil {
 			c.count(countRetries, 1)
+		}
+		if r.priority >= PriorityBackground {
+			base.Yield(ctx) // only now, or thousands would take their turns at once, and then wait for the lane
 		}
 		start := time.Now()
 		got := c.try(ctx, r, t)

@@ -108,6 +108,7 @@ type Process struct {
 	cfg              Config
 	store            *objstore.Client
 	cache            *cache.Cache
+	tenants          *quota.Shares
 	node             *hosting.Node
 	cluster          *cluster.Cluster    // nil if it serves alone
 	suspensions      *suspension.Monitor // likewise
@@ -240,7 +241,16 @@ func (p *Process) listen(address string) (net.Listener, error) {
 
 func (p *Process) startNode(ctx context.Context, mux *http.ServeMux, shares memoryShares) (err error) {
 	cfg := p.cfg
-	p.cache, err = cache.New(cache.Config{MemoryBytes: shares.pages, ReadAheadBytes: shares.readAhead, Dir: cfg.CacheDir, DiskBytes: cfg.CacheBytes, Logger: cfg.Logger})
+	machine, err := quota.OpenRuntime()
+	if err != nil {
+		return err
+	}
+	p.onClose(func() { machine.Close() })
+	p.tenants = quota.New(quota.Limits{Sessions: cfg.MaxPerDatabase})
+	p.cache, err = cache.New(cache.Config{
+		MemoryBytes: shares.pages, ReadAheadBytes: shares.readAhead, Dir: cfg.CacheDir, DiskBytes: cfg.CacheBytes, Logger: cfg.Logger,
+		AwaitTurn: p.tenants.Spare(machine).Await,
+	})
 	if err != nil {
 		return err
 	}
@@ -428,30 +438,28 @@ func (p *Process) checkRootPassword(accounts system.Accounts) error {
 	return err
 }
 
-func (p *Process) startSharing() (*quota.Shares, error) {
+func (p *Process) startSharing() error {
 	machine, err := quota.OpenRuntime()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	shares := quota.New(quota.Limits{Sessions: p.cfg.MaxPerDatabase})
 	ctx, stop := context.WithCancel(context.Background())
 	p.onClose(stop)
 	go func() {
 		defer machine.Close()
-		shares.Dispatch(ctx, machine)
+		p.tenants.Dispatch(ctx, machine)
 	}()
-	return shares, nil
+	return nil
 }
 
 func (p *Process) startSQL(listener net.Listener, shares memoryShares) (err error) {
 	cfg := p.cfg
-	tenants, err := p.startSharing()
-	if err != nil {
+	if err := p.startSharing(); err != nil {
 		return err
 	}
 	p.engine = session.NewEngine(session.Config{
 		Host: p.host, System: p.system, Commands: p.commands(), Cluster: p.sqlCluster(shares), Now: p.statementTime,
-		Shares: tenants, Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
+		Shares: p.tenants, Retention: cfg.Retention, ReplayBytes: shares.replay, WorkBytes: shares.work, Logger: cfg.Logger,
 		HotRows:      cfg.HotRows,
 		QueueHotRows: cfg.QueueHotRows,
 		Activity:     p.gatherer.Activity, StatisticsBytes: shares.statistics,

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/pack"
@@ -19,6 +20,7 @@ func (t Tree) BuildHeatMap(ctx context.Context, plain bool) (HeatMap, error) {
 	if t.root.IsZero() {
 		return m, nil
 	}
+	ctx = t.pages.Yielding(ctx)
 	err := t.mapSubtree(ctx, t.pages.NewReader(nil), &m, subtreeAt{t.root, kv.Span{}})
 	if err == nil && !plain {
 		t.mapRows(ctx, &m)
@@ -41,6 +43,7 @@ func (t Tree) mapSubtree(ctx context.Context, r *pack.Reader, m *HeatMap, at sub
 		m.set(at.span.Start, noHeat)
 		return ctx.Err()
 	}
+	base.Yield(ctx)
 	nodes, err := t.readAll(ctx, r, []Root{at.root}, pack.ForScan)
 	if err != nil {
 		return err

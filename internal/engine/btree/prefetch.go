@@ -5,12 +5,16 @@ import (
 	"context"
 	"slices"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/pack"
 )
 
 // prefetchKeys bounds the pages that Prefetch holds at once.
 const prefetchKeys = 2048
+
+// diskReadBytes is how many bytes could be decoded in the time that it takes to read a row from the disk cache.
+const diskReadBytes = 8 << 10
 
 // A statement that wants over 1/denseShare of a page's rows is served well by the page, so they are not cached apart.
 const denseShare = 4
@@ -50,7 +54,7 @@ type lookupStep struct {
 // fetch returns the stored size of the pages whose rows it has cached. It may reorder keys.
 func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64, _ error) {
 	for steps := []lookupStep{{root: p.root, keys: keys}}; len(steps) > 0; {
-		steps = p.withoutAnswered(steps)
+		steps = p.withoutAnswered(ctx, steps)
 		roots, use := make([]Root, len(steps)), p.use
 		for i, v := range steps {
 			roots[i] = v.root
@@ -72,9 +76,11 @@ func (p prefetcher) fetch(ctx context.Context, keys [][]byte) (storedBytes int64
 }
 
 // withoutAnswered leaves out the keys for which the cache can do without the page.
-func (p prefetcher) withoutAnswered(steps []lookupStep) (rest []lookupStep) {
+func (p prefetcher) withoutAnswered(ctx context.Context, steps []lookupStep) (rest []lookupStep) {
+	var turn base.Yielder
 	for _, v := range steps {
 		if v.root.Level == 0 && p.pages.Heat(v.root.Page) != cache.Hot {
+			turn.Spend(ctx, len(v.keys)*diskReadBytes)
 			v.remembers = !p.pages.Contains(v.root.Page)
 			v.keys = slices.DeleteFunc(v.keys, func(key []byte) bool {
 				_, known := p.lookUpWithoutPage(v.root, key)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/engine/pack"
@@ -28,6 +29,7 @@ func (t Tree) Warm(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
 	if t.root.Level == 0 {
 		return nil
 	}
+	ctx = t.pages.Yielding(ctx)
 	diskRoom := t.pages.Capacity(cache.Warm) * 7 / 8
 	for _, stage := range []warming{
 		{heat: cache.Cold},
@@ -89,7 +91,9 @@ func (w *warming) descend(ctx context.Context, level []subtreeAt) error {
 	}
 	nodes, err := w.tree.readEach(ctx, w.tree.pages.NewReader(w.workers), roots, pack.ForQuery) // one that is corrupt has no entries
 	var below []subtreeAt
+	var turn base.Yielder
 	for i := 0; i < len(nodes) && err == nil; i++ {
+		turn.Spend(ctx, len(nodes[i].Page))
 		if below, err = w.visit(ctx, nodes[i], level[i].span, below); err != nil {
 			break
 		}

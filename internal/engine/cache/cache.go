@@ -88,6 +88,8 @@ type Config struct {
 	DiskBytes int64
 	// Logger hears when the disk fails and recovers. Nil means slog's default.
 	Logger *slog.Logger
+	// AwaitTurn, if it is not nil, waits until statements can spare a processor for a millisecond. See Cache.Yielding.
+	AwaitTurn func(context.Context)
 }
 
 // Cache is safe for concurrent use. Nobody may modify decoded bytes that were
@@ -97,6 +99,7 @@ type Cache struct {
 	memory      *memory
 	readAhead   *semaphore.Weighted
 	disk        *disk // nil if there is none
+	awaitTurn   func(context.Context)
 
 	started time.Time
 	traffic sync.Map // from base.DatabaseID to *trafficCounters
@@ -117,7 +120,7 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	case cfg.Dir != "" && cfg.DiskBytes < minDiskBytes:
 		return nil, fmt.Errorf("cache: disk size %d is under the minimum, %d", cfg.DiskBytes, minDiskBytes)
 	}
-	c := &Cache{memoryBytes: cfg.MemoryBytes, started: time.Now(), loads: map[Key]*load{}}
+	c := &Cache{memoryBytes: cfg.MemoryBytes, awaitTurn: cfg.AwaitTurn, started: time.Now(), loads: map[Key]*load{}}
 	c.memory = newMemory(cfg.MemoryBytes, c.inUse)
 	c.readAhead = semaphore.NewWeighted(cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes)))
 	if cfg.Dir != "" {
@@ -132,6 +135,14 @@ const FullReadAheadBytes = 128 << 20
 
 // ReadAhead returns the node's budget, in bytes, for pages that scans hold outside the cache.
 func (c *Cache) ReadAhead() *semaphore.Weighted { return c.readAhead }
+
+// Yielding returns a context for warming the cache, or for surveying it. Its work gives way to statements.
+func (c *Cache) Yielding(ctx context.Context) context.Context {
+	if c.awaitTurn == nil {
+		return ctx
+	}
+	return base.WithYield(ctx, c.awaitTurn)
+}
 
 // Close writes out what is buffered and gives up the directory. It fails only
 // if the disk hangs. Afterwards the Cache works from memory alone.

@@ -118,7 +118,9 @@ func (r *Reader) ReadEach(ctx context.Context, ptrs []Pointer, use Use) ([]Resul
 			start(r.requests, func() error { return r.fetchOrSplit(ctx, e, use) })
 		}
 	}
+	var turn base.Yielder
 	for _, w := range onDisk {
+		turn.Spend(ctx, int(w.Length))
 		start(r.disk, func() error { return r.get(ctx, w, use, false) })
 	}
 	return pages, group.Wait()
@@ -204,7 +206,9 @@ func (r *Reader) fetch(ctx context.Context, e extent, use Use) error {
 	}
 	r.workers.Enter()
 	defer r.workers.Leave()
+	var turn base.Yielder
 	for _, w := range e {
+		turn.Spend(ctx, int(w.Length))
 		block := e.block(data, w)
 		if use == ForDisk {
 			r.store.cache.Put(r.store.key(w.Pointer), use.class(), block, nil)

@@ -78,6 +78,9 @@ func (s *Store) Heat(ptr Pointer) cache.Heat { return s.cache.Heat(s.key(ptr)) }
 // Capacity returns the most bytes that the cache can hold of pages of a heat.
 func (s *Store) Capacity(h cache.Heat) int64 { return s.cache.Capacity(h) }
 
+// Yielding returns a context whose work gives way to statements.
+func (s *Store) Yielding(ctx context.Context) context.Context { return s.cache.Yielding(ctx) }
+
 // MemoryOnly is a context with which Read fails with ErrNotInMemory rather than wait.
 var MemoryOnly context.Context = memoryOnly{context.Background()}
 
