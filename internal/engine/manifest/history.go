@@ -16,6 +16,8 @@ type History struct {
 	// Believed is the last time of day that a collector was sure had come.
 	Believed base.Timestamp `json:"believed,omitempty"`
 	Pins     []Pin          `json:"pins,omitempty"`
+	// Backups are the pins of backups, the least recently renewed first. A copy inherits none.
+	Backups []BackupPin `json:"backups,omitempty"`
 	// Jobs are the checkpoints that unfinished long jobs read. A copy inherits none.
 	Jobs []JobHold `json:"jobs,omitempty"`
 	// Doubts are the periods in which commits may be dated too early.

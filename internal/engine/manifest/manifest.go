@@ -68,6 +68,8 @@ type Manifest struct {
 	// Lost are the corrupt pages that restores should make anew. They are only advice. A list of keys would
 	// be easier to use, but manifests outlast the erasure of their database.
 	Lost []pack.Pointer `json:"lost,omitempty"`
+	// Origin is nil unless the database is being recovered. It is replaced, and never modified.
+	Origin *Origin `json:"origin,omitempty"`
 
 	History
 }
@@ -96,7 +98,7 @@ func (m *Manifest) clone() *Manifest {
 	c := *m
 	c.Ancestors, c.Archives, c.Epochs = slices.Clone(m.Ancestors), slices.Clone(m.Archives), slices.Clone(m.Epochs)
 	c.Pins, c.Jobs, c.Doubts = slices.Clone(m.Pins), slices.Clone(m.Jobs), slices.Clone(m.Doubts)
-	c.Lost = slices.Clone(m.Lost)
+	c.Lost, c.Backups = slices.Clone(m.Lost), slices.Clone(m.Backups)
 	return &c
 }
 
