@@ -60,6 +60,7 @@ type Client struct {
 	clock        *clock.Checked
 	syncTurn     chan struct{} // held while asking the store for the time
 	tenant, root *tenant
+	fallback     Fallback // of this view; mostly nil
 }
 
 // NewClient returns a Client of b.

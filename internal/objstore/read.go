@@ -55,7 +55,7 @@ func (c *Client) read(ctx context.Context, name string, part Range, check func([
 		}
 	}()
 	for misses, badBodies := 0, 0; ; c.count(countRetries, 1) {
-		switch got := c.persist(ctx, r); {
+		switch got := c.get(ctx, r, part); {
 		case got.err == nil:
 			err := checkBody(got.data, part, check)
 			if err == nil {
