@@ -61,14 +61,23 @@ func RecordedSum(object []byte) uint64 {
 	return binary.LittleEndian.Uint64(object[len(object)-sumBytes:])
 }
 
+// CheckSum checks an envelope of any kind against its own checksum.
+func CheckSum(object []byte) error {
+	switch end := len(object) - sumBytes; {
+	case end < headerBytes:
+		return errTruncated
+	case Sum(object[:end]) != binary.LittleEndian.Uint64(object[end:]):
+		return ErrChecksum
+	}
+	return nil
+}
+
 // Open checks an envelope and returns its body, which aliases object.
 func (f Format) Open(object []byte) ([]byte, error) {
 	end := len(object) - sumBytes
-	switch {
-	case end < headerBytes:
-		return nil, errTruncated
-	case Sum(object[:end]) != binary.LittleEndian.Uint64(object[end:]):
-		return nil, ErrChecksum
+	switch err := CheckSum(object); {
+	case err != nil:
+		return nil, err
 	case string(object[:magicBytes]) != f.Magic:
 		return nil, fmt.Errorf("is of kind %q, not %q", object[:magicBytes], f.Magic)
 	case object[magicBytes] > f.Version:

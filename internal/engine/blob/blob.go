@@ -93,7 +93,7 @@ func (s *Store) readChunk(ctx context.Context, ref base.BlobRef, i int) ([]byte,
 	decode := func(chunk []byte) ([]byte, error) { return decodeChunk(chunk, ref, i) }
 	fetch := func(ctx context.Context) ([]byte, error) {
 		// Giving the length lets the client budget for the transfer.
-		whole := objstore.Range{Length: storedBytes(ref, i)}
+		whole := objstore.Range{Length: StoredBytes(ref, i)}
 		return s.client.Read(ctx, s.lineage.Chunk(ref.ID, i), whole, func(chunk []byte) error {
 			_, err := decode(chunk)
 			return err

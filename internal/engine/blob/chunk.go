@@ -16,7 +16,8 @@ func part(data []byte, i int) []byte {
 	return data[i*base.ChunkBytes : min((i+1)*base.ChunkBytes, len(data))]
 }
 
-func storedBytes(ref base.BlobRef, i int) int64 {
+// StoredBytes returns the size of the object that is chunk i.
+func StoredBytes(ref base.BlobRef, i int) int64 {
 	return min(ref.Bytes-int64(i)*base.ChunkBytes, base.ChunkBytes) + codec.EnvelopeBytes
 }
 
@@ -33,7 +34,7 @@ func CheckChunk(chunk []byte) error {
 
 // decodeChunk checks that chunk is the i-th of ref, and returns its body.
 func decodeChunk(chunk []byte, ref base.BlobRef, i int) ([]byte, error) {
-	if want := storedBytes(ref, i); int64(len(chunk)) != want {
+	if want := StoredBytes(ref, i); int64(len(chunk)) != want {
 		return nil, fmt.Errorf("has %d bytes, not %d", len(chunk), want)
 	}
 	if codec.RecordedSum(chunk) != ref.Sums[i] {

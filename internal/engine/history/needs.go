@@ -37,6 +37,14 @@ func (n Needs) Archive(a base.ArchiveRef) bool {
 	return slices.ContainsFunc(n.Holds, func(h manifest.Hold) bool { return h.After < a.Last.Seq && a.First.Seq <= h.Last })
 }
 
+// Object reports whether something needs an object of any kind, live or dead.
+func (n Needs) Object(o ledger.Object) bool {
+	if o.Archive != nil {
+		return n.Archive(*o.Archive)
+	}
+	return o.Died == 0 || n.Dead(o.Dead)
+}
+
 // Garbage visits the rows of the timeline's ledger that nothing needs, some of
 // which may name objects that are already deleted, or that are an ancestor's.
 func (t Timeline) Garbage(ctx context.Context, n Needs, dead func(ledger.Dead) error, archive func(base.ArchiveRef) error) error {

@@ -53,23 +53,9 @@ func writeCarry(w *pack.Writer, changes []packChange, root *Root) error {
 // PacksWithCarry is Packs, brought up to date. Those with no live bytes died in
 // this checkpoint, and are not yet on the dead list.
 func (l Ledger) PacksWithCarry(ctx context.Context, visit func(Pack) error) error {
-	root := l.of.Ledger
-	changes, err := l.readCarry(ctx)
+	carried, err := l.carriedPacks(ctx, visit)
 	if err != nil {
 		return err
-	}
-	packs, err := l.packsAfter(ctx, changes, l.of.Number)
-	if err != nil {
-		return err
-	}
-	carried := make(map[base.ObjectID]bool)
-	for _, p := range append(packs, Pack{root.Carry.Pack, l.of.Number, root.CarryPackBytes, int64(root.Carry.Length)}) {
-		carried[p.ID] = true
-		if p.Bytes > 0 {
-			if err := visit(p); err != nil {
-				return err
-			}
-		}
 	}
 	return l.Packs(ctx, func(p Pack) error {
 		if carried[p.ID] {
@@ -77,6 +63,29 @@ func (l Ledger) PacksWithCarry(ctx context.Context, visit func(Pack) error) erro
 		}
 		return visit(p)
 	})
+}
+
+// carriedPacks visits the packs that the carry knows better than their rows do, and returns their IDs.
+func (l Ledger) carriedPacks(ctx context.Context, visit func(Pack) error) (map[base.ObjectID]bool, error) {
+	root := l.of.Ledger
+	changes, err := l.readCarry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	packs, err := l.packsAfter(ctx, changes, l.of.Number)
+	if err != nil {
+		return nil, err
+	}
+	carried := make(map[base.ObjectID]bool)
+	for _, p := range append(packs, Pack{root.Carry.Pack, l.of.Number, root.CarryPackBytes, int64(root.Carry.Length)}) {
+		carried[p.ID] = true
+		if p.Bytes > 0 {
+			if err := visit(p); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return carried, nil
 }
 
 func (l Ledger) readCarry(ctx context.Context) ([]packChange, error) {
