@@ -70,8 +70,8 @@ after up to two idle days: none moves a right clock at all.
 With two clocks, some faults of the store's could not be told from faults of the machine's. Dates that were 30 s ahead from a node's start, or after an idle spell, were followed, and restores lacked commits.
 Dates that leapt ahead stopped commits until somebody mended them. A self-hosted store with no NTP does both.
 
-`adjtimex` says whether a time daemon keeps the machine's clock, and bounds its error. The kernel raises the bound by 0.5 ms a second, the daemon lowers it at each sample, and setting the clock by hand voids it. The node asks only while the dates
-differ from its own time, so right clocks pay nothing. If the bound is under 1.25 s, the machine's time is upheld. That limit allows for systemd-timesyncd, whose samples can be 2,048 s apart.
+`adjtimex` says whether a time daemon keeps the machine's clock, and bounds its error. The kernel raises the bound by 0.5 ms a second, the daemon lowers it at each sample, and setting the clock by hand voids it. The node asks at each reply while the dates
+differ from its own time, and otherwise [once a second at most](#hindsight). If the bound is under 1.25 s, the machine's time is upheld. That limit allows for systemd-timesyncd, whose samples can be 2,048 s apart.
 
 **A frozen machine's kernel still claims to be synchronised.** So dates that are over 2 s ahead still hold up commits, until the bound has been seen to fall twice. One fall could come from a reply that the daemon received before the freeze.
 After a real freeze, a sample makes the daemon step the clock, or report the offset in the bound, as chrony's source shows that it does. Once the dates are proved wrong, their lead is subtracted from each of them. The older logic then works
@@ -158,3 +158,30 @@ themselves, such as TLS and etcd's client, do not see its faults.
 
 Seed 4395 of `TestWrongDates` failed 20 times in 200: commits were held for one NTP sample too many. The dates had leapt by 39 s, and the reply that completed the run of new dates
 had been sent before the leap was seen. Such a reply may be from before a freeze, so the run started again, though this reply had the new date. Now only one that fits the old dates restarts it.
+
+## Hindsight
+
+Two wrong answers came from throwing late evidence away. A node that had followed wrong dates saw them return to its own clock, and went on as if nothing had happened.
+And NTP's step after a freeze of under 2 s was ignored. Neither fault [can be told at the time](what-a-node-cannot-know.md#cases-that-a-review-sent-back). `hindsight.go` records a doubt afterwards.
+
+| evidence | the doubt |
+|---|---|
+| Dates that were being followed leap over 2 s, back to a machine's clock that has not been set, or NTP upholds that clock. | From when they were first followed, until the clock has passed the last time that it gave. |
+| NTP steps the clock forward by 0.25 to 3 s. | From before its last two samples. |
+| The dates leap, and NTP then widens its bound, as chrony does when it slews. | The same. The bound alone would doubt every loss of a time server. |
+
+| option | verdict |
+|---|---|
+| Keep a doubt open from the first sign | It refuses runs that are promised: an idle node's drift, or any small leap of the dates. |
+| Hold commits until the clock has caught up with the last commit's time | It would have passed the old reproduction, which looked at one later commit. The minute of commits before it would have stayed 30 s late. |
+| Narrow NTP's doubt by the dates | A quiet node's dates show no freeze of under a second. So the doubt is wide: two or three samples, each up to 34 minutes apart with timesyncd. |
+| **Refuse nothing until the evidence comes** | Chosen. Right clocks pay one `adjtimex` a second, and only while replies come. |
+
+**A doubt had meant "dated early".** A restore passed if it held no commit of the period, which is wrong if those were dated late. So a doubt can now be `late`, and then only a commit's own time passes.
+0.2.0 refuses a manifest with an unknown field, so before `varve upgrade` such a doubt is stored without it, and its first seconds stay unguarded.
+
+**A doubt belonged to a tenure, but the evidence belongs to the process.** A node that closed a database and opened it again took itself for a stranger. It ignored what it had learnt meanwhile, and could not withdraw its own doubt.
+That is the usual course when the dates leap, since every node stands down and then takes its databases back. A `watch` now spans a process's consecutive epochs. It starts afresh once the clock's memory of doubts is full,
+or a forgotten doubt would pass for a withdrawn one.
+
+No real daemon was run. One that slews without widening the bound gives no evidence that is read here.

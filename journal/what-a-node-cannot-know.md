@@ -66,16 +66,55 @@ Only a message before each answer cures the first case.
 
 **NTP tells the last two pairs apart, but only at its next samples.** So a doubt could be kept open until then. For six freezes [that is built](clocks.md#dates-that-lag-hid-a-freeze).
 
-## Four cases that were wrongly listed here
+## Cases that a review sent back
 
-[A review](promise-runs.md#the-faults-that-are-said-to-have-no-fix) found that these arguments showed a cost, and not that there is no fix. They are [known issues](../docs/known-issues.md) again. None of the fixes is built.
+[A review](promise-runs.md#the-faults-that-are-said-to-have-no-fix) found that four arguments here showed a cost, and not that there is no fix. Each had lumped two kinds of run together: those in which
+evidence reaches the node later, and those in which none does. [The first kind now leaves a doubt](clocks.md#hindsight). The pairs below are for the second. In each, the last row names the promise that a refusal in B would break.
 
-| case | a fix | what stands in its way |
+### Wrong dates after an idle spell, without NTP
+
+| | A | B |
 |---|---|---|
-| Wrong dates after an idle spell, without NTP | Allow an oscillator's drift, and dispute any more. | The manual serves monotonic clocks that are 5% wrong. Such a node would stop after each idle spell, so it needs a doubt instead. But a doubt covers only commits that are dated early, and these may be dated late. |
-| The node dies before it records its doubt | The successor doubts the gap between the last segment's date and its `Last-Modified`. | A throttled segment looks the same, as in [46 of about 1,270 takeovers](bugs/a-restore-into-a-freeze-held-later-commits.md) in the simulation. So does one that was put back, or a copied bucket. |
-| A slow store hides a freeze | Keep a doubt open from each slow reply until a quick one, or two of NTP's samples. | A takeover makes an open doubt last for good, and slow spells are when takeovers happen. Each would also add a manifest's write before an acknowledgement. |
-| A freeze of between a round trip and 2 s, under NTP | Keep a doubt open from any leap of the dates until two samples. | Whenever a store's clock had gained another tenth of a second, every recent `AS OF` would be refused for up to 68 minutes. |
+| the run | The clock is right. After an idle week the dates are 30 s ahead, and stay so. | The dates are right. The crystal is 50 parts in a million slow. |
+| the node sees | dates 30 s ahead of a clock that has kept step | the same |
+| a restore to 15 s before the commit's time must | hold it | lack it |
+| B must be served, since | | a wrong clock only shifts restores by 2 s, if the dates are right |
 
-One rule for the last three was considered: when NTP steps the clock forward, doubt everything since the last samples. It is not sound by itself. A dead node sees no step,
-a daemon that slews makes none, and a restore that comes before the step has already been answered. To be sound, restores would have to wait until NTP had vouched for their moment.
+The review objected that B needed a drift of 3%. It needs only a longer spell, and 50 parts in a million is an ordinary crystal. A smaller allowance would lengthen the spell, and drop the promise to clocks
+that are 5% wrong. Polling while idle would not help either: let the dates creep at the crystal's rate.
+
+### A freeze that no reply shows in time
+
+In A the machine is frozen from T for 30 s. It then takes a commit, which it dates T, and whose segment lands at T + 30. In B nothing is frozen, and every clock is right.
+
+| case | B | a restore to T + 15 |
+|---|---|---|
+| Every reply takes over 30 s, until the node ends. | The commit comes at T. Its PUT spends those 30 s on the way there, and not on the way back. Both runs acknowledge it with the time T. | must lack it in A, and hold it in B, by promises 5 and 39 |
+| The node dies before the reply. | The commit lands at T, and is acknowledged. The node dies. At T + 30 the segment is [put back](../docs/corruption.md#cures). Or nobody touches it, and the server that stamped it was 30 s ahead. | the same, by promises 10 and 39 |
+
+In the second case the two owners see different things, but A's is dead before it does. Every survivor sees the same bytes and the same `Last-Modified`.
+
+**So the store's time of receipt cannot help.** It does bound from below when a commit was acknowledged, while the object stays where it was written and the store's clock is right. Neither is promised.
+To date commits by it gives a wrong answer in B, and to doubt them refuses B. [Both were tried](bugs/a-restore-into-a-freeze-held-later-commits.md).
+
+**These two rest on two premises.** A commit is dated before its one round trip, as for the first answers above. And the store is trusted only for atomic creates.
+A store that rejected any PUT whose signature was 2 s old would keep the early segment out. That was not built.
+
+### A freeze of under 2 s, before NTP has found it
+
+| | A | B |
+|---|---|---|
+| the run | The machine is frozen for 1.5 s. The restore comes, or the node dies, before NTP's next sample. | The dates leap 1.5 s ahead. |
+| the node sees | that leap, and a kernel that says that it is synchronised | the same |
+| a restore to 0.75 s after the commit's time must | lack it | hold it |
+| B must be served, since | | restores are exact under NTP. `TestWrongDates` fails a refusal for so small a leap. |
+
+Leaps of over 2 s make the same pair, and there Varve refuses B, since A's error would pass the 2 s that are promised.
+
+### What is only a cost
+
+A node may learn the truth after another has taken its database. It does not tell that owner, though it could. That would shorten the time for which the answer is wrong, and not close it,
+since the successor must answer meanwhile, and the node may die first.
+
+The converse is a refusal, and no wrong answer: dates that are briefly ahead leave a doubt, which only the clock that raised it can withdraw. A successor sees the same manifest if its predecessor was frozen while the dates were wrong,
+so right dates prove nothing to it. If the predecessor has ended, there is no fix. If it lives, a message would do, so that stays a [known issue](../docs/known-issues.md).

@@ -101,6 +101,8 @@ type Checked struct {
 	ntp           ntpWatch
 	leadIsAssumed bool // the dates have been ahead from the start, and NTP has yet to prove them wrong
 	suspicion     suspicion
+	audit         audit
+	following     reading // the machine's time when the dates were first preferred to it, or zero if they are not
 }
 
 // belief is immutable.
@@ -363,6 +365,9 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 		date = date.Add(-old.lead)
 	}
 	reply := estimateFrom(date.Round(0), sent, now)
+	if old != nil && reply.offsetFrom(wall).least+old.lead-leastTolerance > c.ntp.lowest {
+		c.audit.leapt = now
+	}
 	differs := c.rival.contradicts(reply)
 	next, accepted := c.reviseLocked(old, reply, wall)
 	if !accepted {
@@ -394,6 +399,7 @@ func (c *Checked) Observe(date time.Time, sent Instant) {
 	}
 	c.belief.Store(&next)
 	c.mayHaveThawed.Store(false) // after the new belief, which may be on trial
+	c.reviewFollowingLocked(old, &next, machine)
 	c.vouchLocked(sent)
 }
 

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// maxDoubts is how many ended doubts a clock remembers. Those who need them look within seconds.
-const maxDoubts = 16
+// MaxDoubts is how many ended doubts a clock remembers.
+const MaxDoubts = 16
 
-// Doubt is a period in which the machine may have been frozen with both of its clocks stopped.
+// Doubt is a period in which the machine may have been frozen with both of its clocks stopped, or the clock went by wrong dates.
 // What the clock dated within it happened within it, but perhaps much later than its date.
 type Doubt struct {
 	// From is the last time that a quick reply of the store bore out.
@@ -16,6 +16,8 @@ type Doubt struct {
 	// Until is when the clock caught up. It is zero while it is unknown whether the machine's time or
 	// the store's is the wrong one. If it turns out to be the store's, the doubt is withdrawn.
 	Until time.Time
+	// Late says that things may also have happened before their dates.
+	Late bool
 }
 
 // Doubts returns the latest doubts, in order. Only the last can be without an end.
@@ -52,6 +54,7 @@ func (c *Checked) reviewLocked() (unsettled bool) {
 	if used.Sub(expected) > max(MaxError, c.driftSinceVouched+dateResolution) {
 		c.endDoubtLocked(reading{wall: used, at: machine.at})
 	}
+	c.auditLocked(machine, status.State)
 	return false
 }
 
@@ -96,8 +99,13 @@ func (c *Checked) reviewSuspicionLocked() {
 
 // endDoubtLocked leaves the time up to now in doubt for good.
 func (c *Checked) endDoubtLocked(now reading) {
-	c.doubts = append(c.doubts[max(len(c.doubts)+1-maxDoubts, 0):], Doubt{From: c.sure, Until: now.wall})
-	c.vouched, c.sure = now, now.wall
+	c.keepDoubtLocked(Doubt{From: c.sure, Until: now.wall}, now)
+}
+
+// keepDoubtLocked adds a doubt that has ended, and starts afresh from now.
+func (c *Checked) keepDoubtLocked(d Doubt, now reading) {
+	c.doubts = append(c.doubts[max(len(c.doubts)+1-MaxDoubts, 0):], d)
+	c.vouched, c.sure, c.audit = now, now.wall, audit{}
 }
 
 // vouchLocked takes note of a reply that has been accepted. It vouches only for the time at

@@ -23,7 +23,7 @@ type Bounded interface {
 // NTP is the machine's clock, with the kernel's word on it.
 type NTP struct{ System }
 
-// ntpWatch follows the kernel's error bound. It asks only while the dates differ from the machine's time.
+// ntpWatch follows the kernel's error bound.
 type ntpWatch struct {
 	bound time.Duration // or zero, if the clock was not synchronised
 	asked Instant

@@ -30,6 +30,29 @@ const (
 	heldPoll = 20 * time.Millisecond
 )
 
+// watch is a run of epochs in which one process, and so one clock, has dated all of a database's commits.
+// What that clock learns while the database is closed, for or against a doubt, is recorded when it opens again.
+type watch struct {
+	began           base.Timestamp   // when the first takeover ended, by this node's clock
+	inheritedDoubts []manifest.Doubt // those that earlier owners left without an end
+	lastEpoch       base.Epoch
+}
+
+// watchFor returns the watch of the epoch that a takeover has just begun.
+func (e *Env) watchFor(m *manifest.Manifest) watch {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	w, ok := e.watches[m.DB]
+	forgetful := len(e.Store.Clock().Doubts()) >= clock.MaxDoubts // a doubt that it has forgotten would seem withdrawn
+	if !ok || w.lastEpoch+1 != m.Epoch || forgetful {
+		w.began = base.TimestampOf(e.Clock.Wall())
+		w.inheritedDoubts = slices.DeleteFunc(slices.Clone(m.Doubts), func(d manifest.Doubt) bool { return !d.Open() })
+	}
+	w.lastEpoch = m.Epoch
+	e.watches[m.DB] = w
+	return w
+}
+
 // doubts returns what a manifest should list: the ended doubts that it has, and the new ones.
 // It leaves out any that end before the horizon.
 func (t *tenure) doubts(m *manifest.Manifest) []manifest.Doubt {
@@ -49,7 +72,7 @@ func (t *tenure) newDoubts() []manifest.Doubt {
 	// All the commits of earlier owners were made before this one began, but its own clock may have been late then.
 	began := t.began
 	for _, period := range t.env.Store.Clock().Doubts() {
-		d := manifest.Doubt{From: base.TimestampOf(period.From) + 1}
+		d := manifest.Doubt{From: base.TimestampOf(period.From) + 1, Late: period.Late}
 		if !period.Until.IsZero() {
 			d.Until = base.TimestampOf(period.Until)
 		}
@@ -82,7 +105,11 @@ func (t *tenure) doubtsToRecord(m *manifest.Manifest) []manifest.Doubt {
 	if !t.mayRecordDoubts(m) {
 		return nil
 	}
-	return t.doubts(m)
+	doubts := t.doubts(m)
+	for i, d := range doubts {
+		doubts[i].Late = d.Late && (t.mayWrite(clusterversion.Release030) || slices.Contains(m.Doubts, d))
+	}
+	return doubts
 }
 
 // doubtLoop brings the manifest up to date as soon as a doubt arises, ends or is withdrawn.
@@ -164,7 +191,8 @@ func (t *tenure) awaitDates(d time.Duration) {
 	}
 }
 
-// checkDoubts returns an error if a route leads to a commit that may have been made after the route's end.
+// checkDoubts returns an error if a route leads to a commit that may have been made after the route's end, or leaves
+// out one that may have been made before.
 // A commit's own time passes. It names that commit, whenever it was made, so no doubt puts any state out of reach.
 func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 	at := r.Log.Until
@@ -181,7 +209,7 @@ func (d *DB) checkDoubts(ctx context.Context, r history.Route) error {
 		switch {
 		case err != nil:
 			return err
-		case last < doubt.From, last == at:
+		case last < doubt.From && !doubt.Late, last == at:
 		case doubt.Open():
 			return notCommitted(fmt.Errorf("%w since %v", ErrClockSkew, doubt.From))
 		default:

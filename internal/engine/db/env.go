@@ -74,6 +74,7 @@ type Env struct {
 	open map[*DB]struct{}
 	// superseded holds the versions that snapshots may still be reading, oldest first.
 	superseded []*version
+	watches    map[base.DatabaseID]watch // of closed databases too
 }
 
 // NewEnv returns an Env with no database open.
@@ -83,7 +84,7 @@ func NewEnv(cfg EnvConfig) *Env {
 	cfg.UploadBytes = cmp.Or(cfg.UploadBytes, 512<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	e := &Env{
-		EnvConfig: cfg, open: make(map[*DB]struct{}),
+		EnvConfig: cfg, open: make(map[*DB]struct{}), watches: make(map[base.DatabaseID]watch),
 	}
 	e.witness = new(wal.Witness)
 	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock, e.witness)

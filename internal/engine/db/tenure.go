@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,10 +30,9 @@ type tenure struct {
 	pages  *pack.Store
 	writer *wal.Writer
 
-	began           base.Timestamp   // when the takeover ended, by this node's clock
-	inheritedDoubts []manifest.Doubt // those that earlier owners left without an end
-	doubtNews       signal           // for doubtLoop
-	cleared         atomic.Uint64    // a base.Seq: the commits up to it need not wait for a doubt to be stored
+	watch
+	doubtNews signal        // for doubtLoop
+	cleared   atomic.Uint64 // a base.Seq: the commits up to it need not wait for a doubt to be stored
 
 	objects atomic.Uint64 // the last object number used in this epoch
 
@@ -48,8 +46,7 @@ func startTenure(r *replica, chain *manifest.Chain, tail []wal.Group, opts Optio
 	t := &tenure{
 		env: r.env, opts: opts, logger: r.env.Logger.With("db", m.DB, "epoch", m.Epoch),
 		epoch: m.Epoch, chain: chain, log: r.log, pages: r.pages,
-		began: base.TimestampOf(r.env.Clock.Wall()), doubtNews: newSignal(),
-		inheritedDoubts: slices.DeleteFunc(slices.Clone(m.Doubts), func(d manifest.Doubt) bool { return !d.Open() }),
+		watch: r.env.watchFor(m), doubtNews: newSignal(),
 	}
 	t.pages.AddLost(m.Lost...)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())

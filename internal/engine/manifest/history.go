@@ -20,19 +20,21 @@ type History struct {
 	Backups []BackupPin `json:"backups,omitempty"`
 	// Jobs are the checkpoints that unfinished long jobs read. A copy inherits none.
 	Jobs []JobHold `json:"jobs,omitempty"`
-	// Doubts are the periods in which commits may be dated too early.
+	// Doubts are the periods in which commits may be wrongly dated.
 	Doubts []Doubt `json:"doubts,omitempty"`
 	// Purged declares everything dead but the names that fence. Such a
 	// manifest is the last: it has no pins, and cannot be claimed.
 	Purged bool `json:"purged,omitempty"`
 }
 
-// Doubt is a period in which an owner's machine may have been frozen. A commit that is dated
+// Doubt is a period in which an owner's machine may have been frozen, or went by wrong dates. A commit that is dated
 // within it was made within it, but perhaps much later than its date.
 type Doubt struct {
 	From base.Timestamp `json:"from"`
 	// Until is the first time after the period. It is zero until an owner is sure of the time again.
 	Until base.Timestamp `json:"until,omitempty"`
+	// Late says that such a commit may also have been made before its date. It needs version.Release030.
+	Late bool `json:"late,omitempty"`
 }
 
 // Open reports whether the period has no end yet.

@@ -36,15 +36,13 @@ func TestKnownBugASlowStoreHidesNoFreezeFromARestore(t *testing.T) {
 	})
 }
 
-// NTP's step shows that the machine had stopped, but the node ignores one of under 2 s.
+// Until NTP's next sample, this looks like a small leap of the store's dates.
 func TestKnownBugUnderNTPARestoreToAShortFreezeLacksLaterCommits(t *testing.T) {
 	// Shows as: the value is "thawed", and not "before"
 	withNTP(t, 0, func(s timed, _ *kernel) {
 		s.write("before")
 		during := s.freezeUnderNTP(1500 * time.Millisecond)
 		s.write("thawed")
-		s.setClock()
-		time.Sleep(3 * sampleEvery)
 		if _, err := s.restore(during); err == nil {
 			s.wantAsOf(during, "before")
 		}
