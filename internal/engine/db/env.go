@@ -69,6 +69,7 @@ type Env struct {
 	relievedAt     atomic.Int64 // a clock.Instant
 
 	viewProgress atomic.Pointer[chan struct{}] // closed and replaced by noteViewProgress
+	landmark     atomic.Value                  // a string
 
 	mu   sync.Mutex
 	open map[*DB]struct{}

@@ -48,6 +48,7 @@ func startTenure(r *replica, chain *manifest.Chain, tail []wal.Group, opts Optio
 		epoch: m.Epoch, chain: chain, log: r.log, pages: r.pages,
 		watch: r.env.watchFor(m), doubtNews: newSignal(),
 	}
+	t.env.noteLandmark(m)
 	t.pages.AddLost(m.Lost...)
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	shortestLease := opts.Lease
@@ -82,6 +83,7 @@ func (t *tenure) update(edit func(*manifest.Manifest)) error {
 	if errors.Is(err, base.ErrFenced) {
 		t.writer.Fence()
 	}
+	t.env.noteLandmark(t.chain.Current())
 	t.doubtNews.notify() // it may have recorded one that is about to be withdrawn
 	return err
 }
