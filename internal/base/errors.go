@@ -83,12 +83,15 @@ func Unreadable(object string, offset int64, err error) error {
 // here, so the same request can be sent there.
 type Elsewhere struct {
 	DB   DatabaseID `json:"db"`
-	Node string     `json:"node"`
+	Node string     `json:"node"` // empty if a replica leaves the request to the owner, wherever that is
 	// JustLeft says that the request was being served until the database was handed over.
 	JustLeft bool `json:"-"`
 }
 
 func (e *Elsewhere) Error() string {
+	if e.Node == "" {
+		return fmt.Sprintf("a replica of database %s cannot answer", e.DB)
+	}
 	return fmt.Sprintf("database %s is served by node %s", e.DB, e.Node)
 }
 

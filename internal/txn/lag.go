@@ -38,7 +38,11 @@ func (t *Txn) NoteAnswered() {
 }
 
 // ExpectCurrent comes before a statement that should see every visible commit. The next BeginStatement ends that.
+// A replica cannot tell what it has missed, so only a transaction's first statement is sure to be current there.
 func (t *Txn) ExpectCurrent() {
+	if t.m.replica != nil {
+		return
+	}
 	t.lag = lag{due: t.m.db.Visible()}
 	t.Refresh()
 }

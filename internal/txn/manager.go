@@ -13,8 +13,11 @@ import (
 // Manager runs the transactions of one database. All writes to the database
 // must go through it, since it can validate only against commits that it knows.
 type Manager struct {
-	db   *db.DB
-	view *db.View // if set, all transactions read this, and none writes
+	source Source // db or replica, whichever is set
+	db     *db.DB
+	// If one of these is set, all transactions read it, and none writes.
+	view    *db.View
+	replica *db.Replica
 
 	// commitMu makes the last validation, the append and the record of it in recent one step.
 	commitMu  spinlock.Mutex
@@ -23,6 +26,7 @@ type Manager struct {
 	barriers  atomic.Uint64 // how often Barrier has been called
 	noting    atomic.Int32  // see MayNote
 	schema    atomic.Pointer[schemaCache]
+	exclusion atomic.Pointer[Exclusion]
 	onRelease atomic.Pointer[func(context.Context) error]
 
 	uploads uploadPool
@@ -37,11 +41,13 @@ type Manager struct {
 }
 
 // NewManager returns the Manager for d. There must be only one.
-func NewManager(d *db.DB) *Manager {
-	m := &Manager{db: d, holds: &holds{}}
+func NewManager(d *db.DB) *Manager { return (&Manager{source: d, db: d}).init() }
+
+func (m *Manager) init() *Manager {
+	m.holds = &holds{}
 	m.recent.init(recentCommitsBytes)
 	m.uploads.init()
-	m.contention.Init(d, m.commits.Load)
+	m.contention.Init(m.source, m.commits.Load)
 	return m
 }
 
@@ -78,7 +84,7 @@ func (m *Manager) awaitAppend() {
 	defer m.commitMu.Unlock()
 }
 
-// DB returns the database.
+// DB returns the database, which is nil on a replica: see Source.
 func (m *Manager) DB() *db.DB { return m.db }
 
 // Close gives up the uploads that were kept for retries. It does not close the database.
@@ -102,7 +108,7 @@ func (m *Manager) Stats() Stats {
 
 // Begin starts a transaction. It takes no snapshot until its first read.
 func (m *Manager) Begin(opts Options) *Txn {
-	opts.ReadOnly = opts.ReadOnly || m.view != nil
+	opts.ReadOnly = opts.ReadOnly || m.view != nil || m.replica != nil
 	t := &Txn{m: m, opts: opts, shown: opts.shownReads(), barriers: m.barriers.Load()}
 	t.reads.number = m.begun.Add(1)
 	if !opts.ReadOnly {

@@ -91,6 +91,8 @@ func (t *Txn) CountWrites(span kv.Span) int {
 func (m *Manager) Snapshot() (*db.Snapshot, error) {
 	if m.view != nil {
 		return m.view.Snapshot()
+	} else if m.replica != nil {
+		return m.replica.Recent()
 	}
 	return m.db.Snapshot()
 }

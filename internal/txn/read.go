@@ -187,7 +187,7 @@ func (t *Txn) Prefetch(ctx context.Context, keys [][]byte) error {
 func (t *Txn) Estimate(ctx context.Context, span kv.Span) (keys, bytes int64, err error) {
 	err = t.onSnapshot(ctx, func(ctx context.Context) (err error) {
 		snap := t.snap
-		if t.opts.ReadOnly && snap.Seq() > t.m.db.Visible() {
+		if t.opts.ReadOnly && snap.Seq() > t.m.source.Visible() {
 			if snap, err = t.m.Snapshot(); err != nil {
 				return err
 			}
@@ -254,6 +254,8 @@ func (t *Txn) start(ctx context.Context) error {
 		return nil
 	case t.ended:
 		return ErrEnded
+	case t.m.replica != nil:
+		return t.startOnReplica(ctx)
 	case t.opts.ReadOnly && t.opts.Dated:
 		return t.startDated()
 	case t.opts.ReadOnly:

@@ -34,7 +34,7 @@ func (t *Txn) startDated() error {
 // fetchVisible reads a key for a read-only transaction.
 func (t *Txn) fetchVisible(ctx context.Context, key []byte, unused Parts) (kv.Value, error) {
 	value, err := t.fetch(ctx, key)
-	if err != nil || max(t.snap.Seq(), t.mayMeet) <= t.m.db.Visible() {
+	if err != nil || max(t.snap.Seq(), t.mayMeet) <= t.m.source.Visible() {
 		return value, err
 	}
 	if err := t.awaitVisible(ctx, kv.Point(key), unused); err != nil {
@@ -45,7 +45,7 @@ func (t *Txn) fetchVisible(ctx context.Context, key []byte, unused Parts) (kv.Va
 
 // awaitVisible waits for the last commit in the snapshot that changed a used part of span.
 func (t *Txn) awaitVisible(ctx context.Context, span kv.Span, unused Parts) error {
-	read, visible := shownRead{span: span, unused: unused}, t.m.db.Visible()
+	read, visible := shownRead{span: span, unused: unused}, t.m.source.Visible()
 	if span.Empty() {
 		return nil
 	}

@@ -317,7 +317,7 @@ func (s *scan) openSource() error {
 	}
 	snap, w := t.snap, t.watch(s.ctx)
 	s.snap, s.watch, s.trusted = snap, w, s.rest
-	s.invisible.After, s.invisible.UpTo = t.m.db.Visible(), t.mayMeet
+	s.invisible.After, s.invisible.UpTo = t.m.source.Visible(), t.mayMeet
 	if s.writes.empty() {
 		s.source = snap.ScanWitnessed(w.observed, s.rest, s.dir, &s.invisible)
 	} else {

@@ -255,7 +255,7 @@ func (t *Txn) ConfirmLease(ctx context.Context) error {
 
 func (t *Txn) confirm(ctx context.Context, seq base.Seq) error {
 	// This ends every statement and seldom waits, so try first without setting a timer.
-	if t.m.db.Confirm(noWait, seq) == nil {
+	if t.m.source.Confirm(noWait, seq) == nil {
 		return nil
 	}
 	began := time.Now()
@@ -330,4 +330,4 @@ func (t *Txn) forget() {
 }
 
 // Wall returns the node's time of day.
-func (t *Txn) Wall() time.Time { return t.m.DB().Wall() }
+func (t *Txn) Wall() time.Time { return t.m.source.Wall() }

@@ -96,7 +96,7 @@ func (t *Txn) BlobReader(ref base.BlobRef) func(context.Context) ([]byte, error)
 		}
 		w := t.watch(ctx)
 		defer w.close()
-		data, err := t.m.db.ReadBlob(w.observed, ref)
+		data, err := t.m.source.ReadBlob(w.observed, ref)
 		return data, t.report(w.explain(err))
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Conn carries frames. Only Close may be called while it is in use.
+// Conn carries frames. One goroutine may send while another receives, and any may call Close.
 type Conn struct {
 	Peer ID
 	framer

@@ -1,5 +1,5 @@
 // Package standby keeps a node's standbys, each of which follows a database that another node owns.
-// It also serves the standbys of the node's own databases.
+// A replica is a standby to which reads are sent. The package also serves the standbys of the node's own databases.
 package standby
 
 import (
@@ -11,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/cluster/rpc"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/tenant/hosting"
+	"github.com/varvedb/varve/internal/txn"
 )
 
 // prepare has an owner store what its successor needs to be warm.
@@ -43,13 +44,15 @@ type standby struct {
 
 	started   chan struct{}
 	following *db.Standby
+	reads     *txn.Manager
 	err       error
 }
 
 // NewSet returns a set with no standby. Close it after running has ended.
 func NewSet(running context.Context, cfg Config) *Set {
 	s := &Set{cfg: cfg, running: running, all: map[base.DatabaseID]*standby{}}
-	cfg.Peers.Handle(positionService, s.sendPositions)
+	s.handle(logService, (*txn.Manager).ServeStandby)
+	s.handle(positionService, sendPositions)
 	prepare.Serve(cfg.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (_ struct{}, err error) {
 		if manager := cfg.Node.Opened(id); manager != nil {
 			err = manager.DB().PrepareHandover(ctx)
@@ -75,9 +78,12 @@ func (s *Set) followLocked(id base.DatabaseID) *standby {
 		s.all[id] = b
 		go func() {
 			b.following, b.err = db.Follow(b.wanted, s.cfg.Env, id, s.cfg.Options)
+			if b.err == nil {
+				b.reads = txn.NewReplicaManager(b.following.Replica())
+			}
 			close(b.started)
 			if b.err == nil {
-				s.advise(b.wanted, id, b.following)
+				s.listen(b.wanted, id, b.following)
 			}
 		}()
 	}
@@ -108,13 +114,38 @@ func (s *Set) opening(id base.DatabaseID) bool {
 	return s.cfg.Node.Holds(id) && s.cfg.Node.Opened(id) == nil
 }
 
-func (b *standby) failed() bool {
+func (b *standby) failed() bool { return b.hasStarted() && b.err != nil }
+
+func (b *standby) hasStarted() bool {
 	select {
 	case <-b.started:
-		return b.err != nil
+		return true
 	default:
 		return false
 	}
+}
+
+// Replica returns the reader of a database's standby, or nil if it has none here.
+func (s *Set) Replica(id base.DatabaseID) *txn.Manager {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := s.all[id]; b != nil && b.hasStarted() {
+		return b.reads
+	}
+	return nil
+}
+
+// Stats reports on the reader of each standby.
+func (s *Set) Stats() map[base.DatabaseID]db.ReplicaStats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := map[base.DatabaseID]db.ReplicaStats{}
+	for id, b := range s.all {
+		if b.hasStarted() && b.err == nil {
+			stats[id] = b.following.Replica().Stats()
+		}
+	}
+	return stats
 }
 
 // Has reports whether a database has a standby here.

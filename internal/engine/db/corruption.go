@@ -113,7 +113,9 @@ func (s *Snapshot) unexplained() *Snapshot { return &Snapshot{version: s.version
 
 // explain adds advice to the error of a read that met a corrupt page, and records that.
 func (s *Snapshot) explain(ctx context.Context, err error) error {
-	if err == nil || s.version.db == nil { // a Peek has no writer
+	if err != nil && s.version.replica != nil {
+		return s.version.replica.passOn(err)
+	} else if err == nil || s.version.db == nil { // a Peek has no writer
 		return err
 	}
 	if replaced := s.version.db.checkNotReplaced(ctx, err); replaced != nil {

@@ -119,8 +119,10 @@ type DB struct {
 func (d *DB) ID() base.DatabaseID { return d.log.Lineage.DB }
 
 // Ancestors returns the databases that it was branched or restored from, directly or not.
-func (d *DB) Ancestors() (ids []base.DatabaseID) {
-	for _, a := range d.log.Lineage.Ancestors {
+func (d *DB) Ancestors() []base.DatabaseID { return ancestorsIn(d.log) }
+
+func ancestorsIn(log wal.Log) (ids []base.DatabaseID) {
+	for _, a := range log.Lineage.Ancestors {
 		ids = append(ids, a.DB)
 	}
 	return ids

@@ -25,9 +25,11 @@ type Position struct {
 }
 
 // Position returns how far this owner has got.
-func (d *DB) Position() Position {
+func (d *DB) Position() Position { return d.positionAt(d.chain.Current(), d.writer.Unmerged()) }
+
+func (d *DB) positionAt(m *manifest.Manifest, u wal.Unmerged) Position {
 	log := cmp.Or(d.writer.Stay().Log, d.ID())
-	return Position{Manifest: d.chain.Current().Number, Epoch: d.epoch, Slot: d.writer.Unmerged().Floor, Landed: d.env.witness.Last(log)}
+	return Position{Manifest: m.Number, Epoch: d.epoch, Slot: u.Floor, Landed: d.env.witness.Last(log)}
 }
 
 // slotIn returns the position's slot if that is above the floor of a running epoch, and otherwise zero.

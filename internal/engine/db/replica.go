@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/kv"
+	"github.com/varvedb/varve/internal/engine/ledger"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/memtable"
 	"github.com/varvedb/varve/internal/engine/pack"
@@ -19,8 +20,8 @@ import (
 )
 
 // replica is the log after a checkpoint, replayed into a memtable. Open builds
-// one in a single go; a standby keeps one nearly up to date. It never answers a
-// read. A call that fails leaves it whole, only further behind.
+// one in a single go; a standby keeps one nearly up to date.
+// A call that fails leaves it whole, only further behind.
 //
 // Invariant: checkpoint <= last <= the end of groups, which has no gap and holds
 // every record after checkpoint.
@@ -33,7 +34,8 @@ type replica struct {
 	// standby is whether it keeps to the limits of standbys. A replica for any other purpose must have the whole log.
 	standby bool
 
-	checkpoint base.Commit
+	tree       ledger.Checkpoint
+	checkpoint base.Commit // that of tree
 	groups     []wal.Group
 	table      *layer
 	last       base.Commit // the last record in table
@@ -65,6 +67,7 @@ func (r *replica) held() base.Commit {
 // rewind empties the memtable.
 func (r *replica) rewind() {
 	r.room.charge(-r.table.charged)
+	r.table.checkpointed.Store(true) // so it counts against any readers that keep it
 	r.last, r.table = r.checkpoint, new(layer)
 }
 
@@ -93,11 +96,22 @@ func (r *replica) spareBytes() int64 {
 
 // catchUp moves to m's checkpoint, which must not be an earlier one, and replays m's archives.
 func (r *replica) catchUp(ctx context.Context, m *manifest.Manifest) error {
-	if at := m.Checkpoint.Commit; at.Seq > r.checkpoint.Seq {
+	r.moveTo(m.Checkpoint)
+	return r.replayArchives(ctx, m)
+}
+
+// moveTo keeps the log after a checkpoint, which the next extend replays.
+func (r *replica) moveTo(c ledger.Checkpoint) {
+	r.tree = c
+	if at := c.Commit; at.Seq > r.checkpoint.Seq {
 		r.checkpoint = at
 		r.rewind()
 		r.groups = slices.DeleteFunc(r.groups, func(g wal.Group) bool { return g.Last().Seq <= at.Seq })
 	}
+}
+
+// replayArchives needs the replica to hold the log up to m's checkpoint.
+func (r *replica) replayArchives(ctx context.Context, m *manifest.Manifest) error {
 	if r.missingLogBytes(m) > r.spareBytes() {
 		return errStandbyFull
 	}
@@ -124,6 +138,9 @@ func (r *replica) extend(ctx context.Context, groups []wal.Group) error {
 		if g.Last().Seq > r.held().Seq {
 			r.groups = append(r.groups, g)
 		}
+	}
+	if r.last == r.held() {
+		return nil
 	}
 	_, err := r.log.ReplayWithin(ctx, r.groups, r.last, r.spareBytes(), func(record wal.Record) error {
 		batch, err := kv.DecodeBatch(record.Payload)

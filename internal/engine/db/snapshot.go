@@ -43,7 +43,8 @@ func (l *layers) fromMemory(key []byte, seq base.Seq) (_ kv.Value, decided bool)
 // version is one arrangement of layers. Freezing a memtable or finishing a
 // checkpoint makes a new one, and snapshots go on reading the one they have.
 type version struct {
-	db         *DB
+	db         *DB                    // nil if there is no writer here
+	replica    *Replica               // nil unless it is one's
 	checkpoint ledger.Checkpoint      // whose tree is under the memtables
 	layers     atomic.Pointer[layers] // nil once unused, or once the memory has been taken back
 	refs       atomic.Int64           // snapshots, and one for being current
@@ -152,6 +153,9 @@ func (s *Snapshot) Close() {
 func (s *Snapshot) layers(ctx context.Context) (*layers, error) {
 	if l := s.version.layers.Load(); l != nil {
 		return l, nil
+	}
+	if s.version.db == nil {
+		return nil, base.ErrSnapshotExpired
 	}
 	if err := s.version.db.Err(); err != nil || !s.lasts || s.closed.Load() {
 		return nil, cmp.Or(err, base.ErrSnapshotExpired)

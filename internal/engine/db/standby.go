@@ -39,6 +39,8 @@ type Standby struct {
 	workers sync.WaitGroup
 	asked   chan chan error // requests for a look at the store
 	warming chan warmUp     // the latest only
+	updates chan *update    // from the owner: see listen.go
+	reader  *Replica
 
 	// These belong to followLoop while it runs.
 	replica *replica
@@ -46,6 +48,9 @@ type Standby struct {
 	epoch   base.Epoch // and the last of its slots that was followed
 	slot    base.Slot
 	full    bool // the log after the replica's checkpoint did not fit, so it waits for the next
+	behind  bool // it could not apply the last update
+
+	changeover changeover
 }
 
 // warmUp asks for the cache to be warmed for a manifest's tree.
@@ -61,6 +66,7 @@ func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*S
 		return nil, err
 	}
 	s := &Standby{opts: opts, clock: env.Clock, witness: env.witness, asked: make(chan chan error), warming: make(chan warmUp, 1), replica: newReplica(env, m), newest: m}
+	s.updates, s.reader = make(chan *update, maxUpdates), &Replica{env: env, log: s.replica.log, wanted: newSignal(), done: make(chan struct{})}
 	s.replica.standby = true
 	s.replica.room.countIn(&env.standbyBytes)
 	s.warming <- warmUp{manifest: m}
@@ -69,6 +75,9 @@ func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*S
 	s.workers.Go(func() { s.warmLoop(ctx) })
 	return s, nil
 }
+
+// Replica returns the standby's reader.
+func (s *Standby) Replica() *Replica { return s.reader }
 
 // Warm returns once the standby has loaded what the heat map names, and has
 // nearly caught up with the log. Do not call it after Promote or Close.
@@ -104,17 +113,31 @@ func (s *Standby) Close() {
 	}
 }
 
+// followLoop applies the owner's updates. It looks at the store when it is asked to, or none comes.
 func (s *Standby) followLoop(ctx context.Context) {
+	defer func() {
+		s.reader.losePatience()
+		s.reader.retire()
+		s.settle()
+		close(s.reader.done)
+	}()
 	for wait := time.Duration(0); ; wait = followEvery {
 		var done chan error
+		var err error
+		before := s.newest
 		select {
+		case u := <-s.updates:
+			s.take(ctx, u)
+		case <-s.changeover.warm:
+			s.stepChangeover(ctx)
 		case <-time.After(wait):
+			err = s.follow(ctx, nil, false)
 		case done = <-s.asked:
+			err = s.follow(ctx, nil, true)
 		case <-ctx.Done():
 			return
 		}
-		before := s.newest
-		err := s.follow(ctx, done != nil)
+		s.settle()
 		switch {
 		case done != nil && err != nil:
 			done <- err
@@ -126,18 +149,26 @@ func (s *Standby) followLoop(ctx context.Context) {
 	}
 }
 
-// follow takes one look at the store. If it was asked for, the owner may have just made a manifest that it has not yet told of.
-func (s *Standby) follow(ctx context.Context, asked bool) error {
+// follow catches up, from the store and from an update, which may be nil. If it was asked
+// for, the owner may have just made a manifest that it has not yet told of.
+func (s *Standby) follow(ctx context.Context, u *update, asked bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, followTimeout)
 	defer cancel()
 	r, hint := s.replica, s.advised()
+	if u != nil {
+		hint = u.Position
+	}
 	if err := s.followManifests(ctx, hint, asked); err != nil {
 		return err
 	}
 	if s.full && s.newest.Checkpoint.Commit.Seq == r.checkpoint.Seq {
 		return nil
 	}
-	err := s.followLog(ctx, hint)
+	if u != nil {
+		err = s.followStream(ctx, u)
+	} else {
+		err = s.followLog(ctx, hint)
+	}
 	if s.full = errors.Is(err, errStandbyFull); s.full {
 		// It still keeps the cache warm, and a takeover reads the log as it would with no standby.
 		r.forget()

@@ -1,0 +1,79 @@
+package db
+
+import (
+	"context"
+	"sort"
+	"sync/atomic"
+
+	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/ledger"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// An owner has the pages of a new checkpoint in its cache, since it wrote them. A replica has not, and would
+// also have to replay the log after that checkpoint while its readers waited. So one that is being read lingers on its
+// old checkpoint. It loads the new pages for the keys that it has cached, and then replays between updates.
+
+// changeover is a replica's way to a later checkpoint.
+type changeover struct {
+	from   *version
+	to     *replica
+	warm   chan struct{} // closed when the pages have been loaded, or cannot be
+	cancel context.CancelFunc
+}
+
+// lingers reports whether the standby stays on its checkpoint for now, and sees to it that it will move on.
+func (s *Standby) lingers() bool {
+	r, newest := s.replica, s.newest.Checkpoint
+	hasRoom := r.spareBytes() > r.table.charged/4
+	if newest.Number == r.tree.Number || !s.reader.current.shows(r) || !hasRoom {
+		return false
+	}
+	if newest.Ingested > r.tree.Number || newest.Commit.Seq > r.held().Seq { // its log would not give the same state
+		return false
+	}
+	if s.changeover.to == nil {
+		s.beginChangeover(newest)
+	}
+	return true
+}
+
+func (s *Standby) beginChangeover(to ledger.Checkpoint) {
+	r, warm := s.replica, make(chan struct{})
+	next := &replica{env: r.env, log: r.log, pages: r.pages, room: r.room, standby: true, table: new(layer)}
+	next.moveTo(to)
+	ctx, cancel := context.WithCancel(objstore.WithPriority(context.Background(), objstore.PriorityWarmUp))
+	s.changeover = changeover{from: s.reader.current, to: next, warm: warm, cancel: cancel}
+	old := btree.Open(r.pages, r.tree.Data)
+	s.workers.Go(func() {
+		defer close(warm)
+		if heat, err := old.BuildHeatMap(ctx, false); err == nil {
+			btree.Open(next.pages, to.Data).Warm(ctx, heat, new(atomic.Int64)) // if it fails, readers load what they need
+		}
+	})
+}
+
+// stepChangeover replays one group, or ends the changeover if none is left.
+func (s *Standby) stepChangeover(ctx context.Context) {
+	r, next := s.replica, s.changeover.to
+	i := sort.Search(len(r.groups), func(i int) bool { return r.groups[i].Last().Seq > next.held().Seq })
+	if i == len(r.groups) {
+		r.rewind()
+		r.checkpoint, r.tree, r.groups, r.last = next.checkpoint, next.tree, next.groups, next.last
+		r.table, next.table = next.table, r.table
+	} else if next.extend(ctx, r.groups[i:i+1]) != nil {
+		r.moveTo(s.newest.Checkpoint)
+	}
+}
+
+// settle lets go of the version and the changeover that the standby has left behind, if any.
+func (s *Standby) settle() {
+	if !s.reader.current.shows(s.replica) {
+		s.reader.retire()
+	}
+	if c := s.changeover; c.to != nil && c.from != s.reader.current {
+		c.cancel()
+		c.to.rewind()
+		s.changeover = changeover{}
+	}
+}
