@@ -61,6 +61,9 @@ func (w *world) storm() {
 	w.newIncident(d.fork()).changeWeather()
 	for range w.plan.faults {
 		w.placeTenants(d.fork())
+		if w.plan.replicas && d.chance(0.5) {
+			w.faults.Go(w.newIncident(d.fork()).standBy)
+		}
 		time.Sleep(d.between(0, w.plan.faultGap))
 		if d.chance(0.02) {
 			w.lull(d.between(time.Minute, 10*time.Minute))
@@ -279,7 +282,9 @@ func (i *incident) standBy() {
 		return
 	}
 	i.tell("%s follows %s", p.name, i.tenant.name)
-	if i.world.dice("advice").chance(0.5) {
+	if i.plan.replicas {
+		defer i.serveReads(p, standby)()
+	} else if i.world.dice("advice").chance(0.5) {
 		ctx, stop := context.WithCancel(p.ctx)
 		defer stop()
 		i.faults.Go(func() { i.advise(ctx, standby) })

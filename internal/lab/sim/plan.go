@@ -32,6 +32,8 @@ type plan struct {
 	clocks       clocks
 	// sharing gives every process a shared log, and adds the faults of sharing.go.
 	sharing bool
+	// replicas adds standbys, and has clients read from them.
+	replicas bool
 
 	faults   int
 	faultGap time.Duration // the longest

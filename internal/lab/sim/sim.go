@@ -82,6 +82,8 @@ const (
 	PredictedWrites
 	// WrongDates plans have machines whose clocks NTP keeps, and a store whose dates are wrong, and jump.
 	WrongDates
+	// Replicas plans have standbys that answer reads (replicas.go).
+	Replicas
 )
 
 // Run simulates one seed. Call it inside a synctest bubble. It keeps disk caches in dir.
@@ -93,6 +95,8 @@ func Run(seed uint64, variant Variant, dir string) Report {
 		w.plan = w.plan.shared(w.dice("shared plan"))
 	case WrongDates:
 		w.plan.clocks = synchronised
+	case Replicas:
+		w.plan = w.plan.withReplicas(w.dice("replica plan"))
 	case PredictedWrites:
 		w.plan = w.plan.withCounter(w.dice("counter plan"))
 	}

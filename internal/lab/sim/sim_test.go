@@ -38,6 +38,10 @@ func TestWrongDates(t *testing.T) {
 	simulate(t, WrongDates, cmp.Or(*seeds, 30), []string{"clocks: synchronised commits within 500ms"})
 }
 
+func TestReplicas(t *testing.T) {
+	simulate(t, Replicas, cmp.Or(*seeds, 50), []string{"replicas: reads", "replicas: reads passed on", "takeovers: by a standby"})
+}
+
 func simulate(t *testing.T, variant Variant, n uint64, mustHappen []string) {
 	// A panic in the engine ends the whole binary. This puts the seed in its traceback.
 	t.Setenv("GODEBUG", "tracebacklabels=1")

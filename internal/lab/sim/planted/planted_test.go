@@ -5,6 +5,7 @@
 //	sim REGEXP           the simulation must report a failure that matches
 //	shared REGEXP        so must the simulation with shared logs
 //	predicted REGEXP     so must the simulation with predicted writes
+//	replicas REGEXP      so must the simulation with replicas
 //	seasons REGEXP       so must the simulation of history
 //	jobs                 so must the simulation of a long job
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
@@ -154,8 +155,8 @@ func parse(t *testing.T, path string) (b bug) {
 	for line := range strings.Lines(string(text)) {
 		switch verb, rest, _ := strings.Cut(strings.TrimSpace(line), " "); {
 		case verb == "" || verb == "#":
-		case verb == "sim" || verb == "shared" || verb == "predicted":
-			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "predicted": "TestPredictedWrites"}[verb]
+		case verb == "sim" || verb == "shared" || verb == "predicted" || verb == "replicas":
+			test := map[string]string{"sim": "TestSimulation", "shared": "TestSharedLogs", "predicted": "TestPredictedWrites", "replicas": "TestReplicas"}[verb]
 			flags := []string{fmt.Sprint("-seeds=", seeds), "-until=^(" + rest + ")"}
 			b.catchers = append(b.catchers, failingTest("lab/sim", test, `seed \d+ failed.*\n.*`, flags...))
 		case verb == "seasons":
