@@ -51,8 +51,7 @@ type standby struct {
 // NewSet returns a set with no standby. Close it after running has ended.
 func NewSet(running context.Context, cfg Config) *Set {
 	s := &Set{cfg: cfg, running: running, all: map[base.DatabaseID]*standby{}}
-	s.handle(logService, (*txn.Manager).ServeStandby)
-	s.handle(positionService, sendPositions)
+	cfg.Peers.Handle(streamService, s.serve)
 	prepare.Serve(cfg.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (_ struct{}, err error) {
 		if manager := cfg.Node.Opened(id); manager != nil {
 			err = manager.DB().PrepareHandover(ctx)
