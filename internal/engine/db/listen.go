@@ -30,7 +30,9 @@ func (s *Standby) Listen(ctx context.Context, link Link) error {
 			if err := link.ReceiveJSON(u); err != nil {
 				return err
 			}
-			s.Advise(u.Position)
+			if s.Advise(u.Position); !u.Streams {
+				continue
+			}
 			select {
 			case s.updates <- u:
 			default:
@@ -62,10 +64,10 @@ func (r *Replica) askOver(ctx context.Context, link Link) error {
 
 // take applies an update, and then lets the reads that it answers go ahead.
 func (s *Standby) take(ctx context.Context, u *update) {
-	if u.Manifest != nil {
-		s.newest = HandoverState{Manifest: u.Manifest}.after(s.newest)
+	if u.NewManifest != nil {
+		s.newest = HandoverState{Manifest: u.NewManifest}.after(s.newest)
 	}
-	if u.Log != nil || u.Manifest != nil || u.Position.Manifest != s.newest.Number || s.replica.last.Seq < u.Sent || s.behind {
+	if u.Log != nil || u.NewManifest != nil || u.Manifest != s.newest.Number || s.replica.last.Seq < u.Sent || s.behind {
 		s.behind = s.follow(ctx, u, false) != nil || s.full
 	}
 	s.reader.take(u, s.replica, !s.behind, s.behind && !s.full)
@@ -74,7 +76,7 @@ func (s *Standby) take(ctx context.Context, u *update) {
 // followStream is followLog with the end of the log from the owner, and not from its slots.
 func (s *Standby) followStream(ctx context.Context, u *update) (err error) {
 	r := s.replica
-	if u.Position.Epoch != s.newest.Epoch {
+	if u.Epoch != s.newest.Epoch {
 		return errBehind // or else the owner is
 	}
 	var groups []wal.Group
@@ -93,12 +95,12 @@ func (s *Standby) followStream(ctx context.Context, u *update) (err error) {
 	if len(groups) > 0 && groups[0].First > r.held().Seq+1 {
 		return errBehind
 	}
-	r.followed = u.Position.Epoch
+	r.followed = u.Epoch
 	if err := r.extend(ctx, groups); err != nil {
 		return err
 	} else if r.last.Seq < u.Sent {
 		return errBehind
 	}
-	s.epoch, s.slot = u.Position.Epoch, u.Position.Slot
+	s.epoch, s.slot = u.Epoch, u.Slot
 	return nil
 }

@@ -116,6 +116,29 @@ func TestReplicaOfAReplacedOwnerAnswersNothing(t *testing.T) {
 	})
 }
 
+func TestStreamIsOfBarePositionsForRelease020(t *testing.T) {
+	inWorld(t, func(w *world) {
+		d, s := w.open("a", db.Options{}), w.follow(w.env("replica"), db.Options{})
+		w.commit(d, set("k", "v"))
+		owner, oldStandby := simlink.New()
+		defer owner.Close()
+		go d.ServeStandby(w.Context(), owner, nil)
+		var got db.Position
+		if w.must(oldStandby.ReceiveJSON(&got)); got != d.Position() {
+			t.Errorf("got %+v, want %+v", got, d.Position())
+		}
+
+		oldOwner, standby := simlink.New()
+		defer standby.Close()
+		go s.Listen(w.Context(), standby)
+		w.must(oldOwner.SendJSON(got))
+		time.Sleep(time.Second)
+		if s.Replica().Stats().Ready {
+			t.Error("the standby would ask an owner that cannot answer")
+		}
+	})
+}
+
 // fill makes a tree of many pages.
 func (w *world) fill(d *db.DB, value string) {
 	var b kv.Batch

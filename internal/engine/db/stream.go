@@ -28,9 +28,9 @@ import (
 // journal/replicas.md has the other designs.
 
 const (
-	// StreamEvery is the longest time between two updates. A log at full pace goes on by a third
+	// streamEvery is the longest time between two updates. A log at full pace goes on by a third
 	// of its window meanwhile, so a successor's first seals usually find its end.
-	StreamEvery = 100 * time.Millisecond
+	streamEvery = 100 * time.Millisecond
 	// maxQuestions is how many may wait for their commits to be visible.
 	maxQuestions = int(askPatience / askAgainAfter)
 )
@@ -62,10 +62,13 @@ type needs struct {
 
 // update is an owner's message.
 type update struct {
-	Position Position
-	Manifest []byte   `json:",omitzero"` // if there is a new one
-	Log      []byte   `json:",omitzero"` // in the form of an archive
-	Sent     base.Seq // the last record that this update or an earlier one has had
+	Position
+	// Streams says that the other fields count. They are sent only once the standby has told its
+	// needs. Release 0.2.0 sends and reads only the Position, and its standbys get the log from the store.
+	Streams     bool     `json:",omitzero"`
+	NewManifest []byte   `json:",omitzero"`
+	Log         []byte   `json:",omitzero"` // in the form of an archive
+	Sent        base.Seq // the last record that this update or an earlier one has had
 	// Answers is the number of a question. If there is no Index, its reads must go to the owner.
 	Answers uint64     `json:",omitzero"`
 	Index   *readIndex `json:",omitzero"`
@@ -126,7 +129,7 @@ type stream struct {
 }
 
 func (s *stream) run(ctx context.Context, link Link, heard <-chan heardQuestion) error {
-	tick := time.NewTicker(StreamEvery)
+	tick := time.NewTicker(streamEvery)
 	defer tick.Stop()
 	for q := (heardQuestion{}); s.db.Err() == nil; {
 		u, err := s.answer(ctx, q)
@@ -152,6 +155,9 @@ func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error
 	if q.Needs != nil {
 		s.meet(*q.Needs)
 	}
+	if len(s.held) == 0 {
+		return update{Position: s.db.Position()}, nil
+	}
 	if q.Number != 0 {
 		if err := s.db.Confirm(ctx, q.due); err != nil {
 			return u, err
@@ -159,9 +165,9 @@ func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error
 	}
 	log := s.db.writer.Unmerged()
 	m := s.holdCurrent() // in this order, as a manifest has a group before the writer drops it
-	u = update{Position: s.db.positionAt(m, log), Answers: q.Number}
+	u = update{Position: s.db.positionAt(m, log), Streams: true, Answers: q.Number}
 	if m.Number != s.manifest {
-		u.Manifest, s.manifest = m.Encode(), m.Number
+		u.NewManifest, s.manifest = m.Encode(), m.Number
 	}
 	groups := log.Groups
 	if groups = groups[sort.Search(len(groups), func(i int) bool { return groups[i].First > s.sent }):]; len(groups) > 0 {
