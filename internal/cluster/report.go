@@ -29,8 +29,15 @@ const (
 	reliefPatience = 60
 )
 
-// busyLoad is the transactions a second at which a database gets a standby.
-const busyLoad = 100
+// worthAStandby reports whether a cold start would delay enough of a database's transactions: those that
+// arrive while the log is replayed and the cache is warmed. See journal/cache-budget.md.
+func worthAStandby(load float64, cachedBytes int64) bool {
+	const (
+		enough, replaySeconds = 100, 1
+		warmBytesPerSecond    = 32 << 20 // for one of the many databases that a busy survivor takes at once
+	)
+	return load*(replaySeconds+float64(cachedBytes)/warmBytesPerSecond) >= enough
+}
 
 func (c *Cluster) reports(n time.Duration) time.Duration { return n * c.cfg.ReportEvery }
 
@@ -100,7 +107,7 @@ func (c *Cluster) measure(open map[base.DatabaseID]*txn.Manager, elapsed time.Du
 		if countCache {
 			t.bytes = cached[id]
 		}
-		if t.load >= busyLoad {
+		if worthAStandby(t.load, t.bytes) {
 			t.lastBusy = time.Now()
 		}
 		if anchored(manager) {
