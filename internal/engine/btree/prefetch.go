@@ -81,7 +81,7 @@ func (p prefetcher) withoutAnswered(ctx context.Context, steps []lookupStep) (re
 	for _, v := range steps {
 		if v.root.Level == 0 && p.pages.Heat(v.root.Page) != cache.Hot {
 			turn.Spend(ctx, len(v.keys)*diskReadBytes)
-			v.remembers = !p.pages.Contains(v.root.Page)
+			v.remembers = p.use == pack.ForQuery && !p.pages.Contains(v.root.Page)
 			v.keys = slices.DeleteFunc(v.keys, func(key []byte) bool {
 				_, known := p.lookUpWithoutPage(v.root, key)
 				return known

@@ -23,17 +23,20 @@ const (
 )
 
 // Warm loads what holds a map's keys, the hottest first: the upper levels, then what was in memory,
-// then onto disk what had been read from there, and then the rest. Each stage stops short
-// of filling its cache. It counts in loaded the stored bytes of the leaves so far.
+// then onto disk what had been read from there, and then the rest. Each stage keeps to
+// the database's part of the node's budget. It counts in loaded the stored bytes of the leaves so far.
 func (t Tree) Warm(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
 	if t.root.Level == 0 {
 		return nil
 	}
 	ctx = t.pages.Yielding(ctx)
-	diskRoom := t.pages.Capacity(cache.Warm) * 7 / 8
+	diskRoom, hotUse := t.pages.Room(cache.Warm), pack.ForDisk
+	if t.pages.FillsMemory() {
+		hotUse = pack.ForQuery
+	}
 	for _, stage := range []warming{
 		{heat: cache.Cold},
-		{heat: cache.Hot, use: pack.ForQuery, roomBytes: t.pages.Capacity(cache.Hot) * 3 / 4},
+		{heat: cache.Hot, use: hotUse, roomBytes: t.pages.Room(cache.Hot)},
 		{heat: cache.Reused, use: pack.ForDisk, roomBytes: diskRoom},
 		{heat: cache.Warm, use: pack.ForDisk, roomBytes: diskRoom},
 	} {
@@ -159,7 +162,7 @@ func (w *warming) loadPage(ctx context.Context, page Root) {
 }
 
 func (w *warming) loadFilter(ctx context.Context, leaf Root) {
-	if w.takeRoom(page.FilterBytes(leaf.Keys)) && w.tree.pages.FilterHeat(leaf.Page) == cache.Cold {
+	if w.takeRoom(page.FilterBytes(leaf.Keys)) && !w.tree.pages.HasFilter(leaf.Page) {
 		w.batch.filtered = append(w.batch.filtered, leaf)
 		w.flushIfFull(ctx)
 	}
@@ -167,7 +170,7 @@ func (w *warming) loadFilter(ctx context.Context, leaf Root) {
 
 // loadRows takes no account of room, since rows displace pages. It loads no more than the last owner held.
 func (w *warming) loadRows(ctx context.Context, m HeatMap) {
-	if w.tree.pages.Capacity(w.heat) == 0 {
+	if w.roomBytes == 0 {
 		return
 	}
 	leaves := m.cursor()

@@ -5,6 +5,7 @@
 // Memory evicts by S3-FIFO (memory.go). The disk is a log-structured cache: records are
 // appended to large files, and whole files are reclaimed by CLOCK, with a separate queue for
 // each class of entry (queues.go). Concurrent misses on one key share one load (load.go).
+// Warming has one budget for the node (budget.go), of which standbys get what owners leave (standby.go).
 //
 // Invariants:
 //   - A page's or a chunk's key names immutable bytes, so such an entry is never stale, only
@@ -46,7 +47,7 @@ func (k Key) hash() uint64 {
 }
 
 // Class says what an entry may displace.
-type Class int
+type Class uint8
 
 const (
 	// Point is for pages that a lookup, a checkpoint or a warm-up touched.
@@ -58,6 +59,9 @@ const (
 	// Dense is Point for entries of which lookups want nearly every byte, where of a
 	// leaf they may want one row. The disk keeps them far longer.
 	Dense
+
+	// spare is added to the class of what a Standby puts.
+	spare Class = 1 << 7
 )
 
 func (c Class) isForLookups() bool { return c == Point || c == Dense }
@@ -95,6 +99,13 @@ type Config struct {
 // Cache is safe for concurrent use. Nobody may modify decoded bytes that were
 // given to it or came from it.
 type Cache struct {
+	*tiers
+	refresh *refresh // nil, but in a Standby's view
+}
+
+// tiers is what all views of a Cache share.
+type tiers struct {
+	roles       *roles
 	memoryBytes int64
 	memory      *memory
 	readAhead   *semaphore.Weighted
@@ -120,12 +131,13 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	case cfg.Dir != "" && cfg.DiskBytes < minDiskBytes:
 		return nil, fmt.Errorf("cache: disk size %d is under the minimum, %d", cfg.DiskBytes, minDiskBytes)
 	}
-	c := &Cache{memoryBytes: cfg.MemoryBytes, awaitTurn: cfg.AwaitTurn, started: time.Now(), loads: map[Key]*load{}}
-	c.memory = newMemory(cfg.MemoryBytes, c.inUse)
+	c := &Cache{tiers: &tiers{memoryBytes: cfg.MemoryBytes, awaitTurn: cfg.AwaitTurn, started: time.Now(), loads: map[Key]*load{}}}
+	c.roles = &roles{inUse: c.inUse, owners: map[base.DatabaseID]int{}, standbys: map[*Standby]int64{}}
+	c.memory = newMemory(cfg.MemoryBytes, c.roles)
 	c.readAhead = semaphore.NewWeighted(cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes)))
 	if cfg.Dir != "" {
 		logger := cmp.Or(cfg.Logger, slog.Default()).With("dir", cfg.Dir)
-		c.disk = openDisk(v, cfg, c.memory, c.inUse, logger)
+		c.disk = openDisk(v, cfg, c.memory, c.roles, logger)
 	}
 	return c, nil
 }
@@ -155,6 +167,12 @@ func (c *Cache) Close() error {
 
 // Lookup returns an entry if it is in memory. It neither locks nor allocates.
 func (c *Cache) Lookup(key Key) ([]byte, bool) {
+	if c.refresh != nil {
+		if e := c.renew(key); e != nil {
+			return e.decoded, true
+		}
+		return nil, false
+	}
 	decoded, ok := c.memory.get(key)
 	if ok {
 		c.countHit(key)
@@ -165,6 +183,9 @@ func (c *Cache) Lookup(key Key) ([]byte, bool) {
 // Contains reports whether Get is likely to do without the store. It does not
 // count as a use.
 func (c *Cache) Contains(key Key) bool {
+	if c.refresh != nil {
+		c.renew(key)
+	}
 	return c.memory.find(key) != nil || c.disk != nil && c.disk.contains(key)
 }
 
@@ -172,6 +193,10 @@ func (c *Cache) Contains(key Key) bool {
 // the disk only. It copies stored, and keeps decoded at the cost of its
 // capacity. It never waits for the disk, and skips one that has fallen behind.
 func (c *Cache) Put(key Key, class Class, stored, decoded []byte) {
+	if c.refresh != nil {
+		c.putSpare(key, class, stored, decoded, false)
+		return
+	}
 	c.noteUse(key.DB)
 	if decoded != nil {
 		c.memory.put(key, class, decoded)

@@ -23,6 +23,9 @@ func (c *Cache) GetDerived(key Key, class Class) []byte {
 	if c.disk == nil {
 		return nil
 	}
+	if c.refresh != nil {
+		class = Scan
+	}
 	data, ok := c.disk.get(key, class, func(stored []byte) ([]byte, error) { return stored, nil })
 	if ok && class != Scan {
 		c.memory.put(key, class, data)
@@ -34,8 +37,13 @@ func (c *Cache) GetDerived(key Key, class Class) []byte {
 // PutDerived adds a Dense entry, in place of any earlier version, whose uses it inherits.
 // It goes to memory if it is Hot, or if that version was there.
 func (c *Cache) PutDerived(key Key, heat Heat, data []byte) {
+	inMemory := c.memory.replace(key, data)
+	if c.refresh != nil {
+		c.putSpare(key, Dense, data, data, true)
+		return
+	}
 	c.noteUse(key.DB)
-	if !c.memory.replace(key, data) && heat == Hot {
+	if !inMemory && heat == Hot {
 		c.memory.put(key, Dense, data)
 	}
 	if c.disk != nil {
@@ -50,7 +58,7 @@ func (c *Cache) EachDerived(ctx context.Context, db base.DatabaseID, wanted func
 	ours := func(key Key) bool { return key.DB == db && wanted(key) }
 	for i := range c.memory.shards {
 		for e := range c.memory.shards[i].all {
-			if ours(e.key) && !visit(Hot, e.decoded) {
+			if ours(e.key) && !visit(c.heatOf(e), e.decoded) {
 				return
 			}
 		}
@@ -87,8 +95,7 @@ func (m *memory) replace(key Key, decoded []byte) bool {
 	if old == nil {
 		return false
 	}
-	m.remove(key)
-	m.put(key, old.class, decoded)
+	m.put(key, old.class|m.remove(key), decoded)
 	if e := m.find(key); e != nil {
 		e.uses.Store(old.uses.Load())
 	}
@@ -99,9 +106,9 @@ func (m *memory) replace(key Key, decoded []byte) bool {
 func (d *disk) denseSegments(db base.DatabaseID) (segments []*segment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, s := range slices.Backward(slices.Concat(d.queues.segments[denseQueue], d.sealed, d.filling[:])) {
+	for _, s := range slices.Backward(slices.Concat(d.queues.segments[spareDenseQueue], d.queues.segments[denseQueue], d.sealed, d.filling[:])) {
 		holds := func(u databaseUsage) bool { return u.db == db }
-		if s != nil && s.queue == denseQueue && (s.records != nil || slices.ContainsFunc(s.usage, holds)) {
+		if s != nil && s.queue.isDense() && (s.records != nil || slices.ContainsFunc(s.usage, holds)) {
 			segments = append(segments, s)
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"sync"
 	"time"
-
-	"github.com/varvedb/varve/internal/base"
 )
 
 const (
@@ -48,7 +46,7 @@ type disk struct {
 	stats      DiskStats
 }
 
-func openDisk(v volume, cfg Config, memory *memory, inUse func(base.DatabaseID) bool, logger *slog.Logger) *disk {
+func openDisk(v volume, cfg Config, memory *memory, roles *roles, logger *slog.Logger) *disk {
 	d := &disk{
 		volume:       v,
 		guard:        newGuard(),
@@ -60,11 +58,11 @@ func openDisk(v volume, cfg Config, memory *memory, inUse func(base.DatabaseID) 
 		closing:      make(chan struct{}),
 		stopped:      make(chan struct{}),
 		segments:     map[segmentID]*segment{},
-		queues:       queues{shares: newShares(inUse)},
+		queues:       queues{shares: newShares(roles.inUse)},
 	}
 	d.index.exists = func(id segmentID) bool { return d.segments[id] != nil }
 	opened := make(chan struct{})
-	go (&flusher{disk: d, memory: memory, logger: logger}).run(opened)
+	go (&flusher{disk: d, memory: memory, roles: roles, logger: logger}).run(opened)
 	select {
 	case <-opened:
 	case <-time.After(openWait):
@@ -186,6 +184,9 @@ func (d *disk) put(key Key, class Class, stored []byte, replaces bool) {
 		uses := 0
 		if s, p := d.locateLocked(key.hash()); s != nil {
 			uses = p.uses()
+			if !s.queue.isSpare() { // a new version keeps the rank of the old
+				class &^= spare
+			}
 		}
 		d.appendLocked(firstQueue(class, d.ghosts.has(key.hash())), r, uses)
 	}

@@ -25,6 +25,7 @@ const (
 type flusher struct {
 	*disk
 	memory *memory // which may be answering for a page
+	roles  *roles
 	logger *slog.Logger
 
 	nextNumber uint64

@@ -4,7 +4,7 @@ package cache
 type Heat byte
 
 const (
-	// Cold pages are not cached, or were only read by a scan.
+	// Cold pages are not cached, or were only read by a scan, or only loaded by a standby.
 	Cold Heat = iota
 	// Warm pages are worth their place on disk.
 	Warm
@@ -16,10 +16,18 @@ const (
 
 // Heat returns a page's heat. It does no I/O, and does not count as a use.
 func (c *Cache) Heat(key Key) Heat {
-	if e := c.memory.find(key); e != nil && (e.class.isForLookups() || e.uses.Load() >= usesToProve) {
-		return Hot
+	if e := c.memory.find(key); e != nil {
+		return c.heatOf(e)
 	}
 	return c.diskHeat(key)
+}
+
+func (c *Cache) heatOf(e *entry) Heat {
+	uses := e.uses.Load()
+	if uses >= usesToProve || e.class.isForLookups() && (!e.wasSpare || uses > 0 || c.roles.owned(e.key.DB)) {
+		return Hot
+	}
+	return c.diskHeat(e.key)
 }
 
 func (c *Cache) diskHeat(key Key) Heat {
@@ -33,19 +41,8 @@ func (c *Cache) diskHeat(key Key) Heat {
 		return Cold
 	case s.queue == provenQueue || p.uses() > 0:
 		return Reused
-	case s.queue == scanQueue:
+	case s.queue == scanQueue, s.queue.isSpare() && !c.roles.owned(key.DB):
 		return Cold
 	}
 	return Warm
-}
-
-// Capacity returns the most bytes that pages of a heat can take up.
-func (c *Cache) Capacity(h Heat) int64 {
-	if h == Hot {
-		return c.memoryBytes
-	}
-	if c.disk == nil {
-		return 0
-	}
-	return c.disk.limitBytes
 }

@@ -75,7 +75,6 @@ func (c *Cache) read(ctx context.Context, l *load, key Key, class Class, src Sou
 		return decoded, nil
 	}
 	if decoded, ok := c.readDisk(key, class, src); ok {
-		c.noteUse(key.DB).disk.Add(1)
 		return decoded, nil
 	}
 	c.trafficOf(key.DB).store.Add(1)
@@ -100,8 +99,12 @@ func (c *Cache) readDisk(key Key, class Class, src Source) ([]byte, bool) {
 	if c.disk == nil {
 		return nil, false
 	}
+	if c.refresh != nil {
+		return c.disk.get(key, Scan, src.Decode)
+	}
 	decoded, ok := c.disk.get(key, class, src.Decode)
 	if ok {
+		c.noteUse(key.DB).disk.Add(1)
 		c.memory.put(key, class, decoded)
 	}
 	return decoded, ok

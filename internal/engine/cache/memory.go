@@ -42,7 +42,9 @@ type memoryShard struct {
 	_          [64]byte // keeps writes to the fields below off the readers' cache line
 
 	mu            sync.Mutex
-	fresh, proven entryQueue // Invariant: their bytes add up to at most limitBytes.
+	fresh, proven entryQueue // Invariant: their bytes and those of spare add up to at most limitBytes.
+	spare         entryQueue // see Standby
+	owned         func(base.DatabaseID) bool
 	ghosts        ghosts
 	shares        shares
 	untilDivide   int // calls of sparesLocked
@@ -50,11 +52,12 @@ type memoryShard struct {
 }
 
 type entry struct {
-	key     Key
-	decoded []byte
-	next    atomic.Pointer[entry]
-	uses    atomic.Uint32
-	class   Class
+	key      Key
+	decoded  []byte
+	next     atomic.Pointer[entry]
+	uses     atomic.Uint32
+	class    Class
+	wasSpare bool // when it was put
 
 	queue   *entryQueue // guarded by the shard's mu, as is element
 	element *list.Element
@@ -79,14 +82,14 @@ func (q *entryQueue) remove(e *entry) {
 	q.bytes -= e.bytes()
 }
 
-func newMemory(limitBytes int64, inUse func(base.DatabaseID) bool) *memory {
+func newMemory(limitBytes int64, roles *roles) *memory {
 	m := &memory{shards: make([]memoryShard, min(max(limitBytes/minShardBytes, 1), maxShards))}
 	for i := range m.shards {
 		s, share := &m.shards[i], limitBytes/int64(len(m.shards))
 		s.buckets = make([]atomic.Pointer[entry], share/bytesPerBucket+1)
 		s.ghosts = newGhosts(share)
 		s.limitBytes = share - 8*int64(len(s.buckets)) - s.ghosts.bytes()
-		s.shares = newShares(inUse)
+		s.shares, s.owned = newShares(roles.inUse), roles.owned
 	}
 	return m
 }
@@ -136,7 +139,7 @@ func (m *memory) isHot(key Key) bool {
 
 func (m *memory) put(key Key, class Class, decoded []byte) {
 	hash := key.hash()
-	s, e := m.shard(hash), &entry{key: key, decoded: decoded, class: class}
+	s, e := m.shard(hash), &entry{key: key, decoded: decoded, class: class &^ spare, wasSpare: class&spare != 0}
 	if class == Bulk || e.bytes() > s.limitBytes/2 {
 		return
 	}
@@ -146,14 +149,26 @@ func (m *memory) put(key Key, class Class, decoded []byte) {
 		return
 	}
 	queue := &s.fresh
-	if class.isForLookups() && s.ghosts.has(hash) {
+	if class&spare != 0 {
+		queue = &s.spare
+	} else if class.isForLookups() && s.ghosts.has(hash) {
 		queue = &s.proven
 	}
 	lentBytes := min(m.lentBytes.Load()/int64(len(m.shards)), s.limitBytes/lentShare)
-	for s.fresh.bytes+s.proven.bytes+e.bytes() > s.limitBytes-lentBytes {
-		s.ageLocked()
+	for s.fresh.bytes+s.proven.bytes+s.spare.bytes+e.bytes() > s.limitBytes-lentBytes {
+		switch {
+		case s.spare.bytes > 0:
+			s.ageSpareLocked()
+		case queue == &s.spare:
+			return
+		default:
+			s.ageLocked()
+		}
 	}
 	queue.push(e)
+	if queue == &s.spare && e.class != Dense { // leaves go first, and those that were loaded last are the coldest
+		queue.entries.MoveToFront(e.element)
+	}
 	s.shares.add(key.DB, e.bytes())
 	link, _ := s.seek(key, hash)
 	link.Store(e)
@@ -190,12 +205,17 @@ func (s *memoryShard) sparesLocked(e *entry) bool {
 	return (e.class.isForLookups() || e.queue == &s.proven) && s.shares.spares(e.key.DB)
 }
 
-func (m *memory) remove(key Key) {
+// remove returns spare if the entry was, and otherwise zero.
+func (m *memory) remove(key Key) (rank Class) {
 	hash := key.hash()
 	s := m.shard(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if _, e := s.seek(key, hash); e != nil && e.queue == &s.spare {
+		rank = spare
+	}
 	s.removeLocked(key, hash)
+	return rank
 }
 
 func (s *memoryShard) removeLocked(key Key, hash uint64) {

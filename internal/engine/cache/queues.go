@@ -11,8 +11,13 @@ const (
 	scanQueue
 	bulkQueue
 	denseQueue
+	spareQueue // a Standby's leaves
+	spareDenseQueue
 	queueCount
 )
+
+func (q queueID) isSpare() bool { return q == spareQueue || q == spareDenseQueue }
+func (q queueID) isDense() bool { return q == denseQueue || q == spareDenseQueue }
 
 // Any queue may fill space that is free. When space is short, one that is over
 // its share gives way first, which leaves lookups' entries 80% at the least.
@@ -33,6 +38,10 @@ const (
 
 func firstQueue(class Class, isGhost bool) queueID {
 	switch {
+	case class == Dense|spare:
+		return spareDenseQueue
+	case class&spare != 0:
+		return spareQueue
 	case class == Scan:
 		return scanQueue
 	case class == Bulk:
@@ -47,8 +56,13 @@ func firstQueue(class Class, isGhost bool) queueID {
 
 // next is where a record goes that was used while it was in q.
 func (q queueID) next() queueID {
-	if q == bulkQueue || q == denseQueue {
+	switch {
+	case q == bulkQueue:
 		return q
+	case q.isDense():
+		return denseQueue
+	case q == spareQueue:
+		return freshQueue
 	}
 	return provenQueue
 }
@@ -105,30 +119,39 @@ func (q *queues) bytes() (n int64) {
 	return n
 }
 
-// emptiest returns the segment that is most worth compacting: at least half of
-// it is replaced pages or slack. It returns nil if there is none.
-//
-// Once the dense queue is full, much less will do there. Every update of a cached row leaves dead
-// space, and otherwise that alone would turn the queue so fast that the less popular rows were lost.
+// emptiest returns the segment that is most worth compacting, or nil if none is.
 func (q *queues) emptiest() *segment {
 	var best *segment
-	denseIsFull := q.denseIsFull()
 	for s := range q.all {
-		livePercent := int64(50)
-		if s.queue == denseQueue && denseIsFull {
-			livePercent = fullDenseLivePercent
-		}
-		if 100*s.liveBytes <= livePercent*s.packedBytes && (best == nil || s.liveBytes*best.packedBytes < best.liveBytes*s.packedBytes) {
+		if q.worthCompacting(s) && (best == nil || s.liveBytes*best.packedBytes < best.liveBytes*s.packedBytes) {
 			best = s
 		}
 	}
 	return best
 }
 
+// worthCompacting reports whether at least half of a segment is replaced pages or slack.
+//
+// Once the dense queue is full, much less will do there. Every update of a cached row leaves dead
+// space, and otherwise that alone would turn the queue so fast that the less popular rows were lost.
+// The same goes for standbys, whose budget counts only what is live.
+func (q *queues) worthCompacting(s *segment) bool {
+	livePercent := int64(50)
+	if s.queue.isSpare() || s.queue == denseQueue && q.denseIsFull() {
+		livePercent = fullDenseLivePercent
+	}
+	return 100*s.liveBytes <= livePercent*s.packedBytes
+}
+
 func (q *queues) denseIsFull() bool { return q.chargeBytes[denseQueue]*100 > q.bytes()*densePercent }
 
 // due returns the segment whose records must next show that they are in use.
 func (q *queues) due() *segment {
+	for _, queue := range []queueID{spareQueue, spareDenseQueue} {
+		if segments := q.segments[queue]; len(segments) > 0 {
+			return segments[0]
+		}
+	}
 	dense := q.segments[denseQueue]
 	if q.denseIsFull() {
 		return dense[0]

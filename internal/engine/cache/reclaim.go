@@ -29,7 +29,7 @@ func (w *flusher) shrinkTo(targetBytes int64) error {
 }
 
 // chooseVictim chooses a segment to delete, and copies out what is worth keeping.
-// Space that replaced pages hold goes first, as that costs no hits.
+// Space that replaced pages hold goes first, as that costs no hits. Then that of abandoned databases, and then the standbys'.
 func (w *flusher) chooseVictim() *segment {
 	w.mu.Lock()
 	s := w.queues.emptiest()
@@ -38,8 +38,11 @@ func (w *flusher) chooseVictim() *segment {
 		w.carry(s, w.records(s), s.queue)
 		return s
 	}
+	if s = w.abandonedVictim(); s != nil {
+		return s
+	}
 	w.queues.shares.divide()
-	for range w.queues.count() {
+	for range w.queues.count() + len(w.queues.segments[spareQueue]) + len(w.queues.segments[spareDenseQueue]) {
 		s = w.queues.due()
 		used, usedBytes := w.age(s)
 		if usedBytes*100 < s.packedBytes*sparePercent {
@@ -68,9 +71,10 @@ func (d *disk) records(s *segment) []record {
 
 // age returns the records of s that have been used, and charges each one use.
 // The hottest pages are never read from disk, so it asks memory about them.
-// Pages within their database's share count as used; scans and images do not.
+// Pages within their database's share count as used; scans, images and spare entries do not.
+// A spare entry keeps its uses for the queue that it moves to.
 func (w *flusher) age(s *segment) (used []record, usedBytes int64) {
-	records, shared := w.records(s), s.queue != scanQueue && s.queue != bulkQueue
+	records, shared := w.records(s), s.queue != scanQueue && s.queue != bulkQueue && !s.queue.isSpare()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.ghosts == nil {
@@ -78,6 +82,8 @@ func (w *flusher) age(s *segment) (used []record, usedBytes int64) {
 	}
 	for _, r := range records {
 		switch p, live := w.liveLocked(s, r); {
+		case live && s.queue.isSpare() && (p.uses() > 0 || w.roles.owned(r.key.DB)):
+			used, usedBytes = append(used, r), usedBytes+w.recordCharge(r.bytes)
 		case live && (p.uses() > 0 || w.memory.isHot(r.key) || shared && w.queues.shares.spares(r.key.DB)):
 			w.index.set(r.key.hash(), p.withUses(max(p.uses()-1, 0)))
 			used, usedBytes = append(used, r), usedBytes+w.recordCharge(r.bytes)

@@ -33,23 +33,14 @@ type Usage struct {
 // 100 GB on disk.
 func (c *Cache) Stats() Stats {
 	stats := Stats{Databases: map[base.DatabaseID]Usage{}}
-	c.memory.addStats(&stats)
+	for db, bytes := range c.memory.held() {
+		stats.MemoryBytes += bytes
+		stats.Databases[db] = Usage{MemoryBytes: bytes}
+	}
 	if c.disk != nil {
 		c.disk.addStats(&stats)
 	}
 	return stats
-}
-
-func (m *memory) addStats(stats *Stats) {
-	for i := range m.shards {
-		s := &m.shards[i]
-		s.mu.Lock()
-		for db, bytes := range s.shares.heldBytes {
-			stats.MemoryBytes += bytes
-			stats.Databases[db] = Usage{MemoryBytes: stats.Databases[db].MemoryBytes + bytes}
-		}
-		s.mu.Unlock()
-	}
 }
 
 func (d *disk) addStats(stats *Stats) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
-	"github.com/varvedb/varve/internal/engine/btree"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
 )
@@ -35,6 +34,7 @@ type Standby struct {
 	clock   clock.Clock
 	witness *wal.Witness
 	advice  atomic.Pointer[advice]
+	own     func() (release func()) // ranks what it has cached as an owner's
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	asked   chan chan error // requests for a look at the store
@@ -70,16 +70,17 @@ func Follow(ctx context.Context, env *Env, id base.DatabaseID, opts Options) (*S
 	s.replica.standby = true
 	s.replica.room.countIn(&env.standbyBytes)
 	s.warming <- warmUp{manifest: m}
+	s.own = func() func() { return env.Cache.Own(m.Lineage) }
 	ctx, s.stop = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.followLoop(ctx) })
-	s.workers.Go(func() { s.warmLoop(ctx) })
+	s.workers.Go(func() { s.warmLoop(ctx, newStandbyWarmer(env, m.Lineage)) })
 	return s, nil
 }
 
 // Replica returns the standby's reader.
 func (s *Standby) Replica() *Replica { return s.reader }
 
-// Warm returns once the standby has loaded what the heat map names, and has
+// Warm prepares for a move. It returns once the standby has loaded what the heat map names, as an owner would, and has
 // nearly caught up with the log. Do not call it after Promote or Close.
 func (s *Standby) Warm(ctx context.Context) error {
 	done := make(chan error, 1)
@@ -96,6 +97,7 @@ func (s *Standby) Warm(ctx context.Context) error {
 
 // Promote ends the standby and opens its database, as OpenGuarded would. The zero HandoverState will do.
 func (s *Standby) Promote(ctx context.Context, p HandoverState, guard Guard) (*DB, error) {
+	defer s.own()()
 	s.stop()
 	s.workers.Wait()
 	r := s.replica
@@ -261,11 +263,12 @@ func (s *Standby) requestWarmUp(waiting ...chan error) {
 	s.warming <- warmUp{s.newest, waiting}
 }
 
-func (s *Standby) warmLoop(ctx context.Context) {
+func (s *Standby) warmLoop(ctx context.Context, warmer *standbyWarmer) {
+	defer warmer.close()
 	for {
 		select {
 		case w := <-s.warming:
-			err := warm(ctx, s.replica.log.Store, btree.Open(s.replica.pages, w.manifest.Checkpoint.Data), w.manifest, new(atomic.Int64))
+			err := warmer.warm(ctx, w.manifest, len(w.waiting) > 0)
 			for _, done := range w.waiting {
 				done <- err
 			}

@@ -9,8 +9,10 @@ import (
 	"github.com/varvedb/varve/internal/base/codec"
 	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/engine/pack"
 	"github.com/varvedb/varve/internal/objstore"
 )
 
@@ -44,6 +46,31 @@ func warm(ctx context.Context, store *objstore.Client, t btree.Tree, m *manifest
 	return t.Warm(ctx, heat, loaded)
 }
 
+// standbyWarmer keeps a standby's cache warm.
+type standbyWarmer struct {
+	env   *Env
+	spare *cache.Standby
+}
+
+func newStandbyWarmer(env *Env, l layout.Lineage) *standbyWarmer {
+	return &standbyWarmer{env: env, spare: env.Cache.Follow(l)}
+}
+
+func (w *standbyWarmer) close() { w.spare.Close() }
+
+// warm keeps to the room that the node's owners leave, unless the database is about to move here.
+func (w *standbyWarmer) warm(ctx context.Context, m *manifest.Manifest, moving bool) error {
+	store := w.env.StoreFor(m.DB)
+	load := func(ctx context.Context, c *cache.Cache) error {
+		return warm(ctx, store, btree.Open(pack.NewStore(store, c, m.Lineage), m.Checkpoint.Data), m, new(atomic.Int64))
+	}
+	if !moving {
+		return w.spare.Refresh(ctx, load)
+	}
+	defer w.env.Cache.Own(m.Lineage)()
+	return load(ctx, w.env.Cache)
+}
+
 // warmer loads the last owner's working set into the cache, and records this one's as a heat map for the next.
 type warmer struct {
 	*tenure
@@ -62,6 +89,7 @@ func newWarmer(t *tenure, a *archiver) *warmer {
 // run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
 func (w *warmer) run() {
+	defer w.env.Cache.Own(w.log.Lineage)()
 	start := time.Now()
 	if m := w.chain.Current(); m.Heat != (manifest.HeatRef{}) {
 		err := warm(w.ctx, w.log.Store, btree.Open(w.pages, m.Checkpoint.Data), m, &w.loadedBytes)

@@ -34,6 +34,9 @@ func (s *Store) Filter(leaf Pointer) page.Filter {
 // FilterHeat returns how much use the cache has seen of a leaf's filter. It does no I/O.
 func (s *Store) FilterHeat(leaf Pointer) cache.Heat { return s.cache.Heat(s.filterKey(leaf)) }
 
+// HasFilter reports whether a leaf's filter is cached. It does no I/O.
+func (s *Store) HasFilter(leaf Pointer) bool { return s.cache.Contains(s.filterKey(leaf)) }
+
 // PutFilter caches a leaf's filter.
 func (s *Store) PutFilter(leaf Pointer, heat cache.Heat, filter page.Filter) {
 	data := append(make([]byte, 0, filterHeaderBytes+len(filter)), filterVersion)

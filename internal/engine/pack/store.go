@@ -75,8 +75,11 @@ func (s *Store) Contains(ptr Pointer) bool { return s.cache.Contains(s.key(ptr))
 // Heat returns how much use the cache has seen of a page.
 func (s *Store) Heat(ptr Pointer) cache.Heat { return s.cache.Heat(s.key(ptr)) }
 
-// Capacity returns the most bytes that the cache can hold of pages of a heat.
-func (s *Store) Capacity(h cache.Heat) int64 { return s.cache.Capacity(h) }
+// Room returns the most bytes that warming may load of pages of a heat.
+func (s *Store) Room(h cache.Heat) int64 { return s.cache.Room(s.lineage, h) }
+
+// FillsMemory reports whether pages that are read ForQuery stay in memory.
+func (s *Store) FillsMemory() bool { return s.cache.FillsMemory() }
 
 // Yielding returns a context whose work gives way to statements.
 func (s *Store) Yielding(ctx context.Context) context.Context { return s.cache.Yielding(ctx) }

@@ -1,0 +1,101 @@
+package db_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/engine/db"
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+func (w *world) envWith(node string, limits cache.Config) *db.Env {
+	cfg := w.env(node).EnvConfig
+	c, err := cache.New(limits)
+	w.must(err)
+	w.Cleanup(func() { c.Close() })
+	cfg.Cache = c
+	return db.NewEnv(cfg)
+}
+
+// leaveHot writes 5 MB, and a heat map that names it all.
+func (w *world) leaveHot() {
+	var b kv.Batch
+	for i := range 10_000 {
+		b.Writes = append(b.Writes, kv.Write{Key: row(i), Value: kv.NewValue([]byte(noise(500)))})
+	}
+	d := w.open("writer", db.Options{})
+	w.commit(d, b)
+	w.must(d.Checkpoint(w.Context()))
+	w.must(d.Close(w.Context()))
+	d = w.open("reader", db.Options{})
+	w.readHot(d)
+	w.must(d.PrepareHandover(w.Context()))
+	w.must(d.Close(w.Context()))
+}
+
+// readHot reads from every leaf, and returns how long that took.
+func (w *world) readHot(d *db.DB) time.Duration {
+	start := time.Now()
+	s, err := d.Latest()
+	w.must(err)
+	defer s.Close()
+	for i := 0; i < 10_000; i += 20 {
+		if v, err := s.Get(w.Context(), row(i)); err != nil || !v.Exists() {
+			w.Fatalf("row %d: %v", i, err)
+		}
+	}
+	return time.Since(start)
+}
+
+func awaitWarm(d *db.DB) *db.DB {
+	for !d.Stats().Warm {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return d
+}
+
+func TestWarmingDoesNothingUntilItHasATurnAndHoldsUpNoRead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.leaveHot()
+		idle := make(chan struct{})
+		env := w.envWith("a", cache.Config{MemoryBytes: 64 << 20, AwaitTurn: func(ctx context.Context) {
+			select {
+			case <-idle:
+			case <-ctx.Done():
+			}
+		}})
+		d := w.openIn(env, db.Options{})
+		time.Sleep(time.Minute)
+		if held := env.Cache.Stats().MemoryBytes; held > 100<<10 || d.Stats().Warm {
+			w.Errorf("it has loaded %d bytes", held)
+		}
+		w.readHot(d)
+		close(idle)
+		awaitWarm(d)
+	})
+}
+
+func TestStandbyEvictsNothingOfAnOwnersUntilItsDatabaseIsMoving(t *testing.T) {
+	inWorld(t, func(w *world) {
+		other := *w
+		other.id = base.DatabaseID{2}
+		w.must(db.Create(w.Context(), w.env("creator"), other.id))
+		w.leaveHot()
+		other.leaveHot()
+
+		env := w.envWith("a", cache.Config{MemoryBytes: 9 << 20})
+		held := func(w *world) int64 { return env.Cache.Stats().Databases[w.id].MemoryBytes }
+		awaitWarm(w.openIn(env, db.Options{}))
+		alone, standby := held(w), other.follow(env, db.Options{})
+		time.Sleep(30 * time.Second)
+		if held(w) < alone || held(&other) < 256<<10 {
+			w.Errorf("the owner has %d bytes of %d, and the standby %d", held(w), alone, held(&other))
+		}
+		if w.must(standby.Warm(w.Context())); held(&other) < 3<<20 {
+			w.Errorf("before a move the standby has %d bytes", held(&other))
+		}
+	})
+}
