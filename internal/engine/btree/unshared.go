@@ -17,7 +17,8 @@ const unsharedBatch = 256
 func (t Tree) Unshared(ctx context.Context, other Tree, visit func(kv.Write) error) (err error) {
 	ours, theirs := without([]Root{t.root}, []Root{{}}), without([]Root{other.root}, []Root{{}})
 	for level := max(t.root.Level, other.root.Level); ; level-- {
-		if ours, theirs = without(ours, theirs), without(theirs, ours); level == 0 {
+		ours, theirs = without(ours, theirs), without(theirs, ours)
+		if level == 0 {
 			break
 		}
 		if ours, err = t.descend(ctx, ours, level); err != nil {
