@@ -16,6 +16,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/pack"
 	"github.com/varvedb/varve/internal/engine/replay"
+	"github.com/varvedb/varve/internal/engine/wal"
 )
 
 // A copy is a new database that shares this one's objects. It is pinned here
@@ -63,11 +64,7 @@ type Progress func(done, total uint64)
 // returns the last of them. A time outside the Window is a *history.RangeError.
 func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp, retention time.Duration, progress Progress) (base.Commit, error) {
 	first := d.firstOfCopy(id)
-	last := base.ObjectID{Epoch: first.Epoch}
-	newID := func() base.ObjectID {
-		last.Number++
-		return last
-	}
+	newID := objectIDs(first.Epoch)
 	replayAvoiding := func(packs []base.ObjectID) error {
 		route, release, err := d.routeTo(ctx, at, retention, packs)
 		if err != nil {
@@ -77,8 +74,8 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 		if _, err := d.pin(ctx, id, func(*manifest.Manifest) manifest.Hold { return route.Keeps }); err != nil {
 			return err
 		}
-		first.Checkpoint, err = d.replayInto(ctx, first, newID, route, progress)
-		return err
+		first.Checkpoint, err = d.env.replayInto(ctx, d.log, d.replaySizes(), first, newID, route, progress)
+		return d.unlessReplaced(ctx, err)
 	}
 	avoid := d.packsToAvoid(ctx)
 	err := replayAvoiding(avoid)
@@ -94,18 +91,28 @@ func (d *DB) Restore(ctx context.Context, id base.DatabaseID, at base.Timestamp,
 	return first.Archived, manifest.Start(ctx, d.env.StoreFor(id), d.env.Clock, first)
 }
 
-// replayInto follows a route with checkpoints that belong to a copy, and returns the last.
-func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, newID func() base.ObjectID, route history.Route, progress Progress) (ledger.Checkpoint, error) {
+// objectIDs returns a source of the IDs of an epoch.
+func objectIDs(epoch base.Epoch) func() base.ObjectID {
+	last := base.ObjectID{Epoch: epoch}
+	return func() base.ObjectID {
+		last.Number++
+		return last
+	}
+}
+
+// replayInto follows a route through a log with checkpoints that belong to a copy, and returns the last.
+func (e *Env) replayInto(ctx context.Context, log wal.Log, sizes checkpoint.Sizes, first manifest.Manifest, newID func() base.ObjectID,
+	route history.Route, progress Progress,
+) (ledger.Checkpoint, error) {
 	state, total := route.From, route.Log.Commits()
 	progress(0, total)
-	runBytes := d.env.restoreRunBytes(route.Log)
+	runBytes := e.restoreRunBytes(route.Log)
 
-	pages := pack.NewStore(d.env.StoreFor(first.DB), d.env.Cache, first.Lineage)
-	sizes := d.replaySizes()
+	pages := pack.NewStore(e.StoreOf(&first), e.Cache, first.Lineage)
 	sizes.OpenLeafBytes = runBytes * 2 / 5 // more only on a node with memory to spare
-	err := d.fold(ctx, route.Log, runBytes, func(ctx context.Context, c replay.Changes, _ bool) error {
-		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes, MayQuarantine: d.Active(clusterversion.Quarantine)}
-		in.Mirroring = d.env.mirroring(first.DB)
+	err := e.fold(ctx, log, route.Log, runBytes, func(ctx context.Context, c replay.Changes, _ bool) error {
+		in := checkpoint.Input{Commit: c.Last, Changes: c.Batch, Blobs: c.Blobs, Sizes: sizes}
+		in.MayQuarantine, in.Mirroring = e.Version.Active(clusterversion.Quarantine), e.mirroring(first.DB)
 		next, err := checkpoint.Write(ctx, pages, newID, state, in)
 		if err == nil {
 			state = next
@@ -118,8 +125,11 @@ func (d *DB) replayInto(ctx context.Context, first manifest.Manifest, newID func
 
 // replaySizes are for replaying the log, which somebody is waiting for.
 func (d *DB) replaySizes() checkpoint.Sizes {
-	sizes := d.opts.Sizes
-	sizes.BuffersBlobs = d.Active(clusterversion.BufferedBlobs)
+	return replaySizes(d.opts.Sizes, d.Active(clusterversion.BufferedBlobs))
+}
+
+func replaySizes(sizes checkpoint.Sizes, buffersBlobs bool) checkpoint.Sizes {
+	sizes.BuffersBlobs = buffersBlobs
 	sizes.Lazy, sizes.Workers = true, 1+runtime.GOMAXPROCS(0)/2
 	return sizes
 }
@@ -134,6 +144,9 @@ func (d *DB) firstOfCopy(id base.DatabaseID) manifest.Manifest {
 // pin creates a manifest that archives all that is durable and keeps a hold for
 // another database, in place of any that it had, and returns it.
 func (d *DB) pin(ctx context.Context, id base.DatabaseID, hold func(*manifest.Manifest) manifest.Hold) (*manifest.Manifest, error) {
+	if d.Fetching() != nil {
+		return nil, ErrRecovering
+	}
 	var pinned *manifest.Manifest
 	err := d.detach(ctx, func() error {
 		return d.archiver.merge(func(m *manifest.Manifest) {

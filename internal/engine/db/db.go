@@ -28,6 +28,7 @@ import (
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/checkpoint"
 	"github.com/varvedb/varve/internal/engine/manifest"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -101,6 +102,9 @@ type DB struct {
 	holders     atomic.Int64  // clients that may still believe that they have a lock here
 
 	maintainers atomic.Int64 // see BeginMaintenance
+
+	backedUp sync.Map        // for the pin of each backup, its Since as last given, which a manifest may lag behind
+	fetched  backup.Progress // of a recovery
 
 	holds       *holdSet
 	corruptions *corruptions
@@ -198,6 +202,7 @@ func (d *DB) Abort() {
 // stopped it and still has the release to write. The log always stops before the context ends,
 // so work that the context cuts short can tell from Err that it has not failed.
 func (d *DB) supervise() {
+	d.workers.Go(d.fetchLoop)
 	<-d.writer.Stopped()
 	if !d.archiver.releasing.Load() {
 		d.cancel(d.Err())

@@ -12,6 +12,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	clusterversion "github.com/varvedb/varve/internal/base/version"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/sharedlog"
 	"github.com/varvedb/varve/internal/engine/wal"
@@ -44,11 +45,15 @@ type EnvConfig struct {
 	// Turn it on in a node that serves many databases. varve serve does, unless it has --shared-log=false.
 	// Journal: journal/shared-log.md.
 	Sharing *sharedlog.Config
+	// OpenStore opens the other stores that backups and recoveries name. If it is nil, none can be used.
+	OpenStore backup.Opener
 }
 
 // Env shares a node's memory between its databases.
 type Env struct {
 	EnvConfig
+	Stores *backup.Stores
+
 	pool       *sharedlog.Pool // nil without Sharing
 	sharedLogs *sharedlog.Reader
 	witness    *wal.Witness
@@ -88,6 +93,7 @@ func NewEnv(cfg EnvConfig) *Env {
 		EnvConfig: cfg, open: make(map[*DB]struct{}), watches: make(map[base.DatabaseID]watch),
 	}
 	e.witness = new(wal.Witness)
+	e.Stores = backup.NewStores(cfg.OpenStore, cfg.Cache, cfg.Clock)
 	e.sharedLogs = sharedlog.NewReader(cfg.Store, cfg.Clock, e.witness)
 	e.checkpointRoom, e.replayTurn = &budget{clock: e.Clock, capacity: e.checkpointBytes()}, make(chan struct{}, 1)
 	e.foldRoom = &budget{clock: e.Clock, capacity: e.foldBytes()}

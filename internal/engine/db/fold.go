@@ -18,27 +18,34 @@ var errEnough = errors.New("enough of the log has been replayed")
 // foldBytes is the budget for the replays of archived log that restores, views, long readers and jobs make.
 func (e *Env) foldBytes() int64 { return max(e.MemtableBytes*3/2, 64<<20) }
 
+type runEmitter func(_ context.Context, c replay.Changes, last bool) error
+
+// fold is Env.fold for the database's own log.
+func (d *DB) fold(ctx context.Context, log replay.Stretch, runBytes int64, emit runEmitter) error {
+	return d.unlessReplaced(ctx, d.env.fold(ctx, d.log, log, runBytes, emit))
+}
+
 // fold is replay.Fold within the node's budget. It can give its memory back at any moment, and later resume after
 // the last run that emit accepted. So emit must change nothing when it fails, and must use the context that it is given.
 //
 // The decoded size of the log is not known until it is read. So a fold starts with memory for ordinary
 // commits, and resumes with more if it meets a larger one.
-func (d *DB) fold(ctx context.Context, log replay.Stretch, runBytes int64, emit func(_ context.Context, c replay.Changes, last bool) error) error {
-	limits, folding := replay.LimitsFor(runBytes), task{budget: d.env.foldRoom}
+func (e *Env) fold(ctx context.Context, stored wal.Log, log replay.Stretch, runBytes int64, emit runEmitter) error {
+	limits, folding := replay.LimitsFor(runBytes), task{budget: e.foldRoom}
 	errYield := errors.New("others are waiting")
 	for finished := false; len(log.Archives) > 0; {
 		err := folding.try(ctx, limits.Memory(log), func(ctx context.Context) error {
-			began := d.env.Clock.Now()
-			return replay.Fold(ctx, d.log, log, limits, func(c replay.Changes, last bool) error {
+			began := e.Clock.Now()
+			return replay.Fold(ctx, stored, log, limits, func(c replay.Changes, last bool) error {
 				err := emit(ctx, c, last)
 				// Fold returns only its first error, and another stage may fail meanwhile.
 				finished = err == errEnough || err == nil && last
 				if err != nil {
 					return err
 				}
-				d.env.noteViewProgress()
+				e.noteViewProgress()
 				log, folding.preemptions = log.From(c.Last), 0
-				if d.env.Clock.Now().Sub(began) >= foldSlice && folding.budget.contended() {
+				if e.Clock.Now().Sub(began) >= foldSlice && folding.budget.contended() {
 					return errYield
 				}
 				return nil
@@ -53,7 +60,7 @@ func (d *DB) fold(ctx context.Context, log replay.Stretch, runBytes int64, emit 
 		case isLarge:
 			limits.DecodedBytes = max(large.Bytes*9/8, limits.DecodedBytes*3/2) // so that there are few such restarts
 		case err != errYield && err != errPreempted:
-			return d.unlessReplaced(ctx, err)
+			return err
 		}
 	}
 	return nil

@@ -42,6 +42,9 @@ type maintenanceRequest struct {
 }
 
 func (c Maintenance) edit(m *manifest.Manifest) {
+	dismantling := c.Horizon != 0 && c.Believed == 0
+	m.Backups = slices.DeleteFunc(m.Backups, func(p manifest.BackupPin) bool { return dismantling || p.Expires <= c.Believed })
+	c.Horizon = m.HeldBack(c.Horizon, c.Believed) // a pin may be newer than the plan
 	m.Horizon, m.Believed = max(m.Horizon, c.Horizon), cmp.Or(c.Believed, m.Believed)
 	m.Pins = slices.DeleteFunc(m.Pins, func(p manifest.Pin) bool { return slices.Contains(c.Unpin, p.For) })
 	for i, p := range m.Pins {

@@ -46,7 +46,7 @@ type replica struct {
 }
 
 func newReplica(env *Env, m *manifest.Manifest) *replica {
-	store := env.StoreFor(m.DB)
+	store := env.StoreOf(m)
 	return &replica{
 		env:   env,
 		log:   wal.Log{Store: store, Blobs: blob.NewStore(store, env.Cache, m.Lineage), Lineage: m.Lineage, Witness: env.witness},

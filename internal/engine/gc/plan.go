@@ -38,13 +38,16 @@ func (c *Collector) Wanted(ctx context.Context, p Policy) (bool, error) {
 		return false, err
 	}
 	if m := t.Manifest; p.Inspect != nil {
-		p.Inspect(ctx, m.Checkpoint.Keys(pack.NewStore(c.env.StoreFor(c.id), c.env.Cache, m.Lineage)))
+		p.Inspect(ctx, m.Checkpoint.Keys(pack.NewStore(c.env.StoreOf(m), c.env.Cache, m.Lineage)))
 	}
 	return c.findsWork(ctx, t, at, p)
 }
 
 func (c *Collector) findsWork(ctx context.Context, t history.Timeline, at moment, p Policy) (bool, error) {
 	m := t.Manifest
+	if m.Origin != nil { // only an open database goes on with its recovery
+		return true, nil
+	}
 	w, err := c.plan(ctx, t, at, p)
 	// A writer that crashed may have left orphans, and log that is in no checkpoint.
 	return w.worthwhile || len(w.sparse) > 0 || w.flushDue || !m.Released() || m.Archived.Seq > m.Checkpoint.Commit.Seq, err
@@ -52,12 +55,11 @@ func (c *Collector) findsWork(ctx context.Context, t history.Timeline, at moment
 
 // peek returns the timeline of a recent manifest of some database.
 func (c *Collector) peek(ctx context.Context, id base.DatabaseID) (history.Timeline, error) {
-	store := c.env.StoreFor(id)
-	m, err := manifest.Listed(ctx, store, id)
+	m, err := manifest.Listed(ctx, c.env.StoreFor(id), id)
 	if err != nil {
 		return history.Timeline{}, err
 	}
-	return history.Load(ctx, pack.NewStore(store, c.env.Cache, m.Lineage), m)
+	return history.Load(ctx, pack.NewStore(c.env.StoreOf(m), c.env.Cache, m.Lineage), m)
 }
 
 // moment is when a round takes place.
@@ -86,7 +88,7 @@ func (c *Collector) believe(m *manifest.Manifest, p Policy) (at moment, _ error)
 	}
 	c.believed, c.believedAt = at.now, now
 	known := min(at.now, cmp.Or(p.Known, at.now))
-	at.horizon = max(m.Horizon, base.TimestampOf(known.Time().Add(-p.Retention)))
+	at.horizon = max(m.Horizon, m.HeldBack(base.TimestampOf(known.Time().Add(-p.Retention)), at.now))
 	at.catchingUp = at.now < wall && at.now.Time().Sub(m.Believed.Time()) > 2*maxGain
 	return at, nil
 }

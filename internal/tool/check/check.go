@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/backup"
 	"github.com/varvedb/varve/internal/engine/blob"
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/history"
@@ -40,6 +41,8 @@ type Report struct {
 	Horizon     base.Timestamp  `json:"horizon"`
 	Checkpoints int             `json:"checkpoints"`
 	Pins        int             `json:"pins"`
+	// Periods are the times that a backup holds.
+	Periods backup.Periods `json:"periods,omitempty"`
 	// ResumedParts counts the parts of the work that earlier runs had done.
 	ResumedParts int `json:"resumedParts,omitzero"`
 
@@ -81,6 +84,8 @@ type checker struct {
 	deep  bool
 	// progress is nil unless the check is to be resumable.
 	progress *progressFile
+	// edition, if it is not nil, is of a backup, and is checked in place of the newest manifest.
+	edition *manifest.Manifest
 
 	state      *db.Snapshot // nil if the recent log is corrupt
 	timeline   history.Timeline
@@ -102,7 +107,7 @@ var errEnough = errors.New("too many problems")
 //
 // Corruption goes in the report. An error means that the check could not be made.
 func Run(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool) (Report, error) {
-	return runWith(ctx, env, id, deep, nil)
+	return (&checker{env: env, deep: deep}).check(ctx, id)
 }
 
 // Resume is Run, except that it records its progress in a file, and goes on from what the file
@@ -115,13 +120,13 @@ func Resume(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, pat
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := runWith(ctx, env, id, deep, progress)
+	report, err := (&checker{env: env, deep: deep, progress: progress}).check(ctx, id)
 	finished := err == nil || errors.Is(err, ErrOvertaken)
 	return report, errors.Join(err, progress.close(finished))
 }
 
-func runWith(ctx context.Context, env *db.Env, id base.DatabaseID, deep bool, progress *progressFile) (Report, error) {
-	c := &checker{env: env, deep: deep, progress: progress, blobs: map[base.ObjectID]int64{}, corrupted: map[string]*base.CorruptionError{}}
+func (c *checker) check(ctx context.Context, id base.DatabaseID) (Report, error) {
+	c.blobs, c.corrupted = map[base.ObjectID]int64{}, map[string]*base.CorruptionError{}
 	c.namer, c.advice = storage.NewNamer(), map[string][]string{}
 	if id == base.SystemDatabase {
 		c.namer = db.Unnamed
@@ -183,8 +188,16 @@ func (c *checker) step(ctx context.Context, work func(context.Context) error) er
 // missing because the writer has archived it since, so then it starts again from a newer manifest.
 // So it does if a later checkpoint has ingested pages, since the log that it read may rely on them.
 func (c *checker) readRecentLog(ctx context.Context) (*manifest.Manifest, error) {
+	if c.edition != nil {
+		var err error
+		c.state, c.report.Last, err = db.Peek(ctx, c.env, c.edition)
+		return c.edition, err
+	}
 	const tries = 5
 	m, err := manifest.Newest(ctx, c.env.Store, c.report.DB)
+	if err == nil && m.Origin != nil {
+		return nil, db.ErrRecovering
+	}
 	for try := 1; err == nil && !m.Purged; try++ {
 		var failure error
 		c.state, c.report.Last, failure = db.Peek(ctx, c.env, m)
@@ -252,7 +265,7 @@ func (c *checker) excuseCollected(ctx context.Context) error {
 			missing[name] = true
 		}
 	}
-	if len(missing) == 0 || c.timeline.Manifest == nil {
+	if len(missing) == 0 || c.timeline.Manifest == nil || c.edition != nil {
 		return nil
 	}
 	m, err := manifest.After(ctx, c.env.Store, c.timeline.Manifest)

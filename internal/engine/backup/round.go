@@ -1,0 +1,222 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/inventory"
+	"github.com/varvedb/varve/internal/engine/manifest"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+const (
+	// PinLife is how long a database keeps, beyond its retention, what a backup has yet to copy.
+	PinLife = 72 * time.Hour
+	// listAfter is the lag from which a round lists the backup first: an earlier one may have been cut short.
+	listAfter = 5 * time.Minute
+)
+
+// Source is an open database.
+type Source interface {
+	ID() base.DatabaseID
+	// Cut returns a state with every commit so far. Nothing that it needs is deleted until it is released.
+	Cut(context.Context) (Cut, error)
+	// PinForBackup replaces the pin with the same For, unless it would move by less than slack.
+	PinForBackup(ctx context.Context, pin manifest.BackupPin, slack time.Duration) error
+}
+
+// Cut is a state of a database that has every commit up to a time.
+type Cut struct {
+	State
+	Until   base.Timestamp
+	Release func()
+}
+
+// Request is what a round needs to know that the database does not.
+type Request struct {
+	Description
+	// Retention, unless it is zero, replaces the backup's. Otherwise that is raised to AtLeast, and a new backup's to AtFirst.
+	Retention, AtLeast, AtFirst time.Duration
+	// Following says that the next round comes in seconds.
+	Following bool
+	// Grace is how long a retired edition stays whole, for those who read it without a hold.
+	Grace time.Duration
+}
+
+// Result is what a round has done.
+type Result struct {
+	*Manifest
+	CopiedBytes int64
+}
+
+// copier is what a node remembers of one backup.
+type copier struct {
+	turn     chan struct{} // held for a round
+	last     uint64        // the last manifest that it has seen; guarded by turn
+	progress atomic.Pointer[Progress]
+}
+
+func (s *Store) copier(id base.DatabaseID) *copier {
+	c, _ := s.copiers.LoadOrStore(id, &copier{turn: make(chan struct{}, 1)})
+	return c.(*copier)
+}
+
+// Progress returns that of the round that this node is making for a database, or nil.
+func (s *Store) Progress(id base.DatabaseID) *Progress { return s.copier(id).progress.Load() }
+
+// Update brings the backup of a database up to the present, or begins it. It may die at any point, and any number
+// may run at once, on any nodes: the backup changes only by the creation of its next manifest.
+func (s *Store) Update(ctx context.Context, source Source, request Request) (result Result, _ error) {
+	c := s.copier(source.ID())
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+	case <-ctx.Done():
+		return result, context.Cause(ctx)
+	}
+	defer c.progress.Store(nil)
+	ctx, cancel := context.WithTimeout(objstore.WithPriority(ctx, objstore.PriorityBackground), PinLife) // which bounds a Cut too
+	defer cancel()
+	err := s.WhileAnswering(ctx, func(ctx context.Context) error {
+		if err := s.probe(ctx); err != nil {
+			return err
+		}
+		chain := s.manifests(source.ID())
+		last, err := chain.recent(ctx, c.last)
+		for again := err == nil; again; again = err == errOvertaken {
+			r := round{Store: s, Request: request, source: source, chain: chain, last: last}
+			c.progress.Store(&r.progress)
+			last, err = r.run(ctx)
+			result.CopiedBytes += r.copiedBytes
+		}
+		if err == nil {
+			result.Manifest, c.last = last, last.Number
+		}
+		return err
+	})
+	return result, err
+}
+
+// round is one try at the manifest after last.
+type round struct {
+	*Store
+	Request
+	source Source
+	chain  manifests
+	last   *Manifest
+
+	progress    Progress
+	copiedBytes int64
+}
+
+func (r *round) run(ctx context.Context) (*Manifest, error) {
+	have, listed, err := r.prepare(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cut, err := r.source.Cut(ctx) // after the listing: see orphans
+	if err != nil {
+		return nil, err
+	}
+	defer cut.Release()
+
+	var next Manifest
+	var swept uint64
+	var dead, strays []string
+	group, working := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		if next, err = r.draft(working, cut); err == nil {
+			err = r.copy(working, cut, have, listed)
+		}
+		if err == nil {
+			strays, err = orphans(working, listed, have, cut.State)
+		}
+		return err
+	})
+	group.Go(func() (err error) {
+		swept, dead, err = r.sweep(working)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	next.Swept, next.Dead = swept, append(dead, strays...)
+	published, err := r.chain.extend(ctx, next)
+	if err == nil {
+		r.pin(ctx, published) // if this fails, the earlier pin keeps more
+	}
+	return published, err
+}
+
+// prepare pins the database, and returns what the backup has.
+func (r *round) prepare(ctx context.Context) (have State, listed *inventory.Inventory, err error) {
+	if err := r.pin(ctx, r.last); err != nil {
+		return have, nil, err
+	}
+	if r.last.Name != r.Name {
+		if err := r.enterName(ctx, r.Name, r.source.ID()); err != nil {
+			return have, nil, err
+		}
+	}
+	have, err = r.load(ctx, r.source.ID(), r.last.Latest)
+	if err == nil && r.last.Periods.Until() < r.after(-listAfter) {
+		listed, err = inventory.Take(ctx, have.Stored.Store, have.Stored.Lineage)
+	}
+	return have, listed, err
+}
+
+func (r *round) pin(ctx context.Context, m *Manifest) error {
+	pin := manifest.BackupPin{For: r.Address, Since: m.Periods.Until(), Expires: r.after(PinLife), Following: r.Following}
+	return r.source.PinForBackup(ctx, pin, min(r.AtLeast, PinLife)/20)
+}
+
+// draft returns the next manifest, but for what it declares dead.
+func (r *round) draft(ctx context.Context, cut Cut) (next Manifest, _ error) {
+	covers, landmark := Period{cut.Manifest.Horizon, cut.Until}, cmp.Or(r.last.Latest, &manifest.Manifest{Number: 1})
+	stored, err := manifest.Read(ctx, cut.Stored.Store, r.source.ID(), min(landmark.Number, cut.Manifest.Number))
+	switch {
+	case err != nil:
+		return next, err
+	case r.last.Latest != nil && stored.Nonce != landmark.Nonce:
+		// Its objects may have the names of others that the backup has.
+		return next, fmt.Errorf("%w: it continues another copy of this database's store, so use another URL", ErrRefused)
+	case r.last.Latest == nil && stored.Archived.Seq == 0:
+		covers.From = min(max(covers.From, stored.Written), covers.Until) // when the database was created
+	}
+	retention := cmp.Or(r.Request.Retention, max(cmp.Or(r.last.Retention, r.AtFirst), r.AtLeast))
+	next = r.last.withEdition(editionOf(cut.Manifest), covers, retention)
+	next.Description = r.Description
+	return next, r.expire(ctx, &next)
+}
+
+func (r *round) copy(ctx context.Context, cut Cut, have State, listed *inventory.Inventory) (err error) {
+	t := transfer{
+		want: cut.State, have: have, from: cut.Stored, to: have.Stored, through: cut.Manifest.Epoch,
+		listed: listed, room: r.room, progress: &r.progress,
+	}
+	t.want.Manifest = editionOf(cut.Manifest) // what only copies and jobs need is left behind
+	t.needs = t.want.Needs()
+	if r.last.Latest == nil {
+		err = t.estimate(ctx)
+	}
+	if err == nil {
+		err = t.run(ctx)
+	}
+	r.copiedBytes = t.copied.Load()
+	return err
+}
+
+// Recent returns a recent manifest of a database's backup. If there seems to be none, its Latest is nil.
+func (s *Store) Recent(ctx context.Context, id base.DatabaseID) (m *Manifest, err error) {
+	err = s.WhileAnswering(ctx, func(ctx context.Context) (err error) {
+		m, err = s.manifests(id).recent(ctx, 0)
+		return err
+	})
+	return m, err
+}

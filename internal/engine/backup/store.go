@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/engine/cache"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// Prefix is where a store has its backups. No node looks for a database there, so none is served in place.
+const Prefix = "backup/"
+
+// outageLimit is how long work waits for another store that does not answer.
+const outageLimit = 30 * time.Second
+
+// ErrUnreachable means that another store does not answer. The same call may work later.
+var ErrUnreachable = errors.New("the other store does not answer")
+
+// An Opener returns the Bucket that a URL names, if this node may use it.
+type Opener func(ctx context.Context, url string) (objstore.Bucket, error)
+
+// Stores are the stores, other than its own, that a node has opened.
+type Stores struct {
+	open  Opener
+	cache *cache.Cache
+	clock clock.Clock
+	byURL sync.Map
+}
+
+// NewStores does no I/O. With a nil Opener, no store can be opened.
+func NewStores(open Opener, cache *cache.Cache, c clock.Clock) *Stores {
+	return &Stores{open: open, cache: cache, clock: c}
+}
+
+// Store is one of them. Its clients are its own, so its outages and its clock mean nothing to the node.
+type Store struct {
+	URL string
+	// Address is the same for URLs that differ only in their settings.
+	Address string
+	// Whole sees all of the store, and Backups what is under Prefix.
+	Whole, Backups *objstore.Client
+
+	cache  *cache.Cache
+	clock  clock.Clock
+	room   *semaphore.Weighted // of copyBytes
+	probed atomic.Bool
+	// copiers has a *copier for each database that has been backed up from here.
+	copiers sync.Map
+}
+
+// At returns the store at a URL.
+func (s *Stores) At(ctx context.Context, url string) (*Store, error) {
+	if known, ok := s.byURL.Load(url); ok {
+		return known.(*Store), nil
+	}
+	if s.open == nil {
+		return nil, errors.New("this process opens no other store")
+	}
+	bucket, err := s.open(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	known, _ := s.byURL.LoadOrStore(url, &Store{
+		URL: url, Address: objstore.AddressHash(bucket), cache: s.cache, clock: s.clock, room: semaphore.NewWeighted(copyBytes),
+		Whole: objstore.NewClient(bucket, objstore.Config{}), Backups: objstore.NewClient(objstore.Under(bucket, Prefix), objstore.Config{}),
+	})
+	return known.(*Store), nil
+}
+
+// WhileAnswering does work, but gives up with ErrUnreachable if the store has an outage.
+func (s *Store) WhileAnswering(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		for pause := outageLimit; clock.Sleep(ctx, pause) == nil; pause = time.Second {
+			if max(s.Whole.Outage(), s.Backups.Outage()) >= outageLimit {
+				cancel(fmt.Errorf("%w: %s", ErrUnreachable, s.URL))
+			}
+		}
+	})
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// probe refuses a store in which two copiers could both create a manifest.
+func (s *Store) probe(ctx context.Context) (err error) {
+	if !s.probed.Load() {
+		err = s.Backups.ProbeAll(ctx)
+		s.probed.Store(err == nil)
+	}
+	return err
+}
+
+func (s *Store) after(d time.Duration) base.Timestamp { return base.TimestampOf(s.clock.Wall().Add(d)) }
