@@ -1,0 +1,38 @@
+package sharedlog
+
+import (
+	"context"
+
+	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/engine/layout"
+	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
+)
+
+// Remnants is wal.Log.Remnants for a database's stay in a shared log. It may leave out the records up to have.
+func Remnants(ctx context.Context, store *objstore.Client, db base.DatabaseID, stay wal.Stay, have base.Seq) (map[base.Seq]wal.Group, error) {
+	l, member := log{id: stay.Log, store: store}, wal.Member{DB: db, Stay: stay.Number}
+	entries, err := store.List(ctx, layout.LogManifestPrefix(l.id), "", objstore.MaxBatch)
+	if err != nil {
+		return nil, err
+	}
+	slots := wal.Epoch{Number: layout.SharedEpoch}
+	for _, entry := range entries {
+		number, _ := layout.ParseLogManifest(l.id, entry.Name)
+		if m, err := l.peek(ctx, number); err == nil && m.lastAtFloor(member) <= have {
+			slots.Floor = m.Floor
+			break
+		}
+	}
+	shared, err := l.slots().Remnants(ctx, slots)
+	groups := make(map[base.Seq]wal.Group)
+	for _, g := range shared {
+		parts, _ := wal.DecodeParts(g) // what cannot be read leaves a gap
+		for _, p := range parts {
+			if p.Member == member {
+				groups[p.Group.First] = p.Group
+			}
+		}
+	}
+	return groups, err
+}
