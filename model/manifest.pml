@@ -43,6 +43,7 @@ inline createClaim(n) {
   head.current++;
   printf("node %d claims epoch %d, with a debt of %d\n", n, head.current, head.debt);
   head.epoch[head.current].status = Open;
+  node[n].lease = LEASE(n) + DRIFT; /* it counts from when the claim was sent, which is now at the latest */
   created(n)
 }
 

@@ -106,7 +106,12 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 	defer replayed()
 	search := searchForEnd(ctx, r.log, m, hint)
 	defer search.Close()
-	chain, err := claimEpoch(ctx, r, m, opts, guard)
+	var lease wal.Grant
+	chain, err := claimEpoch(ctx, r, m, opts, func(previous *manifest.Manifest) error {
+		err := guard.check(ctx, previous)
+		lease = wal.GrantFrom(env.Clock)
+		return err
+	})
 	if err != nil {
 		r.room.close()
 		return nil, fmt.Errorf("claiming database %v: %w", id, err)
@@ -119,7 +124,7 @@ func open(ctx context.Context, r *replica, m *manifest.Manifest, hint Position, 
 		r.room.close()
 		return nil, fmt.Errorf("taking over database %v: %w", id, t.explain(ctx, err))
 	}
-	d := start(r, chain, tail, opts)
+	d := start(r, chain, tail, lease, opts)
 	if r.waived {
 		if err := d.archiveTail(ctx); err != nil {
 			return nil, fmt.Errorf("taking over database %v: %w", id, err)
@@ -144,14 +149,13 @@ func (d *DB) archiveTail(ctx context.Context) error {
 
 // claimEpoch starts the next epoch. After a handover every round trip keeps clients
 // waiting, so the last of the log is read meanwhile, in case m is the newest.
-func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, guard Guard) (*manifest.Chain, error) {
+func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Options, check func(*manifest.Manifest) error) (*manifest.Chain, error) {
 	var reading sync.WaitGroup
 	readCtx, stop := context.WithCancel(ctx)
 	defer stop()
 	if m.Released() {
 		reading.Go(func() { r.catchUp(readCtx, m) }) // the takeover does it again, and minds errors
 	}
-	check := func(previous *manifest.Manifest) error { return guard.check(ctx, previous) }
 	chain, err := manifest.Claim(ctx, r.log.Store, r.env.Clock, m, r.env.Owner, wal.Epoch{Window: opts.Window, Lease: opts.Lease}, check)
 	if err != nil || chain.Current().Number != m.Number+1 {
 		stop()
@@ -161,9 +165,10 @@ func claimEpoch(ctx context.Context, r *replica, m *manifest.Manifest, opts Opti
 }
 
 // start begins to serve what a takeover has recovered. The tail is the part of it that is in no archive.
-func start(r *replica, chain *manifest.Chain, tail []wal.Group, opts Options) *DB {
+func start(r *replica, chain *manifest.Chain, tail []wal.Group, lease wal.Grant, opts Options) *DB {
 	r.room.countIn(&r.env.used)
 	t, moverNews := startTenure(r, chain, tail, opts), newSignal()
+	t.writer.BeginLease(lease)
 	d := &DB{
 		tenure: t, room: r.room, last: r.last, uploads: make(map[base.ObjectID]*Upload), done: make(chan struct{}),
 		holds: newHoldSet(), corruptions: newCorruptions(t.logger), archiver: newArchiver(t, moverNews),

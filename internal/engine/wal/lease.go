@@ -43,6 +43,23 @@ func (w *Writer) ConfirmLease(ctx context.Context) error {
 	}
 }
 
+// Grant is a moment before the claim of an epoch was first sent.
+type Grant struct {
+	leaps uint64
+	at    clock.Instant
+}
+
+// GrantFrom returns the present moment.
+func GrantFrom(c clock.Clock) Grant { return Grant{clock.Leaps(c), c.Now()} }
+
+// BeginLease counts the claim that won this epoch as if it were a slot: a successor must have seen it,
+// and then waits for as long. So the first read need not write. Call it before any other method.
+func (w *Writer) BeginLease(claim Grant) {
+	if claim.leaps == w.leap.Load().count {
+		w.stay.Load().sender.lease.renew(claim.at)
+	}
+}
+
 // leap is when a writer first saw a count of clock.Checked.Leaps.
 type leap struct {
 	count uint64
