@@ -172,6 +172,7 @@ func TestAPinKeepsHistoryForABoundedTime(t *testing.T) {
 		w.backUp(0)
 		w.audit()
 		w.recoverTo(since+1, 0)
+		w.recoverTo(base.TimestampOf(time.Now()), 0)
 	})
 }
 
@@ -236,4 +237,43 @@ func TestABackupForgetsWhatHasExpiredAndWhatCrashesHaveLeft(t *testing.T) {
 		}
 		w.audit()
 	})
+}
+
+func TestARecoveryOutlastsTheEditionThatItIsFrom(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.age(time.Hour, func() { w.backUp(0) })
+		w.recoverTo(backup.End, 0)
+		for range 3 {
+			w.age(backupRetention, func() { w.backUp(0) })
+		}
+		w.finish(w.recoveries[0], 0)
+	})
+}
+
+func TestACopierThatIsOvertakenTriesAgain(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.age(10*time.Minute, func() {})
+		rival := w.boot(w.abroad, w.vault.Bucket("rival"))
+		defer w.discard(rival, 0)
+		overtaken := interrupted{w.owner.db, sync.OnceFunc(func() {
+			w.backUp(0)
+			w.age(10*time.Minute, func() {})
+		})}
+		request := backup.Request{Description: backup.Description{Name: name}, AtFirst: backupRetention}
+		r, err := otherStore(rival.env).Update(rival.ctx, overtaken, request)
+		if w.judge("backing up", err) && r.Latest.Archived != w.now().Commit {
+			w.fail("stale: the backup ends at %v, not %v", r.Latest.Archived, w.now().Commit)
+		}
+		w.audit()
+	})
+}
+
+type interrupted struct {
+	backup.Source
+	beforeCut func()
+}
+
+func (s interrupted) Cut(ctx context.Context) (backup.Cut, error) {
+	s.beforeCut()
+	return s.Source.Cut(ctx)
 }

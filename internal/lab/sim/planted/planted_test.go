@@ -8,6 +8,7 @@
 //	replicas REGEXP      so must the simulation with replicas
 //	seasons REGEXP       so must the simulation of history
 //	jobs                 so must the simulation of a long job
+//	backups              so must the simulation of backups
 //	fuzz                 the planner's fuzzer must find a wrong answer, without MariaDB
 //	test PACKAGE NAME    this test must fail
 //	invariant PACKAGE OF the package's tests must trip an expensive check of package OF
@@ -164,6 +165,8 @@ func parse(t *testing.T, path string) (b bug) {
 			b.catchers = append(b.catchers, failingTest("lab/sim/seasons", "TestSeasons", `seed \d+ failed.*\n.*`, flags...))
 		case verb == "jobs":
 			b.catchers = append(b.catchers, failingTest("lab/sim/jobs", "TestJobs", `seed \d+ failed.*\n.*|panic: job: .*`, "-seeds=2000", "-test.cpu=2"))
+		case verb == "backups":
+			b.catchers = append(b.catchers, failingTest("lab/sim/backups", "TestBackups", `seed \d+ failed.*\n.*|panic: history: .*`, "-seeds=2000", "-test.cpu=2"))
 		case verb == "fuzz":
 			flags := []string{"-seeds=100", "-test.cpu=2", "-shrink=false"}
 			b.catchers = append(b.catchers, failingTest("lab/differential/fuzz", "TestRandomStatements", `wrong answer .*`, flags...))
