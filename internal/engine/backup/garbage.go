@@ -42,7 +42,11 @@ func (r *round) expire(ctx context.Context, next *Manifest) error {
 // retirements in order, so the three editions that it compares are still whole.
 func (r *round) sweep(ctx context.Context) (swept uint64, dead []string, _ error) {
 	swept = r.last.Swept
-	if err := r.Backups.Delete(ctx, r.last.Dead); err != nil || r.last.isHeld(r.after(0)) {
+	declared, err := r.last.Dead.all()
+	if err == nil {
+		err = r.Backups.Delete(ctx, declared)
+	}
+	if err != nil || r.last.isHeld(r.after(0)) {
 		return swept, nil, err
 	}
 	for end := min(swept+uint64(r.steps()), r.last.Number); swept < end; swept++ {
@@ -94,13 +98,22 @@ func (r *round) leftBehind(ctx context.Context, retirement Retirement) (names []
 
 // forgotten returns the objects that one state knows, and a later one does not.
 func forgotten(ctx context.Context, earlier, later State) (objects, error) {
-	candidates := objects{}
-	err := earlier.Ledger.Changed(ctx, later.Ledger, candidates.add)
-	if err == nil && later.Checkpoints[0].Number > earlier.Manifest.Checkpoint.Number { // or else all that log is still needed
-		err = earlier.eachInTail(ctx, 0, candidates.add)
+	candidates, kept := objects{}, ledger.IDSet{}
+	nominate := func(o ledger.Object) error {
+		if kept.Has(o.ID) { // which mostly leaves nothing to look up
+			return nil
+		}
+		return candidates.add(o)
 	}
+	err := later.Ledger.Changed(ctx, earlier.Ledger, func(o ledger.Object) error {
+		kept.Add(o.ID)
+		return nil
+	})
 	if err == nil {
-		err = later.Ledger.Changed(ctx, earlier.Ledger, candidates.remove) // which mostly leaves nothing to look up
+		err = earlier.Ledger.Changed(ctx, later.Ledger, nominate)
+	}
+	if err == nil && later.Checkpoints[0].Number > earlier.Manifest.Checkpoint.Number { // or else all that log is still needed
+		err = earlier.eachInTail(ctx, 0, nominate)
 	}
 	if err != nil {
 		return nil, err
@@ -116,14 +129,14 @@ func orphans(ctx context.Context, listed *inventory.Inventory, have, cut State) 
 	}
 	lineage, isFirst := have.Stored.Lineage, have.Manifest.Number == 0
 	candidates := objects{}
-	for id, name := range listed.All {
+	for id, name := range listed.Unasked {
 		// IDs rise with time, and a carry is the last pack of its checkpoint. So no edition knows a later pack.
 		if isFirst || id.Compare(have.Manifest.Checkpoint.Ledger.Carry.Pack) > 0 && strings.HasPrefix(name, lineage.Pack(id)) {
 			candidates.add(ledger.Object{Dead: ledger.Dead{ID: id}})
 		}
 	}
 	unknown, err := cut.unknown(ctx, candidates)
-	for id, name := range listed.All {
+	for id, name := range listed.Unasked {
 		if _, orphan := unknown[id]; orphan {
 			names = append(names, name)
 		}

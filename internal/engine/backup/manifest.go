@@ -22,11 +22,13 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
+	"github.com/varvedb/varve/internal/base/codec"
 	"github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -55,7 +57,26 @@ type Manifest struct {
 	// Swept is the last manifest for whose Retired the dead objects have been listed.
 	Swept uint64 `json:"swept,omitempty"`
 	// Dead are the names that the next round deletes.
-	Dead []string `json:"dead,omitempty"`
+	Dead Names `json:"dead,omitempty"`
+}
+
+// Names is a compressed block of names, with a space between them. An old edition can leave millions.
+type Names []byte
+
+func namesOf(names []string) Names {
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	return codec.Compress(nil, []byte(strings.Join(names, " ")))
+}
+
+func (n Names) all() ([]string, error) {
+	if n == nil {
+		return nil, nil
+	}
+	text, err := codec.Decompress(n, math.MaxInt32)
+	return strings.Fields(string(text)), err
 }
 
 // Description is what the system database knew of the database.

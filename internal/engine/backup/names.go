@@ -33,6 +33,7 @@ func (s *Store) enterName(ctx context.Context, name string, id base.DatabaseID) 
 }
 
 // Find returns the newest manifest of each backup that has had a name, or else of the one that has it as its ID.
+// The last is the one that reaches furthest, of those that have not been renamed since.
 func (s *Store) Find(ctx context.Context, name string) (found []*Manifest, _ error) {
 	h, err := s.holders(name).newest(ctx)
 	if err != nil {
@@ -49,6 +50,10 @@ func (s *Store) Find(ctx context.Context, name string) (found []*Manifest, _ err
 			found = append(found, m)
 		}
 	}
+	rank := map[string]int{name: 1}
+	slices.SortFunc(found, func(a, b *Manifest) int {
+		return cmp.Or(rank[a.Name]-rank[b.Name], cmp.Compare(a.Periods.Until(), b.Periods.Until()))
+	})
 	return found, nil
 }
 

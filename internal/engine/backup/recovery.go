@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +29,10 @@ const (
 // ErrRefused is a request that the backup cannot meet, however often it is made.
 var ErrRefused = errors.New("the backup cannot be used")
 
-// Choose returns the one of some backups, of one name, that holds a time. For End that is the one that reaches furthest.
+// Choose returns the one that holds a time, of the backups that Find has returned. For End that is the last.
 func Choose(backups []*Manifest, at base.Timestamp) (*Manifest, error) {
 	if at == End {
-		return slices.MaxFunc(backups, func(a, b *Manifest) int { return cmp.Compare(a.Periods.Until(), b.Periods.Until()) }), nil
+		return backups[len(backups)-1], nil
 	}
 	var held []string
 	for _, m := range backups {

@@ -146,7 +146,7 @@ func (r *round) run(ctx context.Context) (*Manifest, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	next.Swept, next.Dead = swept, append(dead, strays...)
+	next.Swept, next.Dead = swept, namesOf(append(dead, strays...))
 	published, err := r.chain.extend(ctx, next)
 	if err == nil {
 		r.pin(ctx, published) // if this fails, the earlier pin keeps more

@@ -17,11 +17,12 @@ import (
 	"github.com/varvedb/varve/internal/objstore"
 )
 
-// Inventory is the names that a listing has shown.
+// Inventory is the names that a listing has shown. It is not safe for concurrent use.
 type Inventory struct {
 	lineage layout.Lineage
 	mu      sync.Mutex // guards words, while they are being listed
 	words   map[word]uint64
+	asked   map[word]uint64 // of Has
 }
 
 // word stands for 64 consecutive IDs.
@@ -39,7 +40,7 @@ const (
 
 // Take lists the objects that are named as a lineage names them.
 func Take(ctx context.Context, store *objstore.Client, lineage layout.Lineage) (*Inventory, error) {
-	v := &Inventory{lineage: lineage, words: make(map[word]uint64)}
+	v := &Inventory{lineage: lineage, words: make(map[word]uint64), asked: make(map[word]uint64)}
 	prefixes := layout.SharedPrefixes(lineage.DB)
 	for _, a := range lineage.Ancestors {
 		prefixes = append(prefixes, layout.SharedPrefixes(a.DB)...)
@@ -111,13 +112,19 @@ func (v *Inventory) name(at word, bit int) (base.ObjectID, string) {
 // Has reports whether a name was listed.
 func (v *Inventory) Has(name string) bool {
 	at, bit := v.locate(name)
+	v.asked[at] |= bit
 	return v.words[at]&bit != 0
 }
 
 // All yields each name, and the ID in it, in no order.
-func (v *Inventory) All(yield func(base.ObjectID, string) bool) {
+func (v *Inventory) All(yield func(base.ObjectID, string) bool) { v.allBut(nil, yield) }
+
+// Unasked is All, less the names that Has has been asked about.
+func (v *Inventory) Unasked(yield func(base.ObjectID, string) bool) { v.allBut(v.asked, yield) }
+
+func (v *Inventory) allBut(except map[word]uint64, yield func(base.ObjectID, string) bool) {
 	for at, set := range v.words {
-		for ; set != 0; set &= set - 1 {
+		for set &^= except[at]; set != 0; set &= set - 1 {
 			if !yield(v.name(at, bits.TrailingZeros64(set))) {
 				return
 			}

@@ -12,45 +12,47 @@ import (
 type Known struct {
 	ledger Ledger
 	// unordered are those whose rows cannot be found by ID.
-	unordered idSet
+	unordered IDSet
 }
 
-// idSet takes a few bits for each ID, if they come in runs.
-type idSet map[base.ObjectID]uint64
+// IDSet takes a few bits for each ID, if they come in runs.
+type IDSet map[base.ObjectID]uint64
 
 func word(id base.ObjectID) (base.ObjectID, uint64) {
 	return base.ObjectID{Epoch: id.Epoch, Number: id.Number / 64}, 1 << (id.Number % 64)
 }
 
-func (s idSet) add(id base.ObjectID) {
+// Add enters an ID.
+func (s IDSet) Add(id base.ObjectID) {
 	at, bit := word(id)
 	s[at] |= bit
 }
 
-func (s idSet) has(id base.ObjectID) bool {
+// Has reports whether an ID has been entered.
+func (s IDSet) Has(id base.ObjectID) bool {
 	at, bit := word(id)
 	return s[at]&bit != 0
 }
 
 // Known reads the rows of the dead packs and of the archives.
 func (l Ledger) Known(ctx context.Context) (Known, error) {
-	k := Known{l, idSet{}}
+	k := Known{l, IDSet{}}
 	changes, err := l.readCarry(ctx)
 	if err != nil {
 		return k, err
 	}
-	k.unordered.add(l.of.Ledger.Carry.Pack)
+	k.unordered.Add(l.of.Ledger.Carry.Pack)
 	for _, c := range changes {
-		k.unordered.add(c.ID)
+		k.unordered.Add(c.ID)
 	}
 	if err := l.DeadPacks(ctx, func(d Dead) error {
-		k.unordered.add(d.ID)
+		k.unordered.Add(d.ID)
 		return nil
 	}); err != nil {
 		return k, err
 	}
 	return k, l.Archives(ctx, func(a base.ArchiveRef) error {
-		k.unordered.add(a.ID)
+		k.unordered.Add(a.ID)
 		return nil
 	})
 }
@@ -58,7 +60,7 @@ func (l Ledger) Known(ctx context.Context) (Known, error) {
 // Unrecorded returns those of ids, which are in order, that the ledger has no record
 // of. It reads the accounts from the first to the last, so batches should not overlap.
 func (k Known) Unrecorded(ctx context.Context, ids []base.ObjectID) ([]base.ObjectID, error) {
-	ids = slices.DeleteFunc(slices.Clone(ids), k.unordered.has)
+	ids = slices.DeleteFunc(slices.Clone(ids), k.unordered.Has)
 	ids, err := absent(ctx, k.ledger, packTable, func(id base.ObjectID) Pack { return Pack{ID: id} }, func(p Pack) base.ObjectID { return p.ID }, ids)
 	if err != nil {
 		return nil, err
