@@ -162,9 +162,11 @@ func (s *search) chooseCheckpoint(ctx context.Context, t history.Timeline) error
 				missing, err = s.lacks(ctx, o)
 			}
 		}
-		if err != nil || missing == "" {
-			s.startFrom(c, t.Checkpoints[i+1:])
+		if err != nil {
 			return err
+		} else if missing == "" {
+			s.startFrom(c, t.Checkpoints[i+1:])
+			return nil
 		}
 	}
 	return fmt.Errorf("%w: none of its checkpoints is whole; the oldest lacks %s", backup.ErrRefused, missing)

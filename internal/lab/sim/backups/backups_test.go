@@ -109,7 +109,8 @@ func (w *world) live() {
 	for i := 0; i < 30 && !w.failed(); i++ {
 		w.writeSome(6)
 		if w.chance(0.1) {
-			w.salvage(oneOf(w, 0, time.Second, 5*time.Second, 30*time.Second, 3*time.Minute))
+			delay := oneOf(w, 0, time.Second, 5*time.Second, 30*time.Second, 3*time.Minute)
+			w.salvage(w.replicate(w.atHome, delay, w.chance(0.5)), delay)
 		}
 		if !w.backUp(oneOf(w, 0, 0, 1+w.IntN(20), 1+w.IntN(80))) {
 			w.failOver(oneOf(w, 0, w.upTo(time.Minute), w.upTo(2*backupRetention)))
@@ -276,4 +277,20 @@ type interrupted struct {
 func (s interrupted) Cut(ctx context.Context) (backup.Cut, error) {
 	s.beforeCut()
 	return s.Source.Cut(ctx)
+}
+
+func TestAManifestWhosePacksAreMissingVouchesForNoCommit(t *testing.T) {
+	simulate(t, 1, simstore.Quick(), func(w *world) {
+		w.age(10*time.Minute, func() {})
+		before := len(w.atHome.past())
+		w.ingest()
+		w.backUp(0) // which archives the switch
+		replicated := w.replicate(w.atHome, 0, true)
+		for _, e := range w.atHome.past()[before:] {
+			if e.data != nil && strings.Contains(e.name, "/pack/") {
+				replicated.Delete(w.owner.ctx, []string{e.name})
+			}
+		}
+		w.salvage(replicated, time.Minute)
+	})
 }

@@ -176,9 +176,9 @@ func (w *world) compare(m *machine, r *recovery) error {
 	return err
 }
 
-// salvage recovers from a replicated bucket.
-func (w *world) salvage(delay time.Duration) {
-	r := &recovery{id: base.NewDatabaseID(), origin: w.replicate(w.atHome, delay, w.chance(0.5))}
+// salvage recovers from a bucket that has been replicated with at most some delay.
+func (w *world) salvage(replicated objstore.Bucket, delay time.Duration) {
+	r := &recovery{id: base.NewDatabaseID(), origin: replicated}
 	m, settled := w.boot(w.abroad, r.origin), time.Now().Add(-delay)
 	defer w.discard(m, 0)
 	found, err := salvage.Find(m.ctx, salvage.Search{Store: otherStore(m.env).Whole, Cache: m.env.Cache, DB: w.id, At: backup.End, Switches: switches})
