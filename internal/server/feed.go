@@ -11,10 +11,13 @@ import (
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 )
 
-// addFeedCommands adds the procedures behind varve feed and varve log: see docs/feed.md.
+// addFeedCommands adds the procedures behind varve feed, varve log and varve cutover: see docs/feed.md.
 func (p *Process) addFeedCommands(commands map[string]session.Command) {
 	commands["set_feed"] = session.Command{Args: 2, Run: func(ctx context.Context, args []string) ([][]string, error) {
 		return p.engine.Feeds().Switch(ctx, args)
+	}}
+	commands["import_status"] = session.Command{Args: 1, Columns: []string{"json"}, Run: func(ctx context.Context, args []string) ([][]string, error) {
+		return p.engine.Feeds().ImportStatus(ctx, args)
 	}}
 	commands["list_commits"] = session.Command{Args: 2, Optional: 4, Columns: feed.ListColumns, Run: coded(p.listCommits)}
 }

@@ -51,7 +51,7 @@ func (n naming) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // queries are the commands that change nothing, and are polled.
-var queries = []string{"status", "top", "nodes", "owners", "suspensions", "history", "database_id", "restore_progress", "upgrade_plan", "list_commits"}
+var queries = []string{"status", "top", "nodes", "owners", "suspensions", "history", "database_id", "restore_progress", "upgrade_plan", "list_commits", "import_status"}
 
 // commands returns every administrative procedure. Those that change anything leave a line in the log.
 func (p *Process) commands() map[string]session.Command {

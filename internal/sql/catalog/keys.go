@@ -16,20 +16,26 @@ import (
 //	"cg" ID                 the Guard of the table whose rows have this ID
 //	"cj" ID                 a Job
 //	"cl" ID                 never written: the lock on it shows that the Job's statement is running, or that a table's writers are paused
+//	"cm"                    where the database is moving in from, and which importer may write
 //	"cn" name               an Entry: the table or view of this name
 //	"cp" name               a stored procedure
 //	"cr"                    rewritten when a view, trigger or procedure changes
 //	"ct"                    all triggers
 //	"cv"                    rewritten when an Entry changes
 //	"d"  ID key             a row, an entry of an index, or under a Job's own ID its progress
+//	"mn", "mp"              that importer's note, and its position in the source's log
 //	"s"  ID number          a high-water mark of an AUTO_INCREMENT counter; ID 0 counts the IDs themselves
 //	"x"  ID                 how far the table whose rows have this ID has been Stripped
 var (
 	FeedKey           = []byte("cb")
 	CollationKey      = []byte("cc")
+	ArrivalKey        = []byte("cm")
 	RoutineVersionKey = []byte("cr")
 	TriggersKey       = []byte("ct")
 	EntryVersionKey   = []byte("cv")
+
+	ImporterNoteKey   = []byte("mn")
+	SourcePositionKey = []byte("mp")
 
 	Schema     = kv.Prefix([]byte("c"))
 	Jobs       = kv.Prefix([]byte("cj"))

@@ -107,6 +107,8 @@ func (r *runner) run() (result types.OkResult) {
 		return r.alterTable(ast)
 	case *parse.Import:
 		return r.importStep(ast)
+	case *parse.ApplyImport:
+		r.applyImport(ast)
 	case *parse.RenameTables:
 		r.renameTables(ast)
 	case *parse.Drop:
@@ -148,6 +150,7 @@ func (r *runner) tryOpen(n name) (*storage.Database, error) {
 	if err != nil {
 		return nil, err
 	}
+	check(d.RefuseWhileMovingIn(r.ctx))
 	r.opened = d
 	r.refuseUnrepeatable()
 	return d, system.CheckSpelling(n.Database, d.Name())

@@ -92,6 +92,14 @@ type Import struct {
 	Chunks int
 }
 
+// ApplyImport is a step of an import from another server, which package inbound describes:
+//
+//	ALTER DATABASE d APPLY IMPORT 'step'
+type ApplyImport struct {
+	definition
+	Database, Step string
+}
+
 // Nested is a statement that defines something from inside a routine.
 type Nested struct {
 	sqlparser.Commit // as above

@@ -47,6 +47,10 @@ func (g *grammar) definition() Definition {
 	switch {
 	case g.take("create database"), g.take("create schema"):
 		return g.database(&DefineDatabase{IfNotExists: g.take("if not exists")})
+	case g.at(3).Is("apply") && g.at(4).Is("import") && g.take("alter database"):
+		name := g.name()
+		g.expect("apply import")
+		return &ApplyImport{Database: name, Step: g.token(String)}
 	case g.take("alter database"), g.take("alter schema"):
 		return g.database(&DefineDatabase{Alter: true})
 	case g.take("create table"):

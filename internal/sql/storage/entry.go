@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -14,13 +15,15 @@ import (
 	"github.com/varvedb/varve/internal/txn"
 )
 
-// entry is a decoded catalog.Entry. It is shared, and never modified.
+// entry is a decoded catalog.Entry. It is shared, and its description is never modified.
 type entry struct {
 	catalog.Entry
 	key    []byte
 	stored kv.Value
 	layout *layout // nil unless the entry has a table
 	shared *Table  // the same, and only in the entries that a Database has cached
+
+	takesWrites atomic.Bool // see Table.refuseWhileMovingIn
 }
 
 var noEntry = &entry{}

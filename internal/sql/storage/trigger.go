@@ -179,6 +179,9 @@ var triggerEvents = map[string]plan.WriteKind{sqlparser.InsertStr: plan.Insert, 
 
 // Triggers implements plan.Writable. They are good for as long as the SchemaVersion is.
 func (t *Table) Triggers(ctx *sql.Context) (plan.Triggers, error) {
+	if isImporter(ctx) { // what they did at the source is among its rows
+		return nil, nil
+	}
 	all, err := t.db.Triggers(ctx)
 	own := &tableTriggers{t, map[plan.Moment][]*Trigger{}}
 	for _, trigger := range all {

@@ -65,9 +65,14 @@ func (t *Table) Writer(env *expr.Env) (plan.Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if chunk := session(env.Ctx).ImportChunk(); chunk >= 0 {
+	return w.orChunk()
+}
+
+// orChunk returns w, unless the session's rows go to an import.
+func (w *tableWriter) orChunk() (plan.Writer, error) {
+	if chunk := session(w.ctx).ImportChunk(); chunk >= 0 {
 		if w.stale {
-			return nil, errStale(t.Table)
+			return nil, errStale(w.table.Table)
 		}
 		return newChunkWriter(w, chunk)
 	}
@@ -79,6 +84,9 @@ func (w *tableWriter) Finish() error { return nil }
 
 func (t *Table) newWriter(env *expr.Env) (*tableWriter, error) {
 	tx, err := t.open(env.Ctx, tablelock.Write)
+	if err == nil {
+		err = t.refuseWhileMovingIn(env.Ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
