@@ -6,7 +6,7 @@ GO_TEST := go test -vet=off -tags $(TAGS),invariants
 # Every target compiles in the same way, so that they share compiled packages. Tracebacks need no DWARF, and lint runs vet.
 export CGO_ENABLED := 0
 export GOFLAGS += -gcflags=all=-dwarf=false
-CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*)$$
+CLIENTS := ^Test(Applications|Sysbench|MariaDBClient|OracleClients.*|DumpAndReload|DumpAllDatabases|Mydumper|Import|LoadFromMariaDB|AdminTools|Feed.*|MovingIn.*)$$
 LONG := ^Test(Cluster(Outlasts|Restores|NeedsOnly).*|ThePageOutlastsAnOutageOfTheStore|AnAccountThatKeepsEndingNodesIsHeldOff|Smoke|Seasons)$$
 
 .PHONY: long prepare compile previous planted-tests planted-drills verify-pipelined verify-provisional race-leases race-others surveys

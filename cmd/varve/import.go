@@ -16,20 +16,27 @@ import (
 
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import DB FILE...",
-		Short: "Load mysqldump, mydumper or CSV files",
+		Use:   "import DB {FILE... | --from URL}",
+		Short: "Load mysqldump, mydumper or CSV files, or move in from a running server",
 		Long: `Load a dump as the new database DB, or with --table load CSV files into an empty table of DB.
 A directory is taken for mydumper's. Files may be compressed, as .gz or .zst.
 
 Rows are sorted and written straight into pages, so indexes cost little and the rate does not fall
 as a table grows. Nothing shows until all is loaded. Bad input is named by file and line, and
 leaves nothing behind. An import outlasts the loss of a node. If it is interrupted, the same command
-resumes it.`,
+resumes it.
+
+With --from, copy a snapshot of a running MySQL or MariaDB server's database instead. With --follow
+too, stay in the foreground, apply that server's binary log, and compare the tables. DB then takes
+no other writes until "varve cutover".`,
 		Example: `  varve import shop shop.sql.gz
   varve import shop export-20270104-093000/ --replace
-  varve import shop photos-*.csv --table photos`,
-		Args: cobra.MinimumNArgs(2),
+  varve import shop photos-*.csv --table photos
+  varve import shop --from mysql://mover@old:3306/shop --follow`,
+		Args: cobra.MinimumNArgs(1),
 	}
+	var move moveOptions
+	move.addFlags(cmd)
 	var cfg importer.Config
 	var csv importer.CSV
 	flags := cmd.Flags()
@@ -53,6 +60,13 @@ resumes it.`,
 			return nil, "", err
 		case cfg.Connections < 1 || cfg.Connections > 32:
 			return nil, "", usageError("--connections must be from 1 to 32")
+		case move.From != "" && (len(args) > 1 || csv.Table != "" || cfg.Replace || cfg.AllowWarnings):
+			return nil, "", usageError("--from takes no files, --table, --replace or --allow-warnings")
+		case move.From != "":
+			move.Database, move.Connections = args[0], cfg.Connections
+			return move.run(cmd, admin)
+		case len(args) == 1 || move.Follow || move.dryRun:
+			return nil, "", usageError("give either files or --from, which --follow and --dry-run need")
 		case csv.Table != "" && cfg.Replace:
 			return nil, "", usageError("--replace is for a dump; empty a table with TRUNCATE")
 		case csv.Table != "":
@@ -83,19 +97,27 @@ func setMarks(csv *importer.CSV, separator, decimal string) error {
 	return nil
 }
 
+// loggedIn returns a pool with the stock settings, once it has reached the node.
+func (o adminOptions) loggedIn(ctx context.Context) (*sql.DB, error) {
+	pool, err := o.connect(stockSettings)
+	if err != nil {
+		return nil, err
+	} else if err = o.logIn(ctx, pool); err != nil {
+		pool.Close()
+	}
+	return pool, err
+}
+
 func runImport(cmd *cobra.Command, admin adminOptions, cfg importer.Config) (any, string, error) {
 	im, err := importer.New(cfg)
 	if err != nil {
 		return nil, "", usageError("%w", err)
 	}
-	pool, err := cfg.Connect()
+	pool, err := admin.loggedIn(cmd.Context())
 	if err != nil {
 		return nil, "", err
 	}
 	defer pool.Close()
-	if err := admin.logIn(cmd.Context(), pool); err != nil {
-		return nil, "", err
-	}
 	began := time.Now()
 	stop := showProgress(cmd, func(ctx context.Context) string { return describeImport(ctx, im, pool, time.Since(began)) })
 	err = im.Run(cmd.Context())

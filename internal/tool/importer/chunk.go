@@ -96,4 +96,5 @@ func (k *chunker) flush() error {
 	return k.to.chunk(full)
 }
 
-func quoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
+// QuoteName returns a name as SQL.
+func QuoteName(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }

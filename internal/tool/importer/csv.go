@@ -103,7 +103,7 @@ func (c *csvReader) begin(table []*column) (head string, _ error) {
 		c.separator = c.chooseSeparator(table)
 	}
 	c.mayUseComma = c.separator == ';'
-	head = "INSERT INTO " + quoteName(c.Table)
+	head = "INSERT INTO " + QuoteName(c.Table)
 	if !c.Header {
 		c.columns = visible(table)
 		return head + " VALUES ", nil
@@ -155,7 +155,7 @@ func (c *csvReader) readHeader(table []*column) (quotedNames []string, _ error) 
 		case slices.Contains(c.columns, found):
 			return nil, badInput(at, "the header has the column %s twice", found.name)
 		default:
-			quotedNames = append(quotedNames, quoteName(found.name))
+			quotedNames = append(quotedNames, QuoteName(found.name))
 		}
 		c.columns, c.header = append(c.columns, found), append(c.header, name)
 	}

@@ -129,10 +129,10 @@ func (im *Import) foreignKeys(ctx context.Context, s *session) ([]*foreignKey, e
 func (key *foreignKey) orphanQuery() string {
 	var own, whole, same []string
 	for i, column := range key.columns {
-		column = "c." + quoteName(column)
+		column = "c." + QuoteName(column)
 		own, whole = append(own, column), append(whole, column+" IS NOT NULL")
-		same = append(same, "p."+quoteName(key.parentColumns[i])+" = "+column)
+		same = append(same, "p."+QuoteName(key.parentColumns[i])+" = "+column)
 	}
 	return fmt.Sprintf("SELECT CONCAT_WS(', ', %s) FROM %s c WHERE %s AND NOT EXISTS (SELECT 1 FROM %s p WHERE %s) LIMIT 1",
-		strings.Join(own, ", "), quoteName(key.table), strings.Join(whole, " AND "), quoteName(key.parent), strings.Join(same, " AND "))
+		strings.Join(own, ", "), QuoteName(key.table), strings.Join(whole, " AND "), QuoteName(key.parent), strings.Join(same, " AND "))
 }

@@ -139,7 +139,7 @@ func (im *Import) attempt(ctx context.Context, pool *sql.DB) error {
 	}
 	if !im.renamed {
 		err := im.stageAndRename(ctx, pool)
-		if err != nil && !isTransient(err) && !errors.Is(err, errInPlace) && ctx.Err() == nil {
+		if err != nil && !IsTransient(err) && !errors.Is(err, errInPlace) && ctx.Err() == nil {
 			err = cmp.Or(im.checkNotInPlace(ctx, pool), err) // an earlier rename may have taken the staging database away
 		}
 		if err != nil && !errors.Is(err, errInPlace) {
@@ -151,9 +151,9 @@ func (im *Import) attempt(ctx context.Context, pool *sql.DB) error {
 }
 
 func (im *Import) loadCSV(ctx context.Context, pool *sql.DB) error {
-	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.Database))
+	_, err := pool.ExecContext(ctx, "USE "+QuoteName(im.Database))
 	if err == nil {
-		_, err = pool.ExecContext(ctx, fmt.Sprintf("SELECT 1 FROM %s.%s LIMIT 0", quoteName(im.Database), quoteName(im.CSV.Table)))
+		_, err = pool.ExecContext(ctx, fmt.Sprintf("SELECT 1 FROM %s.%s LIMIT 0", QuoteName(im.Database), QuoteName(im.CSV.Table)))
 	}
 	if err == nil {
 		im.columns, err = im.readColumns(ctx, pool)
@@ -203,9 +203,9 @@ func (im *Import) FoundInPlace() bool { return im.renamed && !im.renaming }
 var ErrExists = errors.New("the database exists")
 
 func (im *Import) checkTarget(ctx context.Context, pool *sql.DB) error {
-	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.Database))
+	_, err := pool.ExecContext(ctx, "USE "+QuoteName(im.Database))
 	switch {
-	case codeOf(err) == unknownDatabase, err == nil && im.Replace:
+	case CodeOf(err) == unknownDatabase, err == nil && im.Replace:
 		return nil
 	case err == nil:
 		return fmt.Errorf("%w: %s", ErrExists, im.Database)
@@ -218,10 +218,10 @@ func (im *Import) persistently(ctx context.Context, attempt func() error) error 
 		err := attempt()
 		if err == nil {
 			return nil
-		} else if !isTransient(err) || setbacks == maxSetbacks || ctx.Err() != nil {
+		} else if !IsTransient(err) || setbacks == maxSetbacks || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		if codeOf(err) != lockTimeout { // which only means that the server is still finishing a table
+		if CodeOf(err) != lockTimeout { // which only means that the server is still finishing a table
 			setbacks++
 		}
 		if im.Retrying != nil {
@@ -235,7 +235,7 @@ func (im *Import) persistently(ctx context.Context, attempt func() error) error 
 
 func (im *Import) discard(ctx context.Context, pool *sql.DB) (err error) {
 	if im.CSV == nil {
-		_, err = pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into))
+		_, err = pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+QuoteName(im.into))
 	} else {
 		_, err = pool.ExecContext(ctx, im.importStatement("CANCEL", im.CSV.Table))
 	}
@@ -246,7 +246,7 @@ func (im *Import) discard(ctx context.Context, pool *sql.DB) (err error) {
 }
 
 func (im *Import) importStatement(verb, table string) string {
-	return fmt.Sprintf("ALTER TABLE %s.%s %s IMPORT '%s'", quoteName(im.into), quoteName(table), verb, im.name)
+	return fmt.Sprintf("ALTER TABLE %s.%s %s IMPORT '%s'", QuoteName(im.into), QuoteName(table), verb, im.name)
 }
 
 // readAll gives the whole input to a consumer. It returns what it has learnt of a dump.

@@ -123,7 +123,7 @@ func (p *pass) statement(s statement) error {
 		p.settings.sets = append(p.settings.sets, s)
 		return nil
 	case databaseOptions:
-		s.text = "ALTER DATABASE " + quoteName(p.into) + " " + s.text
+		s.text = "ALTER DATABASE " + QuoteName(p.into) + " " + s.text
 	}
 	if err := p.endTable(); err != nil {
 		return err
@@ -140,7 +140,7 @@ func (p *pass) statement(s statement) error {
 	}
 	if s.empties != "" {
 		// With foreign_key_checks off it would skip cascades. The name does not tell, as it may be a view's or a renamed table's.
-		hasRows, err := p.schema.finds(p.ctx, "SELECT 1 FROM "+quoteName(s.empties)+" LIMIT 1")
+		hasRows, err := p.schema.finds(p.ctx, "SELECT 1 FROM "+QuoteName(s.empties)+" LIMIT 1")
 		if hasRows {
 			err = errStatement(&s)
 		}
@@ -309,16 +309,16 @@ func (t *tableLoad) sendOn(s *session, c *chunk, number int64, earlier []chan st
 	}
 	insert := func() error { return t.insertWhole(t.ctx, s, c) }
 	refusal := t.patiently(t.ctx, insert)
-	if isTransient(refusal) && strings.Contains(refusal.Error(), job.ErrChunksMissing.Error()) {
+	if IsTransient(refusal) && strings.Contains(refusal.Error(), job.ErrChunksMissing.Error()) {
 		if err := t.await(earlier); err != nil {
 			return err
 		}
 		refusal = t.patiently(t.ctx, insert)
 	}
 	switch {
-	case refusal == nil || isTransient(refusal):
+	case refusal == nil || IsTransient(refusal):
 		return refusal
-	case codeOf(refusal) == duplicateKey: // among the rows that came before
+	case CodeOf(refusal) == duplicateKey: // among the rows that came before
 		return &duplicate{t.table, refusal}
 	}
 	if err := t.begin(s); err != nil {
@@ -367,7 +367,7 @@ func (t *tableLoad) finish() error {
 		}
 		return t.steps.run(t.ctx, s, t.step, statement{text: finish})
 	})
-	if codeOf(err) == duplicateKey {
+	if CodeOf(err) == duplicateKey {
 		return &duplicate{t.table, err}
 	}
 	return err
@@ -380,13 +380,13 @@ func (t *tableLoad) insertHeld(s *session) error {
 	if err == nil {
 		err = s.exec(t.ctx, "COMMIT")
 	}
-	if err == nil || isTransient(err) {
+	if err == nil || IsTransient(err) {
 		return err
 	}
 	if err := s.exec(t.ctx, "ROLLBACK"); err != nil {
 		return err
 	}
-	if codeOf(err) == outOfWorkMemory {
+	if CodeOf(err) == outOfWorkMemory {
 		return t.importHeld(s)
 	}
 	return t.steps.unlessRecorded(t.ctx, s, t.step, err)
@@ -412,7 +412,7 @@ func (t *tableLoad) insertInTransaction(s *session) error {
 	if err := t.begin(s); err != nil {
 		return err
 	}
-	if hasRows, err := s.finds(t.ctx, "SELECT 1 FROM "+quoteName(t.table)+" LIMIT 1"); err != nil {
+	if hasRows, err := s.finds(t.ctx, "SELECT 1 FROM "+QuoteName(t.table)+" LIMIT 1"); err != nil {
 		return blame(t.at, err)
 	} else if hasRows {
 		return badInput(t.at, "table %s has rows already", t.table)

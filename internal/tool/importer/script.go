@@ -162,7 +162,7 @@ func (sc *script) insert(at Place, text string) (table, head string, _ error) {
 		return "", "", errInsert(at)
 	}
 	name = name[:len(name)-len(ts)]
-	head = text[:name[0].Start] + quoteName(table) + text[name[len(name)-1].End():] + " VALUES "
+	head = text[:name[0].Start] + QuoteName(table) + text[name[len(name)-1].End():] + " VALUES "
 
 	folded := catalog.Fold(table)
 	if sc.filled[folded] && sc.filling != folded {
@@ -222,7 +222,7 @@ func (sc *script) classify(s *statement, all tokens) (kind, error) {
 		return definition, nil
 	case ts.take("delete from"): // which some tools write before a table's rows
 		if table := sc.takeTable(&ts); table != "" && len(ts) == 0 {
-			s.text, s.empties = "DELETE FROM "+quoteName(table), table
+			s.text, s.empties = "DELETE FROM "+QuoteName(table), table
 			return definition, nil
 		}
 	}

@@ -30,15 +30,16 @@ const (
 	unconfirmed     = 50004
 )
 
-func codeOf(err error) uint16 {
+// CodeOf returns the number of a server's error, and zero for any other error.
+func CodeOf(err error) uint16 {
 	if answer, ok := errors.AsType[*mysql.MySQLError](err); ok {
 		return answer.Number
 	}
 	return 0
 }
 
-// isTransient reports whether an error tells of the moment, and not of the input.
-func isTransient(err error) bool {
+// IsTransient reports whether an error tells of the moment, and not of the input.
+func IsTransient(err error) bool {
 	if answer, ok := errors.AsType[*mysql.MySQLError](err); ok {
 		return string(answer.SQLState[:2]) == "40" || answer.Number == unknownOutcome || answer.Number == lockTimeout
 	}
@@ -48,7 +49,7 @@ func isTransient(err error) bool {
 
 // isOutage reports whether the server has given up waiting for its store, and committed nothing.
 func isOutage(err error) bool {
-	code := codeOf(err)
+	code := CodeOf(err)
 	return code == unconfirmed || code == notCommitted && strings.Contains(err.Error(), context.DeadlineExceeded.Error())
 }
 
@@ -63,7 +64,7 @@ func (im *Import) patiently(ctx context.Context, step func() error) error {
 			firstFailure = time.Now()
 		}
 		switch {
-		case codeOf(err) == outOfWorkMemory && shortages < mostShortages:
+		case CodeOf(err) == outOfWorkMemory && shortages < mostShortages:
 			shortages++
 		case !isOutage(err) || time.Since(firstFailure) > longestOutage:
 			return err
@@ -77,8 +78,8 @@ func (im *Import) patiently(ctx context.Context, step func() error) error {
 // blame puts the server's refusal of a statement down to a place in the input, if it can be the input's fault.
 func blame(at Place, err error) error {
 	const readOnly, outOfMemory, outOfResources, interrupted, internal = 1836, 1037, 1041, 1317, 1815
-	switch code := codeOf(err); {
-	case code == 0, isTransient(err), code == readOnly, code == outOfMemory, code == outOfWorkMemory, code == outOfResources, code == interrupted, code == internal:
+	switch code := CodeOf(err); {
+	case code == 0, IsTransient(err), code == readOnly, code == outOfMemory, code == outOfWorkMemory, code == outOfResources, code == interrupted, code == internal:
 		return err
 	}
 	answer, _ := errors.AsType[*mysql.MySQLError](err)
@@ -111,7 +112,7 @@ func (im *Import) connect(ctx context.Context, pool *sql.DB) (*session, error) {
 		return nil, err
 	}
 	s := &session{Conn: conn}
-	err = s.exec(ctx, "USE "+quoteName(im.into))
+	err = s.exec(ctx, "USE "+QuoteName(im.into))
 	if err == nil && !im.AllowWarnings {
 		err = s.exec(ctx, "SET "+refuseWarnings+" = ON")
 	}
@@ -195,7 +196,7 @@ func (s *session) locate(ctx context.Context, c *chunk, refusal error) error {
 			return true
 		}
 		err := s.insert(ctx, c, i+1)
-		if codeOf(err) == 0 || isTransient(err) {
+		if CodeOf(err) == 0 || IsTransient(err) {
 			trouble = err
 		} else {
 			refusal = err

@@ -25,8 +25,8 @@ const allMade = 0
 
 // stage makes the staging database, or finds how far an earlier pass has got with it.
 func (im *Import) stage(ctx context.Context, pool *sql.DB) (*steps, error) {
-	_, err := pool.ExecContext(ctx, "USE "+quoteName(im.into))
-	if codeOf(err) == unknownDatabase {
+	_, err := pool.ExecContext(ctx, "USE "+QuoteName(im.into))
+	if CodeOf(err) == unknownDatabase {
 		err = im.createStaging(ctx, pool)
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (im *Import) createStaging(ctx context.Context, pool *sql.DB) error {
 	if err := im.checkNotRenamed(ctx, pool); err != nil {
 		return err
 	}
-	_, err := pool.ExecContext(ctx, "CREATE DATABASE IF NOT EXISTS "+quoteName(im.into))
+	_, err := pool.ExecContext(ctx, "CREATE DATABASE IF NOT EXISTS "+QuoteName(im.into))
 	return err
 }
 
@@ -84,14 +84,14 @@ func (im *Import) checkNotRenamed(ctx context.Context, pool *sql.DB) error {
 }
 
 func (im *Import) stepsIn(database string) string {
-	return quoteName(database) + "." + quoteName(im.into)
+	return QuoteName(database) + "." + QuoteName(im.into)
 }
 
 var errInPlace = errors.New("the staging database has been renamed already")
 
 func (im *Import) checkNotInPlace(ctx context.Context, pool *sql.DB) error {
 	err := pool.QueryRowContext(ctx, fmt.Sprintf("SELECT 1 FROM %s WHERE step = %d", im.stepsIn(im.Database), allMade)).Scan(new(int))
-	switch code := codeOf(err); {
+	switch code := CodeOf(err); {
 	case err == nil:
 		return errInPlace
 	case code == unknownDatabase, code == unknownTable, errors.Is(err, sql.ErrNoRows):
@@ -121,7 +121,7 @@ func (im *Import) checkNotRepeated(ctx context.Context, pool *sql.DB) error {
 
 // removeSteps ends an import whose database is in place. A pass that did not know of the rename may have made another staging database.
 func (im *Import) removeSteps(ctx context.Context, pool *sql.DB) error {
-	if _, err := pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+quoteName(im.into)); err != nil {
+	if _, err := pool.ExecContext(ctx, "DROP DATABASE IF EXISTS "+QuoteName(im.into)); err != nil {
 		return err
 	}
 	_, err := pool.ExecContext(ctx, "DROP TABLE IF EXISTS "+im.stepsIn(im.Database))
@@ -148,7 +148,7 @@ func (st *steps) run(ctx context.Context, s *session, step int64, definition sta
 		return err
 	}
 	err := s.exec(ctx, definition.text)
-	if isTransient(err) {
+	if IsTransient(err) {
 		return err
 	}
 	if err := s.exec(ctx, "SET varve_import_step = 0"); err != nil {

@@ -1,0 +1,127 @@
+package movein
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+
+	"github.com/varvedb/varve/internal/sql/catalog"
+	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/sql/parse"
+)
+
+// comparison is what is known to be equal. It is the importer's note.
+//
+// Invariant: each row of a table up to its After was once found equal on both servers, and the
+// log has not changed it between then and Since, unless it is among the Suspects.
+type comparison struct {
+	Since  inbound.Position
+	Tables map[string]*tableComparison // by their names in lower case
+}
+
+type tableComparison struct {
+	After bound
+	Done  bool // After is the table's end
+	// Suspects counts, for each key, how often in a row it has differed with no change in the log.
+	// A table that has no key is compared as if it were one row, whose key is "".
+	Suspects map[string]int
+}
+
+// mostChangedKeys bounds memory. A table that would add to so many is compared anew.
+const mostChangedKeys = 4 << 20
+
+// comparer keeps a comparison true while the log changes rows.
+type comparer struct {
+	done          comparison
+	stale         bool  // the tables have to be described again
+	otherSchemata error // how the servers' tables differ, if they do
+
+	mu      sync.Mutex
+	tables  map[string]*table // the source's
+	reached inbound.Position  // how far the log has been applied and noted
+	changes
+}
+
+// changes is what the log has done since it was last taken into the comparison.
+type changes struct {
+	keys      map[string]map[string]struct{} // by table; nil for one that must be compared anew
+	count     int
+	redefined bool
+}
+
+func (m *Move) resumeComparing(ctx context.Context, status inbound.Status) (_ *comparer, err error) {
+	c := &comparer{stale: true, changes: changes{keys: map[string]map[string]struct{}{}}}
+	usable := json.Unmarshal(status.Note, &c.done) == nil
+	if usable && c.done.Since.File != status.Position.File {
+		_, err = m.source.locate(ctx, c.done.Since)
+		if _, purged := errors.AsType[*Stopped](err); err != nil && !purged {
+			return nil, err
+		}
+	}
+	if !usable || err != nil {
+		c.done = comparison{status.Position, map[string]*tableComparison{}}
+	} else if status.Position.Before(c.done.Since) {
+		c.done.Since = status.Position
+	}
+	c.tables, err = m.source.tables(ctx)
+	return c, ofSource(err)
+}
+
+func (c *comparer) reachedSoFar() inbound.Position {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reached
+}
+
+// noteChanges follows a batch's commit. A table's description may be of another time than the batch. Then DDL lies
+// between the two, and has the table compared anew.
+func (c *comparer) noteChanges(b *batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reached.Before(b.end) {
+		c.reached = b.end
+	}
+	if b.definition != nil {
+		c.redefined = true
+		for _, t := range parse.Lex(b.definition.Text) {
+			c.keys[catalog.Fold(t.Value())] = nil
+		}
+	}
+	for _, change := range b.changes {
+		name := catalog.Fold(change.Table)
+		keys, known := c.keys[name]
+		t := c.tables[name]
+		if t == nil || len(t.columns) != change.Columns || c.count >= mostChangedKeys || known && keys == nil {
+			c.keys[name], c.count = nil, c.count-len(keys)
+			continue
+		} else if !known {
+			keys = map[string]struct{}{}
+			c.keys[name] = keys
+		}
+		c.count -= len(keys)
+		for _, row := range change.rows {
+			keys[keyOf(t, row)] = struct{}{}
+		}
+		c.count += len(keys)
+	}
+}
+
+// takeChanges moves Since to where the log has been applied, and reports whether anything has changed on the way.
+func (c *comparer) takeChanges() bool {
+	c.mu.Lock()
+	taken := c.changes
+	c.done.Since, c.changes = c.reached, changes{keys: map[string]map[string]struct{}{}}
+	c.mu.Unlock()
+	c.stale = c.stale || taken.redefined
+	for name, keys := range taken.keys {
+		if t := c.done.Tables[name]; t != nil && keys != nil {
+			for key := range keys {
+				t.Suspects[key] = 0
+			}
+		} else {
+			delete(c.done.Tables, name)
+		}
+	}
+	return len(taken.keys) > 0
+}

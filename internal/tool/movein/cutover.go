@@ -1,0 +1,103 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/varvedb/varve/internal/sql/inbound"
+)
+
+var (
+	// ErrNotFollowing means that there is nothing to cut over.
+	ErrNotFollowing = errors.New("the database has no complete copy from varve import --follow")
+	// ErrSourceWritable means that a cutover could lose writes.
+	ErrSourceWritable = errors.New("the source is not read-only")
+	errSourceWritten  = errors.New("the source has changed though it is read-only: an administrator or replication is writing to it")
+)
+
+// Cutover opens the database for writes, once it equals a source that is read-only. It
+// returns the GTIDs after which the database's feed has those writes, if the feed is on. It may be repeated.
+func (m *Move) Cutover(ctx context.Context) (gtids string, err error) {
+	if m.target, err = openTarget(m.Connect, m.Database, cuttingOver); err != nil {
+		return "", err
+	}
+	err = m.persistently(ctx, func(err error) bool { return m.target.claims > 0 && isTransient(err) }, func() error {
+		status, err := m.target.status(ctx)
+		if err == nil && (status.Importer != "" || status.Source.URL == "") {
+			if err = m.tryCutover(ctx, status); err == nil || errors.Is(err, ErrOpen) {
+				status, err = m.target.status(ctx)
+			}
+		}
+		gtids = status.GTIDs
+		return err
+	})
+	if err != nil && m.target.importer != "" { // an import that is waiting for this cutover goes on
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+		defer cancel()
+		_ = m.target.run(ctx, &inbound.Step{Verb: inbound.Claim, Successor: nobody, Source: m.source.identity(true)}, forRows)
+	}
+	return gtids, err
+}
+
+func (m *Move) tryCutover(ctx context.Context, status inbound.Status) (err error) {
+	if status.Position.File == "" {
+		return ErrNotFollowing
+	}
+	if m.source == nil {
+		if m.source, err = openSource(ctx, status.Source.URL, m.Password); err != nil {
+			return err
+		}
+	}
+	if err := m.source.checkReadOnly(ctx); err != nil {
+		return err
+	}
+	if status, err = m.target.claim(ctx, m.source.identity(true)); err != nil {
+		return err
+	}
+	return m.follow(ctx, status, (*follower).finish)
+}
+
+func (s *source) checkReadOnly(ctx context.Context) error {
+	on, err := s.text(ctx, 0, "SELECT @@global.read_only")
+	if on == "0" || on == "OFF" {
+		return ErrSourceWritable
+	}
+	return ofSource(err)
+}
+
+func (f *follower) finish(ctx context.Context) error {
+	if err := f.compareRound(ctx, true); err != nil {
+		return err
+	}
+	counters, err := f.counters(ctx)
+	if err = cmp.Or(err, f.source.checkReadOnly(ctx), f.catchUp(ctx)); err != nil {
+		return err
+	} else if f.takeChanges() {
+		return errSourceWritten
+	} else if err := f.differences(0); err != nil {
+		return err
+	}
+	return f.target.run(ctx, &inbound.Step{Verb: inbound.Open, From: f.Progress().Position, Counters: counters}, forRows)
+}
+
+// counters returns each table's next AUTO_INCREMENT number. MySQL's information_schema has them as they were up to a day ago.
+func (f *follower) counters(ctx context.Context) (map[string]uint64, error) {
+	tables := slices.Collect(maps.Values(f.tables))
+	objects := make([]object, len(tables))
+	err := f.inParallel(ctx, len(tables), func(ctx context.Context, i int) error {
+		objects[i] = object{kind: "TABLE", name: tables[i].name}
+		return f.source.describe(ctx, &objects[i])
+	})
+	counters := map[string]uint64{}
+	for _, o := range objects {
+		if parts := nextNumber.FindStringSubmatch(o.create); parts != nil {
+			counters[o.name], _ = strconv.ParseUint(parts[2], 10, 64)
+		}
+	}
+	return counters, ofSource(err)
+}

@@ -1,0 +1,186 @@
+package movein
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-mysql-org/go-mysql/replication"
+
+	"github.com/varvedb/varve/internal/base/codec"
+	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/sql/parse"
+)
+
+// definition is DDL from the log, with the settings that it ran under.
+type definition struct {
+	inbound.Definition
+	settings
+}
+
+// statusVariables is what a query's event says of its session. The library leaves them undecoded.
+type statusVariables struct {
+	flags, sqlMode, microseconds uint64
+	client, connection           uint64 // collations
+	timeZone                     string
+}
+
+// fixedBytes has the size of each other status variable that has one.
+var fixedBytes = map[byte]int{3: 4, 7: 2, 8: 2, 9: 8, 10: 4, 16: 1, 17: 8, 18: 2, 19: 1, 20: 1, 129: 8}
+
+// decodeStatus stops at a variable that it does not know, as a replica does. Those come last.
+func decodeStatus(data []byte) (v statusVariables) {
+	const flags, sqlMode, charsets, timeZone, catalog, invoker, databases, microseconds, mariaDBMicroseconds = 0, 1, 4, 5, 6, 11, 12, 13, 128
+	const tooManyToName = 254
+	r := codec.NewReader(data)
+	number := func(size int) uint64 {
+		var padded [8]byte
+		copy(padded[:], r.Take(size))
+		return binary.LittleEndian.Uint64(padded[:])
+	}
+	text := func() string { return string(r.Take(int(r.Byte()))) }
+	for r.Len() > 0 && r.Err() == nil {
+		switch code := r.Byte(); code {
+		case flags:
+			v.flags = number(4)
+		case sqlMode:
+			v.sqlMode = number(8)
+		case charsets:
+			v.client, v.connection, _ = number(2), number(2), number(2)
+		case timeZone:
+			v.timeZone = text()
+		case catalog:
+			text()
+		case invoker:
+			text()
+			text()
+		case databases:
+			for left := r.Byte(); left > 0 && left != tooManyToName; left-- {
+				r.Take(bytes.IndexByte(data[len(data)-r.Len():], 0) + 1)
+			}
+		case microseconds, mariaDBMicroseconds:
+			v.microseconds = number(3)
+		default:
+			r.Take(fixedBytes[code])
+			if fixedBytes[code] == 0 {
+				return v
+			}
+		}
+	}
+	return v
+}
+
+// definitionIn returns nil if the event does nothing to the database.
+func (r *logReader) definitionIn(ctx context.Context, e *replication.QueryEvent, h *replication.EventHeader) (*definition, error) {
+	const ansiQuotes, noForeignKeyChecks = 1 << 2, 1 << 26
+	status := decodeStatus(e.StatusVars)
+	text, err := r.inUTF8(ctx, e.Query, status.client)
+	if err != nil {
+		return nil, ofSource(err)
+	}
+	s := statement{text, parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0), string(e.Schema), r.isOurs}
+	if text, err = s.ours(); err == errWritesRows {
+		return nil, r.checkForeignWrite(ctx, s)
+	} else if text == "" {
+		r.isolated = r.isolated && r.open // a savepoint defines nothing
+		return nil, err
+	} else if e.ErrorCode != 0 {
+		return nil, fmt.Errorf("a statement failed part of the way, with error %d: %.200q", e.ErrorCode, text)
+	}
+	if r.isMariaDB() {
+		text = fromMariaDB(statement{text: text, tokens: parse.LexQuoting(text, status.sqlMode&ansiQuotes != 0)})
+	}
+	def := &definition{inbound.Definition{Text: text, Original: r.database, Time: time.Unix(int64(h.Timestamp), 1000*int64(status.microseconds)).UTC()}, forTables}
+	def.foreignKeyChecks = status.flags&noForeignKeyChecks == 0 && s.at(1).Is("table") // other code may have a definer who has no grants here yet
+	return def, ofSource(r.spellSettings(ctx, def, status))
+}
+
+// checkForeignWrite passes over a statement that has written rows only if it cannot have reached the database: by name, or through another's code.
+func (r *logReader) checkForeignWrite(ctx context.Context, s statement) error {
+	if r.isOurs(s.current) || slices.ContainsFunc(s.tokens, func(t parse.Token) bool { return t.Kind <= parse.Name && r.isOurs(t.Value()) }) {
+		return errStatement(s.text)
+	} else if r.isolated {
+		return nil
+	}
+	held, err := r.privileges(ctx)
+	if err != nil {
+		return ofSource(err)
+	}
+	referring, err := r.texts(ctx, `SELECT 1 FROM (SELECT TABLE_SCHEMA AS db, VIEW_DEFINITION AS code FROM information_schema.VIEWS
+		UNION ALL SELECT TRIGGER_SCHEMA, ACTION_STATEMENT FROM information_schema.TRIGGERS
+		UNION ALL SELECT ROUTINE_SCHEMA, ROUTINE_DEFINITION FROM information_schema.ROUTINES) AS t
+		WHERE db <> ? AND LOCATE(LOWER(?), LOWER(code)) LIMIT 1`, r.database, r.database)
+	seesAllCode := held["ALL PRIVILEGES ON *.*"] || held["SELECT ON *.*"] && held["SHOW VIEW ON *.*"] && held["TRIGGER ON *.*"]
+	if r.isolated = seesAllCode && len(referring) == 0; err != nil || r.isolated {
+		return ofSource(err)
+	}
+	return errStatement(s.text)
+}
+
+// inUTF8 has the source convert a client's text.
+func (s *source) inUTF8(ctx context.Context, text []byte, collation uint64) (string, error) {
+	if !bytes.ContainsFunc(text, func(r rune) bool { return r >= 0x80 }) {
+		return string(text), nil
+	}
+	charset, err := s.text(ctx, 0, "SELECT COALESCE(MAX(CHARACTER_SET_NAME), 'utf8mb4') FROM information_schema.COLLATIONS WHERE ID = ?", collation)
+	if err != nil || strings.HasPrefix(charset, "utf8") || charset == "binary" {
+		return string(text), err
+	}
+	return s.text(ctx, 0, fmt.Sprintf("SELECT _%s x'%x'", charset, text))
+}
+
+// spellSettings has the source turn its numbers into names, and its own time zone into an offset.
+func (s *source) spellSettings(ctx context.Context, def *definition, status statusVariables) error {
+	conn, err := s.pool.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer discard(conn)
+	if err := execute(ctx, conn, "SET sql_mode = "+strconv.FormatUint(status.sqlMode, 10)); err != nil {
+		return err
+	}
+	var offset int
+	err = conn.QueryRowContext(ctx, `SELECT @@sql_mode, COALESCE(MAX(COLLATION_NAME), ?), TIMESTAMPDIFF(SECOND, ?, CONVERT_TZ(?, '+00:00', 'SYSTEM'))
+		FROM information_schema.COLLATIONS WHERE ID = ?`, def.collation, def.Time, def.Time, status.connection).Scan(&def.sqlMode, &def.collation, &offset)
+	if status.timeZone == "SYSTEM" {
+		def.timeZone = def.Time.In(time.FixedZone("", offset)).Format("-07:00")
+	} else if status.timeZone != "" {
+		def.timeZone = status.timeZone
+	}
+	return err
+}
+
+// fromMariaDB spells out the two things in a table's definition that mean something else in MySQL: JSON, and utf8mb4 with no collation.
+func fromMariaDB(s statement) string {
+	edits := parse.Edits{}
+	for i, t := range s.tokens {
+		before := s.at(i - 1)
+		switch {
+		case !s.at(1).Is("table", "database"):
+		case t.Is("json") && before.Kind <= parse.Name && s.beginsColumn(i-1):
+			edits[parse.Extent{Start: t.Start, End: t.End()}] = "LONGTEXT CHARACTER SET utf8mb4 COLLATE utf8mb4_bin CHECK (json_valid(" + before.Text + "))"
+		case strings.EqualFold(t.Value(), "utf8mb4") && (before.Is("set", "charset") || before.Is("=") && s.at(i-2).Is("set", "charset")) && !s.collatesAfter(i):
+			edits[parse.Extent{Start: t.End(), End: t.End()}] = " COLLATE utf8mb4_general_ci"
+		}
+	}
+	return edits.Apply(s.text)
+}
+
+// beginsColumn reports whether a token is the name in the definition of a column.
+func (s statement) beginsColumn(i int) bool {
+	isKeyword := s.at(i).Is("add", "column", "modify", "change", "drop", "alter", "key", "index", "unique", "constraint", "exists", "not")
+	return !isKeyword && (s.at(i-1).Is("(", ",", "add", "column", "modify", "exists") || s.at(i-2).Is("change") || s.at(i-3).Is("change") && s.at(i-2).Is("column"))
+}
+
+// collatesAfter reports whether the rest of a token's clause chooses a collation.
+func (s statement) collatesAfter(i int) bool {
+	for i < len(s.tokens) && !s.at(i).Is(",", ")", "collate", "binary") {
+		i++
+	}
+	return s.at(i).Is("collate", "binary")
+}

@@ -1,0 +1,158 @@
+package movein
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/base/clock"
+	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/tool/importer"
+)
+
+const (
+	// A batch leaves after batchEvery, without waiting for those before it, of which there may be batchesInFlight.
+	batchEvery      = 50 * time.Millisecond
+	batchesInFlight = 8
+	leastBatchBytes = 1 << 10
+	// idleCommitEvery is how often the position is stored while only other databases change.
+	idleCommitEvery = 2 * time.Second
+)
+
+// follower applies the log under one claim.
+type follower struct {
+	*Move
+	*comparer
+	log      *logReader
+	sent     inbound.Position // where the steps that have been sent lead
+	sentAt   time.Time
+	inFlight chan flight
+}
+
+// flight is a batch on its way.
+type flight struct {
+	*batch
+	stored  inbound.Position // once it has landed
+	outcome chan error
+	stop    error // why the log cannot be read beyond it
+}
+
+var errFinished = errors.New("finished")
+
+// follow applies the log until meanwhile returns.
+func (m *Move) follow(ctx context.Context, status inbound.Status, meanwhile func(*follower, context.Context) error) (err error) {
+	m.report(func(p *Progress) { p.Position = status.Position })
+	defer m.report(func(p *Progress) { p.Ready, p.Obstacle = false, nil })
+	f := &follower{Move: m, sent: status.Position, sentAt: time.Now(), inFlight: make(chan flight, batchesInFlight-1)}
+	if f.comparer, err = m.resumeComparing(ctx, status); err != nil {
+		return err
+	}
+	if f.log, err = m.source.readLog(f.done.Since); err != nil {
+		return err
+	}
+	defer f.log.syncer.Close()
+	f.log.batchBytes, f.log.applied, f.log.replay = m.batchBytes, status.Position, f.noteChanges
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.sendBatches(ctx, group) })
+	group.Go(func() error { return f.recordOutcomes(ctx) })
+	group.Go(func() error { return m.target.watch(ctx) })
+	group.Go(func() error {
+		if err := meanwhile(f, ctx); err != nil {
+			return err
+		}
+		return errFinished
+	})
+	if err = group.Wait(); err == errFinished {
+		return nil
+	}
+	return err
+}
+
+func (f *follower) sendBatches(ctx context.Context, group *errgroup.Group) error {
+	for {
+		b, stop := f.log.gather(ctx, batchEvery)
+		step, with := f.stepFor(b)
+		this := flight{b, f.sent, make(chan error, 1), stop}
+		select {
+		case f.inFlight <- this:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		group.Go(func() error {
+			this.outcome <- f.commit(ctx, step, with)
+			return nil
+		})
+		if stop != nil {
+			return nil
+		}
+	}
+}
+
+// stepFor returns nil if a batch is not worth a commit.
+func (f *follower) stepFor(b *batch) (*inbound.Step, settings) {
+	step, with := &inbound.Step{Verb: inbound.Apply, From: f.sent, To: b.end, Early: true}, forRows
+	for _, c := range b.changes {
+		step.Changes = append(step.Changes, c.Change)
+	}
+	if b.definition != nil {
+		step.Definition, with = &b.definition.Definition, b.definition.settings
+	} else if len(b.changes) == 0 && (!f.sent.Before(b.end) || time.Since(f.sentAt) < idleCommitEvery || !f.Follow) {
+		return nil, with
+	}
+	f.sent, f.sentAt = b.end, time.Now()
+	return step, with
+}
+
+func (f *follower) commit(ctx context.Context, step *inbound.Step, with settings) error {
+	if step == nil {
+		return nil
+	}
+	err := f.target.run(ctx, step, with)
+	if err != nil && step.Definition != nil {
+		return fmt.Errorf("%w: %.200q", err, step.Definition.Text)
+	}
+	return err
+}
+
+// recordOutcomes takes them in the order of the log, so the error that it returns is the first.
+func (f *follower) recordOutcomes(ctx context.Context) error {
+	const tooLarge = 50005
+	for {
+		var next flight
+		select {
+		case next = <-f.inFlight:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := <-next.outcome
+		if code := importer.CodeOf(err); (code == outOfWorkMemory || code == tooLarge) && next.bytes > leastBatchBytes && f.batchBytes > leastBatchBytes {
+			f.batchBytes /= 2
+			return fmt.Errorf("%w: %w", errTryAgain, err)
+		} else if err != nil {
+			return stoppedAt(f.Progress().Position, err)
+		}
+		f.report(func(p *Progress) {
+			p.Position = next.stored
+			if next.asOf.After(p.AsOf) {
+				p.AsOf = next.asOf
+			}
+		})
+		f.noteChanges(next.batch)
+		if next.stop != nil {
+			return next.stop
+		}
+	}
+}
+
+// catchUp returns once the database has all that the source has committed by now.
+func (f *follower) catchUp(ctx context.Context) error {
+	const pause, farBehind = 5 * time.Millisecond, 2 * time.Second
+	end, err := f.source.end(ctx)
+	for began := time.Now(); err == nil && f.reachedSoFar().Before(end); err = clock.Sleep(ctx, pause) {
+		f.report(func(p *Progress) { p.Ready = p.Ready && time.Since(began) < farBehind })
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package movein
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/tool/importer"
+)
+
+// object is something that a database defines.
+type object struct {
+	kind, name string // as SHOW CREATE and DROP take them
+	table      string // that it is, or is a trigger of
+	create     string // empty if the account may not see it
+	settings
+}
+
+func (o object) String() string { return strings.ToLower(o.kind) + " " + o.name }
+
+// objects lists them without their definitions: the tables first, and the triggers in the order in which they fire.
+func (s server) objects(ctx context.Context) (objects []object, _ error) {
+	for _, query := range []string{
+		"SELECT IF(TABLE_TYPE = 'VIEW', 'VIEW', 'TABLE'), TABLE_NAME, TABLE_NAME FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? ORDER BY 1, 2",
+		"SELECT ROUTINE_TYPE, ROUTINE_NAME, '' FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = ? ORDER BY 1, 2",
+		"SELECT 'TRIGGER', TRIGGER_NAME, EVENT_OBJECT_TABLE FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = ? ORDER BY ACTION_ORDER, 2",
+		"SELECT 'EVENT', EVENT_NAME, '' FROM information_schema.EVENTS WHERE EVENT_SCHEMA = ? ORDER BY 2",
+	} {
+		rows, err := s.texts(ctx, query, s.database)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			objects = append(objects, object{kind: row[0], name: row[1], table: row[2], settings: forTables})
+		}
+	}
+	return objects, nil
+}
+
+// inParallel calls work for each number below n.
+func (m *Move) inParallel(ctx context.Context, n int, work func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(m.Connections)
+	for i := range n {
+		group.Go(func() error { return work(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// definitions returns the source's objects, after one that stands for the database itself.
+func (m *Move) definitions(ctx context.Context) ([]object, error) {
+	objects, err := m.source.objects(ctx)
+	if err != nil {
+		return nil, ofSource(err)
+	}
+	collation, err := m.source.text(ctx, 0, "SELECT DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = DATABASE()")
+	err = cmp.Or(err, m.inParallel(ctx, len(objects), func(ctx context.Context, i int) error { return m.source.describe(ctx, &objects[i]) }))
+	whole := object{kind: "DATABASE", name: m.source.database, create: "ALTER DATABASE COLLATE " + collation, settings: forTables}
+	return append([]object{whole}, objects...), ofSource(err)
+}
+
+func (s *source) describe(ctx context.Context, o *object) error {
+	const commandDenied = 1142
+	rows, err := s.texts(ctx, "SHOW CREATE "+o.kind+" "+importer.QuoteName(o.name))
+	if importer.CodeOf(err) == commandDenied {
+		return nil
+	} else if len(rows) == 0 {
+		return err
+	}
+	switch row := rows[0]; o.kind {
+	case "TABLE":
+		o.create = row[1]
+	case "VIEW":
+		o.create, o.collation = row[1], row[3]
+	case "EVENT":
+		o.create = row[3]
+	default:
+		o.sqlMode, o.create, o.collation = row[1], row[2], row[4]
+	}
+	return nil
+}
+
+// nextNumber finds a table's next AUTO_INCREMENT number in its definition.
+var nextNumber = regexp.MustCompile(`(?m)^(\).*? ENGINE=\w+) AUTO_INCREMENT=(\d+)`)
+
+func sameDefinitions(a, b []object) bool {
+	return slices.EqualFunc(a, b, func(a, b object) bool {
+		a.create, b.create = nextNumber.ReplaceAllString(a.create, "$1"), nextNumber.ReplaceAllString(b.create, "$1")
+		return a == b
+	})
+}
+
+// define runs DDL during the first copy.
+func (m *Move) define(ctx context.Context, text string, with settings) error {
+	return m.target.run(ctx, &inbound.Step{Verb: inbound.Apply, Definition: &inbound.Definition{Text: text, Original: m.source.database}}, with)
+}
+
+func (m *Move) dropAll(ctx context.Context, objects []object) error {
+	return m.inParallel(ctx, len(objects), func(ctx context.Context, i int) error {
+		return m.define(ctx, "DROP "+objects[i].kind+" IF EXISTS "+importer.QuoteName(objects[i].name), forTables)
+	})
+}
+
+// createAll goes on after a refusal. It tries those again while any other succeeds, since a view may need a later one.
+func (m *Move) createAll(ctx context.Context, objects []object) (problems Problems, _ error) {
+	refusals := make([]error, len(objects))
+	create := func(ctx context.Context, i int) error {
+		if objects[i].create == "" {
+			refusals[i] = fmt.Errorf("%s may not read its definition", m.source.login.User)
+		} else if refusals[i] = m.define(ctx, objects[i].create, objects[i].settings); isTransient(refusals[i]) || importer.CodeOf(refusals[i]) == 0 {
+			return refusals[i]
+		}
+		return nil
+	}
+	for first, count := 0, 0; first < len(objects); first += count {
+		for count = 1; objects[first].kind == "TABLE" && first+count < len(objects) && objects[first+count].kind == "TABLE"; {
+			count++
+		}
+		if err := m.inParallel(ctx, count, func(ctx context.Context, i int) error { return create(ctx, first+i) }); err != nil {
+			return nil, err
+		}
+	}
+	var refused []object
+	for i, refusal := range refusals {
+		if refusal != nil {
+			refused, problems = append(refused, objects[i]), append(problems, fmt.Sprintf("%v: %v", objects[i], refusal))
+		}
+	}
+	if len(refused) < len(objects) {
+		return m.createAll(ctx, refused)
+	}
+	return problems, nil
+}
+
+// defineAndCheck gives the database the source's objects and no others, with no rows.
+func (m *Move) defineAndCheck(ctx context.Context) ([]object, Problems, error) {
+	lacking, err := m.source.check(ctx, m.Follow)
+	if err != nil {
+		return nil, nil, ofSource(err)
+	}
+	objects, err := m.definitions(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	leftovers, err := m.target.objects(ctx)
+	if err = cmp.Or(err, m.dropAll(ctx, leftovers)); err != nil {
+		return nil, nil, err
+	}
+	refused, err := m.createAll(ctx, objects)
+	return objects, append(lacking, refused...), err
+}

@@ -1,0 +1,86 @@
+package movein
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"fmt"
+
+	"github.com/varvedb/varve/internal/sql/inbound"
+	"github.com/varvedb/varve/internal/tool/importer"
+)
+
+// snapshot is several connections that see the source as it was at one position.
+type snapshot struct {
+	ctx      context.Context // of its queries, to cancel one of which would end its connection
+	all      []*sql.Conn
+	idle     chan *sql.Conn
+	position inbound.Position // zero unless the log is to be followed
+}
+
+// discard closes a connection, and does not return it to its pool with its locks or its transaction.
+func discard(conn *sql.Conn) { _ = conn.Raw(func(any) error { return driver.ErrBadConn }) }
+
+func (s *snapshot) close() {
+	for _, conn := range s.all {
+		discard(conn)
+	}
+}
+
+func execute(ctx context.Context, conn *sql.Conn, statements ...string) (err error) {
+	for i := 0; i < len(statements) && err == nil; i++ {
+		_, err = conn.ExecContext(ctx, statements[i])
+	}
+	return err
+}
+
+// takeSnapshot stops the source's commits only while the transactions begin. It fails unless the objects are still as given.
+func (m *Move) takeSnapshot(ctx context.Context, s *snapshot, objects []object) error {
+	s.idle = make(chan *sql.Conn, m.Connections)
+	for range m.Connections + 1 {
+		conn, err := m.source.raw.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		s.all = append(s.all, conn)
+	}
+	locker, readers := s.all[0], s.all[1:]
+	if err := execute(ctx, locker, "SET lock_wait_timeout = 2", "FLUSH LOCAL TABLES WITH READ LOCK"); err != nil {
+		return err
+	}
+	err := m.inParallel(ctx, len(readers), func(ctx context.Context, i int) error {
+		s.idle <- readers[i]
+		return execute(ctx, readers[i], "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
+	})
+	if err == nil && m.Follow {
+		s.position, err = m.source.end(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	statements := []string{"UNLOCK TABLES", "BEGIN"}
+	for _, o := range objects {
+		if o.kind == "TABLE" { // from here on DDL has to wait
+			statements = append(statements, "DO (SELECT 1 FROM "+importer.QuoteName(o.name)+" LIMIT 0)")
+		}
+	}
+	if err := execute(ctx, locker, statements...); err != nil && !isOfSchemaChange(err) {
+		return err
+	}
+	if now, err := m.definitions(ctx); err != nil {
+		return err
+	} else if !sameDefinitions(objects, now) {
+		return fmt.Errorf("%w by a change of schema", errTryAgain)
+	}
+	if m.Follow {
+		s.position, err = m.source.locate(ctx, s.position)
+	}
+	return err
+}
+
+// isOfSchemaChange reports whether a query of the source may have failed because DDL has just run there.
+func isOfSchemaChange(err error) bool {
+	const unknownTable, noRoutine, noTrigger, definitionChanged = 1146, 1305, 1360, 1412
+	code := importer.CodeOf(err)
+	return code == unknownTable || code == noRoutine || code == noTrigger || code == definitionChanged
+}
