@@ -202,7 +202,6 @@ func (d *DB) Abort() {
 // stopped it and still has the release to write. The log always stops before the context ends,
 // so work that the context cuts short can tell from Err that it has not failed.
 func (d *DB) supervise() {
-	d.workers.Go(d.fetchLoop)
 	<-d.writer.Stopped()
 	if !d.archiver.releasing.Load() {
 		d.cancel(d.Err())

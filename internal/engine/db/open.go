@@ -187,7 +187,7 @@ func start(r *replica, chain *manifest.Chain, tail []wal.Group, lease wal.Grant,
 	d.archiver.noteSpills(r.groups[:len(r.groups)-len(tail)])
 
 	d.env.add(d)
-	for _, worker := range []func(){d.archiver.run, d.archiver.trimLoop, d.archiver.doubtLoop, d.checkpointer.run, d.mover.run, d.warmer.run, d.corruptionLoop} {
+	for _, worker := range []func(){d.archiver.run, d.archiver.trimLoop, d.archiver.doubtLoop, d.checkpointer.run, d.mover.run, d.warmer.run, d.corruptionLoop, d.fetchLoop} {
 		d.workers.Go(worker)
 	}
 	go d.supervise()

@@ -279,18 +279,14 @@ func (s interrupted) Cut(ctx context.Context) (backup.Cut, error) {
 	return s.Source.Cut(ctx)
 }
 
-func TestAManifestWhosePacksAreMissingVouchesForNoCommit(t *testing.T) {
+func TestAManifestWhoseLedgerIsIncompleteVouchesForNoCommit(t *testing.T) {
 	simulate(t, 1, simstore.Quick(), func(w *world) {
 		w.age(10*time.Minute, func() {})
-		before := len(w.atHome.past())
 		w.ingest()
 		w.backUp(0) // which archives the switch
 		replicated := w.replicate(w.atHome, 0, true)
-		for _, e := range w.atHome.past()[before:] {
-			if e.data != nil && strings.Contains(e.name, "/pack/") {
-				replicated.Delete(w.owner.ctx, []string{e.name})
-			}
-		}
+		m := w.owner.db.Manifest()
+		replicated.Delete(w.owner.ctx, []string{m.Pack(m.Checkpoint.Ledger.Carry.Pack)})
 		w.salvage(replicated, time.Minute)
 	})
 }
