@@ -16,16 +16,26 @@ import (
 // are, so it costs in proportion to the cache, not to the tree. A plain map is one that
 // release 0.1.0 can read: it has only whole pages.
 func (t Tree) BuildHeatMap(ctx context.Context, plain bool) (HeatMap, error) {
-	m := HeatMap{plain: plain}
+	return t.Survey(ctx, plain, func(pack.Item, cache.Heat) {})
+}
+
+// Survey is BuildHeatMap, and also visits in key order what the cache has of the tree. It gives
+// a row the page in which a lookup would now look for it. The cached row may be of another.
+func (t Tree) Survey(ctx context.Context, plain bool, visit func(pack.Item, cache.Heat)) (HeatMap, error) {
+	s := surveyor{Tree: t, reader: t.pages.NewReader(nil), heatMap: HeatMap{plain: plain}, visit: visit}
 	if t.root.IsZero() {
-		return m, nil
+		return s.heatMap, nil
 	}
 	ctx = t.pages.Yielding(ctx)
-	err := t.mapSubtree(ctx, t.pages.NewReader(nil), &m, subtreeAt{t.root, kv.Span{}})
-	if err == nil && !plain {
-		t.mapRows(ctx, &m)
+	var rows []cachedRow
+	if !plain {
+		rows = s.listRows(ctx)
 	}
-	return m, cmp.Or(err, ctx.Err())
+	err := s.subtree(ctx, subtreeAt{t.root, kv.Span{}}, rows)
+	for _, r := range rows {
+		s.heatMap.add(rowStep, s.keyOf(r), stepHeat(r.heat))
+	}
+	return s.heatMap, cmp.Or(err, ctx.Err())
 }
 
 // subtreeAt is a subtree and the keys that belong to it.
@@ -34,52 +44,95 @@ type subtreeAt struct {
 	span kv.Span
 }
 
-func (t Tree) mapSubtree(ctx context.Context, r *pack.Reader, m *HeatMap, at subtreeAt) error {
+type surveyor struct {
+	Tree
+	reader  *pack.Reader
+	turn    base.Yielder
+	keys    []byte // of all the rows, which spares millions of allocations
+	heatMap HeatMap
+	visit   func(pack.Item, cache.Heat)
+}
+
+type cachedRow struct {
+	offset  uint32 // in surveyor.keys
+	length  uint16
+	heat    cache.Heat
+	visited bool
+}
+
+func (s *surveyor) keyOf(r cachedRow) []byte { return s.keys[r.offset:][:r.length] }
+
+// listRows returns the cached rows, in order. If they are too many it takes those in memory, and then
+// those that the disk wrote last, among which are all that have lately been used.
+func (s *surveyor) listRows(ctx context.Context) (rows []cachedRow) {
+	const rowBytes, workBytes = 8, 256
+	s.pages.EachRow(ctx, func(key []byte, heat cache.Heat) bool {
+		s.turn.Spend(ctx, workBytes)
+		if heat != cache.Cold {
+			rows, s.keys = append(rows, cachedRow{offset: uint32(len(s.keys)), length: uint16(len(key)), heat: heat}), append(s.keys, key...)
+		}
+		return len(s.keys)+rowBytes*len(rows) < maxHeatMapBytes
+	})
+	slices.SortFunc(rows, func(a, b cachedRow) int { return bytes.Compare(s.keyOf(a), s.keyOf(b)) })
+	return rows
+}
+
+// note visits a page or a filter, unless it is cold.
+func (s *surveyor) note(kind pack.ItemKind, in Root, heat cache.Heat) cache.Heat {
+	if heat != cache.Cold {
+		s.visit(pack.Item{Kind: kind, In: in.Page}, heat)
+	}
+	return heat
+}
+
+func (s *surveyor) noteRow(r *cachedRow, in Root) {
+	if !r.visited {
+		r.visited = true
+		s.visit(pack.Item{Kind: pack.RowItem, In: pack.Pointer{Sum: in.Page.Sum}, Key: s.keyOf(*r)}, r.heat)
+	}
+}
+
+// subtree is given the rows that belong to it.
+func (s *surveyor) subtree(ctx context.Context, at subtreeAt, rows []cachedRow) error {
 	switch {
 	case at.root.Level == 0:
-		t.mapLeaf(m, at)
+		s.leaf(at, rows)
 		return nil
-	case t.pages.Heat(at.root.Page) == cache.Cold:
-		m.set(at.span.Start, noHeat)
+	case s.note(pack.InteriorItem, at.root, s.pages.Heat(at.root.Page)) == cache.Cold:
+		s.heatMap.set(at.span.Start, noHeat)
 		return ctx.Err()
 	}
-	base.Yield(ctx)
-	nodes, err := t.readAll(ctx, r, []Root{at.root}, pack.ForScan)
+	nodes, err := s.readAll(ctx, s.reader, []Root{at.root}, pack.ForScan)
 	if err != nil {
 		return err
 	}
-	children, err := t.children(nodes[0])
-	for i := 0; i < len(children) && err == nil; i++ {
-		err = t.mapSubtree(ctx, r, m, subtreeAt{children[i], nodes[0].bounds(at.span, i)})
+	n := nodes[0]
+	s.turn.Spend(ctx, 4*len(n.Page))
+	deltas, err := s.deltas(n)
+	for _, delta := range deltas {
+		s.note(pack.LeafItem, delta, s.pages.Heat(delta.Page))
+	}
+	for i := 0; i < n.Len() && err == nil; i++ {
+		below, m, own := subtreeAt{span: n.bounds(at.span, i)}, marks(nil), 0
+		if below.root, m, err = s.child(n, i); err != nil {
+			break
+		}
+		for ; own < len(rows) && below.span.EndsAfter(s.keyOf(rows[own])); own++ {
+			if delta, _ := m.newest(n.ruler(i).tag(s.keyOf(rows[own]))); 0 <= delta && delta < len(deltas) {
+				s.noteRow(&rows[own], deltas[delta])
+			}
+		}
+		err, rows = s.subtree(ctx, below, rows[:own]), rows[own:]
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (t Tree) mapLeaf(m *HeatMap, leaf subtreeAt) {
-	m.set(leaf.span.Start, stepHeat(t.pages.Heat(leaf.root.Page)))
-	if filter := t.pages.FilterHeat(leaf.root.Page); filter != cache.Cold && !m.plain {
-		m.add(filterStep, leaf.span.Start, stepHeat(filter))
+func (s *surveyor) leaf(at subtreeAt, rows []cachedRow) {
+	s.heatMap.set(at.span.Start, stepHeat(s.note(pack.LeafItem, at.root, s.pages.Heat(at.root.Page))))
+	if filter := s.note(pack.FilterItem, at.root, s.pages.FilterHeat(at.root.Page)); filter != cache.Cold && !s.heatMap.plain {
+		s.heatMap.add(filterStep, at.span.Start, stepHeat(filter))
 	}
-}
-
-// mapRows adds the cached rows. If they are too many it takes those in memory, and then
-// those that the disk wrote last, among which are all that have lately been used.
-func (t Tree) mapRows(ctx context.Context, m *HeatMap) {
-	type row struct {
-		offset uint32 // in keys, which spares millions of allocations
-		length uint16
-		heat   cache.Heat
-	}
-	const rowBytes = 8
-	var keys []byte
-	var rows []row
-	t.pages.EachRow(ctx, func(key []byte, heat cache.Heat) bool {
-		rows, keys = append(rows, row{uint32(len(keys)), uint16(len(key)), heat}), append(keys, key...)
-		return len(keys)+rowBytes*len(rows) < maxHeatMapBytes
-	})
-	keyOf := func(r row) []byte { return keys[r.offset:][:r.length] }
-	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(keyOf(a), keyOf(b)) })
-	for _, r := range rows {
-		m.add(rowStep, keyOf(r), stepHeat(r.heat))
+	for i := range rows {
+		s.noteRow(&rows[i], at.root)
 	}
 }

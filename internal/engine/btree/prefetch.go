@@ -13,9 +13,6 @@ import (
 // prefetchKeys bounds the pages that Prefetch holds at once.
 const prefetchKeys = 2048
 
-// diskReadBytes is how many bytes could be decoded in the time that it takes to read a row from the disk cache.
-const diskReadBytes = 8 << 10
-
 // A statement that wants over 1/denseShare of a page's rows is served well by the page, so they are not cached apart.
 const denseShare = 4
 
@@ -80,7 +77,7 @@ func (p prefetcher) withoutAnswered(ctx context.Context, steps []lookupStep) (re
 	var turn base.Yielder
 	for _, v := range steps {
 		if v.root.Level == 0 && p.pages.Heat(v.root.Page) != cache.Hot {
-			turn.Spend(ctx, len(v.keys)*diskReadBytes)
+			turn.Spend(ctx, len(v.keys)*pack.DiskReadBytes)
 			v.remembers = p.use == pack.ForQuery && !p.pages.Contains(v.root.Page)
 			v.keys = slices.DeleteFunc(v.keys, func(key []byte) bool {
 				_, known := p.lookUpWithoutPage(v.root, key)

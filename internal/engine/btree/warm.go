@@ -24,7 +24,7 @@ const (
 
 // Warm loads what holds a map's keys, the hottest first: the upper levels, then what was in memory,
 // then onto disk what had been read from there, and then the rest. Each stage keeps to
-// the database's part of the node's budget. It counts in loaded the stored bytes of the leaves so far.
+// the database's part of the node's budget. It counts in loaded the stored bytes of the leaves that it has fetched.
 func (t Tree) Warm(ctx context.Context, m HeatMap, loaded *atomic.Int64) error {
 	if t.root.Level == 0 {
 		return nil
@@ -208,18 +208,22 @@ func (w *warming) flush(ctx context.Context) {
 }
 
 func (w *warming) readPages(ctx context.Context, r *pack.Reader, pages []pack.Pointer) error {
+	var missing int64
+	for _, ptr := range pages {
+		if !w.tree.pages.Contains(ptr) {
+			missing += int64(ptr.Length)
+		}
+	}
 	_, err := r.ReadEach(ctx, pages, w.use)
-	for i := 0; i < len(pages) && err == nil; i++ {
-		w.loaded.Add(int64(pages[i].Length))
+	if err == nil {
+		w.loaded.Add(missing)
 	}
 	return err
 }
 
 func (w *warming) readRows(ctx context.Context, r *pack.Reader, keys [][]byte, use pack.Use) error {
 	storedBytes, err := prefetcher{w.tree, r, use, w.heat}.fetch(ctx, keys)
-	if use == pack.Once { // the others are counted with the pages
-		w.loaded.Add(storedBytes)
-	}
+	w.loaded.Add(storedBytes)
 	return err
 }
 

@@ -36,7 +36,8 @@ func (c *Cache) Own(l layout.Lineage) (release func()) {
 		c.roles.mu.Lock()
 		defer c.roles.mu.Unlock()
 		for _, db := range databasesOf(l) {
-			if c.roles.owners[db] += change; c.roles.owners[db] == 0 {
+			c.roles.owners[db] += change
+			if c.roles.owners[db] == 0 {
 				delete(c.roles.owners, db)
 			}
 		}

@@ -83,7 +83,7 @@ type Config struct {
 	// besides. Its index, about 17 bytes for each entry, may take a third of this from the pages.
 	MemoryBytes int64
 	// ReadAheadBytes limits the pages that scans hold besides. By default it is a
-	// quarter of MemoryBytes, and at least enough for one scan at full speed.
+	// quarter of MemoryBytes, and at least enough for one scan at full speed. Bundles may take as much again, up to 128 MiB.
 	ReadAheadBytes int64
 	// Dir holds the disk cache, and is created if need be. Empty means none.
 	// Off by default: see --cache-dir in cmd/varve/serve.go.
@@ -110,6 +110,7 @@ type tiers struct {
 	memory      *memory
 	readAhead   *semaphore.Weighted
 	disk        *disk // nil if there is none
+	buffers     chan struct{}
 	awaitTurn   func(context.Context)
 
 	started time.Time
@@ -134,7 +135,8 @@ func newOn(v volume, cfg Config) (*Cache, error) {
 	c := &Cache{tiers: &tiers{memoryBytes: cfg.MemoryBytes, awaitTurn: cfg.AwaitTurn, started: time.Now(), loads: map[Key]*load{}}}
 	c.roles = &roles{inUse: c.inUse, owners: map[base.DatabaseID]int{}, standbys: map[*Standby]int64{}}
 	c.memory = newMemory(cfg.MemoryBytes, c.roles)
-	c.readAhead = semaphore.NewWeighted(cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes)))
+	readAheadBytes := cmp.Or(cfg.ReadAheadBytes, max(cfg.MemoryBytes/4, FullReadAheadBytes))
+	c.readAhead, c.buffers = semaphore.NewWeighted(readAheadBytes), make(chan struct{}, min(readAheadBytes/BufferBytes, MaxBuffers))
 	if cfg.Dir != "" {
 		logger := cmp.Or(cfg.Logger, slog.Default()).With("dir", cfg.Dir)
 		c.disk = openDisk(v, cfg, c.memory, c.roles, logger)
@@ -147,14 +149,6 @@ const FullReadAheadBytes = 128 << 20
 
 // ReadAhead returns the node's budget, in bytes, for pages that scans hold outside the cache.
 func (c *Cache) ReadAhead() *semaphore.Weighted { return c.readAhead }
-
-// Yielding returns a context for warming the cache, or for surveying it. Its work gives way to statements.
-func (c *Cache) Yielding(ctx context.Context) context.Context {
-	if c.awaitTurn == nil {
-		return ctx
-	}
-	return base.WithYield(ctx, c.awaitTurn)
-}
 
 // Close writes out what is buffered and gives up the directory. It fails only
 // if the disk hangs. Afterwards the Cache works from memory alone.

@@ -26,7 +26,7 @@ func (c *Cache) GetDerived(key Key, class Class) []byte {
 	if c.refresh != nil {
 		class = Scan
 	}
-	data, ok := c.disk.get(key, class, func(stored []byte) ([]byte, error) { return stored, nil })
+	data, ok := c.disk.get(key, class, asStored)
 	if ok && class != Scan {
 		c.memory.put(key, class, data)
 		c.noteUse(key.DB).disk.Add(1)

@@ -44,6 +44,8 @@ type disk struct {
 	reconciled bool // queues are believed to match the volume's files
 	closed     bool
 	stats      DiskStats
+	// awaitedSince is when warming first had to wait since a file was last written, or zero.
+	awaitedSince time.Time
 }
 
 func openDisk(v volume, cfg Config, memory *memory, roles *roles, logger *slog.Logger) *disk {

@@ -151,6 +151,7 @@ func (w *flusher) write(batch []*segment, limitBytes int64) error {
 		if errs[i] == nil {
 			w.enterFileLocked(s, files[i], s.records)
 			w.stats.WrittenBytes += files[i].bytes
+			w.awaitedSince = time.Time{}
 		}
 	}
 	w.sealed = slices.DeleteFunc(w.sealed, func(s *segment) bool { return s.records == nil })

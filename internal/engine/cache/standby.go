@@ -74,7 +74,8 @@ func (s *Standby) Refresh(ctx context.Context, load func(context.Context, *Cache
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	r := &refresh{standby: s, stop: stop, wanted: map[uint64]struct{}{}}
-	if r.measureLocked(); r.roomBytes == 0 {
+	r.measureLocked()
+	if r.roomBytes == 0 {
 		stop(errNoRoom)
 	}
 	err := load(ctx, &Cache{c.tiers, r})

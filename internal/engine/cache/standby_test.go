@@ -94,10 +94,12 @@ func TestOwnerEvictsAStandbysLeavesAndThenItsInteriorPages(t *testing.T) {
 	eachTier(t, func(t *testing.T, c client) {
 		f := c.follow(0)
 		f.warm([2]int{0, 700})
-		if c.serve(800); c.held(0, 800) != 800 || f.has(0, 10) != 10 {
+		c.serve(800)
+		if c.held(0, 800) != 800 || f.has(0, 10) != 10 {
 			t.Errorf("the owner has %d of 800, and the standby %d interior pages", c.held(0, 800), f.has(0, 10))
 		}
-		if c.serve(diskPages + 50); f.has(0, 700) > 0 {
+		c.serve(diskPages + 50)
+		if f.has(0, 700) > 0 {
 			t.Errorf("the standby still has %d", f.has(0, 700))
 		}
 	})
@@ -156,7 +158,8 @@ func TestStandbyHasTheSpaceOfADatabaseThatHasLeft(t *testing.T) {
 		c.readAs(1, diskPages)
 		time.Sleep(shareLapse)
 		owners, f := c.held(0, 200), c.follow(0)
-		if f.warm([2]int{0, 500}); f.has(0, 500) != 500 || c.held(0, 200) != owners {
+		f.warm([2]int{0, 500})
+		if f.has(0, 500) != 500 || c.held(0, 200) != owners {
 			t.Errorf("the standby has %d of 500, and the owner %d of %d", f.has(0, 500), c.held(0, 200), owners)
 		}
 	})

@@ -2,6 +2,7 @@ package db_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/db"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 func (w *world) follow(env *db.Env, opts db.Options) *db.Standby {
@@ -123,7 +125,8 @@ func TestHeatMapWarmsTheWorkingSetEvenAfterItIsRewritten(t *testing.T) {
 			w.Errorf("after warming, reads took %v", took)
 		}
 		time.Sleep(time.Hour)
-		if maps := len(w.stored("heat")); maps != 1 {
+		isBundle := func(e objstore.Entry) bool { return strings.HasSuffix(e.Name, ".bundle") }
+		if maps := len(slices.DeleteFunc(w.stored("heat"), isBundle)); maps != 1 {
 			w.Errorf("%d heat maps are stored", maps)
 		}
 	})

@@ -3,12 +3,15 @@ package db
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/codec"
 	clusterversion "github.com/varvedb/varve/internal/base/version"
 	"github.com/varvedb/varve/internal/engine/btree"
+	"github.com/varvedb/varve/internal/engine/bundle"
 	"github.com/varvedb/varve/internal/engine/cache"
 	"github.com/varvedb/varve/internal/engine/layout"
 	"github.com/varvedb/varve/internal/engine/manifest"
@@ -17,39 +20,45 @@ import (
 )
 
 const (
-	// heatDuty keeps building heat maps to a small share of one core, unless that would
-	// make the map older than maxHeatAge times the usual.
-	heatDuty, maxHeatAge = 50, 60
-	// A handover makes do with the last map, if making one takes longer than this.
-	handoverMapLimit = 5 * time.Second
+	// heatDuty keeps building heat maps to a small share of one core, unless that would make
+	// the map older than maxHeatAge times the usual. While bundles are behind, it is catchUpDuty.
+	heatDuty, catchUpDuty, maxHeatAge = 50, 5, 60
+	// A handover makes do with the last map, if making one takes longer than handoverMapLimit.
+	// It begins no bundle after handoverBundleLimit.
+	handoverMapLimit, handoverBundleLimit = 5 * time.Second, time.Second
 )
 
-// warm loads the pages of t that m's heat map names, behind every other request.
-func warm(ctx context.Context, store *objstore.Client, t btree.Tree, m *manifest.Manifest, loaded *atomic.Int64) error {
+// warm loads what m's heat map names, behind every other request: first from
+// those of its bundles that are newer than after, and then from the tree.
+func warm(ctx context.Context, store *objstore.Client, c *cache.Cache, pages *pack.Store, m *manifest.Manifest, after base.ObjectID, loaded *atomic.Int64) (*bundle.Set, error) {
+	bundles := bundle.NewSet(m.DB, store, c, pages)
 	if m.Heat == (manifest.HeatRef{}) {
-		return nil
+		return bundles, nil
 	}
 	ctx = objstore.WithPriority(ctx, objstore.PriorityWarmUp)
 	var heat btree.HeatMap
+	var refs []bundle.Ref
 	_, err := store.Peek(ctx, layout.Heat(m.DB, m.Heat.ID), objstore.Range{}, func(data []byte) (err error) {
 		if codec.Sum(data) != m.Heat.Sum {
 			return codec.ErrChecksum
 		}
-		heat, err = btree.DecodeHeatMap(data)
+		heat, refs, err = bundle.DecodeMap(data)
 		return err
 	})
 	if errors.Is(err, objstore.ErrNotFound) {
-		return nil // replaced since; it is only advice
+		return bundles, nil // replaced since; it is only advice
 	} else if err != nil {
-		return err
+		return bundles, err
 	}
-	return t.Warm(ctx, heat, loaded)
+	bundles.Load(ctx, slices.DeleteFunc(refs, func(r bundle.Ref) bool { return r.ID.Compare(after) < 0 }), loaded)
+	return bundles, btree.Open(pages, m.Checkpoint.Data).Warm(ctx, heat, loaded)
 }
 
 // standbyWarmer keeps a standby's cache warm.
 type standbyWarmer struct {
-	env   *Env
-	spare *cache.Standby
+	env     *Env
+	spare   *cache.Standby
+	lastMap base.ObjectID // it has had what it has room for of this map's bundles
 }
 
 func newStandbyWarmer(env *Env, l layout.Lineage) *standbyWarmer {
@@ -60,61 +69,57 @@ func (w *standbyWarmer) close() { w.spare.Close() }
 
 // warm keeps to the room that the node's owners leave, unless the database is about to move here.
 func (w *standbyWarmer) warm(ctx context.Context, m *manifest.Manifest, moving bool) error {
-	store := w.env.StoreFor(m.DB)
+	store, after := w.env.StoreFor(m.DB), base.ObjectID{}
 	load := func(ctx context.Context, c *cache.Cache) error {
-		return warm(ctx, store, btree.Open(pack.NewStore(store, c, m.Lineage), m.Checkpoint.Data), m, new(atomic.Int64))
+		_, err := warm(ctx, store, c, pack.NewStore(store, c, m.Lineage), m, after, new(atomic.Int64))
+		return err
 	}
 	if !moving {
+		after, w.lastMap = w.lastMap, m.Heat.ID
 		return w.spare.Refresh(ctx, load)
 	}
 	defer w.env.Cache.Own(m.Lineage)()
 	return load(ctx, w.env.Cache)
 }
 
-// warmer loads the last owner's working set into the cache, and records this one's as a heat map for the next.
+// warmer loads the last owner's working set into the cache, and records this one's for the next, as a heat map and bundles.
 type warmer struct {
 	*tenure
 	archiver *archiver
 
 	inUse       signal          // there has been a reader since the last heat map
-	handovers   chan chan error // requests for PrepareHandover
+	handovers   chan chan error // requests for PrepareHandover. One that is waiting cuts bundling short.
 	warm        atomic.Bool     // what the heat map named has been loaded
 	loadedBytes atomic.Int64    // of that, so far
+
+	// These belong to run.
+	bundles    *bundle.Set
+	surveyTook time.Duration
+	behind     bool // the last survey left something to bundle
 }
 
 func newWarmer(t *tenure, a *archiver) *warmer {
-	return &warmer{tenure: t, archiver: a, inUse: newSignal(), handovers: make(chan chan error)}
+	return &warmer{tenure: t, archiver: a, inUse: newSignal(), handovers: make(chan chan error, 1)}
 }
 
 // run warms the cache, and only then starts to record what is in it, so
 // that a cold cache does not replace a good map with a poor one.
 func (w *warmer) run() {
 	defer w.env.Cache.Own(w.log.Lineage)()
-	start := time.Now()
-	if m := w.chain.Current(); m.Heat != (manifest.HeatRef{}) {
-		err := warm(w.ctx, w.log.Store, btree.Open(w.pages, m.Checkpoint.Data), m, &w.loadedBytes)
-		w.warn("could not warm the cache", err)
-		if err == nil {
-			w.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", w.loadedBytes.Load())
-		}
-	}
-	w.warm.Store(true)
+	w.warmUp()
 
 	var due <-chan time.Time
-	var buildTook time.Duration
-	for inUse, pause := w.inUse, w.opts.HeatEvery; ; {
+	for inUse := w.inUse; ; {
 		select {
 		case <-inUse:
-			inUse, due = nil, time.After(pause)
+			inUse, due = nil, time.After(w.pause())
 		case <-due:
-			start = time.Now()
-			w.warn("could not save the heat map", w.saveHeat())
-			buildTook = time.Since(start)
-			inUse, pause = w.inUse, max(w.opts.HeatEvery, min(heatDuty*buildTook, maxHeatAge*w.opts.HeatEvery))
+			w.warn("could not save the heat map", w.saveHeat(w.opts.HeatEvery/2))
+			inUse = w.inUse
 		case done := <-w.handovers:
 			var err error
-			if buildTook < handoverMapLimit {
-				err = w.saveHeat()
+			if w.surveyTook < handoverMapLimit {
+				err = w.saveHeat(handoverBundleLimit)
 			}
 			done <- errors.Join(err, w.archiver.merge(nil))
 		case <-w.ctx.Done():
@@ -123,18 +128,54 @@ func (w *warmer) run() {
 	}
 }
 
+func (w *warmer) warmUp() {
+	var err error
+	start, m := time.Now(), w.chain.Current()
+	w.bundles, err = warm(w.ctx, w.log.Store, w.env.Cache, w.pages, m, base.ObjectID{}, &w.loadedBytes)
+	w.warn("could not warm the cache", err)
+	if err == nil && m.Heat != (manifest.HeatRef{}) {
+		w.logger.Info("cache is warm", "took", time.Since(start).Round(time.Millisecond), "bytes", w.loadedBytes.Load())
+	}
+	w.warm.Store(true)
+}
+
+func (w *warmer) pause() time.Duration {
+	duty := time.Duration(heatDuty)
+	if w.behind {
+		duty = catchUpDuty
+	}
+	return max(w.opts.HeatEvery, min(duty*w.surveyTook, maxHeatAge*w.opts.HeatEvery))
+}
+
+// survey maps the cache, and spends up to a limit on bundling what is new in it.
+func (w *warmer) survey(ctx context.Context, t btree.Tree, limit time.Duration) (btree.HeatMap, error) {
+	start, survey := time.Now(), w.bundles.Survey()
+	heat, err := t.Survey(ctx, !w.mayWrite(clusterversion.HeatMapRows), survey.Add)
+	w.surveyTook = time.Since(start)
+	if err != nil || !w.mayWrite(clusterversion.Release030) {
+		return heat, err
+	}
+	w.warn("could not bundle the working set", survey.Write(ctx, w.newID, func() bool {
+		return time.Since(start) < w.surveyTook+limit && len(w.handovers) == 0
+	}))
+	if w.behind = survey.Unfinished; w.behind {
+		w.inUse.notify()
+	}
+	return heat, nil
+}
+
 // saveHeat stores a map of the keys whose pages are cached, if it has changed.
-func (w *warmer) saveHeat() error {
+func (w *warmer) saveHeat(bundleLimit time.Duration) error {
 	ctx := objstore.WithPriority(w.ctx, objstore.PriorityBackground)
 	m := w.chain.Current()
 	if m.Checkpoint.Data.Level == 0 {
 		return nil // one read warms it
 	}
-	heat, err := btree.Open(w.pages, m.Checkpoint.Data).BuildHeatMap(ctx, !w.mayWrite(clusterversion.HeatMapRows))
+	heat, err := w.survey(ctx, btree.Open(w.pages, m.Checkpoint.Data), bundleLimit)
 	if err != nil {
 		return err
 	}
-	data := heat.Encode()
+	data := w.bundles.EncodeMap(heat)
 	ref := manifest.HeatRef{ID: w.newID(), Sum: codec.Sum(data)}
 	if ref.Sum == m.Heat.Sum {
 		return nil
@@ -147,13 +188,15 @@ func (w *warmer) saveHeat() error {
 		return err
 	}
 
-	// Names sort by age, and no manifest from now on can name an older map.
-	listed, err := w.log.Store.List(ctx, layout.HeatPrefix(m.DB), "", objstore.MaxBatch)
-	var older []string
-	for _, entry := range listed {
-		if entry.Name < name {
-			older = append(older, entry.Name)
+	// Names sort by age. No manifest from now on can name an older map, nor any map an older bundle that this one leaves out.
+	listed := w.bundles.Names()
+	return w.log.Store.Walk(ctx, layout.HeatPrefix(m.DB), func(page []objstore.Entry) (string, error) {
+		var older []string
+		for _, entry := range page {
+			if entry.Name < name && !listed[entry.Name] {
+				older = append(older, entry.Name)
+			}
 		}
-	}
-	return errors.Join(err, w.log.Store.Delete(ctx, older))
+		return page[len(page)-1].Name, w.log.Store.Delete(ctx, older)
+	})
 }

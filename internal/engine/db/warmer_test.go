@@ -94,7 +94,8 @@ func TestStandbyEvictsNothingOfAnOwnersUntilItsDatabaseIsMoving(t *testing.T) {
 		if held(w) < alone || held(&other) < 256<<10 {
 			w.Errorf("the owner has %d bytes of %d, and the standby %d", held(w), alone, held(&other))
 		}
-		if w.must(standby.Warm(w.Context())); held(&other) < 3<<20 {
+		w.must(standby.Warm(w.Context()))
+		if held(&other) < 3<<20 {
 			w.Errorf("before a move the standby has %d bytes", held(&other))
 		}
 	})

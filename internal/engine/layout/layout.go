@@ -3,7 +3,7 @@
 //	DB/manifest/COUNTDOWN            newest first, so one short listing finds it
 //	DB/log/EPOCH/SLOT                a segment or a seal
 //	DB/archive/EPOCH-NUMBER
-//	DB/heat/EPOCH-NUMBER
+//	DB/heat/EPOCH-NUMBER[.bundle]
 //	DB/pack/SHARD/EPOCH-NUMBER[.mirror]
 //	DB/blob/SHARD/EPOCH-NUMBER.CHUNK
 //
@@ -69,13 +69,16 @@ func ParseSlot(db base.DatabaseID, name string) (epoch base.Epoch, slot base.Slo
 	return epoch, slot, err == nil && name == Slot(db, epoch, slot)
 }
 
-// HeatPrefix is the prefix of a database's heat maps. Branches never share one.
+// HeatPrefix is the prefix of a database's heat maps and bundles. Branches never share one.
 func HeatPrefix(db base.DatabaseID) string { return db.String() + "/heat/" }
 
 // Heat names a heat map.
 func Heat(db base.DatabaseID, id base.ObjectID) string {
 	return fmt.Sprintf("%s%08x-%012x", HeatPrefix(db), id.Epoch, id.Number)
 }
+
+// Bundle names a bundle. It sorts before the heat maps that list it.
+func Bundle(db base.DatabaseID, id base.ObjectID) string { return Heat(db, id) + ".bundle" }
 
 // Ancestor is a database that another was branched or restored from.
 type Ancestor struct {

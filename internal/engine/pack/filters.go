@@ -23,8 +23,10 @@ func (s *Store) filterKey(leaf Pointer) cache.Key {
 }
 
 // Filter returns a leaf's filter if the cache has it, and otherwise nil.
-func (s *Store) Filter(leaf Pointer) page.Filter {
-	data := s.cache.GetDerived(s.filterKey(leaf), cache.Dense)
+func (s *Store) Filter(leaf Pointer) page.Filter { return s.filter(leaf, cache.Dense) }
+
+func (s *Store) filter(leaf Pointer, class cache.Class) page.Filter {
+	data := s.cache.GetDerived(s.filterKey(leaf), class)
 	if len(data) <= filterHeaderBytes || data[0] != filterVersion || binary.LittleEndian.Uint64(data[1:]) != leaf.Sum {
 		return nil
 	}

@@ -61,8 +61,10 @@ func (s *Store) cachedRow(key []byte, class cache.Class) (_ cachedRow, ok bool) 
 }
 
 // Row returns the value that a page has for a key, if the cache has that row, and otherwise nil.
-func (s *Store) Row(in Pointer, key []byte) kv.Value {
-	row, ok := s.cachedRow(key, cache.Dense)
+func (s *Store) Row(in Pointer, key []byte) kv.Value { return s.row(in, key, cache.Dense) }
+
+func (s *Store) row(in Pointer, key []byte, class cache.Class) kv.Value {
+	row, ok := s.cachedRow(key, class)
 	if !ok || in.Sum != row.newer && in.Sum != row.older {
 		return nil
 	}

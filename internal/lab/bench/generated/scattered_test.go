@@ -8,6 +8,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -45,9 +46,10 @@ func rowValue(id int64, version uint32) kv.Value {
 	return value
 }
 
-// scattered is a generated table, of which one row in each rowGap is in use.
+// scattered is a generated table, of which one row in each gap is in use.
 type scattered struct {
 	*testing.T
+	shape
 	store    *simstore.Store
 	bucket   *countingBucket
 	id       base.DatabaseID
@@ -57,9 +59,25 @@ type scattered struct {
 	zipf     *load.Zipf
 }
 
+type shape struct {
+	rows, gap int
+	limits    cache.Config // of each node
+}
+
 type countingBucket struct {
 	objstore.Bucket
 	queries, others, bytes atomic.Int64 // GETs, by whether a query sent them
+	bundles, bundledBytes  atomic.Int64 // PUTs
+}
+
+func isBundle(name string) bool { return strings.HasSuffix(name, ".bundle") }
+
+func (b *countingBucket) Create(ctx context.Context, name string, data []byte) error {
+	if isBundle(name) {
+		b.bundles.Add(1)
+		b.bundledBytes.Add(int64(len(data)))
+	}
+	return b.Bucket.Create(ctx, name, data)
 }
 
 func (b *countingBucket) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
@@ -72,15 +90,15 @@ func (b *countingBucket) Get(ctx context.Context, name string, r objstore.Range)
 	return b.Bucket.Get(ctx, name, r)
 }
 
-func newScattered(t *testing.T) *scattered {
+func newScattered(t *testing.T, sh shape) *scattered {
 	generate := func(json.RawMessage) ([]Index, error) {
-		return []Index{{Entries: int64(*usedRows * *rowGap), Key: rowKey, Value: func(i int64) kv.Value { return rowValue(i, 0) }}}, nil
+		return []Index{{Entries: int64(sh.rows * sh.gap), Key: rowKey, Value: func(i int64) kv.Value { return rowValue(i, 0) }}}, nil
 	}
 	backing, err := NewBucket(t.Context(), simstore.NewMemory(), generate)
 	must(t, err)
 	s := &scattered{
-		T: t, store: simstore.New(backing, 1), id: base.NewDatabaseID(), versions: make([]uint32, *usedRows),
-		random: rand.New(rand.NewPCG(1, 2)), zipf: load.NewZipf(uint64(*usedRows), *skew),
+		T: t, shape: sh, store: simstore.New(backing, 1), id: base.NewDatabaseID(), versions: make([]uint32, sh.rows),
+		random: rand.New(rand.NewPCG(1, 2)), zipf: load.NewZipf(uint64(sh.rows), *skew),
 	}
 	t.Cleanup(s.store.Close)
 	s.bucket = &countingBucket{Bucket: s.store.Bucket("node")}
@@ -95,8 +113,10 @@ func newScattered(t *testing.T) *scattered {
 }
 
 func (s *scattered) newNode() *db.Env {
-	diskBytes := int64(float64(*usedRows*rowBytes) / *fill)
-	c, err := cache.New(cache.Config{MemoryBytes: diskBytes / 8, Dir: s.TempDir(), DiskBytes: diskBytes})
+	if s.limits.DiskBytes > 0 {
+		s.limits.Dir = s.TempDir()
+	}
+	c, err := cache.New(s.limits)
 	must(s.T, err)
 	s.Cleanup(func() { c.Close() })
 	return db.NewEnv(db.EnvConfig{Store: objstore.NewClient(s.bucket, objstore.Config{}), Cache: c, Clock: clock.Runtime()})
@@ -113,7 +133,7 @@ func (s *scattered) read(row int) {
 	snapshot, err := s.db.Latest()
 	must(s.T, err)
 	defer snapshot.Close()
-	id := int64(row * *rowGap)
+	id := int64(row * s.gap)
 	value, err := snapshot.Get(s.Context(), rowKey(id))
 	must(s.T, err)
 	if !bytes.Equal(value, rowValue(id, s.versions[row])) {
@@ -123,7 +143,7 @@ func (s *scattered) read(row int) {
 }
 
 func (s *scattered) readAll() {
-	for _, row := range s.random.Perm(*usedRows) {
+	for _, row := range s.random.Perm(s.rows) {
 		s.read(row)
 	}
 }
@@ -131,7 +151,7 @@ func (s *scattered) readAll() {
 // trade makes some lookups for each row in use, in forty checkpoints, and returns the share that missed.
 func (s *scattered) trade(lookupsPerRow int) float64 {
 	const checkpoints = 40
-	lookups, queries, others := *usedRows*lookupsPerRow/checkpoints, s.bucket.queries.Load(), s.bucket.others.Load()
+	lookups, queries, others := s.rows*lookupsPerRow/checkpoints, s.bucket.queries.Load(), s.bucket.others.Load()
 	for range checkpoints {
 		var written []int
 		for range lookups {
@@ -145,7 +165,7 @@ func (s *scattered) trade(lookupsPerRow int) float64 {
 		var batch kv.Batch
 		for _, row := range slices.Compact(written) {
 			s.versions[row]++
-			id := int64(row * *rowGap)
+			id := int64(row * s.gap)
 			batch.Writes = append(batch.Writes, kv.Write{Key: rowKey(id), Value: rowValue(id, s.versions[row])})
 		}
 		_, err := s.db.Commit(s.Context(), batch)
@@ -161,7 +181,8 @@ func (s *scattered) trade(lookupsPerRow int) float64 {
 // Cached whole, the leaves of this working set would take ten times the disk.
 func TestScatteredWorkingSetStaysCachedThroughCheckpointsAndAMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScattered(t)
+		diskBytes := int64(float64(*usedRows*rowBytes) / *fill)
+		s := newScattered(t, shape{*usedRows, *rowGap, cache.Config{MemoryBytes: diskBytes / 8, DiskBytes: diskBytes}})
 		s.readAll()
 		s.trade(6)
 		before := s.trade(6)
