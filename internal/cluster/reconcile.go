@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -41,11 +42,14 @@ func (c *Cluster) reconcileLoop() {
 }
 
 func (c *Cluster) reconcile() {
-	followed := map[base.DatabaseID]bool{}
+	followed, replicas := map[base.DatabaseID]bool{}, map[base.DatabaseID][]rpc.ID{}
 	c.Directory.ReadShared(func(v *placement.View) {
 		troubled := map[rpc.ID]bool{}
 		for id, a := range v.Databases {
-			if a.Standby == c.self {
+			if len(v.Replicas[id]) > 0 {
+				replicas[id] = v.UsableReplicas(id, c.judge(""))
+			}
+			if a.Standby == c.self || slices.Contains(v.Replicas[id], c.self) {
 				followed[id] = true
 				c.Peers.Watch(a.Owner)
 			}
@@ -62,7 +66,7 @@ func (c *Cluster) reconcile() {
 			}
 		}
 	})
-	c.Standbys.Keep(followed)
+	c.Standbys.Keep(followed, replicas)
 }
 
 // reconcileOwn withdraws the assignment of a database that has been closed.

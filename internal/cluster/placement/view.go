@@ -60,12 +60,14 @@ func (u Usage) plus(other Usage, sign int64) Usage {
 	return Usage{u.Load + sign*other.Load, u.Bytes + sign*other.Bytes}
 }
 
-// View is the cluster at one moment. Change Databases only through Assign, and Demands through SetDemand.
+// View is the cluster at one moment. Change its maps, other than Nodes, only through its methods.
 type View struct {
 	Nodes     map[rpc.ID]Node
 	Databases map[base.DatabaseID]Assignment
 	// Demands has the CPU, memory and link that each database last used, unless that was next to nothing. It outlasts the assignment.
 	Demands map[base.DatabaseID]Amounts
+	// Replicas has the nodes that should answer each database's reads. It outlasts a change of owner.
+	Replicas map[base.DatabaseID][]rpc.ID
 	// Stale means that it has stopped following the cluster, perhaps at another moment than other nodes' views did.
 	Stale bool
 
@@ -82,6 +84,7 @@ type burden struct {
 func NewView() *View {
 	return &View{
 		Nodes: map[rpc.ID]Node{}, Databases: map[base.DatabaseID]Assignment{}, Demands: map[base.DatabaseID]Amounts{}, used: map[rpc.ID]burden{},
+		Replicas: map[base.DatabaseID][]rpc.ID{},
 	}
 }
 
@@ -123,6 +126,11 @@ func (v *View) count(id base.DatabaseID, sign int64) {
 	a := v.Databases[id]
 	add(a.Owner, a.Usage, v.demand(id))
 	add(a.Standby, Usage{Bytes: a.Bytes}, Amounts{Cache: a.Bytes}) // it caches as much, but runs no statements
+	for _, replica := range v.Replicas[id] {
+		if replica != a.Standby && replica != a.Owner {
+			add(replica, Usage{Bytes: a.Bytes}, Amounts{Cache: a.Bytes})
+		}
+	}
 }
 
 // Used returns the sum of the usage of a node's databases and standbys.

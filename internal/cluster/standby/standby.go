@@ -5,6 +5,7 @@ package standby
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varvedb/varve/internal/base"
@@ -29,8 +30,9 @@ type Config struct {
 
 // Set is the standbys of one node.
 type Set struct {
-	cfg     Config
-	running context.Context
+	cfg      Config
+	running  context.Context
+	replicas atomic.Pointer[map[base.DatabaseID][]rpc.ID]
 
 	mu  sync.Mutex
 	all map[base.DatabaseID]*standby
@@ -51,6 +53,7 @@ type standby struct {
 // NewSet returns a set with no standby. Close it after running has ended.
 func NewSet(running context.Context, cfg Config) *Set {
 	s := &Set{cfg: cfg, running: running, all: map[base.DatabaseID]*standby{}}
+	s.replicas.Store(new(map[base.DatabaseID][]rpc.ID))
 	cfg.Peers.Handle(streamService, s.serve)
 	prepare.Serve(cfg.Peers, func(ctx context.Context, _ rpc.ID, id base.DatabaseID) (_ struct{}, err error) {
 		if manager := cfg.Node.Opened(id); manager != nil {
@@ -89,8 +92,9 @@ func (s *Set) followLocked(id base.DatabaseID) *standby {
 	return b
 }
 
-// Keep follows these databases, and no others but those on their way here.
-func (s *Set) Keep(followed map[base.DatabaseID]bool) {
+// Keep follows these databases, and no others but those on their way here. It also takes note of where the cluster's replicas are.
+func (s *Set) Keep(followed map[base.DatabaseID]bool, replicas map[base.DatabaseID][]rpc.ID) {
+	s.replicas.Store(&replicas)
 	var unwanted []base.DatabaseID
 	s.mu.Lock()
 	for id, b := range s.all {
@@ -123,6 +127,9 @@ func (b *standby) hasStarted() bool {
 		return false
 	}
 }
+
+// Replicas returns the nodes to which a database's reads can be sent. The caller must not change the list.
+func (s *Set) Replicas(id base.DatabaseID) []rpc.ID { return (*s.replicas.Load())[id] }
 
 // Replica returns the reader of a database's standby, or nil if it has none here.
 func (s *Set) Replica(id base.DatabaseID) *txn.Manager {
