@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/engine/kv"
 	"github.com/varvedb/varve/internal/sql/catalog"
 	"github.com/varvedb/varve/internal/sql/plan"
@@ -19,6 +20,8 @@ import (
 func (d *Database) counter(ctx context.Context, def catalog.Counter) (*sequence.Counter, error) {
 	if d.elsewhere != nil {
 		return nil, d.elsewhere
+	} else if d.OnReplica() { // counters are in the owner's memory
+		return nil, &base.Elsewhere{DB: d.ID()}
 	}
 	c, ok := d.counters.Load(def.ID)
 	if !ok {

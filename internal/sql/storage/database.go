@@ -118,10 +118,27 @@ func NewDatabase(name string, m *txn.Manager, isReadOnly func(context.Context) (
 	d.jobs.tuning = defaultTuning
 	m.CacheSchema(catalog.Schema)
 	m.OnRelease(d.saveCounters)
+	m.ExcludeReplicas(d.TableLocks.Exclusion)
 	m.DB().SetNamer(NewNamer())
 	d.spawn(d.reapLeftovers)
 	return d
 }
+
+// NewReplica is NewDatabase for a Manager that is OnReplica.
+func NewReplica(name string, m *txn.Manager) *Database {
+	d := &Database{name: name, m: m}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d
+}
+
+// ID returns the ID of a database that is no stand-in.
+func (d *Database) ID() base.DatabaseID { return d.m.Source().ID() }
+
+// Err returns why such a database no longer serves here, or nil if it still does.
+func (d *Database) Err() error { return d.m.Source().Err() }
+
+// OnReplica reports whether d is a replica of a database that another node owns.
+func (d *Database) OnReplica() bool { return d.m != nil && d.m.OnReplica() }
 
 // Name returns the name that the database was opened under.
 func (d *Database) Name() string { return d.name }

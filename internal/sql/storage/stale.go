@@ -49,7 +49,7 @@ func stampFor(t *catalog.Table, finalised bool) int {
 }
 
 // isFinalised reports whether the previous release is gone for good. It is false in a stand-in, which has no rows.
-func (d *Database) isFinalised() bool { return d.m != nil && d.m.DB().Active(version.Release030) }
+func (d *Database) isFinalised() bool { return d.m != nil && d.m.Source().Active(version.Release030) }
 
 // neededStamp returns the earliest expression version at which a table is not stale.
 func (l *layout) neededStamp() int {

@@ -221,6 +221,14 @@ func (m *Manager) Finish(u *Uses) {
 // that snapshot may show the work of a lock's holder half done.
 func (m *Manager) Releases() uint64 { return m.releases.Load() }
 
+// Exclusion reports whether any table is locked for writing, and Releases at the same moment.
+func (m *Manager) Exclusion() (now bool, releases uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	writes := func(c Claim) bool { return c.Mode == Write }
+	return slices.ContainsFunc(m.locks, func(l *Lock) bool { return l.granted && slices.ContainsFunc(l.claims, writes) }), m.Releases()
+}
+
 func (m *Manager) wakeLocked() {
 	if m.changed != nil {
 		close(m.changed)
