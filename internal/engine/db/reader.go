@@ -210,9 +210,9 @@ func (r *Replica) needs() *needs {
 }
 
 // passOn leaves it to the owner to say that an object is corrupt. One that is missing may have been
-// collected while nothing held it, as between two owners.
+// collected while nothing held it, as between two owners. Nor can a replica rebuild an expired snapshot, as that writes packs.
 func (r *Replica) passOn(err error) error {
-	if base.IsCorruption(err) {
+	if base.IsCorruption(err) || err == base.ErrSnapshotExpired {
 		return fmt.Errorf("%w: %v", &base.Elsewhere{DB: r.ID()}, err)
 	}
 	return err

@@ -245,6 +245,27 @@ func TestCollectorSparesAReplicasReaderOrThatFailsCleanly(t *testing.T) {
 	}
 }
 
+func TestOldReadersOfAReplicaGiveWayWhenMemoryIsShort(t *testing.T) {
+	inWorld(t, func(w *world) {
+		d, env := w.open("a", db.Options{}), w.env("replica")
+		env.MemtableBytes = 4 << 20
+		standby := w.follow(env, db.Options{})
+		w.connect(d, standby, nil)
+		var readers []*db.Snapshot
+		for range 12 {
+			w.commit(d, set("k", noise(300<<10)))
+			readers = append(readers, w.snapshotOf(standby.Replica()))
+			w.must(d.Checkpoint(w.Context()))
+			time.Sleep(10 * time.Second)
+		}
+		if _, err := readers[0].Get(w.Context(), []byte("k")); !errors.As(err, new(*base.Elsewhere)) {
+			t.Errorf("the oldest was not left to the owner: %v", err)
+		}
+		_, err := readers[len(readers)-1].Get(w.Context(), []byte("k"))
+		w.must(err)
+	})
+}
+
 func TestStuckReplicaSlowsNoCommitAndCatchesUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		d, s := w.open("a", db.Options{CheckpointBytes: 200 << 10}), w.follow(w.env("replica"), db.Options{})

@@ -155,7 +155,7 @@ func (s *Snapshot) layers(ctx context.Context) (*layers, error) {
 		return l, nil
 	}
 	if s.version.db == nil {
-		return nil, base.ErrSnapshotExpired
+		return nil, s.explain(ctx, base.ErrSnapshotExpired)
 	}
 	if err := s.version.db.Err(); err != nil || !s.lasts || s.closed.Load() {
 		return nil, cmp.Or(err, base.ErrSnapshotExpired)
