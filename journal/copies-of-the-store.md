@@ -71,7 +71,24 @@ A serving node of 0.2.0 gives no date and cannot be told to stop, so the newer n
 
 I expected this to make the table above needless. It does not: the proof keeps two stores apart, but only the wait keeps a copy from acknowledging commits by itself. What went is the doubling of limits, since a comparison now outlives its caller.
 
+## Landmarks
+
+The third option above was rejected too soon. It is no proof, but it need not be: it only has to decide who is waited for. Last night's backup at `localhost:9000` was admitted beside paused members, though etcd could have shown that it was old.
+
+The key for each address now holds a **landmark**, the name and nonce of a recent manifest. A joining node whose store does not show it counts as having a new address, and waits.
+
+| choice | why |
+|---|---|
+| A manifest, and no new object | None is ever deleted, and a database that commits makes one about every 10 s. So it costs the store nothing but one GET for each round of a join, and an idle cluster writes nothing. |
+| With its nonce | A copy that has served in a drill has manifests with the same names. |
+| A miss means "wait", and not "refuse" | A 404 decides nothing. The node looks again in each round, and a contest still admits it. |
+| One key for each address, and not for each node | A node writes only if nobody has for 4 to 8 times `--patience`. So 400 nodes cost etcd about one put every few seconds, and 80 reads a second (computed). |
+
+**The price.** A bucket that is restored in place, while the old machines are silent, now needs a new `--etcd-prefix`, as one at a new address did. So does a cluster that loses power if its landmark is then corrupt, or was set by a copy that has just been ousted.
+
 ## What remains
+
+A copy that is as new as the landmark, or that meets an empty etcd, [cannot be told from the original](what-a-node-cannot-know.md#a-copy-of-the-bucket-while-every-other-node-is-silent).
 
 A copy that is admitted while all the others are silent serves its own clients until one of them returns. What it commits meanwhile is in the store that it was given, as if it had no `--etcd`, and the original is untouched. If the others return as new processes, it is they that are refused.
 A replica that receives each object within the milliseconds of a contest passes for the original.

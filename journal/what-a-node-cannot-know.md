@@ -118,3 +118,15 @@ since the successor must answer meanwhile, and the node may die first.
 
 The converse is a refusal, and no wrong answer: dates that are briefly ahead leave a doubt, which only the clock that raised it can withdraw. A successor sees the same manifest if its predecessor was frozen while the dates were wrong,
 so right dates prove nothing to it. If the predecessor has ended, there is no fix. If it lives, a message would do, so that stays a [known issue](../docs/known-issues.md).
+
+## A copy of the bucket, while every other node is silent
+
+| | A | B |
+|---|---|---|
+| the run | Every node is paused. The bucket is copied, and a new node reaches the copy by the usual address. | Every node loses power. A new node reaches the bucket by that address. |
+| the new node sees | the same objects, the same etcd, and no peer | the same |
+| it must | acknowledge nothing | serve, by promises 1 and 43 |
+
+For a copy that is older, or has another address, etcd tells the runs apart, [and the node waits](copies-of-the-store.md#landmarks). If etcd has been emptied, B is a start from a backup after the loss of a region, with a new etcd.
+To close the last seconds, etcd would have to hear of each commit before its acknowledgement. Promise 44 has commits go on without etcd.
+If a firewall rejects connections to the paused nodes, B is a cluster whose processes have all ended.

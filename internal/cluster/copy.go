@@ -3,12 +3,14 @@ package cluster
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/directory"
 	"github.com/varvedb/varve/internal/cluster/kin"
+	"github.com/varvedb/varve/internal/cluster/placement"
 	"github.com/varvedb/varve/internal/cluster/rpc"
 )
 
@@ -16,12 +18,15 @@ import (
 //
 // A node with a copy should not serve by itself either. So a joining node waits until a serving node is its kin, or until
 // every other node is either its kin or excused by placement.Witness. Meanwhile it serves no client and takes no database.
+// A copy may have the original's very address, so an address counts as known only if it shows the landmark that etcd has for it.
 
 // These are in failure timeouts.
 const (
 	comparisonLimit = 128
 	// proofPatience is how long one caller waits for a comparison.
 	proofPatience = 8
+	// landmarkLife is how long a landmark stands before any node replaces it, so that more nodes make no more writes to etcd.
+	landmarkLife = 4
 )
 
 // needsNoProof lists the proof itself, and what it takes to relieve a node that has lost the store, and so can prove
@@ -68,6 +73,7 @@ func (c *Cluster) proveBriefly(ctx context.Context, peer rpc.ID) error {
 // compareLoop finds a copy even if no client makes the two sides talk. It takes one stranger at a time, at random.
 // A node that is ousted leaves the directory at once, so that the others take back the databases that are listed as its own.
 func (c *Cluster) compareLoop() {
+	c.workers.Go(c.landmarkLoop)
 	defer context.AfterFunc(c.ousted, c.Directory.Close)()
 	for clock.Sleep(c.running, c.cfg.FailureTimeout) == nil {
 		for _, id := range c.sample(directory.MaxNodes, "") {
@@ -77,6 +83,42 @@ func (c *Cluster) compareLoop() {
 			}
 		}
 	}
+}
+
+// landmarkLoop replaces the landmark in etcd, if this node has since made a newer one.
+func (c *Cluster) landmarkLoop() {
+	var listed, older string
+	life := landmarkLife * c.cfg.FailureTimeout
+	for clock.Sleep(c.running, life+rand.N(life)) == nil {
+		own := c.env.Landmark()
+		now, err := c.Directory.Landmark(c.running)
+		if err != nil {
+			continue
+		}
+		if now == "" {
+			older = ""
+		} else if now != listed && listed != "" { // another node has seen to it
+			older = own
+		}
+		listed = now
+		if own != older && c.Directory.SetLandmark(c.running, own) == nil {
+			listed, older = own, own
+		}
+	}
+}
+
+// storeWitnesses returns the directory's, for a node that has looked for the landmark.
+func (c *Cluster) storeWitnesses(ctx context.Context) []placement.Witness {
+	all := c.Directory.Witnesses()
+	if len(all) == 0 {
+		return nil
+	}
+	if landmark, err := c.Directory.Landmark(ctx); err != nil || landmark != "" && !c.env.FindsLandmark(ctx, landmark) {
+		for i := range all {
+			all[i].Joiner = placement.NewAddress
+		}
+	}
+	return all
 }
 
 // checkNotCopy returns when this node may join, or has proved to have a different store from another node.
@@ -101,7 +143,7 @@ func (c *Cluster) checkNotCopy(ctx context.Context) error {
 // compareStores asks the other nodes in turn. It returns one that is still awaited, if any.
 func (c *Cluster) compareStores(ctx context.Context) (awaited rpc.ID, _ error) {
 	unproved := c.Directory.OtherStoreAddresses() // first, since nodes that start beside this one add theirs meanwhile
-	for _, w := range c.Directory.Witnesses() {
+	for _, w := range c.storeWitnesses(ctx) {
 		health, _ := c.Peers.Check(ctx, w.ID)
 		if health == rpc.Alive {
 			if err := c.proveBriefly(ctx, w.ID); errors.Is(err, ErrWrongStore) && awaited == "" && !w.Excused(health) {

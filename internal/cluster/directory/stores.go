@@ -5,11 +5,50 @@ import (
 	"maps"
 	"slices"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/varvedb/varve/internal/cluster/placement"
 )
 
 // Each address by which a node has served the store has a key, which outlasts the node. Builds that lack these keys ignore them.
 const storesKey = "/stores/"
+
+// noLandmark is such a key's value until a node has set one.
+const noLandmark = "served"
+
+// Landmark returns the last that was set for this node's address of the store, or "".
+func (d *Directory) Landmark(ctx context.Context) (string, error) {
+	response, err := d.do(ctx, clientv3.OpGet(d.storeKey()))
+	if err != nil {
+		return "", err
+	}
+	if found := response.Get().Kvs; len(found) > 0 && string(found[0].Value) != noLandmark {
+		return string(found[0].Value), nil
+	}
+	return "", nil
+}
+
+// SetLandmark records something that the store has and an older copy of it lacks.
+func (d *Directory) SetLandmark(ctx context.Context, landmark string) error {
+	_, err := d.do(ctx, clientv3.OpPut(d.storeKey(), landmark))
+	return err
+}
+
+func (d *Directory) storeKey() string {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.cfg.Prefix + storesKey + d.self.StoreAddress
+}
+
+func (d *Directory) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+	client := d.client.Load()
+	if client == nil {
+		return clientv3.OpResponse{}, ErrAway
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	return client.Do(ctx, op)
+}
 
 // OtherStoreAddresses returns those on record, or none if this node's own is among them.
 func (d *Directory) OtherStoreAddresses() map[string]bool {

@@ -8,7 +8,7 @@ type Address int
 const (
 	NoAddresses  Address = iota // none is on record: etcd is new, or only 0.2.0 has used it
 	KnownAddress                // so this is a restart, or a new node with the same --store
-	NewAddress                  // it may lead to a copy of the store
+	NewAddress                  // or a known one that does not show its landmark: it may lead to a copy of the store
 )
 
 // Witness is a node with which a joining node can compare stores.
