@@ -61,7 +61,8 @@ func TestReadsThatWaitOnAReplicaHaveCommitsDatedAhead(t *testing.T) {
 			clients.Go(func() { w.set("k"+strconv.Itoa(i), "1") })
 			clients.Go(func() {
 				began := time.Now()
-				if w.readFrom(replica, "a"); i > 300 && time.Since(began) > 5*ms {
+				w.readFrom(replica, "a")
+				if i > 300 && time.Since(began) > 5*ms {
 					t.Errorf("read %d still waited for %v", i, time.Since(began))
 				}
 			})

@@ -30,7 +30,8 @@ func (s *Standby) Listen(ctx context.Context, link Link) error {
 			if err := link.ReceiveJSON(u); err != nil {
 				return err
 			}
-			if s.Advise(u.Position); !u.Streams {
+			s.Advise(u.Position)
+			if !u.Streams {
 				continue
 			}
 			select {

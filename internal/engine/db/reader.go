@@ -162,7 +162,8 @@ func (r *Replica) losePatience() {
 }
 
 func (r *Replica) setReadyLocked(ready bool) {
-	if r.ready = ready; ready {
+	r.ready = ready
+	if ready {
 		return
 	}
 	for _, waiting := range append(r.asked, r.next) {

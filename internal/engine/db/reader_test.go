@@ -124,7 +124,8 @@ func TestStreamIsOfBarePositionsForRelease020(t *testing.T) {
 		defer owner.Close()
 		go d.ServeStandby(w.Context(), owner, nil)
 		var got db.Position
-		if w.must(oldStandby.ReceiveJSON(&got)); got != d.Position() {
+		w.must(oldStandby.ReceiveJSON(&got))
+		if got != d.Position() {
 			t.Errorf("got %+v, want %+v", got, d.Position())
 		}
 
@@ -180,7 +181,8 @@ func TestReplicaDoesNotWaitForTheStoreAfterACheckpoint(t *testing.T) {
 		go d.Checkpoint(w.Context())
 		for range 1000 {
 			began := time.Now()
-			if w.wantOnReplica(r, string(row(1)), "row"); time.Since(began) > 5*time.Millisecond {
+			w.wantOnReplica(r, string(row(1)), "row")
+			if time.Since(began) > 5*time.Millisecond {
 				t.Fatalf("a read of a cached row took %v", time.Since(began))
 			}
 			time.Sleep(10 * time.Millisecond)

@@ -185,7 +185,8 @@ func (s *stream) answer(ctx context.Context, q heardQuestion) (u update, _ error
 func (s *stream) holdCurrent() *manifest.Manifest {
 	for {
 		m := s.db.chain.Current()
-		if s.hold(m.Checkpoint.Number); m == s.db.chain.Current() {
+		s.hold(m.Checkpoint.Number)
+		if m == s.db.chain.Current() {
 			return m
 		}
 	}

@@ -83,8 +83,10 @@ func (c *client) readReplica(ctx context.Context) {
 	result, tally := unconfirmed, "replicas: reads that failed"
 	if _, passed := errors.AsType[*base.Elsewhere](err); passed {
 		tally = "replicas: reads passed on"
-	} else if c.expect(a.op.at, err); err == nil {
+	} else if err == nil {
 		result, tally = confirmed, "replicas: reads"
+	} else {
+		c.expect(a.op.at, err)
 	}
 	c.tenant.history.end(a.op, result)
 	c.world.count(tally, 1)
