@@ -17,6 +17,9 @@ thing, yet took 10 commits a second on one row: a guarded update in a transactio
 The extremes only widen. When they do not suffice they are computed again from the durable state, and only then does the reply wait.
 Readers keep them, so a commit pays nothing. Taking from an unsigned column is a threshold too. A `CHECK` could be one, and still waits.
 
+A later attempt to break guards found nothing. It deleted, replaced and renumbered the row between the two ends, with a checkpoint begun at each point.
+A state with no row has no number, so the reply waits.
+
 ## Held replies
 
 A transaction's record of shown reads already lasts until it is confirmed, which is how a `CALL` waits once. So a statement that has
@@ -25,8 +28,27 @@ Release 0.2.0 ignores the flag, and waits as before.
 
 - A statement with an error or a warning is not held, since those rest on whole rows. That keeps the state to one bit.
 - Replacing the replies is not enough: `SELECT n INTO @n` would show a lost commit later. The session goes back to before the first held statement.
-- 1213 from a write leaves a session idle, as in MySQL, and what was pipelined behind it would commit alone. The input buffer
-  may not have those commands yet, so at a loss the socket is looked at too. A command that is still on the network cannot be seen.
+- 1213 from a write leaves a session idle, as in MySQL, and what was pipelined behind it would commit alone. See below.
+
+## Commands behind a loss
+
+A client that has read its 1213 may go on with no `ROLLBACK`. One that has not must have its commands refused. So the server needs evidence that a command was sent before the error was read.
+
+| evidence | verdict |
+|---|---|
+| The command is in the input buffer or the socket at the loss. | Used. At first a `COM_STMT_CLOSE` counted too, which needs no reply, so a client that waited for every reply was refused. |
+| It was taken with no read of the socket since the last write. | Used. TLS has a buffer of its own, and hands over one record at a time. Commands that had *arrived* there were unseen, and committed alone. |
+| The error is still in TCP's send queue when the command arrives. | Used, at one system call for each loss. A segment acknowledges all that its sender had received, so a client that has read the error is never refused. |
+| An earlier command of this transaction was sent ahead. | Used. Such a client must send `ROLLBACK`. |
+| The connection has sent ahead in some earlier transaction. | No: a pool lends one connection to code of both kinds. |
+| The command came within a round trip of the error. | No: a guess, which would refuse a quick client. |
+
+**What is left has no fix.** Take two clients that have waited for every reply so far, and send an `UPDATE`. Both machines receive and acknowledge its 1213. The first client reads it, and sends an `INSERT` that is meant to
+commit alone. The second has been descheduled, and sends the same `INSERT` without having read anything. The server gets the same segments at the same times, so it must give both one answer, and the first is owed MySQL's.
+The same holds behind a proxy, which acknowledges for its client. The evidence is also gone if the acknowledgement arrives between the command and the server's look at the queue.
+A client is safe from all of these if it writes `BEGIN` and its first statement together.
+
+The test of the crossing gives the client's socket a filter that drops data. A filter that dropped acknowledgements too would leave the client unable to send after TCP's first timeout.
 
 ## `LAST_INSERT_ID(n + 1)`
 

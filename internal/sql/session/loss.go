@@ -24,6 +24,23 @@ type loss struct {
 	misleading bool
 	// moment is the time of its snapshot, if it was a dump's. Statements that use no rows go on seeing that.
 	moment base.Timestamp
+	// presumedHeard says that the last request lost an open transaction, and left the session idle as MySQL does.
+	presumedHeard bool
+}
+
+// PresumesLossHeard reports, once, that a statement has lost its transaction, and that the next would run outside it.
+func (s *Session) PresumesLossHeard() (presumes bool) {
+	presumes, s.loss.presumedHeard = s.loss.presumedHeard, false
+	return presumes
+}
+
+// SentEarly says that the client sent its next command before the last reply had reached it. It takes what PresumesLossHeard said of that reply.
+func (s *Session) SentEarly(behindLoss bool) {
+	s.held.early = true
+	if behindLoss {
+		s.tx.mode = txnmode.Lost
+		s.router.noteLocalChange()
+	}
 }
 
 func (l loss) repeated() error {
@@ -115,8 +132,11 @@ func (s *Session) runNotingLoss(ctx context.Context, req *request, stream func(*
 		before = txnmode.Default(s.vars.Autocommit, false)
 	}
 	after, action := before.On(failureEvent(st, req.Describe, s.sentAhead(req), err))
+	_, ends := st.AST.(*parse.End)
 	if after.Failed() {
-		s.tx.mode, s.loss = after, loss{sqlerr.Translate(err), provisional && !s.reachesApplication(req), moment}
+		s.tx.mode, s.loss = after, loss{cause: sqlerr.Translate(err), misleading: provisional && !s.reachesApplication(req), moment: moment}
+	} else if before.Open() && !ends {
+		s.loss = loss{cause: sqlerr.Translate(err), presumedHeard: true}
 	}
 	s.released = s.released || action == txnmode.Disconnect || !sqlerr.Conflict.Is(err) && !s.dumping() && listsTablesForTool(req)
 	return result, err

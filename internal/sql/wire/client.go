@@ -36,7 +36,8 @@ type client struct {
 	answering     atomic.Bool                     // a statement is running, or its reply is being sent
 	inTransaction atomic.Bool                     // as of its last reply
 	status        uint16                          // for its next reply
-	sentAhead     bool                            // it has pipelined statements in its present transaction
+	sentAhead     bool                            // it has pipelined commands in its present transaction
+	toldOfLoss    bool                            // its last reply ended its transaction, and needs no ROLLBACK
 	turnedAway    bool                            // a statement was refused because the node is stopping
 
 	reply      reply

@@ -73,6 +73,9 @@ func (c *client) runCommand() error {
 	if err != nil {
 		return c.fail(err)
 	}
+	if code[0] != mysql.ComStmtClose {
+		c.noteArrival()
+	}
 	cmd := &commands[code[0]]
 	switch {
 	case cmd.run == nil:

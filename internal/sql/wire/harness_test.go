@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"database/sql"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqltest"
 	"github.com/varvedb/varve/internal/sql/wire"
@@ -47,11 +49,17 @@ func newRig(t testing.TB, cfg wire.Config) *rig {
 }
 
 func startOn(t testing.TB, store *simstore.Store, name string, cfg wire.Config) *rig {
-	r := &rig{t: t, store: store}
+	r := startOnBucket(t, store.Bucket(name), cfg)
+	r.store = store
+	return r
+}
+
+func startOnBucket(t testing.TB, bucket objstore.Bucket, cfg wire.Config) *rig {
+	r := &rig{t: t}
 	if strings.HasPrefix(t.Name(), "TestForwarded") {
-		cfg.Engine, r.engine, r.node = sqltest.NewForwardingEngine(t, store.Bucket(name))
+		cfg.Engine, r.engine, r.node = sqltest.NewForwardingEngine(t, bucket)
 	} else {
-		r.engine, r.node = sqltest.NewEngineOn(t, store.Bucket(name))
+		r.engine, r.node = sqltest.NewEngineOn(t, bucket)
 		cfg.Engine = r.engine
 	}
 	r.listen(cfg)
@@ -183,6 +191,25 @@ type rawClient struct {
 	in *bufio.Reader
 }
 
+const withTLS = 1 << 11
+
+// gatherer can make several writes arrive together.
+type gatherer struct {
+	net.Conn
+	toKeep int // how many of the next writes wait for the one after them
+	kept   []byte
+}
+
+func (g *gatherer) Write(p []byte) (_ int, err error) {
+	g.kept = append(g.kept, p...)
+	g.toKeep--
+	if g.toKeep < 0 {
+		_, err = g.Conn.Write(g.kept)
+		g.kept = nil
+	}
+	return len(p), err
+}
+
 func (r *rig) dialRaw() *rawClient { return r.dialRawWith(0) }
 
 func (r *rig) dialRawWith(capabilities uint32) *rawClient {
@@ -196,7 +223,14 @@ func (r *rig) dialRawWith(capabilities uint32) *rawClient {
 	c.read()
 	const protocol41, secure, withDatabase, deprecateEOF = 1 << 9, 1 << 15, 1 << 3, 1 << 24
 	login := binary.LittleEndian.AppendUint32(nil, protocol41|secure|withDatabase|deprecateEOF|capabilities)
-	c.write(1, append(append(login, make([]byte, 28)...), "root\x00\x00d\x00"...))
+	login = append(login, make([]byte, 28)...)
+	sequence := byte(1)
+	if capabilities&withTLS != 0 {
+		c.write(sequence, login)
+		c.Conn = tls.Client(&gatherer{Conn: conn}, &tls.Config{InsecureSkipVerify: true})
+		c.in, sequence = bufio.NewReader(c.Conn), sequence+1
+	}
+	c.write(sequence, append(login, "root\x00\x00d\x00"...))
 	if reply := c.read(); len(reply) == 0 || reply[0] != 0 {
 		r.t.Fatalf("login: %q", reply)
 	}

@@ -2,7 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
-	"syscall"
+	"slices"
 
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -34,17 +34,32 @@ func (p *packets) statementFollows() bool {
 	return size > 0 && headerBytes+size <= p.in.Buffered() && (code == mysql.ComQuery || code == mysql.ComStmtExecute)
 }
 
-// pipelines is session.Conn.Pipelines. Once a client has sent ahead in a transaction, more may be on its way.
-func (c *client) pipelines() (waiting bool) {
-	if conn, ok := c.socket.Conn.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) {
-				n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-				waiting = n > 0
-			})
-		}
+// wantsReply reports whether some input has even a part of a command other than
+// COM_STMT_CLOSE. That has no reply, so clients that wait for every reply send it at any time.
+func wantsReply(input []byte) bool {
+	const closeBytes = headerBytes + 1 + statementIDBytes
+	for len(input) >= closeBytes && input[headerBytes] == mysql.ComStmtClose {
+		input = input[closeBytes:]
 	}
-	return waiting || c.sentAhead || c.in.Buffered() > 0
+	return len(input) > 0
+}
+
+// pipelines is session.Conn.Pipelines. Once a client has sent ahead in a transaction, more may be on its way.
+func (c *client) pipelines() bool {
+	buffered, _ := c.in.Peek(c.in.Buffered())
+	return c.sentAhead || wantsReply(slices.Concat(buffered, c.socket.peek()))
+}
+
+// noteArrival finds out whether a command was sent before the last reply had reached the client. It was if it came
+// out of a buffer, this package's or that of TLS. And each TCP segment acknowledges all that its sender had received,
+// so a reply that is still unacknowledged has crossed the command on the network. Only a loss is worth that system call.
+func (c *client) noteArrival() {
+	if c.socket.wroteLast() || c.toldOfLoss && c.socket.unacknowledged() {
+		c.sentAhead = true
+		c.session.Load().SentEarly(c.toldOfLoss)
+		c.updateStatus()
+	}
+	c.toldOfLoss = false
 }
 
 // holdOrRelease comes between a statement and its reply. The result is nil if it has failed. An error takes the reply's place.

@@ -1,24 +1,40 @@
 package wire_test
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/lab/simstore"
+	"github.com/varvedb/varve/internal/objstore"
+	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/wire"
 )
+
+func queryPackets(queries ...string) (out []byte) {
+	for _, query := range queries {
+		out = append(append(out, header(0, 1+len(query))...), "\x03"+query...)
+	}
+	return out
+}
 
 // expectAhead sends some queries in one write, and checks all their results.
 func (c *rawClient) expectAhead(want string, queries ...string) {
 	c.t.Helper()
-	var out []byte
-	for _, query := range queries {
-		out = append(append(out, header(0, 1+len(query))...), "\x03"+query...)
-	}
-	c.Write(out)
+	c.Write(queryPackets(queries...))
+	c.expectReplies(want, queries...)
+}
+
+func (c *rawClient) expectReplies(want string, queries ...string) {
+	c.t.Helper()
 	var got []string
 	for left := len(queries); left > 0; {
 		reply := c.read()
@@ -62,15 +78,65 @@ func TestRepliesToATransactionThatIsSentAhead(t *testing.T) {
 	other.must(add)
 	c.expectAhead("1213 1213 1213 1213", add+" and n < 4", "insert into t values (2, 0)", "set @n = 8", "commit")
 	c.expectAhead("[1] [2]", "select count(*) from t", "select @n")
-
-	c.expectAhead("ok", "set varve_store_timeout = 1")
-	r.store.SetFaults(simstore.Faults{Latency: simstore.Fixed(5 * time.Second)})
-	defer r.store.SetFaults(simstore.Faults{})
-	c.expectAhead("ok 50002 50002 50002", "begin", read, add, "commit")
-	r.store.SetFaults(simstore.Faults{})
-	c.expectAhead("[2]", "select @n")
 }
 
 func TestForwardedRepliesToATransactionThatIsSentAhead(t *testing.T) {
 	TestRepliesToATransactionThatIsSentAhead(t)
+}
+
+// stuckLog is a bucket that can leave the segments of one log unanswered.
+type stuckLog struct {
+	objstore.Bucket
+	latest, stuck atomic.Value // the directories of tenants' logs
+}
+
+func (b *stuckLog) Create(ctx context.Context, name string, data []byte) error {
+	if directory := path.Dir(name); directory == b.stuck.Load() && strings.HasPrefix(string(data), "VSEG") {
+		<-ctx.Done()
+		return ctx.Err()
+	} else if strings.Contains(name, "/log/") && !strings.HasPrefix(name, base.SystemDatabase.String()) {
+		b.latest.Store(directory)
+	}
+	return b.Bucket.Create(ctx, name, data)
+}
+
+// The held replies show another's commit, which a crash then undoes.
+func TestHeldRepliesAreReplacedIfTheEndOfTheirTransactionFails(t *testing.T) {
+	const add = "update t set n = n + 1 where id = 1"
+	for end, want := range map[string]string{"commit": "50002 50002 50002", "rollback": "50001 50001 50001", "rollback and chain": "50001 50001 50001"} {
+		bucket := &stuckLog{Bucket: simstore.NewMemory()}
+		r := startOnBucket(t, bucket, wire.Config{})
+		other := r.dial("root@/").must("create database d", "use d", "create table t (id int primary key, n int)", "insert into t values (1, 0)")
+		c := r.dialRaw()
+		c.expectAhead("ok ok", "set @n = 7", "begin")
+		bucket.stuck.Store(bucket.latest.Load())
+		for id, m := range r.node.All() {
+			if id == base.SystemDatabase {
+				continue
+			}
+			before := m.Stats().Commits
+			var others sync.WaitGroup
+			others.Go(func() { other.expect("error 50002", add) })
+			eventually(t, "the other has appended", func() bool { return m.Stats().Commits > before })
+			queries := []string{"select @n := n from t where id = 1 for update", add, end}
+			c.Write(queryPackets(queries...))
+			watcher := r.engine.NewSession(sql.Client{User: "root", Address: "localhost"}, session.Conn{ID: 1000})
+			eventually(t, "the transaction is at its end", func() bool {
+				if end == "commit" {
+					return m.Stats().Commits > before+1
+				}
+				list, err := watcher.Query("show processlist")
+				return err == nil && strings.Contains(fmt.Sprint(list.Rows), end)
+			})
+			watcher.Close()
+			r.node.Abort(id)
+			c.expectReplies(want, queries...)
+			others.Wait()
+		}
+		c.expectAhead("ok [7] [0]", "rollback", "select @n", "select n from t")
+	}
+}
+
+func TestForwardedHeldRepliesAreReplacedIfTheEndOfTheirTransactionFails(t *testing.T) {
+	TestHeldRepliesAreReplacedIfTheEndOfTheirTransactionFails(t)
 }

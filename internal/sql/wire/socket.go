@@ -17,6 +17,7 @@ type socket struct {
 	leaveLobby func()
 
 	reads, writes calls
+	readsAtWrite  uint64 // reads.count at the last write
 
 	closed context.Context
 	close  context.CancelFunc
@@ -39,6 +40,7 @@ func (s *socket) Read(p []byte) (int, error) {
 // Write goes piece by piece, so that a slow link can be told from a client that has stopped reading.
 func (s *socket) Write(p []byte) (written int, err error) {
 	const pieceBytes = 1 << 20
+	s.readsAtWrite = s.reads.count.Load()
 	for written < len(p) && err == nil {
 		var n int
 		s.writes.count.Add(1)
@@ -48,6 +50,9 @@ func (s *socket) Write(p []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+// wroteLast reports whether nothing has been read since the last write.
+func (s *socket) wroteLast() bool { return s.reads.count.Load() == s.readsAtWrite }
 
 func (s *socket) trust() {
 	s.leaveLobby()
@@ -68,12 +73,33 @@ func (s *socket) closeRead() {
 	}
 }
 
-// hungUp reports, without reading, whether the client has closed its end.
-func (s *socket) hungUp() (gone bool) {
+// control calls use with the socket's descriptor, if it has one.
+func (s *socket) control(use func(fd uintptr)) {
 	if conn, ok := s.Conn.(syscall.Conn); ok {
 		if raw, err := conn.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) { gone = pollHangUp(fd) })
+			raw.Control(use)
 		}
 	}
+}
+
+// hungUp reports, without reading, whether the client has closed its end.
+func (s *socket) hungUp() (gone bool) {
+	s.control(func(fd uintptr) { gone = pollHangUp(fd) })
 	return gone
+}
+
+// peek returns the start of what has arrived and not been read.
+func (s *socket) peek() []byte {
+	input, n := make([]byte, inputBytes), 0
+	s.control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), input, syscall.MSG_PEEK|syscall.MSG_DONTWAIT) })
+	return input[:max(n, 0)]
+}
+
+// unacknowledged reports whether the other end has yet to confirm some of what was written.
+func (s *socket) unacknowledged() (some bool) {
+	s.control(func(fd uintptr) {
+		n, err := sendQueueBytes(fd)
+		some = err == nil && n > 0
+	})
+	return some
 }

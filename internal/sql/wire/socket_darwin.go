@@ -7,3 +7,7 @@ func pollHangUp(fd uintptr) bool {
 	n, _ := unix.Poll(fds, 0)
 	return n > 0 && fds[0].Revents&(unix.POLLHUP|unix.POLLERR) != 0
 }
+
+func sendQueueBytes(fd uintptr) (int, error) {
+	return unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
+}
