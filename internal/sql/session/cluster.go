@@ -13,6 +13,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/forward"
 	"github.com/varvedb/varve/internal/sql/parse"
 	"github.com/varvedb/varve/internal/sql/planner"
+	"github.com/varvedb/varve/internal/sql/process"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/storage"
 	"github.com/varvedb/varve/internal/sql/workmem"
@@ -67,6 +68,19 @@ func (e *Engine) NewConnectionID() uint32 {
 		if e.processes.Find(id) == nil && id != 0 {
 			return id
 		}
+	}
+}
+
+// Renumbered ends the connections whose IDs have the node's earlier number, since another node now gives out the same.
+func (e *Engine) Renumbered() {
+	for p := range e.processes.All {
+		e.killIfMisnumbered(p)
+	}
+}
+
+func (e *Engine) killIfMisnumbered(p *process.Process) {
+	if roster := e.cluster.Roster; roster != nil && !p.Forwarded && p.ID>>connectionBits != roster.Number() {
+		p.Kill()
 	}
 }
 

@@ -60,6 +60,7 @@ func (e *Engine) newSession(client sql.Client, conn Conn, origin rpc.ID) *Sessio
 	e.addCore(s, client, busy)
 	s.addParts(busy)
 	e.processes.Add(s.process)
+	e.killIfMisnumbered(s.process) // a client gets its ID before it logs in
 	return s
 }
 
