@@ -40,5 +40,6 @@ The feed's note of an increment is corrected with it, so its images are those at
 - Four tests failed, since they forced a replay by selecting `id` and changing another column. More went on passing with no replay. Printing each change that validation forgave found those, and they now read the column.
 
 `TestIncrementsAreAsIfMadeAtTheirCommits` runs each random transaction again alone, on a twin table. It caught four planted bugs of five. It missed the rule of signs, which has cases of its own.
+A second set of 5,000 adds triggers that increment and that read the sum, upserts, deleting and inserting the row again, and statements that overflow at their second row. It found nothing.
 
 [The engine's share of a commit](engine-cpu.md) has the figures.

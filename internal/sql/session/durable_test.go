@@ -14,6 +14,7 @@ import (
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
 	"github.com/varvedb/varve/internal/sql/sqltest"
+	"github.com/varvedb/varve/internal/tenant/hosting"
 )
 
 // slowLog is a database d, in virtual time, whose commits take a while to become durable.
@@ -21,6 +22,7 @@ type slowLog struct {
 	*testing.T
 	store  *simstore.Store
 	engine *session.Engine
+	node   *hosting.Node
 	lastID uint32
 }
 
@@ -31,7 +33,7 @@ func withSlowLog(t *testing.T, test func(*slowLog)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &slowLog{T: t, store: simstore.New(simstore.NewMemory(), 1)}
 		t.Cleanup(l.store.Close)
-		l.engine, _ = sqltest.NewEngineOn(t, l.store.Bucket("node"))
+		l.engine, l.node = sqltest.NewEngineOn(t, l.store.Bucket("node"))
 		l.must(l.connect(), "create database d", "use d",
 			"create table t (id int primary key, n int, price int, tag int, key (tag))",
 			"create table child (id int primary key, t int, foreign key (t) references t (id))",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -84,4 +85,38 @@ func TestTransactionsQueueForANumberFromLastInsertID(t *testing.T) {
 		}
 		clients.Wait()
 	})
+}
+
+func TestAGuardWaitsIfItsRowWasAbsentOrSoldOutInBetween(t *testing.T) {
+	for _, pending := range [][]string{
+		{"delete from g where id = 1", "insert into g values (1, 5)"},
+		{"delete from g", "insert into g values (1, 5)", "update g set n = 4 where id = 1"},
+		{"replace into g values (1, 0)", "replace into g values (1, 5)"},
+		{"update g set id = 2 where id = 1", "update g set id = 1 where id = 2"},
+		{"update g set n = 0 where id = 1", "update g set n = 5 where id = 1"},
+	} {
+		for checkpointAfter := -1; checkpointAfter <= len(pending); checkpointAfter++ {
+			runWithSlowLog(t, fmt.Sprint(pending, checkpointAfter), func(l *slowLog) {
+				s := l.connect("use d", "create table g (id int primary key, n int)", "insert into g values (1, 5)", "begin")
+				time.Sleep(10 * trip)
+				var checkpoints sync.WaitGroup
+				defer checkpoints.Wait()
+				for i := range len(pending) + 1 {
+					if i == checkpointAfter {
+						for _, m := range l.node.All() {
+							checkpoints.Go(func() { m.DB().Checkpoint(l.Context()) })
+						}
+						synctest.Wait()
+					}
+					if i < len(pending) {
+						defer func(reply <-chan string) { <-reply }(l.start(l.connect("use d"), pending[i]))
+					}
+				}
+				began := time.Now()
+				if got := replyTo(s, "update g set n = n - 1 where id = 1 and n > 0"); got != "ok 1" || time.Since(began) == 0 {
+					l.Errorf("got %s after %v", got, time.Since(began))
+				}
+			})
+		}
+	}
 }

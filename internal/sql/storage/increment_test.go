@@ -92,15 +92,47 @@ func TestIncrementsAreAsIfMadeAtTheirCommits(t *testing.T) {
 		"select keyed from @ force index (keyed)", "update @ set n = n - 1 where id = 1 and n > 0", "update @ set n = n + 1 where code = 7",
 		"update @ a, @ b set a.n = a.n + 1, b.note = a.n where a.id = 1 and b.id = 2", "savepoint s", "rollback to s",
 	}
+	compareWithTwin(t, assignments, others, nil, nil)
+}
+
+func TestIncrementsAreAsIfMadeAtTheirCommitsAmongTriggersAndOtherWrites(t *testing.T) {
+	assignments := []string{"n = n + 1", "n = n + 1", "n = n - 1", "tiny = tiny + 30", "tiny = tiny + 50", "tiny = tiny - 70", "n = n + 1, tiny = tiny + 1", "n = (@v := n + 1)"}
+	const row = "into @ values (1, 7, 1, 1, 1, 1, 1, 1, '')"
+	writes := []string{
+		"delete from @ where id = 1 and n > 2", "insert ignore " + row, "replace " + row, "insert " + row + " on duplicate key update n = n + 1",
+		"insert into @_sales values (1)", "insert into @_sales values (1), (2)", "insert into @_sales values (1), (null)",
+		"update @ set tiny = tiny + 40 where id in (1, 2)", "update @ set tiny = tiny - 45", "update ignore @ set n = n + 1, code = 8 where id = 1",
+		"update @ set n = n + 1, code = 8 where id = 1", "insert into @_seen select n from @ where id = 1", "delete from @_sales limit 1",
+	}
+	others := append([]string{
+		"savepoint s", "rollback to s", "rollback to s", "rollback to s", "select note from @ where id = 1", "select note from @ where code = 7",
+		"select n from @ where code = 7", "select id from @ where id = 1 and n % 2", "select id from @ where id in (1, 2) order by tiny, id",
+	}, writes...)
+	triggers := []string{
+		"create trigger @_sell before insert on @_sales for each row update @ set n = n + coalesce(new.n, 1) where id = 1",
+		"create trigger @_refund before delete on @_sales for each row update @ set n = n - 1 where id = 1",
+		"create trigger @_audit after update on @ for each row insert into @_seen values (old.n + new.n)",
+	}
+	compareWithTwin(t, assignments, others, writes, triggers[:2])
+	compareWithTwin(t, assignments, others, writes, triggers)
+}
+
+// compareWithTwin takes statements in which @ stands for the table. Others overtake its transactions with the assignments, or with overtakers.
+func compareWithTwin(t *testing.T, assignments, others, overtakers, triggers []string) {
 	f := newFixture(t)
+	on := func(table, statement string) string {
+		return strings.NewReplacer("@v", "@v", "@", table).Replace(statement)
+	}
 	for _, table := range []string{"t", "twin"} {
 		f.exec("create table "+table+" (id int primary key, code int unique, n int, tiny tinyint, natural_ int unsigned, money decimal(12, 2), "+
 			"checked int check (checked < 4), keyed int, note text, key (keyed))",
 			"insert into "+table+" values (1, 7, 1, 1, 1, 1, 1, 1, ''), (2, 8, 1, 1, 1, 1, 1, 1, '')")
+		for _, statement := range append([]string{"create table @_sales (n int not null)", "create table @_seen (n int)"}, triggers...) {
+			f.exec(on(table, statement))
+		}
 	}
 	f.exec("create table rounds (id int primary key)")
 	a, d, random := f.connect(), f.database(), rand.New(rand.NewPCG(1, 2))
-	on := func(table, statement string) string { return strings.ReplaceAll(statement, "@", table) }
 	for round := range 2500 {
 		near := random.IntN(len(assignments)) // neighbours in the list use the same columns
 		update := func() string {
@@ -120,6 +152,9 @@ func TestIncrementsAreAsIfMadeAtTheirCommits(t *testing.T) {
 			}
 			a.unlock(d)
 			overtaking := update()
+			if overtakers != nil && random.IntN(4) == 0 {
+				overtaking = overtakers[random.IntN(len(overtakers))]
+			}
 			if random.IntN(2) == 0 {
 				f.expect(on("twin", overtaking), f.answer(on("t", overtaking)))
 				story = append(story, "another: "+overtaking)
@@ -138,5 +173,7 @@ func TestIncrementsAreAsIfMadeAtTheirCommits(t *testing.T) {
 			t.Fatalf("the rows are\n%s\nand not\n%s\nafter:\n%s", got, want, strings.Join(story, "\n"))
 		}
 	}
+	const totals = "select count(*), sum(n) from @_sales union all select count(*), sum(n) from @_seen"
+	f.expect(on("t", totals), f.answer(on("twin", totals)))
 	f.verify()
 }
