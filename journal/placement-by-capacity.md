@@ -12,6 +12,7 @@ Simulations are those of `balancer_test.go`, with one seed.
 of all the orphans, which each node would compute. But during the loss of a zone no two nodes have found the same peers dead, and one difference changes
 every later choice. "The emptiest node" is stable, but piles everything on it. So it is still a rendezvous hash, now weighted by each node's size times its free share, in eighths.
 Nodes that are 25, 50 and 75% full get a half, a third and a sixth. No weight is zero, so capacity never leaves a database without an owner.
+Weights alone still gave a full node up to 1.5% of new databases, and 13% if its cache was full, where 0.2.0 gave none. So a node above 90% now draws only if no other has room.
 While etcd is away only sizes count, since views that froze one event apart would disagree until it came back.
 
 **What should move?** Nothing waits for that answer, so it can have a coordinator. We considered letting each quiet node pull, or each busy one push. A move may warm for half an hour,

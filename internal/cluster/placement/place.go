@@ -38,7 +38,7 @@ func (j Judge) of(n Node) Fitness {
 // welcomes reports whether there is nothing against giving a node work.
 func (j Judge) welcomes(n Node) bool { return n.ID != "" && !n.Slow && j.of(n) == Fit }
 
-// Place returns the node that should take a database, or "" if all are unfit. No node is too full for that.
+// Place returns the node that should take a database, or "" if all are unfit. A full node draws no lot while another has room.
 //
 // It is the database's standby, if it has one. Otherwise each database draws lots among the nodes, by a hash that
 // is weighted by the room that each has. So a database that was closed comes back to the disk that has
@@ -51,12 +51,24 @@ func (v *View) Place(id base.DatabaseID, judge Judge) (rpc.ID, Fitness) {
 		switch {
 		case !n.statesCapacity():
 			// It draws by other weights, and might send the database back for ever. So requests only pass from such nodes to the rest.
-			return 2
+			return 4
 		case n.Slow:
-			return 1
+			return 3
 		}
-		return 0
+		return v.fullness(n)
 	})
+}
+
+// fullness is 2 for a node that is full, 1 if only its cache is, and otherwise 0.
+func (v *View) fullness(n Node) int {
+	switch used, capacity := v.used[n.ID].demand, n.capacity(); {
+	case v.Stale: // see weight
+	case used.pressure(capacity).Share > fullShare:
+		return 2
+	case used.share(capacity, Cache) > fullShare:
+		return 1
+	}
+	return 0
 }
 
 // draw chooses among the fittest nodes, and of those among the ones with the least handicap.

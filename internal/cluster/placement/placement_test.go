@@ -102,13 +102,13 @@ func TestDatabasesPlacedAtOnceAreSpreadByRoom(t *testing.T) {
 	}
 }
 
-func TestAFullNodeGetsLittleButNoDatabaseGoesWithoutAnOwner(t *testing.T) {
-	for r, most := range map[Resource]float64{CPU: 1.5, Memory: 1.5, Link: 1.5, Cache: 13} {
+func TestAFullNodeIsNotChosenButNoDatabaseGoesWithoutAnOwner(t *testing.T) {
+	for _, r := range []Resource{CPU, Memory, Link, Cache} {
 		v := clusterOf(3)
 		var all Amounts
 		all[r] = v.Nodes["n0"].capacity()[r]
 		put(v, 0, "n0", all)
-		if s := shares(v, allFit); s["n0"] > most {
+		if s := shares(v, allFit); s["n0"] > 0 {
 			t.Errorf("with its %v full: %v", r, s)
 		}
 		for i := 1; i <= 4; i++ {
