@@ -23,7 +23,7 @@ A node waits for etcd for six times `--patience`, and then starts with a directo
 reads the claim, asks the claimant, and forwards to it. It checks its secret, version and [store](copies-of-the-store.md) against whichever process runs at the address of the system database's last owner.
 
 Such a node is a last resort. It takes every closed database that it is asked for, and reads a manifest every 2 s for each that it must find. It refuses `varve upgrade`, since it cannot see older nodes.
-Its number is drawn at random, so one pair in a thousand shares one, and `KILL` does not cross to other nodes. The others do not list it, so nobody rescues it if it then loses the store.
+`KILL` does not cross between it and other nodes. The others do not list it, so nobody rescues it if it then loses the store.
 
 ### Which nodes may
 
@@ -38,6 +38,27 @@ both served after 10 s. The one at the last owner's address needed no proof, and
 
 So the process at the last owner's address admits the node only if it serves, and lacks etcd too. If none serves there, the claim must have the node's own address of the store. Otherwise the node waits for etcd, and says why.
 The price: where each zone has its own endpoint, a cold start without etcd needs a node of the last owner's zone. A claim of 0.2.0 names no address, and admits nobody.
+
+### Its number
+
+A connection's ID is its node's number, of 10 bits, and a counter. Such a node drew its number at random, so one pair in a thousand shared one. I had taken that for a flaw of `KILL`.
+It is worse: the arbiter of named locks takes two sessions with one ID on different nodes for one client, and would let both have a lock. Nor is etcd enough when it runs. It gives away the number
+of a node whose entry has lapsed, and that node kept its connections when it came back under another.
+
+| option | why not |
+|---|---|
+| Know a session by its node and its ID | `KILL` and `IS_USED_LOCK` have only the ID. |
+| A range of numbers for nodes without etcd | They still collide with each other. |
+| The system database's owner hands them out | Each new owner must first hear from every node, and cannot list them. |
+| A counter in the store | It wraps after 1,023 starts, onto a node that still runs. |
+| **An object for each number and each ten minutes** | Chosen. Create-if-absent decides, and the time names the object, so no listing is needed. |
+
+A node holds this term and the next, and renews every five minutes: by arithmetic, 9 cents a month. Renewing only while etcd is away would miss a starter that alone lacks etcd.
+The holder is the node's address, and each address has its own sequence of numbers to try. With random draws, a node that crashed every second would use all the numbers up.
+A node that finds its number taken, in the store or in etcd, draws another and closes its connections. It does not give way to the entry of its own predecessor, which expires.
+
+Limits: a node that is paused, or has no store, for over five minutes may lose its number, and learns of it a second or so after it is back. Nodes of 0.2.0 reserve nothing.
+If 1,023 different addresses start within 20 minutes, the next waits.
 
 ## The store as the last witness
 

@@ -53,6 +53,8 @@ type Config struct {
 	ReportEvery time.Duration
 	// Effort, if it is not nil, estimates the processor time that each database's statements have taken here so far.
 	Effort func() map[base.DatabaseID]time.Duration
+	// Renumbered hears that Number has changed.
+	Renumbered func()
 }
 
 // DefaultFailureTimeout leaves a takeover, which waits out a lease of 2 s, time to end within 5 s.
@@ -83,6 +85,7 @@ type Cluster struct {
 	workers sync.WaitGroup
 
 	fitness      fitness
+	number       atomic.Uint32
 	drained      atomic.Bool // by an operator
 	standingDown atomic.Bool // it cannot commit, so a move does not wait for its statements
 
@@ -137,7 +140,10 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	close(c.joined)
-	if err := c.checkAdmission(ctx); err != nil {
+	if err = c.checkAdmission(ctx); err == nil {
+		err = c.reserveNumber(ctx)
+	}
+	if err != nil {
 		c.stop()
 		c.Directory.Close()
 		c.Peers.Close()
@@ -165,6 +171,7 @@ func Join(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 	c.workers.Go(c.reachLoop)
 	c.workers.Go(c.compareLoop)
 	c.workers.Go(c.beaconLoop)
+	c.workers.Go(c.numberLoop)
 	return c, nil
 }
 

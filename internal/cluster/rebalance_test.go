@@ -97,6 +97,7 @@ func join(t *testing.T, name, etcd string, bucket objstore.Bucket) *cluster.Clus
 	n, err := cluster.Join(t.Context(), cluster.Config{
 		Node: hosting.Config{Env: env, Options: dbtest.Unpaced()}, Self: self, Listener: listener, Secret: "secret",
 		Etcd: directory.Config{Endpoints: []string{etcd}, Prefix: "/varve"}, FailureTimeout: failureTimeout, ReportEvery: second,
+		Renumbered: func() {},
 	})
 	must(t, err)
 	t.Cleanup(n.Close)

@@ -62,6 +62,12 @@ func (p *Process) effort() map[base.DatabaseID]time.Duration {
 	return p.engine.Recorder().Effort()
 }
 
+func (p *Process) renumbered() {
+	if p.hasSQL.Load() {
+		p.engine.Renumbered()
+	}
+}
+
 func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error {
 	cfg := p.cfg.Cluster
 	listener, err := p.listen(cfg.PeerListen)
@@ -75,6 +81,7 @@ func (p *Process) joinCluster(ctx context.Context, nodeCfg hosting.Config) error
 	nodeCfg.Env.Owner = takeover.OwnerURL(advertise(p.HTTPAddr), string(self.ID), self.StoreAddress)
 	p.cluster, err = cluster.Join(ctx, cluster.Config{
 		Node: nodeCfg, Self: self, Listener: listener, Secret: cfg.Secret, Etcd: cfg.Etcd, FailureTimeout: cfg.FailureTimeout, Effort: p.effort,
+		Renumbered: p.renumbered,
 	})
 	if err == nil {
 		p.node, p.host, p.system = p.cluster.Node, p.cluster, p.cluster.System
@@ -101,7 +108,7 @@ func (p *Process) sqlCluster(shares memoryShares) session.Cluster {
 		return session.Cluster{}
 	}
 	limits := forward.Limits{Sessions: p.cfg.MaxConnections, RequestBytes: shares.packets}
-	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster.Directory, Limits: limits, Suspension: p.suspensions}
+	return session.Cluster{Peers: p.cluster.Peers, Roster: p.cluster, Limits: limits, Suspension: p.suspensions}
 }
 
 // status describes a node that serves alone as a cluster of one.

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -66,6 +67,7 @@ type Directory struct {
 	log       *slog.Logger
 	client    atomic.Pointer[clientv3.Client] // nil while etcd is away
 	number    atomic.Uint32
+	draws     atomic.Uint64 // of numbers
 	changed   chan struct{}
 	announced chan struct{}
 	full      chan struct{} // see noteFull
@@ -73,6 +75,7 @@ type Directory struct {
 	stop context.CancelFunc
 	done chan struct{}
 
+	entered  uint32          // the number of the session's entry; only run's goroutine uses it
 	enrolled *placement.Node // what the session has entered in the roster; only run's goroutine uses it
 
 	mu        sync.RWMutex
@@ -94,7 +97,7 @@ func Join(ctx context.Context, cfg Config, self placement.Node, log *slog.Logger
 		changed: make(chan struct{}, 1), announced: make(chan struct{}, 1), full: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	d.view.Nodes[self.ID] = self
-	d.number.Store(randomNumber())
+	d.number.Store(DrawNumber(self.ID.Address(), 0))
 	var impatient <-chan time.Time
 	if cfg.Patience > 0 {
 		impatient = time.After(cfg.Patience)
@@ -185,8 +188,21 @@ func (d *Directory) Member(id rpc.ID) (n placement.Node, ok bool) {
 	return n, ok
 }
 
-// Number returns a number below MaxNodes that no other member has.
+// Number returns the number under which this node is a member, or will try to become one.
 func (d *Directory) Number() uint32 { return d.number.Load() }
+
+// Renumber gives up a number that another node has. Each address has its own sequence of numbers to try.
+func (d *Directory) Renumber(taken uint32) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	d.number.CompareAndSwap(taken, DrawNumber(d.self.ID.Address(), d.draws.Add(1)))
+	ring(d.announced)
+}
+
+// DrawNumber returns the nth number that a node tries.
+func DrawNumber(address string, nth uint64) uint32 {
+	return 1 + uint32(xxh3.HashStringSeed(address, nth)%(MaxNodes-1))
+}
 
 // Numbered returns the member with a number, or "".
 func (d *Directory) Numbered(number uint32) rpc.ID {

@@ -131,8 +131,11 @@ func (d *Directory) follow(ctx context.Context, client *clientv3.Client, lease c
 		case <-d.full:
 			return errFull
 		case <-d.announced:
+			if d.Number() != d.entered {
+				return errors.New("this node has changed its number")
+			}
 			request, cancel := context.WithTimeout(ctx, requestLimit)
-			_, err := client.Put(request, d.nodeKey(d.Number()), d.entry(), clientv3.WithLease(lease))
+			_, err := client.Put(request, d.nodeKey(d.entered), d.entry(), clientv3.WithLease(lease))
 			if err == nil {
 				err = d.enrol(request, client)
 			}
@@ -162,22 +165,18 @@ func (d *Directory) entry() string {
 	return encode(d.self)
 }
 
-func randomNumber() uint32 { return 1 + rand.Uint32N(MaxNodes-1) }
-
 // enter creates this node's entry, under the number that it had if that is still to be had.
 func (d *Directory) enter(ctx context.Context, client *clientv3.Client, lease clientv3.LeaseID) error {
-	number, revision := d.Number(), int64(0)
+	var revision int64
 	for range 10 * MaxNodes {
-		if number == 0 {
-			number = randomNumber()
-		}
+		number := d.Number()
 		key := d.nodeKey(number)
 		response, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).
 			Then(clientv3.OpPut(key, d.entry(), clientv3.WithLease(lease))).Else(clientv3.OpGet(key)).Commit()
 		if err != nil {
 			return err
 		} else if response.Succeeded {
-			d.number.Store(number)
+			d.entered = number
 			return nil
 		}
 		revision = 0
@@ -185,8 +184,10 @@ func (d *Directory) enter(ctx context.Context, client *clientv3.Client, lease cl
 			var holder placement.Node
 			if json.Unmarshal(found.Value, &holder) == nil && holder.ID == d.self.ID {
 				revision = found.ModRevision // from the last session
+			} else if self, _ := d.Member(d.self.ID); !self.Starting && holder.Name == self.Name && holder.ID.Address() == self.ID.Address() {
+				return errors.New("an earlier process's entry has yet to expire") // a new number would cost this one its connections
 			} else {
-				number = 0
+				d.Renumber(number)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/varvedb/varve/internal/engine/pack"
 	"github.com/varvedb/varve/internal/engine/page"
 	"github.com/varvedb/varve/internal/engine/wal"
+	"github.com/varvedb/varve/internal/objstore"
 )
 
 // shownBytes is how much of a key or a value is printed.
@@ -30,7 +31,7 @@ func Print(to io.Writer, object []byte, contents bool) error {
 	p := printer{out, contents}
 	describe, known := map[string]func([]byte) error{
 		"VMAN": p.manifest, "VSEG": p.segment, "VSEL": p.seal, "VARC": p.archive, "VPAK": p.pack, "VPAM": p.pack, "VBLB": p.chunk, "VHOT": p.heatMap,
-		"VLOG": p.logManifest, "VLIX": p.indexEntry,
+		"VLOG": p.logManifest, "VLIX": p.indexEntry, "VNUM": p.reservation,
 	}[string(object[:min(len(object), 4)])]
 	if !known {
 		return errors.New("it is not one of Varve's objects")
@@ -44,6 +45,14 @@ type printer struct {
 }
 
 func (p printer) line(format string, args ...any) { fmt.Fprintf(p.out, format+"\n", args...) }
+
+func (p printer) reservation(object []byte) error {
+	holder, err := objstore.ReservationHolder(object)
+	if err == nil {
+		p.line("reservation of a number for the node at %q", holder)
+	}
+	return err
+}
 
 func (p printer) manifest(object []byte) error {
 	m, err := manifest.Decode(object)
