@@ -54,6 +54,10 @@ So the one rule was changed instead, and it keeps those tests.
 
 The mark is on the lock and not on the key that was read, because the queue may form at the entry of a unique index.
 
+Clients that read the row plainly and then update it had a p99 over 3 s in 3 runs of 60. We blamed their skipping of the queue, but a count of who queued during shedding had no such skipper.
+A transaction that was turned away at its write counted as a read that no write had followed. So the row cooled, and its readers waited for shared locks, which are never refused: the queue grew back to 80.
+The write now counts. The worst p99 in 300 runs was 2.5 s.
+
 Two first guesses were wrong, each on one seed in six in virtual time.
 
 - The lower gate of an eighth refused a burst of 400 ms, when a window of 16 turns happened to have nearly as many arrivals. That gate now needs twice as many arrivals as turns.

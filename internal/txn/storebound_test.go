@@ -31,8 +31,7 @@ func TestStoreBoundRowsDoNotStarveTheirPool(t *testing.T) {
 		t.Run(o.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				// The hot sales' p99 shows that the excess which had queued before shedding began was turned away too: or else it is 7 s.
-				// Plain readers first try to skip the queue, so when their shedding begins is a matter of chance.
-				if got := o.run(w, 1, 6*time.Second); got.othersP99 > 250*ms || got.hotPerSecond < 6 || !o.orm && got.hotP99 > 5*time.Second {
+				if got := o.run(w, 1, 6*time.Second); got.othersP99 > 250*ms || got.hotPerSecond < 6 || got.hotP99 > 3*time.Second {
 					w.Error(got)
 				}
 			})

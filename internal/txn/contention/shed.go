@@ -157,6 +157,7 @@ func (s *Scheduler) noteLock(ctx context.Context, r lock.Request) error {
 	id := idOf(r.Span)
 	c.noteRow(id, false)
 	if h := s.shedAtWrite; h.refusal != nil && h.row.id == id && s.restarts == 0 && s.expendable() {
+		s.guessedRight(r.Span, true) // or the row would cool, and its readers would queue where none is turned away
 		return s.shed(ctx, h)
 	}
 	return nil
