@@ -45,7 +45,7 @@ var mustHappen = []string{
 	"crashes while catching up", "crashes while receiving rows", "feeds resumed", "scans resumed", "pauses beyond the retention", "objects collected", "orphans swept",
 	"copies that abandon the job", "restores after the switch", "restores before the switch", "true duplicates", "jobs by commits",
 	"interruptions while reading rows", "interruptions while receiving rows", "interruptions while writing pages", "checkpoints that were not waited for",
-	"turns that ended while reading rows", "turns that ended while writing pages", "batches cut short",
+	"turns that ended while reading rows", "turns that ended while writing pages", "batches cut short", "switches seen on a replica",
 }
 
 func TestJobs(t *testing.T) {
@@ -95,12 +95,13 @@ var errWrong = errors.New("wrong answer")
 // world is one run. One goroutine, the driver, owns its dice.
 type world struct {
 	*rand.Rand
-	objects objstore.Bucket
-	store   *simstore.Store
-	id      base.DatabaseID
-	rows    int
-	sorted  bool
-	fed     bool // the rows come by a job.Feed, and never change
+	objects    objstore.Bucket
+	store      *simstore.Store
+	id         base.DatabaseID
+	rows       int
+	sorted     bool
+	replicated bool
+	fed        bool // the rows come by a job.Feed, and never change
 	// crashesHard stops a machine at once. Otherwise it goes on working until it finds that it is fenced.
 	crashesHard bool
 	duplicated  bool // two rows may have been given one unique value
@@ -120,7 +121,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), objects: simstore.NewMemory(), id: base.NewDatabaseID(), tally: map[string]int{}}
 	w.rows, w.sorted, w.crashesHard = oneOf(w, 40, 200, 400), w.IntN(8) > 0, w.IntN(2) == 0
-	w.fed = w.sorted && seed%5 == 0
+	w.fed, w.replicated = w.sorted && seed%5 == 0, seed%3 == 0
 	w.disturbances = newDisturbances(seed, w.sorted)
 	w.store = simstore.New(w.objects, seed)
 	w.store.SetFaults(oneOf(w, simstore.Typical(), simstore.Hostile()))
@@ -256,6 +257,9 @@ func (w *world) spec() job.Spec {
 // attempt runs the job until it ends or the fuse blows. It returns the time of the switch, if this made it.
 func (w *world) attempt(fuse int64) (switchedAt base.Timestamp, crashed bool) {
 	m := w.machine
+	if w.replicated {
+		defer m.watchOnReplica()()
+	}
 	parent := m.txns.Begin(txn.Options{})
 	spec, interruptions := w.spec(), w.interruptions()
 	newJob := func() *job.Job { return job.New(m.db, parent, spec) }
