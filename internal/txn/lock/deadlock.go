@@ -125,10 +125,7 @@ func (t *Table) awaitedLocked(w *waiter) iter.Seq2[*Owner, *hold] {
 			return
 		}
 		for e := range t.index.overlapping(w.Span) {
-			ahead, _ := slices.BinarySearchFunc(e.queue, w.ticket, func(v *waiter, ticket uint64) int {
-				return cmp.Compare(v.ticket, ticket)
-			})
-			for _, v := range slices.Backward(e.queue[:ahead]) {
+			for _, v := range slices.Backward(e.queue[:e.ahead(w.ticket)]) {
 				if w.Mode.conflicts(v.Mode) && !yield(v.owner, nil) {
 					return
 				}

@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - Every lock covers a span. A lock on one key is the shortest span that holds it.
-//   - Requests that conflict are granted in the order they were made, unless that order would itself
+//   - Requests that conflict are granted in the order in which their owners asked for their first locks, unless that would itself
 //     be a deadlock, or the request is for a lock that was preempted, or it postpones an insert (postpone.go).
 //   - A Firm lock is never preempted unless its owner has retired it, or holds it behind a leader: see chain.go.
 package lock
@@ -134,6 +134,9 @@ type Owner struct {
 	waiting    *waiter
 	childWaits []*waiter
 	stalls     int
+	// ticket is its place in every queue, for as long as it holds a lock. If it went to the back of each, its own
+	// locks' queues would stand still meanwhile, and waits would multiply along every chain: see journal/overload.md.
+	ticket uint64
 
 	chains
 }

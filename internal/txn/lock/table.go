@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -139,8 +140,11 @@ func (t *Table) tryLocked(c *claim) bool {
 	if c.Span.Empty() {
 		return true
 	}
-	t.tickets++
-	c.ticket = t.tickets
+	if len(c.owner.holds) == 0 {
+		t.tickets++
+		c.owner.ticket = t.tickets
+	}
+	c.ticket = c.owner.ticket
 	c.regains = slices.ContainsFunc(c.owner.lost, func(r Request) bool { return r.Span.Overlaps(c.Span) })
 	c.jumps = c.regains
 	alone := true
@@ -335,6 +339,12 @@ func (t *Table) pruneLocked(e *entry) {
 	if len(e.holds) == 0 && len(e.queue) == 0 {
 		t.index.remove(e)
 	}
+}
+
+// ahead returns how many in the queue come before a ticket.
+func (e *entry) ahead(ticket uint64) int {
+	n, _ := slices.BinarySearchFunc(e.queue, ticket, func(w *waiter, ticket uint64) int { return cmp.Compare(w.ticket, ticket) })
+	return n
 }
 
 func (e *entry) holdOf(o *Owner) *hold {

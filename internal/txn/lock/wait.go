@@ -35,7 +35,7 @@ func (t *Table) enqueue(c claim) (*waiter, error) {
 		return nil, ErrTimeout
 	}
 	w := &waiter{claim: c, entry: t.index.entry(c.Span, c.owner), done: make(chan struct{})}
-	w.entry.queue = append(w.entry.queue, w)
+	w.entry.queue = slices.Insert(w.entry.queue, w.entry.ahead(w.ticket), w)
 	if w.jumps {
 		w.entry.jumpers = append(w.entry.jumpers, w)
 	}

@@ -1,0 +1,44 @@
+package lock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/varvedb/varve/internal/engine/kv"
+)
+
+// Each locks one of 60 rows and then a near one after it, so none deadlocks. The rows have room for 30 at a time.
+func TestACrowdThatLocksTwoRowsEachFormsNoConvoy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, rounds, rows, held = 500, 10, 60, 100 * time.Millisecond
+		var table Table
+		var all sync.WaitGroup
+		longest, began := make([]time.Duration, clients), time.Now()
+		for i := range clients {
+			all.Go(func() {
+				rng := rand.New(rand.NewPCG(1, uint64(i)))
+				for range rounds {
+					time.Sleep(time.Duration(rng.Int64N(int64(time.Millisecond))))
+					o, first := table.NewOwner(), rng.IntN(rows-1)
+					for _, row := range []int{first, first + 1 + rng.IntN(min(4, rows-1-first))} {
+						if err := o.Acquire(t.Context(), Request{Span: kv.Point([]byte{byte(row)}), Mode: Exclusive, Grip: Firm}); err != nil {
+							t.Error(err)
+						}
+					}
+					time.Sleep(held)
+					o.Release(Firm)
+					longest[i] = max(longest[i], o.Waited())
+				}
+			})
+		}
+		all.Wait()
+		t.Logf("%.0f a second, and the longest wait was %v", clients*rounds/time.Since(began).Seconds(), slices.Max(longest))
+		if waited := slices.Max(longest); waited > 50*time.Second {
+			t.Errorf("one waited for %v, which is longer than innodb_lock_wait_timeout", waited)
+		}
+	})
+}
