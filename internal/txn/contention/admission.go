@@ -172,7 +172,7 @@ func (s *Scheduler) needsAdmission() bool {
 	return s.shared.admission.active.Load() && !s.opts.OneShot && !s.admitted && s.restarts == 0
 }
 
-// awaitAdmission waits for a ticket, or else for LockTimeout. The transaction holds no lock.
+// awaitAdmission waits for a ticket, or else for what is left of LockTimeout. The transaction holds no lock.
 func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 	if queues := s.opts.Queues; queues != nil {
 		queues.StallBegan()
@@ -181,7 +181,7 @@ func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 	bounded, began := ctx, time.Now()
 	if s.opts.LockTimeout > 0 {
 		var cancel context.CancelFunc
-		bounded, cancel = context.WithTimeout(ctx, s.opts.LockTimeout)
+		bounded, cancel = context.WithTimeout(ctx, s.lockTimeout())
 		defer cancel()
 	}
 	s.ticket, s.admitted = s.shared.admission.enter(bounded), true
@@ -200,6 +200,7 @@ func (s *Scheduler) acquireFirst(ctx context.Context, r lock.Request) error {
 		return err
 	}
 	s.locks.Release(lock.Firm)
+	s.loseWaits()
 	if err := s.awaitAdmission(ctx); err != nil {
 		return err
 	}
