@@ -10,6 +10,8 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"runtime"
+	"strconv"
 	"time"
 
 	"github.com/soheilhy/cmux"
@@ -98,11 +100,22 @@ func (p *Process) addAdminPages(mux *http.ServeMux) {
 	pages := http.NewServeMux()
 	pages.Handle("/", p.gatherer.Handler(true))
 	pages.HandleFunc("/debug/pprof/", pprof.Index)
+	pages.HandleFunc("/debug/pprof/goroutine", serveStacks)
 	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	pages.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	// The page is most wanted in an outage of the store, when no login can be confirmed. Whoever was an
 	// administrator when this node last knew may then see the cluster's health, and no more of its tenants than a stranger may.
 	mux.Handle("GET /", p.forAdmins(pages, p.gatherer.Handler(false)))
+}
+
+// serveStacks groups the stacks of a busy node, even if asked for each. To print each one Go stops the
+// process, for a second or two with 4,000 sessions, and the node's peers would take its databases over.
+func serveStacks(w http.ResponseWriter, r *http.Request) {
+	const mostToStopFor = 1000
+	if detail, _ := strconv.Atoi(r.FormValue("debug")); detail > 1 && runtime.NumGoroutine() > mostToStopFor {
+		r.Form.Set("debug", "1")
+	}
+	pprof.Index(w, r)
 }
 
 // forAdmins serves accounts that have the SUPER privilege. It uses unconfirmedPages if this node's accounts may be out of date.

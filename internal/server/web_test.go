@@ -267,3 +267,14 @@ func TestANodeThatStandsByIsHealthyButNotReady(t *testing.T) {
 		t.Error("it took over, but is not ready")
 	}
 }
+
+func TestABusyNodeDoesNotStopForADumpOfItsStacks(t *testing.T) {
+	p, err := start(t.Context(), t, simstore.NewMemory(), "127.0.0.1:0", "secret")
+	must(t, err)
+	for range 1000 {
+		go func() { <-t.Context().Done() }()
+	}
+	if _, page := get(t, site(p)+"/debug/pprof/goroutine?debug=2", "root:secret"); !strings.HasPrefix(page, "goroutine profile: total") {
+		t.Errorf("the page begins %.80q, and so is not the profile that Go takes while the program runs", page)
+	}
+}
