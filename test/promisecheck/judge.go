@@ -40,11 +40,12 @@ func load(path string) (all []*Entry) {
 }
 
 type verdict struct {
-	broken map[string][]string
-	unsure map[string][]string // the cases that a jump of the machine's clock may explain
-	counts map[string]int
-	all    []*Entry
-	spares bool // the run had no etcd
+	broken  map[string][]string
+	unsure  map[string][]string // the cases that a jump of the machine's clock may explain
+	counts  map[string]int
+	all     []*Entry
+	spares  bool // the run had no etcd
+	flooded bool // the run had -overload
 
 	outages, faults, readOnly, kills, jumps []*Entry
 }
@@ -73,13 +74,15 @@ func judge(all []*Entry) *verdict {
 			v.faults = append(v.faults, e)
 		case "spares":
 			v.spares = true
+		case "flood":
+			v.flooded = true
 		case "read-only":
 			v.readOnly = append(v.readOnly, e)
 		case "kill":
 			v.kills = append(v.kills, e)
 		case "outage":
 			v.outages = append(v.outages, e)
-		case "txn", "batch", "witness", "past", "hold", "ids", "final":
+		case "txn", "batch", "witness", "past", "hold", "ids", "final", "feed":
 			byDB[e.DB] = append(byDB[e.DB], e)
 		}
 	}
@@ -110,6 +113,8 @@ func (v *verdict) errors(e *Entry) {
 		v.counts[fmt.Sprint("error ", s.Code)]++
 		switch c := s.Code; {
 		case v.turnedAway(e, s), repeatsLoss(e, s):
+		case v.flooded && strings.Contains(s.Reply, "the node is overloaded"):
+			v.refusal(e, s)
 		case e.Kind == "long statement" && (c > 50000 && c < 50005 || c == -1 && s.End-s.Start > 1e6 || c == 1317 && strings.Contains(s.Reply, "is stopping")) &&
 			v.onlyPlannedMoves(s) && !v.replacedEarlier(e, s):
 			v.fail("a planned move lets a long statement finish", e, "%s, after %d ms: %s", s.SQL, (s.End-s.Start)/1000, s.Reply)
@@ -214,9 +219,6 @@ func (v *verdict) replacedEarlier(e *Entry, s Step) bool {
 // turnedAway says whether a statement was sent to a node that had already had SIGTERM, and was refused before it began.
 // Every long statement sleeps for a second or more, so one that waited that long for the refusal may have run.
 func (v *verdict) turnedAway(e *Entry, s Step) bool {
-	if *overload > 0 && s.Code == 50001 && strings.Contains(s.Reply, "the node is overloaded") {
-		return true // so does a flooded node, before the statement has begun
-	}
 	return s.Code == 50003 && strings.Contains(s.Reply, "this node is stopping") && s.End-s.Start < 1e6 &&
 		slices.ContainsFunc(v.faults, func(f *Entry) bool {
 			return f.Kind == "term" && f.Node == e.Node && s.Start > f.Start && s.Start < f.End
@@ -361,6 +363,7 @@ func (v *verdict) database(db string, entries []*Entry) {
 		}
 	}
 	h.cycles()
+	h.feed(entries, final["log"])
 	v.holds(entries)
 	v.ids(entries, final["auto"])
 	if db == work {

@@ -30,6 +30,7 @@ var (
 	spares     = flag.Bool("spares", false, "run without etcd: one node serves, and two wait")
 	overlap    = flag.Int("overlap", 1, "how many faults strike at once")
 	overload   = flag.Int("overload", 0, "how many more clients send without rest")
+	feeds      = flag.String("feeds", "", "the databases whose feeds are turned on and followed, such as main,piped,work,quiet0")
 	fileStore  = flag.Bool("file-store", false, "keep the data in a directory, under strace, as power-cut needs; faults of the store then miss")
 	older      = flag.String("older", "", "the path of an older build, which the nodes roll forward from and back to")
 	cacheRoot  = flag.String("cache-root", "", "keep the nodes' caches in this directory, such as one on a disk that is too small")
@@ -161,6 +162,7 @@ func startLoad() {
 	spawn(2, databases[2], 100*ms, (*worker).failedCall)
 	startShapes()
 	startOverload()
+	startFeeds()
 }
 
 // readEverything records what each database holds once all but the bucket has been destroyed.
@@ -287,6 +289,7 @@ func main() {
 	the.startNodes()
 	recovers("the last destruction", databases, 0, 1, 2)
 	readEverything()
+	finishFeeds()
 	checkStrangers()
 	if collects() { // then the collector is always at work, and the nodes are never idle
 		checkErasure()

@@ -1,9 +1,17 @@
 package main
 
+import (
+	"regexp"
+	"slices"
+)
+
 // startOverload adds clients that never rest, and that try again at once when they are refused.
 // They are judged as all others are, so a refusal that had any effect breaks a rule.
 func startOverload() {
 	n := *overload / 8
+	if n > 0 {
+		save(&Entry{Type: "flood", Start: now()})
+	}
 	spawn(2*n, "main", 0, mix(false))
 	spawn(n, "main", 0, (*worker).hot)
 	spawn(n, "main", 0, (*worker).careless)
@@ -18,4 +26,18 @@ func (w *worker) flood() {
 	}
 	e := w.batch("flood in a transaction", 2)
 	w.transact(w.step("INSERT INTO marks VALUES (?, 0)", e.ID), w.step("INSERT INTO marks VALUES (?, 1)", e.ID))
+}
+
+var neverRefused = regexp.MustCompile(`^(BEGIN$|COMMIT|ROLLBACK|ALTER|CREATE|DROP|RENAME|TRUNCATE|USE|KILL|SELECT 1$|CALL varve)`)
+
+// refusal judges a refusal for overload by docs/cluster.md. That it had no effect is judged as for any other.
+func (v *verdict) refusal(e *Entry, s Step) {
+	v.counts["refusals for overload"]++
+	const rule = "an overloaded node refuses only "
+	switch {
+	case s.Code != 50001, neverRefused.MatchString(s.SQL), e.Type == "txn" && e.Kind != "branch" && slices.ContainsFunc(e.Reads, func(r Read) bool { return r.Sent < s.Start }):
+		v.fail(rule+"new transactions", e, "%s: %s", s.SQL, s.Reply)
+	case e.Type == "txn" && e.Kind != "branch" && e.DB != "main" && e.DB != work:
+		v.fail(rule+"large pools", e, "%s: %s", s.SQL, s.Reply)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ const (
 
 // An Entry is one line of the record. Times are microseconds by the clients' clock.
 type Entry struct {
-	Type       string // txn, batch, witness, past, hold, probe, ids, observation, fault, outage, kill, final, spares, start
+	Type       string // txn, batch, witness, past, hold, probe, ids, observation, fault, outage, kill, final, spares, flood, start, feed
 	Kind       string `json:",omitempty"`
 	ID         int64  `json:",omitempty"`
 	DB         string `json:",omitempty"`
@@ -48,6 +49,7 @@ type Entry struct {
 	Reads      []Read   `json:",omitempty"`
 	Plain      int      `json:",omitempty"` // how many of the reads came before any lock or write
 	Writes     []int64  `json:",omitempty"`
+	Digest     uint32   `json:",omitempty"` // of a commit in the feed, whose number is the ID
 	Got        string   `json:",omitempty"`
 	Want       []string `json:",omitempty"`
 	Steps      []Step   `json:",omitempty"`
@@ -97,6 +99,7 @@ func observe(rule, where, got string, want ...string) {
 type session struct {
 	pool                   *sql.DB
 	conn                   *sql.Conn
+	socket                 net.Conn
 	id                     int64
 	node                   int
 	db                     string
@@ -121,8 +124,13 @@ func dial(node int, user, db string) (*session, error) {
 	cfg.User, cfg.Passwd, cfg.Net, cfg.Addr, cfg.DBName = user, password, "tcp", the.nodes[node].sql, db
 	cfg.Timeout, cfg.ReadTimeout, cfg.WriteTimeout = 2*time.Second, hangAfter, hangAfter
 	cfg.MultiStatements, cfg.CheckConnLiveness, cfg.Logger = true, false, &mysql.NopLogger{}
+	s := &session{id: lastID.Add(1), node: node, db: db, e: &Entry{}}
+	cfg.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		s.socket, err = new(net.Dialer).DialContext(ctx, network, address)
+		return s.socket, err
+	}
 	connector, _ := mysql.NewConnector(cfg)
-	s := &session{pool: sql.OpenDB(connector), id: lastID.Add(1), node: node, db: db, e: &Entry{}}
+	s.pool = sql.OpenDB(connector)
 	var err error
 	start := now()
 	if s.conn, err = s.pool.Conn(context.Background()); err != nil {

@@ -203,10 +203,13 @@ func (w *worker) idleWriter() {
 	w.transact(w.step("INSERT INTO altered (id, n) VALUES (?, 0)", e.ID), w.pause(5*time.Second), w.step("INSERT INTO altered (id, n) VALUES (?, 1)", e.ID))
 }
 
+const alterPrefix = "ALTER TABLE altered "
+
 func (w *worker) alter() {
 	defer save(w.begin("probe", "alter"))
 	w.exec("SET lock_wait_timeout = 4")
-	w.exec("ALTER TABLE altered " + []string{"FORCE", "ADD c INT DEFAULT 1", "DROP c", "ADD KEY kn (n)", "DROP KEY kn", "MODIFY n BIGINT", "MODIFY n INT"}[w.IntN(7)])
+	w.e.Got = alterPrefix + []string{"FORCE", "ADD c INT DEFAULT 1", "DROP c", "ADD KEY kn (n)", "DROP KEY kn", "MODIFY n BIGINT", "MODIFY n INT"}[w.IntN(7)]
+	w.e.Outcome = outcome(w.exec(w.e.Got))
 }
 
 var lastOrder atomic.Int64
