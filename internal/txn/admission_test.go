@@ -2,6 +2,7 @@ package txn
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/varvedb/varve/internal/txn/contention"
@@ -25,6 +26,26 @@ func TestAWaitForALockCountsAgainstTheWaitForAdmission(t *testing.T) {
 		w.get(waiter, "a", forUpdate)
 		if waited := time.Since(began); waited != timeout {
 			w.Errorf("it waited for %v, with a timeout of %v", waited, timeout)
+		}
+	})
+}
+
+func TestWhoDoesNotWaitBehindABacklogForAdmission(t *testing.T) {
+	inWorld(t, func(w *world) {
+		contention.StartAdmissionControl(&w.contention)
+		for range 100 * contention.FirstTickets {
+			go contention.TakeTicket(w.Context(), &w.contention)
+		}
+		synctest.Wait()
+		retry, holding := w.Begin(Options{Restarts: 1}), w.Begin(Options{})
+		holding.Advise(Statement{Holding: true})
+		for _, tx := range []*Txn{retry, holding} {
+			defer tx.Abort()
+			began := time.Now()
+			w.get(tx, "a", Access{})
+			if waited := time.Since(began); waited > 2*contention.RoundTime {
+				w.Errorf("one that is a retry (%t) waited for %v", tx == retry, waited)
+			}
 		}
 	})
 }

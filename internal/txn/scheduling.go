@@ -89,7 +89,7 @@ func (o *Options) scheduling() contention.Options {
 		ReadOnly: o.ReadOnly, OneShot: o.OneShot, Wary: o.Wary, KeepsLocks: o.KeepsLocks,
 		Pipelined: o.Pipelined, LockedReads: o.LockedReads, Extrapolate: o.Extrapolate, Client: o.Client,
 		LockTimeout: o.LockTimeout, Queues: o.Queues, LockWaits: o.LockWaits, Label: o.Label,
-		ImplicitLockBytes: o.ImplicitLockBytes,
+		ImplicitLockBytes: o.ImplicitLockBytes, Restarts: o.Restarts,
 	}
 }
 

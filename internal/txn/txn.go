@@ -111,6 +111,8 @@ type Options struct {
 	// Wary says that this client's last replay failed, so that it had better
 	// queue for a crowded row than count on another. It too is only a hint.
 	Wary bool
+	// Restarts is how many earlier transactions have lost a conflict over the same work. This one is scheduled as their next attempt.
+	Restarts int
 	// Pipelined lets the transaction hand a key on as soon as it has amended it, and take one from
 	// another that does. It may then read a write that never commits, and lose an Explicit lock.
 	// ReadOnly and OneShot override it.

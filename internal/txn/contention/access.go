@@ -29,6 +29,8 @@ type Statement struct {
 	OnlyReads bool
 	// Final says that the transaction can no longer be run again, so that a conflict would be its end.
 	Final bool
+	// Holding says that a handover of the database would have to wait for the statement.
+	Holding bool
 }
 
 // Mode is the lock that a read takes.

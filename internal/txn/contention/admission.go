@@ -43,8 +43,11 @@ type admission struct {
 
 	mu      sync.Mutex
 	tickets int
-	queue   []chan ticket
-	waits   uint64
+	// Statements that are Holding have the second queue, and the two take turns. Behind a
+	// long backlog of others, some would always be waiting, and the database could never move.
+	queues [2][]chan ticket
+	turn   int
+	waits  uint64
 
 	era      ticket // advances every roundTime
 	out      [2]int // tickets of this era, and of the last, that have not come back
@@ -84,7 +87,7 @@ func (a *admission) endRoundLocked() (trouble, commits int) {
 func (a *admission) tick() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(a.queue) > 0 {
+	if a.queuedLocked() > 0 {
 		a.lastWait = time.Now()
 	} else if time.Since(a.lastWait) >= calmTime {
 		a.active.Store(false)
@@ -101,31 +104,39 @@ func (a *admission) tick() {
 func (a *admission) reviseLocked() {
 	if trouble, commits := a.endRoundLocked(); trouble > commits {
 		a.tickets = max(a.tickets-1-a.tickets/8, minTickets)
-	} else if len(a.queue) > 0 {
+	} else if a.queuedLocked() > 0 {
 		a.tickets += 1 + a.tickets/8
 	}
 	a.revised = true
 }
 
 func (a *admission) admitLocked() {
-	for len(a.queue) > 0 && a.out[0]+a.out[1] < a.tickets {
-		a.out[0]++
-		a.queue[0] <- a.era
-		a.queue = a.queue[1:]
+	for a.queuedLocked() > 0 && a.out[0]+a.out[1] < a.tickets {
+		a.turn = 1 - a.turn
+		if queue := a.queues[a.turn]; len(queue) > 0 {
+			a.out[0]++
+			queue[0] <- a.era
+			a.queues[a.turn] = queue[1:]
+		}
 	}
 }
 
+func (a *admission) queuedLocked() int { return len(a.queues[0]) + len(a.queues[1]) }
+
 // enter waits for a ticket. If ctx ends first, it returns none.
-func (a *admission) enter(ctx context.Context) ticket {
-	turn := make(chan ticket, 1)
+func (a *admission) enter(ctx context.Context, holding bool) ticket {
+	turn, queue := make(chan ticket, 1), &a.queues[0]
+	if holding {
+		queue = &a.queues[1]
+	}
 	a.mu.Lock()
 	if !a.active.Load() {
 		a.mu.Unlock()
 		return 0
 	}
-	a.queue = append(a.queue, turn)
+	*queue = append(*queue, turn)
 	a.admitLocked()
-	if len(a.queue) > 0 {
+	if a.queuedLocked() > 0 {
 		a.waits, a.lastWait = a.waits+1, time.Now()
 	}
 	a.mu.Unlock()
@@ -136,8 +147,8 @@ func (a *admission) enter(ctx context.Context) ticket {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if i := slices.Index(a.queue, turn); i >= 0 {
-		a.queue = slices.Delete(a.queue, i, i+1)
+	if i := slices.Index(*queue, turn); i >= 0 {
+		*queue = slices.Delete(*queue, i, i+1)
 		return 0
 	}
 	return <-turn
@@ -184,7 +195,7 @@ func (s *Scheduler) awaitAdmission(ctx context.Context) error {
 		bounded, cancel = context.WithTimeout(ctx, s.lockTimeout())
 		defer cancel()
 	}
-	s.ticket, s.admitted = s.shared.admission.enter(bounded), true
+	s.ticket, s.admitted = s.shared.admission.enter(bounded, s.statement.Holding), true
 	waited := time.Since(began)
 	s.admissionWait += waited
 	s.loseWaits()

@@ -74,6 +74,7 @@ type SchemaID any
 type Options struct {
 	ReadOnly, OneShot, Wary, KeepsLocks, Pipelined, LockedReads bool
 
+	Restarts    int
 	Extrapolate Extrapolator
 	Client      *Client
 	LockTimeout time.Duration
@@ -136,6 +137,7 @@ type Scheduler struct {
 // Begin initialises the scheduler in place, so that a transaction and its scheduler are one allocation.
 func (s *Scheduler) Begin(shared *Controller, txn Transaction, opts Options) {
 	s.shared, s.txn, s.opts = shared, txn, opts
+	s.restarts, s.retrying = opts.Restarts, opts.Restarts > 0
 	opts.Client.begin()
 	if opts.ReadOnly {
 		return

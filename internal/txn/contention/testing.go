@@ -58,7 +58,7 @@ func LocksOf(s *Scheduler) *lock.Owner { return s.locks }
 func StartAdmissionControl(c *Controller) { c.admission.note(troubleToStart) }
 
 // TakeTicket waits for a ticket, and never gives it back.
-func TakeTicket(ctx context.Context, c *Controller) { c.admission.enter(ctx) }
+func TakeTicket(ctx context.Context, c *Controller) { c.admission.enter(ctx, false) }
 
 // AdmissionState describes admission control at one moment.
 type AdmissionState struct {
@@ -71,5 +71,5 @@ func AdmissionOf(c *Controller) AdmissionState {
 	a := &c.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return AdmissionState{Active: a.active.Load(), Tickets: a.tickets, Queued: len(a.queue)}
+	return AdmissionState{Active: a.active.Load(), Tickets: a.tickets, Queued: a.queuedLocked()}
 }
