@@ -49,11 +49,14 @@ func (s *Session) awaitTurn(ctx context.Context, req *request) error {
 		standing = quota.Refusable
 	}
 	req.admitted = true
+	if st.Is(parse.Calls) {
+		defer s.admission.Spare()
+	}
 	return s.admission.Begin(ctx, st, standing)
 }
 
 // Yield implements expr.Sharer.
-func (s *Session) Yield(ctx context.Context) { s.admission.Yield(ctx) }
+func (s *Session) Yield(ctx context.Context) error { return s.admission.Yield(ctx) }
 
 // BeginSleep implements expr.Sharer.
 func (s *Session) BeginSleep() (end func()) {

@@ -92,7 +92,9 @@ func (s *Session) attempt(ctx context.Context, req *request, stream func(*Result
 		return nil, err
 	}
 	err := s.step(ctx, &out)
-	s.admission.End()
+	if refusal := s.admission.End(); refusal != nil {
+		err = refusal
+	}
 	defer s.tx.endAuxiliary()
 	if unconfirmed := s.tx.awaitPending(); unconfirmed != nil && !sqlerr.UnknownOutcome.Is(err) {
 		err = unconfirmed

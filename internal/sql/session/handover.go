@@ -23,6 +23,7 @@ type handoverHold struct {
 
 // holdDatabase comes before the running statement does something after which it could not start over on another node.
 func (tx *txnManager) holdDatabase(d *storage.Database) error {
+	tx.waits.admission.Spare()
 	h := &tx.handover
 	if h.unhold != nil || d == nil || d.Elsewhere() != nil || tx.run.replaying {
 		return nil

@@ -270,6 +270,7 @@ func (tx *txnManager) forbidReplay() error {
 	}
 	tx.run.Add(rerun.Irreversible)
 	tx.run.retry = nil
+	tx.waits.admission.Spare()
 	if tx.main != nil {
 		tx.advise(tx.main)
 	}

@@ -160,8 +160,10 @@ func (w *indexWalk) visitFirst(span kv.Span, dir kv.Direction, visit func(found)
 func (w *indexWalk) step(f found, visit func(found) error) (err error) {
 	const stepsBetweenChecks = 64
 	w.steps++
-	if w.steps%stepsBetweenChecks == 0 && expr.Proceed(w.ctx) != nil {
-		return w.ctx.Err()
+	if w.steps%stepsBetweenChecks == 0 {
+		if err := expr.Proceed(w.ctx); err != nil {
+			return err
+		}
 	}
 	if !w.index.wants(&w.rest[0], f.key) {
 		return nil

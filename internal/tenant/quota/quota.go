@@ -8,7 +8,7 @@
 //
 // Invariants:
 //   - Turns are not counted, so a statement that blocks in its turn, for any reason, holds up no other.
-//   - Only a Refusable statement is refused, and only before it has run.
+//   - Only a Refusable statement is refused, and only before it has run or, on probation, before it has had an effect.
 package quota
 
 import (

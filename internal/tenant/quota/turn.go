@@ -14,6 +14,10 @@ const (
 	maxCharge = 10 * slice
 	// longStall is a wait that costs a statement its turn. Thousands may have gathered behind the same thing, such as a database that is opening.
 	longStall = 100 * time.Millisecond
+	// Such a crowd was admitted for nothing. So one of it that had hardly begun, by having called Yield
+	// fewer than earlyYields times, is on probation: if it proves long, it queues as a new transaction again.
+	earlyYields = 16
+	spared      = earlyYields + 1
 )
 
 // Statement is what the queue needs to know of one. Those with the same fingerprint are expected to take about as long.
@@ -40,16 +44,24 @@ type usage struct {
 	stalledAt atomic.Int64 // when its present wait began, or zero
 	hasTurn   atomic.Bool  // not if it began before the processors were saturated, or has since had a long stall
 
+	yields  atomic.Int32 // its calls of Yield, up to earlyYields, or else spared
+	refused atomic.Bool  // after it had begun
+
 	// Shares.mu guards the rest.
 	shape     uint64        // zero if it began before the processors were saturated
 	slices    int           // how often it has yielded
-	foreseen  bool          // it waited as a long statement before it began
+	foreseen  bool          // it has waited as a new long statement
+	probation bool          // see earlyYields
 	roundEnds time.Duration // until when it may pass its turn on
 }
 
 // Begin waits for a statement's turn, if the processors are saturated. End must follow, unless it fails.
 func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error {
 	all := s.shares
+	s.yields.Store(0)
+	if standing == Admitted {
+		s.Spare()
+	}
 	if all.hasRoom() {
 		return nil
 	}
@@ -70,7 +82,10 @@ func (s *Seat) Begin(ctx context.Context, st Statement, standing Standing) error
 	return s.waitAndUnlock(ctx, lane, now)
 }
 
-// hasRoom is the whole cost of a statement while the processors are not saturated.
+// Spare says that the running statement is about to have an effect, and so may no longer be refused.
+func (s *Seat) Spare() { s.yields.Store(spared) }
+
+// hasRoom is nearly the whole cost of a statement while the processors are not saturated.
 func (s *Shares) hasRoom() bool {
 	if !s.active.Load() {
 		s.active.Store(true)
@@ -78,36 +93,54 @@ func (s *Shares) hasRoom() bool {
 	return !s.saturated.Load()
 }
 
-// Yield is for every loop that can make a statement long. If the statement has had no slice
-// of saturated processors, or has used it, it waits for a turn, or until ctx ends. Any goroutine may call it.
-func (s *Seat) Yield(ctx context.Context) {
+// Yield is for every loop that can make a statement long. If the statement has had no slice of saturated processors,
+// or has used it, it waits for a turn. An error must end the statement. Any goroutine may call it.
+func (s *Seat) Yield(ctx context.Context) error {
+	if n := s.yields.Load(); n < earlyYields {
+		s.yields.CompareAndSwap(n, n+1)
+	}
+	if s.refused.Load() {
+		return ErrOverloaded
+	}
 	all := s.shares
 	if all.hasRoom() {
-		return
+		return nil
 	}
 	now, since := all.now(), time.Duration(s.since.Load())
 	hasTurn := s.hasTurn.Load()
 	if hasTurn && since == 0 {
 		s.resume(now)
-		return
+		return nil
 	} else if hasTurn && time.Duration(s.ran.Load())+now-since < slice {
-		return
+		return nil
 	}
 	all.mu.Lock()
 	if s.tenant == nil { // a job has outlived its session
 		all.mu.Unlock()
-		return
+		return nil
 	}
 	s.chargeLocked(now)
-	if !hasTurn {
-		s.waitAndUnlock(ctx, admitted, now)
-		return
+	err := s.waitAndUnlock(ctx, s.nextLaneLocked(hasTurn), now)
+	if err == ErrOverloaded {
+		s.refused.Store(true)
+	}
+	return err
+}
+
+func (s *Seat) nextLaneLocked(hadTurn bool) lane {
+	if !hadTurn {
+		s.probation = s.probation || s.yields.Load() < earlyYields
+		return admitted
 	}
 	s.slices++
 	if s.slices == longSlices {
 		s.tenant.noteLong(s.shape)
 	}
-	s.waitAndUnlock(ctx, yielded, now)
+	if s.slices == longSlices+1 && s.probation && s.yields.Load() != spared && s.tenant.crowded() {
+		s.foreseen = true
+		return newLong
+	}
+	return yielded
 }
 
 func (s *Seat) waitAndUnlock(ctx context.Context, lane lane, now time.Duration) error {
@@ -154,10 +187,10 @@ func (s *Seat) resume(now time.Duration) {
 	s.since.Store(int64(now))
 }
 
-// End ends the statement.
-func (s *Seat) End() {
+// End ends the statement. It returns ErrOverloaded if Yield has, and the statement must then fail with that.
+func (s *Seat) End() error {
 	if !s.timed.Load() {
-		return
+		return nil
 	}
 	s.timed.Store(false)
 	s.hasTurn.Store(false)
@@ -169,8 +202,12 @@ func (s *Seat) End() {
 	}
 	s.chargeLocked(now)
 	s.passOnLocked(now)
-	s.shape, s.slices, s.foreseen = 0, 0, false
+	s.shape, s.slices, s.foreseen, s.probation = 0, 0, false, false
 	s.ran.Store(0)
+	if s.refused.Swap(false) {
+		return ErrOverloaded
+	}
+	return nil
 }
 
 // StallBegan implements base.StallObserver. A tenant does not pay for the time in which its statement waits.
