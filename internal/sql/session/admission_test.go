@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
 	"github.com/varvedb/varve/internal/cluster/rpc"
+	"github.com/varvedb/varve/internal/cluster/rpc/rpctest"
 	"github.com/varvedb/varve/internal/lab/simstore"
 	"github.com/varvedb/varve/internal/sql/session"
 	"github.com/varvedb/varve/internal/sql/sqlerr"
@@ -75,5 +77,21 @@ func TestALongStatementThatWaitedForItsDatabaseCanStillBeRefused(t *testing.T) {
 	relieve()
 	if got := run("rollback", "select concat(count(*), ' ', @seen) from t").Wire.Rows[0][0].ToString(); got != "200 0" {
 		t.Errorf("the rows and the variable are now %s", got)
+	}
+}
+
+func TestAnOverloadedNodeRunsAStatementThatAPlannedMoveCutShort(t *testing.T) {
+	host, start := hostWithRows(t)
+	far := rpctest.Listen(t)
+	quota.Overwhelm(t.Context(), start(host, far).Shares())
+	for _, wasRunning := range []bool{false, true} {
+		front := start(watchedHost{sqltest.Absent{Node: host, Owner: far.Self()}, func(err error) error {
+			elsewhere, _ := errors.AsType[*base.Elsewhere](err)
+			elsewhere.JustLeft = wasRunning
+			return err
+		}}, rpctest.Listen(t))
+		if _, err := rootSession(t, front).Query("select * from d.t"); wasRunning && err != nil || !wasRunning && !isOverload(err) {
+			t.Errorf("a statement that was running (%t) got %v", wasRunning, err)
+		}
 	}
 }

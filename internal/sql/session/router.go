@@ -133,6 +133,9 @@ func (r *router) mayLeaveLocks(req *request) bool {
 func (r *router) follow(ctx context.Context, req *request, err error) error {
 	const mostDatabases = 3 // the planner's first, the right one, and one more to be sure
 	elsewhere, ok := errors.AsType[*base.Elsewhere](err)
+	if ok { // it is new to the next node, even if that is this one again, unless a planned move has cut it short
+		req.admitted, req.spared = false, req.spared || elsewhere.JustLeft
+	}
 	if !ok || elsewhere.DB == req.Follows {
 		return err
 	}
