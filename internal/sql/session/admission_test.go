@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/varvedb/varve/internal/base"
 	"github.com/varvedb/varve/internal/base/clock"
@@ -94,4 +95,14 @@ func TestAnOverloadedNodeRunsAStatementThatAPlannedMoveCutShort(t *testing.T) {
 			t.Errorf("a statement that was running (%t) got %v", wasRunning, err)
 		}
 	}
+}
+
+// A CALL starts over in a new transaction. If that knew nothing of the last, it would lose the same conflict for ever.
+func TestACallThatStartsOverLocksMoreEachTime(t *testing.T) {
+	runWithSlowLog(t, "beside a busy row", func(l *slowLog) {
+		s := l.connect("use d", "create table copies (n int)", `create procedure snap() begin start transaction;
+			select n into @n from t where id = 1; set @ignored = sleep(0.5); insert into copies values (@n); commit; end`)
+		defer l.repeat(2, 5*time.Millisecond, "update t set n = n + 1 where id = 1")()
+		l.must(s, "call snap()")
+	})
 }

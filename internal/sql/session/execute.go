@@ -25,7 +25,7 @@ func (s *Session) runHere(ctx context.Context, req *request, stream func(*Result
 	err = s.retrier.retry(ctx, from, nil, func() (err error) {
 		req.rehearsed.closed = req.rehearsed.closed || from.bound // which would be lost with its database
 		s.beginExecution(req, enlisting, 0)
-		s.tx.lastOpened, s.tx.handover.refused = nil, nil
+		s.tx.lastOpened, s.tx.handover.refused, s.tx.callRestarts = nil, nil, 0
 		result, err = s.dispatch(ctx, req, stream)
 		s.tx.handover.release()
 		s.locks.Check()

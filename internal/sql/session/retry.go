@@ -171,6 +171,7 @@ func (r *retrier) restart(ctx context.Context, from *retryPoint, conflict error)
 		main.origin, main.schemaChecked = main.Savepoint(), false
 	}
 	if crossed && from.scope == ofStatement { // the statement began this transaction, and will begin another
+		tx.callRestarts++
 		tx.abort()
 		tx.resume(from.tx)
 		return nil

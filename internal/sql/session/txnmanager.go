@@ -32,6 +32,7 @@ type txnManager struct {
 	lastDurable  base.Commit       // lastCommit, before any that is pending
 	ended        int               // counts the calls of abort
 	replayFailed bool              // since lastCommit
+	callRestarts int               // how often the running CALL has started over, since it last committed
 	lastOpened   *storage.Database // by the running statement
 	handover     handoverHold
 	// onGrowth is afford, bound once and not for each transaction.
@@ -103,7 +104,7 @@ func (tx *txnManager) auxiliaryOn(d *storage.Database) (*dbTxn, error) {
 func (tx *txnManager) advise(t *dbTxn) {
 	run := tx.run
 	writes := run.inTrigger || run.statement.Is(parse.Writes)
-	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost})
+	t.Advise(txn.Statement{OnlyReads: !writes, Final: run.Has(rerun.Irreversible|rerun.Unrepeatable) || tx.log.lost, Holding: tx.handover.unhold != nil})
 }
 
 func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
@@ -112,7 +113,12 @@ func (tx *txnManager) beginOn(d *storage.Database) *dbTxn {
 	if tx.mode.Open() && !tx.mode.OnSnapshot() {
 		policy = tx.hotRows.on(d)
 	}
+	restarts := 0
+	if tx.run.Has(rerun.Crossed) && tx.mode.Open() {
+		restarts = tx.callRestarts
+	}
 	t := d.Manager().Begin(txn.Options{
+		Restarts:     restarts,
 		ReadOnly:     tx.mode.OnSnapshot(),
 		Dated:        tx.dumping() && tx.mode == txnmode.Snapshot,
 		OneShot:      !tx.mode.Open(),
@@ -212,7 +218,7 @@ func (tx *txnManager) commitWith(pending *txn.Pending) (err error) {
 	}
 	tx.tracker.StallEnded()
 	if err == nil && commit.Seq != 0 {
-		tx.lastCommit, tx.replayFailed = commit, false
+		tx.lastCommit, tx.replayFailed, tx.callRestarts = commit, false, 0
 		tx.engine.counts.commits.Add(1)
 	}
 	return err
