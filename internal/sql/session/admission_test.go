@@ -106,3 +106,14 @@ func TestACallThatStartsOverLocksMoreEachTime(t *testing.T) {
 		l.must(s, "call snap()")
 	})
 }
+
+// A second move cancels the opening that the first one began.
+func TestAStatementStartsAgainIfItsDatabaseIsClosedAsItOpens(t *testing.T) {
+	host, start := hostWithRows(t)
+	next := base.ErrClosed
+	engine := start(watchedHost{host, func(error) (err error) {
+		err, next = next, nil
+		return err
+	}}, nil)
+	runnerOn(t, rootSession(t, engine))("alter table d.t add index (n)")
+}

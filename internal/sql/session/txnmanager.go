@@ -290,7 +290,7 @@ func (tx *txnManager) failureOf(err error) rerun.Failure {
 		return rerun.Other
 	case movedTo(err) != nil:
 		return rerun.Moved
-	case tx.databaseIsGone(), tx.run.Has(rerun.Outdated), tx.handover.refused != nil, err == errRehearsedClose:
+	case tx.databaseIsGone(), tx.run.Has(rerun.Outdated), tx.handover.refused != nil, errors.Is(sqlerr.Cause(err), base.ErrClosed): // perhaps as it was opening
 		return rerun.Closed
 	}
 	return rerun.Other
