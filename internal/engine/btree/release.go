@@ -9,7 +9,7 @@ import (
 )
 
 // releaseWave is how many pages Release reads at once.
-const releaseWave = 256
+const releaseWave = 1024
 
 // Release takes detached subtrees apart, reading at most maxPages pages. What
 // it did not get to is Detached in the result. Leaves are read only if they

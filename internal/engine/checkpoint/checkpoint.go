@@ -73,7 +73,7 @@ type Sizes struct {
 	btree.Shape
 	PackBytes int
 	// ReleasePages bounds the pages read to account for cleared spans; the rest
-	// wait for later checkpoints. The default covers about 4 GB of rows.
+	// wait for later checkpoints. The default covers about 10 GB of rows.
 	ReleasePages int
 }
 
@@ -122,7 +122,7 @@ func Write(ctx context.Context, pages *pack.Store, newID func() base.ObjectID, p
 	next, freed, err := ledger.Open(pages, prev).Next(ctx, w, in.Sizes.Shape, ledger.Entry{
 		Commit: in.Commit, Data: main, Quarantine: quarantined, Packs: packs, Effects: effects, Moved: movedLedger,
 		Blobs: slices.Concat(in.Blobs, log.Spills), Archives: log.Archives, Ingests: len(in.Ingest.Grafts) > 0,
-		Prune: in.Prune, FlushPass: in.FlushPass, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 2048),
+		Prune: in.Prune, FlushPass: in.FlushPass, ReleasePages: cmp.Or(in.Sizes.ReleasePages, 4096),
 	})
 	if err != nil {
 		return ledger.Checkpoint{}, fmt.Errorf("checkpoint: writing the ledger: %w", err)

@@ -88,14 +88,27 @@ func (c *checkpointer) run() {
 		case <-c.ctx.Done():
 			return
 		}
-		due = nil
+		began := time.Now()
 		if !c.checkpoint(ingest) {
 			return
 		}
+		due = c.nextRelease(time.Since(began))
 		if done != nil {
 			close(done)
 		}
 	}
+}
+
+// releasing reports whether cleared spans remain to be accounted for.
+func (c *checkpointer) releasing() bool { return c.chain.Current().Checkpoint.Ledger.Detached > 0 }
+
+// nextRelease returns the timer of the next checkpoint while it is releasing, and otherwise nil. Each releases
+// a bounded part, so they follow each other closely, but take at most a third of the time: see journal/upkeep.md.
+func (c *checkpointer) nextRelease(took time.Duration) <-chan time.Time {
+	if !c.releasing() {
+		return nil
+	}
+	return time.After(min(max(2*took, time.Second), c.opts.CheckpointEvery))
 }
 
 // checkpoint moves the active memtable into the tree, while commits go on into a
@@ -157,9 +170,6 @@ func (c *checkpointer) checkpoint(ingest *ingestRequest) bool {
 	if ok {
 		c.source.thaw(state)
 		c.pages.EvictRetired()
-		if state.Ledger.Detached > 0 {
-			c.dirty.notify() // cleared spans are accounted for a part at a time
-		}
 		ingest.answer(nil)
 		c.ingesting.Store(nil)
 	}

@@ -15,7 +15,7 @@ func (d *DB) freeze(force bool) (*layer, checkpoint.Input) {
 	d.checkpointer.urgent.clear() // it was about the memtable being frozen
 	v := d.current.Load()
 	l, in := v.layers.Load(), checkpoint.Input{Commit: d.last, Blobs: d.abandoned, Sizes: d.opts.Sizes}
-	if !force && in.Commit.Seq == v.checkpoint.Commit.Seq && len(in.Blobs) == 0 && d.chain.Current().Checkpoint.Ledger.Detached == 0 {
+	if !force && in.Commit.Seq == v.checkpoint.Commit.Seq && len(in.Blobs) == 0 && !d.checkpointer.releasing() {
 		d.mu.Unlock()
 		return nil, in
 	}

@@ -79,8 +79,8 @@ func (d *DB) BeginMaintenance() (end func()) {
 	return sync.OnceFunc(func() { d.maintainers.Add(-1) })
 }
 
-// InMaintenance reports whether closing the database now would waste the collector's work.
-func (d *DB) InMaintenance() bool { return d.maintainers.Load() > 0 }
+// InMaintenance reports whether closing the database now would waste the collector's work, or interrupt the release of a cleared span.
+func (d *DB) InMaintenance() bool { return d.maintainers.Load() > 0 || d.checkpointer.releasing() }
 
 // Maintain makes the changes in the next checkpoint, without starting that early. It returns the
 // history that is left, and what is needed of it by anyone, now or later: a row

@@ -91,3 +91,22 @@ func TestDeletionsReachTheLeavesOfAnIdleDatabaseInSteps(t *testing.T) {
 		}
 	})
 }
+
+func TestAClearedSpanIsReleasedByCheckpointsThatFollowClosely(t *testing.T) {
+	const rows = 700_000
+	runWith(t, buffered, func(f *fixture) {
+		f.setRows(rows, 1, kv.NewValue(make([]byte, 40)))
+		_, err := f.db.Commit(f.ctx, kv.Batch{Clears: []kv.Span{kv.Prefix([]byte("k"))}})
+		f.must(err)
+		f.must(f.db.Checkpoint(f.ctx))
+		first := f.db.Manifest().Checkpoint
+		if first.Ledger.Detached == 0 || !f.db.InMaintenance() {
+			t.Fatalf("with %d subtrees left, the database may be closed", first.Ledger.Detached)
+		}
+		time.Sleep(30 * time.Second)
+		if last := f.db.Manifest().Checkpoint; last.Ledger.Detached > 0 || last.Number < first.Number+2 || f.db.InMaintenance() {
+			t.Errorf("%d more checkpoints left %d subtrees", last.Number-first.Number, last.Ledger.Detached)
+		}
+		f.check()
+	})
+}

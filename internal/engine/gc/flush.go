@@ -22,11 +22,17 @@ const (
 	// free a large blob, so the parts that have those get passes of their own.
 	passesPerRetention, blobPassesPerRetention = 2, 14
 	minPassInterval                            = time.Hour
-	// flushPages bounds what a pass adds to one checkpoint, at about 16 MB.
-	flushPages = 2048
 	// flushSteps bounds the checkpoints for which it holds up the next round.
 	flushSteps = 16
 )
+
+// flushPages is how many pages a pass over a tree of this size adds to one checkpoint. If every leaf
+// has writes waiting, a pass takes 4,000 checkpoints, or three days, up to 8 TB. The upper
+// bound keeps a checkpoint shorter than a memtable takes to fill: see journal/upkeep.md.
+func flushPages(treeBytes int64) int {
+	const leafBytes, checkpoints, least, most = 16 << 10, 4000, 2048, 128 << 10
+	return int(min(max(treeBytes/leafBytes/checkpoints, least), most))
+}
 
 // duePass returns a pass that is under way or should begin, if there is one.
 func duePass(ctx context.Context, t history.Timeline, now base.Timestamp, retention time.Duration) (pass ledger.FlushPass, due bool, err error) {
@@ -81,7 +87,7 @@ func flushStep(ctx context.Context, d *db.DB, t history.Timeline, pass ledger.Fl
 	defer d.BeginMaintenance()()
 	maintenance := db.Maintenance{FlushPass: &pass}
 	maintenance.Flush, pass.Resume, err = t.Data.PlanFlush(ctx, btree.FlushScope{
-		From: pass.Resume, BlobsOnly: pass.BlobsOnly, Shared: t.Manifest.Inherited(), MaxPages: flushPages,
+		From: pass.Resume, BlobsOnly: pass.BlobsOnly, Shared: t.Manifest.Inherited(), MaxPages: flushPages(t.Manifest.Checkpoint.Data.Bytes),
 	})
 	if err != nil {
 		return err
